@@ -1,0 +1,1 @@
+//! The `alerts` layer of hmesh.

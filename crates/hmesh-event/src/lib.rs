@@ -1,0 +1,1 @@
+//! The `event` layer of hmesh.
