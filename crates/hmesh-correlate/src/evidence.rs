@@ -1,0 +1,155 @@
+//! The values that travel between nodes: keys, contributions, facts, episodes and witnesses.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// The number of ring partitions that keys hash to.
+pub const PARTITION_COUNT: u16 = 1 << PARTITION_BITS;
+/// A key's partition is this many leading bits of its hash.
+pub const PARTITION_BITS: u32 = 10;
+/// The maximum length of [`Key::entity`].
+pub const MAX_ENTITY_BYTES: usize = 2048;
+/// The maximum length of [`Contribution::value`].
+pub const MAX_VALUE_BYTES: usize = 128;
+
+/// A byte string that needs no allocation up to 16 bytes.
+pub type CompactBytes = SmallVec<[u8; 16]>;
+
+/// A hash of a correlation rule's name and of what gives its contributions their meaning.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct RuleId(pub u32);
+
+/// A rule and an entity.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Key {
+    /// The alerting correlation rule.
+    pub rule: RuleId,
+    /// The canonical encoding of the `group-by` values. One IPv4 address takes 5 bytes.
+    pub entity: CompactBytes,
+}
+
+impl Key {
+    /// Returns a hash that is equal on every node and in every version.
+    pub fn get_hash(&self) -> u64 {
+        hash_key(self.rule, &self.entity)
+    }
+
+    /// Returns the ring partition, which is below [`PARTITION_COUNT`].
+    pub fn get_partition(&self) -> u16 {
+        (self.get_hash() >> (64 - PARTITION_BITS)) as u16
+    }
+}
+
+/// Returns [`Key::get_hash`] for a key that is not materialized.
+pub fn hash_key(rule: RuleId, entity: &[u8]) -> u64 {
+    xxh3_64_with_seed(entity, u64::from(rule.0))
+}
+
+/// What one event adds to one key. Two contributions are the same if all their fields are equal.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Contribution {
+    /// The rule and entity.
+    pub key: Key,
+    /// A hash that names the listed detection rule that the event matched.
+    pub matched_rule: u32,
+    /// The event time.
+    pub time_ms: i64,
+    /// A hash of the event's identity, shared by the contributions of one event to one key.
+    pub fingerprint: u32,
+    /// The counted value and the inner groups of a nested rule. Usually empty.
+    pub value: CompactBytes,
+}
+
+/// Where one copy of a contribution is logged.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Source {
+    /// The origin's site.
+    pub site: u32,
+    /// The origin. The two-source rule compares this field alone.
+    pub node: u64,
+    /// The origin's log.
+    pub log: u64,
+    /// The entry's position in that log.
+    pub sequence: u64,
+}
+
+/// One copy of a contribution.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Fact {
+    /// The content.
+    pub contribution: Contribution,
+    /// Where the copy is logged.
+    pub source: Source,
+}
+
+/// A key and one of its rule's windows.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Episode {
+    /// The rule and entity.
+    pub key: Key,
+    /// The `k` of the window `[k × timespan, (k + 1) × timespan)`.
+    pub window: i64,
+    /// The rule's timespan.
+    pub timespan_ms: i64,
+}
+
+impl Episode {
+    /// Returns the alert id, which is the same wherever the episode is decided.
+    pub fn get_id(&self) -> [u8; 16] {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(b"hmesh episode 1");
+        hasher.update(&self.key.rule.0.to_le_bytes());
+        hasher.update(&self.window.to_le_bytes());
+        hasher.update(&self.timespan_ms.to_le_bytes());
+        hasher.update(&self.key.entity);
+        let mut id = [0; 16];
+        hasher.finalize_xof().fill(&mut id);
+        id
+    }
+
+    /// Returns the window in Unix milliseconds, saturating at the limits of `i64`.
+    pub fn get_time_range(&self) -> Range<i64> {
+        let start = self.window.saturating_mul(self.timespan_ms);
+        start..start.saturating_add(self.timespan_ms)
+    }
+}
+
+/// Facts that prove an episode.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Witness {
+    /// The event time at which the condition and the two-source rule hold.
+    pub time_ms: i64,
+    /// The score of `facts` alone at `time_ms`.
+    pub score: f64,
+    /// The evidence, newest first.
+    pub facts: Vec<Fact>,
+}
+
+/// The result of an exact evaluation of one episode.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Finding {
+    /// The visible facts prove the episode.
+    Found(Witness),
+    /// The episode exists only if invisible facts count.
+    Masked,
+    /// The facts held do not prove the episode.
+    Absent,
+}
+
+/// A key's counter at one time.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Score {
+    /// The sum or count that the rule's condition tests.
+    pub score: f64,
+    /// The origins of the evidence, in ascending order.
+    pub sources: Vec<u64>,
+    /// Whether the evidence proves an episode at exactly this time.
+    pub is_episode: bool,
+}
