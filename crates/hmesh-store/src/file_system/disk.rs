@@ -1,0 +1,228 @@
+//! The real file system: page-cache I/O on the caller's thread, fsyncs on one disk thread.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, OpenOptions, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+
+use parking_lot::Mutex;
+
+use super::{FileSystem, SyncCallback};
+
+const LOCK_FILE_NAME: &str = "lock";
+/// Descriptors of files with unsynced writes stay open beyond this limit, because the kernel may
+/// discard the write-back error of a closed file.
+const MAX_CACHED_DESCRIPTORS: usize = 64;
+
+/// A directory on disk, locked against other processes until this value is dropped.
+pub struct DiskFileSystem {
+    directory: PathBuf,
+    state: Mutex<State>,
+    jobs: mpsc::Sender<Job>,
+    _lock: File,
+}
+
+struct State {
+    descriptors: BTreeMap<String, Descriptor>,
+    access_count: u64,
+    /// Incremented by each creation, rename and removal.
+    directory_version: u64,
+}
+
+struct Descriptor {
+    file: Arc<File>,
+    last_access: u64,
+    is_dirty: bool,
+}
+
+enum Job {
+    Sync {
+        files: io::Result<Vec<Arc<File>>>,
+        directory_version: u64,
+        on_complete: SyncCallback,
+    },
+    /// Closing the last descriptor of a removed file frees its blocks, which is slow.
+    Close(Arc<File>),
+}
+
+impl DiskFileSystem {
+    /// Creates `directory` if necessary, locks it and starts the disk thread.
+    pub fn open(directory: &Path) -> io::Result<Self> {
+        Self::open_and_lock(directory).map_err(|error| {
+            let message = format!("data directory {}: {error}", directory.display());
+            io::Error::new(error.kind(), message)
+        })
+    }
+
+    fn open_and_lock(directory: &Path) -> io::Result<Self> {
+        fs::DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(directory)?;
+        let lock = OpenOptions::new()
+            .create(true)
+            .append(true)
+            .open(directory.join(LOCK_FILE_NAME))?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => {
+                io::Error::new(io::ErrorKind::ResourceBusy, "in use by another process")
+            }
+            TryLockError::Error(error) => error,
+        })?;
+        // The directory's own entry must be durable too. A parent without read permission cannot
+        // be opened; such a directory was provisioned by an installer, not created just now.
+        if let Ok(parent) = File::open(directory.join("..")) {
+            parent.sync_all()?;
+        }
+        let directory_file = File::open(directory)?;
+        let (jobs, receiver) = mpsc::channel();
+        std::thread::Builder::new()
+            .name("disk".into())
+            .spawn(move || run_jobs(&directory_file, receiver))?;
+        let state = State {
+            descriptors: BTreeMap::new(),
+            access_count: 0,
+            directory_version: 1,
+        };
+        Ok(Self {
+            directory: directory.to_owned(),
+            state: Mutex::new(state),
+            jobs,
+            _lock: lock,
+        })
+    }
+
+    /// Returns a descriptor for `name`, and sets its dirty flag to `is_dirty` if given.
+    fn get_file(&self, name: &str, is_dirty: Option<bool>) -> io::Result<Arc<File>> {
+        let state = &mut *self.state.lock();
+        state.access_count += 1;
+        if let Some(descriptor) = state.descriptors.get_mut(name) {
+            descriptor.last_access = state.access_count;
+            descriptor.is_dirty = is_dirty.unwrap_or(descriptor.is_dirty);
+            return Ok(descriptor.file.clone());
+        }
+        if state.descriptors.len() >= MAX_CACHED_DESCRIPTORS {
+            let clean = state
+                .descriptors
+                .values()
+                .filter(|descriptor| !descriptor.is_dirty);
+            let oldest_access = clean.map(|descriptor| descriptor.last_access).min();
+            state
+                .descriptors
+                .retain(|_, descriptor| Some(descriptor.last_access) != oldest_access);
+        }
+        let file = Arc::new(
+            OpenOptions::new()
+                .read(true)
+                .append(true)
+                .open(self.directory.join(name))?,
+        );
+        let descriptor = Descriptor {
+            file: file.clone(),
+            last_access: state.access_count,
+            is_dirty: is_dirty.unwrap_or(false),
+        };
+        state.descriptors.insert(name.to_owned(), descriptor);
+        Ok(file)
+    }
+
+    fn submit_job(&self, job: Job) {
+        self.jobs
+            .send(job)
+            .expect("the disk thread runs until the sender is dropped");
+    }
+}
+
+fn run_jobs(directory: &File, jobs: mpsc::Receiver<Job>) {
+    let mut synced_directory_version = 0;
+    for job in jobs {
+        match job {
+            Job::Close(file) => drop(file),
+            Job::Sync {
+                files,
+                directory_version,
+                on_complete,
+            } => on_complete(files.and_then(|files| {
+                files.iter().try_for_each(|file| file.sync_data())?;
+                if directory_version > synced_directory_version {
+                    directory.sync_all()?;
+                    synced_directory_version = directory_version;
+                }
+                Ok(())
+            })),
+        }
+    }
+}
+
+impl FileSystem for DiskFileSystem {
+    fn list_files(&self, prefix: &str) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.directory)? {
+            names.extend(entry?.file_name().into_string());
+        }
+        names.retain(|name| name.starts_with(prefix) && name != LOCK_FILE_NAME);
+        names.sort();
+        Ok(names)
+    }
+
+    fn create_file(&self, name: &str) -> io::Result<()> {
+        OpenOptions::new()
+            .write(true)
+            .create_new(true)
+            .mode(0o600)
+            .open(self.directory.join(name))?;
+        let mut state = self.state.lock();
+        state.descriptors.remove(name);
+        state.directory_version += 1;
+        Ok(())
+    }
+
+    fn append(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.get_file(name, Some(true))?.write_all(bytes)
+    }
+
+    fn read_at(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.get_file(name, None)?.read_exact_at(buffer, offset)
+    }
+
+    fn get_length(&self, name: &str) -> io::Result<u64> {
+        Ok(fs::metadata(self.directory.join(name))?.len())
+    }
+
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.directory.join(from), self.directory.join(to))?;
+        let mut state = self.state.lock();
+        state.directory_version += 1;
+        let renamed = state.descriptors.remove(from);
+        state.descriptors.remove(to);
+        state
+            .descriptors
+            .extend(renamed.map(|descriptor| (to.to_owned(), descriptor)));
+        Ok(())
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        let file = self.get_file(name, None)?;
+        fs::remove_file(self.directory.join(name))?;
+        let mut state = self.state.lock();
+        state.directory_version += 1;
+        state.descriptors.remove(name);
+        self.submit_job(Job::Close(file));
+        Ok(())
+    }
+
+    fn sync(&self, names: &[String], on_complete: SyncCallback) {
+        let files = names
+            .iter()
+            .map(|name| self.get_file(name, Some(false)))
+            .collect();
+        let directory_version = self.state.lock().directory_version;
+        self.submit_job(Job::Sync {
+            files,
+            directory_version,
+            on_complete,
+        });
+    }
+}

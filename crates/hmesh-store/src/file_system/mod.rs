@@ -1,0 +1,75 @@
+//! A flat directory of append-only files, on a real disk or in memory.
+
+mod disk;
+mod memory;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::sync::{Arc, OnceLock};
+
+pub use disk::DiskFileSystem;
+pub use memory::{MemoryFileSystem, Snapshot, UnsyncedWrites};
+
+/// Receives the result of [`FileSystem::sync`], possibly on another thread.
+pub type SyncCallback = Box<dyn FnOnce(io::Result<()>) + Send>;
+
+/// A flat directory of append-only files. No method waits for a write to reach the device.
+///
+/// A power loss may drop, truncate or damage any bytes, and undo any subset of the creations,
+/// renames and removals, that no successful [`sync`](Self::sync) covers.
+pub trait FileSystem: Send + Sync {
+    /// Returns the file names that start with `prefix`, sorted.
+    fn list_files(&self, prefix: &str) -> io::Result<Vec<String>>;
+
+    /// Creates the empty file `name`. Fails if it exists.
+    fn create_file(&self, name: &str) -> io::Result<()>;
+
+    /// Appends `bytes` to `name`. After an error, a prefix of `bytes` may have been appended.
+    fn append(&self, name: &str, bytes: &[u8]) -> io::Result<()>;
+
+    /// Fills `buffer` from `offset`. Fails with `UnexpectedEof` if the file is too short.
+    fn read_at(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+
+    /// Returns the length of `name` in bytes.
+    fn get_length(&self, name: &str) -> io::Result<u64>;
+
+    /// Atomically renames `from` to `to`, replacing `to` if it exists.
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()>;
+
+    /// Removes `name`.
+    fn remove_file(&self, name: &str) -> io::Result<()>;
+
+    /// Makes the current content of `names`, and all earlier directory changes, durable.
+    ///
+    /// Callbacks run in call order and never inside this call. After an error the unsynced bytes
+    /// of `names` may be lost even if they are still readable and a later sync succeeds: write
+    /// them to a new file.
+    fn sync(&self, names: &[String], on_complete: SyncCallback);
+
+    /// Like [`sync`](Self::sync), for callers that poll for the result.
+    fn start_sync(&self, names: &[String]) -> SyncHandle {
+        let result = Arc::new(OnceLock::new());
+        let handle = SyncHandle(result.clone());
+        self.sync(names, Box::new(move |outcome| drop(result.set(outcome))));
+        handle
+    }
+
+    /// Returns the whole content of `name`.
+    fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
+        let mut content = vec![0; self.get_length(name)? as usize];
+        self.read_at(name, 0, &mut content)?;
+        Ok(content)
+    }
+}
+
+/// The pending result of [`FileSystem::start_sync`].
+#[derive(Clone, Debug)]
+pub struct SyncHandle(Arc<OnceLock<io::Result<()>>>);
+
+impl SyncHandle {
+    /// Returns `None` while the sync is in progress.
+    pub fn get_result(&self) -> Option<&io::Result<()>> {
+        self.0.get()
+    }
+}

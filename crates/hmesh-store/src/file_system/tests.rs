@@ -1,0 +1,70 @@
+use std::io::ErrorKind;
+
+use super::*;
+
+fn write_file(file_system: &dyn FileSystem, name: &str, content: &[u8]) {
+    file_system.create_file(name).unwrap();
+    file_system.append(name, content).unwrap();
+}
+
+#[test]
+fn both_implementations_have_the_same_file_semantics() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = DiskFileSystem::open(directory.path()).unwrap();
+    for file_system in [&disk as &dyn FileSystem, &MemoryFileSystem::default()] {
+        write_file(file_system, "a-1", b"one");
+        write_file(file_system, "a-2", b"replaced");
+        write_file(file_system, "b", b"");
+        assert_eq!(
+            file_system.create_file("b").unwrap_err().kind(),
+            ErrorKind::AlreadyExists
+        );
+        file_system.rename_file("a-1", "a-2").unwrap();
+        file_system.append("a-2", b" two").unwrap();
+        assert_eq!(file_system.read_file("a-2").unwrap(), b"one two");
+        assert_eq!(file_system.list_files("a-").unwrap(), ["a-2"]);
+        let error = file_system.read_at("a-2", 5, &mut [0; 3]).unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::UnexpectedEof);
+        file_system.remove_file("a-2").unwrap();
+        assert_eq!(file_system.list_files("").unwrap(), ["b"]);
+    }
+}
+
+#[test]
+fn a_locked_directory_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let first = DiskFileSystem::open(directory.path()).unwrap();
+    let error = DiskFileSystem::open(directory.path()).err().unwrap();
+    assert!(error.to_string().contains("in use by another process"));
+    drop(first);
+    DiskFileSystem::open(directory.path()).unwrap();
+}
+
+#[test]
+fn a_power_loss_keeps_only_what_preceded_the_sync() {
+    let file_system = MemoryFileSystem::default();
+    write_file(&file_system, "synced", b"before");
+    let handle = file_system.start_sync(&["synced".into()]);
+    file_system.append("synced", b"after").unwrap();
+    write_file(&file_system, "unsynced", b"content");
+    file_system.complete_all_syncs();
+    assert!(handle.get_result().unwrap().is_ok());
+    file_system.lose_power(UnsyncedWrites::Drop);
+    assert_eq!(file_system.list_files("").unwrap(), ["synced"]);
+    assert_eq!(file_system.read_file("synced").unwrap(), b"before");
+}
+
+#[test]
+fn a_later_sync_does_not_recover_the_bytes_of_a_failed_sync() {
+    let file_system = MemoryFileSystem::default();
+    file_system.create_file("file").unwrap();
+    for is_failing in [true, false] {
+        file_system.set_sync_failing(is_failing);
+        file_system.append("file", b"ab").unwrap();
+        file_system.start_sync(&["file".into()]);
+        file_system.complete_all_syncs();
+    }
+    assert_eq!(file_system.read_file("file").unwrap(), b"abab");
+    file_system.lose_power(UnsyncedWrites::Drop);
+    assert_eq!(file_system.read_file("file").unwrap(), b"\0\0ab");
+}
