@@ -1,0 +1,20 @@
+//! A naive reference for which episodes exist, used to check the mesh's alerts.
+//!
+//! The oracle shares no code with the node. It evaluates the definitions directly, in floating
+//! point, from the whole history of what clients sent and what nodes acknowledged. The caller
+//! knows which rules its events match, so there is no parser or matcher here. Nested
+//! correlations are not modelled.
+//!
+//! Add every [`Delivery`] to a [`History`] and turn that into an [`Oracle`]. Each episode of
+//! [`Oracle::find_required_episodes`] needs an alert, and each alert must pass
+//! [`Oracle::check_alert`].
+
+mod evidence;
+mod oracle;
+mod rule;
+#[cfg(test)]
+mod tests;
+
+pub use evidence::Delivery;
+pub use oracle::{Alert, Episode, History, Oracle, RequiredEpisode, Violation};
+pub use rule::{Condition, Kind, Rule};
