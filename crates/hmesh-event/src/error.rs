@@ -1,0 +1,40 @@
+//! The reasons for which a line is rejected.
+
+use crate::{MAX_JSON_DEPTH, MAX_LINE_BYTES};
+
+/// Why a line yields no event.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum ParseError {
+    /// The line, of this many bytes, exceeds [`MAX_LINE_BYTES`].
+    #[error("line has {0} bytes, the limit is {MAX_LINE_BYTES}")]
+    LineTooLong(usize),
+    /// The line exceeds [`MAX_JSON_DEPTH`].
+    #[error("JSON is nested deeper than {MAX_JSON_DEPTH} levels")]
+    TooDeep,
+    /// The line starts as JSON but is not a valid JSON object.
+    #[error("invalid JSON at column {column}: expected {expected}")]
+    InvalidJson {
+        /// The position of the offending byte, from 1.
+        column: usize,
+        /// The token that the grammar requires there.
+        expected: &'static str,
+    },
+}
+
+/// Why an event's time is not accepted.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TimeError {
+    /// The event has no timestamp.
+    #[error("event has no timestamp")]
+    Missing,
+    /// The event's `@timestamp` has this value, which is no known timestamp format.
+    #[error("invalid timestamp {0:?}: expected RFC 3339 or Unix time")]
+    Invalid(String),
+    /// The event is this many milliseconds ahead of the clock.
+    #[error("timestamp is {:.1} h in the future, the limit is 24 h", *.0 as f64 / 3.6e6)]
+    TooFarAhead(i64),
+    /// The event is older than the retention period, given in milliseconds.
+    #[error("timestamp is older than the retention period of {:.1} days", *.0 as f64 / 8.64e7)]
+    TooOld(i64),
+}
