@@ -1,0 +1,164 @@
+//! The loaded form of a correlation rule.
+//!
+//! It is self-contained and serializable, because it travels inside verdicts. The invariants
+//! documented here hold for the result of loading; a deserialized value guarantees only
+//! [`MAX_NESTING_DEPTH`].
+
+use std::cell::Cell;
+
+use serde::{Deserialize, Deserializer, Serialize, de::Error as _};
+
+/// The longest chain of correlations that list each other, the outermost included.
+pub const MAX_NESTING_DEPTH: usize = 6;
+/// The most rules that one correlation may list, those of its nested correlations included.
+pub const MAX_LISTED_RULES: usize = 8192;
+/// The most `group-by` fields of one correlation.
+pub const MAX_GROUP_BY_FIELDS: usize = 8;
+/// The longest `timespan` or `half-life`: 366 days.
+pub const MAX_TIMESPAN_MS: i64 = 366 * 86_400_000;
+
+/// A correlation rule with every reference resolved.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Correlation {
+    /// The rule's `name`, else its `id`, else its `title`. Unique in a pack.
+    pub name: String,
+    /// The rule's `title`, else its name.
+    pub title: String,
+    /// The Sigma level in lower case; `medium` if the rule has none.
+    pub level: String,
+    /// Sigma tags, such as `attack.t1110`.
+    pub tags: Vec<String>,
+    /// The `type` of the correlation.
+    pub kind: CorrelationKind,
+    /// The listed rules in order. Never empty. Only `temporal_ordered` repeats a rule.
+    pub rules: Vec<ListedRule>,
+    /// The `group-by` names as written, which alerts print. May be empty.
+    pub group_by: Vec<String>,
+    /// `condition.field` as written. Present exactly for `value_count` and `value_sum`.
+    pub counted_field: Option<String>,
+    /// The length of the sliding window. Positive.
+    pub timespan_ms: i64,
+    /// Present and positive exactly for `risk_score`.
+    pub half_life_ms: Option<i64>,
+    /// The test on the score. For the temporal types it is `gte` the number of listed rules.
+    pub condition: Condition,
+    /// False if other correlations list this one and none of them has `generate: true`.
+    pub is_alerting: bool,
+}
+
+/// The `type` of a correlation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum CorrelationKind {
+    /// The sum of exponentially decayed weights.
+    RiskScore,
+    /// The number of events.
+    EventCount,
+    /// The number of distinct values of the counted field.
+    ValueCount,
+    /// The sum of the counted field.
+    ValueSum,
+    /// Every listed rule is matched.
+    Temporal,
+    /// Distinct events match the listed rules in order.
+    TemporalOrdered,
+}
+
+impl CorrelationKind {
+    /// Every supported type.
+    pub const ALL: [Self; 6] = [
+        Self::RiskScore,
+        Self::EventCount,
+        Self::ValueCount,
+        Self::ValueSum,
+        Self::Temporal,
+        Self::TemporalOrdered,
+    ];
+
+    /// Returns the name used in rule files.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::RiskScore => "risk_score",
+            Self::EventCount => "event_count",
+            Self::ValueCount => "value_count",
+            Self::ValueSum => "value_sum",
+            Self::Temporal => "temporal",
+            Self::TemporalOrdered => "temporal_ordered",
+        }
+    }
+}
+
+/// A monotone test on a score.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Condition {
+    /// Finite and not negative.
+    pub threshold: f64,
+    /// True for `gte`, false for `gt`.
+    pub is_inclusive: bool,
+}
+
+impl Condition {
+    /// Returns whether `score` meets the condition.
+    pub fn is_met(self, score: f64) -> bool {
+        score > self.threshold || (self.is_inclusive && score == self.threshold)
+    }
+}
+
+/// One element of a correlation's `rules`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ListedRule {
+    /// The name of the detection rule or nested correlation, even if it was listed by `id`.
+    pub name: String,
+    /// Positive and finite; 1 unless the type is `risk_score`.
+    pub weight: f64,
+    /// For each `group-by` name of the listing correlation, the field that supplies it, with
+    /// aliases resolved. For a nested correlation, each `name` is an element of its `group_by`.
+    pub group_by_fields: Vec<FieldName>,
+    /// The field that supplies the counted value, resolved like `group_by_fields`.
+    pub counted_field: Option<FieldName>,
+    /// The definition, if the listed rule is a correlation.
+    #[serde(deserialize_with = "deserialize_nested")]
+    pub nested: Option<Box<Correlation>>,
+}
+
+/// An event field as a rule names it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FieldName {
+    /// The name in the rule.
+    pub name: String,
+    /// The names to try, in order, if the event lacks `name`: its ECS equivalents under the
+    /// rule's `logsource`. Empty for rules written against ECS.
+    pub fallbacks: Vec<String>,
+}
+
+impl FieldName {
+    /// Returns the names to look up, in order. The first that the event has supplies the values.
+    pub fn candidates(&self) -> impl Iterator<Item = &str> {
+        std::iter::once(&self.name)
+            .chain(&self.fallbacks)
+            .map(String::as_str)
+    }
+}
+
+impl From<&str> for FieldName {
+    fn from(name: &str) -> Self {
+        Self {
+            name: name.to_owned(),
+            fallbacks: Vec::new(),
+        }
+    }
+}
+
+/// Bounds the recursion, which postcard does not, so that a peer cannot overflow the stack.
+fn deserialize_nested<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Box<Correlation>>, D::Error> {
+    thread_local!(static DEPTH: Cell<usize> = const { Cell::new(0) });
+    let depth = DEPTH.get();
+    if depth >= MAX_NESTING_DEPTH {
+        return Err(D::Error::custom("correlations are nested too deeply"));
+    }
+    DEPTH.set(depth + 1);
+    let result = Option::deserialize(deserializer);
+    DEPTH.set(depth);
+    result
+}

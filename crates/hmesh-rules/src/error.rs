@@ -1,0 +1,29 @@
+//! Errors and warnings that point at a line of a rule file.
+
+use std::fmt;
+
+/// Why a rule was refused, or what is suspicious about a rule that loaded.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+pub struct RuleError {
+    /// The path of the rule file.
+    pub path: String,
+    /// The line number, from 1; `None` if the file could not be read.
+    pub line: Option<usize>,
+    /// The name of the rule, if the file could be parsed far enough to know it.
+    pub rule: Option<String>,
+    /// The cause.
+    pub reason: String,
+}
+
+impl fmt::Display for RuleError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.path)?;
+        if let Some(line) = self.line {
+            write!(formatter, ":{line}")?;
+        }
+        if let Some(rule) = &self.rule {
+            write!(formatter, ": rule `{rule}`")?;
+        }
+        write!(formatter, ": {}", self.reason)
+    }
+}
