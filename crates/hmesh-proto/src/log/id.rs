@@ -1,0 +1,117 @@
+//! Names of logs and of positions in them.
+
+use std::ops::Range;
+
+use hmesh_correlate::Source;
+use hmesh_identity::{NodeId, SiteId};
+use serde::{Deserialize, Serialize};
+
+/// Entries per chunk. A live stream starts at a chunk boundary, so larger chunks delay the first
+/// live entry after an outage; smaller ones cost more signatures in a backlog.
+pub const CHUNK_ENTRIES: u64 = 64;
+
+/// The scope of control logs, which every node and console replicates.
+pub const FLEET_SCOPE: SiteId = SiteId(0);
+
+/// The content of a log. Streams are sent in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Stream {
+    /// Rule packs, revocations and retirements, written by an operator.
+    Control,
+    /// Verdicts that the origin decided.
+    Verdict,
+    /// Verdicts decided elsewhere that involve the log's site.
+    Notice,
+    /// Ranges of the site's evidence that the ring has finished evaluating.
+    Settlement,
+    /// Contributions that the origin acknowledged.
+    Evidence,
+    /// Contributions to keys that flood the origin; they queue behind `Evidence`.
+    Flood,
+    /// Contributions that thinning keeps on the origin's disk. Never sent.
+    Withheld,
+}
+
+impl Stream {
+    /// Every stream, indexed by its discriminant.
+    pub const ALL: [Stream; 7] = [
+        Stream::Control,
+        Stream::Verdict,
+        Stream::Notice,
+        Stream::Settlement,
+        Stream::Evidence,
+        Stream::Flood,
+        Stream::Withheld,
+    ];
+
+    /// Whether entries are published contributions.
+    pub fn is_evidence(self) -> bool {
+        matches!(self, Stream::Evidence | Stream::Flood)
+    }
+
+    /// Whether entries are verdicts.
+    pub fn is_verdict(self) -> bool {
+        matches!(self, Stream::Verdict | Stream::Notice)
+    }
+}
+
+/// The name of an append-only log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogId {
+    /// The site whose nodes and mirrors replicate the log, or [`FLEET_SCOPE`].
+    pub site: SiteId,
+    /// What the entries are.
+    pub stream: Stream,
+    /// The only writer.
+    pub origin: NodeId,
+    /// Random below 2^61 at every start, so an old or empty disk never reuses a sequence number.
+    #[serde(with = "postcard::fixint::le")]
+    pub epoch: u64,
+}
+
+impl LogId {
+    /// Epochs are below this, which leaves three bits for the stream in [`Source::log`].
+    pub const EPOCH_LIMIT: u64 = 1 << 61;
+}
+
+/// The position of one entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Position {
+    /// The log that holds the entry.
+    pub log: LogId,
+    /// The entry's index in the log, from 0.
+    pub sequence: u64,
+}
+
+impl From<Position> for Source {
+    fn from(Position { log, sequence }: Position) -> Self {
+        Source {
+            site: log.site.0,
+            node: log.origin.0,
+            log: log.epoch << 3 | log.stream as u64,
+            sequence,
+        }
+    }
+}
+
+impl From<Source> for Position {
+    fn from(source: Source) -> Self {
+        let stream_index = (source.log & 7) as usize;
+        let log = LogId {
+            site: SiteId(source.site),
+            stream: Stream::ALL[stream_index.min(Stream::ALL.len() - 1)],
+            origin: NodeId(source.node),
+            epoch: source.log >> 3,
+        };
+        Position {
+            log,
+            sequence: source.sequence,
+        }
+    }
+}
+
+/// Returns the sequence numbers of the chunk that contains `sequence`.
+pub fn get_chunk_range(sequence: u64) -> Range<u64> {
+    let start = sequence - sequence % CHUNK_ENTRIES;
+    start..start.saturating_add(CHUNK_ENTRIES)
+}
