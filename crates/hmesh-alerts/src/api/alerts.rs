@@ -1,0 +1,130 @@
+//! `/v1/alerts` and `/v1/quarantine`.
+
+use std::collections::BTreeMap;
+
+use axum::Json;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
+use futures_util::future::join_all;
+use hmesh_proto::LineKey;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+use tokio::time::{Instant, timeout_at};
+
+use super::{ApiError, ApiState, MAX_LIMIT, compute_deadline, resolve_limit};
+use crate::store::{StoredAlert, verdicts};
+
+const MAX_KEYS_PER_REQUEST: usize = 64;
+
+type AlertId = Result<Path<String>, PathRejection>;
+
+#[derive(Deserialize)]
+pub struct ListParameters {
+    #[serde(default)]
+    after: u64,
+    limit: Option<u64>,
+    wait: Option<f64>,
+}
+
+#[derive(Serialize)]
+pub struct AlertList {
+    store_id: String,
+    alerts: Vec<Box<RawValue>>,
+}
+
+pub async fn list_alerts(
+    State(ApiState { store, .. }): State<ApiState>,
+    parameters: Result<Query<ListParameters>, QueryRejection>,
+) -> Result<Json<AlertList>, ApiError> {
+    let Query(parameters) = parameters?;
+    let after = i64::try_from(parameters.after).unwrap_or(i64::MAX);
+    let limit = resolve_limit(parameters.limit, MAX_LIMIT);
+    let deadline = compute_deadline(parameters.wait)?;
+    let mut revision = store.watch_revision();
+    loop {
+        let alerts = store
+            .read(move |connection| verdicts::list_alerts(connection, after, limit))
+            .await?;
+        if !alerts.is_empty()
+            || Instant::now() >= deadline
+            || timeout_at(deadline, revision.changed()).await.is_err()
+        {
+            let store_id = store.store_id().to_owned();
+            return Ok(Json(AlertList { store_id, alerts }));
+        }
+    }
+}
+
+async fn find_by_id<T: Send + 'static>(
+    state: &ApiState,
+    id: AlertId,
+    find: fn(&rusqlite::Connection, &str) -> rusqlite::Result<Option<T>>,
+) -> Result<T, ApiError> {
+    let Path(id) = id?;
+    let not_found = ApiError::not_found(format!("no alert has id {id:?}"));
+    let found = state.store.read(move |connection| find(connection, &id));
+    found.await?.ok_or(not_found)
+}
+
+pub async fn get_alert(
+    State(state): State<ApiState>,
+    id: AlertId,
+) -> Result<Json<StoredAlert>, ApiError> {
+    find_by_id(&state, id, verdicts::find_alert).await.map(Json)
+}
+
+pub async fn get_proof(State(state): State<ApiState>, id: AlertId) -> Result<Vec<u8>, ApiError> {
+    find_by_id(&state, id, verdicts::find_proof).await
+}
+
+/// Asks all origins concurrently, and returns one item per item of the alert's `evidence`.
+pub async fn fetch_lines(
+    State(state): State<ApiState>,
+    id: AlertId,
+) -> Result<Json<Value>, ApiError> {
+    let stored = find_by_id(&state, id, verdicts::find_alert).await?;
+    let evidence = &stored.alert.evidence;
+    let mut indexes_by_origin = BTreeMap::<_, Vec<usize>>::new();
+    for (index, item) in evidence.iter().enumerate() {
+        indexes_by_origin
+            .entry((&item.site, &item.node))
+            .or_default()
+            .push(index);
+    }
+    let batches: Vec<&[usize]> = indexes_by_origin
+        .values()
+        .flat_map(|indexes| indexes.chunks(MAX_KEYS_PER_REQUEST))
+        .collect();
+    let answers = join_all(batches.iter().map(|indexes| {
+        let origin = &evidence[indexes[0]];
+        let keys = indexes.iter().map(|index| LineKey {
+            time_ms: evidence[*index].time.0,
+            fingerprint: evidence[*index].fingerprint,
+        });
+        state
+            .mesh
+            .fetch_lines(origin.site.clone(), origin.node.clone(), keys.collect())
+    }))
+    .await;
+    let mut lines = vec![json!({"status": "unreachable"}); evidence.len()];
+    for (indexes, answer) in batches.into_iter().zip(answers) {
+        for (index, line) in indexes.iter().zip(answer.unwrap_or_default()) {
+            lines[*index] = match line {
+                Some(line) => json!({"status": "found", "line": line}),
+                None => json!({"status": "not_kept"}),
+            };
+        }
+    }
+    Ok(Json(json!({"lines": lines})))
+}
+
+pub async fn list_quarantine(State(state): State<ApiState>) -> Result<Json<Value>, ApiError> {
+    let body = state.store.read(|connection| {
+        Ok(json!({
+            "quarantined_count": verdicts::count_quarantined(connection)?,
+            "verdicts": verdicts::list_quarantined(connection, MAX_LIMIT)?,
+        }))
+    });
+    Ok(Json(body.await?))
+}

@@ -1,0 +1,68 @@
+//! Synthetic verdicts for tests and benchmarks.
+
+use hmesh_identity::{NodeId, SiteId};
+use hmesh_proto::{
+    Alert, AlertEvidence, LogId, Position, Stream, Timestamp, VerdictOutcome, Window,
+};
+
+use crate::AlertStore;
+
+/// The timespan of the rule in [`build_alert`].
+pub const TIMESPAN_MS: i64 = 3_600_000;
+
+/// Returns the position `sequence` in a fixed verdict log.
+pub fn build_position(sequence: u64) -> Position {
+    let log = LogId {
+        site: SiteId(1),
+        stream: Stream::Verdict,
+        origin: NodeId(2),
+        epoch: 3,
+    };
+    Position { log, sequence }
+}
+
+/// Returns a verified alert for `user_name` in the hour `window_index` of Unix time.
+pub fn build_alert(user_name: &str, window_index: i64) -> Alert {
+    let start_ms = window_index * TIMESPAN_MS;
+    let evidence: Vec<_> = (["port-01", "vessel-01"].into_iter().zip(1..))
+        .map(|(site, number)| AlertEvidence {
+            node: format!("{site}-001"),
+            site: site.to_owned(),
+            rule: "login_failure".to_owned(),
+            time: Timestamp(start_ms + 1000 * i64::from(number)),
+            weight: 1.0,
+            fingerprint: number,
+        })
+        .collect();
+    let id = xxhash_rust::xxh3::xxh3_128_with_seed(user_name.as_bytes(), window_index as u64);
+    Alert {
+        id: format!("{id:032x}"),
+        rule: "login_count".to_owned(),
+        title: "Repeated login failures".to_owned(),
+        level: "high".to_owned(),
+        correlation_type: "event_count".to_owned(),
+        entity: [("user.name".to_owned(), user_name.to_owned())].into(),
+        window: Window {
+            start: Timestamp(start_ms),
+            end: Timestamp(start_ms + TIMESPAN_MS),
+        },
+        event_time: Timestamp(start_ms + 2000),
+        detected_at: Timestamp(start_ms + 2100),
+        detected_by: "port-01-002".to_owned(),
+        detected_in: "port-01".to_owned(),
+        score: 2.0,
+        threshold: 2.0,
+        sources: evidence.iter().map(|item| item.node.clone()).collect(),
+        evidence,
+        evidence_count: 2,
+        verified: true,
+        ..Alert::default()
+    }
+}
+
+/// Submits `alert` as the verdict at `log_sequence`. Its proof is that number in decimal.
+pub fn submit_alert(store: &AlertStore, log_sequence: u64, alert: Alert) {
+    let proof = log_sequence.to_string().into_bytes();
+    let outcome = VerdictOutcome::Accepted { alert, proof };
+    store.submit(build_position(log_sequence), Box::new(outcome));
+}
