@@ -27,3 +27,21 @@ impl fmt::Display for RuleError {
         write!(formatter, ": {}", self.reason)
     }
 }
+
+/// An error inside one file, before its path and rule name are attached.
+#[derive(Debug)]
+pub(crate) struct LineError {
+    pub line: usize,
+    pub reason: String,
+}
+
+impl LineError {
+    pub fn into_rule_error(self, path: &str, rule: Option<&str>) -> RuleError {
+        RuleError {
+            path: path.to_owned(),
+            line: Some(self.line),
+            rule: rule.map(str::to_owned),
+            reason: self.reason,
+        }
+    }
+}

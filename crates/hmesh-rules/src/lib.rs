@@ -1,11 +1,23 @@
 //! Sigma 2.1 loading and the compiled matcher.
+//!
+//! [`RulePack::compile`] parses YAML into one boolean expression per detection rule (`sigma`),
+//! adds its filters and its `logsource` routing, resolves the correlations, and compiles all
+//! expressions into one index (`matcher`).
 
 mod correlation;
+mod diagnostics;
 mod error;
+mod expression;
+mod logsource;
+mod matcher;
 mod pack;
+mod pattern;
+mod required_literals;
+mod sigma;
 mod source;
 
 pub use correlation::*;
 pub use error::RuleError;
+pub use matcher::MatchState;
 pub use pack::RulePack;
 pub use source::{RuleSource, get_default_sources, read_rule_directory};

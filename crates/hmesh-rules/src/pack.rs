@@ -1,18 +1,121 @@
 //! A compiled set of rules.
 
-use crate::{Correlation, RuleError, RuleSource};
+use std::collections::{BTreeMap, BTreeSet};
+
+use hmesh_event::Event;
+
+use crate::{
+    Correlation, MatchState, RuleError, RuleSource, diagnostics,
+    error::LineError,
+    expression::Expression,
+    matcher::Matcher,
+    sigma::{
+        correlation::load_correlations,
+        detection::parse_detection,
+        document::{Catalog, Document, DocumentKind},
+        yaml::parse_documents,
+    },
+};
+
+/// The most comparisons in a pack, with a filter counted once for each rule that it applies to.
+const MAX_PACK_ATOMS: usize = 2_000_000;
 
 /// Detection rules, filters and correlations, compiled together.
 #[derive(Debug, Default)]
 pub struct RulePack {
     detection_names: Vec<String>,
     correlations: Vec<Correlation>,
+    filter_count: usize,
+    warnings: Vec<RuleError>,
+    matcher: Matcher,
 }
 
 impl RulePack {
     /// Loads `sources`, and returns the first error if any rule is refused.
-    pub fn compile(_sources: &[RuleSource]) -> Result<Self, RuleError> {
-        Ok(Self::default())
+    pub fn compile(sources: &[RuleSource]) -> Result<Self, RuleError> {
+        Self::compile_with_all_errors(sources).map_err(|mut errors| errors.swap_remove(0))
+    }
+
+    /// Loads `sources`, and returns an error for every rule that is refused.
+    pub fn compile_with_all_errors(sources: &[RuleSource]) -> Result<Self, Vec<RuleError>> {
+        let mut errors = Vec::new();
+        let mut roots = Vec::new();
+        for RuleSource { path, text } in sources {
+            match parse_documents(text) {
+                Ok(nodes) => roots.extend(nodes.into_iter().map(|root| (path, root))),
+                Err(error) => errors.push(error.into_rule_error(path, None)),
+            }
+        }
+        let mut catalog = Catalog::default();
+        for (path, root) in &roots {
+            errors.extend(
+                Document::parse(path, root)
+                    .and_then(|document| catalog.insert(document))
+                    .err(),
+            );
+        }
+        let mut loader = DetectionLoader::default();
+        for (index, document) in catalog
+            .iter_kind(DocumentKind::Detection)
+            .chain(catalog.iter_kind(DocumentKind::Filter))
+        {
+            if let Err(error) = loader.load_document(&catalog, index) {
+                errors.push(document.locate_error(error));
+            }
+            if loader.atom_count > MAX_PACK_ATOMS {
+                return Err(errors);
+            }
+        }
+        let correlations = load_correlations(&catalog, &mut errors);
+        if !errors.is_empty() {
+            return Err(errors);
+        }
+        Ok(Self::assemble(&catalog, loader, correlations))
+    }
+
+    fn assemble(
+        catalog: &Catalog,
+        loader: DetectionLoader,
+        correlations: BTreeMap<usize, Correlation>,
+    ) -> Self {
+        let mut warnings = loader.warnings;
+        let mut listed_names = BTreeSet::new();
+        for (&index, correlation) in &correlations {
+            let document = &catalog.documents[index];
+            let warning = diagnostics::check_correlation(catalog, document, correlation);
+            warnings.extend(warning.map(|reason| document.build_error(reason)));
+            listed_names.extend(correlation.rules.iter().map(|rule| rule.name.as_str()));
+        }
+        let (mut detection_names, mut expressions) = (Vec::new(), Vec::new());
+        for (index, conjuncts) in loader.conjuncts {
+            let document = &catalog.documents[index];
+            let expression = Expression::all_of(conjuncts);
+            let warning = diagnostics::check_detection(document, &expression);
+            warnings.extend(warning.map(|reason| document.build_error(reason)));
+            if !listed_names.contains(document.name) {
+                warnings
+                    .push(document.build_error("raises no alert, because no correlation lists it"));
+            }
+            detection_names.push(document.name.to_owned());
+            expressions.push(match &document.route {
+                Some(route) => route.apply(expression),
+                None => expression,
+            });
+        }
+        warnings.sort();
+        Self {
+            detection_names,
+            correlations: correlations.into_values().collect(),
+            filter_count: catalog.iter_kind(DocumentKind::Filter).count(),
+            warnings,
+            matcher: Matcher::compile(&expressions),
+        }
+    }
+
+    /// Returns the detection rules that match `event` and whose filters keep it, as ascending
+    /// indexes into [`Self::detection_names`].
+    pub fn match_event<'a>(&self, event: &Event, state: &'a mut MatchState) -> &'a [usize] {
+        self.matcher.match_event(event, state)
     }
 
     /// Returns every correlation in file order, including those that raise no alerts.
@@ -20,8 +123,82 @@ impl RulePack {
         &self.correlations
     }
 
-    /// Returns the names of the detection rules. The matcher reports indexes into this list.
+    /// Returns the names of the detection rules in file order.
     pub fn detection_names(&self) -> &[String] {
         &self.detection_names
+    }
+
+    /// Returns the number of filters.
+    pub fn filter_count(&self) -> usize {
+        self.filter_count
+    }
+
+    /// Returns the problems of rules that loaded, such as a rule that can never match.
+    pub fn warnings(&self) -> &[RuleError] {
+        &self.warnings
+    }
+}
+
+/// Parses detection rules, and then the filters that restrict them.
+#[derive(Default)]
+struct DetectionLoader {
+    /// By document index: the rule's own condition, followed by those of its filters.
+    conjuncts: BTreeMap<usize, Vec<Expression>>,
+    atom_count: usize,
+    warnings: Vec<RuleError>,
+}
+
+impl DetectionLoader {
+    fn load_document(&mut self, catalog: &Catalog, index: usize) -> Result<(), LineError> {
+        let document = &catalog.documents[index];
+        let expression = parse_detection(document)?;
+        let mut targets = vec![index];
+        if document.kind == DocumentKind::Filter {
+            targets = find_filter_targets(catalog, document)?;
+            let warning = match targets[..] {
+                [] => Some("this filter applies to no rule, because none has its `logsource`"),
+                _ => diagnostics::check_filter(&expression),
+            };
+            self.warnings
+                .extend(warning.map(|reason| document.build_error(reason)));
+        }
+        self.atom_count += expression.collect_atoms().len() * targets.len();
+        if self.atom_count > MAX_PACK_ATOMS {
+            return Err(document
+                .section
+                .build_error(format!("the pack has over {MAX_PACK_ATOMS} comparisons")));
+        }
+        for target in targets {
+            self.conjuncts
+                .entry(target)
+                .or_default()
+                .push(expression.clone());
+        }
+        Ok(())
+    }
+}
+
+/// Returns the rules that `filter` lists, or for `rules: any` all rules with its `logsource`.
+fn find_filter_targets(catalog: &Catalog, filter: &Document) -> Result<Vec<usize>, LineError> {
+    let rules = filter.section.require("rules")?;
+    if filter
+        .section
+        .get_text_list("rules")?
+        .iter()
+        .all(|reference| reference == "any")
+    {
+        let detections = catalog.iter_kind(DocumentKind::Detection);
+        return Ok(detections
+            .filter(|(_, rule)| filter.logsource.includes(&rule.logsource))
+            .map(|(index, _)| index)
+            .collect());
+    }
+    let targets = catalog.resolve_rule_list(filter.section)?;
+    let mut documents = targets.iter().map(|&index| &catalog.documents[index]);
+    match documents.find(|document| document.kind != DocumentKind::Detection) {
+        Some(Document { name, .. }) => Err(rules.build_error(format!(
+            "a filter applies to detection rules, but `{name}` is a correlation"
+        ))),
+        None => Ok(targets),
     }
 }

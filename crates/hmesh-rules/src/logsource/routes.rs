@@ -1,0 +1,270 @@
+//! The known log sources: how to recognize their events, and their field names.
+
+use super::{FieldTable, Route, match_field, require_field};
+use crate::expression::Expression;
+
+/// The values of `event.dataset` that the built-in parsers write.
+pub(super) const KNOWN_DATASETS: &[&str] = &[
+    "sshd",
+    "pam",
+    "sudo",
+    "iptables",
+    "pfsense",
+    "cisco.asa",
+    "fortigate",
+    "cef",
+    "bind",
+    "dnsmasq",
+    "web.*",
+    "zeek.*",
+    "suricata.*",
+    "windows.*",
+];
+
+const SYSMON_CHANNEL: &str = "Microsoft-Windows-Sysmon/Operational";
+const POWERSHELL_CHANNELS: &[&str] = &[
+    "Microsoft-Windows-PowerShell/Operational",
+    "PowerShellCore/Operational",
+];
+
+const NETWORK_FIELDS: FieldTable = &[
+    ("src_ip", "source.ip"),
+    ("dst_ip", "destination.ip"),
+    ("dest_ip", "destination.ip"),
+    ("src_port", "source.port"),
+    ("dst_port", "destination.port"),
+    ("dest_port", "destination.port"),
+    ("SourceIp", "source.ip"),
+    ("SourcePort", "source.port"),
+    ("DestinationIp", "destination.ip"),
+    ("DestinationPort", "destination.port"),
+    ("DestinationHostname", "destination.domain"),
+    ("Protocol", "network.transport"),
+];
+
+const HOST_FIELDS: FieldTable = &[
+    ("User", "user.name"),
+    ("username", "user.name"),
+    ("Computer", "winlog.computer_name"),
+    ("Computer", "host.name"),
+    ("ComputerName", "winlog.computer_name"),
+    ("ComputerName", "host.name"),
+    ("hostname", "host.name"),
+];
+
+const FIREWALL_FIELDS: FieldTable = &[("action", "event.action")];
+
+const DNS_FIELDS: FieldTable = &[
+    ("query", "dns.question.name"),
+    ("QueryName", "dns.question.name"),
+    ("record_type", "dns.question.type"),
+    ("parent_domain", "dns.question.registered_domain"),
+    ("answer", "dns.answers.data"),
+    ("rcode", "dns.response_code"),
+];
+
+const WEB_FIELDS: FieldTable = &[
+    ("c-ip", "source.ip"),
+    ("ClientIP", "source.ip"),
+    ("c-uri", "url.original"),
+    ("cs-uri", "url.original"),
+    ("c-uri-stem", "url.path"),
+    ("cs-uri-stem", "url.path"),
+    ("c-uri-query", "url.query"),
+    ("cs-uri-query", "url.query"),
+    ("c-uri-extension", "url.extension"),
+    ("cs-method", "http.request.method"),
+    ("cs-host", "url.domain"),
+    ("r-dns", "url.domain"),
+    ("c-useragent", "user_agent.original"),
+    ("cs-user-agent", "user_agent.original"),
+    ("cs-referer", "http.request.referrer"),
+    ("cs-referrer", "http.request.referrer"),
+    ("cs-username", "user.name"),
+    ("cs-version", "http.version"),
+    ("cs-bytes", "http.request.body.bytes"),
+    ("sc-bytes", "http.response.body.bytes"),
+    ("sc-status", "http.response.status_code"),
+];
+
+const ZEEK_FIELDS: FieldTable = &[
+    ("id.orig_h", "source.ip"),
+    ("id.orig_p", "source.port"),
+    ("id.resp_h", "destination.ip"),
+    ("id.resp_p", "destination.port"),
+    ("proto", "network.transport"),
+    ("qtype_name", "dns.question.type"),
+    ("rcode_name", "dns.response_code"),
+];
+
+const PROCESS_FIELDS: FieldTable = &[
+    ("Image", "process.executable"),
+    ("CommandLine", "process.command_line"),
+    ("CurrentDirectory", "process.working_directory"),
+    ("ProcessId", "process.pid"),
+    ("ParentImage", "process.parent.executable"),
+    ("ParentCommandLine", "process.parent.command_line"),
+    ("TargetFilename", "file.path"),
+];
+
+const WINDOWS_FIELDS: FieldTable = &[
+    ("EventID", "event.code"),
+    ("EventID", "winlog.event_id"),
+    ("Channel", "winlog.channel"),
+    ("Provider_Name", "winlog.provider_name"),
+    ("Provider_Name", "event.provider"),
+    ("IpAddress", "source.ip"),
+    ("IpPort", "source.port"),
+    ("TargetUserName", "user.target.name"),
+    ("TargetUserName", "user.name"),
+    ("Image", "winlog.event_data.NewProcessName"),
+    ("ParentImage", "winlog.event_data.ParentProcessName"),
+];
+
+/// Returns the route of a `logsource`, whose absent attributes are empty.
+pub(super) fn find_route(product: &str, category: &str, service: &str) -> Option<Route> {
+    let match_dataset = |patterns: &[&str]| match_field("event.dataset", patterns);
+    let route_program = |datasets, programs| Route {
+        discriminators: &["process.name"],
+        ..build_route(
+            [
+                match_dataset(datasets),
+                match_field("process.name", programs),
+            ],
+            &[],
+        )
+    };
+    let route_native = |datasets: &[&str], field_tables: &[FieldTable]| Route {
+        native_prefix: Some(""),
+        ..build_route([match_dataset(datasets)], field_tables)
+    };
+    Some(match (product, category, service) {
+        ("windows", ..) => build_windows_route(category, service),
+        ("zeek" | "suricata", ..) => {
+            let log_name = if service.is_empty() { "*" } else { service };
+            route_native(
+                &[&format!("{product}.{log_name}")],
+                &[ZEEK_FIELDS, DNS_FIELDS, WEB_FIELDS],
+            )
+        }
+        ("fortigate" | "fortinet" | "fortios", ..) => {
+            route_native(&["fortigate", "fortinet*"], &[])
+        }
+        ("cef", ..) => route_native(&["cef", "cef.log"], &[]),
+        ("cisco", _, "asa") => build_route(
+            [match_dataset(&["cisco.asa", "cisco_asa.log"])],
+            &[FIREWALL_FIELDS],
+        ),
+        ("pfsense" | "opnsense", _, "" | "filterlog") => {
+            build_route([match_dataset(&["pfsense*"])], &[FIREWALL_FIELDS])
+        }
+        (_, _, "iptables" | "ufw") => {
+            build_route([match_dataset(&["iptables*"])], &[FIREWALL_FIELDS])
+        }
+        (_, _, "sshd") => route_program(&["sshd"][..], &["sshd*"][..]),
+        (_, _, "sudo") => route_program(&["sudo"], &["sudo"]),
+        ("linux", _, "auth") => build_route(
+            [
+                match_dataset(&["sshd", "pam", "sudo", "system.auth"]),
+                match_field("event.category", &["authentication"]),
+            ],
+            &[],
+        ),
+        (_, "firewall", _) => build_route(
+            [match_field("observer.type", &["firewall"])],
+            &[FIREWALL_FIELDS],
+        ),
+        (_, "dns" | "dns_query", _) | (_, _, "dns") => build_route(
+            [
+                match_dataset(&["bind", "dnsmasq"]),
+                match_field("network.protocol", &["dns"]),
+                require_field("dns.question.name"),
+            ],
+            &[DNS_FIELDS],
+        ),
+        (_, "webserver" | "proxy", _) | (_, _, "apache" | "nginx") | ("apache" | "nginx", ..) => {
+            build_route(
+                [
+                    match_dataset(&["web.*"]),
+                    match_field("event.category", &["web"]),
+                    require_field("url.original"),
+                    require_field("url.path"),
+                ],
+                &[WEB_FIELDS],
+            )
+        }
+        (_, "process_creation", _) => build_route(
+            [match_field("event.category", &["process"])],
+            &[PROCESS_FIELDS],
+        ),
+        _ => return None,
+    })
+}
+
+/// Builds the route of events for which any of `selectors` holds.
+fn build_route(
+    selectors: impl IntoIterator<Item = Expression>,
+    field_tables: &[FieldTable],
+) -> Route {
+    Route {
+        selector: Expression::any_of(selectors),
+        discriminators: &[],
+        field_tables: [field_tables, &[NETWORK_FIELDS, HOST_FIELDS]].concat(),
+        native_prefix: None,
+    }
+}
+
+fn build_windows_route(category: &str, service: &str) -> Route {
+    let select_sysmon = |event_ids| select_windows_events(&[SYSMON_CHANNEL], event_ids);
+    let selector = match (category, service) {
+        ("process_creation", _) => Expression::any_of([
+            select_sysmon(&["1"][..]),
+            select_windows_events(&["Security"], &["4688"]),
+        ]),
+        ("file_change", _) => select_sysmon(&["2"]),
+        ("network_connection", _) => select_sysmon(&["3"]),
+        ("process_termination", _) => select_sysmon(&["5"]),
+        ("driver_load", _) => select_sysmon(&["6"]),
+        ("image_load", _) => select_sysmon(&["7"]),
+        ("create_remote_thread", _) => select_sysmon(&["8"]),
+        ("raw_access_thread", _) => select_sysmon(&["9"]),
+        ("process_access", _) => select_sysmon(&["10"]),
+        ("file_event", _) => select_sysmon(&["11"]),
+        ("registry_add" | "registry_delete", _) => select_sysmon(&["12"]),
+        ("registry_set", _) => select_sysmon(&["13"]),
+        ("registry_rename", _) => select_sysmon(&["14"]),
+        ("registry_event", _) => select_sysmon(&["12", "13", "14"]),
+        ("create_stream_hash", _) => select_sysmon(&["15"]),
+        ("pipe_created", _) => select_sysmon(&["17", "18"]),
+        ("wmi_event", _) => select_sysmon(&["19", "20", "21"]),
+        ("dns_query", _) => select_sysmon(&["22"]),
+        ("file_delete", _) => select_sysmon(&["23", "26"]),
+        ("ps_module", _) => select_windows_events(POWERSHELL_CHANNELS, &["4103"]),
+        ("ps_script", _) => select_windows_events(POWERSHELL_CHANNELS, &["4104"]),
+        (_, "security" | "system" | "application") => select_windows_events(&[service], &["*"]),
+        (_, "sysmon") => select_sysmon(&["*"]),
+        (_, "powershell") => select_windows_events(POWERSHELL_CHANNELS, &["*"]),
+        (_, "powershell-classic") => select_windows_events(&["Windows PowerShell"], &["*"]),
+        (_, "taskscheduler") => select_windows_events(&["*-TaskScheduler/Operational"], &["*"]),
+        (_, "windefend") => select_windows_events(&["*-Windows Defender/Operational"], &["*"]),
+        _ => select_windows_events(&["*"], &["*"]),
+    };
+    Route {
+        discriminators: &["Channel", "EventID"],
+        native_prefix: Some("winlog.event_data."),
+        ..build_route([selector], &[WINDOWS_FIELDS, PROCESS_FIELDS, DNS_FIELDS])
+    }
+}
+
+/// Some shippers omit the channel. Other known formats have an `event.code` too.
+fn select_windows_events(channels: &[&str], event_ids: &[&str]) -> Expression {
+    let is_other_format = Expression::all_of([
+        match_field("event.dataset", KNOWN_DATASETS),
+        !match_field("event.dataset", &["windows.*"]),
+    ]);
+    let lacks_channel = Expression::all_of([!require_field("Channel"), !is_other_format]);
+    Expression::all_of([
+        match_field("EventID", event_ids),
+        Expression::any_of([match_field("Channel", channels), lacks_channel]),
+    ])
+}

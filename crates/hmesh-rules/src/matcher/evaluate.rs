@@ -1,0 +1,279 @@
+//! Runs a [`Matcher`] on one event.
+
+use hmesh_event::{Event, Field, ValueKind};
+use jiff::{Timestamp, fmt::temporal::Pieces, tz::Offset};
+
+use super::{CompiledAtom, Matcher, Operation};
+use crate::{
+    expression::{Position, Predicate, TimePart, parse_number},
+    pattern::fold_text,
+};
+
+/// Ends a list in `ValueLists::next_values`.
+const END_OF_LIST: usize = usize::MAX;
+
+/// Scratch memory for matching. Keep one per thread; it can be reused with any pack.
+#[derive(Debug, Default)]
+pub struct MatchState {
+    values: ValueLists,
+    results: Results,
+}
+
+/// The values of the current event, as one linked list per name index.
+#[derive(Debug, Default)]
+struct ValueLists {
+    /// Counts events. An entry here or in `Results` is valid only if it carries the current
+    /// generation, so nothing has to be cleared between events.
+    generation: u64,
+    /// By name index: a generation and an index into the event's fields.
+    heads: Vec<(u64, usize)>,
+    /// By index into the event's fields: the next value with the same name.
+    next_values: Vec<usize>,
+    present_names: Vec<usize>,
+}
+
+#[derive(Debug, Default)]
+struct Results {
+    /// By field index: the generation in which its literals were scanned.
+    scanned_fields: Vec<u64>,
+    /// By atom index: twice the generation of its evaluation, plus 1 if it held.
+    atoms: Vec<u64>,
+    /// The triggered rules, and in the end those that matched.
+    rules: Vec<usize>,
+    fold_buffer: String,
+}
+
+impl Matcher {
+    pub fn match_event<'a>(&self, event: &Event, state: &'a mut MatchState) -> &'a [usize] {
+        let MatchState { values, results } = state;
+        values.load_event(self, event);
+        grow_vector(&mut results.scanned_fields, self.fields.len());
+        grow_vector(&mut results.atoms, self.atoms.len());
+        results.rules.clear();
+        results.rules.extend(self.untriggered_rules.iter().copied());
+
+        let context = Context {
+            matcher: self,
+            event,
+            values,
+        };
+        for &name_index in &values.present_names {
+            for &field_index in &self.trigger_fields[name_index] {
+                context.scan_field(field_index, results);
+            }
+        }
+        if let Some(field_index) = self.keyword_trigger_field {
+            context.scan_field(field_index, results);
+        }
+        // Every field with triggers is scanned or absent, so evaluation triggers no further rule.
+        let mut rules = std::mem::take(&mut results.rules);
+        rules.sort_unstable();
+        rules.dedup();
+        rules.retain(|&index| context.evaluate_operation(&self.rules[index], results));
+        results.rules = rules;
+        &results.rules
+    }
+}
+
+#[inline]
+fn grow_vector<T: Clone + Default>(vector: &mut Vec<T>, length: usize) {
+    if vector.len() < length {
+        vector.resize(length, T::default());
+    }
+}
+
+impl ValueLists {
+    fn load_event(&mut self, matcher: &Matcher, event: &Event) {
+        self.generation += 1;
+        self.present_names.clear();
+        grow_vector(&mut self.heads, matcher.trigger_fields.len());
+        grow_vector(&mut self.next_values, event.fields().len());
+        for (index, Field { name, .. }) in event.fields().enumerate() {
+            if matcher.name_filter.may_contain(name)
+                && let Some(&name_index) = matcher.name_indexes.get(name)
+            {
+                let (generation, previous) =
+                    std::mem::replace(&mut self.heads[name_index], (self.generation, index));
+                self.next_values[index] = if generation == self.generation {
+                    previous
+                } else {
+                    self.present_names.push(name_index);
+                    END_OF_LIST
+                };
+            }
+        }
+    }
+}
+
+struct Context<'a> {
+    matcher: &'a Matcher,
+    event: &'a Event<'a>,
+    values: &'a ValueLists,
+}
+
+impl<'a> Context<'a> {
+    /// Returns the event's entries for a field, nulls included, in no particular order.
+    #[inline]
+    fn get_entries(&self, field_index: usize) -> impl Iterator<Item = Field<'a>> {
+        let name_indexes = &self.matcher.fields[field_index].name_indexes;
+        let is_keyword = name_indexes.is_empty();
+        let mut heads = name_indexes
+            .iter()
+            .map(|&name_index| self.values.heads[name_index]);
+        let mut index = match heads.find(|(generation, _)| *generation == self.values.generation) {
+            Some((_, index)) => index,
+            None if is_keyword => 0,
+            None => END_OF_LIST,
+        };
+        let field_count = self.event.fields().len();
+        std::iter::from_fn(move || {
+            let entry = (index < field_count).then(|| self.event.get_field(index))?;
+            index = if is_keyword {
+                index + 1
+            } else {
+                self.values.next_values[index]
+            };
+            Some(entry)
+        })
+    }
+
+    #[inline]
+    fn get_values(&self, field_index: usize) -> impl Iterator<Item = &'a str> {
+        self.get_entries(field_index)
+            .filter(|entry| entry.kind != ValueKind::Null)
+            .map(|entry| entry.value)
+    }
+
+    #[inline]
+    fn encode_result(&self, holds: bool) -> u64 {
+        self.values.generation * 2 + u64::from(holds)
+    }
+
+    /// Records the literal atoms of a field that hold, and the rules that they trigger.
+    fn scan_field(&self, field_index: usize, results: &mut Results) {
+        results.scanned_fields[field_index] = self.values.generation;
+        let literals = &self.matcher.fields[field_index].literals;
+        let holds = self.encode_result(true);
+        for value in self.get_values(field_index) {
+            literals.scan_value(value, &mut results.fold_buffer, |atom_indexes| {
+                for &atom_index in atom_indexes {
+                    if std::mem::replace(&mut results.atoms[atom_index], holds) != holds {
+                        results.rules.extend(
+                            self.matcher.atoms[atom_index]
+                                .triggered_rules
+                                .iter()
+                                .copied(),
+                        );
+                    }
+                }
+            });
+        }
+    }
+
+    fn evaluate_operation(&self, operation: &Operation, results: &mut Results) -> bool {
+        match *operation {
+            Operation::And(ref operands) => operands
+                .iter()
+                .all(|operand| self.evaluate_operation(operand, results)),
+            Operation::Or(ref operands) => operands
+                .iter()
+                .any(|operand| self.evaluate_operation(operand, results)),
+            Operation::Not(ref operand) => !self.evaluate_operation(operand, results),
+            Operation::Literal {
+                atom_index,
+                field_index,
+            } => {
+                if results.scanned_fields[field_index] != self.values.generation {
+                    self.scan_field(field_index, results);
+                }
+                results.atoms[atom_index] == self.encode_result(true)
+            }
+            Operation::Predicate { atom_index } => {
+                if results.atoms[atom_index] < self.encode_result(false) {
+                    results.atoms[atom_index] = self
+                        .encode_result(self.evaluate_predicate(&self.matcher.atoms[atom_index]));
+                }
+                results.atoms[atom_index] == self.encode_result(true)
+            }
+        }
+    }
+
+    #[inline(never)]
+    fn evaluate_predicate(&self, atom: &CompiledAtom) -> bool {
+        let mut values = self.get_values(atom.field_index);
+        match &*atom.predicate {
+            Predicate::AnyLiteral(_) => unreachable!("literals compile to Operation::Literal"),
+            Predicate::Wildcard { pattern, is_cased } => {
+                values.any(|value| pattern.matches(value, *is_cased))
+            }
+            Predicate::Regex(regex) => values.any(|value| regex.0.is_match(value)),
+            Predicate::Null => values.next().is_none(),
+            Predicate::Exists => {
+                let has_prefix = |prefix: &String| {
+                    self.event
+                        .fields()
+                        .any(|field| field.name.starts_with(prefix))
+                };
+                self.get_entries(atom.field_index).next().is_some()
+                    || atom.object_prefixes.iter().any(has_prefix)
+            }
+            Predicate::Compare {
+                time_part,
+                orderings,
+                bound_bits,
+            } => values
+                .filter_map(|value| match time_part {
+                    Some(time_part) => extract_time_part(value, *time_part),
+                    None => parse_number(value),
+                })
+                .filter_map(|number| number.partial_cmp(&f64::from_bits(*bound_bits)))
+                .any(|ordering| orderings.contains(&ordering)),
+            Predicate::FieldReference {
+                position, is_cased, ..
+            } => values.any(|value| {
+                self.get_values(atom.other_field_index)
+                    .any(|other| contains_at(value, other, *position, *is_cased))
+            }),
+        }
+    }
+}
+
+fn contains_at(value: &str, text: &str, position: Position, is_cased: bool) -> bool {
+    if !is_cased {
+        return contains_at(
+            fold_text(value, &mut String::new()),
+            fold_text(text, &mut String::new()),
+            position,
+            true,
+        );
+    }
+    match position {
+        Position::Whole => value == text,
+        Position::Prefix => value.starts_with(text),
+        Position::Suffix => value.ends_with(text),
+        Position::Anywhere => value.contains(text),
+    }
+}
+
+/// Reads an ISO 8601 timestamp in its own zone, or Unix seconds or milliseconds in UTC.
+fn extract_time_part(value: &str, time_part: TimePart) -> Option<f64> {
+    let time = match parse_number(value) {
+        Some(number) => {
+            let timestamp = Timestamp::from_second(number as i64)
+                .or_else(|_| Timestamp::from_millisecond(number as i64));
+            Offset::UTC.to_datetime(timestamp.ok()?)
+        }
+        None => {
+            let pieces = Pieces::parse(value).ok()?;
+            pieces.date().to_datetime(pieces.time().unwrap_or_default())
+        }
+    };
+    Some(match time_part {
+        TimePart::Minute => time.minute().into(),
+        TimePart::Hour => time.hour().into(),
+        TimePart::Day => time.day().into(),
+        TimePart::Week => time.date().iso_week_date().week().into(),
+        TimePart::Month => time.month().into(),
+        TimePart::Year => time.year().into(),
+    })
+}

@@ -1,0 +1,440 @@
+//! The `correlation` section: parsing, validation, and the resolution of listed rules.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{
+    document::{Catalog, Document, DocumentKind},
+    yaml::{Node, Value},
+};
+use crate::{
+    Condition, Correlation, CorrelationKind, FieldName, ListedRule, MAX_GROUP_BY_FIELDS,
+    MAX_LISTED_RULES, MAX_NESTING_DEPTH, MAX_TIMESPAN_MS, RuleError, error::LineError,
+};
+
+const KEYS: [&str; 9] = [
+    "type",
+    "rules",
+    "group-by",
+    "timespan",
+    "condition",
+    "aliases",
+    "generate",
+    "weights",
+    "half-life",
+];
+const NOT_MONOTONE: &str = "is not monotone: missing evidence could make it true, and a node may hold only part of the evidence";
+
+/// Loads every correlation of `catalog` that is valid, keyed by document index.
+pub(crate) fn load_correlations(
+    catalog: &Catalog,
+    errors: &mut Vec<RuleError>,
+) -> BTreeMap<usize, Correlation> {
+    let mut definitions = BTreeMap::new();
+    for (index, document) in catalog.iter_kind(DocumentKind::Correlation) {
+        match parse_definition(catalog, document) {
+            Ok(definition) => drop(definitions.insert(index, definition)),
+            Err(error) => errors.push(document.locate_error(error)),
+        }
+    }
+    let mut is_generated = BTreeMap::<usize, bool>::new();
+    for definition in definitions.values() {
+        for &index in &definition.listed_indexes {
+            *is_generated.entry(index).or_default() |= definition.generates;
+        }
+    }
+    for (index, definition) in &mut definitions {
+        definition.correlation.is_alerting = is_generated.get(index).copied().unwrap_or(true);
+    }
+    let mut correlations = BTreeMap::new();
+    for &index in definitions.keys() {
+        match inline_nested(&definitions, index, &[], &mut 0) {
+            Ok(correlation) => drop(correlations.insert(index, correlation)),
+            Err(reason) => errors.push(catalog.documents[index].build_error(reason)),
+        }
+    }
+    correlations
+}
+
+/// A correlation whose nested correlations are not inlined yet.
+struct Definition {
+    correlation: Correlation,
+    /// The document index of each element of `correlation.rules`.
+    listed_indexes: Vec<usize>,
+    generates: bool,
+}
+
+fn inline_nested(
+    definitions: &BTreeMap<usize, Definition>,
+    index: usize,
+    ancestors: &[usize],
+    rule_count: &mut usize,
+) -> Result<Correlation, String> {
+    let Definition {
+        correlation,
+        listed_indexes,
+        ..
+    } = &definitions[&index];
+    *rule_count += listed_indexes.len();
+    if ancestors.contains(&index) {
+        return Err(format!(
+            "`rules` has a cycle: `{}` lists itself",
+            correlation.name
+        ));
+    } else if ancestors.len() >= MAX_NESTING_DEPTH {
+        return Err(format!(
+            "correlations are nested over {MAX_NESTING_DEPTH} levels deep"
+        ));
+    } else if *rule_count > MAX_LISTED_RULES {
+        return Err(format!(
+            "over {MAX_LISTED_RULES} rules are listed, nested ones included"
+        ));
+    }
+    let ancestors = [ancestors, &[index]].concat();
+    let mut correlation = correlation.clone();
+    for (rule, listed_index) in correlation.rules.iter_mut().zip(listed_indexes) {
+        if definitions.contains_key(listed_index) {
+            rule.nested = Some(Box::new(inline_nested(
+                definitions,
+                *listed_index,
+                &ancestors,
+                rule_count,
+            )?));
+        }
+    }
+    Ok(correlation)
+}
+
+fn parse_definition(catalog: &Catalog, document: &Document) -> Result<Definition, LineError> {
+    let Document {
+        root,
+        section,
+        name,
+        ..
+    } = *document;
+    let kind = parse_kind(section.require("type")?)?;
+    check_keys(section, kind)?;
+    let is_temporal = matches!(
+        kind,
+        CorrelationKind::Temporal | CorrelationKind::TemporalOrdered
+    );
+    // The condition comes first, because no other edit makes a non-monotone rule load.
+    let threshold = (!is_temporal)
+        .then(|| parse_threshold(section.require("condition")?))
+        .transpose()?;
+    let counted_field = parse_counted_field(section, kind)?;
+    let group_by = parse_group_by(section)?;
+    let timespan_ms = parse_duration(section, "timespan")?;
+    let half_life_ms = (kind == CorrelationKind::RiskScore)
+        .then(|| parse_duration(section, "half-life"))
+        .transpose()?;
+
+    let mut listed_indexes = catalog.resolve_rule_list(section)?;
+    if kind != CorrelationKind::TemporalOrdered {
+        let mut seen = BTreeSet::new();
+        listed_indexes.retain(|&index| seen.insert(index));
+    }
+    if listed_indexes.is_empty() {
+        return Err(section.build_error("`rules` must list at least one rule"));
+    }
+    let condition = match threshold {
+        Some(condition) => condition,
+        None => parse_temporal_condition(catalog, section, &listed_indexes)?,
+    };
+    let mut correlation = Correlation {
+        name: name.to_owned(),
+        title: root.get_text("title")?.unwrap_or(name).to_owned(),
+        level: parse_level(root)?,
+        tags: root.get_text_list("tags")?,
+        kind,
+        rules: Vec::new(),
+        group_by,
+        counted_field,
+        timespan_ms,
+        half_life_ms,
+        condition,
+        is_alerting: true,
+    };
+    correlation.rules = parse_listed_rules(catalog, section, &correlation, &listed_indexes)?;
+    let mut generates = false;
+    for node in [root, section]
+        .iter()
+        .filter_map(|node| node.get("generate"))
+    {
+        generates |= node.as_boolean("generate")?;
+    }
+    Ok(Definition {
+        correlation,
+        listed_indexes,
+        generates,
+    })
+}
+
+fn parse_kind(node: &Node) -> Result<CorrelationKind, LineError> {
+    let text = node.as_text("type")?;
+    if matches!(text, "value_avg" | "value_percentile" | "value_median") {
+        return Err(node.build_error(format!("type `{text}` {NOT_MONOTONE}")));
+    }
+    CorrelationKind::ALL
+        .into_iter()
+        .find(|kind| kind.as_str() == text)
+        .ok_or_else(|| {
+            let names = CorrelationKind::ALL.map(CorrelationKind::as_str).join(", ");
+            node.build_error(format!("unknown type `{text}`; expected one of {names}"))
+        })
+}
+
+/// A misspelled `group-by` would otherwise merge all entities without notice.
+fn check_keys(section: &Node, kind: CorrelationKind) -> Result<(), LineError> {
+    for (key, node) in section.as_mapping("correlation")? {
+        if !KEYS.contains(&key.as_str()) {
+            return Err(node.build_error(format!(
+                "unknown key `{key}`; expected one of {}",
+                KEYS.join(", ")
+            )));
+        } else if kind != CorrelationKind::RiskScore && (key == "weights" || key == "half-life") {
+            return Err(node.build_error(format!("`{key}` applies only to type `risk_score`")));
+        }
+    }
+    Ok(())
+}
+
+fn parse_level(root: &Node) -> Result<String, LineError> {
+    const LEVELS: [&str; 5] = ["informational", "low", "medium", "high", "critical"];
+    let level = root.get_text("level")?.unwrap_or("medium").to_lowercase();
+    if !LEVELS.contains(&level.as_str()) {
+        let reason = format!(
+            "unknown level `{level}`; expected one of {}",
+            LEVELS.join(", ")
+        );
+        return Err(root.require("level")?.build_error(reason));
+    }
+    Ok(level)
+}
+
+fn parse_group_by(section: &Node) -> Result<Vec<String>, LineError> {
+    let mut names = section.get_text_list("group-by")?;
+    let mut seen = BTreeSet::new();
+    names.retain(|name| seen.insert(name.clone()));
+    if names.len() > MAX_GROUP_BY_FIELDS {
+        let reason = format!(
+            "`group-by` has {} fields; the limit is {MAX_GROUP_BY_FIELDS}",
+            names.len()
+        );
+        return Err(section.require("group-by")?.build_error(reason));
+    }
+    Ok(names)
+}
+
+fn parse_duration(section: &Node, key: &str) -> Result<i64, LineError> {
+    const UNITS_MS: [(&str, i64); 6] = [
+        ("ms", 1),
+        ("s", 1000),
+        ("m", 60_000),
+        ("h", 3_600_000),
+        ("d", 86_400_000),
+        ("w", 604_800_000),
+    ];
+    let node = section.require(key)?;
+    let text = node.as_text(key)?;
+    UNITS_MS
+        .iter()
+        .find_map(|(unit, unit_ms)| text.strip_suffix(unit)?.parse::<i64>().ok()?.checked_mul(*unit_ms))
+        .filter(|duration_ms| (1..=MAX_TIMESPAN_MS).contains(duration_ms))
+        .ok_or_else(|| {
+            node.build_error(format!("`{key}` must be a positive integer followed by s, m, h, d or w, at most 366d, not `{text}`"))
+        })
+}
+
+fn parse_threshold(condition: &Node) -> Result<Condition, LineError> {
+    let mut conditions = Vec::new();
+    for (key, node) in condition.as_mapping("condition")? {
+        match key.as_str() {
+            "field" => {}
+            "gt" | "gte" => {
+                let threshold = node.as_number(key)?;
+                if threshold < 0.0 {
+                    return Err(node
+                        .build_error(format!("`{key}` must not be negative, but is {threshold}")));
+                }
+                conditions.push(Condition {
+                    threshold,
+                    is_inclusive: key == "gte",
+                });
+            }
+            "lt" | "lte" | "eq" | "neq" => {
+                return Err(node.build_error(format!(
+                    "condition `{key}` {NOT_MONOTONE}; use `gt` or `gte`"
+                )));
+            }
+            _ => return Err(node.build_error(format!("unknown key `{key}` in `condition`"))),
+        }
+    }
+    match conditions[..] {
+        [condition] => Ok(condition),
+        _ => Err(condition.build_error("`condition` must have exactly one of `gt` and `gte`")),
+    }
+}
+
+fn parse_counted_field(section: &Node, kind: CorrelationKind) -> Result<Option<String>, LineError> {
+    if !matches!(
+        kind,
+        CorrelationKind::ValueCount | CorrelationKind::ValueSum
+    ) {
+        return match section
+            .get("condition")
+            .and_then(|condition| condition.get("field"))
+        {
+            Some(node) => {
+                Err(node.build_error("`field` applies only to `value_count` and `value_sum`"))
+            }
+            None => Ok(None),
+        };
+    }
+    let condition = section.require("condition")?;
+    match condition.get_list("field") {
+        [field] => Ok(Some(field.as_text("field")?.to_owned())),
+        _ => Err(condition.build_error(format!(
+            "`{}` needs exactly one `field` in `condition`",
+            kind.as_str()
+        ))),
+    }
+}
+
+/// Accepts a `condition` only if it restates that every listed rule has to match.
+fn parse_temporal_condition(
+    catalog: &Catalog,
+    section: &Node,
+    listed_indexes: &[usize],
+) -> Result<Condition, LineError> {
+    let threshold = listed_indexes.len() as f64;
+    if let Some(node) = section.get("condition") {
+        let requires_all = if let Value::Scalar { text, .. } = &node.value {
+            let text = text.replace(['(', ')'], " ");
+            let words: BTreeSet<_> = text
+                .split_whitespace()
+                .filter(|word| *word != "and")
+                .collect();
+            if words.contains("not") {
+                return Err(node.build_error(format!("`not` in the condition {NOT_MONOTONE}")));
+            }
+            let indexes = words
+                .iter()
+                .map(|word| catalog.resolve_reference(word, node));
+            !words.contains("or")
+                && indexes.collect::<Result<BTreeSet<_>, _>>()?
+                    == listed_indexes.iter().copied().collect()
+        } else {
+            let condition = parse_threshold(node)?;
+            condition.is_met(threshold) && !condition.is_met(threshold - 1.0)
+        };
+        if !requires_all {
+            return Err(node.build_error(format!(
+                "a temporal correlation requires all {threshold} listed rules, but `condition` states something else"
+            )));
+        }
+    }
+    Ok(Condition {
+        threshold,
+        is_inclusive: true,
+    })
+}
+
+fn parse_listed_rules(
+    catalog: &Catalog,
+    section: &Node,
+    correlation: &Correlation,
+    listed_indexes: &[usize],
+) -> Result<Vec<ListedRule>, LineError> {
+    let listed_set: BTreeSet<_> = listed_indexes.iter().collect();
+    let resolve_listed =
+        |reference: &str, node: &Node| match catalog.resolve_reference(reference, node)? {
+            index if listed_set.contains(&index) => Ok(index),
+            _ => Err(node.build_error(format!("`{reference}` is not listed in `rules`"))),
+        };
+    let get_entries = |key| {
+        section
+            .get(key)
+            .map_or(Ok(&[][..]), |node| node.as_mapping(key))
+    };
+
+    let mut weights = BTreeMap::new();
+    for (reference, node) in get_entries("weights")? {
+        let weight = node.as_number(&format!("weights.{reference}"))?;
+        if weight <= 0.0 {
+            return Err(node.build_error(format!(
+                "the weight of `{reference}` must be positive, not {weight}"
+            )));
+        }
+        weights.insert(resolve_listed(reference, node)?, weight);
+    }
+    let mut aliases = BTreeMap::new();
+    for (alias, mapping) in get_entries("aliases")? {
+        for (reference, node) in mapping.as_mapping(alias)? {
+            aliases.insert(
+                (alias.as_str(), resolve_listed(reference, node)?),
+                node.as_text(reference)?,
+            );
+        }
+    }
+
+    let parse_listed_rule = |&index: &usize| {
+        let listed = &catalog.documents[index];
+        let resolve_alias = |name: &String| {
+            resolve_field(
+                section,
+                listed,
+                aliases
+                    .get(&(name.as_str(), index))
+                    .copied()
+                    .unwrap_or(name),
+            )
+        };
+        let weight = match weights.get(&index) {
+            Some(&weight) => weight,
+            None if correlation.kind != CorrelationKind::RiskScore => 1.0,
+            None => {
+                return Err(section
+                    .require("weights")?
+                    .build_error(format!("`weights` lacks `{}`", listed.name)));
+            }
+        };
+        Ok(ListedRule {
+            name: listed.name.to_owned(),
+            weight,
+            group_by_fields: correlation
+                .group_by
+                .iter()
+                .map(resolve_alias)
+                .collect::<Result<_, _>>()?,
+            counted_field: correlation
+                .counted_field
+                .as_ref()
+                .map(resolve_alias)
+                .transpose()?,
+            nested: None,
+        })
+    };
+    listed_indexes.iter().map(parse_listed_rule).collect()
+}
+
+/// Returns the field that `name` denotes in the matches of the rule `listed`.
+fn resolve_field(section: &Node, listed: &Document, name: &str) -> Result<FieldName, LineError> {
+    if listed.kind == DocumentKind::Detection {
+        return Ok(listed
+            .route
+            .as_ref()
+            .map_or_else(|| name.into(), |route| route.map_entity_field(name)));
+    }
+    let mut inner_names = listed
+        .section
+        .get_list("group-by")
+        .iter()
+        .flat_map(|node| node.as_text("group-by"));
+    if !inner_names.any(|inner_name| inner_name == name) {
+        return Err(section.build_error(format!(
+            "the `group-by` of the nested correlation `{}` lacks `{name}`",
+            listed.name
+        )));
+    }
+    Ok(name.into())
+}

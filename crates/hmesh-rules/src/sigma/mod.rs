@@ -1,0 +1,8 @@
+//! The Sigma file format.
+
+mod condition;
+pub(crate) mod correlation;
+pub(crate) mod detection;
+pub(crate) mod document;
+mod modifiers;
+pub(crate) mod yaml;
