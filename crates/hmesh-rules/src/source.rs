@@ -62,5 +62,22 @@ pub fn read_rule_directory(directory: &Path) -> Result<Vec<RuleSource>, RuleErro
 
 /// Returns the files of the built-in rule pack.
 pub fn get_default_sources() -> Vec<RuleSource> {
-    Vec::new()
+    [
+        (
+            "authentication.yml",
+            include_str!("../default-pack/authentication.yml"),
+        ),
+        (
+            "correlations.yml",
+            include_str!("../default-pack/correlations.yml"),
+        ),
+        ("filters.yml", include_str!("../default-pack/filters.yml")),
+        ("network.yml", include_str!("../default-pack/network.yml")),
+        ("web.yml", include_str!("../default-pack/web.yml")),
+    ]
+    .map(|(path, text)| RuleSource {
+        path: path.into(),
+        text: text.into(),
+    })
+    .into()
 }

@@ -1,0 +1,162 @@
+//! Correlation rules.
+
+use hmesh_rules::{Condition, Correlation, CorrelationKind, MAX_NESTING_DEPTH};
+
+use crate::{assert_refused, compile_text, format_rule};
+
+/// Returns the detection rules `a` and `b`, and a correlation `outer` whose section is on line 8.
+fn format_pack(section: &str) -> String {
+    let [a, b] = ["a", "b"].map(|name| format_rule(name, "[x]"));
+    format!("{a}{b}name: outer\ncorrelation: {{timespan: 1h, {section}}}\n")
+}
+
+/// Returns a pack in which the correlation `level{n}` is `n` levels deep.
+fn format_chain(depth: usize) -> String {
+    let levels = (1..=depth).map(|level| format!("name: level{level}\ncorrelation: {{type: temporal, rules: level{}, timespan: 1m}}\n---\n", level - 1));
+    format_rule("level0", "[x]") + &levels.collect::<String>()
+}
+
+#[test]
+fn risk_score_resolves_weights_and_aliases() {
+    let pack = compile_text(&format_pack(
+        "type: risk_score, rules: [b, a, b], weights: {a: 15, b: 2.5}, half-life: 15m, condition: {gt: 99}, \
+         group-by: [address], aliases: {address: {a: source.ip, b: client.ip}}",
+    ))
+    .unwrap();
+    let correlation = &pack.correlations()[0];
+    let rules: Vec<_> = correlation
+        .rules
+        .iter()
+        .map(|rule| (&*rule.name, rule.weight, &*rule.group_by_fields[0].name))
+        .collect();
+    assert_eq!(rules, [("b", 2.5, "client.ip"), ("a", 15.0, "source.ip")]);
+    assert_eq!(correlation.kind, CorrelationKind::RiskScore);
+    assert_eq!(
+        (correlation.timespan_ms, correlation.half_life_ms),
+        (3_600_000, Some(900_000))
+    );
+    assert_eq!(
+        correlation.condition,
+        Condition {
+            threshold: 99.0,
+            is_inclusive: false
+        }
+    );
+}
+
+#[test]
+fn temporal_rules_require_every_listed_rule() {
+    for (section, expected_threshold) in [
+        ("type: temporal_ordered, rules: [a, b, a]", 3.0),
+        ("type: temporal, rules: [a, b, a]", 2.0),
+        ("type: temporal, rules: [a, b], condition: {gte: 2}", 2.0),
+        ("type: temporal, rules: [a, b], condition: a and b", 2.0),
+    ] {
+        let pack = compile_text(&format_pack(section)).unwrap();
+        assert_eq!(
+            pack.correlations()[0].condition.threshold,
+            expected_threshold
+        );
+    }
+}
+
+#[test]
+fn nested_rule_alerts_only_with_generate_at_either_level() {
+    for (inside, top_level, expected) in [
+        ("", "", false),
+        (", generate: true", "", true),
+        ("", "generate: true\n", true),
+    ] {
+        let text = format_pack(&format!(
+            "type: temporal, rules: [inner, b], group-by: u{inside}"
+        )) + top_level
+            + "---\nname: inner\ncorrelation: {type: event_count, rules: a, group-by: [h, u], timespan: 1m, condition: {gte: 3}}";
+        let pack = compile_text(&text).unwrap();
+        let [outer, inner] = pack.correlations() else {
+            panic!("expected two correlations")
+        };
+        assert_eq!((outer.is_alerting, inner.is_alerting), (true, expected));
+        assert_eq!(outer.rules[0].nested.as_deref(), Some(inner));
+        assert_refused(
+            &text.replace("[h, u]", "[h]"),
+            8,
+            "nested correlation `inner` lacks `u`",
+        );
+    }
+}
+
+#[test]
+fn invalid_correlations_are_refused() {
+    for operator in ["lt", "lte", "eq", "neq"] {
+        let section = format!("type: event_count, rules: a, condition: {{gte: 1, {operator}: 5}}");
+        assert_refused(
+            &format_pack(&section),
+            8,
+            &format!("`{operator}` is not monotone"),
+        );
+    }
+    let risk = "type: risk_score, rules: [a, b], condition: {gte: 1}";
+    for (section, reason) in [
+        ("type: value_avg", "`value_avg` is not monotone"),
+        (
+            "type: value_percentile",
+            "`value_percentile` is not monotone",
+        ),
+        (
+            "type: temporal, rules: [a, b], condition: a and not b",
+            "not monotone",
+        ),
+        (
+            "type: temporal, rules: [a, b], condition: a or b",
+            "requires all 2",
+        ),
+        (
+            "type: temporal, rules: [a, b], condition: {gte: 1}",
+            "requires all 2",
+        ),
+        ("type: temporal, rules: [c]", "unknown rule `c`"),
+        ("type: temporal, rules: []", "at least one rule"),
+        ("type: temporal, rules: outer", "cycle"),
+        (
+            "type: temporal, rules: a, group_by: x",
+            "unknown key `group_by`",
+        ),
+        (
+            "type: value_sum, rules: a, condition: {gt: 1}",
+            "exactly one `field`",
+        ),
+        (
+            &format!("{risk}, weights: {{a: 1, b: 1}}"),
+            "`half-life` is missing",
+        ),
+        (&format!("{risk}, half-life: 0m"), "positive integer"),
+        (
+            &format!("{risk}, half-life: 1m, weights: {{a: 1}}"),
+            "`weights` lacks `b`",
+        ),
+        (
+            &format!("{risk}, half-life: 1m, weights: {{a: 1, b: -1}}"),
+            "must be positive",
+        ),
+    ] {
+        assert_refused(&format_pack(section), 8, reason);
+    }
+}
+
+#[test]
+fn loading_and_deserialization_have_the_same_depth_limit() {
+    assert_refused(
+        &format_chain(MAX_NESTING_DEPTH + 1),
+        3 * MAX_NESTING_DEPTH + 5,
+        "nested over",
+    );
+    let pack = compile_text(&format_chain(MAX_NESTING_DEPTH)).unwrap();
+    let deepest = pack.correlations().last().unwrap();
+    let round_trip = |correlation: &Correlation| {
+        postcard::from_bytes::<Correlation>(&postcard::to_stdvec(correlation).unwrap())
+    };
+    assert_eq!(round_trip(deepest).as_ref(), Ok(deepest));
+    let mut too_deep = deepest.clone();
+    too_deep.rules[0].nested = Some(Box::new(deepest.clone()));
+    assert!(round_trip(&too_deep).is_err());
+}

@@ -1,0 +1,59 @@
+//! Tests of rule loading and matching through the public API.
+
+mod correlations;
+mod detections;
+mod loading;
+mod routing;
+
+use hmesh_event::Parser;
+use hmesh_rules::{MatchState, RuleError, RulePack, RuleSource};
+
+fn compile_text(text: &str) -> Result<RulePack, RuleError> {
+    RulePack::compile(&[RuleSource {
+        path: "test.yml".into(),
+        text: text.into(),
+    }])
+}
+
+/// Returns a detection rule of three lines, including the document separator.
+fn format_rule(name: &str, selection: &str) -> String {
+    format!("name: {name}\ndetection: {{selection: {selection}, condition: selection}}\n---\n")
+}
+
+fn match_line<'a>(pack: &'a RulePack, line: &str) -> Vec<&'a str> {
+    let mut parser = Parser::default();
+    let event = parser
+        .parse_line(line.as_bytes(), 1_800_000_000_000)
+        .unwrap()
+        .unwrap();
+    let mut state = MatchState::default();
+    let indexes = pack.match_event(&event, &mut state);
+    indexes
+        .iter()
+        .map(|&index| pack.detection_names()[index].as_str())
+        .collect()
+}
+
+#[track_caller]
+fn assert_matches(rules: &str, matching_lines: &[&str], other_lines: &[&str]) {
+    let pack = compile_text(rules).unwrap();
+    for (lines, expected_count) in [(matching_lines, 1), (other_lines, 0)] {
+        for line in lines {
+            assert_eq!(
+                match_line(&pack, line).len(),
+                expected_count,
+                "{line} against {rules}"
+            );
+        }
+    }
+}
+
+#[track_caller]
+fn assert_refused(text: &str, expected_line: usize, expected_reason: &str) {
+    let error = compile_text(text).map(drop).expect_err(expected_reason);
+    assert!(
+        error.reason.contains(expected_reason),
+        "expected `{expected_reason}` in {error}"
+    );
+    assert_eq!(error.line, Some(expected_line), "{error}");
+}
