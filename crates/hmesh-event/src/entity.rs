@@ -48,3 +48,19 @@ pub fn canonicalize_value<'a>(field_name: &str, value: &'a str) -> CanonicalValu
         value.to_lowercase().into()
     })
 }
+
+/// Returns whether `value` is what a log writes in place of a missing or hidden value.
+#[inline]
+pub(crate) fn is_placeholder(value: &str) -> bool {
+    matches!(
+        value,
+        "-" | "?" | "N/A" | "n/a" | "(null)" | "(empty)" | "(unknown)" | "<unknown>"
+    ) || value.bytes().all(|byte| byte == b'*')
+}
+
+/// Returns whether `value` can name the same thing on two hosts.
+pub(crate) fn is_entity(value: &str) -> bool {
+    let is_local = parse_ip_address(value)
+        .is_some_and(|address| address.is_loopback() || address.is_unspecified());
+    !is_local && !is_placeholder(value) && value != "localhost"
+}

@@ -1,17 +1,28 @@
 //! The reasons for which a line is rejected.
 
-use crate::{MAX_JSON_DEPTH, MAX_LINE_BYTES};
+use crate::{MAX_FIELD_NAME_BYTES, MAX_JSON_DEPTH, MAX_LINE_BYTES};
 
 /// Why a line yields no event.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 pub enum ParseError {
-    /// The line, of this many bytes, exceeds [`MAX_LINE_BYTES`].
-    #[error("line has {0} bytes, the limit is {MAX_LINE_BYTES}")]
-    LineTooLong(usize),
+    /// The line exceeds [`MAX_LINE_BYTES`].
+    #[error("line is longer than the limit of {MAX_LINE_BYTES} bytes")]
+    LineTooLong,
     /// The line exceeds [`MAX_JSON_DEPTH`].
     #[error("JSON is nested deeper than {MAX_JSON_DEPTH} levels")]
     TooDeep,
+    /// The line exceeds [`MAX_FIELD_NAME_BYTES`].
+    #[error("flattened field names exceed the limit of {MAX_FIELD_NAME_BYTES} bytes")]
+    FieldNamesTooLong,
+    /// The line has a UTF-16 byte order mark, or a zero in every other byte.
+    #[error("text is encoded as UTF-16, expected UTF-8")]
+    Utf16,
+    /// The line is a Zeek row, but no earlier header of the stream describes its columns.
+    #[error(
+        "Zeek row has no matching #fields header earlier in the same file, connection or request"
+    )]
+    MissingZeekHeader,
     /// The line starts as JSON but is not a valid JSON object.
     #[error("invalid JSON at column {column}: expected {expected}")]
     InvalidJson {

@@ -6,8 +6,8 @@ use serde_json::{Map, Value};
 
 use crate::{
     MAX_FUTURE_MS, TimeError,
-    identity::{self, OccurrenceCounter},
-    record::Record,
+    entity::is_entity,
+    identity::{self, Content, OccurrenceCounter},
 };
 
 /// The JSON type of a field's value.
@@ -32,6 +32,8 @@ pub struct Field<'a> {
     pub value: &'a str,
     /// The value's JSON type.
     pub kind: ValueKind,
+    /// A hash of the array indexes that lead to the value.
+    pub(crate) array_path: u32,
 }
 
 /// A log record as a flat list of fields with dotted ECS names.
@@ -41,7 +43,10 @@ pub struct Event<'a> {
     pub time_ms: Option<i64>,
     /// How many events the line stands for: 5 for `message repeated 5 times`, and usually 1.
     pub repeat_count: u32,
-    pub(crate) record: &'a Record,
+    pub(crate) line: &'a str,
+    pub(crate) fields: &'a [Field<'a>],
+    pub(crate) content: Content<'a>,
+    pub(crate) is_ecs: bool,
     pub(crate) occurrence_counter: Option<&'a RefCell<OccurrenceCounter>>,
     pub(crate) occurrence: OnceCell<u32>,
 }
@@ -50,20 +55,19 @@ impl<'a> Event<'a> {
     /// The original line, without its line ending, and with invalid UTF-8 replaced.
     #[inline]
     pub fn line(&self) -> &'a str {
-        &self.record.line
+        self.line
     }
 
     /// All fields, in input order.
     #[inline]
     pub fn fields(&self) -> impl ExactSizeIterator<Item = Field<'a>> + Clone + use<'a> {
-        let record = self.record;
-        (0..record.get_field_count()).map(move |index| record.get_field(index))
+        self.fields.iter().copied()
     }
 
     /// Returns the element of [`Self::fields`] at `index`, which must be in range.
     #[inline]
     pub fn get_field(&self, index: usize) -> Field<'a> {
-        self.record.get_field(index)
+        self.fields[index]
     }
 
     /// Returns the first non-null value of the field `name`.
@@ -80,6 +84,12 @@ impl<'a> Event<'a> {
             .map(|field| field.value)
     }
 
+    /// Returns whether a `group-by` value of this event is an entity. Every value of an ECS document
+    /// is. In other formats, placeholders and loopback addresses are not, though rules can match them.
+    pub fn is_entity(&self, value: &str) -> bool {
+        self.is_ecs || is_entity(value)
+    }
+
     /// Returns `event.id`, unless it is missing or empty.
     pub fn get_event_id(&self) -> Option<&'a str> {
         self.get("event.id").filter(|id| !id.is_empty())
@@ -89,12 +99,19 @@ impl<'a> Event<'a> {
     /// `event.id`, `host.name` and the time, or else the content, and the occurrence number if the
     /// parser counts equal lines. Only lines for which this is called are counted.
     pub fn get_identities(&self) -> impl ExactSizeIterator<Item = u64> + Clone + use<> {
-        let occurrence = *self.occurrence.get_or_init(|| {
-            self.occurrence_counter
-                .map_or(0, |counter| counter.borrow_mut().count_line(self.line()))
-        });
+        let occurrence = self.get_occurrence();
         let hash = identity::hash_event(self);
         (0..self.repeat_count).map(move |index| identity::derive_identity(hash, occurrence, index))
+    }
+
+    /// Counts this line once, and returns how many equal lines preceded it.
+    pub(crate) fn get_occurrence(&self) -> u32 {
+        let Some(counter) = self.occurrence_counter else {
+            return 0;
+        };
+        *self
+            .occurrence
+            .get_or_init(|| counter.borrow_mut().count_line(self.line))
     }
 
     /// Returns the event's time if it is at most 24 h after `now_ms` and at most `retention_ms`

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::Event;
+use crate::{Event, Field, ValueKind};
 
 /// Distinct lines in one generation of an [`OccurrenceCounter`].
 const GENERATION_LINE_COUNT: usize = 1 << 15;
@@ -32,24 +32,43 @@ impl OccurrenceCounter {
     }
 }
 
+/// What identifies an event that has no `event.id`.
+#[derive(Clone, Copy)]
+pub(crate) enum Content<'a> {
+    /// The fields, in any order.
+    Fields,
+    /// The original log line, and the host that an envelope names if the line itself names none.
+    Line { line: &'a str, host: &'a str },
+}
+
 /// Hashes what makes `event` the same event wherever it is sent.
 pub(crate) fn hash_event(event: &Event<'_>) -> u64 {
     if let Some(id) = event.get_event_id() {
         let seed = xxh3_64_with_seed(id.as_bytes(), event.time_ms.unwrap_or(0) as u64);
         return xxh3_64_with_seed(event.get("host.name").unwrap_or("").as_bytes(), seed);
     }
-    if !event.record.is_json {
-        return xxh3_64(event.line().as_bytes());
+    match event.content {
+        Content::Line { line, host } => {
+            xxh3_64_with_seed(host.as_bytes(), xxh3_64(line.as_bytes()))
+        }
+        // A sum does not depend on key order.
+        Content::Fields => event.fields().map(hash_field).fold(0, u64::wrapping_add),
     }
-    // A sum of field hashes does not depend on key order.
-    event
-        .fields()
-        .enumerate()
-        .fold(0u64, |sum, (index, field)| {
-            let seed = u64::from(event.record.get_array_path(index)) << 8 | field.kind as u64;
-            let seed = xxh3_64_with_seed(field.name.as_bytes(), seed);
-            sum.wrapping_add(xxh3_64_with_seed(field.value.as_bytes(), seed))
-        })
+}
+
+fn hash_field(field: Field<'_>) -> u64 {
+    let seed = xxh3_64_with_seed(
+        field.name.as_bytes(),
+        u64::from(field.array_path) << 8 | field.kind as u64,
+    );
+    // A relay may write 1.0 as 1. Above 2^53, different integers share one f64.
+    if field.kind == ValueKind::Number
+        && let Ok(number) = field.value.parse::<f64>()
+        && number.abs() < (1u64 << 53) as f64
+    {
+        return xxh3_64_with_seed(&number.to_le_bytes(), seed);
+    }
+    xxh3_64_with_seed(field.value.as_bytes(), seed)
 }
 
 /// Derives the identity of one repeat of one occurrence of the event with `event_hash`.

@@ -1,51 +1,255 @@
-//! Flattens a JSON object to dotted fields.
+//! Validates a JSON object and flattens it to dotted fields, in one pass.
+//!
+//! Values borrow from the line. Only nested names and strings with escapes are copied, into the
+//! arena. journal/log-parsing.md compares this with the JSON libraries.
 
-use serde_json::Value;
+use bumpalo::collections::String as ArenaString;
 
-use crate::{MAX_JSON_DEPTH, ParseError, ValueKind, record::Record};
+use crate::{
+    Field, MAX_FIELD_NAME_BYTES, MAX_JSON_DEPTH, ParseError, ValueKind, record::Record,
+    text::find_string_delimiter,
+};
 
-pub(crate) fn parse_object(line: &str, record: &mut Record) -> Result<(), ParseError> {
-    let value = serde_json::from_str(line).map_err(|error| ParseError::InvalidJson {
-        column: error.column(),
-        expected: "a JSON object",
-    })?;
-    flatten_value("", &value, 0, 0, record)
+/// Appends the fields of the JSON object `text`, which starts with `{`, to `record`.
+pub(crate) fn flatten_object<'a>(text: &'a str, record: &mut Record<'a>) -> Result<(), ParseError> {
+    let mut scanner = Scanner {
+        text,
+        record,
+        name_byte_count: 0,
+        error: ParseError::TooDeep,
+    };
+    scanner.scan_document().ok_or(scanner.error)
 }
 
-fn flatten_value(
-    name: &str,
-    value: &Value,
-    depth: usize,
-    path: u32,
-    record: &mut Record,
-) -> Result<(), ParseError> {
-    match value {
-        _ if depth > MAX_JSON_DEPTH => return Err(ParseError::TooDeep),
-        Value::Null => record.push(name, "", ValueKind::Null, path),
-        Value::Bool(_) => record.push(name, &value.to_string(), ValueKind::Boolean, path),
-        Value::Number(_) => record.push(name, &value.to_string(), ValueKind::Number, path),
-        Value::String(text) => record.push(name, text, ValueKind::String, path),
-        Value::Array(items) => {
-            for (item, index) in items.iter().zip(0u32..) {
-                flatten_value(
-                    name,
-                    item,
-                    depth + 1,
-                    path.wrapping_mul(0x9e37_79b1).wrapping_add(index),
-                    record,
-                )?;
+/// Each `scan_*` method takes the index of a token and returns the index after it, or stores
+/// `error` and returns `None`.
+struct Scanner<'a, 'r> {
+    text: &'a str,
+    record: &'r mut Record<'a>,
+    name_byte_count: usize,
+    error: ParseError,
+}
+
+impl<'a> Scanner<'a, '_> {
+    #[cold]
+    fn report_error<T>(&mut self, error: ParseError) -> Option<T> {
+        self.error = error;
+        None
+    }
+
+    #[cold]
+    fn report_syntax<T>(&mut self, index: usize, expected: &'static str) -> Option<T> {
+        self.report_error(ParseError::InvalidJson {
+            column: index + 1,
+            expected,
+        })
+    }
+
+    #[inline(always)]
+    fn get_byte(&self, index: usize) -> u8 {
+        self.text.as_bytes().get(index).copied().unwrap_or(0)
+    }
+
+    /// Returns the first byte of the next token, and its index.
+    #[inline(always)]
+    fn find_token(&self, mut index: usize) -> (u8, usize) {
+        loop {
+            let byte = self.get_byte(index);
+            if byte > b' ' || !matches!(byte, b' ' | b'\t' | b'\r' | b'\n') {
+                return (byte, index);
             }
-        }
-        Value::Object(members) => {
-            for (key, member) in members {
-                let name = if depth == 0 {
-                    key.clone()
-                } else {
-                    format!("{name}.{key}")
-                };
-                flatten_value(&name, member, depth + 1, path, record)?;
-            }
+            index += 1;
         }
     }
-    Ok(())
+
+    fn scan_document(&mut self) -> Option<()> {
+        let end = self.scan_object(0, "", 1, 0)?;
+        match self.find_token(end).1 {
+            index if index == self.text.len() => Some(()),
+            index => self.report_syntax(index, "the end of the line"),
+        }
+    }
+
+    fn scan_object(
+        &mut self,
+        start: usize,
+        prefix: &'a str,
+        depth: usize,
+        array_path: u32,
+    ) -> Option<usize> {
+        let (mut byte, mut index) = self.find_token(start + 1);
+        if byte == b'}' {
+            return Some(index + 1);
+        }
+        loop {
+            if byte != b'"' {
+                return self.report_syntax(index, "a quoted key");
+            }
+            let (key, end) = self.scan_string(index)?;
+            (byte, index) = self.find_token(end);
+            if byte != b':' {
+                return self.report_syntax(index, "':'");
+            }
+            let name = if depth == 1 {
+                key
+            } else {
+                self.record.join_name(prefix, key)
+            };
+            let end = self.scan_value(index + 1, name, depth, array_path)?;
+            (byte, index) = match self.find_token(end) {
+                (b',', index) => self.find_token(index + 1),
+                (b'}', index) => return Some(index + 1),
+                (_, index) => return self.report_syntax(index, "',' or '}'"),
+            };
+        }
+    }
+
+    fn scan_array(
+        &mut self,
+        start: usize,
+        name: &'a str,
+        depth: usize,
+        array_path: u32,
+    ) -> Option<usize> {
+        if let (b']', index) = self.find_token(start + 1) {
+            return Some(index + 1);
+        }
+        let (mut index, mut array_path) = (start, array_path.wrapping_mul(0x9e37_79b1));
+        loop {
+            array_path = array_path.wrapping_add(1);
+            let end = self.scan_value(index + 1, name, depth, array_path)?;
+            index = match self.find_token(end) {
+                (b',', index) => index,
+                (b']', index) => return Some(index + 1),
+                (_, index) => return self.report_syntax(index, "',' or ']'"),
+            };
+        }
+    }
+
+    #[inline(always)]
+    fn scan_value(
+        &mut self,
+        start: usize,
+        name: &'a str,
+        depth: usize,
+        array_path: u32,
+    ) -> Option<usize> {
+        self.name_byte_count += name.len();
+        if self.name_byte_count > MAX_FIELD_NAME_BYTES {
+            return self.report_error(ParseError::FieldNamesTooLong);
+        }
+        let (byte, index) = self.find_token(start);
+        let ((value, end), kind) = match byte {
+            b'"' => (self.scan_string(index)?, ValueKind::String),
+            b'{' | b'[' if depth == MAX_JSON_DEPTH => {
+                return self.report_error(ParseError::TooDeep);
+            }
+            b'{' => return self.scan_object(index, name, depth + 1, array_path),
+            b'[' => return self.scan_array(index, name, depth + 1, array_path),
+            b'-' | b'0'..=b'9' => (self.scan_number(index)?, ValueKind::Number),
+            _ => match &self.text[index..] {
+                rest if rest.starts_with("true") => (("true", index + 4), ValueKind::Boolean),
+                rest if rest.starts_with("false") => (("false", index + 5), ValueKind::Boolean),
+                rest if rest.starts_with("null") => (("", index + 4), ValueKind::Null),
+                _ => return self.report_syntax(index, "a value"),
+            },
+        };
+        self.record.fields.push(Field {
+            name,
+            value,
+            kind,
+            array_path,
+        });
+        Some(end)
+    }
+
+    #[inline(always)]
+    fn scan_digits(&mut self, start: usize) -> Option<usize> {
+        let mut index = start;
+        while self.get_byte(index).is_ascii_digit() {
+            index += 1;
+        }
+        if index == start {
+            self.report_syntax(index, "a digit")
+        } else {
+            Some(index)
+        }
+    }
+
+    #[inline(always)]
+    fn scan_number(&mut self, start: usize) -> Option<(&'a str, usize)> {
+        let mut index = start + usize::from(self.get_byte(start) == b'-');
+        index = if self.get_byte(index) == b'0' {
+            index + 1
+        } else {
+            self.scan_digits(index)?
+        };
+        if self.get_byte(index) == b'.' {
+            index = self.scan_digits(index + 1)?;
+        }
+        if matches!(self.get_byte(index), b'e' | b'E') {
+            let has_sign = matches!(self.get_byte(index + 1), b'+' | b'-');
+            index = self.scan_digits(index + 1 + usize::from(has_sign))?;
+        }
+        Some((&self.text[start..index], index))
+    }
+
+    #[inline(always)]
+    fn scan_string(&mut self, start: usize) -> Option<(&'a str, usize)> {
+        let end = find_string_delimiter(self.text.as_bytes(), start + 1);
+        if self.get_byte(end) == b'"' {
+            return Some((&self.text[start + 1..end], end + 1));
+        }
+        self.scan_escaped_string(start)
+    }
+
+    #[inline(never)]
+    fn scan_escaped_string(&mut self, start: usize) -> Option<(&'a str, usize)> {
+        let mut decoded = ArenaString::new_in(self.record.arena);
+        let mut index = start + 1;
+        loop {
+            let end = find_string_delimiter(self.text.as_bytes(), index);
+            decoded.push_str(&self.text[index..end]);
+            match self.get_byte(end) {
+                b'"' => return Some((decoded.into_bump_str(), end + 1)),
+                b'\\' => {}
+                _ => return self.report_syntax(end, "a closing quote"),
+            }
+            let Some((character, length)) = decode_escape(&self.text.as_bytes()[end..]) else {
+                return self.report_syntax(end, "a valid escape sequence");
+            };
+            decoded.push(character);
+            index = end + length;
+        }
+    }
+}
+
+/// Decodes the escape sequence at the start of `bytes` and returns its length. An unpaired
+/// surrogate becomes U+FFFD, as invalid UTF-8 does.
+fn decode_escape(bytes: &[u8]) -> Option<(char, usize)> {
+    let character = match *bytes.get(1)? {
+        byte @ (b'"' | b'\\' | b'/') => char::from(byte),
+        b'b' => '\u{8}',
+        b'f' => '\u{c}',
+        b'n' => '\n',
+        b'r' => '\r',
+        b't' => '\t',
+        _ => {
+            let units = [decode_code_unit(bytes)?]
+                .into_iter()
+                .chain(decode_code_unit(&bytes[6..]));
+            let character = char::decode_utf16(units)
+                .next()?
+                .unwrap_or(char::REPLACEMENT_CHARACTER);
+            return Some((character, 6 * character.len_utf16()));
+        }
+    };
+    Some((character, 2))
+}
+
+fn decode_code_unit(bytes: &[u8]) -> Option<u16> {
+    let digits = bytes.strip_prefix(b"\\u")?.get(..4)?;
+    digits.iter().try_fold(0, |unit, digit| {
+        Some(unit << 4 | char::from(*digit).to_digit(16)? as u16)
+    })
 }

@@ -6,15 +6,21 @@
 mod entity;
 mod error;
 mod event;
+mod formats;
 mod identity;
 mod json;
+mod lines;
 mod parser;
 mod record;
+mod syslog;
+mod text;
+mod time;
 
 pub use entity::{CanonicalValue, canonicalize_value, is_domain_field, parse_ip_address};
 pub use error::{ParseError, TimeError};
 pub use event::{Event, Field, ValueKind};
 pub use jiff::tz::TimeZone;
+pub use lines::LineReader;
 pub use parser::{Parser, ParserOptions};
 
 /// The longest accepted line. Windows events with script blocks reach about 64 KiB.
@@ -23,3 +29,8 @@ pub const MAX_LINE_BYTES: usize = 1 << 20;
 pub const MAX_JSON_DEPTH: usize = 64;
 /// How far an accepted event's time may be ahead of the clock.
 pub const MAX_FUTURE_MS: i64 = 24 * 3_600_000;
+/// The most bytes that the dotted field names of one event may total. Flattening repeats an object's
+/// name for each member, so without this limit the cost of a line would be quadratic.
+pub const MAX_FIELD_NAME_BYTES: usize = 16 << 20;
+/// The most events that one line stands for. A higher count in a line is reduced to this.
+pub const MAX_REPEAT_COUNT: u32 = 1000;

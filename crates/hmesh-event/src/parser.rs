@@ -2,10 +2,19 @@
 
 use std::cell::{OnceCell, RefCell};
 
+use bumpalo::Bump;
+
 use crate::{
-    Event, MAX_LINE_BYTES, ParseError, TimeZone, ValueKind, identity::OccurrenceCounter, json,
+    Event, MAX_LINE_BYTES, ParseError, TimeZone,
+    formats::{self, Classification, zeek},
+    identity::{Content, OccurrenceCounter},
     record::Record,
+    text::skip_prefix,
+    time::TimeParser,
 };
+
+/// An arena that one unusual line has grown past this size is freed.
+const MAX_RETAINED_ARENA_BYTES: usize = 256 << 10;
 
 /// The settings of one input.
 #[derive(Clone, Debug)]
@@ -27,19 +36,36 @@ impl Default for ParserOptions {
 }
 
 /// Parses the lines of one stream (a file, a connection or a request), in order.
-#[derive(Default)]
 pub struct Parser {
-    options: ParserOptions,
-    record: Record,
-    occurrence_counter: RefCell<OccurrenceCounter>,
+    /// Holds the current event's field list and decoded strings.
+    arena: Bump,
+    time_parser: TimeParser,
+    zeek_schema: zeek::Schema,
+    occurrence_counter: Option<RefCell<OccurrenceCounter>>,
+}
+
+impl Default for Parser {
+    fn default() -> Self {
+        Self::new(ParserOptions::default())
+    }
 }
 
 impl Parser {
     /// Creates a parser for the start of a stream.
     pub fn new(options: ParserOptions) -> Self {
         Self {
-            options,
-            ..Self::default()
+            arena: Bump::new(),
+            time_parser: TimeParser::new(options.time_zone),
+            zeek_schema: zeek::Schema::default(),
+            occurrence_counter: options.count_equal_lines.then(RefCell::default),
+        }
+    }
+
+    /// Updates the stream's state with a line that an earlier run has processed. To resume a file,
+    /// pass its first lines, for a Zeek header, and those just before the offset, for equal lines.
+    pub fn replay_line(&mut self, line: &[u8]) {
+        if let Ok(Some(event)) = self.parse_line(line, 0) {
+            event.get_occurrence();
         }
     }
 
@@ -50,36 +76,54 @@ impl Parser {
         line: &'a [u8],
         now_ms: i64,
     ) -> Result<Option<Event<'a>>, ParseError> {
-        let _ = now_ms;
-        if line.len() > MAX_LINE_BYTES {
-            return Err(ParseError::LineTooLong(line.len()));
+        if self.arena.allocated_bytes() > MAX_RETAINED_ARENA_BYTES {
+            self.arena = Bump::new();
         }
-        let line = String::from_utf8_lossy(line);
-        let line = line.trim_start_matches('\u{feff}').trim_ascii();
-        if line.is_empty() {
+        self.arena.reset();
+        let line = decode_line(line, &self.arena)?;
+        if line.is_empty() || (line.starts_with('#') && self.zeek_schema.apply_header(line)) {
             return Ok(None);
         }
-        self.record.reset(line);
-        self.record.is_json = line.starts_with('{');
-        if self.record.is_json {
-            json::parse_object(line, &mut self.record)?;
+        let mut record = Record::new(&self.arena, &self.time_parser, now_ms);
+        let Classification { content, is_ecs } = if line.starts_with('{') {
+            formats::parse_json_line(line, &mut record)?
+        } else if self.zeek_schema.parse_row(line, &mut record).is_some() {
+            Classification {
+                content: Content::Line { line, host: "" },
+                is_ecs: false,
+            }
+        } else if zeek::is_row(line) {
+            return Err(ParseError::MissingZeekHeader);
         } else {
-            self.record.push("message", line, ValueKind::String, 0);
-        }
-        let mut event = Event {
-            time_ms: None,
-            repeat_count: 1,
-            record: &self.record,
-            occurrence_counter: self
-                .options
-                .count_equal_lines
-                .then_some(&self.occurrence_counter),
-            occurrence: OnceCell::new(),
+            formats::parse_text_line(line, &mut record)
         };
-        event.time_ms = event
-            .get("@timestamp")
-            .and_then(|text| text.parse().ok())
-            .map(jiff::Timestamp::as_millisecond);
-        Ok(Some(event))
+        Ok(Some(Event {
+            time_ms: record.time_ms,
+            repeat_count: record.repeat_count,
+            line,
+            fields: record.fields.into_bump_slice(),
+            content,
+            is_ecs,
+            occurrence_counter: self.occurrence_counter.as_ref(),
+            occurrence: OnceCell::new(),
+        }))
     }
+}
+
+/// Returns `line` as text, without a byte order mark, surrounding whitespace or a terminating zero.
+#[inline]
+fn decode_line<'a>(line: &'a [u8], arena: &'a Bump) -> Result<&'a str, ParseError> {
+    let line = line.strip_suffix(b"\n").unwrap_or(line);
+    let line = line.strip_suffix(b"\r").unwrap_or(line);
+    match line {
+        _ if line.len() > MAX_LINE_BYTES => return Err(ParseError::LineTooLong),
+        [0xff, 0xfe, _, 0, ..]
+        | [0xfe, 0xff, 0, ..]
+        | [0, 1..=0x7f, 0, 1..=0x7f, ..]
+        | [1..=0x7f, 0, 1..=0x7f, 0, ..] => return Err(ParseError::Utf16),
+        _ => {}
+    }
+    let text =
+        str::from_utf8(line).unwrap_or_else(|_| arena.alloc_str(&String::from_utf8_lossy(line)));
+    Ok(skip_prefix(text.trim_matches('\0'), "\u{feff}").trim_ascii())
 }

@@ -1,0 +1,134 @@
+//! ArcSight's Common Event Format.
+
+use bumpalo::collections::String as ArenaString;
+
+use crate::{
+    record::{FirewallAction, Record},
+    syslog::Header,
+    text::{skip_prefix, split_last, strip_any_prefix},
+};
+
+const HEADER_FIELDS: [&str; 6] = [
+    "observer.vendor",
+    "observer.product",
+    "observer.version",
+    "event.code",
+    "cef.name",
+    "cef.severity",
+];
+
+/// Parses `CEF:0|VENDOR|PRODUCT|VERSION|CLASS|NAME|SEVERITY|EXTENSION`. A relay may have taken `CEF:`
+/// for the syslog tag and removed it.
+#[inline]
+pub(super) fn parse_message<'a>(header: &mut Header<'a>, record: &mut Record<'a>) -> Option<()> {
+    let mut text = strip_any_prefix(
+        skip_prefix(header.message, "CEF:").trim_ascii_start(),
+        &["0|", "1|"],
+    )?;
+    let mut values = [""; HEADER_FIELDS.len()];
+    for value in &mut values {
+        let index = find_unescaped(text, b'|').next()?;
+        (*value, text) = (&text[..index], &text[index + 1..]);
+    }
+    for (name, value) in HEADER_FIELDS.into_iter().zip(values) {
+        add_unescaped(name, value, record);
+    }
+    add_extension(text, record);
+    // `start` and `end` describe an activity, so they stand in only for a missing time.
+    if !record.set_time(record.get_any(&["rt", "UNIFIutcTime"])) && record.time_ms.is_none() {
+        record.set_time(record.get_any(&["start", "end"]));
+    }
+    if header.host.is_empty() {
+        header.host = record.get_any(&["dvchost", "dvc"]);
+    }
+    map_fields(record);
+    Some(())
+}
+
+/// Returns the indexes of `delimiter` that follow an even number of backslashes.
+fn find_unescaped(text: &str, delimiter: u8) -> impl Iterator<Item = usize> {
+    memchr::memchr_iter(delimiter, text.as_bytes()).filter(|index| {
+        text[..*index]
+            .bytes()
+            .rev()
+            .take_while(|byte| *byte == b'\\')
+            .count()
+            % 2
+            == 0
+    })
+}
+
+/// Adds the `key=value` pairs. A value extends to the space before the next key.
+fn add_extension<'a>(text: &'a str, record: &mut Record<'a>) {
+    let mut separators = find_unescaped(text, b'=');
+    let Some(index) = separators.next() else {
+        return;
+    };
+    let (mut key, mut value_start, mut segment_start) =
+        (text[..index].trim_ascii(), index + 1, index + 1);
+    for index in separators {
+        let segment = &text[std::mem::replace(&mut segment_start, index + 1)..index];
+        if let Some((_, next_key)) = split_last(segment, " ").filter(|(_, key)| !key.is_empty()) {
+            add_unescaped(key, &text[value_start..index - next_key.len()], record);
+            (key, value_start) = (next_key, index + 1);
+        }
+    }
+    add_unescaped(key, &text[value_start..], record);
+}
+
+fn add_unescaped<'a>(name: &'a str, value: &'a str, record: &mut Record<'a>) {
+    let mut value = value.trim_ascii();
+    if value.contains('\\') {
+        let mut decoded = ArenaString::with_capacity_in(value.len(), record.arena);
+        let mut characters = value.chars().peekable();
+        while let Some(character) = characters.next() {
+            decoded.push(
+                match characters.next_if(|next| character == '\\' && "\\|=nr".contains(*next)) {
+                    Some('n') => '\n',
+                    Some('r') => '\r',
+                    escaped => escaped.unwrap_or(character),
+                },
+            );
+        }
+        value = decoded.into_bump_str();
+    }
+    record.add_text(name, value);
+}
+
+/// CEF has no standard categories, so these come from the wording of the name, action and outcome.
+fn map_fields(record: &mut Record<'_>) {
+    record.copy_connection(["proto", "src", "spt", "dst", "dpt"]);
+    record.copy_fields(&[
+        ("request", "url.original"),
+        ("requestMethod", "http.request.method"),
+        ("requestClientApplication", "user_agent.original"),
+    ]);
+    let [name, action, outcome] =
+        ["cef.name", "act", "outcome"].map(|name| record.to_lowercase(record.get(name)));
+    let contains_any =
+        |text: &str, keywords: &[&str]| keywords.iter().any(|keyword| text.contains(keyword));
+    let is_login = contains_any(
+        name,
+        &["login", "logon", "log on", "logged on", "authentication"],
+    );
+    record.add_user(record.get_any(if is_login {
+        &["duser", "suser"]
+    } else {
+        &["suser", "duser"]
+    }));
+    if is_login {
+        let result = if outcome.is_empty() { name } else { outcome };
+        if contains_any(result, &["fail", "denied", "reject", "unsuccessful"]) {
+            record.add_authentication("login", false);
+        } else if contains_any(result, &["success", "succeeded"]) {
+            record.add_authentication("login", true);
+        }
+    } else if !record.get("dpt").is_empty() {
+        if contains_any(action, &["block", "deny", "denied", "drop", "reject"]) {
+            record.add_firewall_action(FirewallAction::Deny);
+        } else if contains_any(action, &["allow", "accept", "permit"]) {
+            record.add_firewall_action(FirewallAction::Allow);
+        }
+    }
+    record.add_text("event.dataset", "cef");
+}

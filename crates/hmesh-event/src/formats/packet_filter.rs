@@ -1,0 +1,149 @@
+//! Packet logs: Linux netfilter (iptables, nftables, UFW) and pfSense or OPNsense filterlog.
+
+use crate::{
+    record::{FirewallAction, Record},
+    text::{split_first, split_while, split_word, take_before},
+};
+
+/// Parses `[UPTIME] PREFIX IN=… OUT=… SRC=… DST=… PROTO=…`.
+pub(super) fn parse_iptables<'a>(message: &'a str, record: &mut Record<'a>) -> Option<()> {
+    let (prefix, text) = split_first(message, "IN=")?;
+    let (ingress, text) = split_word(text);
+    let (egress, text) = split_word(text.strip_prefix("OUT=")?);
+    let (source, text) = split_word(split_first(text, "SRC=")?.1);
+    let (destination, text) = split_word(text.strip_prefix("DST=")?);
+    let (protocol, text) = split_word(split_first(text, "PROTO=").map_or("", |(_, rest)| rest));
+    // Ports follow the protocol directly. Later ones belong to the packet that an ICMP error quotes.
+    let (source_port, text) = split_word(text.strip_prefix("SPT=").unwrap_or(""));
+    let (destination_port, text) = split_word(text.strip_prefix("DPT=").unwrap_or(""));
+    record.add_connection(
+        protocol,
+        (source, source_port),
+        (destination, destination_port),
+    );
+    if let Some((_, text)) = split_first(text, "RES=") {
+        let flags = text
+            .as_bytes()
+            .split(|byte| *byte == b' ')
+            .filter(|word| word.len() == 3);
+        add_tcp_flags(flags.map(|word| word[0]), record);
+    }
+
+    let after_uptime = split_while(prefix, |byte| {
+        matches!(byte, b'[' | b' ' | b'.' | b'0'..=b'9')
+    })
+    .1;
+    let prefix = after_uptime
+        .strip_prefix(']')
+        .unwrap_or(prefix)
+        .trim_matches([' ', ':']);
+    record.add_firewall_action(classify_prefix(
+        record.to_lowercase(take_before(prefix, " DESCR=")),
+    ));
+    record.add_text("rule.name", prefix);
+    add_interfaces(ingress, egress, record);
+    record.add_text("event.dataset", "iptables");
+    Some(())
+}
+
+/// Infers the action from the log prefix, which is free text, given in lower case.
+fn classify_prefix(prefix: &str) -> FirewallAction {
+    let mut action = FirewallAction::Log;
+    for start in 0..prefix.len() {
+        let has_keyword =
+            |keyword: &&str| prefix.as_bytes()[start..].starts_with(keyword.as_bytes());
+        // UniFi abbreviates the action to one letter, as in `[WAN_LOCAL-D-4001]`.
+        if [
+            "block", "drop", "reject", "deny", "denied", "refused", "-d-", "-r-", "-d]", "-r]",
+        ]
+        .iter()
+        .any(has_keyword)
+        {
+            return FirewallAction::Deny;
+        } else if ["allow", "accept", "permit", "-a-", "-a]"]
+            .iter()
+            .any(has_keyword)
+        {
+            action = FirewallAction::Allow;
+        }
+    }
+    action
+}
+
+/// Parses filterlog's comma-separated columns, which depend on the IP version.
+pub(super) fn parse_filterlog<'a>(message: &'a str, record: &mut Record<'a>) -> Option<()> {
+    let mut rest = message;
+    let columns: [&str; 24] = std::array::from_fn(|_| {
+        let column;
+        (column, rest) = split_first(rest, ",").unwrap_or((rest, ""));
+        column
+    });
+    let [
+        _,
+        _,
+        _,
+        tracker,
+        interface,
+        _,
+        action,
+        direction @ ("in" | "out"),
+        version,
+        ..,
+    ] = columns
+    else {
+        return None;
+    };
+    let (protocol, packet) = match version {
+        "4" => (columns[16], &columns[18..]),
+        "6" => (columns[12], &columns[15..]),
+        _ => return None,
+    };
+    record.add_connection(protocol, (packet[0], packet[2]), (packet[1], packet[3]));
+    if protocol.eq_ignore_ascii_case("tcp") {
+        add_tcp_flags(packet[5].bytes(), record);
+    }
+    record.add_firewall_action(match action {
+        "block" | "reject" => FirewallAction::Deny,
+        "pass" => FirewallAction::Allow,
+        _ => FirewallAction::Log,
+    });
+    record.add_text("rule.id", tracker);
+    let (ingress, egress) = if direction == "in" {
+        (interface, "")
+    } else {
+        ("", interface)
+    };
+    add_interfaces(ingress, egress, record);
+    record.add_text("event.dataset", "pfsense");
+    Some(())
+}
+
+fn add_interfaces<'a>(ingress: &'a str, egress: &'a str, record: &mut Record<'a>) {
+    record.add_text("observer.ingress.interface.name", ingress);
+    record.add_text("observer.egress.interface.name", egress);
+    if ingress.is_empty() != egress.is_empty() {
+        record.add_text(
+            "network.direction",
+            if egress.is_empty() {
+                "inbound"
+            } else {
+                "outbound"
+            },
+        );
+    }
+}
+
+fn add_tcp_flags(initials: impl Iterator<Item = u8>, record: &mut Record<'_>) {
+    for initial in initials {
+        let flag = match initial {
+            b'S' => "syn",
+            b'A' => "ack",
+            b'F' => "fin",
+            b'R' => "rst",
+            b'P' => "psh",
+            b'U' => "urg",
+            _ => continue,
+        };
+        record.add_text("network.tcp_flags", flag);
+    }
+}

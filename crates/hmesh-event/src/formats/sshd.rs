@@ -1,0 +1,246 @@
+//! OpenSSH server messages.
+//!
+//! One attempt writes several lines, which may reach different nodes. So the choice of the line that
+//! counts needs no state: it is the line that sshd writes exactly once for each secret that it
+//! checks. The other lines get entities and an action, but no outcome.
+
+use super::pam;
+use crate::{
+    parse_ip_address,
+    record::{DESTINATION, Record, SOURCE},
+    text::{
+        skip_prefix, split_digits, split_first, split_last, split_word, strip_any_prefix,
+        take_after, take_before,
+    },
+};
+
+/// Parses a message whose tag names sshd.
+#[inline]
+pub(super) fn parse_message<'a>(message: &'a str, record: &mut Record<'a>) {
+    if parse_untagged_message(message, record).is_none() {
+        pam::add_fields("sshd", message, record);
+        record.add_text("event.dataset", "sshd");
+    }
+}
+
+/// Parses a message if its wording is sshd's.
+pub(super) fn parse_untagged_message<'a>(message: &'a str, record: &mut Record<'a>) -> Option<()> {
+    let text = skip_prefix(skip_prefix(message, "error: "), "fatal: ");
+    let text = text.strip_suffix(" [preauth]").unwrap_or(text);
+    match split_word(text) {
+        (result @ ("Accepted" | "Failed" | "Partial" | "Postponed"), rest) => {
+            parse_result(result, rest, record)
+        }
+        ("PAM:", rest) => parse_interactive_failure(rest, record),
+        ("Invalid" | "Illegal", rest) => {
+            add_user_and_peer("invalid_user", rest.strip_prefix("user")?, record)
+        }
+        ("User", rest) => add_user_and_peer(
+            "user_not_allowed",
+            split_last(rest, " not allowed because ")?.0,
+            record,
+        ),
+        ("maximum", rest) => {
+            let rest = rest.strip_prefix("authentication attempts exceeded for ")?;
+            add_user_and_peer(
+                "too_many_attempts",
+                strip_invalid_user(rest).unwrap_or(rest),
+                record,
+            )
+        }
+        _ => parse_disconnect(text, record).or_else(|| parse_connection_message(text, record)),
+    }?;
+    record.add_text("event.dataset", "sshd");
+    Some(())
+}
+
+fn strip_invalid_user(text: &str) -> Option<&str> {
+    strip_any_prefix(text, &["invalid user ", "illegal user "])
+}
+
+/// Parses `METHOD for [invalid user ]USER from ADDRESS port PORT ssh2[: KEY]`.
+fn parse_result<'a>(result: &str, text: &'a str, record: &mut Record<'a>) -> Option<()> {
+    let (method, text) = split_word(text);
+    let text = text.strip_prefix("for ")?;
+    let invalid_user_text = strip_invalid_user(text);
+    let text = invalid_user_text.unwrap_or(text);
+    // The client chooses the user name, before the address, and a certificate's id, after it.
+    let uses_key = matches!(method, "publickey" | "hostbased") || method.starts_with("gssapi");
+    let (mut user, mut peer) = split_last(text, " from ")?;
+    if uses_key && split_first(user, " from ").is_some() {
+        (user, peer) = match invalid_user_text {
+            None => split_first(text, " from ")?,
+            Some(_) if user.contains(" ssh2: ") => ("", ""),
+            Some(_) => (user, peer),
+        };
+    }
+    let uses_secret = method == "password" || method.starts_with("keyboard-interactive");
+    match (result, method) {
+        ("Accepted", _) if uses_key || uses_secret || method == "none" => {
+            record.add_authentication("login", true)
+        }
+        ("Failed", "none") => record.add_text("event.action", "method_query"),
+        // A client offers each of its keys in turn, also before a successful login.
+        ("Failed", _) if uses_key => record.add_text("event.action", "key_rejected"),
+        // For a valid user, sshd omits the first of these lines. The `PAM:` line counts instead.
+        ("Failed", "keyboard-interactive/pam") if invalid_user_text.is_none() => {
+            record.add_text("event.action", "login_detail")
+        }
+        ("Failed", _) if uses_secret => record.add_authentication("login", false),
+        _ => record.add_text("event.action", "login_detail"),
+    }
+    record.add_text("sshd.method", method);
+    record.add_user(user);
+    add_peer(peer, record);
+    Some(())
+}
+
+/// Parses `REASON for [illegal user ]USER from HOST`, written for each keyboard-interactive failure.
+fn parse_interactive_failure<'a>(text: &'a str, record: &mut Record<'a>) -> Option<()> {
+    let text = take_after(text, " for ")?;
+    if let Some(text) = strip_invalid_user(text) {
+        return add_user_and_peer("login_detail", text, record);
+    }
+    add_user_and_peer("", text, record)?;
+    record.add_authentication("login", false);
+    Some(())
+}
+
+/// Parses `USER from ADDRESS[ port PORT]`, where nothing after the address comes from the client.
+fn add_user_and_peer<'a>(
+    action: &'static str,
+    text: &'a str,
+    record: &mut Record<'a>,
+) -> Option<()> {
+    let (user, peer) = split_last(text, " from ")?;
+    record.add_text("event.action", action);
+    record.add_user(user);
+    add_peer(peer, record);
+    Some(())
+}
+
+/// Splits the leading `ADDRESS port PORT`, `[ADDRESS]:PORT` or `ADDRESS`.
+#[inline]
+fn split_peer(text: &str) -> (&str, &str) {
+    let (host, rest) = split_word(text);
+    match rest.strip_prefix("port ") {
+        Some(rest) => (host, split_digits(rest).0),
+        None => host
+            .strip_prefix('[')
+            .and_then(|host| split_first(host, "]"))
+            .map_or_else(
+                || {
+                    (
+                        host.strip_suffix([':', ',', ')'])
+                            .filter(|host| !host.ends_with(':'))
+                            .unwrap_or(host),
+                        "",
+                    )
+                },
+                |(host, port)| (host, skip_prefix(port, ":")),
+            ),
+    }
+}
+
+fn add_peer<'a>(text: &'a str, record: &mut Record<'a>) {
+    let (host, port) = split_peer(text);
+    record.add_endpoint(SOURCE, host, port);
+}
+
+/// Adds the leading peer of `text` and `action`, provided that the peer is an IP address.
+fn add_address_and_action<'a>(
+    action: &'static str,
+    text: &'a str,
+    record: &mut Record<'a>,
+) -> Option<()> {
+    let (host, port) = split_peer(text);
+    parse_ip_address(take_before(host, "%"))?;
+    record.add_endpoint(SOURCE, host, port);
+    record.add_text("event.action", action);
+    Some(())
+}
+
+/// Parses the messages that name a connection as `[[STATE ]user USER ]ADDRESS port PORT`.
+fn parse_disconnect<'a>(message: &'a str, record: &mut Record<'a>) -> Option<()> {
+    let prefixes = [
+        "Connection closed by ",
+        "Connection reset by ",
+        "Disconnected from ",
+        "Disconnecting ",
+        "Timeout, client not responding from ",
+    ];
+    let text = strip_any_prefix(message, &prefixes)?;
+    let (action, text) = match split_word(text) {
+        ("user", rest) => ("disconnect", rest),
+        ("invalid" | "authenticating", rest) => ("login_abandoned", rest.strip_prefix("user")?),
+        _ => return add_address_and_action("disconnect", text, record),
+    };
+    let (user_and_address, _) = split_last(text, " port ")?;
+    // The reason after `Disconnecting` can quote the client too, so a second candidate is ambiguous.
+    if message.starts_with("Disconnecting") && user_and_address.contains(" port ") {
+        return None;
+    }
+    let (user, _) = split_last(user_and_address, " ")?;
+    add_address_and_action(action, &text[user.len() + 1..], record)?;
+    record.add_user(user);
+    Some(())
+}
+
+/// Parses the messages that name a peer but no user.
+fn parse_connection_message<'a>(text: &'a str, record: &mut Record<'a>) -> Option<()> {
+    let (word, rest) = split_word(text);
+    let (action, peer) = match word {
+        "Received" => ("disconnect", rest.strip_prefix("disconnect from ")?),
+        "Read" => ("disconnect", rest.strip_prefix("error from remote host ")?),
+        "Closing" => ("disconnect", rest.strip_prefix("connection to ")?),
+        "Connection" => ("connect", rest.strip_prefix("from ")?),
+        "Did" => (
+            "protocol_error",
+            rest.strip_prefix("not receive identification string from ")?,
+        ),
+        "Unable" => ("protocol_error", rest.strip_prefix("to negotiate with ")?),
+        "banner" => (
+            "protocol_error",
+            rest.strip_prefix("exchange: Connection from ")?,
+        ),
+        "ssh_dispatch_run_fatal:" => ("protocol_error", rest.strip_prefix("Connection from ")?),
+        "Bad" => (
+            "protocol_error",
+            split_last(rest.strip_prefix("protocol version ")?, " from ")?.1,
+        ),
+        "Magic" => (
+            "protocol_error",
+            split_last(rest.strip_prefix("value check failed ")?, " from ")?.1,
+        ),
+        "Timeout" => (
+            "timeout",
+            skip_prefix(
+                rest.strip_prefix("before authentication for ")?,
+                "connection from ",
+            ),
+        ),
+        "ROOT" => (
+            "user_not_allowed",
+            rest.strip_prefix("LOGIN REFUSED FROM ")?,
+        ),
+        "drop" => (
+            "connection_refused",
+            take_after(rest.strip_prefix("connection #")?, " from ")?,
+        ),
+        "refused" => (
+            "connection_refused",
+            split_last(rest.strip_prefix("connect from ")?, "(")?.1,
+        ),
+        "reverse" => (
+            "reverse_lookup_failed",
+            split_word(rest.strip_prefix("mapping checking getaddrinfo for ")?).1,
+        ),
+        _ => return None,
+    };
+    add_address_and_action(action, peer, record)?;
+    if let ("Connection" | "drop", Some(listener)) = (word, take_after(peer, " on ")) {
+        let (host, port) = split_peer(listener);
+        record.add_endpoint(DESTINATION, host, port);
+    }
+    Some(())
+}

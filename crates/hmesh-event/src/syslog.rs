@@ -1,0 +1,198 @@
+//! Syslog headers: RFC 5424, and RFC 3164 with the variations that real senders write.
+
+use crate::{
+    record::Record,
+    text::{skip_prefix, split_digits, split_first, split_quoted, split_while, split_word},
+};
+
+/// The parts of a line. A part that is absent is empty.
+#[derive(Default)]
+pub(crate) struct Header<'a> {
+    pub priority: &'a str,
+    pub time_ms: Option<i64>,
+    pub host: &'a str,
+    pub program: &'a str,
+    pub pid: &'a str,
+    pub message: &'a str,
+    /// The text from `host` on, if there is no program, so that `host` may be the message's first word.
+    pub ambiguous_message: Option<&'a str>,
+}
+
+/// Splits `line` into header and message. A line without a header is all message.
+#[inline]
+pub(crate) fn parse_header<'a>(line: &'a str, record: &Record<'a>) -> Header<'a> {
+    let (priority, text) = split_priority(line).unwrap_or(("", line));
+    let header = parse_rfc5424(text, !priority.is_empty(), record)
+        .unwrap_or_else(|| parse_rfc3164(text, !priority.is_empty(), record));
+    Header { priority, ..header }
+}
+
+fn split_priority(line: &str) -> Option<(&str, &str)> {
+    let (priority, rest) = split_digits(line.strip_prefix('<')?);
+    Some((priority, rest.strip_prefix('>')?.trim_ascii_start()))
+}
+
+fn parse_rfc5424<'a>(text: &'a str, has_priority: bool, record: &Record<'a>) -> Option<Header<'a>> {
+    let (version, text) = split_digits(text);
+    let (timestamp, text) = split_word(text.strip_prefix(' ').filter(|_| version.len() <= 2)?);
+    let time_ms = record
+        .split_timestamp(timestamp)
+        .map(|(time_ms, _)| time_ms);
+    if time_ms.is_none() && !(has_priority && timestamp.contains('-')) {
+        return None;
+    }
+    let (host, text) = split_word(text);
+    let (program, text) = split_word(text);
+    let (pid, text) = split_word(text);
+    let (_message_id, text) = split_word(text);
+    let message =
+        skip_prefix(skip_structured_data(text).trim_ascii_start(), "\u{feff}").trim_ascii_start();
+    let program = if program == "-" { "" } else { program };
+    Some(Header {
+        time_ms,
+        host,
+        program,
+        pid,
+        message,
+        ..Header::default()
+    })
+}
+
+fn skip_structured_data(mut text: &str) -> &str {
+    if let Some(rest) = text.strip_prefix('-') {
+        return rest;
+    }
+    while text.starts_with('[') {
+        loop {
+            text = split_while(text, |byte| !matches!(byte, b'"' | b']')).1;
+            let Some((_, rest)) = split_quoted(text) else {
+                break;
+            };
+            text = rest;
+        }
+        text = skip_prefix(text, "]");
+    }
+    text
+}
+
+#[inline]
+fn parse_rfc3164<'a>(text: &'a str, has_priority: bool, record: &Record<'a>) -> Header<'a> {
+    let Some((time_ms, text)) = record.split_timestamp(text) else {
+        // Without a timestamp, only a priority or a process id distinguishes a tag from `error:`.
+        let tag = split_tag(text).filter(|(_, pid, _)| has_priority || !pid.is_empty());
+        let (program, pid, message) = tag.unwrap_or(("", "", text));
+        return Header {
+            program,
+            pid,
+            message,
+            ..Header::default()
+        };
+    };
+    let text = text.trim_ascii_start();
+    let mut header = Header {
+        time_ms: Some(time_ms),
+        message: text,
+        ..Header::default()
+    };
+    loop {
+        let (word, rest) = split_word(header.message);
+        if is_facility_label(word) || (!word.is_empty() && word == header.host) {
+            header.message = rest;
+        } else if header.host.is_empty() && is_host_name(word) {
+            header.ambiguous_message = Some(header.message);
+            (header.host, header.message) = (word, rest);
+        } else if let Some((program, pid, message)) = split_tag(header.message) {
+            return Header {
+                program,
+                pid,
+                message,
+                ambiguous_message: None,
+                ..header
+            };
+        } else if let Some((_, rest)) = header
+            .ambiguous_message
+            .and_then(|text| record.split_timestamp(text))
+        {
+            // runit's svlogd writes its own timestamp before a complete header.
+            header = Header {
+                time_ms: Some(time_ms),
+                message: rest.trim_ascii_start(),
+                ..Header::default()
+            };
+        } else {
+            return header;
+        }
+    }
+}
+
+/// Returns whether `word` can be a host name or an address.
+#[inline]
+pub(crate) fn is_host_name(word: &str) -> bool {
+    word.as_bytes().last().is_some_and(|byte| *byte != b':')
+        && word
+            .bytes()
+            .all(|byte| !matches!(byte, b'[' | b'=' | b'|' | b'%' | b'"' | b'{' | b','))
+}
+
+/// Recognises BusyBox's `auth.info` and FreeBSD's `<auth.info>` or `<4.6>`.
+#[inline]
+fn is_facility_label(word: &str) -> bool {
+    word.starts_with('<')
+        || split_first(word, ".").is_some_and(|(facility, severity)| {
+            matches!(
+                severity.trim_end_matches(':'),
+                "debug"
+                    | "info"
+                    | "notice"
+                    | "warn"
+                    | "warning"
+                    | "err"
+                    | "crit"
+                    | "alert"
+                    | "emerg"
+            ) && matches!(
+                facility.trim_end_matches(|character: char| character.is_ascii_digit()),
+                "auth"
+                    | "authpriv"
+                    | "cron"
+                    | "daemon"
+                    | "ftp"
+                    | "kern"
+                    | "local"
+                    | "mail"
+                    | "syslog"
+                    | "user"
+            )
+        })
+}
+
+/// Splits `program[pid]: message`, in which either the process id or the colon may be missing.
+#[inline]
+fn split_tag(text: &str) -> Option<(&str, &str, &str)> {
+    let (program, rest) = split_while(text, |byte| {
+        !matches!(byte, b' ' | b'[' | b':' | b'%' | b'=' | b'|' | b'"')
+    });
+    let (pid, message) = match rest.as_bytes() {
+        _ if program.is_empty() => return None,
+        [b'[', b'0'..=b'9', ..] => {
+            let (pid, rest) = split_digits(&rest[1..]);
+            (pid, skip_prefix(rest.strip_prefix(']')?, ":"))
+        }
+        [b':'] | [b':', b' ', ..] => ("", &rest[1..]),
+        _ => return None,
+    };
+    Some((program, pid, message.trim_ascii_start()))
+}
+
+/// Unwraps rsyslog's `message repeated 5 times: [ … ]`, and records the count.
+#[inline]
+pub(crate) fn unwrap_repeated_message<'a>(message: &'a str, record: &mut Record<'a>) -> &'a str {
+    let Some((count, rest)) = message.strip_prefix("message repeated ").map(split_digits) else {
+        return message;
+    };
+    let Some(inner) = rest.strip_prefix(" times: [") else {
+        return message;
+    };
+    record.multiply_repeat_count(count);
+    inner.strip_suffix(']').unwrap_or(inner).trim_ascii()
+}

@@ -1,0 +1,273 @@
+//! The timestamp formats of logs, and the year and zone that many of them omit.
+
+use std::cell::Cell;
+
+use jiff::{
+    Timestamp,
+    civil::DateTime,
+    tz::{Offset, TimeZone},
+};
+
+use crate::text::{skip_prefix, split_digits, split_while};
+
+/// A timestamp without a year gets the latest year in which it is at most this far ahead. The margin
+/// exceeds [`crate::MAX_FUTURE_MS`], so a fast clock is reported as ahead, not as a year behind.
+const YEAR_MARGIN_MS: i64 = 7 * 86_400_000;
+
+/// A timestamp as written, to the minute.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct CivilMinute {
+    year: Option<i16>,
+    month: i8,
+    day: i8,
+    hour: i8,
+    minute: i8,
+    offset_minutes: Option<i16>,
+}
+
+/// Converts the timestamps of one input to Unix milliseconds.
+pub(crate) struct TimeParser {
+    time_zone: TimeZone,
+    /// The arguments and result of the last conversion.
+    cache: Cell<Option<(CivilMinute, i64, i64)>>,
+}
+
+impl TimeParser {
+    pub fn new(time_zone: TimeZone) -> Self {
+        Self {
+            time_zone,
+            cache: Cell::new(None),
+        }
+    }
+
+    /// Parses a whole value: a date and time, or Unix time in any common unit.
+    pub fn parse_value(&self, text: &str, now_ms: i64) -> Option<i64> {
+        match self.split_timestamp(text, now_ms) {
+            Some((time_ms, "")) => Some(time_ms),
+            _ => parse_unix_time(text),
+        }
+    }
+
+    /// Parses the date and time at the start of `text`, and returns the remainder too.
+    pub fn split_timestamp<'a>(&self, text: &'a str, now_ms: i64) -> Option<(i64, &'a str)> {
+        let mut cursor = Cursor(text.as_bytes());
+        let (mut year, month, day) = cursor.read_date()?;
+        let hour = cursor.read_short_number()?;
+        cursor.expect_byte(b':')?;
+        let minute = cursor.read_number::<2>()? as i8;
+        cursor.expect_byte(b':')?;
+        let second = cursor.read_number::<2>().filter(|second| *second <= 60)?;
+        let millisecond = i64::from(second.min(59)) * 1000 + cursor.read_fraction();
+        if year.is_none() {
+            year = cursor.try_read(Cursor::read_trailing_year);
+        }
+        let offset_minutes = cursor.try_read(Cursor::read_offset);
+        let mut rest = &text[text.len() - cursor.0.len()..];
+        if offset_minutes.is_none() && year.is_some() {
+            rest = skip_zone_abbreviation(rest);
+        }
+        let civil = CivilMinute {
+            year,
+            month,
+            day,
+            hour,
+            minute,
+            offset_minutes,
+        };
+        let minute_ms = match self.cache.get() {
+            Some((cached, cached_now_ms, minute_ms))
+                if (cached, cached_now_ms) == (civil, now_ms) =>
+            {
+                minute_ms
+            }
+            _ => {
+                let minute_ms = self.convert_minute(civil, now_ms)?;
+                self.cache.set(Some((civil, now_ms, minute_ms)));
+                minute_ms
+            }
+        };
+        Some((minute_ms + millisecond, rest))
+    }
+
+    fn convert_minute(&self, civil: CivilMinute, now_ms: i64) -> Option<i64> {
+        let convert_in_year = |year| {
+            let time =
+                DateTime::new(year, civil.month, civil.day, civil.hour, civil.minute, 0, 0).ok()?;
+            let timestamp = match civil.offset_minutes {
+                Some(minutes) => Offset::from_seconds(i32::from(minutes) * 60)
+                    .ok()?
+                    .to_timestamp(time),
+                None => self.time_zone.to_timestamp(time),
+            };
+            Some(timestamp.ok()?.as_millisecond())
+        };
+        if let Some(year) = civil.year {
+            return convert_in_year(year);
+        }
+        let latest_ms = now_ms.saturating_add(YEAR_MARGIN_MS);
+        let latest_year = self
+            .time_zone
+            .to_datetime(Timestamp::from_millisecond(latest_ms).ok()?)
+            .year();
+        // 29 February occurs in one of any five consecutive years.
+        (latest_year - 4..=latest_year)
+            .rev()
+            .filter_map(convert_in_year)
+            .find(|time_ms| *time_ms <= latest_ms)
+    }
+}
+
+/// Skips an abbreviation such as `CET` or `IST`. These are ambiguous, so the input's zone applies.
+fn skip_zone_abbreviation(text: &str) -> &str {
+    let (name, rest) = split_while(skip_prefix(text, " "), |byte| byte.is_ascii_uppercase());
+    let is_whole_word = rest.is_empty() || rest.starts_with([' ', ':']);
+    if matches!(name.len(), 3 | 4) && name.ends_with('T') && is_whole_word {
+        rest
+    } else {
+        text
+    }
+}
+
+/// Parses Unix time. The number of digits gives the unit: 10 for seconds, up to 19 for nanoseconds.
+fn parse_unix_time(text: &str) -> Option<i64> {
+    let (integer, rest) = split_digits(text);
+    let (fraction, rest) = split_digits(skip_prefix(rest, "."));
+    if rest.starts_with(['e', 'E']) {
+        return parse_unix_time(&text.parse::<f64>().ok()?.to_string());
+    }
+    if !rest.is_empty() || !(1..=19).contains(&integer.len()) {
+        return None;
+    }
+    let subsecond_digit_count = integer.len().saturating_sub(9) / 3 * 3;
+    let digits = integer.bytes().chain(fraction.bytes()).chain([b'0'; 3]);
+    Some(
+        digits
+            .take(integer.len() + 3 - subsecond_digit_count)
+            .fold(0, append_digit),
+    )
+}
+
+fn append_digit(number: i64, digit: u8) -> i64 {
+    number * 10 + i64::from(digit - b'0')
+}
+
+/// The unread part of a timestamp. It only ever advances over ASCII.
+#[derive(Clone, Copy)]
+struct Cursor<'a>(&'a [u8]);
+
+impl Cursor<'_> {
+    /// Runs `read`, and advances only if it succeeds.
+    #[inline(always)]
+    fn try_read<T>(&mut self, read: impl FnOnce(&mut Self) -> Option<T>) -> Option<T> {
+        let mut copy = *self;
+        read(&mut copy).inspect(|_| *self = copy)
+    }
+
+    #[inline(always)]
+    fn read_byte(&mut self, predicate: impl FnOnce(&u8) -> bool) -> Option<u8> {
+        self.try_read(|cursor| cursor.0.split_off_first().copied().filter(predicate))
+    }
+
+    #[inline(always)]
+    fn expect_byte(&mut self, expected: u8) -> Option<u8> {
+        self.read_byte(|byte| *byte == expected)
+    }
+
+    #[inline(always)]
+    fn read_number<const DIGIT_COUNT: usize>(&mut self) -> Option<i16> {
+        let (digits, rest) = self.0.split_first_chunk::<DIGIT_COUNT>()?;
+        digits.iter().all(u8::is_ascii_digit).then(|| {
+            self.0 = rest;
+            digits.iter().copied().fold(0, append_digit) as i16
+        })
+    }
+
+    #[inline(always)]
+    fn read_short_number(&mut self) -> Option<i8> {
+        Some(
+            self.read_number::<2>()
+                .or_else(|| self.read_number::<1>())? as i8,
+        )
+    }
+
+    #[inline(always)]
+    fn read_month_name(&mut self) -> Option<i8> {
+        let (name, rest) = self.0.split_first_chunk::<3>()?;
+        let (names, _) = b"JanFebMarAprMayJunJulAugSepOctNovDec".as_chunks();
+        let index = names.iter().position(|candidate| candidate == name)?;
+        self.0 = rest;
+        Some(index as i8 + 1)
+    }
+
+    /// Reads year, month and day, and the separator before the time of day.
+    #[inline(always)]
+    fn read_date(&mut self) -> Option<(Option<i16>, i8, i8)> {
+        let is_separator = |byte: &u8| matches!(byte, b'-' | b'/');
+        let date = if let Some(year) = self.read_number::<4>() {
+            // 2027-01-08 or 2027/01/08
+            self.read_byte(is_separator)?;
+            let month = self.read_number::<2>()? as i8;
+            self.read_byte(is_separator)?;
+            (Some(year), month, self.read_number::<2>()? as i8)
+        } else if let Some(day) = self.read_short_number() {
+            // 08-Jan-2027 or 08/Jan/2027
+            self.read_byte(is_separator)?;
+            let month = self.read_month_name()?;
+            self.read_byte(is_separator)?;
+            (Some(self.read_number::<4>()?), month, day)
+        } else {
+            // Jan  8 or Jan 08 2027
+            let month = self.read_month_name()?;
+            self.expect_byte(b' ')?;
+            self.expect_byte(b' ');
+            let day = self.read_short_number()?;
+            (self.try_read(Self::read_trailing_year), month, day)
+        };
+        self.read_byte(|byte| matches!(byte, b'T' | b't' | b' ' | b':'))?;
+        Some(date)
+    }
+
+    #[inline(always)]
+    fn read_trailing_year(&mut self) -> Option<i16> {
+        self.expect_byte(b' ')?;
+        let year = self
+            .read_number::<4>()
+            .filter(|year| (1970..2100).contains(year))?;
+        matches!(self.0.first(), None | Some(b' ' | b']' | b':')).then_some(year)
+    }
+
+    /// Reads an optional fraction of a second, truncated to milliseconds.
+    #[inline(always)]
+    fn read_fraction(&mut self) -> i64 {
+        let [b'.' | b',', b'0'..=b'9', ..] = self.0 else {
+            return 0;
+        };
+        self.0 = &self.0[1..];
+        let millisecond = (0..3)
+            .map(|_| self.read_byte(u8::is_ascii_digit).unwrap_or(b'0'))
+            .fold(0, append_digit);
+        while self.read_byte(u8::is_ascii_digit).is_some() {}
+        millisecond
+    }
+
+    /// Reads `Z`, `UTC`, `GMT`, `+02`, `+0200` or `+02:00`, as minutes east of UTC.
+    #[inline(always)]
+    fn read_offset(&mut self) -> Option<i16> {
+        if self.read_byte(|byte| matches!(byte, b'Z' | b'z')).is_some() {
+            return Some(0);
+        }
+        self.expect_byte(b' ');
+        if let Some(rest) = self.0.strip_prefix(b"UTC").or(self.0.strip_prefix(b"GMT")) {
+            self.0 = rest;
+            if matches!(rest.first(), None | Some(b' ' | b':')) {
+                return Some(0);
+            }
+        }
+        let sign = self.read_byte(|byte| matches!(byte, b'+' | b'-'))?;
+        let hours = self.read_number::<2>()?;
+        self.expect_byte(b':');
+        let minutes = self.read_number::<2>().unwrap_or(0);
+        (hours < 24 && minutes < 60)
+            .then_some((hours * 60 + minutes) * if sign == b'-' { -1 } else { 1 })
+    }
+}

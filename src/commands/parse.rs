@@ -1,0 +1,67 @@
+//! `hmesh parse`: shows the events that a node would see in a log file.
+
+use std::{
+    fs::File,
+    io::{self, BufReader, BufWriter, Read, Write},
+    path::PathBuf,
+};
+
+use anyhow::Context;
+use hmesh_event::{LineReader, Parser, ParserOptions, TimeZone};
+
+/// The arguments of `hmesh parse`.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The log file, or - for standard input
+    file: PathBuf,
+    /// The IANA time zone of timestamps that state none
+    #[arg(long, default_value = "UTC", value_parser = TimeZone::get)]
+    time_zone: TimeZone,
+}
+
+/// Prints each event to standard output, and each rejected line's reason to standard error.
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    match print_events(&arguments) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        result => result.with_context(|| format!("cannot parse {}", arguments.file.display())),
+    }
+}
+
+fn print_events(Arguments { file, time_zone }: &Arguments) -> io::Result<()> {
+    let input: Box<dyn Read> = if file.as_os_str() == "-" {
+        Box::new(io::stdin())
+    } else {
+        Box::new(File::open(file)?)
+    };
+    let mut lines = LineReader::new(BufReader::new(input));
+    let mut output = BufWriter::new(io::stdout().lock());
+    let mut parser = Parser::new(ParserOptions {
+        time_zone: time_zone.clone(),
+        ..ParserOptions::default()
+    });
+    let now_ms = jiff::Timestamp::now().as_millisecond();
+    let (mut has_events, mut has_errors) = (false, false);
+    while let Some((line_number, line)) = lines.read_line()? {
+        match parser.parse_line(line, now_ms) {
+            Ok(Some(event)) => {
+                let mut object = event.to_json();
+                object.insert("log.line".into(), line_number.into());
+                if event.repeat_count > 1 {
+                    object.insert("event.count".into(), event.repeat_count.into());
+                }
+                serde_json::to_writer(&mut output, &object)?;
+                writeln!(output)?;
+                has_events = true;
+            }
+            Ok(None) => {}
+            Err(error) => {
+                eprintln!("{}:{line_number}: {error}", file.display());
+                has_errors = true;
+            }
+        }
+    }
+    if has_errors && !has_events {
+        return Err(io::Error::other("every line was rejected"));
+    }
+    output.flush()
+}
