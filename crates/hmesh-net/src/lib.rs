@@ -1,1 +1,47 @@
-//! The `net` layer of hmesh.
+//! The mesh's network layer: key files, QUIC with mutual TLS on one UDP port, and link emulation.
+//!
+//! [`Endpoint`] holds all the logic and does no I/O, so tests and benchmarks run it in virtual time.
+//! [`Transport`] connects it to a socket and a timer.
+
+mod config;
+mod congestion;
+mod connection;
+mod emulation;
+mod endpoint;
+mod framing;
+mod key_files;
+mod link;
+mod metrics;
+mod pacer;
+mod quic_settings;
+mod tls;
+mod transport;
+
+pub use config::{CongestionControl, NetworkConfig};
+pub use emulation::{EmulatedSite, LinkEmulation, LinkProfile};
+pub use endpoint::{Endpoint, TransportEvent};
+pub use key_files::*;
+pub use link::Datagram;
+pub use metrics::{ScopeMetrics, TransportMetrics};
+pub use transport::Transport;
+
+/// Why the transport could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum TransportError {
+    /// The UDP socket could not be opened.
+    #[error("cannot listen on UDP {address}: {cause}")]
+    Bind {
+        /// The value of `network.listen`.
+        address: std::net::SocketAddr,
+        /// The operating system's error.
+        cause: std::io::Error,
+    },
+    /// The control file of the link emulation is unusable.
+    #[error("link emulation file {}: {cause}", path.display())]
+    Emulation {
+        /// The control file.
+        path: std::path::PathBuf,
+        /// What is wrong with it.
+        cause: std::io::Error,
+    },
+}

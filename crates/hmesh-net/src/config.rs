@@ -1,0 +1,54 @@
+//! The `[network]` table of a configuration file.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroU32;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+const DEFAULT_PORT: u16 = 7400;
+
+/// Settings of the transport.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NetworkConfig {
+    /// The UDP address for all mesh traffic.
+    pub listen: SocketAddr,
+    /// Caps what this node sends to other sites, headers included. On a vessel it also caps what each
+    /// shore peer sends back. Without it, a backlog uses the whole link.
+    pub max_wan_kbit_s: Option<NonZeroU32>,
+    /// The congestion controller for connections over a satellite.
+    pub satellite_congestion_control: CongestionControl,
+    /// On a vessel, sends each packet of live data twice, so that a loss costs no round trip. Off by
+    /// default because it doubles the live bytes; turn it on for an unmetered link. See
+    /// journal/congestion-control.md.
+    pub duplicate_live_packets: bool,
+    /// The control file of [`crate::LinkEmulation`], for test clusters. Without it nothing is emulated.
+    pub emulation_file: Option<PathBuf>,
+}
+
+impl Default for NetworkConfig {
+    fn default() -> Self {
+        Self {
+            listen: (Ipv4Addr::UNSPECIFIED, DEFAULT_PORT).into(),
+            max_wan_kbit_s: None,
+            satellite_congestion_control: CongestionControl::Paced,
+            duplicate_live_packets: false,
+            emulation_file: None,
+        }
+    }
+}
+
+/// A congestion controller. journal/congestion-control.md compares them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CongestionControl {
+    /// Sends at the measured rate of the link, which fills it despite random loss and keeps its queue short.
+    Paced,
+    /// quinn's CUBIC. Random loss keeps it far below the link's rate; choose it to yield to TCP.
+    Cubic,
+    /// quinn's NewReno, which yields even more.
+    NewReno,
+    /// quinn's BBR. It fills the link, but also its queue, which delays live data.
+    Bbr,
+}

@@ -1,0 +1,7 @@
+//! Congestion controllers. journal/congestion-control.md has the measurements behind them.
+
+mod paced;
+mod terrestrial;
+
+pub(crate) use paced::PacedFactory;
+pub(crate) use terrestrial::TerrestrialFactory;

@@ -1,0 +1,247 @@
+//! The satellite controller: it sends at the rate that the link was measured to deliver.
+//!
+//! The model is BBR's: the *bandwidth* is the highest delivery rate of recent round trips, the *base RTT*
+//! is the lowest recent round trip, and random loss is no signal. Unlike BBR, it slows down in every
+//! round in which it sees a queue, because live messages wait in that queue too.
+//!
+//! A *round* ends when a packet sent during it is acknowledged, so each round acknowledges what the
+//! previous one sent. The connection enforces the rate with a `Pacer`.
+
+use std::any::Any;
+use std::sync::Arc;
+use std::time::Instant;
+
+use quinn_proto::RttEstimator;
+use quinn_proto::congestion::{Controller, ControllerFactory, ControllerMetrics};
+
+use crate::quic_settings::{ACK_DELAY, PACKET_BYTES, PACKETS_PER_ACK, QuicClock};
+
+/// In bytes per second: the 64 kbit/s that an entry plan commits.
+const INITIAL_BANDWIDTH: f64 = 8000.0;
+/// In bytes per second. It is also the rate while nothing is acknowledged, so that the end of an outage
+/// is noticed within a second instead of after an exponential backoff.
+const MIN_BANDWIDTH: f64 = 2000.0;
+const STARTUP_GAIN: f64 = 2.0;
+const PROBE_GAIN: f64 = 1.2;
+const DRAIN_GAIN: f64 = 0.8;
+const ROUNDS_PER_PROBE: usize = 6;
+/// Longer than `ROUNDS_PER_PROBE`, so that the filter always holds a probe's result.
+const BANDWIDTH_FILTER_ROUNDS: usize = 8;
+const RTT_FILTER_ROUNDS: usize = 32;
+/// The queueing delay that is tolerated, besides the transmission time of one packet.
+const QUEUE_TOLERANCE_SECONDS: f64 = 0.03;
+/// A round that loses more than this share, and more than three packets, is congested.
+const MAX_RANDOM_LOSS: f64 = 0.15;
+/// A round that sends less than this share of the pacing rate is limited by the application.
+const SATURATED_SHARE: f64 = 0.8;
+
+pub(crate) struct PacedFactory;
+
+impl ControllerFactory for PacedFactory {
+    fn build(self: Arc<Self>, now: Instant, _current_mtu: u16) -> Box<dyn Controller> {
+        Box::new(PacedController {
+            delivery_rates: [INITIAL_BANDWIDTH; BANDWIDTH_FILTER_ROUNDS],
+            sample_count: 0,
+            min_rtts_seconds: [f64::INFINITY; RTT_FILTER_ROUNDS],
+            round_count: 0,
+            is_starting: true,
+            pacing_rate: INITIAL_BANDWIDTH * STARTUP_GAIN,
+            flight_limit_bytes: u64::from(PACKETS_PER_ACK) * PACKET_BYTES,
+            in_flight_bytes: 0,
+            round: Round::new(now),
+            previous_round_seconds: 0.0,
+            was_saturated: false,
+            last_ack_at: now,
+            last_sent_at: now,
+        })
+    }
+}
+
+#[derive(Clone)]
+struct Round {
+    started_at: Instant,
+    sent_bytes: u64,
+    acked_bytes: u64,
+    lost_bytes: u64,
+    /// The minimum ignores jitter and delayed acknowledgements, but not a standing queue.
+    min_rtt_seconds: f64,
+    reached_flight_limit: bool,
+    is_complete: bool,
+}
+
+impl Round {
+    fn new(started_at: Instant) -> Self {
+        Self {
+            started_at,
+            sent_bytes: 0,
+            acked_bytes: 0,
+            lost_bytes: 0,
+            min_rtt_seconds: f64::INFINITY,
+            reached_flight_limit: false,
+            is_complete: false,
+        }
+    }
+}
+
+/// Instants are on the `QuicClock`; seconds and rates (bytes per second) are real.
+#[derive(Clone)]
+struct PacedController {
+    delivery_rates: [f64; BANDWIDTH_FILTER_ROUNDS],
+    sample_count: usize,
+    min_rtts_seconds: [f64; RTT_FILTER_ROUNDS],
+    round_count: usize,
+    /// True until a queue or heavy loss shows that the link is full.
+    is_starting: bool,
+    pacing_rate: f64,
+    flight_limit_bytes: u64,
+    in_flight_bytes: u64,
+    round: Round,
+    previous_round_seconds: f64,
+    was_saturated: bool,
+    last_ack_at: Instant,
+    last_sent_at: Instant,
+}
+
+fn measure_seconds(start: Instant, end: Instant) -> f64 {
+    (QuicClock { origin: start }.to_real(end) - start).as_secs_f64()
+}
+
+impl PacedController {
+    fn get_bandwidth(&self) -> f64 {
+        self.delivery_rates
+            .into_iter()
+            .fold(MIN_BANDWIDTH, f64::max)
+    }
+
+    fn finish_round(&mut self, now: Instant) {
+        let round = std::mem::replace(&mut self.round, Round::new(now));
+        let round_seconds = measure_seconds(round.started_at, now);
+        self.min_rtts_seconds[self.round_count % RTT_FILTER_ROUNDS] = round.min_rtt_seconds;
+        self.round_count += 1;
+        let base_rtt_seconds = self
+            .min_rtts_seconds
+            .into_iter()
+            .fold(f64::INFINITY, f64::min);
+
+        let previous_bandwidth = self.get_bandwidth();
+        let queue_seconds =
+            round.min_rtt_seconds - base_rtt_seconds - PACKET_BYTES as f64 / previous_bandwidth;
+        let has_queue = queue_seconds > QUEUE_TOLERANCE_SECONDS;
+        let has_heavy_loss = round.lost_bytes > 3 * PACKET_BYTES
+            && round.lost_bytes as f64
+                > MAX_RANDOM_LOSS * (round.lost_bytes + round.acked_bytes) as f64;
+        // Bunched acknowledgements must not measure a rate above that at which the data was sent.
+        let delivery_rate =
+            round.acked_bytes as f64 / round_seconds.max(self.previous_round_seconds);
+        if has_heavy_loss {
+            self.delivery_rates
+                .fill(delivery_rate.max(previous_bandwidth / 2.0));
+        } else if self.was_saturated || delivery_rate > previous_bandwidth {
+            self.delivery_rates[self.sample_count % BANDWIDTH_FILTER_ROUNDS] = delivery_rate;
+            self.sample_count += 1;
+        }
+        if self.was_saturated && (has_queue || has_heavy_loss) {
+            self.is_starting = false;
+        }
+        self.was_saturated = round.reached_flight_limit
+            || round.sent_bytes as f64 >= SATURATED_SHARE * self.pacing_rate * round_seconds;
+        self.previous_round_seconds = round_seconds;
+
+        let bandwidth = self.get_bandwidth();
+        let gain = if self.is_starting {
+            STARTUP_GAIN
+        } else if self.round_count.is_multiple_of(ROUNDS_PER_PROBE) {
+            PROBE_GAIN
+        } else if has_queue {
+            DRAIN_GAIN
+        } else if bandwidth > previous_bandwidth * PROBE_GAIN.sqrt() {
+            PROBE_GAIN
+        } else {
+            1.0
+        };
+        self.pacing_rate = bandwidth * gain;
+        let unacknowledged_bytes = ((self.pacing_rate * ACK_DELAY.as_secs_f64()) as u64)
+            .min(u64::from(PACKETS_PER_ACK) * PACKET_BYTES);
+        self.flight_limit_bytes =
+            (STARTUP_GAIN * bandwidth * base_rtt_seconds) as u64 + unacknowledged_bytes;
+    }
+}
+
+impl Controller for PacedController {
+    fn on_sent(&mut self, now: Instant, bytes: u64, _last_packet_number: u64) {
+        self.last_sent_at = now;
+        self.in_flight_bytes += bytes;
+        self.round.sent_bytes += bytes;
+        self.round.reached_flight_limit |= self.in_flight_bytes > self.flight_limit_bytes;
+    }
+
+    fn on_ack(
+        &mut self,
+        now: Instant,
+        sent: Instant,
+        bytes: u64,
+        _app_limited: bool,
+        _rtt: &RttEstimator,
+    ) {
+        self.round.acked_bytes += bytes;
+        self.round.min_rtt_seconds = self.round.min_rtt_seconds.min(measure_seconds(sent, now));
+        self.round.is_complete |= sent > self.round.started_at;
+    }
+
+    fn on_end_acks(
+        &mut self,
+        now: Instant,
+        in_flight: u64,
+        _app_limited: bool,
+        _largest_acked: Option<u64>,
+    ) {
+        self.last_ack_at = now;
+        self.in_flight_bytes = in_flight;
+        if self.round.is_complete {
+            self.finish_round(now);
+        }
+    }
+
+    fn on_congestion_event(
+        &mut self,
+        _now: Instant,
+        _sent: Instant,
+        _is_persistent: bool,
+        lost_bytes: u64,
+    ) {
+        self.in_flight_bytes = self.in_flight_bytes.saturating_sub(lost_bytes);
+        self.round.lost_bytes += lost_bytes;
+    }
+
+    fn on_mtu_update(&mut self, _new_mtu: u16) {}
+
+    /// Bounds only retransmissions: it leaves room for all that the pacing rate releases.
+    fn window(&self) -> u64 {
+        let silent_seconds = measure_seconds(self.last_ack_at, self.last_sent_at);
+        self.flight_limit_bytes + 6 * PACKET_BYTES + (MIN_BANDWIDTH * silent_seconds) as u64
+    }
+
+    fn metrics(&self) -> ControllerMetrics {
+        let rate = if self.in_flight_bytes > self.flight_limit_bytes {
+            MIN_BANDWIDTH
+        } else {
+            self.pacing_rate
+        };
+        let mut metrics = ControllerMetrics::default();
+        metrics.congestion_window = self.window();
+        metrics.pacing_rate = Some((rate * 8.0) as u64);
+        metrics
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(self.clone())
+    }
+
+    fn initial_window(&self) -> u64 {
+        self.window()
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}

@@ -1,0 +1,477 @@
+//! All connections and probes of one UDP port, without I/O.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Instant;
+
+use crate::link::Scope;
+use bytes::Bytes;
+use hmesh_identity::{Credentials, Identity, Uplink};
+use hmesh_proto::{ConnectionId, NetworkCommand};
+use quinn_proto::{
+    ClientConfig, ConnectionHandle, DatagramEvent, Incoming, ServerConfig, Transmit,
+};
+
+use crate::connection::{Connection, Failure, LossProtection, SendPolicy};
+use crate::link::{Datagram, Link};
+use crate::pacer::Pacer;
+use crate::quic_settings::{
+    PathHint, PathKind, QuicClock, build_endpoint_config, build_transport_config,
+};
+use crate::tls::build_tls_configs;
+use crate::{CongestionControl, NetworkConfig, TransportError, TransportMetrics};
+
+/// The first byte of a probe is the index of its scope here. That of a QUIC packet is at least 0x40.
+const PROBE_SCOPES: [Scope; 2] = [Scope::Site, Scope::Wan];
+/// Above a site of 500 nodes and every delegate and gateway of the fleet dialling one seed at once.
+const MAX_CONNECTIONS: usize = 2048;
+/// From this many connections on, a caller must prove its address first, at the cost of a round trip.
+const ADDRESS_VALIDATION_CONNECTIONS: usize = MAX_CONNECTIONS / 2;
+
+/// Something that the mesh must learn.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum TransportEvent {
+    /// A dialled or accepted connection has completed its handshake.
+    Connected {
+        /// The identifier of the dial, or a new odd one.
+        connection: ConnectionId,
+        /// The authenticated peer.
+        identity: Identity,
+        /// The peer's address.
+        address: SocketAddr,
+    },
+    /// A connection or a dial has ended, other than by a `Close` command.
+    Closed {
+        /// The connection.
+        connection: ConnectionId,
+    },
+    /// A message has arrived on any channel.
+    Message {
+        /// The connection.
+        connection: ConnectionId,
+        /// The message.
+        payload: Vec<u8>,
+    },
+    /// A probe has arrived. The transport has not authenticated it.
+    Probe {
+        /// The source address.
+        address: SocketAddr,
+        /// The probe.
+        payload: Vec<u8>,
+    },
+}
+
+/// The transport's state machine.
+///
+/// After a batch of [`Self::execute`] and [`Self::handle_datagram`] calls, and at [`Self::poll_timeout`],
+/// call [`Self::advance`] and then drain [`Self::poll_datagram`] and [`Self::poll_event`]. The messages
+/// of one batch share packets.
+pub struct Endpoint {
+    config: NetworkConfig,
+    credentials: Credentials,
+    clock: QuicClock,
+    quic: quinn_proto::Endpoint,
+    client_config: ClientConfig,
+    /// Indexed by `PathKind`.
+    server_configs: [Arc<ServerConfig>; 3],
+    connections: BTreeMap<ConnectionHandle, Box<Connection>>,
+    /// The connections that have not been closed. The others only wait for late packets.
+    handles: BTreeMap<ConnectionId, ConnectionHandle>,
+    next_accepted_id: u64,
+    /// Connections that may have something to send.
+    pending: BTreeSet<ConnectionHandle>,
+    timers: BTreeSet<(Instant, ConnectionHandle)>,
+    wan_pacer: Option<Pacer>,
+    events: VecDeque<TransportEvent>,
+    pub(crate) link: Link,
+}
+
+impl Endpoint {
+    /// Creates the endpoint of the address `config.listen`.
+    pub fn new(
+        now: Instant,
+        config: &NetworkConfig,
+        credentials: &Credentials,
+    ) -> Result<Self, TransportError> {
+        let (client_tls, server_tls) =
+            build_tls_configs(credentials).expect("verified credentials are valid for TLS");
+        let server_config = ServerConfig::with_crypto(Arc::new(server_tls));
+        let server_configs = PathKind::ALL.map(|kind| {
+            let mut server_config = server_config.clone();
+            server_config.transport = Arc::new(build_transport_config(
+                kind,
+                config.satellite_congestion_control,
+            ));
+            Arc::new(server_config)
+        });
+        Ok(Self {
+            config: config.clone(),
+            credentials: credentials.clone(),
+            clock: QuicClock { origin: now },
+            quic: quinn_proto::Endpoint::new(
+                Arc::new(build_endpoint_config(credentials)),
+                Some(server_configs[0].clone()),
+                false,
+                None,
+            ),
+            client_config: ClientConfig::new(Arc::new(client_tls)),
+            server_configs,
+            connections: BTreeMap::new(),
+            handles: BTreeMap::new(),
+            next_accepted_id: 1,
+            pending: BTreeSet::new(),
+            timers: BTreeSet::new(),
+            wan_pacer: config
+                .max_wan_kbit_s
+                .map(|kbit_s| Pacer::from_kbit_s(now, kbit_s)),
+            events: VecDeque::new(),
+            link: Link::new(config)?,
+        })
+    }
+
+    /// Queues `command`. One that names a closed connection is ignored.
+    pub fn execute(&mut self, now: Instant, command: NetworkCommand) {
+        match command {
+            NetworkCommand::Dial {
+                connection,
+                address,
+                ..
+            } => self.dial_peer(now, connection, address, self.link.infer_scope(address)),
+            NetworkCommand::Send {
+                connection,
+                channel,
+                payload,
+            } => {
+                if let Some(&handle) = self.handles.get(&connection)
+                    && let Some(connection) = self.connections.get_mut(&handle)
+                {
+                    self.pending.insert(handle);
+                    if let Err(failure) = connection.queue_message(channel, payload) {
+                        self.fail_connection(now, handle, &failure);
+                    }
+                }
+            }
+            NetworkCommand::Close { connection } => {
+                if let Some(handle) = self.handles.remove(&connection) {
+                    // Messages queued before the close get one transmission.
+                    self.transmit_packets(now, handle);
+                    self.close_connection(now, handle);
+                }
+                self.events
+                    .retain(|event| event.get_connection() != Some(connection));
+            }
+            NetworkCommand::Probe {
+                address,
+                mut payload,
+                ..
+            } => {
+                let scope = self.link.infer_scope(address);
+                payload.insert(0, u8::from(scope == PROBE_SCOPES[1]));
+                self.link.set_scope(address, scope);
+                self.link.send_datagram(
+                    now,
+                    Datagram {
+                        remote: address,
+                        local_ip: None,
+                        payload,
+                    },
+                );
+            }
+        }
+    }
+
+    /// Closes every connection.
+    pub fn close_all(&mut self, now: Instant) {
+        while let Some(&connection) = self.handles.keys().next() {
+            self.execute(now, NetworkCommand::Close { connection });
+        }
+    }
+
+    /// Processes a datagram from the socket.
+    pub fn handle_datagram(&mut self, now: Instant, datagram: Datagram) {
+        if let Some(datagram) = self.link.admit_datagram(now, datagram) {
+            self.route_datagram(now, datagram);
+        }
+    }
+
+    /// Fires the timers that are due, and builds the packets that may be sent.
+    pub fn advance(&mut self, now: Instant) {
+        while let Some(datagram) = self.link.poll_inbound(now) {
+            self.route_datagram(now, datagram);
+        }
+        while let Some(&(_, handle)) = self.timers.first().filter(|timer| timer.0 <= now) {
+            self.timers.pop_first();
+            if let Some(connection) = self.connections.get_mut(&handle) {
+                connection.quic.handle_timeout(self.clock.to_quic(now));
+                self.collect_events(now, handle);
+            }
+        }
+        while let Some(handle) = self.pending.pop_first() {
+            self.transmit_packets(now, handle);
+        }
+        self.link.metrics.connection_count = self.handles.len();
+    }
+
+    /// Returns the next datagram for the socket.
+    pub fn poll_datagram(&mut self, now: Instant) -> Option<Datagram> {
+        self.link.poll_outbound(now)
+    }
+
+    /// Returns the next event for the mesh.
+    pub fn poll_event(&mut self) -> Option<TransportEvent> {
+        self.events.pop_front()
+    }
+
+    /// Returns when [`Self::advance`] is due without further input.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.timers
+            .first()
+            .map(|timer| timer.0)
+            .into_iter()
+            .chain(self.link.poll_timeout())
+            .min()
+    }
+
+    /// Returns the traffic counters.
+    pub fn get_metrics(&self) -> TransportMetrics {
+        self.link.metrics.clone()
+    }
+
+    fn route_datagram(&mut self, now: Instant, datagram: Datagram) {
+        let wire_bytes = datagram.get_wire_bytes();
+        let Datagram {
+            remote,
+            local_ip,
+            mut payload,
+        } = datagram;
+        if let Some(&scope) = payload
+            .first()
+            .and_then(|&marker| PROBE_SCOPES.get(usize::from(marker)))
+        {
+            payload.remove(0);
+            self.link.set_scope(remote, scope);
+            self.events.push_back(TransportEvent::Probe {
+                address: remote,
+                payload,
+            });
+        } else {
+            let mut response = Vec::new();
+            let packet = Bytes::from(payload).into();
+            let transmit = match self.quic.handle(
+                self.clock.to_quic(now),
+                remote,
+                local_ip,
+                None,
+                packet,
+                &mut response,
+            ) {
+                Some(DatagramEvent::ConnectionEvent(handle, packet)) => {
+                    if let Some(connection) = self.connections.get_mut(&handle) {
+                        connection.handle_packet(now, packet);
+                        self.link.set_scope(remote, connection.scope);
+                        self.collect_events(now, handle);
+                    }
+                    None
+                }
+                Some(DatagramEvent::NewConnection(incoming)) => {
+                    self.accept_peer(now, incoming, &mut response)
+                }
+                Some(DatagramEvent::Response(transmit)) => Some(transmit),
+                None => {
+                    self.link.metrics.count_drop("unknown_packet");
+                    None
+                }
+            };
+            if let Some(transmit) = transmit {
+                self.link
+                    .send_datagram(now, Datagram::from_transmit(&transmit, response));
+            }
+        }
+        self.link.count_received(remote, wire_bytes);
+    }
+
+    fn dial_peer(&mut self, now: Instant, id: ConnectionId, address: SocketAddr, scope: Scope) {
+        let kind = match (scope, self.credentials.identity().uplink) {
+            (Scope::Site, _) => PathKind::Site,
+            (Scope::Wan, Uplink::Terrestrial) => PathKind::Terrestrial,
+            (Scope::Wan, Uplink::Satellite) => PathKind::Satellite,
+        };
+        let hint = PathHint {
+            kind,
+            max_kbit_s: self
+                .config
+                .max_wan_kbit_s
+                .filter(|_| kind == PathKind::Satellite),
+        };
+        let mut config = self.client_config.clone();
+        config
+            .transport_config(self.server_configs[kind as usize].transport.clone())
+            .initial_dst_cid_provider(Arc::new(move || hint.encode()));
+        match self
+            .quic
+            .connect(self.clock.to_quic(now), config, address, "hmesh")
+        {
+            Ok((handle, quic)) => self.add_connection(now, id, handle, quic, hint),
+            Err(error) => {
+                self.report_failure("invalid_dial", address, &error);
+                self.events
+                    .push_back(TransportEvent::Closed { connection: id });
+            }
+        }
+    }
+
+    /// Returns the answer in `response` if no connection is created.
+    fn accept_peer(
+        &mut self,
+        now: Instant,
+        incoming: Incoming,
+        response: &mut Vec<u8>,
+    ) -> Option<Transmit> {
+        let Some(hint) = PathHint::decode(incoming.orig_dst_cid()) else {
+            self.link.metrics.count_drop("unknown_packet");
+            return Some(self.quic.refuse(incoming, response));
+        };
+        if self.connections.len() >= MAX_CONNECTIONS {
+            self.link.metrics.count_drop("connection_limit");
+            return Some(self.quic.refuse(incoming, response));
+        }
+        if self.connections.len() >= ADDRESS_VALIDATION_CONNECTIONS && incoming.may_retry() {
+            return self.quic.retry(incoming, response).ok();
+        }
+        let config = self.server_configs[hint.kind as usize].clone();
+        match self
+            .quic
+            .accept(incoming, self.clock.to_quic(now), response, Some(config))
+        {
+            Ok((handle, quic)) => {
+                let id = ConnectionId(self.next_accepted_id);
+                self.next_accepted_id += 2;
+                self.add_connection(now, id, handle, quic, hint);
+                None
+            }
+            Err(error) => {
+                self.link.metrics.count_drop("unknown_packet");
+                error.response
+            }
+        }
+    }
+
+    fn add_connection(
+        &mut self,
+        now: Instant,
+        id: ConnectionId,
+        handle: ConnectionHandle,
+        quic: quinn_proto::Connection,
+        hint: PathHint,
+    ) {
+        let is_satellite = hint.kind == PathKind::Satellite;
+        let is_dialled = quic.side().is_client();
+        let is_paced =
+            is_satellite && self.config.satellite_congestion_control == CongestionControl::Paced;
+        let policy = SendPolicy {
+            // The connection sets the rate before it sends.
+            link_pacer: is_paced.then(|| Pacer::new(now, 1.0)),
+            peer_pacer: hint
+                .max_kbit_s
+                .filter(|_| !is_dialled)
+                .map(|kbit_s| Pacer::from_kbit_s(now, kbit_s)),
+            loss_protection: match (
+                is_satellite && is_dialled,
+                self.config.duplicate_live_packets,
+            ) {
+                (false, _) => LossProtection::None,
+                (true, false) => LossProtection::TrailingPing,
+                (true, true) => LossProtection::Duplicate,
+            },
+        };
+        let scope = hint.kind.get_scope();
+        self.link.set_scope(quic.remote_address(), scope);
+        self.connections.insert(
+            handle,
+            Box::new(Connection::new(quic, id, scope, self.clock, policy)),
+        );
+        self.handles.insert(id, handle);
+        self.pending.insert(handle);
+    }
+
+    fn collect_events(&mut self, now: Instant, handle: ConnectionHandle) {
+        self.pending.insert(handle);
+        if let Some(connection) = self.connections.get_mut(&handle)
+            && self.handles.contains_key(&connection.id)
+            && let Err(failure) =
+                connection.collect_events(self.credentials.trust_root(), &mut self.events)
+        {
+            self.fail_connection(now, handle, &failure);
+        }
+    }
+
+    fn fail_connection(&mut self, now: Instant, handle: ConnectionHandle, failure: &Failure) {
+        let connection = &self.connections[&handle];
+        self.handles.remove(&connection.id);
+        if connection.is_known_to_mesh() {
+            self.events.push_back(TransportEvent::Closed {
+                connection: connection.id,
+            });
+        }
+        if let Some(reason) = failure.get_drop_reason() {
+            self.report_failure(reason, connection.quic.remote_address(), failure);
+        }
+        self.close_connection(now, handle);
+    }
+
+    fn close_connection(&mut self, now: Instant, handle: ConnectionHandle) {
+        if let Some(connection) = self.connections.get_mut(&handle) {
+            connection.close(now);
+            self.pending.insert(handle);
+        }
+    }
+
+    /// Logs ever more rarely, because a misconfigured peer is dialled for ever.
+    fn report_failure(
+        &mut self,
+        reason: &'static str,
+        address: SocketAddr,
+        error: &dyn std::fmt::Display,
+    ) {
+        let count = self.link.metrics.count_drop(reason);
+        if count.is_power_of_two() {
+            tracing::warn!(%address, reason, count, %error, "connection failed");
+        }
+    }
+
+    fn transmit_packets(&mut self, now: Instant, handle: ConnectionHandle) {
+        let Some(connection) = self.connections.get_mut(&handle) else {
+            return;
+        };
+        if let Some(deadline) = connection.deadline.take() {
+            self.timers.remove(&(deadline, handle));
+        }
+        while let Some(event) = connection.quic.poll_endpoint_events() {
+            let is_drained = event.is_drained();
+            if let Some(answer) = self.quic.handle_event(handle, event) {
+                connection.quic.handle_event(answer);
+            }
+            if is_drained {
+                self.connections.remove(&handle);
+                return;
+            }
+        }
+        connection.deadline = connection.transmit(now, &mut self.wan_pacer, |datagram| {
+            self.link.send_datagram(now, datagram)
+        });
+        self.timers
+            .extend(connection.deadline.map(|deadline| (deadline, handle)));
+    }
+}
+
+impl TransportEvent {
+    fn get_connection(&self) -> Option<ConnectionId> {
+        match self {
+            Self::Connected { connection, .. }
+            | Self::Closed { connection }
+            | Self::Message { connection, .. } => Some(*connection),
+            Self::Probe { .. } => None,
+        }
+    }
+}

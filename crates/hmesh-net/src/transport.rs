@@ -1,0 +1,183 @@
+//! Connects an [`Endpoint`] to a UDP socket and a timer, inside the caller's task.
+
+use std::future::poll_fn;
+use std::io::{self, IoSliceMut};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+
+use hmesh_identity::Credentials;
+use hmesh_proto::NetworkCommand;
+use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::time::Sleep;
+
+use crate::{Datagram, Endpoint, NetworkConfig, TransportError, TransportEvent, TransportMetrics};
+
+/// A limit, not an allocation: it absorbs bursts while the process waits for a core.
+const SOCKET_BUFFER_BYTES: usize = 2 << 20;
+/// Receive offload may join datagrams up to this size.
+const RECEIVE_BUFFER_BYTES: usize = 1 << 16;
+/// Bounds the work of one poll, so that inbound traffic cannot starve timers or the caller.
+const MAX_READS_PER_POLL: usize = 32;
+
+/// The mesh's UDP port. It spawns no task, and does its I/O only inside [`Self::next_event`].
+pub struct Transport {
+    endpoint: Endpoint,
+    /// Registered for reading only, because interest in writing wakes the runtime after every send.
+    socket: AsyncFd<UdpSocket>,
+    socket_state: UdpSocketState,
+    local_address: SocketAddr,
+    receive_buffer: Vec<u8>,
+    timer: Pin<Box<Sleep>>,
+}
+
+impl Transport {
+    /// Opens the socket. Must be called inside a tokio runtime.
+    pub fn bind(config: &NetworkConfig, credentials: &Credentials) -> Result<Self, TransportError> {
+        let endpoint = Endpoint::new(Instant::now(), config, credentials)?;
+        Self::open_socket(endpoint, config.listen).map_err(|cause| TransportError::Bind {
+            address: config.listen,
+            cause,
+        })
+    }
+
+    fn open_socket(endpoint: Endpoint, address: SocketAddr) -> io::Result<Self> {
+        let socket = UdpSocket::bind(address)?;
+        let socket_state = UdpSocketState::new((&socket).into())?;
+        socket_state.set_recv_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
+        socket_state.set_send_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
+        Ok(Self {
+            endpoint,
+            local_address: socket.local_addr()?,
+            // SAFETY: `socket` owns its descriptor, and is never replaced inside the `AsyncFd`.
+            socket: unsafe { AsyncFd::register_with_interest(socket, Interest::READABLE) }?,
+            socket_state,
+            receive_buffer: vec![0; RECEIVE_BUFFER_BYTES],
+            timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
+        })
+    }
+
+    /// The bound address.
+    pub fn local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    /// Queues `command`. Messages queued before the next [`Self::next_event`] share packets.
+    pub fn execute(&mut self, command: NetworkCommand) {
+        self.endpoint.execute(Instant::now(), command);
+    }
+
+    /// Sends, receives and runs timers until there is an event. Cancelling it loses nothing.
+    pub async fn next_event(&mut self) -> TransportEvent {
+        poll_fn(|context| self.poll_next_event(context)).await
+    }
+
+    /// Returns an event that has already been received, without I/O.
+    pub fn try_next_event(&mut self) -> Option<TransportEvent> {
+        self.endpoint.poll_event()
+    }
+
+    /// Returns the traffic counters.
+    pub fn get_metrics(&self) -> TransportMetrics {
+        self.endpoint.get_metrics()
+    }
+
+    /// Tells every peer that its connection is closed, without waiting for an answer.
+    pub fn shut_down(&mut self) {
+        self.endpoint.close_all(Instant::now());
+        self.flush();
+    }
+
+    /// Sends what is queued now, instead of in the next [`Self::next_event`].
+    pub fn flush(&mut self) {
+        let now = Instant::now();
+        self.endpoint.advance(now);
+        while let Some(datagram) = self.endpoint.poll_datagram(now) {
+            let destination = match datagram.remote.ip() {
+                IpAddr::V4(ip) if self.local_address.is_ipv6() => {
+                    (ip.to_ipv6_mapped(), datagram.remote.port()).into()
+                }
+                _ => datagram.remote,
+            };
+            let transmit = Transmit {
+                destination,
+                ecn: None,
+                contents: &datagram.payload,
+                segment_size: None,
+                src_ip: datagram.local_ip,
+            };
+            // A full buffer or a missing route is a loss, which QUIC and the probes recover from.
+            if self
+                .socket_state
+                .try_send(self.socket.get_ref().into(), &transmit)
+                .is_err()
+            {
+                self.endpoint.link.metrics.count_drop("send_error");
+            }
+        }
+    }
+
+    fn poll_next_event(&mut self, context: &mut Context<'_>) -> Poll<TransportEvent> {
+        if let Some(event) = self.endpoint.poll_event() {
+            return Poll::Ready(event);
+        }
+        // Reading comes before the timers: after a stall, the socket holds what they were waiting for.
+        self.receive_datagrams(context);
+        self.flush();
+        if let Some(event) = self.endpoint.poll_event() {
+            return Poll::Ready(event);
+        }
+        if let Some(deadline) = self.endpoint.poll_timeout() {
+            if self.timer.deadline() != deadline.into() {
+                self.timer.as_mut().reset(deadline.into());
+            }
+            if self.timer.as_mut().poll(context).is_ready() {
+                context.waker().wake_by_ref();
+            }
+        }
+        Poll::Pending
+    }
+
+    fn receive_datagrams(&mut self, context: &mut Context<'_>) {
+        for _ in 0..MAX_READS_PER_POLL {
+            let Poll::Ready(Ok(mut readiness)) = self.socket.poll_read_ready(context) else {
+                return;
+            };
+            let mut metadata = [RecvMeta::default()];
+            let buffers = &mut [IoSliceMut::new(&mut self.receive_buffer)];
+            match readiness.try_io(|socket| {
+                self.socket_state
+                    .recv(socket.get_ref().into(), buffers, &mut metadata)
+            }) {
+                Ok(Ok(_)) => {
+                    let [
+                        RecvMeta {
+                            addr: mut remote,
+                            len,
+                            stride,
+                            dst_ip: local_ip,
+                            ..
+                        },
+                    ] = metadata;
+                    remote.set_ip(remote.ip().to_canonical());
+                    for payload in self.receive_buffer[..len].chunks(stride.max(1)) {
+                        self.endpoint.handle_datagram(
+                            Instant::now(),
+                            Datagram {
+                                remote,
+                                local_ip,
+                                payload: payload.to_vec(),
+                            },
+                        );
+                    }
+                }
+                Ok(Err(_)) => _ = self.endpoint.link.metrics.count_drop("receive_error"),
+                Err(_would_block) => {}
+            }
+        }
+        context.waker().wake_by_ref();
+    }
+}
