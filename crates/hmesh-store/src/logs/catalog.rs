@@ -1,0 +1,472 @@
+//! Finds and reads chunks and certificates in the durable parts of the segment files.
+//!
+//! Memory holds 24 bytes per run of a sealed segment, not per chunk. A lookup reads one table item.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use hmesh_identity::Certificate;
+use hmesh_proto::{CHUNK_ENTRIES, Coverage, LogId, Record};
+
+use super::frame::{FrameReader, check_version};
+use super::segment::{ChunkTable, Class, Location, SegmentFrame, Summary, TABLE_ITEM_BYTES};
+use super::wal::Manifest;
+use super::{ChunkId, FileId, format_file_name, get_chunk_indexes, set_chunk_end, widen_to_chunks};
+use crate::FileSystem;
+
+pub const PREFIX: &str = "segment-";
+/// At one call a minute, this verifies 30 GB in 21 days.
+const SCRUB_BYTES: u64 = 1 << 20;
+
+pub struct Segment {
+    pub name: String,
+    /// The file may be longer, but later bytes are not known to be durable.
+    pub length: u64,
+    /// The length without the footer.
+    pub data_length: u64,
+    /// `None` if no chunk is readable.
+    pub class: Option<Class>,
+    pub oldest_ms: i64,
+    pub expiry_ms: i64,
+}
+
+/// A run of a sealed segment.
+struct Extent {
+    first_chunk: u64,
+    chunk_count: u32,
+    segment: FileId,
+    table_offset: u32,
+    certificate_offset: u32,
+}
+
+impl Extent {
+    fn get_chunk_indexes(&self) -> Range<u64> {
+        self.first_chunk..self.first_chunk + u64::from(self.chunk_count)
+    }
+}
+
+/// Where several segments hold one chunk, the segment with the highest id is current.
+pub struct Catalog {
+    pub file_system: Arc<dyn FileSystem>,
+    pub segments: BTreeMap<FileId, Segment>,
+    pub unsealed: BTreeMap<FileId, ChunkTable>,
+    pub last_id: FileId,
+    extents: BTreeMap<LogId, Vec<Extent>>,
+    /// The start of each damaged range that was reported.
+    damaged: BTreeSet<Location>,
+    pub corrupt_frame_count: u64,
+    scrub_cursor: Location,
+}
+
+impl Catalog {
+    pub fn new(file_system: Arc<dyn FileSystem>) -> Self {
+        Catalog {
+            file_system,
+            segments: BTreeMap::new(),
+            unsealed: BTreeMap::new(),
+            last_id: 0,
+            extents: BTreeMap::new(),
+            damaged: BTreeSet::new(),
+            corrupt_frame_count: 0,
+            scrub_cursor: Location::default(),
+        }
+    }
+
+    pub fn get_manifest(&self) -> Manifest {
+        self.segments
+            .iter()
+            .map(|(&id, segment)| (id, segment.length))
+            .collect()
+    }
+
+    pub fn get_total_bytes(&self) -> u64 {
+        self.segments.values().map(|segment| segment.length).sum()
+    }
+
+    /// Indexes the first `length` bytes of a segment, and applies the new chunks to `coverage`.
+    pub fn load_segment(
+        &mut self,
+        id: FileId,
+        length: u64,
+        coverage: &mut Coverage,
+    ) -> io::Result<()> {
+        let name = format_file_name(PREFIX, id);
+        let summary = match Summary::read(&*self.file_system, &name, length)? {
+            Some(summary) => {
+                self.unsealed.remove(&id);
+                self.insert_extents(id, &summary, coverage);
+                summary
+            }
+            None => {
+                let indexed_length = self.segments.get(&id).map_or(0, |segment| segment.length);
+                self.scan_segment(id, indexed_length..length, coverage)?;
+                self.unsealed.entry(id).or_default().summarize()
+            }
+        };
+        let segment = Segment {
+            name,
+            length,
+            data_length: summary.data_length.min(length),
+            class: summary.runs.first().map(|run| run.log.stream.into()),
+            oldest_ms: summary
+                .runs
+                .iter()
+                .map(|run| run.times.oldest_ms)
+                .min()
+                .unwrap_or(i64::MAX),
+            expiry_ms: summary.compute_expiry_ms(),
+        };
+        self.segments.insert(id, segment);
+        Ok(())
+    }
+
+    fn insert_extents(&mut self, segment: FileId, summary: &Summary, coverage: &mut Coverage) {
+        let mut table_offset = u64::from(summary.table_offset);
+        for run in &summary.runs {
+            let extents = self.extents.entry(run.log).or_default();
+            extents.reserve_exact(1);
+            extents.push(Extent {
+                first_chunk: get_chunk_indexes(&run.sequences).start,
+                chunk_count: run.count_chunks(),
+                segment,
+                table_offset: table_offset as u32,
+                certificate_offset: run.certificate_offset,
+            });
+            table_offset += u64::from(run.count_chunks()) * TABLE_ITEM_BYTES;
+            coverage.remove(run.log, widen_to_chunks(&run.sequences));
+            coverage.insert(run.log, run.sequences.clone());
+        }
+    }
+
+    fn scan_segment(
+        &mut self,
+        segment: FileId,
+        range: Range<u64>,
+        coverage: &mut Coverage,
+    ) -> io::Result<()> {
+        let (file_system, name) = (self.file_system.clone(), format_file_name(PREFIX, segment));
+        let mut reader = FrameReader::new(&*file_system, &name, range);
+        while let Some((frame_range, frame)) = reader.scan_frame()? {
+            let offset = frame_range.start as u32;
+            let tables = &mut self.unsealed.entry(segment).or_default().0;
+            match frame {
+                None => self.report_damage(Location { segment, offset }),
+                Some(SegmentFrame::Header { version }) => check_version(&name, version)?,
+                Some(SegmentFrame::Certificate(log, _)) => {
+                    tables.entry(log).or_default().certificate_offset = offset
+                }
+                Some(SegmentFrame::Fragment(fragment)) => {
+                    let Record {
+                        log,
+                        first_sequence,
+                        times,
+                        ..
+                    } = fragment.record;
+                    if fragment
+                        .previous
+                        .is_some_and(|previous| self.damaged.contains(&previous))
+                    {
+                        self.damaged.insert(Location { segment, offset });
+                    } else if let Some(end) =
+                        set_chunk_end(coverage, log, first_sequence, fragment.entry_count.into())
+                    {
+                        tables
+                            .entry(log)
+                            .or_default()
+                            .insert_fragment(end - 1, times, offset);
+                    }
+                }
+                Some(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    pub fn read_summary(&mut self, id: FileId) -> io::Result<Summary> {
+        if !self.unsealed.contains_key(&id) {
+            let Segment { name, length, .. } = &self.segments[&id];
+            if let Some(summary) = Summary::read(&*self.file_system, name, *length)? {
+                return Ok(summary);
+            }
+            self.scan_segment(id, 0..*length, &mut Coverage::default())?;
+        }
+        Ok(self.unsealed.entry(id).or_default().summarize())
+    }
+
+    /// Forgets a segment and returns its file name.
+    pub fn remove_segment(&mut self, id: FileId) -> Option<String> {
+        self.unsealed.remove(&id);
+        self.damaged.retain(|location| location.segment != id);
+        self.extents.retain(|_, extents| {
+            extents.retain(|extent| extent.segment != id);
+            !extents.is_empty()
+        });
+        self.segments.remove(&id).map(|segment| segment.name)
+    }
+
+    /// Returns the parts of `chunk_indexes` of `log` that each segment holds.
+    pub fn find_chunks(
+        &self,
+        log: LogId,
+        chunk_indexes: Range<u64>,
+    ) -> impl Iterator<Item = (FileId, Range<u64>)> {
+        let Range { start, end } = chunk_indexes;
+        let sealed = self
+            .extents
+            .get(&log)
+            .into_iter()
+            .flatten()
+            .map(move |extent| {
+                let indexes = extent.get_chunk_indexes();
+                (
+                    extent.segment,
+                    indexes.start.max(start)..indexes.end.min(end),
+                )
+            });
+        let unsealed = self
+            .find_unsealed(log, start..end)
+            .map(|(index, location)| (location.segment, index..index + 1));
+        sealed
+            .filter(|(_, indexes)| !indexes.is_empty())
+            .chain(unsealed)
+    }
+
+    fn find_unsealed(
+        &self,
+        log: LogId,
+        chunk_indexes: Range<u64>,
+    ) -> impl Iterator<Item = (u64, Location)> {
+        let tables = self
+            .unsealed
+            .iter()
+            .filter_map(move |(&segment, table)| Some((segment, table.0.get(&log)?)));
+        tables.flat_map(move |(segment, table)| {
+            table
+                .find_chunks(chunk_indexes.clone())
+                .map(move |(index, offset)| (index, Location { segment, offset }))
+        })
+    }
+
+    /// Returns the location of the chunk's last fragment.
+    pub fn locate_chunk(&self, (log, index): ChunkId) -> io::Result<Option<Location>> {
+        let unsealed = self
+            .find_unsealed(log, index..index + 1)
+            .map(|(_, location)| location)
+            .max();
+        let extents = self.extents.get(&log).into_iter().flatten();
+        let extent = extents
+            .filter(|extent| extent.get_chunk_indexes().contains(&index))
+            .max_by_key(|extent| extent.segment)
+            .filter(|extent| unsealed.is_none_or(|location| location.segment < extent.segment));
+        match extent {
+            Some(extent) => Ok(self.read_table(extent, index..index + 1)?.pop()),
+            None => Ok(unsealed),
+        }
+    }
+
+    fn read_table(&self, extent: &Extent, chunk_indexes: Range<u64>) -> io::Result<Vec<Location>> {
+        let offset = u64::from(extent.table_offset)
+            + (chunk_indexes.start - extent.first_chunk) * TABLE_ITEM_BYTES;
+        let mut items = vec![[0; TABLE_ITEM_BYTES as usize]; chunk_indexes.count()];
+        self.file_system.read_at(
+            &self.segments[&extent.segment].name,
+            offset,
+            items.as_flattened_mut(),
+        )?;
+        Ok(items
+            .into_iter()
+            .map(|item| Location {
+                segment: extent.segment,
+                offset: u32::from_le_bytes(item),
+            })
+            .collect())
+    }
+
+    fn read_frame(&self, location: Location) -> io::Result<Option<SegmentFrame>> {
+        let Some(segment) = self.segments.get(&location.segment) else {
+            return Ok(None);
+        };
+        FrameReader::new(
+            &*self.file_system,
+            &segment.name,
+            location.offset.into()..segment.length,
+        )
+        .read_frame()
+    }
+
+    /// Returns the chunk's entries in segments followed by `suffix`, or `None` if some are damaged.
+    pub fn read_chunk(
+        &mut self,
+        id: ChunkId,
+        mut suffix: Option<Record>,
+    ) -> io::Result<Option<Record>> {
+        let mut next_location = self.locate_chunk(id)?;
+        while let Some(location) = next_location {
+            let record = match self.read_frame(location)? {
+                Some(SegmentFrame::Fragment(fragment))
+                    if (
+                        fragment.record.log,
+                        fragment.record.first_sequence / CHUNK_ENTRIES,
+                    ) == id =>
+                {
+                    next_location = fragment.previous.filter(|&previous| previous < location);
+                    fragment
+                        .decompress()
+                        .and_then(|prefix| join_records(prefix, suffix))
+                }
+                _ => None,
+            };
+            match record {
+                Some(record) if record.first_sequence.is_multiple_of(CHUNK_ENTRIES) => {
+                    return Ok(Some(record));
+                }
+                Some(record) => suffix = Some(record),
+                None => {
+                    self.report_damage(location);
+                    break;
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns any intact copy of the certificate of `log`. Each segment with its chunks has one.
+    pub fn read_certificate(&mut self, log: LogId) -> Option<Certificate> {
+        let sealed = self
+            .extents
+            .get(&log)
+            .into_iter()
+            .flatten()
+            .map(|extent| (extent.segment, extent.certificate_offset));
+        let unsealed = self
+            .unsealed
+            .iter()
+            .filter_map(|(&id, table)| Some((id, table.0.get(&log)?.certificate_offset)));
+        let copies: Vec<_> = sealed
+            .chain(unsealed)
+            .filter(|&(_, offset)| offset != 0)
+            .collect();
+        for (segment, offset) in copies.into_iter().rev() {
+            match self.read_frame(Location { segment, offset }) {
+                Ok(Some(SegmentFrame::Certificate(_, certificate))) => return Some(certificate),
+                Ok(_) => self.report_damage(Location { segment, offset }),
+                Err(error) => tracing::error!(%error, "cannot read a certificate"),
+            }
+        }
+        None
+    }
+
+    fn report_damage(&mut self, location: Location) {
+        if self.damaged.insert(location) {
+            let file = format_file_name(PREFIX, location.segment);
+            tracing::error!(file, offset = location.offset, "corrupt record");
+            self.corrupt_frame_count += 1;
+        }
+    }
+
+    /// Verifies the next `SCRUB_BYTES` of the segments, and returns the chunks that damage affects.
+    pub fn scrub_segments(&mut self) -> io::Result<Vec<ChunkId>> {
+        let file_system = self.file_system.clone();
+        let (mut affected, mut verified_bytes) = (Vec::new(), 0);
+        while let Some((
+            &segment,
+            Segment {
+                name, data_length, ..
+            },
+        )) = self.segments.range(self.scrub_cursor.segment..).next()
+        {
+            let start = if segment == self.scrub_cursor.segment {
+                self.scrub_cursor.offset
+            } else {
+                0
+            };
+            let name = name.clone();
+            let mut reader = FrameReader::new(&*file_system, &name, start.into()..*data_length);
+            self.scrub_cursor = Location {
+                segment: segment + 1,
+                offset: 0,
+            };
+            while let Some((range, frame)) = reader.scan_frame()? {
+                let location = Location {
+                    segment,
+                    offset: range.start as u32,
+                };
+                match frame {
+                    None => {
+                        self.report_damage(location);
+                        affected.extend(self.find_chunks_at(segment, &range)?);
+                    }
+                    Some(SegmentFrame::Fragment(fragment))
+                        if fragment
+                            .previous
+                            .is_some_and(|previous| self.damaged.contains(&previous)) =>
+                    {
+                        affected.push((
+                            fragment.record.log,
+                            fragment.record.first_sequence / CHUNK_ENTRIES,
+                        ));
+                    }
+                    Some(_) => {}
+                }
+                verified_bytes += range.end - range.start;
+                if verified_bytes >= SCRUB_BYTES {
+                    self.scrub_cursor = Location {
+                        segment,
+                        offset: range.end as u32,
+                    };
+                    return Ok(affected);
+                }
+            }
+        }
+        self.scrub_cursor = Location::default();
+        Ok(affected)
+    }
+
+    /// Returns the chunks whose last fragment in `segment` starts within `offsets`.
+    fn find_chunks_at(&self, segment: FileId, offsets: &Range<u64>) -> io::Result<Vec<ChunkId>> {
+        let mut chunks = Vec::new();
+        let mut add_chunk =
+            |id, offset: u32| chunks.extend(offsets.contains(&offset.into()).then_some(id));
+        for (&log, table) in self
+            .unsealed
+            .get(&segment)
+            .into_iter()
+            .flat_map(|table| &table.0)
+        {
+            table
+                .find_chunks(0..u64::MAX)
+                .for_each(|(index, offset)| add_chunk((log, index), offset));
+        }
+        for (&log, extents) in &self.extents {
+            for extent in extents.iter().filter(|extent| extent.segment == segment) {
+                for (index, location) in extent
+                    .get_chunk_indexes()
+                    .zip(self.read_table(extent, extent.get_chunk_indexes())?)
+                {
+                    add_chunk((log, index), location.offset);
+                }
+            }
+        }
+        Ok(chunks)
+    }
+}
+
+/// Concatenates two parts of a chunk. They overlap if the chunk grew while it was being flushed.
+fn join_records(mut prefix: Record, suffix: Option<Record>) -> Option<Record> {
+    let Some(suffix) = suffix else {
+        return Some(prefix);
+    };
+    let entry_count = suffix
+        .first_sequence
+        .checked_sub(prefix.first_sequence)
+        .filter(|&count| count <= prefix.entries.count())?;
+    prefix.entries.truncate(entry_count);
+    prefix.entries.append(&suffix.entries);
+    Some(Record {
+        signature: suffix.signature,
+        times: suffix.times,
+        ..prefix
+    })
+}

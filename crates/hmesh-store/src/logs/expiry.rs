@@ -1,0 +1,110 @@
+//! Deletes whole segments, after rewriting the few chunks in them that are still needed.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use hmesh_proto::{Coverage, get_chunk_range};
+
+use super::segment::{Class, Run};
+use super::store::Store;
+use super::{FileId, get_chunk_indexes, remove_obsolete_file, widen_to_chunks};
+
+/// Bounds the time for which one call blocks the event loop.
+const MAX_SEGMENTS_PER_CALL: usize = 16;
+
+impl Store {
+    pub(super) fn expire_chunks(&mut self, before_ms: i64) -> io::Result<()> {
+        let expired = self
+            .memtable
+            .iter_records()
+            .filter(|record| record.times.newest_ms < before_ms);
+        for (log, sequences) in expired
+            .map(|record| (record.log, get_chunk_range(record.first_sequence)))
+            .collect::<Vec<_>>()
+        {
+            self.discard_chunks(log, sequences);
+        }
+        self.memtable.update_oldest_evidence();
+        let candidates = self.catalog.segments.iter().filter(|(id, segment)| {
+            (segment.expiry_ms < before_ms || segment.class == Some(Class::Withheld))
+                && self
+                    .flush
+                    .as_ref()
+                    .is_none_or(|flush| !flush.lengths.contains_key(id))
+        });
+        let mut deleted_count = 0;
+        for (id, expiry_ms) in candidates
+            .map(|(&id, segment)| (id, segment.expiry_ms))
+            .collect::<Vec<_>>()
+        {
+            let runs = self.catalog.read_summary(id)?.runs;
+            let is_removed = |run: &Run| {
+                self.coverage
+                    .intersect(run.log, run.sequences.clone())
+                    .next()
+                    .is_none()
+            };
+            if expiry_ms < before_ms || runs.iter().all(is_removed) {
+                self.delete_segment(id, &runs, before_ms)?;
+                deleted_count += 1;
+                if deleted_count == MAX_SEGMENTS_PER_CALL {
+                    break;
+                }
+            }
+        }
+        if self.flush.is_none() {
+            let needed = self.memtable.tombstones.iter().filter(|(log, sequences)| {
+                self.catalog
+                    .find_chunks(*log, get_chunk_indexes(sequences))
+                    .next()
+                    .is_some()
+            });
+            self.memtable.tombstones = needed.collect();
+        }
+        Ok(())
+    }
+
+    fn delete_segment(&mut self, id: FileId, runs: &[Run], before_ms: i64) -> io::Result<()> {
+        let mut expired: Coverage = runs
+            .iter()
+            .map(|run| (run.log, widen_to_chunks(&run.sequences)))
+            .collect();
+        for run in runs {
+            for index in self.find_unexpired_candidates(id, run, before_ms) {
+                if let Some(record) = self
+                    .try_read_chunk((run.log, index))?
+                    .filter(|record| record.times.newest_ms >= before_ms)
+                {
+                    expired.remove(run.log, get_chunk_range(record.first_sequence));
+                    self.insert_record(record);
+                }
+            }
+        }
+        for (log, sequences) in expired.iter() {
+            self.discard_chunks(log, sequences);
+        }
+        let mut name = self.catalog.remove_segment(id);
+        // On a full disk the rewritten chunks cannot become durable until space is freed.
+        if let Some(name) = name.take_if(|_| self.sync_error == Some(io::ErrorKind::StorageFull)) {
+            remove_obsolete_file(&*self.catalog.file_system, &name);
+        }
+        self.wal.request_rotation(name);
+        Ok(())
+    }
+
+    /// Returns the chunks of `run` that are dated ahead, or were continued or replaced elsewhere.
+    fn find_unexpired_candidates(&self, id: FileId, run: &Run, before_ms: i64) -> BTreeSet<u64> {
+        let indexes = get_chunk_indexes(&run.sequences);
+        if run.times.newest_ms >= before_ms {
+            return indexes.collect();
+        }
+        let in_newer_segments = self
+            .catalog
+            .find_chunks(run.log, indexes.clone())
+            .filter(|(segment, _)| *segment > id);
+        in_newer_segments
+            .flat_map(|(_, indexes)| indexes)
+            .chain(self.memtable.find_chunks(run.log, indexes))
+            .collect()
+    }
+}

@@ -1,0 +1,242 @@
+//! The in-memory copy of everything that is in no segment yet. The WAL is its durable form.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+use std::ops::Range;
+
+use hmesh_identity::Certificate;
+use hmesh_proto::{CHUNK_ENTRIES, Coverage, LogId, Record, get_chunk_range};
+
+use super::frame::FrameWriter;
+use super::wal::WalFrame;
+use super::{ChunkId, get_chunk_indexes};
+
+/// A larger chunk is flushed although it still grows. This bounds the size of a WAL snapshot.
+const MAX_CARRIED_BYTES: usize = 4096;
+
+/// A suffix of the stored prefix of a chunk. Earlier entries are in segments.
+struct OpenChunk {
+    record: Record,
+    end_sequence: u64,
+    /// The first sequence number that is not in the WAL, if any.
+    unlogged_sequence: Option<u64>,
+    revision: u64,
+}
+
+struct OpenLog {
+    certificate: Certificate,
+    is_in_wal: bool,
+    is_in_segment: bool,
+}
+
+#[derive(Default)]
+pub struct Memtable {
+    chunks: BTreeMap<ChunkId, OpenChunk>,
+    logs: BTreeMap<LogId, OpenLog>,
+    states: BTreeMap<String, Vec<u8>>,
+    /// Removed chunks that a segment may still contain.
+    pub tombstones: Coverage,
+    unlogged_chunks: Vec<ChunkId>,
+    unlogged_states: BTreeSet<String>,
+    unlogged_removals: Coverage,
+    /// The number of records inserted so far.
+    pub revision: u64,
+    flushed_revision: u64,
+    pub oldest_evidence_ms: Option<i64>,
+}
+
+impl Memtable {
+    pub fn insert_certificate(&mut self, log: LogId, certificate: Certificate) {
+        self.logs.insert(
+            log,
+            OpenLog {
+                certificate,
+                is_in_wal: false,
+                is_in_segment: false,
+            },
+        );
+    }
+
+    pub fn get_certificate(&self, log: LogId) -> Option<&Certificate> {
+        self.logs.get(&log).map(|open_log| &open_log.certificate)
+    }
+
+    /// Adds `record`, which continues or replaces its chunk and ends before `end_sequence`.
+    pub fn insert_record(&mut self, record: Record, end_sequence: u64) {
+        let Record {
+            log,
+            first_sequence,
+            ..
+        } = record;
+        let id = (log, first_sequence / CHUNK_ENTRIES);
+        self.revision += 1;
+        self.oldest_evidence_ms = self
+            .oldest_evidence_ms
+            .into_iter()
+            .chain(get_evidence_time(&record))
+            .min();
+        if let Some(chunk) = self
+            .chunks
+            .get_mut(&id)
+            .filter(|chunk| chunk.end_sequence == first_sequence)
+        {
+            chunk.record.entries.append(&record.entries);
+            (chunk.record.signature, chunk.record.times) = (record.signature, record.times);
+            (chunk.end_sequence, chunk.revision) = (end_sequence, self.revision);
+            if chunk.unlogged_sequence.is_some() {
+                return;
+            }
+            chunk.unlogged_sequence = Some(first_sequence);
+        } else {
+            self.tombstones.remove(log, get_chunk_range(first_sequence));
+            let unlogged_sequence = Some(first_sequence);
+            self.chunks.insert(
+                id,
+                OpenChunk {
+                    record,
+                    end_sequence,
+                    unlogged_sequence,
+                    revision: self.revision,
+                },
+            );
+        }
+        self.unlogged_chunks.push(id);
+    }
+
+    pub fn get_record(&self, id: ChunkId) -> Option<&Record> {
+        self.chunks.get(&id).map(|chunk| &chunk.record)
+    }
+
+    pub fn iter_records(&self) -> impl Iterator<Item = &Record> {
+        self.chunks.values().map(|chunk| &chunk.record)
+    }
+
+    /// Returns those of `chunk_indexes` of `log` that are in the memtable.
+    pub fn find_chunks(&self, log: LogId, chunk_indexes: Range<u64>) -> impl Iterator<Item = u64> {
+        self.chunks
+            .range((log, chunk_indexes.start)..(log, chunk_indexes.end))
+            .map(|(id, _)| id.1)
+    }
+
+    /// Removes `sequences` of `log`, which are whole chunks.
+    pub fn remove_chunks(&mut self, log: LogId, sequences: Range<u64>) {
+        let indexes = get_chunk_indexes(&sequences);
+        self.chunks
+            .extract_if((log, indexes.start)..(log, indexes.end), |_, _| true)
+            .for_each(drop);
+        self.tombstones.insert(log, sequences.clone());
+        self.unlogged_removals.insert(log, sequences);
+    }
+
+    pub fn remove_certificate(&mut self, log: LogId) {
+        self.logs.remove(&log);
+    }
+
+    pub fn insert_state(&mut self, name: &str, value: Vec<u8>) {
+        if self.get_state(name) != Some(&value) {
+            self.states.insert(name.to_owned(), value);
+            self.unlogged_states.insert(name.to_owned());
+        }
+    }
+
+    pub fn get_state(&self, name: &str) -> Option<&Vec<u8>> {
+        self.states.get(name)
+    }
+
+    /// Returns the chunks that are full, large, or unchanged since the last flush began.
+    pub fn select_flushable(&self) -> impl Iterator<Item = (ChunkId, &Record)> {
+        let flushable = self.chunks.iter().filter(|(_, chunk)| {
+            chunk.end_sequence.is_multiple_of(CHUNK_ENTRIES)
+                || chunk.record.entries.as_bytes().len() > MAX_CARRIED_BYTES
+                || chunk.revision <= self.flushed_revision
+        });
+        flushable.map(|(id, chunk)| (*id, &chunk.record))
+    }
+
+    /// Drops those of the `flushed` chunks that have not changed since `revision`.
+    pub fn drop_flushed(&mut self, flushed: &[ChunkId], revision: u64) {
+        for id in flushed {
+            if self
+                .chunks
+                .get(id)
+                .is_some_and(|chunk| chunk.revision <= revision)
+            {
+                self.chunks.remove(id);
+                self.logs
+                    .entry(id.0)
+                    .and_modify(|open_log| open_log.is_in_segment = true);
+            }
+        }
+        self.logs.retain(|&log, open_log| {
+            !open_log.is_in_segment
+                || self
+                    .chunks
+                    .range((log, 0)..(log, u64::MAX))
+                    .next()
+                    .is_some()
+        });
+        self.flushed_revision = revision;
+        self.update_oldest_evidence();
+    }
+
+    pub fn update_oldest_evidence(&mut self) {
+        self.oldest_evidence_ms = self.iter_records().filter_map(get_evidence_time).min();
+    }
+
+    /// Makes the next `write_changes` write everything, for a new WAL file.
+    pub fn mark_all_unlogged(&mut self) {
+        self.unlogged_removals = self.tombstones.clone();
+        self.unlogged_states = self.states.keys().cloned().collect();
+        self.unlogged_chunks = self.chunks.keys().copied().collect();
+        for chunk in self.chunks.values_mut() {
+            chunk.unlogged_sequence = Some(chunk.record.first_sequence);
+        }
+        for open_log in self.logs.values_mut() {
+            open_log.is_in_wal = false;
+        }
+    }
+
+    /// Encodes what changed since the last call, with one record per chunk.
+    pub fn write_changes(&mut self, writer: &mut FrameWriter) {
+        if !self.unlogged_removals.is_empty() {
+            writer.push_frame(&WalFrame::Removal(take(&mut self.unlogged_removals)));
+        }
+        for id in self.unlogged_chunks.drain(..) {
+            let Some(chunk) = self.chunks.get_mut(&id) else {
+                continue;
+            };
+            let Some(first_sequence) = chunk.unlogged_sequence.take() else {
+                continue;
+            };
+            if let Some(open_log) = self
+                .logs
+                .get_mut(&id.0)
+                .filter(|open_log| !open_log.is_in_wal)
+            {
+                open_log.is_in_wal = true;
+                writer.push_frame(&WalFrame::Certificate(id.0, open_log.certificate.clone()));
+            }
+            let entries = chunk
+                .record
+                .entries
+                .copy_from(first_sequence - chunk.record.first_sequence);
+            writer.push_frame(&WalFrame::Record(Record {
+                first_sequence,
+                entries,
+                ..chunk.record
+            }));
+        }
+        for name in take(&mut self.unlogged_states) {
+            let value = self.states[&name].clone();
+            writer.push_frame(&WalFrame::State { name, value });
+        }
+    }
+}
+
+fn get_evidence_time(record: &Record) -> Option<i64> {
+    record
+        .log
+        .stream
+        .is_evidence()
+        .then_some(record.times.oldest_ms)
+}

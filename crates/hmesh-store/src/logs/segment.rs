@@ -1,0 +1,277 @@
+//! The format of segment files: compressed chunks and, once the file is sealed, a footer.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::ops::Range;
+
+use hmesh_identity::Certificate;
+use hmesh_proto::{CHUNK_ENTRIES, Entries, LogId, MAX_MESSAGE_BYTES, Record, Stream, TimeSpan};
+use serde::{Deserialize, Serialize};
+
+use super::frame::{FrameReader, FrameWriter, HEADER_BYTES};
+use super::{FileId, get_chunk_indexes};
+use crate::FileSystem;
+
+pub const TABLE_ITEM_BYTES: u64 = 4;
+const TRAILER_BYTES: u64 = HEADER_BYTES as u64 + 5;
+/// How long the newest tenth of a segment's chunks may delay its expiry. Without a limit, one
+/// origin whose clock is years ahead would keep every segment of its site from expiring.
+const MAX_EXPIRY_DELAY_MS: i64 = 2 * 86_400_000;
+
+/// Streams whose chunks have similar lifetimes. A segment holds one class.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Class {
+    Control,
+    Decision,
+    Evidence,
+    Withheld,
+}
+
+impl From<Stream> for Class {
+    fn from(stream: Stream) -> Self {
+        match stream {
+            Stream::Control => Class::Control,
+            Stream::Withheld => Class::Withheld,
+            _ if stream.is_evidence() => Class::Evidence,
+            _ => Class::Decision,
+        }
+    }
+}
+
+/// Where a frame starts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Location {
+    pub segment: FileId,
+    pub offset: u32,
+}
+
+/// A whole chunk, or a part of a chunk that was flushed before it was full.
+#[derive(Serialize, Deserialize)]
+pub struct Fragment {
+    /// Its `entries` are compressed.
+    pub record: Record,
+    pub entry_count: u8,
+    uncompressed_bytes: u32,
+    /// The fragment that holds the preceding entries of the chunk.
+    pub previous: Option<Location>,
+}
+
+impl Fragment {
+    pub fn compress(
+        record: &Record,
+        previous: Option<Location>,
+        compressor: &mut zstd::bulk::Compressor,
+    ) -> io::Result<Self> {
+        let bytes = record.entries.as_bytes();
+        Ok(Fragment {
+            record: Record {
+                entries: Entries::from_bytes(compressor.compress(bytes)?),
+                ..*record
+            },
+            entry_count: record.entries.count() as u8,
+            uncompressed_bytes: bytes.len() as u32,
+            previous,
+        })
+    }
+
+    pub fn decompress(self) -> Option<Record> {
+        let capacity =
+            (self.uncompressed_bytes as usize).min(CHUNK_ENTRIES as usize * MAX_MESSAGE_BYTES);
+        let bytes = zstd::bulk::decompress(self.record.entries.as_bytes(), capacity).ok()?;
+        Some(Record {
+            entries: Entries::from_bytes(bytes),
+            ..self.record
+        })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum SegmentFrame {
+    Header {
+        version: u32,
+    },
+    Certificate(LogId, Certificate),
+    Fragment(Fragment),
+    /// The offset of the last fragment of each chunk of each run, as little-endian `u32`s.
+    Table(#[serde(with = "serde_bytes")] Vec<u8>),
+    Summary(Summary),
+    Trailer {
+        #[serde(with = "postcard::fixint::le")]
+        summary_offset: u32,
+    },
+}
+
+/// Consecutive chunks of one log, of which only the last may be incomplete.
+#[derive(Serialize, Deserialize)]
+pub struct Run {
+    pub log: LogId,
+    pub sequences: Range<u64>,
+    /// The times of all chunks of `log` in the segment.
+    pub times: TimeSpan,
+    /// 0 if the segment has no certificate for `log`.
+    pub certificate_offset: u32,
+}
+
+impl Run {
+    pub fn count_chunks(&self) -> u32 {
+        let indexes = get_chunk_indexes(&self.sequences);
+        indexes.end.saturating_sub(indexes.start) as u32
+    }
+}
+
+/// What a start-up needs to know of a segment.
+#[derive(Serialize, Deserialize)]
+pub struct Summary {
+    pub runs: Vec<Run>,
+    /// The offset of the table's first item.
+    pub table_offset: u32,
+    /// The end of the last fragment. Bytes of a failed flush may lie between it and the table.
+    pub data_length: u64,
+}
+
+impl Summary {
+    /// Returns the summary of a file of `length` bytes, unless it is unsealed or the footer is damaged.
+    pub fn read(file_system: &dyn FileSystem, name: &str, length: u64) -> io::Result<Option<Self>> {
+        let read_frame = |offset| FrameReader::new(file_system, name, offset..length).read_frame();
+        if let Some(SegmentFrame::Trailer { summary_offset }) =
+            read_frame(length.saturating_sub(TRAILER_BYTES))?
+            && let Some(SegmentFrame::Summary(summary)) = read_frame(summary_offset.into())?
+            && summary.runs.iter().all(|run| {
+                !run.sequences.is_empty()
+                    && (run.sequences.end - run.sequences.start) / CHUNK_ENTRIES
+                        < length / TABLE_ITEM_BYTES
+            })
+        {
+            return Ok(Some(summary));
+        }
+        Ok(None)
+    }
+
+    /// Returns the time after which the segment is deleted, and its unexpired chunks are rewritten.
+    pub fn compute_expiry_ms(&self) -> i64 {
+        let mut runs: Vec<_> = self
+            .runs
+            .iter()
+            .map(|run| (run.times.newest_ms, u64::from(run.count_chunks())))
+            .collect();
+        runs.sort_unstable_by(|left, right| right.cmp(left));
+        let mut remaining_count = runs.iter().map(|run| run.1).sum::<u64>() / 10;
+        for &(newest_ms, chunk_count) in &runs {
+            if chunk_count > remaining_count {
+                return runs[0].0.min(newest_ms.saturating_add(MAX_EXPIRY_DELAY_MS));
+            }
+            remaining_count -= chunk_count;
+        }
+        i64::MIN
+    }
+}
+
+/// The last fragment of one chunk.
+struct Slot {
+    last_sequence: u64,
+    offset: u32,
+}
+
+/// The chunks of one log in an unsealed segment.
+pub struct LogTable {
+    pub certificate_offset: u32,
+    times: TimeSpan,
+    /// Sorted. A backlog arrives in descending order, hence the deque.
+    slots: VecDeque<Slot>,
+}
+
+impl Default for LogTable {
+    fn default() -> Self {
+        LogTable {
+            certificate_offset: 0,
+            times: TimeSpan::EMPTY,
+            slots: VecDeque::new(),
+        }
+    }
+}
+
+impl LogTable {
+    pub fn insert_fragment(&mut self, last_sequence: u64, times: TimeSpan, offset: u32) {
+        self.times = self.times.merge(times);
+        let slot = Slot {
+            last_sequence,
+            offset,
+        };
+        match self
+            .slots
+            .binary_search_by_key(&(last_sequence / CHUNK_ENTRIES), |slot| {
+                slot.last_sequence / CHUNK_ENTRIES
+            }) {
+            Ok(index) => self.slots[index] = slot,
+            Err(index) => self.slots.insert(index, slot),
+        }
+    }
+
+    /// Returns the index and the fragment offset of each chunk in `chunk_indexes`.
+    pub fn find_chunks(&self, chunk_indexes: Range<u64>) -> impl Iterator<Item = (u64, u32)> {
+        let first = self
+            .slots
+            .partition_point(|slot| slot.last_sequence / CHUNK_ENTRIES < chunk_indexes.start);
+        let chunks = self
+            .slots
+            .range(first..)
+            .map(|slot| (slot.last_sequence / CHUNK_ENTRIES, slot.offset));
+        chunks.take_while(move |chunk| chunk.0 < chunk_indexes.end)
+    }
+}
+
+/// The in-memory equivalent of the footer, for a segment that has none.
+#[derive(Default)]
+pub struct ChunkTable(pub BTreeMap<LogId, LogTable>);
+
+impl ChunkTable {
+    pub fn summarize(&self) -> Summary {
+        let mut runs: Vec<Run> = Vec::new();
+        for (
+            &log,
+            &LogTable {
+                certificate_offset,
+                times,
+                ref slots,
+            },
+        ) in &self.0
+        {
+            for slot in slots {
+                let sequences =
+                    hmesh_proto::get_chunk_range(slot.last_sequence).start..slot.last_sequence + 1;
+                match runs
+                    .last_mut()
+                    .filter(|run| run.log == log && run.sequences.end == sequences.start)
+                {
+                    Some(run) => run.sequences.end = sequences.end,
+                    None => runs.push(Run {
+                        log,
+                        sequences,
+                        times,
+                        certificate_offset,
+                    }),
+                }
+            }
+        }
+        Summary {
+            runs,
+            table_offset: 0,
+            data_length: u64::MAX,
+        }
+    }
+
+    pub fn write_footer(&self, data_length: u64, writer: &mut FrameWriter) {
+        let slots = self.0.values().flat_map(|table| &table.slots);
+        let table: Vec<u8> = slots.flat_map(|slot| slot.offset.to_le_bytes()).collect();
+        let table_bytes = table.len() as u32;
+        writer.push_frame(&SegmentFrame::Table(table));
+        let summary_offset = writer.get_offset() as u32;
+        let summary = Summary {
+            table_offset: summary_offset - table_bytes,
+            data_length,
+            ..self.summarize()
+        };
+        writer.push_frame(&SegmentFrame::Summary(summary));
+        writer.push_frame(&SegmentFrame::Trailer { summary_offset });
+    }
+}

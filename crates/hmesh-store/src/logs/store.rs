@@ -1,0 +1,396 @@
+//! The implementation of [`Storage`].
+
+use std::io;
+use std::mem::take;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use hmesh_correlate::EvidenceIndex;
+use hmesh_identity::Certificate;
+use hmesh_proto::{
+    CHUNK_ENTRIES, Coverage, IndexName, LogId, Record, Storage, StorageStatus, SyncToken,
+    get_chunk_range,
+};
+
+use super::catalog::{self, Catalog};
+use super::flush::Flush;
+use super::memtable::Memtable;
+use super::segment::Class;
+use super::wal::{Manifest, Wal, WalFrame};
+use super::{ChunkId, format_file_name, list_file_ids, set_chunk_end, widen_to_chunks};
+use crate::FileSystem;
+
+/// The approximate memory that a record takes in addition to its entries.
+const RECORD_OVERHEAD_BYTES: u64 = 128;
+const INDEX_PREFIX: &str = "index-";
+
+/// Size thresholds. Tests lower them to exercise flushes and expiry with little data.
+#[derive(Clone, Copy, Debug)]
+pub struct StoreOptions {
+    /// The volume of records that starts a flush. More costs memory; less rewrites the open
+    /// chunks more often, and splits more chunks of slow logs into separately signed fragments.
+    pub flush_bytes: u64,
+    /// The size below which no segment is sealed.
+    pub min_segment_bytes: u64,
+}
+
+impl Default for StoreOptions {
+    fn default() -> Self {
+        StoreOptions {
+            flush_bytes: 2 << 20,
+            min_segment_bytes: 1 << 20,
+        }
+    }
+}
+
+type SyncListener = dyn Fn(SyncToken, Result<(), String>) + Send + Sync;
+
+struct PendingSync {
+    error: Arc<OnceLock<Option<io::ErrorKind>>>,
+    accepted_bytes: u64,
+}
+
+/// The logs, state values and indexes of one node or console.
+pub struct Store {
+    options: StoreOptions,
+    pub(super) memtable: Memtable,
+    pub(super) wal: Wal,
+    pub(super) catalog: Catalog,
+    pub(super) flush: Option<Flush>,
+    /// Every stored position.
+    pub(super) coverage: Coverage,
+    /// Positions that expired or were damaged, until `expire` returns them.
+    discarded: Coverage,
+    on_synced: Arc<SyncListener>,
+    pending_sync: Option<PendingSync>,
+    /// Why the last sync failed.
+    pub(super) sync_error: Option<io::ErrorKind>,
+    /// The volume of all records so far, and its value at the last durable sync and the last flush.
+    accepted_bytes: u64,
+    synced_bytes: u64,
+    flushed_bytes: u64,
+    index_bytes: u64,
+}
+
+impl Store {
+    /// Recovers the store in `file_system`. `on_synced` receives the result of each
+    /// [`Storage::begin_sync`], possibly on another thread.
+    pub fn open(
+        file_system: Arc<dyn FileSystem>,
+        options: StoreOptions,
+        on_synced: impl Fn(SyncToken, Result<(), String>) + Send + Sync + 'static,
+    ) -> io::Result<Store> {
+        let (wal, recovered) = Wal::open(file_system.clone())?;
+        let mut store = Store {
+            options,
+            memtable: Memtable::default(),
+            wal,
+            catalog: Catalog::new(file_system),
+            flush: None,
+            coverage: Coverage::default(),
+            discarded: Coverage::default(),
+            on_synced: Arc::new(on_synced),
+            pending_sync: None,
+            sync_error: None,
+            accepted_bytes: 0,
+            synced_bytes: 0,
+            flushed_bytes: 0,
+            index_bytes: 0,
+        };
+        store.load_segments(recovered.manifest)?;
+        store.catalog.corrupt_frame_count += recovered.corrupt_frame_count;
+        for frame in recovered.frames {
+            store.replay_frame(frame);
+        }
+        store.discarded = Coverage::default();
+        store.measure_indexes()?;
+        Ok(store)
+    }
+
+    /// Loads the segments of `manifest`, or all segment files if the manifest is damaged.
+    fn load_segments(&mut self, manifest: Option<Manifest>) -> io::Result<()> {
+        let file_system = self.catalog.file_system.clone();
+        let ids = list_file_ids(&*file_system, catalog::PREFIX)?;
+        self.catalog.last_id = ids
+            .iter()
+            .chain(manifest.iter().flat_map(Manifest::keys))
+            .copied()
+            .max()
+            .unwrap_or(0);
+        for id in ids {
+            let name = format_file_name(catalog::PREFIX, id);
+            match manifest
+                .as_ref()
+                .map_or(Some(&u64::MAX), |manifest| manifest.get(&id))
+            {
+                Some(&length) => self.catalog.load_segment(
+                    id,
+                    length.min(file_system.get_length(&name)?),
+                    &mut self.coverage,
+                )?,
+                None => self.wal.request_rotation([name]),
+            }
+        }
+        Ok(())
+    }
+
+    fn replay_frame(&mut self, frame: WalFrame) {
+        match frame {
+            WalFrame::Certificate(log, certificate) => {
+                self.memtable.insert_certificate(log, certificate)
+            }
+            WalFrame::Record(record) => self.insert_record(record),
+            WalFrame::Removal(removed) => removed
+                .iter()
+                .for_each(|(log, sequences)| self.remove_chunks(log, widen_to_chunks(&sequences))),
+            WalFrame::State { name, value } => self.memtable.insert_state(&name, value),
+            WalFrame::Header { .. } | WalFrame::Manifest(_) | WalFrame::Synced => {}
+        }
+    }
+
+    /// Returns the end of the stored prefix of the chunk that contains `sequence`.
+    fn get_stored_end(&self, log: LogId, sequence: u64) -> Option<u64> {
+        self.coverage
+            .intersect(log, get_chunk_range(sequence))
+            .next()
+            .map(|prefix| prefix.end)
+    }
+
+    pub(super) fn insert_record(&mut self, record: Record) {
+        let Record {
+            log,
+            first_sequence,
+            ..
+        } = record;
+        let entry_count = record.entries.count();
+        if first_sequence.is_multiple_of(CHUNK_ENTRIES) {
+            self.discarded.remove(log, get_chunk_range(first_sequence));
+        } else if self.get_stored_end(log, first_sequence) < Some(first_sequence) {
+            // The prefix was damaged, and `expire` has not reported that yet.
+            self.discarded.insert(
+                log,
+                first_sequence..first_sequence.saturating_add(entry_count),
+            );
+            return;
+        }
+        let Some(end_sequence) =
+            set_chunk_end(&mut self.coverage, log, first_sequence, entry_count)
+        else {
+            return;
+        };
+        if self.memtable.get_certificate(log).is_none()
+            && let Some(certificate) = self.catalog.read_certificate(log)
+        {
+            self.memtable.insert_certificate(log, certificate);
+        }
+        self.accepted_bytes += record.entries.as_bytes().len() as u64 + RECORD_OVERHEAD_BYTES;
+        self.memtable.insert_record(record, end_sequence);
+    }
+
+    /// Like `read_chunk`, but distinguishes an I/O error, which may be transient, from damage.
+    pub(super) fn try_read_chunk(
+        &mut self,
+        id @ (log, index): ChunkId,
+    ) -> io::Result<Option<Record>> {
+        let sequences = get_chunk_range(index.saturating_mul(CHUNK_ENTRIES));
+        let Some(stored_end) = self.get_stored_end(log, sequences.start) else {
+            return Ok(None);
+        };
+        let suffix = self.memtable.get_record(id).cloned();
+        if suffix
+            .as_ref()
+            .is_some_and(|record| record.first_sequence == sequences.start)
+        {
+            return Ok(suffix);
+        }
+        let record = self
+            .catalog
+            .read_chunk((log, sequences.start / CHUNK_ENTRIES), suffix)?;
+        let record = record.filter(|record| record.entries.count() == stored_end - sequences.start);
+        if record.is_none() {
+            self.discard_chunks(log, sequences);
+        }
+        Ok(record)
+    }
+
+    fn remove_chunks(&mut self, log: LogId, sequences: Range<u64>) {
+        self.coverage.remove(log, sequences.clone());
+        self.memtable.remove_chunks(log, sequences);
+    }
+
+    /// Removes whole chunks, and reports their positions in the result of the next `expire`.
+    pub(super) fn discard_chunks(&mut self, log: LogId, sequences: Range<u64>) {
+        self.discarded.extend(
+            self.coverage
+                .intersect(log, sequences.clone())
+                .map(|stored| (log, stored)),
+        );
+        self.remove_chunks(log, sequences);
+    }
+
+    /// Applies the results of the sync and the flush that have finished since the last call.
+    fn finish_pending_writes(&mut self) {
+        if let Some(sync) = &self.pending_sync
+            && let Some(&error) = sync.error.get()
+        {
+            self.synced_bytes = self.get_synced_bytes();
+            self.wal.finish_sync(error.is_none());
+            (self.pending_sync, self.sync_error) = (None, error);
+        }
+        if let Some(flush) = self.flush.take_if(|flush| flush.is_finished())
+            && flush.commit(&mut self.memtable, &mut self.catalog)
+        {
+            self.wal.request_rotation([]);
+        }
+    }
+
+    fn get_synced_bytes(&self) -> u64 {
+        let durable = self
+            .pending_sync
+            .as_ref()
+            .filter(|sync| sync.error.get() == Some(&None));
+        durable.map_or(self.synced_bytes, |sync| sync.accepted_bytes)
+    }
+
+    fn start_flush_if_due(&mut self) {
+        if self.accepted_bytes - self.flushed_bytes >= self.options.flush_bytes
+            && self.flush.is_none()
+            && self.sync_error.is_none()
+        {
+            self.flushed_bytes = self.accepted_bytes;
+            self.flush = Some(Flush::start(
+                &self.memtable,
+                &mut self.catalog,
+                self.options.min_segment_bytes,
+            ));
+        }
+    }
+
+    fn scrub_segments(&mut self) -> io::Result<()> {
+        self.catalog
+            .scrub_segments()?
+            .into_iter()
+            .try_for_each(|id| self.try_read_chunk(id).map(drop))
+    }
+
+    fn measure_indexes(&mut self) -> io::Result<()> {
+        let file_system = &self.catalog.file_system;
+        let names = file_system.list_files(INDEX_PREFIX)?;
+        self.index_bytes = names
+            .iter()
+            .map(|name| file_system.get_length(name))
+            .sum::<io::Result<_>>()?;
+        Ok(())
+    }
+}
+
+impl Storage for Store {
+    fn load_coverage(&mut self) -> Coverage {
+        self.coverage.clone()
+    }
+
+    fn store_certificate(&mut self, log: LogId, certificate: &Certificate) {
+        self.memtable.insert_certificate(log, certificate.clone());
+    }
+
+    fn load_certificate(&mut self, log: LogId) -> Option<Certificate> {
+        self.memtable
+            .get_certificate(log)
+            .cloned()
+            .or_else(|| self.catalog.read_certificate(log))
+    }
+
+    fn append(&mut self, record: Record) {
+        self.finish_pending_writes();
+        self.insert_record(record);
+        self.start_flush_if_due();
+    }
+
+    fn read_chunk(&mut self, log: LogId, chunk_index: u64) -> Option<Record> {
+        let result = self.try_read_chunk((log, chunk_index));
+        result
+            .inspect_err(|error| tracing::error!(%error, ?log, chunk_index, "cannot read a chunk"))
+            .ok()?
+    }
+
+    fn remove_chunk(&mut self, log: LogId, chunk_index: u64) {
+        self.remove_chunks(
+            log,
+            get_chunk_range(chunk_index.saturating_mul(CHUNK_ENTRIES)),
+        );
+    }
+
+    fn remove_log(&mut self, log: LogId) {
+        self.remove_chunks(log, 0..u64::MAX);
+        self.memtable.remove_certificate(log);
+    }
+
+    fn expire(&mut self, before_ms: i64) -> Coverage {
+        self.finish_pending_writes();
+        for result in [
+            self.expire_chunks(before_ms),
+            self.scrub_segments(),
+            self.measure_indexes(),
+        ] {
+            if let Err(error) = result {
+                tracing::error!(%error, "cannot read the data directory");
+            }
+        }
+        take(&mut self.discarded)
+    }
+
+    fn store_state(&mut self, name: &str, value: Vec<u8>) {
+        self.memtable.insert_state(name, value);
+    }
+
+    fn load_state(&mut self, name: &str) -> Option<Vec<u8>> {
+        self.memtable.get_state(name).cloned()
+    }
+
+    fn begin_sync(&mut self, token: SyncToken) {
+        self.finish_pending_writes();
+        assert!(
+            self.pending_sync.is_none(),
+            "begin_sync({token:?}) while a sync is in progress"
+        );
+        if self.wal.get_reclaimable_bytes() > 2 * self.options.flush_bytes {
+            self.wal.request_rotation([]);
+        }
+        let written = self
+            .wal
+            .write_batch(&mut self.memtable, || self.catalog.get_manifest());
+        let names: Vec<String> = written.iter().flatten().cloned().collect();
+        let (error, on_synced) = (Arc::new(OnceLock::new()), self.on_synced.clone());
+        self.pending_sync = Some(PendingSync {
+            error: error.clone(),
+            accepted_bytes: self.accepted_bytes,
+        });
+        let on_complete = move |synced: io::Result<()>| {
+            let result = written.and(synced);
+            error.get_or_init(|| result.as_ref().err().map(io::Error::kind));
+            on_synced(token, result.map_err(|error| error.to_string()));
+        };
+        self.catalog.file_system.sync(&names, Box::new(on_complete));
+    }
+
+    fn open_index(&mut self, _name: IndexName) -> Box<dyn EvidenceIndex> {
+        Box::new(hmesh_correlate::MemoryIndex::default())
+    }
+
+    fn get_status(&self) -> StorageStatus {
+        let evidence = self
+            .catalog
+            .segments
+            .values()
+            .filter(|segment| segment.class == Some(Class::Evidence));
+        StorageStatus {
+            used_bytes: self.catalog.get_total_bytes() + self.wal.get_length() + self.index_bytes,
+            buffered_bytes: self.accepted_bytes - self.get_synced_bytes(),
+            corrupt_record_count: self.catalog.corrupt_frame_count,
+            oldest_evidence_ms: evidence
+                .map(|segment| segment.oldest_ms)
+                .chain(self.memtable.oldest_evidence_ms)
+                .min(),
+        }
+    }
+}

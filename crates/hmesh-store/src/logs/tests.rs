@@ -1,0 +1,415 @@
+use std::collections::BTreeMap;
+use std::sync::{Arc, mpsc};
+
+use hmesh_identity::{Certificate, NodeId, Signature, SiteId};
+use hmesh_proto::{Entries, Record, Storage, Stream, SyncToken, TimeSpan};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+use crate::MemoryFileSystem;
+use crate::file_system::UnsyncedWrites;
+
+const OPTIONS: StoreOptions = StoreOptions {
+    flush_bytes: 2000,
+    min_segment_bytes: 3000,
+};
+const DAY_MS: i64 = 86_400_000;
+
+type Chunks = BTreeMap<ChunkId, Record>;
+
+struct Fixture {
+    disk: Arc<MemoryFileSystem>,
+    store: Store,
+    sync_results: mpsc::Receiver<Result<(), String>>,
+}
+
+impl Fixture {
+    fn open(disk: Arc<MemoryFileSystem>) -> Self {
+        let (sender, sync_results) = mpsc::channel();
+        let store = Store::open(disk.clone(), OPTIONS, move |_, result| {
+            sender.send(result).unwrap()
+        })
+        .unwrap();
+        Fixture {
+            disk,
+            store,
+            sync_results,
+        }
+    }
+
+    fn sync_store(&mut self) -> Result<(), String> {
+        self.store.begin_sync(SyncToken(0));
+        self.disk.complete_all_syncs();
+        self.sync_results.try_recv().unwrap()
+    }
+
+    fn append_synced(&mut self, record: Record) {
+        self.store
+            .store_certificate(record.log, &create_certificate(record.log));
+        self.store.append(record);
+        self.sync_store().unwrap();
+    }
+
+    fn read_all_chunks(&mut self) -> Chunks {
+        let coverage = self.store.load_coverage();
+        let ids = coverage
+            .iter()
+            .flat_map(|(log, range)| get_chunk_indexes(&range).map(move |index| (log, index)));
+        ids.filter_map(|id| Some((id, self.store.read_chunk(id.0, id.1)?)))
+            .collect()
+    }
+}
+
+fn create_log(origin: u64, stream: Stream) -> LogId {
+    LogId {
+        site: SiteId(1),
+        stream,
+        origin: NodeId(origin),
+        epoch: 7,
+    }
+}
+
+fn create_certificate(log: LogId) -> Certificate {
+    Certificate::from_bytes(format!("{log:?}").as_bytes())
+}
+
+fn create_record(log: LogId, sequences: Range<u64>, time_ms: i64) -> Record {
+    let mut rng = ChaCha8Rng::seed_from_u64(time_ms as u64 ^ sequences.start);
+    let mut entries = Entries::default();
+    sequences
+        .clone()
+        .for_each(|_| entries.push(&rng.random::<[u8; 4]>()));
+    let (signature, times) = (Signature([rng.random(); 64]), TimeSpan::from_time(time_ms));
+    Record {
+        log,
+        first_sequence: sequences.start,
+        entries,
+        signature,
+        times,
+    }
+}
+
+fn create_chunk(log: LogId, index: u64, time_ms: i64) -> Record {
+    create_record(log, get_chunk_range(index * CHUNK_ENTRIES), time_ms)
+}
+
+fn get_coverage(chunks: &Chunks) -> Coverage {
+    chunks
+        .values()
+        .map(|chunk| {
+            (
+                chunk.log,
+                chunk.first_sequence..chunk.first_sequence + chunk.entries.count(),
+            )
+        })
+        .collect()
+}
+
+/// Applies one random change to both `store` and `model`.
+fn apply_random_change(
+    store: &mut Store,
+    model: &mut Chunks,
+    time_ms: i64,
+    can_expire: bool,
+    rng: &mut ChaCha8Rng,
+) {
+    let stream = [
+        Stream::Evidence,
+        Stream::Evidence,
+        Stream::Verdict,
+        Stream::Withheld,
+    ][rng.random_range(0..4)];
+    let id @ (log, index) = (
+        create_log(rng.random_range(0..2), stream),
+        rng.random_range(0..4),
+    );
+    let chunk = get_chunk_range(index * CHUNK_ENTRIES);
+    match rng.random_range(0..100) {
+        0 => {
+            store.remove_log(log);
+            model.retain(|id, _| id.0 != log);
+        }
+        1..3 => {
+            store.remove_chunk(log, index);
+            model.remove(&id);
+        }
+        3..8 if can_expire => {
+            let before_ms = time_ms - rng.random_range(20..150);
+            let discarded = store.expire(before_ms);
+            let is_expired = |record: &Record| {
+                record.times.newest_ms < before_ms
+                    && discarded
+                        .intersect(record.log, get_chunk_range(record.first_sequence))
+                        .next()
+                        .is_some()
+            };
+            assert_eq!(
+                discarded,
+                get_coverage(
+                    &model
+                        .extract_if(.., |_, record| is_expired(record))
+                        .collect()
+                )
+            );
+        }
+        choice => {
+            if !model.keys().any(|id| id.0 == log) {
+                store.store_certificate(log, &create_certificate(log));
+            }
+            let prefix = model.remove(&id).map(|record| record.entries);
+            let mut entries = prefix
+                .filter(|prefix| choice > 15 && prefix.count() < CHUNK_ENTRIES)
+                .unwrap_or_default();
+            let start = chunk.start + entries.count();
+            let record = create_record(
+                log,
+                start..chunk.end.min(start + rng.random_range(1..40)),
+                time_ms,
+            );
+            entries.append(&record.entries);
+            model.insert(
+                id,
+                Record {
+                    first_sequence: chunk.start,
+                    entries,
+                    ..record
+                },
+            );
+            store.append(record);
+        }
+    }
+    assert_eq!(store.read_chunk(log, index).as_ref(), model.get(&id));
+}
+
+#[test]
+fn every_crash_recovers_each_chunk_as_of_the_last_sync_or_later() {
+    for seed in 0..150 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut fixture = Fixture::open(Arc::default());
+        let mut model = Chunks::new();
+        // Every version of `model` since the last durable one, and the version being synced.
+        let (mut versions, mut syncing_index) = (vec![model.clone()], None);
+        let mut is_disk_full = false;
+        for time_ms in 0..1000 {
+            match rng.random_range(0..100) {
+                0..20 if syncing_index.is_none() => {
+                    fixture.store.begin_sync(SyncToken(0));
+                    syncing_index = Some(versions.len() - 1);
+                }
+                0..45 => {
+                    fixture.disk.set_sync_failing(rng.random_bool(0.1));
+                    fixture.disk.complete_sync();
+                    if let Ok(result) = fixture.sync_results.try_recv() {
+                        let index = syncing_index.take().unwrap();
+                        versions.drain(..if result.is_ok() { index } else { 0 });
+                        is_disk_full = result.is_err_and(|error| error.contains("space"));
+                    }
+                }
+                45..48 => {
+                    let capacity_bytes = fixture.disk.get_used_bytes() + rng.random_range(0..2000);
+                    fixture
+                        .disk
+                        .set_capacity(rng.random_bool(0.2).then_some(capacity_bytes));
+                    fixture.disk.evict_page_cache();
+                }
+                48..50 => {
+                    match rng.random_range(0..3) {
+                        0 => fixture.disk.kill_process(),
+                        1 => fixture.disk.lose_power(UnsyncedWrites::Drop),
+                        _ => fixture
+                            .disk
+                            .lose_power(UnsyncedWrites::Tear { seed: rng.random() }),
+                    }
+                    (fixture, syncing_index) = (Fixture::open(fixture.disk), None);
+                    let coverage = fixture.store.load_coverage();
+                    model = fixture.read_all_chunks();
+                    assert_eq!(coverage, get_coverage(&model), "seed {seed}");
+                    for id in model.keys().chain(versions[0].keys()) {
+                        assert!(
+                            versions
+                                .iter()
+                                .any(|version| version.get(id) == model.get(id)),
+                            "seed {seed}: {id:?}"
+                        );
+                    }
+                    for &(log, _) in model.keys() {
+                        // Only a torn batch can hold a record without its certificate.
+                        if versions
+                            .iter()
+                            .all(|version| version.keys().any(|id| id.0 == log))
+                        {
+                            assert_eq!(
+                                fixture.store.load_certificate(log),
+                                Some(create_certificate(log)),
+                                "seed {seed}"
+                            );
+                        } else {
+                            fixture
+                                .store
+                                .store_certificate(log, &create_certificate(log));
+                        }
+                    }
+                    versions.push(model.clone());
+                }
+                _ => {
+                    apply_random_change(
+                        &mut fixture.store,
+                        &mut model,
+                        time_ms,
+                        !is_disk_full,
+                        &mut rng,
+                    );
+                    versions.push(model.clone());
+                }
+            }
+            assert_eq!(
+                fixture.store.get_status().corrupt_record_count,
+                0,
+                "seed {seed}"
+            );
+        }
+        assert_eq!(fixture.read_all_chunks(), model, "seed {seed}");
+    }
+}
+
+/// Returns a store with a sealed segment, an unsealed segment and a WAL of several batches.
+fn create_populated_fixture() -> Fixture {
+    let mut fixture = Fixture::open(Arc::default());
+    for index in 0..19 {
+        fixture.append_synced(create_chunk(
+            create_log(index % 2, Stream::Evidence),
+            index / 2,
+            1000,
+        ));
+    }
+    assert_eq!(fixture.disk.list_files("").unwrap().len(), 3);
+    fixture
+}
+
+#[test]
+fn any_corrupt_byte_loses_at_most_one_chunk_and_is_reported() {
+    let mut fixture = create_populated_fixture();
+    let expected = fixture.read_all_chunks();
+    let (disk, snapshot) = (fixture.disk.clone(), fixture.disk.take_snapshot());
+    // Damage in the last batch of the WAL is indistinguishable from a torn write.
+    let last_id = (create_log(0, Stream::Evidence), 9);
+    for name in disk.list_files("").unwrap() {
+        for offset in 0..disk.get_length(&name).unwrap() {
+            disk.restore_snapshot(&snapshot);
+            disk.corrupt_byte(&name, offset).unwrap();
+            let mut fixture = Fixture::open(disk.clone());
+            let actual = fixture.read_all_chunks();
+            assert!(actual.iter().all(|(id, record)| expected[id] == *record));
+            assert!(actual.len() + 1 >= expected.len(), "{name} at {offset}");
+            if actual.len() < expected.len() && actual.contains_key(&last_id) {
+                assert_eq!(
+                    fixture.store.get_status().corrupt_record_count,
+                    1,
+                    "{name} at {offset}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn scrubbing_reports_damage_that_no_read_has_found() {
+    let mut fixture = create_populated_fixture();
+    let expected = fixture.read_all_chunks();
+    for name in fixture.disk.list_files("segment-").unwrap() {
+        fixture.disk.corrupt_byte(&name, 300).unwrap();
+    }
+    let damaged = fixture.store.expire(0);
+    assert_eq!(damaged.count_entries(), 2 * CHUNK_ENTRIES);
+    for (log, range) in damaged.iter() {
+        fixture.append_synced(expected[&(log, range.start / CHUNK_ENTRIES)].clone());
+    }
+    assert!(fixture.store.expire(0).is_empty());
+    assert_eq!(fixture.store.get_status().corrupt_record_count, 2);
+    assert_eq!(Fixture::open(fixture.disk).read_all_chunks(), expected);
+}
+
+#[test]
+fn expiry_bounds_the_disk_despite_chunks_that_do_not_expire() {
+    let mut fixture = Fixture::open(Arc::default());
+    let control = create_record(create_log(9, Stream::Control), 0..1, i64::MAX);
+    let dated_ahead = create_chunk(create_log(8, Stream::Evidence), 0, 9000 * DAY_MS);
+    fixture.append_synced(control.clone());
+    for index in 0..3000 {
+        let time_ms = index as i64 * DAY_MS / 50;
+        fixture.append_synced(create_chunk(
+            create_log(0, Stream::Evidence),
+            index,
+            time_ms,
+        ));
+        fixture.store.expire(time_ms - 10 * DAY_MS);
+        if index == 1000 {
+            fixture.append_synced(dated_ahead.clone());
+        }
+    }
+    assert!(fixture.store.get_status().oldest_evidence_ms > Some(47 * DAY_MS));
+    assert!(fixture.disk.get_used_bytes() < 300_000);
+    assert_eq!(fixture.store.read_chunk(control.log, 0), Some(control));
+    assert_eq!(
+        fixture.store.read_chunk(dated_ahead.log, 0),
+        Some(dated_ahead)
+    );
+}
+
+#[test]
+fn expiry_frees_a_full_disk() {
+    let mut fixture = create_populated_fixture();
+    fixture
+        .disk
+        .set_capacity(Some(fixture.disk.get_used_bytes()));
+    let record = create_chunk(create_log(0, Stream::Evidence), 50, 5000);
+    fixture.store.append(record.clone());
+    assert!(fixture.sync_store().is_err());
+    assert!(fixture.store.get_status().buffered_bytes > 0);
+    fixture.store.expire(2000);
+    fixture.sync_store().unwrap();
+    assert_eq!(fixture.store.get_status().buffered_bytes, 0);
+    fixture.disk.lose_power(UnsyncedWrites::Drop);
+    assert_eq!(
+        Fixture::open(fixture.disk)
+            .read_all_chunks()
+            .into_values()
+            .collect::<Vec<_>>(),
+        [record]
+    );
+}
+
+#[test]
+fn a_state_value_never_survives_a_crash_without_earlier_records() {
+    let log = create_log(0, Stream::Evidence);
+    for seed in 0..200 {
+        let mut fixture = Fixture::open(Arc::default());
+        fixture.store.store_state("chunk_count", vec![0]);
+        fixture.sync_store().unwrap();
+        fixture.store.append(create_chunk(log, 0, 1));
+        fixture.store.store_state("chunk_count", vec![1]);
+        fixture.store.begin_sync(SyncToken(1));
+        fixture.disk.lose_power(UnsyncedWrites::Tear { seed });
+        let mut fixture = Fixture::open(fixture.disk);
+        let chunk_count = fixture.store.load_state("chunk_count").unwrap()[0];
+        assert!(
+            fixture.read_all_chunks().len() >= chunk_count.into(),
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn a_newer_format_version_is_refused() {
+    let disk = Arc::new(MemoryFileSystem::default());
+    let mut writer = frame::FrameWriter::new(0);
+    writer.push_frame(&wal::WalFrame::Header { version: 2 });
+    disk.create_file("wal-0000000001").unwrap();
+    disk.append("wal-0000000001", &writer.bytes).unwrap();
+    let error = Store::open(disk, OPTIONS, |_, _| {}).err().unwrap();
+    assert_eq!(
+        error.to_string(),
+        "wal-0000000001 has format version 2; this release reads version 1"
+    );
+}

@@ -1,0 +1,220 @@
+//! The write-ahead log: a snapshot of the memtable and the segment list, then one batch per sync.
+//!
+//! Rotation, a restart and a failed write are all handled in the same way, by writing a new file
+//! from memory. So no byte whose write-back may have failed is ever relied on.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::mem::take;
+use std::sync::Arc;
+
+use hmesh_identity::Certificate;
+use hmesh_proto::{Coverage, LogId, Record};
+use serde::{Deserialize, Serialize};
+
+use super::frame::{FORMAT_VERSION, FrameReader, FrameWriter, check_version};
+use super::memtable::Memtable;
+use super::{FileId, format_file_name, list_file_ids, remove_obsolete_file};
+use crate::FileSystem;
+
+const PREFIX: &str = "wal-";
+
+/// The length up to which each segment is known to be durable.
+pub type Manifest = BTreeMap<FileId, u64>;
+
+#[derive(Serialize, Deserialize)]
+pub enum WalFrame {
+    Header {
+        version: u32,
+    },
+    Certificate(LogId, Certificate),
+    Record(Record),
+    Removal(Coverage),
+    State {
+        name: String,
+        #[serde(with = "serde_bytes")]
+        value: Vec<u8>,
+    },
+    /// Ends the snapshot.
+    Manifest(Manifest),
+    /// Starts a batch. All earlier bytes were durable, so damage in them is not a torn write.
+    Synced,
+}
+
+/// The readable content of one WAL file.
+#[derive(Default)]
+pub struct Recovered {
+    pub frames: Vec<WalFrame>,
+    pub manifest: Option<Manifest>,
+    pub corrupt_frame_count: u64,
+    /// Whether the whole snapshot was written.
+    is_complete: bool,
+}
+
+fn read_wal(file_system: &dyn FileSystem, name: &str) -> io::Result<Recovered> {
+    let mut reader = FrameReader::new(file_system, name, 0..file_system.get_length(name)?);
+    let mut recovered = Recovered::default();
+    let mut damaged_offsets = Vec::new();
+    let mut first_index_after_damage = usize::MAX;
+    while let Some((range, frame)) = reader.scan_frame()? {
+        match frame {
+            None => {
+                damaged_offsets.push(range.start);
+                if recovered.is_complete {
+                    first_index_after_damage = first_index_after_damage.min(recovered.frames.len());
+                }
+            }
+            Some(WalFrame::Header { version }) => check_version(name, version)?,
+            Some(WalFrame::Manifest(manifest)) => {
+                recovered.manifest = Some(manifest);
+                recovered.is_complete = damaged_offsets.is_empty();
+            }
+            Some(WalFrame::Synced) => {
+                for offset in damaged_offsets.drain(..) {
+                    tracing::error!(file = name, offset, "corrupt record");
+                    recovered.corrupt_frame_count += 1;
+                }
+                (recovered.is_complete, first_index_after_damage) = (true, usize::MAX);
+            }
+            Some(frame) => recovered.frames.push(frame),
+        }
+    }
+    // A state value may describe earlier records, so it must not outlive them in a torn batch.
+    let torn_frames = first_index_after_damage.min(recovered.frames.len())..;
+    recovered
+        .frames
+        .extract_if(torn_frames, |frame| matches!(frame, WalFrame::State { .. }))
+        .for_each(drop);
+    Ok(recovered)
+}
+
+struct CurrentFile {
+    name: String,
+    length: u64,
+    /// `None` until the snapshot is durable.
+    snapshot_length: Option<u64>,
+}
+
+pub struct Wal {
+    file_system: Arc<dyn FileSystem>,
+    last_id: FileId,
+    current: Option<CurrentFile>,
+    is_rotation_due: bool,
+    /// Files that the next snapshot supersedes.
+    obsolete_files: Vec<String>,
+    /// Files that the snapshot in `current` supersedes, once it is durable.
+    superseded_files: Vec<String>,
+}
+
+impl Wal {
+    /// Reads the newest file that has a complete snapshot, or else the oldest file.
+    pub fn open(file_system: Arc<dyn FileSystem>) -> io::Result<(Wal, Recovered)> {
+        let ids = list_file_ids(&*file_system, PREFIX)?;
+        let names: Vec<_> = ids.iter().map(|&id| format_file_name(PREFIX, id)).collect();
+        let mut recovered = Recovered::default();
+        for name in names.iter().rev() {
+            recovered = read_wal(&*file_system, name)?;
+            if recovered.is_complete {
+                break;
+            }
+        }
+        let wal = Wal {
+            file_system,
+            last_id: ids.last().copied().unwrap_or(0),
+            current: None,
+            is_rotation_due: false,
+            obsolete_files: names,
+            superseded_files: Vec::new(),
+        };
+        Ok((wal, recovered))
+    }
+
+    /// Makes the next write a snapshot, after which `obsolete_files` are removed.
+    pub fn request_rotation(&mut self, obsolete_files: impl IntoIterator<Item = String>) {
+        self.is_rotation_due = true;
+        self.obsolete_files.extend(obsolete_files);
+    }
+
+    pub fn get_length(&self) -> u64 {
+        self.current.as_ref().map_or(0, |file| file.length)
+    }
+
+    /// Returns by how much the batches exceed the snapshot, which a rotation writes again.
+    pub fn get_reclaimable_bytes(&self) -> u64 {
+        let snapshot_length = self
+            .current
+            .as_ref()
+            .filter(|_| !self.is_rotation_due)
+            .and_then(|file| file.snapshot_length);
+        snapshot_length.map_or(0, |length| self.get_length().saturating_sub(2 * length))
+    }
+
+    /// Writes the changes of `memtable`, and returns the name of the file to sync, if any.
+    /// `finish_sync` must be called before the next write, also after an error.
+    pub fn write_batch(
+        &mut self,
+        memtable: &mut Memtable,
+        get_manifest: impl FnOnce() -> Manifest,
+    ) -> io::Result<Option<String>> {
+        if take(&mut self.is_rotation_due) {
+            self.obsolete_files
+                .extend(self.current.take().map(|file| file.name));
+        }
+        let Some(file) = &mut self.current else {
+            return self.write_snapshot(memtable, get_manifest()).map(Some);
+        };
+        let mut writer = FrameWriter::new(file.length);
+        writer.push_frame(&WalFrame::Synced);
+        let empty_length = writer.bytes.len();
+        memtable.write_changes(&mut writer);
+        if writer.bytes.len() == empty_length {
+            return Ok(None);
+        }
+        file.length = writer.get_offset();
+        self.file_system.append(&file.name, &writer.bytes)?;
+        Ok(Some(file.name.clone()))
+    }
+
+    fn write_snapshot(
+        &mut self,
+        memtable: &mut Memtable,
+        manifest: Manifest,
+    ) -> io::Result<String> {
+        self.last_id += 1;
+        let name = format_file_name(PREFIX, self.last_id);
+        self.file_system.create_file(&name)?;
+        let mut writer = FrameWriter::new(0);
+        writer.push_frame(&WalFrame::Header {
+            version: FORMAT_VERSION,
+        });
+        memtable.mark_all_unlogged();
+        memtable.write_changes(&mut writer);
+        writer.push_frame(&WalFrame::Manifest(manifest));
+        self.current = Some(CurrentFile {
+            name: name.clone(),
+            length: writer.get_offset(),
+            snapshot_length: None,
+        });
+        self.superseded_files.append(&mut self.obsolete_files);
+        self.file_system.append(&name, &writer.bytes)?;
+        Ok(name)
+    }
+
+    /// Records whether the last `write_batch` became durable.
+    pub fn finish_sync(&mut self, is_durable: bool) {
+        let Some(mut file) = self.current.take() else {
+            return;
+        };
+        if is_durable {
+            file.snapshot_length.get_or_insert(file.length);
+            self.current = Some(file);
+            for name in self.superseded_files.drain(..) {
+                remove_obsolete_file(&*self.file_system, &name);
+            }
+        } else if file.snapshot_length.is_some() {
+            self.obsolete_files.push(file.name);
+        } else {
+            remove_obsolete_file(&*self.file_system, &file.name);
+        }
+    }
+}
