@@ -7,6 +7,7 @@ use crate::{
     json,
     record::Record,
     syslog::{self, Header},
+    text::take_before,
 };
 
 /// Where shippers put the time when there is no `@timestamp`.
@@ -48,7 +49,7 @@ pub(crate) fn parse_json_line<'a>(
             _ => {}
         }
     }
-    record.set_time(timestamp.unwrap_or_else(|| record.get_any(TIME_FIELDS)));
+    record.set_time(timestamp.unwrap_or_else(|| find_timestamp(record)));
     let mut classification = Classification {
         content: Content::Fields,
         is_ecs: true,
@@ -69,6 +70,15 @@ pub(crate) fn parse_json_line<'a>(
         };
     }
     Ok(classification)
+}
+
+/// Returns the first of [`TIME_FIELDS`] that is long enough for a timestamp, as a duration is not.
+fn find_timestamp<'a>(record: &Record<'a>) -> &'a str {
+    TIME_FIELDS
+        .iter()
+        .map(|name| record.get(name))
+        .find(|value| take_before(value, ".").len() >= 10)
+        .unwrap_or("")
 }
 
 fn map_vendor_record<'a>(has_ecs_fields: bool, record: &mut Record<'a>) -> Option<Content<'a>> {
@@ -150,7 +160,7 @@ fn unwrap_line<'a>(line: &'a str, record: &mut Record<'a>) -> Option<Content<'a>
 fn unwrap_vendor_record<'a>(line: &'a str, record: &mut Record<'a>) -> Option<Content<'a>> {
     let mut inner = record.create_nested();
     json::flatten_object(line, &mut inner).ok()?;
-    inner.set_time(inner.get_any(TIME_FIELDS));
+    inner.set_time(find_timestamp(&inner));
     map_vendor_record(false, &mut inner)?;
     (record.time_ms, record.repeat_count) = (Some(inner.time_ms?), inner.repeat_count);
     record.fields.extend_from_slice_copy(&inner.fields);

@@ -1,0 +1,134 @@
+//! Timestamps, zones, years and the accepted time window.
+
+use hmesh_event::{MAX_FUTURE_MS, Parser, ParserOptions, TimeError, TimeZone};
+use jiff::Timestamp;
+use serde_json::json;
+
+use crate::{NOW_MS, parse_event};
+
+fn parse_reference_time(text: &str) -> i64 {
+    text.parse::<Timestamp>().unwrap().as_millisecond()
+}
+
+fn validate_timestamp(value: serde_json::Value) -> Result<i64, TimeError> {
+    parse_event(
+        &mut Parser::default(),
+        &json!({"@timestamp": value}).to_string(),
+    )
+    .validate_time(NOW_MS, 1000)
+}
+
+#[test]
+fn all_spellings_of_an_instant_truncate_to_the_same_millisecond() {
+    let texts = [
+        "2027-01-08T10:00:00.12Z",
+        "2027-01-08t10:00:00.120999999z",
+        "2027-01-08 10:00:00,120",
+        "2027-01-08T15:30:00.120+05:30",
+        "2027-01-07T23:00:00.120-1100",
+        "1799402400120999",
+        "1.79940240012e9",
+    ];
+    let numbers = [
+        json!(1799402400.1209),
+        json!(1799402400120u64),
+        json!(1799402400120999999u64),
+    ];
+    for value in texts.map(Into::into).into_iter().chain(numbers) {
+        assert_eq!(
+            validate_timestamp(value.clone()),
+            Ok(NOW_MS + 120),
+            "{value}"
+        );
+    }
+}
+
+#[test]
+fn an_invalid_timestamp_is_named() {
+    for text in [
+        "yesterday",
+        "2027-02-30T10:00:00Z",
+        "2027-01-08T24:00:00Z",
+        "2027-01-08T10:00:00Zx",
+        "2027-01-08",
+        "",
+    ] {
+        assert_eq!(
+            validate_timestamp(text.into()),
+            Err(TimeError::Invalid(text.into()))
+        );
+    }
+    assert_eq!(validate_timestamp(json!(null)), Err(TimeError::Missing));
+}
+
+#[test]
+fn the_time_window_includes_its_bounds() {
+    for time_ms in [NOW_MS - 1000, NOW_MS + MAX_FUTURE_MS] {
+        assert_eq!(validate_timestamp(json!(time_ms)), Ok(time_ms));
+    }
+    assert_eq!(
+        validate_timestamp(json!(NOW_MS - 1001)),
+        Err(TimeError::TooOld(1000))
+    );
+    assert_eq!(
+        validate_timestamp(json!(NOW_MS + MAX_FUTURE_MS + 1)),
+        Err(TimeError::TooFarAhead(MAX_FUTURE_MS + 1))
+    );
+}
+
+#[test]
+fn a_missing_year_and_zone_come_from_the_clock_and_the_input() {
+    let time_zone = TimeZone::posix("CET-1CEST,M3.5.0,M10.5.0/3").unwrap();
+    let mut parser = Parser::new(ParserOptions {
+        time_zone,
+        ..ParserOptions::default()
+    });
+    for (now, timestamp, expected) in [
+        (
+            "2027-01-01T00:00:05Z",
+            "Dec 31 23:59:59",
+            "2026-12-31T22:59:59Z",
+        ),
+        (
+            "2026-12-31T22:59:00Z",
+            "Jan  1 00:00:01",
+            "2026-12-31T23:00:01Z",
+        ),
+        (
+            "2027-12-31T22:59:00Z",
+            "Jan  1 00:00:01",
+            "2027-12-31T23:00:01Z",
+        ),
+        (
+            "2027-01-08T10:00:00Z",
+            "Jul  1 12:00:00",
+            "2026-07-01T10:00:00Z",
+        ),
+        (
+            "2027-03-01T10:00:00Z",
+            "Feb 29 12:00:00",
+            "2024-02-29T11:00:00Z",
+        ),
+        (
+            "2026-10-25T03:00:00Z",
+            "Oct 25 02:30:00",
+            "2026-10-25T00:30:00Z",
+        ),
+        (
+            "2027-01-08T10:00:00Z",
+            "Jul 01 2020 12:00:00 UTC",
+            "2020-07-01T12:00:00Z",
+        ),
+    ] {
+        let line = format!("{timestamp} host program: text");
+        let event = parser
+            .parse_line(line.as_bytes(), parse_reference_time(now))
+            .unwrap()
+            .unwrap();
+        assert_eq!(
+            event.time_ms,
+            Some(parse_reference_time(expected)),
+            "{timestamp} at {now}"
+        );
+    }
+}
