@@ -38,6 +38,15 @@ pub enum Channel {
     Backlog,
 }
 
+/// Whether traffic stays inside the site.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Scope {
+    /// Between two nodes of one site.
+    Site,
+    /// Everything else, the console's traffic included.
+    Wan,
+}
+
 /// An instruction to the transport.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum NetworkCommand {
@@ -47,6 +56,8 @@ pub enum NetworkCommand {
         connection: ConnectionId,
         /// The peer's address.
         address: SocketAddr,
+        /// Where the peer is.
+        scope: Scope,
     },
     /// Send one message on an established connection.
     Send {
@@ -66,6 +77,8 @@ pub enum NetworkCommand {
     Probe {
         /// The peer's address.
         address: SocketAddr,
+        /// Where the peer is.
+        scope: Scope,
         /// At most 1,350 bytes.
         payload: Vec<u8>,
     },
