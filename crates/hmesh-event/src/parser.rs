@@ -8,6 +8,7 @@ use crate::{
     Event, MAX_LINE_BYTES, ParseError, TimeZone,
     formats::{self, Classification, zeek},
     identity::{Content, OccurrenceCounter},
+    json::LayoutCache,
     record::Record,
     text::skip_prefix,
     time::TimeParser,
@@ -39,6 +40,7 @@ impl Default for ParserOptions {
 pub struct Parser {
     /// Holds the current event's field list and decoded strings.
     arena: Bump,
+    layouts: LayoutCache,
     time_parser: TimeParser,
     zeek_schema: zeek::Schema,
     occurrence_counter: Option<RefCell<OccurrenceCounter>>,
@@ -55,6 +57,7 @@ impl Parser {
     pub fn new(options: ParserOptions) -> Self {
         Self {
             arena: Bump::new(),
+            layouts: LayoutCache::default(),
             time_parser: TimeParser::new(options.time_zone),
             zeek_schema: zeek::Schema::default(),
             occurrence_counter: options.count_equal_lines.then(RefCell::default),
@@ -80,11 +83,12 @@ impl Parser {
             self.arena = Bump::new();
         }
         self.arena.reset();
+        self.layouts.clear_if_stale();
         let line = decode_line(line, &self.arena)?;
         if line.is_empty() || (line.starts_with('#') && self.zeek_schema.apply_header(line)) {
             return Ok(None);
         }
-        let mut record = Record::new(&self.arena, &self.time_parser, now_ms);
+        let mut record = Record::new(&self.arena, &self.layouts, &self.time_parser, now_ms);
         let Classification { content, is_ecs } = if line.starts_with('{') {
             formats::parse_json_line(line, &mut record)?
         } else if self.zeek_schema.parse_row(line, &mut record).is_some() {
@@ -123,7 +127,7 @@ fn decode_line<'a>(line: &'a [u8], arena: &'a Bump) -> Result<&'a str, ParseErro
         | [1..=0x7f, 0, 1..=0x7f, 0, ..] => return Err(ParseError::Utf16),
         _ => {}
     }
-    let text =
-        str::from_utf8(line).unwrap_or_else(|_| arena.alloc_str(&String::from_utf8_lossy(line)));
+    let text = simdutf8::basic::from_utf8(line)
+        .unwrap_or_else(|_| arena.alloc_str(&String::from_utf8_lossy(line)));
     Ok(skip_prefix(text.trim_matches('\0'), "\u{feff}").trim_ascii())
 }

@@ -8,6 +8,7 @@ use bumpalo::{
 use crate::{
     Field, MAX_REPEAT_COUNT, ValueKind,
     entity::is_placeholder,
+    json::LayoutCache,
     parse_ip_address,
     text::{split_digits, split_first, split_last, take_before},
     time::TimeParser,
@@ -47,15 +48,22 @@ pub(crate) struct Record<'a> {
     pub repeat_count: u32,
     /// The time from which a missing year is inferred.
     pub now_ms: i64,
+    pub layouts: &'a LayoutCache,
     time_parser: &'a TimeParser,
 }
 
 impl<'a> Record<'a> {
     #[inline]
-    pub fn new(arena: &'a Bump, time_parser: &'a TimeParser, now_ms: i64) -> Self {
+    pub fn new(
+        arena: &'a Bump,
+        layouts: &'a LayoutCache,
+        time_parser: &'a TimeParser,
+        now_ms: i64,
+    ) -> Self {
         let fields = ArenaVec::with_capacity_in(64, arena);
         Self {
             arena,
+            layouts,
             fields,
             time_ms: None,
             repeat_count: 1,
@@ -66,7 +74,7 @@ impl<'a> Record<'a> {
 
     /// Returns an empty record for a document that is embedded in this one.
     pub fn create_nested(&self) -> Self {
-        Self::new(self.arena, self.time_parser, self.now_ms)
+        Self::new(self.arena, self.layouts, self.time_parser, self.now_ms)
     }
 
     /// Returns `prefix.key`.

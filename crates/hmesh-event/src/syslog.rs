@@ -2,7 +2,7 @@
 
 use crate::{
     record::Record,
-    text::{skip_prefix, split_digits, split_first, split_quoted, split_while, split_word},
+    text::{skip_prefix, split_before_any, split_digits, split_first, split_quoted, split_word},
 };
 
 /// The parts of a line. A part that is absent is empty.
@@ -64,7 +64,7 @@ fn skip_structured_data(mut text: &str) -> &str {
     }
     while text.starts_with('[') {
         loop {
-            text = split_while(text, |byte| !matches!(byte, b'"' | b']')).1;
+            text = split_before_any(text, b"\"]").1;
             let Some((_, rest)) = split_quoted(text) else {
                 break;
             };
@@ -129,9 +129,7 @@ fn parse_rfc3164<'a>(text: &'a str, has_priority: bool, record: &Record<'a>) -> 
 #[inline]
 pub(crate) fn is_host_name(word: &str) -> bool {
     word.as_bytes().last().is_some_and(|byte| *byte != b':')
-        && word
-            .bytes()
-            .all(|byte| !matches!(byte, b'[' | b'=' | b'|' | b'%' | b'"' | b'{' | b','))
+        && split_before_any(word, b"[=|%\"{,").1.is_empty()
 }
 
 /// Recognises BusyBox's `auth.info` and FreeBSD's `<auth.info>` or `<4.6>`.
@@ -169,9 +167,7 @@ fn is_facility_label(word: &str) -> bool {
 /// Splits `program[pid]: message`, in which either the process id or the colon may be missing.
 #[inline]
 fn split_tag(text: &str) -> Option<(&str, &str, &str)> {
-    let (program, rest) = split_while(text, |byte| {
-        !matches!(byte, b' ' | b'[' | b':' | b'%' | b'=' | b'|' | b'"')
-    });
+    let (program, rest) = split_before_any(text, b" [:%=|\"");
     let (pid, message) = match rest.as_bytes() {
         _ if program.is_empty() => return None,
         [b'[', b'0'..=b'9', ..] => {

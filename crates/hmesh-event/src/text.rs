@@ -1,14 +1,74 @@
 //! String splitting for short ASCII delimiters.
 //!
 //! The standard library builds a two-way searcher for each `&str` pattern, which costs more than
-//! scanning a log line. These functions inline to a comparison with a constant.
+//! scanning a log line. These functions inline to comparisons with constants, 16 bytes at a time.
+
+use wide::u8x16;
+
+/// Returns the index of the first byte at or after `index` whose lane `select` sets, or the length
+/// of `bytes`. `predicate` is the same test for one byte.
+#[inline(always)]
+fn find_byte(
+    bytes: &[u8],
+    mut index: usize,
+    select: impl Fn(u8x16) -> u8x16,
+    predicate: impl Fn(u8) -> bool,
+) -> usize {
+    while let Some(chunk) = bytes[index..].first_chunk() {
+        let mask = select(u8x16::new(*chunk)).move_mask();
+        if mask != 0 {
+            return index + mask.trailing_zeros() as usize;
+        }
+        index += 16;
+    }
+    index
+        + match bytes.last_chunk() {
+            // The last chunk overlaps bytes before `index`, which the shift discards.
+            Some(chunk) => {
+                let mask = select(u8x16::new(*chunk)).move_mask() | 1 << 16;
+                (mask >> (index + 16 - bytes.len())).trailing_zeros() as usize
+            }
+            None => bytes[index..]
+                .iter()
+                .take_while(|byte| !predicate(**byte))
+                .count(),
+        }
+}
+
+/// Splits `text` before the first of the ASCII bytes `delimiters`, or at its end.
+#[inline(always)]
+pub(crate) fn split_before_any<'a, const N: usize>(
+    text: &'a str,
+    delimiters: &[u8; N],
+) -> (&'a str, &'a str) {
+    let select = |chunk: u8x16| {
+        delimiters.iter().fold(u8x16::ZERO, |mask, byte| {
+            mask | chunk.cmp_eq(u8x16::splat(*byte))
+        })
+    };
+    text.split_at(find_byte(text.as_bytes(), 0, select, |byte| {
+        delimiters.contains(&byte)
+    }))
+}
 
 /// Splits `text` around the first occurrence of `delimiter`.
 #[inline(always)]
 pub(crate) fn split_first<'a>(text: &'a str, delimiter: &str) -> Option<(&'a str, &'a str)> {
-    let mut windows = text.as_bytes().windows(delimiter.len());
-    let index = windows.position(|window| window == delimiter.as_bytes())?;
-    Some((&text[..index], &text[index + delimiter.len()..]))
+    // Spaces are frequent, so the search is for the delimiter's first other byte.
+    let offset = usize::from(delimiter.len() > 1 && delimiter.starts_with(' '));
+    let expected = delimiter.as_bytes()[offset];
+    let mut start = 0;
+    while start + delimiter.len() <= text.len() {
+        let select = |chunk: u8x16| chunk.cmp_eq(u8x16::splat(expected));
+        start = find_byte(text.as_bytes(), start + offset, select, |byte| {
+            byte == expected
+        }) - offset;
+        if text.as_bytes()[start..].starts_with(delimiter.as_bytes()) {
+            return Some((&text[..start], &text[start + delimiter.len()..]));
+        }
+        start += 1;
+    }
+    None
 }
 
 /// Splits `text` around the last occurrence of `delimiter`.
@@ -51,7 +111,7 @@ pub(crate) fn split_digits(text: &str) -> (&str, &str) {
 /// Splits off the first space-delimited word and the whitespace after it.
 #[inline]
 pub(crate) fn split_word(text: &str) -> (&str, &str) {
-    let (word, rest) = split_while(text, |byte| byte != b' ');
+    let (word, rest) = split_before_any(text, b" ");
     (word, rest.trim_ascii_start())
 }
 
@@ -64,7 +124,13 @@ pub(crate) fn skip_prefix<'a>(text: &'a str, prefix: &str) -> &'a str {
 /// Removes the first of `prefixes` that `text` starts with.
 #[inline(always)]
 pub(crate) fn strip_any_prefix<'a>(text: &'a str, prefixes: &[&str]) -> Option<&'a str> {
-    prefixes.iter().find_map(|prefix| text.strip_prefix(prefix))
+    // `find_map` is not inlined here, and would call `memcmp` for each prefix.
+    for prefix in prefixes {
+        if text.starts_with(*prefix) {
+            return Some(&text[prefix.len()..]);
+        }
+    }
+    None
 }
 
 /// Splits off a leading double-quoted string, leaving its backslash escapes as they are. A string
@@ -83,24 +149,15 @@ pub(crate) fn split_quoted(text: &str) -> Option<(&str, &str)> {
 }
 
 /// Returns the index of the first quote, backslash or control character at or after `index`, or
-/// the length of `bytes`. It examines eight bytes at a time.
+/// the length of `bytes`.
 #[inline(always)]
-pub(crate) fn find_string_delimiter(bytes: &[u8], mut index: usize) -> usize {
-    const ONES: u64 = u64::MAX / 255;
-    while let Some(chunk) = bytes[index..].first_chunk() {
-        let word = u64::from_le_bytes(*chunk);
-        // XOR with 2 maps a quote to 0x20 and keeps control characters below it.
-        let quote_or_control = (word ^ (ONES * 2)).wrapping_sub(ONES * 0x21);
-        let backslash = (word ^ (ONES * u64::from(b'\\'))).wrapping_sub(ONES);
-        let mask = (quote_or_control | backslash) & !word & (ONES * 0x80);
-        if mask != 0 {
-            return index + mask.trailing_zeros() as usize / 8;
-        }
-        index += 8;
-    }
-    index
-        + bytes[index..]
-            .iter()
-            .take_while(|byte| !matches!(byte, b'"' | b'\\' | ..0x20))
-            .count()
+pub(crate) fn find_string_delimiter(bytes: &[u8], index: usize) -> usize {
+    let select = |chunk: u8x16| {
+        chunk.cmp_eq(u8x16::splat(b'"'))
+            | chunk.cmp_eq(u8x16::splat(b'\\'))
+            | chunk.min(u8x16::splat(0x1f)).cmp_eq(chunk)
+    };
+    find_byte(bytes, index, select, |byte| {
+        matches!(byte, b'"' | b'\\' | ..0x20)
+    })
 }

@@ -8,8 +8,8 @@ use crate::{
     record::{FirewallAction, Record, SOURCE},
     syslog::{Header, is_host_name, unwrap_repeated_message},
     text::{
-        skip_prefix, split_digits, split_first, split_last, split_while, split_word,
-        strip_any_prefix, take_after, take_before,
+        skip_prefix, split_before_any, split_digits, split_first, split_last, split_while,
+        split_word, strip_any_prefix, take_after, take_before,
     },
 };
 
@@ -22,7 +22,7 @@ pub(super) fn parse_message<'a>(header: &mut Header<'a>, record: &mut Record<'a>
                 .into_bump_str();
         header.program = "";
     }
-    let (prefix, text) = header.message.split_once('%')?;
+    let (prefix, text) = split_first(header.message, "%")?;
     let text = strip_any_prefix(text, &["ASA-", "FTD-", "PIX-", "FWSM-"])?;
     let (severity, text) = split_digits(skip_prefix(
         split_while(text, |byte| byte.is_ascii_alphabetic()).1,
@@ -125,7 +125,7 @@ fn map_message<'a>(message_id: u32, text: &'a str, record: &mut Record<'a>) {
     add_endpoints(text, is_reversed, record);
     if let Some(user) = take_after(text, " for user ") {
         record.add_user(split_word(user).0.trim_matches('\''));
-    } else if let Some((domain, rest)) = text.split_once('\\') {
+    } else if let Some((domain, rest)) = split_first(text, "\\") {
         // The identity firewall writes `(DOMAIN\user, GROUP)` after an endpoint.
         let start = domain.rfind(['(', ' ']).map_or(0, |index| index + 1);
         record.add_user(
@@ -232,6 +232,9 @@ fn add_endpoints<'a>(text: &'a str, is_reversed: bool, record: &mut Record<'a>) 
 
 /// Parses `[[CONTEXT:]INTERFACE:]HOST[/PORT]` or `INTERFACE/HOST(PORT)`.
 fn parse_endpoint(word: &str) -> Option<(&str, &str)> {
+    if split_before_any(word, b".:/").1.is_empty() {
+        return None;
+    }
     let word = skip_prefix(word, "(");
     let (word, suffix) = split_first(word, "(").unwrap_or((word, ""));
     let word = word.trim_end_matches([',', ':', '.', ')']);

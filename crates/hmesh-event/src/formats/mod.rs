@@ -103,9 +103,10 @@ fn parse_program_message<'a>(header: &mut Header<'a>, record: &mut Record<'a>) -
         "" => parse_self_describing_message(header, record)
             .or_else(|| sshd::parse_untagged_message(message, record))
             .or_else(|| dns::parse_dnsmasq(message, record))
+            .or_else(|| asa::parse_message(header, record))
             .or_else(|| packet_filter::parse_filterlog(message, record))
-            .or_else(|| packet_filter::parse_iptables(message, record))
-            .or_else(|| asa::parse_message(header, record)),
+            // This is last because its prefix is free text.
+            .or_else(|| packet_filter::parse_iptables(message, record)),
         _ => parse_self_describing_message(header, record)
             .or_else(|| asa::parse_message(header, record)),
     }

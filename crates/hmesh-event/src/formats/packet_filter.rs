@@ -49,21 +49,18 @@ pub(super) fn parse_iptables<'a>(message: &'a str, record: &mut Record<'a>) -> O
 /// Infers the action from the log prefix, which is free text, given in lower case.
 fn classify_prefix(prefix: &str) -> FirewallAction {
     let mut action = FirewallAction::Log;
-    for start in 0..prefix.len() {
-        let has_keyword =
-            |keyword: &&str| prefix.as_bytes()[start..].starts_with(keyword.as_bytes());
+    for rest in prefix.char_indices().map(|(index, _)| &prefix[index..]) {
         // UniFi abbreviates the action to one letter, as in `[WAN_LOCAL-D-4001]`.
-        if [
-            "block", "drop", "reject", "deny", "denied", "refused", "-d-", "-r-", "-d]", "-r]",
-        ]
-        .iter()
-        .any(has_keyword)
+        if strip_any_prefix(
+            rest,
+            &[
+                "block", "drop", "reject", "deny", "denied", "refused", "-d-", "-r-", "-d]", "-r]",
+            ],
+        )
+        .is_some()
         {
             return FirewallAction::Deny;
-        } else if ["allow", "accept", "permit", "-a-", "-a]"]
-            .iter()
-            .any(has_keyword)
-        {
+        } else if strip_any_prefix(rest, &["allow", "accept", "permit", "-a-", "-a]"]).is_some() {
             action = FirewallAction::Allow;
         }
     }

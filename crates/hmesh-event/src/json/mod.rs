@@ -3,21 +3,31 @@
 //! Values borrow from the line. Only nested names and strings with escapes are copied, into the
 //! arena. journal/log-parsing.md compares this with the JSON libraries.
 
+mod layout;
+
 use bumpalo::collections::String as ArenaString;
+pub(crate) use layout::LayoutCache;
+use layout::Link;
 
 use crate::{
     Field, MAX_FIELD_NAME_BYTES, MAX_JSON_DEPTH, ParseError, ValueKind, record::Record,
     text::find_string_delimiter,
 };
 
-/// Appends the fields of the JSON object `text`, which starts with `{`, to `record`.
+/// Fills the empty `record` with the fields of the JSON object `text`, which starts with `{`.
 pub(crate) fn flatten_object<'a>(text: &'a str, record: &mut Record<'a>) -> Result<(), ParseError> {
     let mut scanner = Scanner {
         text,
+        layout_link: Some(&record.layouts.root),
+        gap_start: 0,
         record,
         name_byte_count: 0,
         error: ParseError::TooDeep,
     };
+    if scanner.scan_known_layout().is_some() {
+        return Ok(());
+    }
+    scanner.record.fields.clear();
     scanner.scan_document().ok_or(scanner.error)
 }
 
@@ -26,6 +36,9 @@ pub(crate) fn flatten_object<'a>(text: &'a str, record: &mut Record<'a>) -> Resu
 struct Scanner<'a, 'r> {
     text: &'a str,
     record: &'r mut Record<'a>,
+    /// Where the next gap is added to the layout cache, and where that gap starts in `text`.
+    layout_link: Option<&'a Link>,
+    gap_start: usize,
     name_byte_count: usize,
     error: ParseError,
 }
@@ -62,10 +75,42 @@ impl<'a> Scanner<'a, '_> {
         }
     }
 
+    /// Reads the values of a line whose layout is cached. Returns `None` for any other line.
+    fn scan_known_layout(&mut self) -> Option<()> {
+        let (mut link, mut index) = (&self.record.layouts.root, 0);
+        loop {
+            let rest = &self.text.as_bytes()[index..];
+            // A gap is complete only if no further structure follows it.
+            let node = link.iter().find(|node| {
+                rest.starts_with(node.gap.as_bytes())
+                    && !matches!(rest.get(node.gap.len()), Some(b'{' | b'[' | b']' | b' '))
+            })?;
+            index += node.gap.len();
+            let Some((name, array_path)) = &node.field else {
+                return (index == self.text.len()).then_some(());
+            };
+            index = self.scan_scalar(index, name, *array_path)?;
+            link = &node.children;
+        }
+    }
+
+    /// Adds the gap that ends at `end` to the layout cache.
+    #[inline]
+    fn cache_gap(&mut self, end: usize, field: Option<(&str, u32)>) {
+        self.layout_link = self.layout_link.and_then(|link| {
+            self.record
+                .layouts
+                .insert_gap(link, &self.text[self.gap_start..end], field)
+        });
+    }
+
     fn scan_document(&mut self) -> Option<()> {
         let end = self.scan_object(0, "", 1, 0)?;
         match self.find_token(end).1 {
-            index if index == self.text.len() => Some(()),
+            index if index == self.text.len() => {
+                self.cache_gap(index, None);
+                Some(())
+            }
             index => self.report_syntax(index, "the end of the line"),
         }
     }
@@ -139,13 +184,23 @@ impl<'a> Scanner<'a, '_> {
             return self.report_error(ParseError::FieldNamesTooLong);
         }
         let (byte, index) = self.find_token(start);
-        let ((value, end), kind) = match byte {
-            b'"' => (self.scan_string(index)?, ValueKind::String),
-            b'{' | b'[' if depth == MAX_JSON_DEPTH => {
-                return self.report_error(ParseError::TooDeep);
+        match byte {
+            b'{' | b'[' if depth == MAX_JSON_DEPTH => self.report_error(ParseError::TooDeep),
+            b'{' => self.scan_object(index, name, depth + 1, array_path),
+            b'[' => self.scan_array(index, name, depth + 1, array_path),
+            _ => {
+                let end = self.scan_scalar(index, name, array_path)?;
+                self.cache_gap(index, Some((name, array_path)));
+                self.gap_start = end;
+                Some(end)
             }
-            b'{' => return self.scan_object(index, name, depth + 1, array_path),
-            b'[' => return self.scan_array(index, name, depth + 1, array_path),
+        }
+    }
+
+    #[inline(always)]
+    fn scan_scalar(&mut self, index: usize, name: &'a str, array_path: u32) -> Option<usize> {
+        let ((value, end), kind) = match self.get_byte(index) {
+            b'"' => (self.scan_string(index)?, ValueKind::String),
             b'-' | b'0'..=b'9' => (self.scan_number(index)?, ValueKind::Number),
             _ => match &self.text[index..] {
                 rest if rest.starts_with("true") => (("true", index + 4), ValueKind::Boolean),
