@@ -17,8 +17,8 @@ pub struct Outbox {
 pub struct OutboxEntry {
     /// The alert.
     pub stored: StoredAlert,
-    /// How often the receiver has refused this alert.
-    pub refusal_count: u32,
+    /// The number of failed deliveries.
+    pub failure_count: u32,
 }
 
 impl Outbox {
@@ -27,7 +27,7 @@ impl Outbox {
         Self { store, name }
     }
 
-    /// Returns up to `limit` entries, ordered by refusal count and then by sequence, so that a
+    /// Returns up to `limit` entries, ordered by failure count and then by sequence, so that a
     /// refused alert blocks no other.
     pub async fn load_entries(&self, limit: u32) -> Result<Vec<OutboxEntry>, StoreError> {
         let name = self.name.clone();
@@ -36,26 +36,26 @@ impl Outbox {
                 let enqueued_count = transaction.execute(
                     "INSERT INTO outbox SELECT ?1, 0, sequence FROM alerts
                  WHERE sequence > ifnull((SELECT last_sequence FROM outputs WHERE name = ?1), 0)
-                 AND NOT EXISTS (SELECT 1 FROM outbox WHERE output = ?1 AND refusal_count = 0)
+                 AND NOT EXISTS (SELECT 1 FROM outbox WHERE output = ?1 AND failure_count = 0)
                  ORDER BY sequence LIMIT ?2",
                     params![name, limit],
                 )?;
                 if enqueued_count > 0 {
                     transaction.execute(
                         "REPLACE INTO outputs
-                     SELECT ?1, max(sequence) FROM outbox WHERE output = ?1 AND refusal_count = 0",
+                     SELECT ?1, max(sequence) FROM outbox WHERE output = ?1 AND failure_count = 0",
                         [&name],
                     )?;
                 }
                 transaction
                     .prepare_cached(
-                        "SELECT document, refusal_count FROM outbox JOIN alerts USING (sequence)
-                     WHERE output = ? ORDER BY refusal_count, outbox.sequence LIMIT ?",
+                        "SELECT document, failure_count FROM outbox JOIN alerts USING (sequence)
+                     WHERE output = ? ORDER BY failure_count, outbox.sequence LIMIT ?",
                     )?
                     .query_map(params![name, limit], |row| {
                         Ok(OutboxEntry {
                             stored: get_json(row)?,
-                            refusal_count: row.get(1)?,
+                            failure_count: row.get(1)?,
                         })
                     })?
                     .collect()
@@ -63,11 +63,11 @@ impl Outbox {
             .await
     }
 
-    /// Removes the `delivered` entries, and counts one more refusal for the `refused` ones.
+    /// Removes the `delivered` entries, and counts one more failure for the `failed` ones.
     pub async fn record_results(
         &self,
         delivered: Vec<OutboxEntry>,
-        refused: Vec<OutboxEntry>,
+        failed: Vec<OutboxEntry>,
     ) -> Result<(), StoreError> {
         let name = self.name.clone();
         self.store
@@ -75,17 +75,17 @@ impl Outbox {
                 for (action, entries) in [
                     ("DELETE FROM outbox", delivered),
                     (
-                        "UPDATE outbox SET refusal_count = refusal_count + 1",
-                        refused,
+                        "UPDATE outbox SET failure_count = failure_count + 1",
+                        failed,
                     ),
                 ] {
                     let sql =
-                        format!("{action} WHERE output = ? AND refusal_count = ? AND sequence = ?");
+                        format!("{action} WHERE output = ? AND failure_count = ? AND sequence = ?");
                     let mut statement = transaction.prepare_cached(&sql)?;
                     for entry in entries {
                         statement.execute(params![
                             name,
-                            entry.refusal_count,
+                            entry.failure_count,
                             entry.stored.sequence
                         ])?;
                     }

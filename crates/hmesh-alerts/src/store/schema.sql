@@ -56,7 +56,7 @@ CREATE TABLE outputs (
 
 CREATE TABLE outbox (
     output        TEXT NOT NULL,
-    refusal_count INTEGER NOT NULL,
+    failure_count INTEGER NOT NULL,
     sequence      INTEGER NOT NULL,
-    PRIMARY KEY (output, refusal_count, sequence)
+    PRIMARY KEY (output, failure_count, sequence)
 ) STRICT, WITHOUT ROWID;

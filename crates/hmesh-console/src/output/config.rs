@@ -1,0 +1,62 @@
+//! The `[[output]]` sections of the console's configuration.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::{bail, ensure};
+use serde::{Deserialize, Serialize};
+use url::Url;
+
+/// One destination for alerts. It has no `Debug`, because `url` and `headers` may hold secrets.
+#[derive(Clone, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct OutputConfig {
+    /// Identifies the output's durable queue. A new name receives every stored alert.
+    pub name: String,
+    /// The receiver.
+    pub url: OutputUrl,
+    /// Additional request headers of a webhook.
+    #[serde(default)]
+    pub headers: BTreeMap<String, String>,
+    /// PEM certificates to trust instead of the system's roots.
+    pub ca_file: Option<PathBuf>,
+}
+
+/// A URL whose scheme names a supported protocol.
+#[derive(Clone, Deserialize, Serialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct OutputUrl {
+    pub(super) url: Url,
+    pub(super) protocol: Protocol,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Protocol {
+    Webhook,
+    SyslogTcp,
+    SyslogTls,
+    SyslogUdp,
+}
+
+impl TryFrom<String> for OutputUrl {
+    type Error = anyhow::Error;
+
+    fn try_from(text: String) -> anyhow::Result<Self> {
+        let protocol = match text.split_once("://").map(|(scheme, _)| scheme) {
+            Some("http" | "https") => Protocol::Webhook,
+            Some("syslog+tcp") => Protocol::SyslogTcp,
+            Some("syslog+tls") => Protocol::SyslogTls,
+            Some("syslog+udp") => Protocol::SyslogUdp,
+            _ => bail!("url must start with http://, https://, syslog+tcp://, syslog+tls:// or syslog+udp://"),
+        };
+        let url = Url::parse(&text)?;
+        ensure!(url.has_host(), "url has no host");
+        Ok(Self { url, protocol })
+    }
+}
+
+impl From<OutputUrl> for String {
+    fn from(output_url: OutputUrl) -> Self {
+        output_url.url.into()
+    }
+}

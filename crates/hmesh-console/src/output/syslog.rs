@@ -1,0 +1,114 @@
+//! Sends alerts as CEF in RFC 5424 messages.
+//!
+//! Syslog has no acknowledgement, and a write to a connection whose peer has died succeeds. So each
+//! batch has its own connection, and counts as delivered only when the receiver answers our close
+//! with its own: a receiver that closes with unread data resets the connection instead.
+
+use std::io::ErrorKind;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::sync::Arc;
+
+use anyhow::Context;
+use hmesh_alerts::{OutboxEntry, StoredAlert, get_level_rank};
+use rustls::pki_types::ServerName;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpStream, UdpSocket};
+use tokio_rustls::TlsConnector;
+
+use super::cef::format_cef;
+use super::{OutputConfig, Protocol, SEND_TIMEOUT};
+use crate::tls::build_client_config;
+
+/// "Security/authorization messages" in RFC 5424.
+const FACILITY: u8 = 4;
+/// From informational (6) to critical (2), indexed by level rank.
+const SEVERITIES: [u8; 5] = [6, 5, 4, 3, 2];
+
+enum Transport {
+    Udp,
+    Tcp,
+    Tls(TlsConnector, ServerName<'static>),
+}
+
+pub struct SyslogSender {
+    transport: Transport,
+    address: (String, u16),
+    host_name: String,
+}
+
+impl SyslogSender {
+    pub fn new(config: &OutputConfig, host_name: &str) -> anyhow::Result<Self> {
+        anyhow::ensure!(config.headers.is_empty(), "headers apply to webhooks only");
+        let url = &config.url.url;
+        let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']).to_owned();
+        let (transport, default_port) = match config.url.protocol {
+            Protocol::SyslogTls => {
+                let tls_config = Arc::new(build_client_config(config.ca_file.as_deref())?);
+                (Transport::Tls(tls_config.into(), host.clone().try_into()?), 6514)
+            }
+            Protocol::SyslogUdp => (Transport::Udp, 514),
+            _ => (Transport::Tcp, 514),
+        };
+        Ok(Self { transport, address: (host, url.port().unwrap_or(default_port)), host_name: host_name.to_owned() })
+    }
+
+    /// Returns one success for each entry, or a failure for the first.
+    pub async fn send_batch(&self, entries: &[OutboxEntry]) -> Vec<anyhow::Result<()>> {
+        let frames = entries.iter().map(|entry| self.format_frame(&entry.stored));
+        let result = tokio::time::timeout(SEND_TIMEOUT, self.send_frames(frames.collect())).await;
+        match result.with_context(|| format!("no confirmation within {SEND_TIMEOUT:?}")).flatten() {
+            Ok(()) => entries.iter().map(|_| Ok(())).collect(),
+            Err(error) => vec![Err(error)],
+        }
+    }
+
+    fn format_frame(&self, stored: &StoredAlert) -> String {
+        let priority = FACILITY * 8 + SEVERITIES[get_level_rank(&stored.alert.level).unwrap_or(0)];
+        let (time, host_name, cef) = (stored.received_at, &self.host_name, format_cef(stored));
+        let message = format!("<{priority}>1 {time} {host_name} hmesh - - - {cef}");
+        match self.transport {
+            Transport::Udp => message,
+            Transport::Tcp => message + "\n",
+            // RFC 5425 requires octet counting.
+            Transport::Tls(..) => format!("{} {message}", message.len()),
+        }
+    }
+
+    async fn send_frames(&self, frames: Vec<String>) -> anyhow::Result<()> {
+        match &self.transport {
+            Transport::Udp => self.send_datagrams(frames).await,
+            Transport::Tcp => write_and_close(TcpStream::connect(&self.address).await?, frames).await,
+            Transport::Tls(connector, server_name) => {
+                let stream = TcpStream::connect(&self.address).await?;
+                write_and_close(connector.connect(server_name.clone(), stream).await?, frames).await
+            }
+        }
+    }
+
+    async fn send_datagrams(&self, frames: Vec<String>) -> anyhow::Result<()> {
+        let mut addresses = tokio::net::lookup_host(&self.address).await?;
+        let address = addresses.next().context("the host has no address")?;
+        let local_ip: IpAddr = match address.ip() {
+            IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+            IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+        };
+        let socket = UdpSocket::bind((local_ip, 0)).await?;
+        socket.connect(address).await?;
+        for frame in frames {
+            socket.send(frame.as_bytes()).await?;
+        }
+        // The delay paces batches, and lets an ICMP "port unreachable" arrive.
+        tokio::time::sleep(super::MIN_RETRY_DELAY).await;
+        socket.take_error()?.map_or(Ok(()), |error| Err(error.into()))
+    }
+}
+
+async fn write_and_close(mut stream: impl AsyncRead + AsyncWrite + Unpin, frames: Vec<String>) -> anyhow::Result<()> {
+    stream.write_all(frames.concat().as_bytes()).await?;
+    stream.shutdown().await?;
+    match tokio::io::copy(&mut stream, &mut tokio::io::sink()).await {
+        // `UnexpectedEof` is an orderly TCP close without TLS's close_notify.
+        Err(error) if error.kind() != ErrorKind::UnexpectedEof => Err(error.into()),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,169 @@
+use std::collections::BTreeSet;
+
+use axum::http::{HeaderMap, StatusCode};
+use hmesh_alerts::testing::{build_alert, submit_alert};
+use hmesh_alerts::{StoreOptions, StoredAlert};
+use tokio::io::AsyncReadExt;
+use tokio::net::{TcpListener, TcpSocket, UdpSocket};
+use tokio::sync::mpsc;
+
+use super::*;
+
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+fn build_config(url: String) -> OutputConfig {
+    OutputConfig { name: "siem".to_owned(), url: url.try_into().unwrap(), headers: Default::default(), ca_file: None }
+}
+
+fn open_store(directory: &tempfile::TempDir) -> AlertStore {
+    AlertStore::open(directory.path(), StoreOptions::for_console()).unwrap()
+}
+
+/// Runs `output` until `condition` completes.
+async fn run_until<T>(output: &Arc<Output>, condition: impl Future<Output = T>) -> T {
+    tokio::select! {
+        () = output.clone().run() => unreachable!(),
+        result = tokio::time::timeout(TEST_TIMEOUT, condition) => result.unwrap(),
+    }
+}
+
+async fn wait_for_count(counter: &AtomicU64, expected: u64) {
+    while counter.load(Relaxed) < expected {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+/// Serves a webhook that answers `refusal` for the user `refused`, and yields the other sequences.
+fn start_receiver(listener: TcpListener, refusal: StatusCode) -> mpsc::UnboundedReceiver<i64> {
+    let (sender, receiver) = mpsc::unbounded_channel();
+    let handle_post = async move |headers: HeaderMap, body: axum::Json<StoredAlert>| {
+        assert_eq!(headers["idempotency-key"], body.alert.id);
+        if body.alert.entity["user.name"] == "refused" {
+            return (refusal, [("location", "/")]);
+        }
+        sender.send(body.sequence).unwrap();
+        (StatusCode::CREATED, [("location", "/")])
+    };
+    let router = axum::Router::new().route("/", axum::routing::post(handle_post).get("sign in"));
+    tokio::spawn(axum::serve(listener, router).into_future());
+    receiver
+}
+
+#[tokio::test]
+async fn a_receiver_that_is_down_across_a_restart_gets_every_alert() {
+    let directory = tempfile::tempdir().unwrap();
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let config = build_config(format!("http://{}/", socket.local_addr().unwrap()));
+    for log_sequences in [0..100, 100..150] {
+        let store = open_store(&directory);
+        for log_sequence in log_sequences {
+            submit_alert(&store, log_sequence, build_alert(&log_sequence.to_string(), 1));
+        }
+        let output = Output::new(&config, &store, "console").unwrap();
+        run_until(&output, wait_for_count(&output.failure_count, 2)).await;
+    }
+    let mut receiver = start_receiver(socket.listen(8).unwrap(), StatusCode::BAD_REQUEST);
+    let output = Output::new(&config, &open_store(&directory), "console").unwrap();
+    run_until(&output, async {
+        while output.outbox.count_entries().await.unwrap() > 0 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    })
+    .await;
+    assert_eq!(receiver.len(), 150);
+    let sequences = BTreeSet::from_iter(std::iter::from_fn(|| receiver.try_recv().ok()));
+    assert_eq!(sequences, (1..=150).collect());
+}
+
+#[tokio::test]
+async fn a_refused_or_redirected_alert_stays_queued_and_blocks_no_other() {
+    for refusal in [StatusCode::BAD_REQUEST, StatusCode::FOUND, StatusCode::SERVICE_UNAVAILABLE] {
+        let directory = tempfile::tempdir().unwrap();
+        let store = open_store(&directory);
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let config = build_config(format!("http://{}/", listener.local_addr().unwrap()));
+        let mut receiver = start_receiver(listener, refusal);
+        submit_alert(&store, 0, build_alert("refused", 1));
+        submit_alert(&store, 1, build_alert("accepted", 1));
+        let output = Output::new(&config, &store, "console").unwrap();
+        run_until(&output, wait_for_count(&output.failure_count, 2)).await;
+        assert_eq!(receiver.try_recv(), Ok(2));
+        assert!(receiver.is_empty());
+        assert_eq!(collect_metrics(&[output]).gauges[0].value, 1.0);
+    }
+}
+
+/// Returns an output that holds one alert with CEF delimiters in its title and user name.
+fn build_syslog_output(directory: &tempfile::TempDir, config: &OutputConfig) -> Arc<Output> {
+    let store = open_store(directory);
+    let mut alert = build_alert("a|b\\ src=10.0.0.1\r\n<13>forged\0", 1);
+    alert.title = "Pipe|and\\\nnewline".to_owned();
+    alert.id = "0123".to_owned();
+    submit_alert(&store, 0, alert);
+    Output::new(config, &store, "console").unwrap()
+}
+
+fn assert_syslog_message(message: &str) {
+    let user_name = r"a|b\\ src\=10.0.0.1\r\n<13>forged�";
+    let expected = format!(
+        "console hmesh - - - CEF:0|hmesh|hmesh|{}|login_count|Pipe\\|and\\\\�newline|8|\
+         externalId=0123 rt=3602000 start=3600000 end=7200000 cnt=2 dvchost=port-01-002 \
+         suser={user_name} cfp1Label=score cfp1=2 cfp2Label=threshold cfp2=2 \
+         cs1Label=entity cs1=user.name:{user_name} cs2Label=sources cs2=port-01-001,vessel-01-001 \
+         cs3Label=sites cs3=port-01,vessel-01 cs4Label=verified cs4=true",
+        env!("CARGO_PKG_VERSION")
+    );
+    let parts: Vec<_> = message.splitn(3, ' ').collect();
+    assert_eq!([parts[0], parts[2]], ["<35>1", &expected]);
+}
+
+#[tokio::test]
+async fn syslog_over_tcp_sends_again_what_the_receiver_did_not_read() {
+    let directory = tempfile::tempdir().unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let config = build_config(format!("syslog+tcp://{}", listener.local_addr().unwrap()));
+    let mut text = String::new();
+    run_until(&build_syslog_output(&directory, &config), async {
+        listener.accept().await.unwrap().0.read_u8().await.unwrap();
+        let mut stream = listener.accept().await.unwrap().0;
+        stream.read_to_string(&mut text).await.unwrap();
+    })
+    .await;
+    assert_syslog_message(text.strip_suffix('\n').unwrap());
+}
+
+#[tokio::test]
+async fn syslog_over_udp_sends_one_datagram_for_each_alert() {
+    let directory = tempfile::tempdir().unwrap();
+    let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let config = build_config(format!("syslog+udp://{}", socket.local_addr().unwrap()));
+    let mut datagram = Vec::with_capacity(2048);
+    run_until(&build_syslog_output(&directory, &config), socket.recv_buf(&mut datagram)).await.unwrap();
+    assert_syslog_message(str::from_utf8(&datagram).unwrap());
+}
+
+#[tokio::test]
+async fn syslog_over_tls_counts_octets_and_needs_a_trusted_certificate() {
+    let directory = tempfile::tempdir().unwrap();
+    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let server_config = rustls::ServerConfig::builder()
+        .with_no_client_auth()
+        .with_single_cert(vec![identity.cert.der().clone()], identity.signing_key.serialize_der().try_into().unwrap());
+    let acceptor = tokio_rustls::TlsAcceptor::from(Arc::new(server_config.unwrap()));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let receive_text = async || {
+        let mut text = String::new();
+        let mut stream = acceptor.accept(listener.accept().await?.0).await?;
+        stream.read_to_string(&mut text).await.map(|_| text)
+    };
+    let mut config = build_config(format!("syslog+tls://{}", listener.local_addr().unwrap()));
+    assert!(run_until(&build_syslog_output(&directory, &config), receive_text()).await.is_err());
+
+    let ca_file = config.ca_file.insert(directory.path().join("ca.pem"));
+    std::fs::write(ca_file, identity.cert.pem()).unwrap();
+    let text = run_until(&build_syslog_output(&directory, &config), receive_text()).await.unwrap();
+    let (length, message) = text.split_once(' ').unwrap();
+    assert_eq!(length, message.len().to_string());
+    assert_syslog_message(message);
+}

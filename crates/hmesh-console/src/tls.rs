@@ -1,0 +1,37 @@
+//! TLS settings of outgoing connections.
+
+use std::path::Path;
+
+use anyhow::Context;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConfig, RootCertStore};
+
+/// Returns settings that trust the certificates in `ca_file`, or else the system's roots.
+pub fn build_client_config(ca_file: Option<&Path>) -> anyhow::Result<ClientConfig> {
+    let mut roots = RootCertStore::empty();
+    if let Some(path) = ca_file {
+        let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
+            .and_then(Iterator::collect)
+            .with_context(|| format!("cannot read {}", path.display()))?;
+        roots.add_parsable_certificates(certificates);
+        anyhow::ensure!(!roots.is_empty(), "{} holds no PEM certificate", path.display());
+    } else {
+        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    }
+    Ok(ClientConfig::builder().with_root_certificates(roots).with_no_client_auth())
+}
+
+/// Returns an HTTP client that follows no redirect, which could turn a POST into a GET or pass a
+/// secret header to another host.
+pub fn build_http_client(url: &url::Url, ca_file: Option<&Path>) -> anyhow::Result<reqwest::Client> {
+    let mut builder = reqwest::Client::builder()
+        .use_preconfigured_tls(build_client_config(ca_file)?)
+        .redirect(reqwest::redirect::Policy::none())
+        .user_agent(concat!("hmesh/", env!("CARGO_PKG_VERSION")));
+    // A proxy from the environment would read the tokens in a plaintext request.
+    if url.scheme() == "http" {
+        builder = builder.no_proxy();
+    }
+    Ok(builder.build()?)
+}
