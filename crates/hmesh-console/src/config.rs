@@ -37,7 +37,11 @@ pub struct ConsoleConfig {
 impl ConsoleConfig {
     /// Returns a configuration in which every optional setting has its default.
     pub fn new(data_directory: PathBuf, credentials_directory: PathBuf) -> Self {
-        Self { data_directory, credentials_directory, ..Self::default() }
+        Self {
+            data_directory,
+            credentials_directory,
+            ..Self::default()
+        }
     }
 
     /// Reads the file at `path` and resolves the relative paths in it.
@@ -45,10 +49,20 @@ impl ConsoleConfig {
         let mut config: Self = read_toml(path)?;
         let mut names = BTreeSet::new();
         for OutputConfig { name, ca_file, .. } in &mut config.outputs {
-            anyhow::ensure!(names.insert(name.clone()), "{}: two outputs have the name {name:?}", path.display());
+            anyhow::ensure!(
+                names.insert(name.clone()),
+                "{}: two outputs have the name {name:?}",
+                path.display()
+            );
             resolve_paths(path, ca_file);
         }
-        resolve_paths(path, [&mut config.data_directory, &mut config.credentials_directory]);
+        resolve_paths(
+            path,
+            [
+                &mut config.data_directory,
+                &mut config.credentials_directory,
+            ],
+        );
         resolve_paths(path, &mut config.rules_directory);
         config.http.resolve_paths(path);
         Ok(config)
@@ -68,7 +82,10 @@ mod tests {
             ("url = 'siem:514'", "console.toml:5: url must start with"),
             ("url = 'syslog+tcp://'", "console.toml:5: url has no host"),
             ("uri = 'http://siem'", "console.toml:5: unknown field `uri`"),
-            ("url = 'http://a'\n[[output]]\nname = 'x'\nurl = 'http://b'", "console.toml: two outputs have the name \"x\""),
+            (
+                "url = 'http://a'\n[[output]]\nname = 'x'\nurl = 'http://b'",
+                "console.toml: two outputs have the name \"x\"",
+            ),
         ] {
             std::fs::write(&path, format!("{header}\n{rest}")).unwrap();
             let error = ConsoleConfig::load(&path).err().unwrap().to_string();

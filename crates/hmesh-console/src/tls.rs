@@ -15,16 +15,25 @@ pub fn build_client_config(ca_file: Option<&Path>) -> anyhow::Result<ClientConfi
             .and_then(Iterator::collect)
             .with_context(|| format!("cannot read {}", path.display()))?;
         roots.add_parsable_certificates(certificates);
-        anyhow::ensure!(!roots.is_empty(), "{} holds no PEM certificate", path.display());
+        anyhow::ensure!(
+            !roots.is_empty(),
+            "{} holds no PEM certificate",
+            path.display()
+        );
     } else {
         roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
     }
-    Ok(ClientConfig::builder().with_root_certificates(roots).with_no_client_auth())
+    Ok(ClientConfig::builder()
+        .with_root_certificates(roots)
+        .with_no_client_auth())
 }
 
 /// Returns an HTTP client that follows no redirect, which could turn a POST into a GET or pass a
 /// secret header to another host.
-pub fn build_http_client(url: &url::Url, ca_file: Option<&Path>) -> anyhow::Result<reqwest::Client> {
+pub fn build_http_client(
+    url: &url::Url,
+    ca_file: Option<&Path>,
+) -> anyhow::Result<reqwest::Client> {
     let mut builder = reqwest::Client::builder()
         .use_preconfigured_tls(build_client_config(ca_file)?)
         .redirect(reqwest::redirect::Policy::none())

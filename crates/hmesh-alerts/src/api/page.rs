@@ -8,12 +8,40 @@ use axum::routing::get;
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; \
     frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'";
 
+macro_rules! embed_file {
+    ($path:literal, $media_type:expr) => {
+        (
+            $path,
+            $media_type,
+            include_str!(concat!("../../web", $path)),
+        )
+    };
+}
+
+const CSS: &str = "text/css; charset=utf-8";
+const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
+
 /// The URL path, media type and content of each file.
-const FILES: &[(&str, &str, &str)] = &[(
-    "/",
-    "text/html; charset=utf-8",
-    include_str!("../../web/index.html"),
-)];
+const FILES: &[(&str, &str, &str)] = &[
+    (
+        "/",
+        "text/html; charset=utf-8",
+        include_str!("../../web/index.html"),
+    ),
+    embed_file!("/assets/icon.svg", "image/svg+xml"),
+    embed_file!("/assets/base.css", CSS),
+    embed_file!("/assets/incidents.css", CSS),
+    embed_file!("/assets/api.js", JAVASCRIPT),
+    embed_file!("/assets/detail.js", JAVASCRIPT),
+    embed_file!("/assets/dom.js", JAVASCRIPT),
+    embed_file!("/assets/explanation.js", JAVASCRIPT),
+    embed_file!("/assets/fleet.js", JAVASCRIPT),
+    embed_file!("/assets/format.js", JAVASCRIPT),
+    embed_file!("/assets/list.js", JAVASCRIPT),
+    embed_file!("/assets/main.js", JAVASCRIPT),
+    embed_file!("/assets/plot.js", JAVASCRIPT),
+    embed_file!("/assets/quarantine.js", JAVASCRIPT),
+];
 
 /// Returns the routes of `/`, `/assets/*` and `/openapi.json`. They hold no data and need no token.
 pub fn build_page_router() -> Router {

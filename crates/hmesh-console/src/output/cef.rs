@@ -23,10 +23,19 @@ pub fn format_cef(stored: &StoredAlert) -> String {
     for (field, value) in &alert.entity {
         fields.extend(find_standard_key(field, value).map(|key| (key, value.clone())));
     }
-    let entity: Vec<_> = alert.entity.iter().map(|(field, value)| format!("{field}:{value}")).collect();
+    let entity: Vec<_> = alert
+        .entity
+        .iter()
+        .map(|(field, value)| format!("{field}:{value}"))
+        .collect();
     for (label_key, label, key, value) in [
         ("cfp1Label", "score", "cfp1", alert.score.to_string()),
-        ("cfp2Label", "threshold", "cfp2", alert.threshold.to_string()),
+        (
+            "cfp2Label",
+            "threshold",
+            "cfp2",
+            alert.threshold.to_string(),
+        ),
         ("cs1Label", "entity", "cs1", entity.join(",")),
         ("cs2Label", "sources", "cs2", alert.sources.join(",")),
         ("cs3Label", "sites", "cs3", stored.list_sites().join(",")),
@@ -34,7 +43,10 @@ pub fn format_cef(stored: &StoredAlert) -> String {
     ] {
         fields.extend([(label_key, label.to_owned()), (key, value)]);
     }
-    let extension: Vec<_> = fields.iter().map(|(key, value)| format!("{key}={}", escape_value(value))).collect();
+    let extension: Vec<_> = fields
+        .iter()
+        .map(|(key, value)| format!("{key}={}", escape_value(value)))
+        .collect();
     format!(
         "CEF:0|hmesh|hmesh|{}|{}|{}|{}|{}",
         env!("CARGO_PKG_VERSION"),

@@ -47,7 +47,9 @@ impl TryFrom<String> for OutputUrl {
             Some("syslog+tcp") => Protocol::SyslogTcp,
             Some("syslog+tls") => Protocol::SyslogTls,
             Some("syslog+udp") => Protocol::SyslogUdp,
-            _ => bail!("url must start with http://, https://, syslog+tcp://, syslog+tls:// or syslog+udp://"),
+            _ => bail!(
+                "url must start with http://, https://, syslog+tcp://, syslog+tls:// or syslog+udp://"
+            ),
         };
         let url = Url::parse(&text)?;
         ensure!(url.has_host(), "url has no host");

@@ -50,7 +50,10 @@ struct Backoff {
 
 impl Default for Backoff {
     fn default() -> Self {
-        Self { delay: Duration::ZERO, next_attempt: Instant::now() }
+        Self {
+            delay: Duration::ZERO,
+            next_attempt: Instant::now(),
+        }
     }
 }
 
@@ -73,7 +76,11 @@ struct Schedule {
 
 impl Output {
     /// Validates `config`. `host_name` is the sender's name in syslog headers.
-    pub fn new(config: &OutputConfig, store: &AlertStore, host_name: &str) -> anyhow::Result<Arc<Self>> {
+    pub fn new(
+        config: &OutputConfig,
+        store: &AlertStore,
+        host_name: &str,
+    ) -> anyhow::Result<Arc<Self>> {
         let sender = match config.url.protocol {
             Protocol::Webhook => WebhookSender::new(config).map(Sender::Webhook),
             _ => SyslogSender::new(config, host_name).map(Sender::Syslog),
@@ -95,7 +102,9 @@ impl Output {
         let mut schedule = Schedule::default();
         loop {
             match self.deliver_batch(&mut schedule).await {
-                Ok(Some(deadline)) => drop(tokio::time::timeout_at(deadline, revision.changed()).await),
+                Ok(Some(deadline)) => {
+                    drop(tokio::time::timeout_at(deadline, revision.changed()).await)
+                }
                 Ok(None) => drop(revision.changed().await),
                 Err(error) => {
                     tracing::error!(output = self.name, %error, "cannot update the outbox");
@@ -108,7 +117,8 @@ impl Output {
     /// Sends one batch if it is due. Returns when to call again, or `None` if the outbox is empty.
     async fn deliver_batch(&self, schedule: &mut Schedule) -> Result<Option<Instant>, StoreError> {
         let mut entries = self.outbox.load_entries(BATCH_SIZE).await?;
-        self.pending_count.store(self.outbox.count_entries().await? as u64, Relaxed);
+        self.pending_count
+            .store(self.outbox.count_entries().await? as u64, Relaxed);
         let backoff = match entries.first().map(|entry| entry.failure_count) {
             None => return Ok(None),
             Some(0) => {
@@ -120,7 +130,9 @@ impl Output {
         if Instant::now() < backoff.next_attempt {
             return Ok(Some(backoff.next_attempt));
         }
-        let mut completed: Vec<_> = entries.extract_if(.., |entry| entry.stored.withdrawn).collect();
+        let mut completed: Vec<_> = entries
+            .extract_if(.., |entry| entry.stored.withdrawn)
+            .collect();
         // A sender may stop early. The entries without a result stay queued.
         let results = match &self.sender {
             Sender::Webhook(sender) => sender.send_batch(&entries).await,
@@ -131,7 +143,12 @@ impl Output {
             if let Err(error) = result {
                 if failed.is_empty() {
                     let (alert, error) = (&entry.stored.alert.id, format!("{error:#}"));
-                    tracing::warn!(output = self.name, alert, error, "delivery failed; retrying");
+                    tracing::warn!(
+                        output = self.name,
+                        alert,
+                        error,
+                        "delivery failed; retrying"
+                    );
                 }
                 self.failure_count.fetch_add(1, Relaxed);
                 failed.push(entry);
@@ -150,14 +167,28 @@ impl Output {
 pub fn collect_metrics(outputs: &[Arc<Output>]) -> Metrics {
     let build_metric = |name, help, select: fn(&Output) -> &AtomicU64| {
         let values = outputs.iter().map(|output| select(output).load(Relaxed));
-        Metric { name, help, value: values.sum::<u64>() as f64 }
+        Metric {
+            name,
+            help,
+            value: values.sum::<u64>() as f64,
+        }
     };
     Metrics {
         counters: vec![
-            build_metric("output_delivered_alerts", "Alerts that outputs delivered", |output| &output.delivered_count),
-            build_metric("output_failures", "Failed delivery attempts", |output| &output.failure_count),
+            build_metric(
+                "output_delivered_alerts",
+                "Alerts that outputs delivered",
+                |output| &output.delivered_count,
+            ),
+            build_metric("output_failures", "Failed delivery attempts", |output| {
+                &output.failure_count
+            }),
         ],
-        gauges: vec![build_metric("output_pending_alerts", "Alerts that outputs have yet to deliver", |output| &output.pending_count)],
+        gauges: vec![build_metric(
+            "output_pending_alerts",
+            "Alerts that outputs have yet to deliver",
+            |output| &output.pending_count,
+        )],
         ..Metrics::default()
     }
 }

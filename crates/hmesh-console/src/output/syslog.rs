@@ -40,23 +40,37 @@ impl SyslogSender {
     pub fn new(config: &OutputConfig, host_name: &str) -> anyhow::Result<Self> {
         anyhow::ensure!(config.headers.is_empty(), "headers apply to webhooks only");
         let url = &config.url.url;
-        let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']).to_owned();
+        let host = url
+            .host_str()
+            .unwrap_or_default()
+            .trim_matches(['[', ']'])
+            .to_owned();
         let (transport, default_port) = match config.url.protocol {
             Protocol::SyslogTls => {
                 let tls_config = Arc::new(build_client_config(config.ca_file.as_deref())?);
-                (Transport::Tls(tls_config.into(), host.clone().try_into()?), 6514)
+                (
+                    Transport::Tls(tls_config.into(), host.clone().try_into()?),
+                    6514,
+                )
             }
             Protocol::SyslogUdp => (Transport::Udp, 514),
             _ => (Transport::Tcp, 514),
         };
-        Ok(Self { transport, address: (host, url.port().unwrap_or(default_port)), host_name: host_name.to_owned() })
+        Ok(Self {
+            transport,
+            address: (host, url.port().unwrap_or(default_port)),
+            host_name: host_name.to_owned(),
+        })
     }
 
     /// Returns one success for each entry, or a failure for the first.
     pub async fn send_batch(&self, entries: &[OutboxEntry]) -> Vec<anyhow::Result<()>> {
         let frames = entries.iter().map(|entry| self.format_frame(&entry.stored));
         let result = tokio::time::timeout(SEND_TIMEOUT, self.send_frames(frames.collect())).await;
-        match result.with_context(|| format!("no confirmation within {SEND_TIMEOUT:?}")).flatten() {
+        match result
+            .with_context(|| format!("no confirmation within {SEND_TIMEOUT:?}"))
+            .flatten()
+        {
             Ok(()) => entries.iter().map(|_| Ok(())).collect(),
             Err(error) => vec![Err(error)],
         }
@@ -77,10 +91,16 @@ impl SyslogSender {
     async fn send_frames(&self, frames: Vec<String>) -> anyhow::Result<()> {
         match &self.transport {
             Transport::Udp => self.send_datagrams(frames).await,
-            Transport::Tcp => write_and_close(TcpStream::connect(&self.address).await?, frames).await,
+            Transport::Tcp => {
+                write_and_close(TcpStream::connect(&self.address).await?, frames).await
+            }
             Transport::Tls(connector, server_name) => {
                 let stream = TcpStream::connect(&self.address).await?;
-                write_and_close(connector.connect(server_name.clone(), stream).await?, frames).await
+                write_and_close(
+                    connector.connect(server_name.clone(), stream).await?,
+                    frames,
+                )
+                .await
             }
         }
     }
@@ -99,11 +119,16 @@ impl SyslogSender {
         }
         // The delay paces batches, and lets an ICMP "port unreachable" arrive.
         tokio::time::sleep(super::MIN_RETRY_DELAY).await;
-        socket.take_error()?.map_or(Ok(()), |error| Err(error.into()))
+        socket
+            .take_error()?
+            .map_or(Ok(()), |error| Err(error.into()))
     }
 }
 
-async fn write_and_close(mut stream: impl AsyncRead + AsyncWrite + Unpin, frames: Vec<String>) -> anyhow::Result<()> {
+async fn write_and_close(
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    frames: Vec<String>,
+) -> anyhow::Result<()> {
     stream.write_all(frames.concat().as_bytes()).await?;
     stream.shutdown().await?;
     match tokio::io::copy(&mut stream, &mut tokio::io::sink()).await {

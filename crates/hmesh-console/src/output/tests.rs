@@ -12,7 +12,12 @@ use super::*;
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 fn build_config(url: String) -> OutputConfig {
-    OutputConfig { name: "siem".to_owned(), url: url.try_into().unwrap(), headers: Default::default(), ca_file: None }
+    OutputConfig {
+        name: "siem".to_owned(),
+        url: url.try_into().unwrap(),
+        headers: Default::default(),
+        ca_file: None,
+    }
 }
 
 fn open_store(directory: &tempfile::TempDir) -> AlertStore {
@@ -58,7 +63,11 @@ async fn a_receiver_that_is_down_across_a_restart_gets_every_alert() {
     for log_sequences in [0..100, 100..150] {
         let store = open_store(&directory);
         for log_sequence in log_sequences {
-            submit_alert(&store, log_sequence, build_alert(&log_sequence.to_string(), 1));
+            submit_alert(
+                &store,
+                log_sequence,
+                build_alert(&log_sequence.to_string(), 1),
+            );
         }
         let output = Output::new(&config, &store, "console").unwrap();
         run_until(&output, wait_for_count(&output.failure_count, 2)).await;
@@ -78,7 +87,11 @@ async fn a_receiver_that_is_down_across_a_restart_gets_every_alert() {
 
 #[tokio::test]
 async fn a_refused_or_redirected_alert_stays_queued_and_blocks_no_other() {
-    for refusal in [StatusCode::BAD_REQUEST, StatusCode::FOUND, StatusCode::SERVICE_UNAVAILABLE] {
+    for refusal in [
+        StatusCode::BAD_REQUEST,
+        StatusCode::FOUND,
+        StatusCode::SERVICE_UNAVAILABLE,
+    ] {
         let directory = tempfile::tempdir().unwrap();
         let store = open_store(&directory);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -139,7 +152,12 @@ async fn syslog_over_udp_sends_one_datagram_for_each_alert() {
     let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
     let config = build_config(format!("syslog+udp://{}", socket.local_addr().unwrap()));
     let mut datagram = Vec::with_capacity(2048);
-    run_until(&build_syslog_output(&directory, &config), socket.recv_buf(&mut datagram)).await.unwrap();
+    run_until(
+        &build_syslog_output(&directory, &config),
+        socket.recv_buf(&mut datagram),
+    )
+    .await
+    .unwrap();
     assert_syslog_message(str::from_utf8(&datagram).unwrap());
 }
 
@@ -149,7 +167,10 @@ async fn syslog_over_tls_counts_octets_and_needs_a_trusted_certificate() {
     let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     let server_config = rustls::ServerConfig::builder()
         .with_no_client_auth()
-        .with_single_cert(vec![identity.cert.der().clone()], identity.signing_key.serialize_der().try_into().unwrap());
+        .with_single_cert(
+            vec![identity.cert.der().clone()],
+            identity.signing_key.serialize_der().try_into().unwrap(),
+        );
     let acceptor = tokio_rustls::TlsAcceptor::from(Arc::new(server_config.unwrap()));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let receive_text = async || {
@@ -158,11 +179,17 @@ async fn syslog_over_tls_counts_octets_and_needs_a_trusted_certificate() {
         stream.read_to_string(&mut text).await.map(|_| text)
     };
     let mut config = build_config(format!("syslog+tls://{}", listener.local_addr().unwrap()));
-    assert!(run_until(&build_syslog_output(&directory, &config), receive_text()).await.is_err());
+    assert!(
+        run_until(&build_syslog_output(&directory, &config), receive_text())
+            .await
+            .is_err()
+    );
 
     let ca_file = config.ca_file.insert(directory.path().join("ca.pem"));
     std::fs::write(ca_file, identity.cert.pem()).unwrap();
-    let text = run_until(&build_syslog_output(&directory, &config), receive_text()).await.unwrap();
+    let text = run_until(&build_syslog_output(&directory, &config), receive_text())
+        .await
+        .unwrap();
     let (length, message) = text.split_once(' ').unwrap();
     assert_eq!(length, message.len().to_string());
     assert_syslog_message(message);

@@ -20,11 +20,18 @@ impl WebhookSender {
         let mut headers = HeaderMap::new();
         for (name, value) in &config.headers {
             let describe = || format!("header {name:?}");
-            headers.insert(HeaderName::try_from(name).with_context(describe)?, value.parse().with_context(describe)?);
+            headers.insert(
+                HeaderName::try_from(name).with_context(describe)?,
+                value.parse().with_context(describe)?,
+            );
         }
         let url = config.url.url.clone();
         let client = build_http_client(&url, config.ca_file.as_deref())?;
-        Ok(Self { client, url, headers })
+        Ok(Self {
+            client,
+            url,
+            headers,
+        })
     }
 
     /// Returns a result for each entry, up to the first that finds the receiver unavailable.
@@ -37,7 +44,10 @@ impl WebhookSender {
                 .json(&entry.stored)
                 .timeout(SEND_TIMEOUT);
             let status = request.send().await.map(|response| response.status());
-            let is_unavailable = matches!(status, Err(_) | Ok(StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE));
+            let is_unavailable = matches!(
+                status,
+                Err(_) | Ok(StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE)
+            );
             results.push(match status {
                 Ok(status) if status.is_success() => Ok(()),
                 Ok(status) => Err(anyhow!("the receiver answered {status}")),

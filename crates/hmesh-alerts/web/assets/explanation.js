@@ -1,0 +1,154 @@
+/** The parts that explain one alert: its score, its evidence and its provenance. */
+
+/** @import { Alert, LogLine } from "./api.js" */
+import { createBadge, createElement, createRow, createTable } from "./dom.js";
+import {
+  escapeInvisible,
+  formatCount,
+  formatDuration,
+  formatNumber,
+  formatTime,
+} from "./format.js";
+import { computeDecayedWeight, drawPlot, getSeriesClass } from "./plot.js";
+
+/** Far above the mesh's detection latency plus a log shipper's usual batching. */
+const LATE_THRESHOLD_MS = 60_000;
+
+/** @type {Partial<Record<string, string>>} */
+const SCORE_NAMES = {
+  risk_score: "risk score",
+  event_count: "event count",
+  value_count: "count of distinct values",
+  value_sum: "sum",
+  temporal: "count of matched rules",
+  temporal_ordered: "count of rules matched in order",
+};
+
+/**
+ * @param {string} title
+ * @param {import("./dom.js").Child[]} controls
+ * @param {import("./dom.js").Child[]} content
+ */
+function createCard(title, controls, ...content) {
+  const heading = createElement(
+    "div",
+    { class: "row" },
+    createElement("h3", { class: "grow" }, title),
+    ...controls,
+  );
+  return createElement("section", { class: "card" }, heading, ...content);
+}
+
+/** @param {Alert} alert */
+function createProofBadge(alert) {
+  if (alert.withdrawn) return createBadge("danger", "Withdrawn");
+  return alert.verified
+    ? createBadge("success", "Proof verified")
+    : createBadge("warning", "Not yet verified");
+}
+
+/**
+ * @param {Alert} alert
+ * @param {number} plotWidth
+ */
+export function renderScore(alert, plotWidth) {
+  const delayMs = Date.parse(alert.received_at) - Date.parse(alert.event_time);
+  const timespan = formatDuration(Date.parse(alert.window.end) - Date.parse(alert.window.start));
+  const summary =
+    `${formatCount(alert.evidence_count, "contribution")} within ${timespan} brought the ` +
+    `${SCORE_NAMES[alert.correlation_type] ?? "score"} to ${formatNumber(alert.score)}.` +
+    (alert.half_life_ms ? ` Each weight halves every ${formatDuration(alert.half_life_ms)}.` : "");
+  const { image, hasCurve } = drawPlot(alert, plotWidth);
+  return createCard(
+    alert.title,
+    [
+      delayMs > LATE_THRESHOLD_MS &&
+        createBadge("warning", `Arrived ${formatDuration(delayMs)} late`),
+      createProofBadge(alert),
+    ],
+    createElement("p", { class: "muted" }, summary),
+    createElement("p", { class: "error" }, alert.unverified_reason ?? ""),
+    image,
+    !hasCurve &&
+      createElement(
+        "p",
+        { class: "muted" },
+        "The listed weights do not add up to this score (a sample, or a nested rule), so only their times are plotted.",
+      ),
+  );
+}
+
+/**
+ * @param {LogLine} logLine
+ * @param {string} node
+ */
+function renderLogLine({ status, line }, node) {
+  const content = {
+    found: createElement("code", {}, escapeInvisible(line ?? "")),
+    not_kept: createBadge("neutral", `${node} no longer holds this line`),
+    unreachable: createBadge("warning", `${node} is unreachable`),
+  }[status];
+  return createElement("tr", { class: "log-line" }, createElement("td", { colspan: 6 }, content));
+}
+
+/**
+ * @param {Alert} alert
+ * @param {LogLine[]} logLines Empty until they are fetched.
+ * @param {Node | false} fetchButton
+ */
+export function renderEvidence(alert, logLines, fetchButton) {
+  /** @type {Record<string, (item: import("./api.js").Evidence) => Node | string>} */
+  const columns = {
+    "Time (UTC)": (item) => formatTime(item.time),
+    Node: (item) =>
+      createElement("span", { class: `source ${getSeriesClass(alert, item.node)}` }, item.node),
+    Site: (item) => item.site,
+    "Matched rule": (item) => item.rule,
+  };
+  if (alert.half_life_ms) {
+    const eventMs = Date.parse(alert.event_time);
+    columns.Weight = (item) => formatNumber(item.weight);
+    columns["After decay"] = (item) => formatNumber(computeDecayedWeight(alert, item, eventMs));
+  } else if (alert.correlation_type === "value_sum") {
+    columns.Value = (item) => formatNumber(item.weight);
+  } else if (alert.evidence.some((item) => item.value)) {
+    columns.Value = (item) => escapeInvisible(item.value ?? "");
+  }
+  const rows = alert.evidence.flatMap((item, index) => [
+    createRow(...Object.values(columns).map((renderCell) => renderCell(item))),
+    ...(logLines[index] ? [renderLogLine(logLines[index], item.node)] : []),
+  ]);
+  const siteCount = new Set(alert.evidence.map((item) => item.site)).size;
+  const isSample = alert.evidence.length < alert.evidence_count;
+  return createCard(
+    `Evidence from ${formatCount(alert.sources.length, "node")} in ${formatCount(siteCount, "site")}`,
+    [
+      isSample &&
+        createBadge(
+          "neutral",
+          `${alert.evidence.length} of ${formatNumber(alert.evidence_count)} shown`,
+        ),
+      fetchButton,
+    ],
+    createTable(Object.keys(columns), rows),
+  );
+}
+
+/**
+ * @param {Alert} alert
+ * @param {Node | false} exportButton
+ */
+export function renderProvenance(alert, exportButton) {
+  const properties = {
+    "Condition met": `${formatTime(alert.event_time)} UTC`,
+    [`Decided by ${alert.detected_by}`]: `${formatTime(alert.detected_at)} UTC`,
+    "Received here": `${formatTime(alert.received_at)} UTC`,
+    Rule: [alert.rule, ...alert.tags].join(" · "),
+    "Window start": `${formatTime(alert.window.start)} UTC`,
+    "Alert id": createElement("code", {}, alert.id),
+  };
+  const items = Object.entries(properties).map(([name, value]) =>
+    createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value)),
+  );
+  return createCard("Verdict", [exportButton], createElement("dl", {}, ...items));
+}

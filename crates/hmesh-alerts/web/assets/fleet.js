@@ -1,0 +1,111 @@
+/** The fleet view, and the warning that distinguishes "no attacks" from "no news". */
+
+/** @import { Fleet, Site } from "./api.js" */
+import {
+  createBadge,
+  createElement,
+  createRow,
+  createTable,
+  getElement,
+  updateContent,
+} from "./dom.js";
+import { formatCount, formatDuration, formatNumber, formatShortTime } from "./format.js";
+
+const MAX_SITES_IN_WARNING = 3;
+
+/** @param {Fleet} fleet */
+export function renderFleet(fleet) {
+  const sites = fleet.sites.toSorted(
+    (first, second) =>
+      Number(first.connected) - Number(second.connected) || first.site.localeCompare(second.site),
+  );
+  const connected = sites.filter((site) => site.connected);
+  const sitesByVersion = Map.groupBy(
+    sites.filter((site) => site.rule_version),
+    (site) => site.rule_version,
+  );
+  const [largestGroup] = [...sitesByVersion.values()].sort(
+    (first, second) => second.length - first.length,
+  );
+  const statistics = {
+    "Sites connected": `${connected.length} / ${sites.length}`,
+    "Nodes alive and connected": `${sumField(connected, "members_alive")} / ${sumField(sites, "members_enrolled")}`,
+    "Backlog entries, as last heard": sumField(sites, "backlog_entries"),
+    "Rule versions in use": String(sitesByVersion.size),
+  };
+  const cards = Object.entries(statistics).map(([name, value]) =>
+    createElement(
+      "div",
+      { class: "card" },
+      createElement("span", { class: "muted" }, name),
+      createElement("strong", {}, value),
+    ),
+  );
+  const headings = [
+    "Site",
+    "Link",
+    "Uplink",
+    "Last heard",
+    "Live nodes",
+    "Backlog",
+    "Rule version",
+  ];
+  const rows = sites.map((site) => renderSite(site, fleet.time, largestGroup?.[0].rule_version));
+  updateContent(
+    "fleet-view",
+    createElement("div", { class: "statistics" }, ...cards),
+    createElement("section", { class: "card" }, createTable(headings, rows)),
+  );
+  getElement("site-count").textContent = `${connected.length}/${sites.length}`;
+  getElement("fleet-warning").textContent = describeDisconnected(
+    sites.filter((site) => !site.connected),
+  );
+}
+
+/**
+ * @param {Site[]} sites
+ * @param {"members_alive" | "members_enrolled" | "backlog_entries"} field
+ */
+function sumField(sites, field) {
+  return formatNumber(sites.reduce((sum, site) => sum + site[field], 0));
+}
+
+/** @param {Site[]} sites */
+function describeDisconnected(sites) {
+  if (sites.length === 0) return "";
+  const names = sites
+    .slice(0, MAX_SITES_IN_WARNING)
+    .map(({ site, last_heard_at: lastHeardAt }) =>
+      lastHeardAt ? `${site} since ${formatShortTime(lastHeardAt)} UTC` : site,
+    );
+  if (sites.length > names.length)
+    names.push(formatCount(sites.length - names.length, "more site"));
+  return `No news from ${new Intl.ListFormat("en").format(names)}. Alerts from there arrive when the link returns.`;
+}
+
+/**
+ * @param {Site} site
+ * @param {string} serverTime
+ * @param {string | null} commonVersion The rule version of most sites.
+ */
+function renderSite(site, serverTime, commonVersion) {
+  const link = site.connected
+    ? createBadge("success", "Connected")
+    : createBadge("warning", "No news");
+  const identity = [createElement("strong", {}, site.site), link, site.uplink];
+  if (!site.last_heard_at) return createRow(...identity, "not yet", "–", "–", "–");
+  const ageMs = Math.max(Date.parse(serverTime) - Date.parse(site.last_heard_at), 0);
+  const members = `${site.members_alive} / ${site.members_enrolled}`;
+  const version = site.rule_version?.slice(0, 8) ?? "–";
+  const row = createRow(
+    ...identity,
+    site.connected && ageMs < 15_000 ? "just now" : `${formatDuration(ageMs - (ageMs % 1000))} ago`,
+    site.members_alive < site.members_enrolled ? createBadge("warning", members) : members,
+    formatNumber(site.backlog_entries),
+    site.rule_version && site.rule_version !== commonVersion
+      ? createBadge("warning", `${version} differs`)
+      : createElement("code", {}, version),
+  );
+  row.classList.toggle("muted", !site.connected);
+  return row;
+}
