@@ -8,6 +8,8 @@ pub mod testing;
 #[cfg(test)]
 mod tests;
 
-pub use api::{ApiError, MeshFuture, MeshView, build_page_router, build_router};
+pub use api::{
+    ApiError, FleetReport, FleetSite, MeshFuture, MeshView, build_page_router, build_router,
+};
 pub use incident::{Incident, IncidentState, LEVELS, get_level_rank};
 pub use store::{AlertStore, Outbox, OutboxEntry, StoreError, StoreOptions, StoredAlert};

@@ -1,11 +1,12 @@
-//! Synthetic verdicts for tests and benchmarks.
+//! Synthetic verdicts and a mock mesh for tests and benchmarks.
 
 use hmesh_identity::{NodeId, SiteId};
 use hmesh_proto::{
-    Alert, AlertEvidence, LogId, Position, Stream, Timestamp, VerdictOutcome, Window,
+    Alert, AlertEvidence, LineKey, LogId, Position, SiteReport, Stream, Timestamp, VerdictOutcome,
+    Window,
 };
 
-use crate::AlertStore;
+use crate::{AlertStore, MeshFuture, MeshView};
 
 /// The timespan of the rule in [`build_alert`].
 pub const TIMESPAN_MS: i64 = 3_600_000;
@@ -65,4 +66,28 @@ pub fn submit_alert(store: &AlertStore, log_sequence: u64, alert: Alert) {
     let proof = log_sequence.to_string().into_bytes();
     let outcome = VerdictOutcome::Accepted { alert, proof };
     store.submit(build_position(log_sequence), Box::new(outcome));
+}
+
+/// A mesh in which vessels are unreachable, and ports keep the lines with an odd fingerprint.
+pub struct MockMesh;
+
+impl MeshView for MockMesh {
+    fn get_fleet(&self) -> MeshFuture<'_, Vec<SiteReport>> {
+        Box::pin(async { Vec::new() })
+    }
+
+    fn fetch_lines(
+        &self,
+        site: String,
+        node: String,
+        keys: Vec<LineKey>,
+    ) -> MeshFuture<'_, Option<Vec<Option<String>>>> {
+        assert!(keys.len() <= 64);
+        let lines = keys
+            .iter()
+            .map(|key| (key.fingerprint % 2 == 1).then(|| format!("{node} {}", key.fingerprint)));
+        Box::pin(std::future::ready(
+            site.starts_with("port").then(|| lines.collect()),
+        ))
+    }
 }

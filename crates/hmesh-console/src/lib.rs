@@ -1,7 +1,9 @@
 //! The console: a subscriber that verifies and stores the fleet's verdicts, and forwards alerts.
 
+mod client;
 mod config;
 pub mod output;
 mod tls;
 
+pub use client::{AlertCursor, ApiClient, StatusError};
 pub use config::ConsoleConfig;

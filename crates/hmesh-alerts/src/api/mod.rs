@@ -2,6 +2,7 @@
 
 mod alerts;
 mod error;
+mod fleet;
 mod incidents;
 mod page;
 
@@ -9,16 +10,15 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::State;
+use axum::Router;
 use axum::routing::{get, put};
-use axum::{Json, Router};
-use hmesh_proto::{LineKey, SiteReport, Timestamp};
-use serde_json::{Value, json};
+use hmesh_proto::{LineKey, SiteReport};
 use tokio::time::Instant;
 
 pub use self::error::ApiError;
+pub use self::fleet::{FleetReport, FleetSite};
 pub use self::page::build_page_router;
-use crate::store::{AlertStore, read_clock};
+use crate::store::AlertStore;
 
 const MAX_LIMIT: u32 = 1000;
 const MAX_WAIT_SECONDS: f64 = 3600.0;
@@ -59,25 +59,8 @@ pub fn build_router(store: AlertStore, mesh: Arc<dyn MeshView>) -> Router {
         .route("/v1/incidents", get(incidents::list_incidents))
         .route("/v1/incidents/{id}", get(incidents::get_incident))
         .route("/v1/incidents/{id}/state", put(incidents::set_state))
-        .route("/v1/fleet", get(get_fleet))
+        .route("/v1/fleet", get(fleet::get_fleet))
         .with_state(ApiState { store, mesh })
-}
-
-async fn get_fleet(State(state): State<ApiState>) -> Json<Value> {
-    let reports = state.mesh.get_fleet().await;
-    let sites = reports.into_iter().map(|report| {
-        json!({
-            "site": report.site,
-            "uplink": report.uplink,
-            "connected": report.connected,
-            "last_heard_at": report.last_heard_ms.map(Timestamp),
-            "members_alive": report.members_alive,
-            "members_enrolled": report.members_enrolled,
-            "backlog_entries": report.backlog_entries,
-            "rule_version": report.rule_version,
-        })
-    });
-    Json(json!({"time": read_clock(), "sites": Value::from_iter(sites)}))
 }
 
 fn resolve_limit(limit: Option<u64>, default: u32) -> u32 {

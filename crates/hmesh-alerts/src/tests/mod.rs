@@ -6,34 +6,10 @@ mod incidents;
 use std::path::Path;
 use std::sync::Arc;
 
-use hmesh_proto::{LineKey, SiteReport};
 use serde_json::Value;
 
-use crate::{AlertStore, MeshFuture, MeshView, StoreOptions, build_router};
-
-/// A mesh in which vessels are unreachable, and ports keep the lines with an odd fingerprint.
-struct MockMesh;
-
-impl MeshView for MockMesh {
-    fn get_fleet(&self) -> MeshFuture<'_, Vec<SiteReport>> {
-        Box::pin(async { Vec::new() })
-    }
-
-    fn fetch_lines(
-        &self,
-        site: String,
-        node: String,
-        keys: Vec<LineKey>,
-    ) -> MeshFuture<'_, Option<Vec<Option<String>>>> {
-        assert!(keys.len() <= 64);
-        let lines = keys
-            .iter()
-            .map(|key| (key.fingerprint % 2 == 1).then(|| format!("{node} {}", key.fingerprint)));
-        Box::pin(std::future::ready(
-            site.starts_with("port").then(|| lines.collect()),
-        ))
-    }
-}
+use crate::testing::MockMesh;
+use crate::{AlertStore, StoreOptions, build_router};
 
 struct TestServer {
     store: AlertStore,

@@ -1,0 +1,51 @@
+//! `/v1/fleet`.
+
+use axum::Json;
+use axum::extract::State;
+use hmesh_identity::Uplink;
+use hmesh_proto::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use super::ApiState;
+use crate::store::read_clock;
+
+/// The body of `GET /v1/fleet`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FleetReport {
+    /// The server's clock.
+    pub time: Timestamp,
+    /// The sites that the server knows.
+    pub sites: Vec<FleetSite>,
+}
+
+/// A [`hmesh_proto::SiteReport`] with its time in the API's format.
+#[derive(Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "`SiteReport` documents the fields")]
+pub struct FleetSite {
+    pub site: String,
+    pub uplink: Uplink,
+    pub connected: bool,
+    pub last_heard_at: Option<Timestamp>,
+    pub members_alive: usize,
+    pub members_enrolled: usize,
+    pub backlog_entries: u64,
+    pub rule_version: Option<String>,
+}
+
+pub(super) async fn get_fleet(State(state): State<ApiState>) -> Json<FleetReport> {
+    let reports = state.mesh.get_fleet().await;
+    let sites = reports.into_iter().map(|report| FleetSite {
+        site: report.site,
+        uplink: report.uplink,
+        connected: report.connected,
+        last_heard_at: report.last_heard_ms.map(Timestamp),
+        members_alive: report.members_alive,
+        members_enrolled: report.members_enrolled,
+        backlog_entries: report.backlog_entries,
+        rule_version: report.rule_version,
+    });
+    Json(FleetReport {
+        time: read_clock(),
+        sites: sites.collect(),
+    })
+}
