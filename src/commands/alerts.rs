@@ -28,34 +28,36 @@ pub struct Arguments {
 
 /// Prints one line for each alert, in sequence order.
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    arguments.server.run_with_client(async |client: &ApiClient| {
-        let mut cursor = AlertCursor::new(arguments.after);
-        let (mut has_failed, mut should_wait) = (false, false);
-        loop {
-            let alerts = match cursor.fetch_next(client, should_wait).await {
-                Ok(alerts) if alerts.is_empty() && !arguments.follow => return Ok(()),
-                Ok(alerts) => alerts,
-                Err(error) if arguments.follow && is_transient(&error) => {
-                    if !has_failed {
-                        eprintln!("retrying: {error:#}");
+    arguments
+        .server
+        .run_with_client(async |client: &ApiClient| {
+            let mut cursor = AlertCursor::new(arguments.after);
+            let (mut has_failed, mut should_wait) = (false, false);
+            loop {
+                let alerts = match cursor.fetch_next(client, should_wait).await {
+                    Ok(alerts) if alerts.is_empty() && !arguments.follow => return Ok(()),
+                    Ok(alerts) => alerts,
+                    Err(error) if arguments.follow && is_transient(&error) => {
+                        if !has_failed {
+                            eprintln!("retrying: {error:#}");
+                        }
+                        // An immediate reply shows at once whether the numbering has restarted.
+                        (has_failed, should_wait) = (true, false);
+                        tokio::time::sleep(RETRY_INTERVAL).await;
+                        continue;
                     }
-                    // An immediate reply shows at once whether the numbering has restarted.
-                    (has_failed, should_wait) = (true, false);
-                    tokio::time::sleep(RETRY_INTERVAL).await;
-                    continue;
-                }
-                Err(error) => return Err(error),
-            };
-            (has_failed, should_wait) = (false, arguments.follow);
-            for stored in alerts {
-                let line = match arguments.json {
-                    true => serde_json::to_string(&stored)?,
-                    false => format!("{:>5}  {}", stored.sequence, format_alert(&stored.alert)),
+                    Err(error) => return Err(error),
                 };
-                writeln!(std::io::stdout(), "{line}")?;
+                (has_failed, should_wait) = (false, arguments.follow);
+                for stored in alerts {
+                    let line = match arguments.json {
+                        true => serde_json::to_string(&stored)?,
+                        false => format!("{:>5}  {}", stored.sequence, format_alert(&stored.alert)),
+                    };
+                    writeln!(std::io::stdout(), "{line}")?;
+                }
             }
-        }
-    })
+        })
 }
 
 fn is_transient(error: &anyhow::Error) -> bool {
@@ -64,7 +66,9 @@ fn is_transient(error: &anyhow::Error) -> bool {
 
 /// Returns a one-line summary in which control characters are escaped.
 pub fn format_alert(alert: &Alert) -> String {
-    let entity: Vec<_> = (alert.entity.iter()).map(|(field, value)| format!("{}={value:?}", field.escape_debug())).collect();
+    let entity: Vec<_> = (alert.entity.iter())
+        .map(|(field, value)| format!("{}={value:?}", field.escape_debug()))
+        .collect();
     format!(
         "{}  {:<8}  {}  {}  score {:.1}/{}  {} nodes  {}{}",
         alert.event_time,

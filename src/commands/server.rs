@@ -24,17 +24,25 @@ pub struct ServerArguments {
 
 impl ServerArguments {
     /// Runs `command` with a client of the server. A closed standard output is not an error.
-    pub fn run_with_client(self, command: impl AsyncFnOnce(&ApiClient) -> anyhow::Result<()>) -> anyhow::Result<()> {
+    pub fn run_with_client(
+        self,
+        command: impl AsyncFnOnce(&ApiClient) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
         let token = match (self.token_file, self.token) {
-            (Some(path), _) => std::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?,
+            (Some(path), _) => std::fs::read_to_string(&path)
+                .with_context(|| format!("cannot read {}", path.display()))?,
             (None, Some(token)) => token,
             (None, None) => bail!("no token: set HMESH_TOKEN or pass --token-file"),
         };
         let client = ApiClient::new(&self.url, &token, self.ca_file.as_deref())?;
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        runtime.block_on(command(&client)).or_else(|error| match error.downcast_ref().map(std::io::Error::kind) {
-            Some(std::io::ErrorKind::BrokenPipe) => Ok(()),
-            _ => Err(error),
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
+        runtime.block_on(command(&client)).or_else(|error| {
+            match error.downcast_ref().map(std::io::Error::kind) {
+                Some(std::io::ErrorKind::BrokenPipe) => Ok(()),
+                _ => Err(error),
+            }
         })
     }
 }

@@ -21,32 +21,49 @@ pub struct Arguments {
 
 /// Prints the server's state, then one row for each site.
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    arguments.server.run_with_client(async |client: &ApiClient| {
-        let mut fields: Map<String, Value> = client.fetch_json("/v1/status").await?;
-        fields.append(&mut client.fetch_json("/v1/fleet").await?);
-        let report = Value::Object(fields);
-        if arguments.json {
-            return Ok(writeln!(std::io::stdout(), "{report}")?);
-        }
-        Ok(print_report(serde_json::from_value(report.clone())?, serde_json::from_value(report)?)?)
-    })
+    arguments
+        .server
+        .run_with_client(async |client: &ApiClient| {
+            let mut fields: Map<String, Value> = client.fetch_json("/v1/status").await?;
+            fields.append(&mut client.fetch_json("/v1/fleet").await?);
+            let report = Value::Object(fields);
+            if arguments.json {
+                return Ok(writeln!(std::io::stdout(), "{report}")?);
+            }
+            Ok(print_report(
+                serde_json::from_value(report.clone())?,
+                serde_json::from_value(report)?,
+            )?)
+        })
 }
 
 fn print_report(status: Status, fleet: FleetReport) -> std::io::Result<()> {
     let mut table = tabwriter::TabWriter::new(std::io::stdout());
     let readiness = if status.ready { "ready" } else { "catching up" };
-    writeln!(table, "{} in site {}: {readiness}, rules {}\n", status.node, status.site, status.rule_version)?;
-    writeln!(table, "SITE\tUPLINK\tLINK\tNODES\tLAST HEARD\tBACKLOG\tRULES")?;
+    writeln!(
+        table,
+        "{} in site {}: {readiness}, rules {}\n",
+        status.node, status.site, status.rule_version
+    )?;
+    writeln!(
+        table,
+        "SITE\tUPLINK\tLINK\tNODES\tLAST HEARD\tBACKLOG\tRULES"
+    )?;
     for site in fleet.sites {
         writeln!(
             table,
             "{}\t{}\t{}\t{}/{}\t{}\t{}\t{}",
             site.site.escape_debug(),
             format!("{:?}", site.uplink).to_lowercase(),
-            if site.connected { "connected" } else { "no news" },
+            if site.connected {
+                "connected"
+            } else {
+                "no news"
+            },
             site.members_alive,
             site.members_enrolled,
-            site.last_heard_at.map_or("-".to_owned(), |time| time.to_string()),
+            site.last_heard_at
+                .map_or("-".to_owned(), |time| time.to_string()),
             site.backlog_entries,
             site.rule_version.as_deref().unwrap_or("-").escape_debug()
         )?;

@@ -23,7 +23,10 @@ pub fn build_client_config(ca_file: Option<&Path>) -> anyhow::Result<ClientConfi
     } else {
         roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
     }
-    Ok(ClientConfig::builder()
+    #[expect(deprecated, reason = "ring is the workspace's only TLS provider")]
+    let provider = rustls::crypto::ring::default_provider();
+    Ok(ClientConfig::builder_with_provider(provider.into())
+        .with_safe_default_protocol_versions()?
         .with_root_certificates(roots)
         .with_no_client_auth())
 }

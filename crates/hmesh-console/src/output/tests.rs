@@ -165,7 +165,11 @@ async fn syslog_over_udp_sends_one_datagram_for_each_alert() {
 async fn syslog_over_tls_counts_octets_and_needs_a_trusted_certificate() {
     let directory = tempfile::tempdir().unwrap();
     let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
-    let server_config = rustls::ServerConfig::builder()
+    #[expect(deprecated, reason = "ring is the workspace's only TLS provider")]
+    let provider = rustls::crypto::ring::default_provider();
+    let server_config = rustls::ServerConfig::builder_with_provider(provider.into())
+        .with_safe_default_protocol_versions()
+        .unwrap()
         .with_no_client_auth()
         .with_single_cert(
             vec![identity.cert.der().clone()],
