@@ -2,7 +2,7 @@
 
 use crate::{
     record::{FirewallAction, Record},
-    text::{split_first, split_while, split_word, take_before},
+    text::{split_first, split_while, split_word, strip_any_prefix, take_before},
 };
 
 /// Parses `[UPTIME] PREFIX IN=… OUT=… SRC=… DST=… PROTO=…`.
