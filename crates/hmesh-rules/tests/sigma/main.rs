@@ -1,7 +1,9 @@
 //! Tests of rule loading and matching through the public API.
 
+mod corpus;
 mod correlations;
 mod detections;
+mod differential;
 mod loading;
 mod routing;
 
