@@ -86,6 +86,24 @@ impl fmt::Debug for Certificate {
     }
 }
 
+/// Returns the only valid encoding of `x509`. The parser tolerates variants of the unsigned bytes,
+/// which would let anybody turn one certificate into many.
+fn encode_envelope(x509: &X509Certificate<'_>) -> Vec<u8> {
+    let ed25519 = yasna::models::ObjectIdentifier::from_slice(&[1, 3, 101, 112]);
+    let signature = x509.signature_value.as_ref();
+    yasna::construct_der(|writer| {
+        writer.write_sequence(|fields| {
+            fields.next().write_der(x509.tbs_certificate.as_ref());
+            fields
+                .next()
+                .write_sequence(|algorithm| algorithm.next().write_oid(&ed25519));
+            fields
+                .next()
+                .write_bitvec_bytes(signature, signature.len() * 8);
+        })
+    })
+}
+
 pub(crate) struct ParsedCertificate<'a> {
     der: &'a [u8],
     x509: X509Certificate<'a>,
@@ -99,16 +117,15 @@ impl<'a> ParsedCertificate<'a> {
         let der = &input[..input.len() - remaining.len()];
         *input = remaining;
         let key_info = x509.public_key();
-        let is_ed25519 = [&key_info.algorithm, &x509.signature_algorithm]
-            .iter()
-            .all(|id| id.algorithm == OID_SIG_ED25519);
+        let is_ed25519 =
+            key_info.algorithm.algorithm == OID_SIG_ED25519 && der == encode_envelope(&x509);
         match key_info.subject_public_key.as_ref().try_into() {
             Ok(key) if is_ed25519 => Ok(Self {
                 der,
                 x509,
                 public_key: PublicKey(key),
             }),
-            _ => Err(MalformedCertificate("algorithm is not Ed25519")),
+            _ => Err(MalformedCertificate("not Ed25519 in canonical DER")),
         }
     }
 

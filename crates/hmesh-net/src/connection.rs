@@ -3,10 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Instant;
 
-use crate::link::Scope;
 use bytes::Bytes;
 use hmesh_identity::TrustRoot;
-use hmesh_proto::{Channel, ConnectionId, MAX_MESSAGE_BYTES};
+use hmesh_proto::{Channel, ConnectionId, MAX_MESSAGE_BYTES, Scope};
 use quinn_proto::{ConnectionError, ConnectionEvent, Dir, Event, StreamEvent, StreamId};
 
 use crate::framing::{MessageDecoder, SendQueue};
@@ -24,6 +23,9 @@ const BURST_BYTES: [u64; STREAM_COUNT] = [4 * PACKET_BYTES, 4 * PACKET_BYTES, 0]
 const PACKET_CONTENT_BYTES: usize = PACKET_BYTES as usize - 48;
 /// Far above what the mesh's flow control queues for a peer that reads.
 const MAX_QUEUED_BYTES: usize = 8 * MAX_MESSAGE_BYTES;
+
+/// Set in the first byte of a handshake packet (RFC 9000, 17.2).
+const LONG_HEADER_BIT: u8 = 0x80;
 
 /// Why a connection ended without a `Close` command.
 #[derive(Debug, thiserror::Error)]
@@ -273,7 +275,14 @@ impl Connection {
             };
             self.unsent_bytes = self.unsent_bytes.saturating_sub(transmit.size);
             let datagram = Datagram::from_transmit(&transmit, std::mem::take(&mut buffer));
-            let protection = if has_live_data {
+            let is_last_handshake_flight =
+                self.is_established && datagram.payload[0] & LONG_HEADER_BIT != 0;
+            let protection = if is_last_handshake_flight
+                && self.policy.loss_protection != LossProtection::None
+            {
+                // Its loss would void all data sent during the next three round trips.
+                LossProtection::Duplicate
+            } else if has_live_data {
                 self.policy.loss_protection
             } else {
                 LossProtection::None

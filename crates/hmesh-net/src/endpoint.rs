@@ -5,10 +5,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
-use crate::link::Scope;
 use bytes::Bytes;
 use hmesh_identity::{Credentials, Identity, Uplink};
-use hmesh_proto::{ConnectionId, NetworkCommand};
+use hmesh_proto::{ConnectionId, NetworkCommand, Scope};
 use quinn_proto::{
     ClientConfig, ConnectionHandle, DatagramEvent, Incoming, ServerConfig, Transmit,
 };
@@ -136,8 +135,8 @@ impl Endpoint {
             NetworkCommand::Dial {
                 connection,
                 address,
-                ..
-            } => self.dial_peer(now, connection, address, self.link.infer_scope(address)),
+                scope,
+            } => self.dial_peer(now, connection, address, scope),
             NetworkCommand::Send {
                 connection,
                 channel,
@@ -163,10 +162,9 @@ impl Endpoint {
             }
             NetworkCommand::Probe {
                 address,
+                scope,
                 mut payload,
-                ..
             } => {
-                let scope = self.link.infer_scope(address);
                 payload.insert(0, u8::from(scope == PROBE_SCOPES[1]));
                 self.link.set_scope(address, scope);
                 self.link.send_datagram(

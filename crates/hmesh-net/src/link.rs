@@ -4,6 +4,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 use std::time::Instant;
 
+use hmesh_proto::Scope;
+
 use crate::emulation::Shaper;
 use crate::{NetworkConfig, TransportError, TransportMetrics};
 
@@ -53,12 +55,6 @@ impl DelayQueue {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Scope {
-    Site,
-    Wan,
-}
-
 pub(crate) struct Link {
     pub(crate) metrics: TransportMetrics,
     site_addresses: BTreeSet<SocketAddr>,
@@ -91,19 +87,6 @@ impl Link {
             Scope::Site => self.site_addresses.insert(address),
             Scope::Wan => self.site_addresses.remove(&address),
         };
-    }
-
-    /// Without an emulated topology, every address counts as inside the site.
-    pub(crate) fn infer_scope(&self, address: SocketAddr) -> Scope {
-        if self
-            .shaper
-            .as_ref()
-            .is_none_or(|shaper| shaper.find_remote_site(address) == Ok(None))
-        {
-            Scope::Site
-        } else {
-            Scope::Wan
-        }
     }
 
     fn get_counters(&mut self, address: SocketAddr) -> &mut crate::ScopeMetrics {

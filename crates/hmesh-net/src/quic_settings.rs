@@ -4,8 +4,8 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use crate::link::Scope;
 use hmesh_identity::Credentials;
+use hmesh_proto::Scope;
 use quinn_proto::congestion::{BbrConfig, ControllerFactory, CubicConfig, NewRenoConfig};
 use quinn_proto::{
     AckFrequencyConfig, EndpointConfig, RandomConnectionIdGenerator, TransportConfig,
@@ -20,6 +20,8 @@ pub(crate) const PACKET_BYTES: u64 = 1200;
 pub(crate) const ACK_DELAY: Duration = Duration::from_millis(600);
 /// This many packets are acknowledged without delay, and so is a gap.
 pub(crate) const PACKETS_PER_ACK: u32 = 10;
+/// The same over a satellite, where each packet that the sender must allow for is 150 ms of queue.
+pub(crate) const SATELLITE_PACKETS_PER_ACK: u32 = 4;
 /// [`ACK_DELAY`] on the [`QuicClock`]: quinn's default, and its limit on a path with a shorter round trip.
 pub(crate) const QUIC_ACK_DELAY: Duration = Duration::from_millis(25);
 /// One stream each for `Control`, `Live` and `Backlog`.
@@ -127,21 +129,20 @@ pub(crate) fn build_transport_config(
         (_, CongestionControl::NewReno) => Arc::new(NewRenoConfig::default()),
         (_, CongestionControl::Bbr) => Arc::new(BbrConfig::default()),
     };
-    // The first packet is repeated after three times this. Its answer needs 1,010 ms at 64 kbit/s.
-    let initial_rtt = Duration::from_millis(if kind == PathKind::Satellite {
-        360
-    } else {
-        100
-    });
+    // The first packet is repeated after three initial round trips. Its answer needs 1,010 ms at 64 kbit/s.
+    let (initial_rtt_ms, packets_per_ack) = match kind {
+        PathKind::Satellite => (360, SATELLITE_PACKETS_PER_ACK),
+        _ => (100, PACKETS_PER_ACK),
+    };
     let mut ack_frequency = AckFrequencyConfig::default();
     ack_frequency
-        .ack_eliciting_threshold((PACKETS_PER_ACK - 1).into())
+        .ack_eliciting_threshold((packets_per_ack - 1).into())
         .max_ack_delay(Some(QUIC_ACK_DELAY))
         .reordering_threshold(1u32.into());
     let mut config = TransportConfig::default();
     config
         .congestion_controller_factory(controller)
-        .initial_rtt(initial_rtt / CLOCK_DIVISOR)
+        .initial_rtt(Duration::from_millis(initial_rtt_ms) / CLOCK_DIVISOR)
         .ack_frequency_config(Some(ack_frequency))
         .max_idle_timeout((IDLE_TIMEOUT / CLOCK_DIVISOR).try_into().ok())
         .max_concurrent_bidi_streams(0u32.into())

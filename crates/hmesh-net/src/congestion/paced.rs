@@ -14,26 +14,38 @@ use std::time::Instant;
 use quinn_proto::RttEstimator;
 use quinn_proto::congestion::{Controller, ControllerFactory, ControllerMetrics};
 
-use crate::quic_settings::{ACK_DELAY, PACKET_BYTES, PACKETS_PER_ACK, QuicClock};
+use crate::quic_settings::{ACK_DELAY, PACKET_BYTES, QuicClock, SATELLITE_PACKETS_PER_ACK};
 
 /// In bytes per second: the 64 kbit/s that an entry plan commits.
 const INITIAL_BANDWIDTH: f64 = 8000.0;
 /// In bytes per second. It is also the rate while nothing is acknowledged, so that the end of an outage
 /// is noticed within a second instead of after an exponential backoff.
 const MIN_BANDWIDTH: f64 = 2000.0;
+/// In bytes per second. It keeps live evidence flowing when other traffic fills the queue.
+const MIN_PACING_RATE: f64 = 3500.0;
+/// The limit on unacknowledged data, as a multiple of bandwidth × base RTT.
+const FLIGHT_GAIN: f64 = 1.25;
 const STARTUP_GAIN: f64 = 2.0;
 const PROBE_GAIN: f64 = 1.2;
+/// Just below 1, so that a tolerated queue drains and the base RTT stays true.
+const CRUISE_GAIN: f64 = 0.98;
 const DRAIN_GAIN: f64 = 0.8;
 const ROUNDS_PER_PROBE: usize = 6;
 /// Longer than `ROUNDS_PER_PROBE`, so that the filter always holds a probe's result.
 const BANDWIDTH_FILTER_ROUNDS: usize = 8;
-const RTT_FILTER_ROUNDS: usize = 32;
+const RTT_FILTER_ROUNDS: usize = 12;
 /// The queueing delay that is tolerated, besides the transmission time of one packet.
 const QUEUE_TOLERANCE_SECONDS: f64 = 0.03;
 /// A round that loses more than this share, and more than three packets, is congested.
 const MAX_RANDOM_LOSS: f64 = 0.15;
 /// A round that sends less than this share of the pacing rate is limited by the application.
 const SATURATED_SHARE: f64 = 0.8;
+
+/// A queue above this shows that the bandwidth has fallen, since no probe causes one so long.
+const LONG_QUEUE_SECONDS: f64 = 0.35;
+
+/// What the receiver may hold before it acknowledges.
+const UNACKNOWLEDGED_BYTES: u64 = SATELLITE_PACKETS_PER_ACK as u64 * PACKET_BYTES;
 
 pub(crate) struct PacedFactory;
 
@@ -46,12 +58,13 @@ impl ControllerFactory for PacedFactory {
             round_count: 0,
             is_starting: true,
             pacing_rate: INITIAL_BANDWIDTH * STARTUP_GAIN,
-            flight_limit_bytes: u64::from(PACKETS_PER_ACK) * PACKET_BYTES,
+            flight_limit_bytes: 2 * UNACKNOWLEDGED_BYTES,
             in_flight_bytes: 0,
             round: Round::new(now),
             previous_round_seconds: 0.0,
             was_saturated: false,
-            last_ack_at: now,
+            ignored_round_count: 0,
+            unanswered_since: None,
             last_sent_at: now,
         })
     }
@@ -98,7 +111,10 @@ struct PacedController {
     round: Round,
     previous_round_seconds: f64,
     was_saturated: bool,
-    last_ack_at: Instant,
+    /// How many more rounds say nothing about the link, because of an outage.
+    ignored_round_count: u8,
+    /// The first send after the latest acknowledgement.
+    unanswered_since: Option<Instant>,
     last_sent_at: Instant,
 }
 
@@ -113,15 +129,24 @@ impl PacedController {
             .fold(MIN_BANDWIDTH, f64::max)
     }
 
+    fn get_base_rtt_seconds(&self) -> f64 {
+        self.min_rtts_seconds
+            .into_iter()
+            .fold(f64::INFINITY, f64::min)
+    }
+
     fn finish_round(&mut self, now: Instant) {
         let round = std::mem::replace(&mut self.round, Round::new(now));
         let round_seconds = measure_seconds(round.started_at, now);
+        let previous_round_seconds =
+            std::mem::replace(&mut self.previous_round_seconds, round_seconds);
+        if self.ignored_round_count > 0 {
+            self.ignored_round_count -= 1;
+            return;
+        }
         self.min_rtts_seconds[self.round_count % RTT_FILTER_ROUNDS] = round.min_rtt_seconds;
         self.round_count += 1;
-        let base_rtt_seconds = self
-            .min_rtts_seconds
-            .into_iter()
-            .fold(f64::INFINITY, f64::min);
+        let base_rtt_seconds = self.get_base_rtt_seconds();
 
         let previous_bandwidth = self.get_bandwidth();
         let queue_seconds =
@@ -131,9 +156,8 @@ impl PacedController {
             && round.lost_bytes as f64
                 > MAX_RANDOM_LOSS * (round.lost_bytes + round.acked_bytes) as f64;
         // Bunched acknowledgements must not measure a rate above that at which the data was sent.
-        let delivery_rate =
-            round.acked_bytes as f64 / round_seconds.max(self.previous_round_seconds);
-        if has_heavy_loss {
+        let delivery_rate = round.acked_bytes as f64 / round_seconds.max(previous_round_seconds);
+        if has_heavy_loss || (self.was_saturated && queue_seconds > LONG_QUEUE_SECONDS) {
             self.delivery_rates
                 .fill(delivery_rate.max(previous_bandwidth / 2.0));
         } else if self.was_saturated || delivery_rate > previous_bandwidth {
@@ -145,7 +169,6 @@ impl PacedController {
         }
         self.was_saturated = round.reached_flight_limit
             || round.sent_bytes as f64 >= SATURATED_SHARE * self.pacing_rate * round_seconds;
-        self.previous_round_seconds = round_seconds;
 
         let bandwidth = self.get_bandwidth();
         let gain = if self.is_starting {
@@ -157,19 +180,19 @@ impl PacedController {
         } else if bandwidth > previous_bandwidth * PROBE_GAIN.sqrt() {
             PROBE_GAIN
         } else {
-            1.0
+            CRUISE_GAIN
         };
-        self.pacing_rate = bandwidth * gain;
-        let unacknowledged_bytes = ((self.pacing_rate * ACK_DELAY.as_secs_f64()) as u64)
-            .min(u64::from(PACKETS_PER_ACK) * PACKET_BYTES);
-        self.flight_limit_bytes =
-            (STARTUP_GAIN * bandwidth * base_rtt_seconds) as u64 + unacknowledged_bytes;
+        self.pacing_rate = (bandwidth * gain).max(MIN_PACING_RATE);
+        self.flight_limit_bytes = (self.pacing_rate.max(FLIGHT_GAIN * bandwidth) * base_rtt_seconds)
+            as u64
+            + UNACKNOWLEDGED_BYTES;
     }
 }
 
 impl Controller for PacedController {
     fn on_sent(&mut self, now: Instant, bytes: u64, _last_packet_number: u64) {
         self.last_sent_at = now;
+        self.unanswered_since.get_or_insert(now);
         self.in_flight_bytes += bytes;
         self.round.sent_bytes += bytes;
         self.round.reached_flight_limit |= self.in_flight_bytes > self.flight_limit_bytes;
@@ -195,7 +218,12 @@ impl Controller for PacedController {
         _app_limited: bool,
         _largest_acked: Option<u64>,
     ) {
-        self.last_ack_at = now;
+        let silent_seconds = measure_seconds(self.unanswered_since.take().unwrap_or(now), now);
+        if silent_seconds
+            > self.get_base_rtt_seconds() + ACK_DELAY.as_secs_f64() + LONG_QUEUE_SECONDS
+        {
+            self.ignored_round_count = 2;
+        }
         self.in_flight_bytes = in_flight;
         if self.round.is_complete {
             self.finish_round(now);
@@ -217,7 +245,10 @@ impl Controller for PacedController {
 
     /// Bounds only retransmissions: it leaves room for all that the pacing rate releases.
     fn window(&self) -> u64 {
-        let silent_seconds = measure_seconds(self.last_ack_at, self.last_sent_at);
+        let silent_seconds = measure_seconds(
+            self.unanswered_since.unwrap_or(self.last_sent_at),
+            self.last_sent_at,
+        );
         self.flight_limit_bytes + 6 * PACKET_BYTES + (MIN_BANDWIDTH * silent_seconds) as u64
     }
 

@@ -1,0 +1,9 @@
+//! Tests of the network layer, most of them in virtual time.
+
+mod connections;
+mod emulation;
+mod key_files;
+mod satellite;
+mod sockets;
+mod uplink_scenario;
+mod virtual_network;
