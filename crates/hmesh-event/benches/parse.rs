@@ -42,6 +42,10 @@ fn generate_line(format: &str, index: i64, random: &mut ChaCha8Rng) -> String {
                 r#"{{"@timestamp":"{time:.3}","host":{{"name":"{host}"}},"source":{{"ip":"{address}","port":{port}}},"event":{{"id":"{id:x}",{details}}}"#
             )
         }
+        // No layout repeats, which is the worst case for the layout cache.
+        ("unique-keys", _) => {
+            generate_line("ecs", index, random).replacen('{', &format!(r#"{{"k{index}":1,"#), 1)
+        }
         ("sshd", 0) => format!(
             "{header} sshd[{port}]: Failed password for {user} from {address} port {port} ssh2"
         ),
@@ -89,7 +93,16 @@ fn main() {
         .find(|argument| !argument.starts_with('-'))
         .unwrap_or_default();
     let mut random = ChaCha8Rng::seed_from_u64(1);
-    let formats = ["ecs", "sshd", "iptables", "bind", "web", "asa", "unknown"];
+    let formats = [
+        "ecs",
+        "unique-keys",
+        "sshd",
+        "iptables",
+        "bind",
+        "web",
+        "asa",
+        "unknown",
+    ];
     for format in formats
         .into_iter()
         .filter(|format| format.contains(&filter))

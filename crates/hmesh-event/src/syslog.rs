@@ -94,6 +94,7 @@ fn parse_rfc3164<'a>(text: &'a str, has_priority: bool, record: &Record<'a>) -> 
         message: text,
         ..Header::default()
     };
+    let mut has_second_timestamp = false;
     loop {
         let (word, rest) = split_word(header.message);
         if is_facility_label(word) || (!word.is_empty() && word == header.host) {
@@ -109,11 +110,13 @@ fn parse_rfc3164<'a>(text: &'a str, has_priority: bool, record: &Record<'a>) -> 
                 ambiguous_message: None,
                 ..header
             };
-        } else if let Some((_, rest)) = header
-            .ambiguous_message
-            .and_then(|text| record.split_timestamp(text))
+        } else if !has_second_timestamp
+            && let Some((_, rest)) = header
+                .ambiguous_message
+                .and_then(|text| record.split_timestamp(text))
         {
             // runit's svlogd writes its own timestamp before a complete header.
+            has_second_timestamp = true;
             header = Header {
                 time_ms: Some(time_ms),
                 message: rest.trim_ascii_start(),
