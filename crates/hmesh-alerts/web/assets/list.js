@@ -108,15 +108,32 @@ function renderIncident(incident, isSelected) {
       href: `#incidents/${incident.id}`,
       "aria-current": isSelected,
     },
-    createElement("span", { class: "entity" }, formatEntity(incident.entity)),
-    createElement("span", {}, createBadge(incident.level), " ", createBadge(incident.state)),
-    createElement("span", {}, incident.title),
-    createElement(
-      "span",
-      { class: "muted" },
-      incident.alert_count > 1 && formatCount(incident.alert_count, "alert"),
+    createLine(
+      createElement("span", { class: "entity" }, formatEntity(incident.entity)),
+      createBadge(incident.level),
+      createBadge(incident.state),
     ),
-    createElement("span", { class: "muted" }, incident.sites.join(", ")),
-    createElement("span", { class: "muted" }, `${formatShortTime(incident.last_event_time)} UTC`),
+    createLine(
+      incident.title,
+      incident.alert_count > 1 &&
+        createElement("span", { class: "muted" }, formatCount(incident.alert_count, "alert")),
+    ),
+    createLine(
+      createElement("span", { class: "muted" }, incident.sites.join(", ")),
+      createElement("span", { class: "muted" }, `${formatShortTime(incident.last_event_time)} UTC`),
+    ),
+  );
+}
+
+/**
+ * @param {Node | string} text Truncated to the width that `annotations` leave.
+ * @param {import("./dom.js").Child[]} annotations
+ */
+function createLine(text, ...annotations) {
+  return createElement(
+    "span",
+    { class: "row" },
+    createElement("span", { class: "grow" }, text),
+    ...annotations,
   );
 }

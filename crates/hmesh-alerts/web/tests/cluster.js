@@ -1,0 +1,56 @@
+/** A temporary cluster of real processes, driven through `hmesh cluster` and the HTTP API. */
+
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { randomUUID } from "node:crypto";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { promisify } from "node:util";
+
+const EXECUTABLE = process.env.HMESH ?? join(import.meta.dirname, "../../../../target/debug/hmesh");
+
+export async function runHmesh(...commandArguments) {
+  return (await promisify(execFile)(EXECUTABLE, commandArguments)).stdout;
+}
+
+export class Cluster {
+  directory = mkdtempSync(join(tmpdir(), "hmesh-web-"));
+
+  async start() {
+    const [topology, rules] = ["topology.toml", "rules"].map((name) =>
+      join(import.meta.dirname, name),
+    );
+    await this.runAction("up", "--topology", topology, "--rules", rules);
+    this.manifest = JSON.parse(readFileSync(join(this.directory, "cluster.json"), "utf8"));
+  }
+
+  async stop() {
+    await this.runAction("down");
+    rmSync(this.directory, { recursive: true });
+  }
+
+  runAction(...action) {
+    return runHmesh("cluster", ...action, "--dir", this.directory);
+  }
+
+  getUrl(name) {
+    const { console, nodes } = this.manifest;
+    return (name === "console" ? console : nodes.find((node) => node.name === name)).url;
+  }
+
+  async sendEvent(nodeName, timeMs, fields) {
+    const event = {
+      "@timestamp": new Date(timeMs),
+      "event.id": randomUUID(),
+      "host.name": nodeName,
+      ...fields,
+    };
+    const response = await fetch(`${this.getUrl(nodeName)}/v1/events`, {
+      method: "POST",
+      headers: { Authorization: `Bearer ${this.manifest.token}` },
+      body: JSON.stringify(event),
+    });
+    assert.equal((await response.json()).accepted, 1);
+  }
+}

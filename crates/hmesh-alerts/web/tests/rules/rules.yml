@@ -1,0 +1,43 @@
+title: Failed login
+name: login_failure
+logsource: { product: any }
+detection:
+  selection: { event.category: authentication }
+  condition: selection
+---
+title: Connection to a closed port
+name: port_touch
+logsource: { product: any }
+detection:
+  selection: { event.category: network }
+  condition: selection
+---
+title: Unusual DNS query
+name: odd_dns
+logsource: { product: any }
+detection:
+  selection: { dns.question.type: TXT }
+  condition: selection
+---
+title: Low and slow intrusion from one address
+name: ip_risk
+level: high
+tags: [attack.initial-access]
+correlation:
+  type: risk_score
+  rules: [login_failure, port_touch, odd_dns]
+  weights: { login_failure: 15, port_touch: 25, odd_dns: 40 }
+  group-by: [source.ip]
+  half-life: 30m
+  timespan: 1h
+  condition: { gte: 100 }
+---
+title: One account fails on several hosts
+name: account_guessing
+level: medium
+correlation:
+  type: value_count
+  rules: [login_failure]
+  group-by: [user.name]
+  timespan: 10m
+  condition: { field: host.name, gte: 2 }
