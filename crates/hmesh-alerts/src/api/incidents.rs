@@ -16,6 +16,7 @@ use crate::store::verdicts;
 const DEFAULT_LIMIT: u32 = 50;
 /// Fits the longest domain name.
 const MAX_SEARCH_CHARACTERS: usize = 256;
+const MAX_SEARCH_WORDS: usize = 16;
 
 #[derive(Deserialize)]
 pub struct ListParameters {
@@ -50,11 +51,15 @@ pub async fn list_incidents(
 }
 
 fn validate_filter(filter: &IncidentFilter) -> Result<(), ApiError> {
-    let search_length = filter.search.as_deref().unwrap_or("").chars().count();
-    if search_length > MAX_SEARCH_CHARACTERS {
-        return Err(ApiError::bad_request(format!(
-            "search has {search_length} characters, but the limit is {MAX_SEARCH_CHARACTERS}"
-        )));
+    let text = filter.search.as_deref().unwrap_or("");
+    for (count, limit, unit) in [
+        (text.chars().count(), MAX_SEARCH_CHARACTERS, "characters"),
+        (search::split_words(text).count(), MAX_SEARCH_WORDS, "words"),
+    ] {
+        if count > limit {
+            let message = format!("search has {count} {unit}, but the limit is {limit}");
+            return Err(ApiError::bad_request(message));
+        }
     }
     match &filter.level {
         Some(level) if get_level_rank(level).is_none() => Err(ApiError::bad_request(format!(

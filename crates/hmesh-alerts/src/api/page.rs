@@ -28,6 +28,7 @@ const FILES: &[(&str, &str, &str)] = &[
         "text/html; charset=utf-8",
         include_str!("../../web/index.html"),
     ),
+    embed_file!("/openapi.json", "application/json"),
     embed_file!("/assets/icon.svg", "image/svg+xml"),
     embed_file!("/assets/base.css", CSS),
     embed_file!("/assets/incidents.css", CSS),

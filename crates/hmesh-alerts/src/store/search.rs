@@ -2,6 +2,10 @@
 //!
 //! Text and filters share one FTS5 trigram index, so any combination of them is an intersection of
 //! posting lists that stops after one page of results, and never a table scan.
+//!
+//! Only the entity is indexed as text. Titles, rules, tags and sites have few distinct values, whose
+//! trigrams would occur in most incidents. Each such *facet* value is one trigram instead, and a
+//! search word is first resolved against the list of values.
 
 use std::collections::BTreeMap;
 
@@ -12,13 +16,13 @@ use super::database::get_json;
 use super::incidents::find_incident;
 use crate::incident::{Incident, IncidentState, LEVELS};
 
-/// The number of incidents for each value of `state`, `level`, `rule` and `site`.
+/// The number of incidents for each value of each facet.
 pub type FacetCounts = BTreeMap<String, BTreeMap<String, i64>>;
 
 /// Selects the incidents that meet every condition that is set.
 #[derive(Clone, Debug, Default, Deserialize)]
 pub struct IncidentFilter {
-    /// An alert id, or words that each occur in the entity, title, rules, tags, sites or sources.
+    /// An alert id, or words that each name a source or occur in the entity or in a facet value.
     pub search: Option<String>,
     /// The triage state.
     pub state: Option<IncidentState>,
@@ -50,7 +54,7 @@ pub fn list_incidents(
             incident.filter(|incident| incident.last_sequence < before),
         ));
     }
-    let expression = build_match_expression(search, filter);
+    let expression = build_match_expression(search, filter, &get_facet_counts(connection)?);
     if expression.is_empty() {
         return connection
             .prepare_cached(
@@ -118,35 +122,43 @@ fn update_index(
 }
 
 fn list_facets(incident: &Incident) -> impl Iterator<Item = (&'static str, &str)> {
-    let rules = incident.rules.iter().map(|rule| ("rule", rule.as_str()));
-    let sites = incident.sites.iter().map(|site| ("site", site.as_str()));
-    [
-        ("state", incident.state.as_str()),
-        ("level", &incident.level),
-    ]
-    .into_iter()
-    .chain(rules)
-    .chain(sites)
+    let lists = [
+        ("rule", &incident.rules),
+        ("site", &incident.sites),
+        ("tag", &incident.tags),
+    ];
+    lists
+        .into_iter()
+        .flat_map(|(facet, values)| values.iter().map(move |value| (facet, value.as_str())))
+        .chain([
+            ("state", incident.state.as_str()),
+            ("level", &incident.level),
+            ("title", &incident.title),
+        ])
 }
 
 fn build_terms(incident: &Incident) -> String {
-    let texts = (incident.entity.values())
-        .chain([&incident.title])
-        .chain(&incident.rules)
-        .chain(&incident.tags)
-        .chain(&incident.sites)
-        .chain(&incident.sources);
-    let mut terms = String::from(" ");
-    for word in texts.flat_map(|text| split_words(text)) {
-        terms.extend([word, " "]);
-    }
-    for (facet, value) in list_facets(incident) {
-        terms.extend([" ", &encode_facet(facet, value), " "]);
-    }
-    terms
+    let words = incident
+        .entity
+        .values()
+        .flat_map(|value| split_words(value));
+    format!(
+        " {}  {}",
+        Vec::from_iter(words).join(" "),
+        build_labels(incident)
+    )
 }
 
-fn split_words(text: &str) -> impl Iterator<Item = &str> {
+/// Returns one trigram for each facet value and each source node.
+fn build_labels(incident: &Incident) -> String {
+    let nodes = (incident.sources.iter()).map(|node| encode_facet("node", &node.to_lowercase()));
+    let labels = list_facets(incident).map(|(facet, value)| encode_facet(facet, value));
+    // With two spaces, no trigram spans two labels, which keeps the number of distinct terms small.
+    Vec::from_iter(labels.chain(nodes)).join("  ")
+}
+
+/// Splits at white space and control characters.
+pub fn split_words(text: &str) -> impl Iterator<Item = &str> {
     text.split(|character: char| character.is_whitespace() || character.is_control())
         .filter(|word| !word.is_empty())
 }
@@ -161,15 +173,32 @@ fn encode_facet(facet: &str, value: &str) -> String {
         .collect()
 }
 
-fn build_match_expression(search: &str, filter: &IncidentFilter) -> String {
-    let quote = |text: &str| format!("\"{}\"", text.replace('"', "\"\""));
+fn quote(text: &str) -> String {
+    format!("\"{}\"", text.replace('"', "\"\""))
+}
+
+/// Returns the clause that matches `word` in the entity, in a facet value, or as a node's name.
+fn build_word_clause(word: &str, facets: &FacetCounts) -> String {
     // A word under three characters becomes a trigram with the spaces around it.
-    let mut clauses: Vec<String> = split_words(search)
-        .map(|word| match word.chars().count() {
-            1 => quote(&format!(" {word} ")),
-            2 => quote(&format!(" {word}")),
-            _ => quote(word),
-        })
+    let phrase = match word.chars().count() {
+        1 => format!(" {word} "),
+        2 => format!(" {word}"),
+        _ => word.to_owned(),
+    };
+    let mut alternatives = vec![quote(&phrase), quote(&encode_facet("node", word))];
+    for facet in ["rule", "site", "tag", "title"] {
+        for value in facets.get(facet).into_iter().flat_map(BTreeMap::keys) {
+            if format!(" {value} ").to_lowercase().contains(&phrase) {
+                alternatives.push(quote(&encode_facet(facet, value)));
+            }
+        }
+    }
+    format!("({})", alternatives.join(" OR "))
+}
+
+fn build_match_expression(search: &str, filter: &IncidentFilter, facets: &FacetCounts) -> String {
+    let mut clauses: Vec<String> = split_words(&search.to_lowercase())
+        .map(|word| build_word_clause(word, facets))
         .collect();
     for (facet, value) in [
         ("state", filter.state.map(IncidentState::as_str)),
