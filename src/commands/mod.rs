@@ -1,6 +1,8 @@
 //! One module per subcommand.
 
 mod alerts;
+mod ca;
+mod keygen;
 mod parse;
 mod server;
 mod status;
@@ -8,6 +10,11 @@ mod status;
 /// The subcommands of `hmesh`.
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Create the fleet's certificate authority, and issue certificates
+    #[command(subcommand)]
+    Ca(ca::Command),
+    /// Create a private key on the host that will use it, and print its public key
+    Keygen(keygen::Arguments),
     /// Print the alerts of a node or console
     Alerts(alerts::Arguments),
     /// Print the state of a node or console, and of the sites that it knows
@@ -20,6 +27,8 @@ impl Command {
     /// Runs the subcommand to completion.
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Ca(command) => ca::run(command),
+            Self::Keygen(arguments) => keygen::run(arguments),
             Self::Alerts(arguments) => alerts::run(arguments),
             Self::Status(arguments) => status::run(arguments),
             Self::Parse(arguments) => parse::run(arguments),

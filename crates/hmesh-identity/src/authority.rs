@@ -84,6 +84,11 @@ impl Authority {
         &self.certificate
     }
 
+    /// The only site whose nodes this authority can enrol; `None` for the fleet's CA.
+    pub fn scope(&self) -> Option<&Subject> {
+        self.scope.as_ref()
+    }
+
     /// This authority's private key.
     pub fn private_key(&self) -> &PrivateKey {
         &self.private_key

@@ -244,19 +244,28 @@ impl TrustRoot {
 
     /// Verifies the chain. Expiry is left to the transport, so that stored logs stay verifiable.
     pub fn verify_certificate(&self, certificate: &Certificate) -> Result<Identity, IdentityError> {
+        match self.inspect_certificate(certificate)? {
+            (identity, false) => Ok(identity),
+            (_, true) => Err(MalformedCertificate("a CA certificate is not an identity")),
+        }
+    }
+
+    /// Like [`Self::verify_certificate`], but accepts a site authority too, and returns whether it is one.
+    pub fn inspect_certificate(
+        &self,
+        certificate: &Certificate,
+    ) -> Result<(Identity, bool), IdentityError> {
         let (holder, issuer) = certificate.parse_chain()?;
         let issuer_key = issuer.as_ref().map(|issuer| issuer.public_key);
         holder.verify_signature(&issuer_key.unwrap_or(self.public_key))?;
-        if holder.x509.is_ca() {
-            return Err(MalformedCertificate("a CA certificate is not an identity"));
-        }
+
         let subject = holder.parse_subject()?;
         let mut expires_ms = holder.get_expiry_ms();
         if let Some(issuer) = issuer {
             check_scope(&self.verify_site_authority(&issuer)?, &subject)?;
             expires_ms = expires_ms.min(issuer.get_expiry_ms());
         }
-        Ok(Identity {
+        let identity = Identity {
             node: NodeId::from_names(&subject.site_name, &subject.name),
             site: SiteId::from_name(&subject.site_name),
             name: subject.name,
@@ -267,7 +276,8 @@ impl TrustRoot {
             issuer_key,
             expires_ms,
             certificate: certificate.clone(),
-        })
+        };
+        Ok((identity, holder.x509.is_ca()))
     }
 
     pub(crate) fn verify_site_authority(

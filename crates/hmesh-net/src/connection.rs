@@ -6,11 +6,11 @@ use std::time::Instant;
 use bytes::Bytes;
 use hmesh_identity::TrustRoot;
 use hmesh_proto::{Channel, ConnectionId, MAX_MESSAGE_BYTES, Scope};
-use quinn_proto::{ConnectionError, ConnectionEvent, Dir, Event, StreamEvent, StreamId};
+use quinn_proto::{ConnectionError, Dir, Event, StreamEvent, StreamId};
 
 use crate::framing::{MessageDecoder, SendQueue};
 use crate::pacer::Pacer;
-use crate::quic_settings::{PACKET_BYTES, QUIC_ACK_DELAY, QuicClock, STREAM_COUNT};
+use crate::quic_settings::{PACKET_BYTES, QuicClock, STREAM_COUNT};
 use crate::tls::get_peer_identity;
 use crate::{Datagram, TransportEvent};
 
@@ -89,10 +89,8 @@ pub(crate) struct Connection {
     is_established: bool,
     send_queues: [SendQueue; STREAM_COUNT],
     decoders: [MessageDecoder; STREAM_COUNT],
-    /// Data that QUIC has taken but not yet put in a packet.
+    /// Stream data that QUIC has taken but not yet put in a packet.
     unsent_bytes: usize,
-    /// When QUIC would send a delayed acknowledgement, on the `QuicClock`.
-    ack_deadline: Option<Instant>,
 }
 
 impl Connection {
@@ -114,7 +112,6 @@ impl Connection {
             send_queues: Default::default(),
             decoders: Default::default(),
             unsent_bytes: 0,
-            ack_deadline: None,
         }
     }
 
@@ -132,7 +129,6 @@ impl Connection {
             .iter()
             .position(|&candidate| candidate == channel)
         else {
-            self.unsent_bytes = self.unsent_bytes.max(payload.len());
             return match self.quic.datagrams().send(payload.into(), true) {
                 Err(quinn_proto::SendDatagramError::TooLarge) => Err(Failure::OversizedMessage),
                 // Before the handshake ends, a heartbeat is lost like any other datagram may be.
@@ -155,14 +151,6 @@ impl Connection {
         self.is_established = false;
         self.send_queues = Default::default();
         self.decoders = Default::default();
-    }
-
-    pub(crate) fn handle_packet(&mut self, now: Instant, packet: ConnectionEvent) {
-        self.quic.handle_event(packet);
-        let ack_deadline = Some(self.clock.to_quic(now) + QUIC_ACK_DELAY);
-        if self.quic.poll_timeout() == ack_deadline {
-            self.ack_deadline = ack_deadline;
-        }
     }
 
     /// Appends what has happened since the last call to `events`.
@@ -258,7 +246,7 @@ impl Connection {
         let mut buffer = Vec::new();
         loop {
             let (has_live_data, release_time) = self.fill_packet(now, wan_pacer);
-            self.attach_acknowledgement();
+
             let Some(transmit) = self
                 .quic
                 .poll_transmit(self.clock.to_quic(now), 1, &mut buffer)
@@ -346,16 +334,5 @@ impl Connection {
             has_live_data |= written_bytes > 0 && STREAM_CHANNELS[index] != Channel::Backlog;
         }
         (has_live_data, None)
-    }
-
-    /// If data is about to leave, fires the acknowledgement timer early, so that both share a packet.
-    /// No other timer fires, because this one is the earliest.
-    fn attach_acknowledgement(&mut self) {
-        if self.unsent_bytes > 0
-            && let Some(deadline) = self.ack_deadline.take()
-            && self.quic.poll_timeout() == Some(deadline)
-        {
-            self.quic.handle_timeout(deadline);
-        }
     }
 }

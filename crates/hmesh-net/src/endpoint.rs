@@ -266,7 +266,7 @@ impl Endpoint {
             ) {
                 Some(DatagramEvent::ConnectionEvent(handle, packet)) => {
                     if let Some(connection) = self.connections.get_mut(&handle) {
-                        connection.handle_packet(now, packet);
+                        connection.quic.handle_event(packet);
                         self.link.set_scope(remote, connection.scope);
                         self.collect_events(now, handle);
                     }

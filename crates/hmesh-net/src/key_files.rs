@@ -8,7 +8,9 @@ use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 
-use hmesh_identity::{Authority, Certificate, Credentials, IdentityError, PrivateKey, TrustRoot};
+use hmesh_identity::{
+    Authority, Certificate, Credentials, Identity, IdentityError, PrivateKey, TrustRoot,
+};
 
 /// The file name of the private key.
 pub const KEY_FILE: &str = "key.pem";
@@ -36,11 +38,9 @@ enum Cause {
 }
 
 fn access_file<T>(
-    directory: &Path,
-    file_name: &str,
+    path: PathBuf,
     operation: impl FnOnce(&Path) -> Result<T, Cause>,
 ) -> Result<T, KeyFileError> {
-    let path = directory.join(file_name);
     operation(&path).map_err(|cause| KeyFileError { path, cause })
 }
 
@@ -49,7 +49,7 @@ fn write_file(
     file_name: &str,
     text: Result<String, IdentityError>,
 ) -> Result<(), KeyFileError> {
-    access_file(directory, file_name, |path| {
+    access_file(directory.join(file_name), |path| {
         DirBuilder::new()
             .recursive(true)
             .mode(0o700)
@@ -75,7 +75,7 @@ pub fn generate_private_key() -> PrivateKey {
 
 /// Reads the private key in `directory`.
 pub fn read_private_key(directory: &Path) -> Result<PrivateKey, KeyFileError> {
-    access_file(directory, KEY_FILE, |path| {
+    access_file(directory.join(KEY_FILE), |path| {
         let mode = fs::metadata(path)?.mode() & 0o777;
         if mode & 0o077 != 0 {
             return Err(Cause::Mode(mode));
@@ -86,7 +86,7 @@ pub fn read_private_key(directory: &Path) -> Result<PrivateKey, KeyFileError> {
 
 /// Reads the trust root in `directory`.
 pub fn read_trust_root(directory: &Path) -> Result<TrustRoot, KeyFileError> {
-    access_file(directory, TRUST_ROOT_FILE, |path| {
+    access_file(directory.join(TRUST_ROOT_FILE), |path| {
         Ok(TrustRoot::from_pem(&fs::read_to_string(path)?)?)
     })
 }
@@ -97,12 +97,21 @@ fn read_directory<T>(
 ) -> Result<T, KeyFileError> {
     let private_key = read_private_key(directory)?;
     let trust_root = read_trust_root(directory)?;
-    access_file(directory, CERTIFICATE_FILE, |path| {
+    access_file(directory.join(CERTIFICATE_FILE), |path| {
         Ok(assemble(
             trust_root,
             Certificate::from_pem(&fs::read_to_string(path)?)?,
             private_key,
         )?)
+    })
+}
+
+/// Reads and verifies the certificate at `path`, which may also be that of a site authority.
+pub fn read_identity(path: &Path, trust_root: &TrustRoot) -> Result<Identity, KeyFileError> {
+    access_file(path.to_owned(), |path| {
+        Ok(trust_root
+            .inspect_certificate(&Certificate::from_pem(&fs::read_to_string(path)?)?)?
+            .0)
     })
 }
 
@@ -123,24 +132,29 @@ pub fn write_private_key(directory: &Path, private_key: &PrivateKey) -> Result<(
     write_file(directory, KEY_FILE, Ok(private_key.to_pem()))
 }
 
-/// Writes the two public files of `directory`.
-pub fn write_certificates(
+/// Writes `certificate` to `file_name` in `directory`.
+pub fn write_certificate(
+    directory: &Path,
+    file_name: &str,
+    certificate: &Certificate,
+) -> Result<(), KeyFileError> {
+    write_file(directory, file_name, certificate.to_pem())
+}
+
+/// Writes the files of `directory` other than the key.
+pub fn write_public_files(
     directory: &Path,
     certificate: &Certificate,
     trust_root: &TrustRoot,
 ) -> Result<(), KeyFileError> {
-    write_file(
-        directory,
-        TRUST_ROOT_FILE,
-        trust_root.certificate().to_pem(),
-    )?;
-    write_file(directory, CERTIFICATE_FILE, certificate.to_pem())
+    write_certificate(directory, TRUST_ROOT_FILE, trust_root.certificate())?;
+    write_certificate(directory, CERTIFICATE_FILE, certificate)
 }
 
 /// Writes what [`read_credentials`] reads.
 pub fn write_credentials(directory: &Path, credentials: &Credentials) -> Result<(), KeyFileError> {
     write_private_key(directory, credentials.private_key())?;
-    write_certificates(
+    write_public_files(
         directory,
         &credentials.identity().certificate,
         credentials.trust_root(),
@@ -150,5 +164,5 @@ pub fn write_credentials(directory: &Path, credentials: &Credentials) -> Result<
 /// Writes what [`read_authority`] reads.
 pub fn write_authority(directory: &Path, authority: &Authority) -> Result<(), KeyFileError> {
     write_private_key(directory, authority.private_key())?;
-    write_certificates(directory, authority.certificate(), authority.trust_root())
+    write_public_files(directory, authority.certificate(), authority.trust_root())
 }

@@ -23,7 +23,7 @@ pub(crate) const PACKETS_PER_ACK: u32 = 10;
 /// The same over a satellite, where each packet that the sender must allow for is 150 ms of queue.
 pub(crate) const SATELLITE_PACKETS_PER_ACK: u32 = 4;
 /// [`ACK_DELAY`] on the [`QuicClock`]: quinn's default, and its limit on a path with a shorter round trip.
-pub(crate) const QUIC_ACK_DELAY: Duration = Duration::from_millis(25);
+const QUIC_ACK_DELAY: Duration = Duration::from_millis(25);
 /// One stream each for `Control`, `Live` and `Backlog`.
 pub(crate) const STREAM_COUNT: usize = 3;
 

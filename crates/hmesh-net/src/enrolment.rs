@@ -1,0 +1,246 @@
+//! An authority's directory, which records each certificate it issues as `issued/SITE/NAME.pem`.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use hmesh_identity::{
+    Authority, Certificate, Identity, IdentityError, PublicKey, Role, Subject, Uplink,
+};
+
+use crate::key_files::*;
+
+const ISSUED_DIRECTORY: &str = "issued";
+
+/// Why a certificate was not issued.
+#[derive(Debug, thiserror::Error)]
+pub enum EnrolmentError {
+    /// A key or certificate file cannot be read or written.
+    #[error(transparent)]
+    File(#[from] KeyFileError),
+    /// The authority refused the subject.
+    #[error(transparent)]
+    Identity(#[from] IdentityError),
+    /// A directory cannot be listed.
+    #[error("{}: {}", .0.display(), .1)]
+    Directory(PathBuf, io::Error),
+    /// The output directory belongs to another key.
+    #[error("{} already holds another key or its certificate, which is never overwritten", .0.display())]
+    DirectoryInUse(PathBuf),
+    /// Two nodes with one name would count as one source.
+    #[error("{} exists: renew that certificate, or choose a new name", .0.display())]
+    NameInUse(PathBuf),
+    /// The nodes of a site must agree on its uplink.
+    #[error("site {0:?} is already enrolled with the other uplink")]
+    UplinkMismatch(String),
+}
+
+/// An authority with the record of what it has issued.
+pub struct Registry {
+    authority: Authority,
+    issued_directory: PathBuf,
+}
+
+impl Registry {
+    /// Creates a fleet's CA in `directory`.
+    pub fn create_fleet(directory: &Path, fleet_name: &str) -> Result<Self, EnrolmentError> {
+        check_unused(directory)?;
+        write_authority(
+            directory,
+            &Authority::create_fleet(generate_private_key(), fleet_name)?,
+        )?;
+        Self::open(directory)
+    }
+
+    /// Opens the fleet's CA or a site authority in `directory`.
+    pub fn open(directory: &Path) -> Result<Self, EnrolmentError> {
+        Ok(Self {
+            authority: read_authority(directory)?,
+            issued_directory: directory.join(ISSUED_DIRECTORY),
+        })
+    }
+
+    /// Certifies `public_key`, or else a new key, and writes the credentials to `output_directory`.
+    pub fn enrol_subject(
+        &self,
+        subject: &Subject,
+        public_key: Option<PublicKey>,
+        expires_ms: i64,
+        output_directory: &Path,
+    ) -> Result<Identity, EnrolmentError> {
+        let new_key = generate_private_key();
+        let certificate = self.authority.issue_certificate(
+            subject,
+            &public_key.unwrap_or(new_key.public_key()),
+            expires_ms,
+        )?;
+        let record_path = self
+            .issued_directory
+            .join(&subject.site_name)
+            .join(format!("{}.pem", subject.name));
+        if record_path.exists() {
+            return Err(EnrolmentError::NameInUse(record_path));
+        }
+        if subject.role == Role::Node {
+            self.check_uplink(&subject.site_name, subject.uplink)?;
+        }
+        if public_key.is_none() {
+            check_unused(output_directory)?;
+            write_private_key(output_directory, &new_key)?;
+        }
+        self.store_certificate(&certificate, &subject.name, output_directory)
+    }
+
+    /// Issues the certificate at `certificate_path` again, for the same key, until `expires_ms`.
+    pub fn renew_certificate(
+        &self,
+        certificate_path: &Path,
+        expires_ms: i64,
+        output_directory: &Path,
+    ) -> Result<Identity, EnrolmentError> {
+        let trust_root = self.authority.trust_root();
+        let Identity {
+            name,
+            site_name,
+            role,
+            uplink,
+            public_key,
+            ..
+        } = trust_root
+            .verify_certificate(&read_identity(certificate_path, trust_root)?.certificate)?;
+        let subject = Subject {
+            name,
+            site_name,
+            role,
+            uplink,
+        };
+        let certificate = self
+            .authority
+            .issue_certificate(&subject, &public_key, expires_ms)?;
+        self.store_certificate(&certificate, &subject.name, output_directory)
+    }
+
+    /// Creates a site authority in `output_directory`.
+    pub fn delegate_site(
+        &self,
+        site_name: &str,
+        uplink: Uplink,
+        expires_ms: i64,
+        output_directory: &Path,
+    ) -> Result<Identity, EnrolmentError> {
+        let delegate =
+            self.authority
+                .delegate_site(site_name, uplink, generate_private_key(), expires_ms)?;
+        self.check_uplink(site_name, uplink)?;
+        check_unused(output_directory)?;
+        // The site authority must know which names are taken.
+        for identity in self.list_site(&self.issued_directory.join(site_name))? {
+            let site_directory = output_directory.join(ISSUED_DIRECTORY).join(site_name);
+            write_certificate(
+                &site_directory,
+                &format!("{}.pem", identity.name),
+                &identity.certificate,
+            )?;
+        }
+        write_private_key(output_directory, delegate.private_key())?;
+        let record_name = format!(
+            "site-ca-{:.8}",
+            delegate.private_key().public_key().to_string()
+        );
+        self.store_certificate(delegate.certificate(), &record_name, output_directory)
+    }
+
+    /// Returns the uplink with which `site_name` is enrolled, if it is.
+    pub fn find_uplink(&self, site_name: &str) -> Result<Option<Uplink>, EnrolmentError> {
+        for path in list_directory(&self.issued_directory.join(site_name))? {
+            let identity = read_identity(&path, self.authority.trust_root())?;
+            if identity.role == Role::Node {
+                return Ok(Some(identity.uplink));
+            }
+        }
+        Ok(self.authority.scope().map(|scope| scope.uplink))
+    }
+
+    /// Returns the latest certificate of each name, sorted by site and name.
+    pub fn list_identities(&self) -> Result<Vec<Identity>, EnrolmentError> {
+        let mut identities = Vec::new();
+        for site_directory in list_directory(&self.issued_directory)? {
+            identities.extend(self.list_site(&site_directory)?);
+        }
+        Ok(identities)
+    }
+
+    fn list_site(&self, site_directory: &Path) -> Result<Vec<Identity>, EnrolmentError> {
+        list_directory(site_directory)?
+            .iter()
+            .map(|path| Ok(read_identity(path, self.authority.trust_root())?))
+            .collect()
+    }
+
+    fn check_uplink(&self, site_name: &str, uplink: Uplink) -> Result<(), EnrolmentError> {
+        match self.find_uplink(site_name)? {
+            Some(enrolled) if enrolled != uplink => {
+                Err(EnrolmentError::UplinkMismatch(site_name.to_owned()))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn store_certificate(
+        &self,
+        certificate: &Certificate,
+        record_name: &str,
+        output_directory: &Path,
+    ) -> Result<Identity, EnrolmentError> {
+        let trust_root = self.authority.trust_root();
+        let (identity, _) = trust_root.inspect_certificate(certificate)?;
+        let names_other_key = |path: &Path| {
+            path.exists()
+                && !read_identity(path, trust_root)
+                    .is_ok_and(|stored| stored.public_key == identity.public_key)
+        };
+        let (site_directory, file_name) = (
+            self.issued_directory.join(&identity.site_name),
+            format!("{record_name}.pem"),
+        );
+        if names_other_key(&site_directory.join(&file_name)) {
+            return Err(EnrolmentError::NameInUse(site_directory.join(file_name)));
+        }
+        if names_other_key(&output_directory.join(CERTIFICATE_FILE)) {
+            return Err(EnrolmentError::DirectoryInUse(output_directory.to_owned()));
+        }
+        // The record comes first, so that every certificate in use can be revoked.
+        write_certificate(&site_directory, &file_name, certificate)?;
+        write_public_files(output_directory, certificate, trust_root)?;
+        Ok(identity)
+    }
+}
+
+fn check_unused(directory: &Path) -> Result<(), EnrolmentError> {
+    if [KEY_FILE, CERTIFICATE_FILE]
+        .iter()
+        .any(|file_name| directory.join(file_name).exists())
+    {
+        return Err(EnrolmentError::DirectoryInUse(directory.to_owned()));
+    }
+    Ok(())
+}
+
+/// Returns the sorted paths in `directory`, without hidden ones. A missing directory is empty.
+fn list_directory(directory: &Path) -> Result<Vec<PathBuf>, EnrolmentError> {
+    let entries = match directory
+        .read_dir()
+        .and_then(Iterator::collect::<io::Result<Vec<_>>>)
+    {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => {
+            return Err(EnrolmentError::Directory(directory.to_owned(), error));
+        }
+        result => result.unwrap_or_default(),
+    };
+    let mut paths: Vec<_> = entries
+        .iter()
+        .filter(|entry| !entry.file_name().as_encoded_bytes().starts_with(b"."))
+        .map(|entry| entry.path())
+        .collect();
+    paths.sort();
+    Ok(paths)
+}
