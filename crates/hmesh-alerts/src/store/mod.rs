@@ -110,7 +110,6 @@ struct Shared {
     path: PathBuf,
     options: StoreOptions,
     store_id: String,
-    initial_coverage: Coverage,
     writer: Mutex<Connection>,
     idle_readers: Mutex<Vec<Connection>>,
     queue: Mutex<Queue>,
@@ -165,9 +164,15 @@ impl AlertStore {
         &self.0.store_id
     }
 
-    /// Returns the verdict positions that were stored when the store was opened.
+    /// Reads the positions of the stored verdicts. It blocks, so call it at the start only.
     pub fn get_coverage(&self) -> Coverage {
-        self.0.initial_coverage.clone()
+        let writer = self.0.writer.lock();
+        verdicts::delete_inactive_coverage(&writer)
+            .and_then(|_| verdicts::load_coverage(&writer))
+            .inspect_err(
+                |error| tracing::warn!(%error, "no coverage; every verdict is checked again"),
+            )
+            .unwrap_or_default()
     }
 
     /// Queues a checked verdict. Does no I/O.
@@ -319,7 +324,6 @@ impl Shared {
             path: path.to_owned(),
             options,
             store_id: database::initialize_schema(&mut writer)?,
-            initial_coverage: verdicts::load_coverage(&writer)?,
             alert_count: verdicts::get_last_sequence(&writer)?.into(),
             quarantined_count: verdicts::count_quarantined(&writer)?.into(),
             commit_failure_count: 0.into(),

@@ -6,8 +6,9 @@ CREATE TABLE metadata (
 
 -- The verdict log positions whose final outcome is stored.
 CREATE TABLE coverage (
-    log    BLOB PRIMARY KEY,
-    ranges BLOB NOT NULL
+    log        BLOB PRIMARY KEY,
+    ranges     BLOB NOT NULL,
+    updated_at INTEGER NOT NULL -- Unix seconds
 ) STRICT, WITHOUT ROWID;
 
 CREATE TABLE alerts (

@@ -72,7 +72,7 @@ pub fn store_verdicts(transaction: &Connection, verdicts: &[PendingVerdict]) -> 
             coverage.insert_position(position);
         }
         transaction
-            .prepare_cached("REPLACE INTO coverage VALUES (?, ?)")?
+            .prepare_cached("REPLACE INTO coverage VALUES (?, ?, unixepoch())")?
             .execute(params![Postcard(log), Postcard(coverage)])?;
     }
     transaction
@@ -197,6 +197,15 @@ pub fn load_coverage(connection: &Connection) -> Result<Coverage> {
         }
     }
     Ok(coverage)
+}
+
+/// Forgets the logs that have long been inactive; every restart of a node begins a new one. If the
+/// mesh still holds such a log, its verdicts are reported again and deduplicated.
+pub fn delete_inactive_coverage(connection: &Connection) -> Result<usize> {
+    connection.execute(
+        "DELETE FROM coverage WHERE updated_at < unixepoch('now', '-90 days')",
+        [],
+    )
 }
 
 /// Returns the highest sequence ever assigned.

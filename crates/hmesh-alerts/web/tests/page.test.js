@@ -158,7 +158,14 @@ test("an alert arrives live, explains itself, exports its proof and is closed", 
     page.waitForEvent("download"),
     clickButton("Export proof"),
   ]);
-  const report = await runHmesh("verify", await download.path(), ...cluster.getVerifyOptions());
+  const report = await runHmesh(
+    "verify",
+    await download.path(),
+    "--credentials-directory",
+    join(cluster.directory, "keys/console"),
+    "--rules",
+    join(import.meta.dirname, "rules"),
+  );
   assert.match(report, /ip_risk +source.ip="203.0.113.9"/);
 
   await clickButton("Close");
