@@ -1,8 +1,12 @@
 //! One module per subcommand.
 
 mod alerts;
+mod bench;
 mod ca;
+mod cluster;
+mod demo;
 mod keygen;
+mod load;
 mod parse;
 mod server;
 mod status;
@@ -19,6 +23,14 @@ pub enum Command {
     Alerts(alerts::Arguments),
     /// Print the state of a node or console, and of the sites that it knows
     Status(status::Arguments),
+    /// Start a small local fleet and show it detecting attacks
+    Demo(demo::Arguments),
+    /// Run a fleet of local processes with emulated links, and inject faults
+    Cluster(cluster::Arguments),
+    /// Send the reference load to a cluster, and check every alert
+    Load(load::Arguments),
+    /// Start a cluster, run a load scenario on it, and report latency and cost
+    Bench(bench::Arguments),
     /// Print each event of a log file as one line of JSON with ECS fields
     Parse(parse::Arguments),
 }
@@ -31,6 +43,10 @@ impl Command {
             Self::Keygen(arguments) => keygen::run(arguments),
             Self::Alerts(arguments) => alerts::run(arguments),
             Self::Status(arguments) => status::run(arguments),
+            Self::Demo(arguments) => arguments.run(),
+            Self::Cluster(arguments) => arguments.run(),
+            Self::Load(arguments) => arguments.run(),
+            Self::Bench(arguments) => arguments.run(),
             Self::Parse(arguments) => parse::run(arguments),
         }
     }

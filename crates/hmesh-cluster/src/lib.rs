@@ -1,1 +1,26 @@
-//! The `cluster` layer of hmesh.
+//! Clusters of real `hmesh` processes for demonstrations, tests and benchmarks. Linux only.
+
+mod bundle;
+mod client;
+mod cluster;
+mod demo;
+mod files;
+mod layout;
+pub mod load;
+mod parallel;
+mod ports;
+mod process;
+mod scoped;
+mod setup;
+mod time;
+mod topology;
+
+pub use bundle::{Bundle, Placement, write_rules};
+pub use client::{Alert, AlertPage, Client, NodeStatus, sum_metric};
+pub use cluster::{Cluster, MemberStatus};
+pub use demo::run_demo;
+pub use layout::{CONSOLE_NAME, Layout, Member};
+pub use process::{Process, Usage};
+pub use scoped::ScopedCluster;
+pub use time::{get_unix_ms, sleep_until, wait_until};
+pub use topology::{Site, Topology};

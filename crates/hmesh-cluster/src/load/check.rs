@@ -1,0 +1,260 @@
+//! Comparison of a load's alerts with the oracle.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, ensure};
+use hmesh_oracle::{Delivery, Episode, History, Oracle, RequiredEpisode};
+
+use super::events::FIRST_SCANNER_ENTITY;
+use super::latency::{LatencySamples, Outages};
+use super::plan::Plan;
+use super::record::{Record, SenderRecord, update_checksum};
+use super::report::{Correctness, Distribution, Ingest, Report};
+use super::resources::summarize_resources;
+use super::rules::{CORRELATIONS, Correlation, find_listing};
+use crate::Alert;
+
+/// Checks the `records` of all machines of one load.
+pub fn check_records(records: Vec<Record>) -> anyhow::Result<Report> {
+    let record = Record::merge(records)?;
+    let plan = Plan::new(
+        record.options.clone(),
+        record.layout.clone(),
+        record.start_ms,
+    )?;
+    let outages = Outages::new(&plan, &record);
+    let (oracle, ingest) = replay_senders(&plan, &record, &outages)?;
+
+    let mut correctness = Correctness {
+        alert_count: record.alerts.len(),
+        ..Correctness::default()
+    };
+    let mut alerts = BTreeMap::new();
+    let mut alert_ids = BTreeSet::new();
+    for observed in &record.alerts {
+        let alert = &observed.alert;
+        let name = format!(
+            "{} {} at {} by {}",
+            alert.rule,
+            alert.format_entity(),
+            alert.event_time,
+            alert.detected_by
+        );
+        match check_alert(&plan, &oracle, &outages, alert) {
+            Err(error) => correctness
+                .false_alerts
+                .push(format!("{name}, score {}: {error}", alert.score)),
+            Ok(episode) if alerts.contains_key(&episode) || !alert_ids.insert(&alert.id) => {
+                correctness.duplicate_alerts.push(name)
+            }
+            Ok(episode) => drop(alerts.insert(episode, observed)),
+        }
+    }
+
+    let required = oracle.find_required_episodes();
+    let mut latencies = LatencySamples::default();
+    for episode in &required {
+        match alerts.get(&episode.episode) {
+            Some(observed) => latencies.add_episode(&outages, episode, observed),
+            None => correctness
+                .missed_episodes
+                .push(describe_episode(&plan, episode)),
+        }
+    }
+    let entities: BTreeSet<u32> = required
+        .iter()
+        .map(|required| required.episode.entity)
+        .collect();
+    correctness.required_episode_count = required.len();
+    correctness.crossing_background_percent = entities.range(..FIRST_SCANNER_ENTITY).count() as f64
+        * 100.0
+        / f64::from(FIRST_SCANNER_ENTITY);
+
+    let get_offset_s = |time_ms: i64| (time_ms - plan.start_ms) as f64 / 1_000.0;
+    let faults = record.faults.iter().map(|fault| {
+        (
+            format!(
+                "{:?} {}",
+                fault.kind, plan.layout.members[fault.member].name
+            ),
+            &fault.period_ms,
+        )
+    });
+    let faults = faults.chain(
+        record
+            .cut_ms
+            .iter()
+            .map(|period_ms| ("Cut".to_owned(), period_ms)),
+    );
+    Ok(Report {
+        node_count: plan.layout.get_nodes().len(),
+        site_count: plan.layout.sites.len(),
+        machine_count: plan.layout.machines.len(),
+        start_ms: plan.start_ms,
+        faults: faults
+            .map(|(name, period_ms)| {
+                format!(
+                    "{name} from +{} s to +{} s",
+                    get_offset_s(period_ms.start),
+                    get_offset_s(period_ms.end)
+                )
+            })
+            .collect(),
+        ingest,
+        correctness,
+        heal: latencies.summarize_heal(&plan, &record),
+        detection_ms: latencies.into_distributions(),
+        resources: summarize_resources(&plan, &record),
+        errors: record.errors.clone(),
+        options: plan.options.clone(),
+    })
+}
+
+/// Generates every matching event again, and pairs it with its recorded acknowledgement.
+pub(super) fn replay_senders(
+    plan: &Plan,
+    record: &Record,
+    outages: &Outages,
+) -> anyhow::Result<(Oracle<u32>, Ingest)> {
+    let mut history = History::new(
+        CORRELATIONS
+            .iter()
+            .map(Correlation::build_oracle_rule)
+            .collect(),
+    );
+    let mut acknowledgement_ms = Vec::new();
+    let mut matching_event_count = 0;
+    for sender in &record.senders {
+        let node = sender.node;
+        let mut latencies_ms = sender.latencies_ms.iter();
+        let mut checksum = 0;
+        for batch in 0..sender.sent_batch_count {
+            let events = plan.generate_events(node, batch);
+            if events.is_empty() {
+                continue;
+            }
+            let due_ms = plan.get_due_ms(node, batch);
+            let acknowledged_ms = latencies_ms
+                .next()
+                .map(|&latency_ms| due_ms + i64::from(latency_ms));
+            if let Some(time_ms) = acknowledged_ms
+                && outages.find_fault_end(node, &(due_ms..time_ms)).is_none()
+            {
+                acknowledgement_ms.push((time_ms - due_ms) as f64);
+            }
+            let acknowledged_ms =
+                acknowledged_ms.filter(|&time_ms| !outages.may_be_lost(node, time_ms));
+            for event in &events {
+                let (rule, listed_index) = find_listing(event.signal);
+                history.add_delivery(
+                    rule,
+                    event.entity,
+                    Delivery {
+                        event_id: event.id,
+                        time_ms: event.time_ms,
+                        matched_rules: 1 << listed_index,
+                        value: event.value.into(),
+                        node: node as u32,
+                        acknowledged_ms,
+                    },
+                );
+            }
+            matching_event_count += events.len();
+            checksum = events.iter().fold(checksum, update_checksum);
+        }
+        ensure!(
+            checksum == sender.checksum,
+            "cannot regenerate the events of {}; use the version that ran the load",
+            plan.layout.members[node].name
+        );
+    }
+    let sum_field =
+        |get_field: fn(&SenderRecord) -> u64| record.senders.iter().map(get_field).sum::<u64>();
+    let event_count = sum_field(|sender| sender.acknowledged_event_count);
+    let end_ms = record
+        .senders
+        .iter()
+        .map(|sender| sender.last_acknowledged_ms)
+        .fold(plan.get_end_ms(), i64::max);
+    let ingest = Ingest {
+        event_count,
+        matching_event_count,
+        events_per_s: event_count as f64 * 1_000.0 / (end_ms - plan.start_ms) as f64,
+        mean_event_bytes: sum_field(|sender| sender.acknowledged_bytes) / event_count.max(1),
+        request_count: sum_field(|sender| sender.request_count),
+        refused_request_count: sum_field(|sender| sender.refused_count),
+        unanswered_request_count: sum_field(|sender| sender.unanswered_count),
+        acknowledgement_ms: Distribution::new(acknowledgement_ms),
+    };
+    Ok((history.into_oracle(), ingest))
+}
+
+/// Returns the episode of `alert`, or the reason why it is false.
+fn check_alert(
+    plan: &Plan,
+    oracle: &Oracle<u32>,
+    outages: &Outages,
+    alert: &Alert,
+) -> anyhow::Result<Episode<u32>> {
+    let rule = CORRELATIONS
+        .iter()
+        .position(|correlation| correlation.name == alert.rule)
+        .context("unknown rule")?;
+    let entity = plan
+        .codec
+        .decode_text(&alert.format_entity())
+        .context("unknown entity")?;
+    let decider = plan
+        .layout
+        .find_member(&alert.detected_by)
+        .context("unknown decider")?;
+    let (event_time_ms, detected_ms) = (
+        alert.event_time.as_millisecond(),
+        alert.detected_at.as_millisecond(),
+    );
+    let episode = Episode {
+        rule,
+        entity,
+        window: CORRELATIONS[rule]
+            .build_oracle_rule()
+            .get_window(event_time_ms),
+    };
+    let is_known_to_decider = |node: u32| {
+        let members = &plan.layout.members;
+        members[node as usize].site == members[decider].site
+            && [node as usize, decider].iter().all(|&member| {
+                outages
+                    .find_outage_end(member, &(plan.start_ms..detected_ms))
+                    .is_none()
+            })
+    };
+    oracle.check_alert(
+        &hmesh_oracle::Alert {
+            episode,
+            event_time_ms,
+            score: alert.score,
+            detected_ms,
+        },
+        is_known_to_decider,
+    )?;
+    Ok(episode)
+}
+
+fn describe_episode(plan: &Plan, required: &RequiredEpisode<u32>) -> String {
+    let bits = plan.codec.encode_index(required.episode.entity);
+    let sources = required.sources.iter().take(6).map(|(&node, time_ms)| {
+        format!(
+            "{} (+{} ms)",
+            plan.layout.members[node as usize].name,
+            time_ms - plan.start_ms
+        )
+    });
+    format!(
+        "{} {} (u{bits:08x}), completed at +{} ms by {} nodes: {}",
+        CORRELATIONS[required.episode.rule].name,
+        std::net::Ipv4Addr::from_bits(bits),
+        required.completed_ms - plan.start_ms,
+        required.sources.len(),
+        Vec::from_iter(sources).join(", ")
+    )
+}

@@ -1,0 +1,202 @@
+//! The seeded schedule of a network partition and of process faults, and its execution.
+
+use std::ops::Range;
+
+use rand::Rng;
+use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
+
+use super::RECONNECT_MS;
+use super::options::{LoadOptions, Scenario};
+use crate::time::sleep_until;
+use crate::{Cluster, Layout, get_unix_ms};
+
+const DOWNTIME_MS: Range<i64> = 3_000..30_000;
+/// The time that a returned node gets to replicate its evidence before it can fail again.
+const RECOVERY_MS: i64 = 30_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum FaultKind {
+    Kill,
+    Pause,
+    /// A kill, and a start with an empty disk.
+    Wipe,
+}
+
+/// The outage of one process.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Fault {
+    pub(super) member: usize,
+    pub(super) kind: FaultKind,
+    pub(super) period_ms: Range<i64>,
+}
+
+/// A network partition with two sides.
+#[derive(Clone, Debug)]
+pub(super) struct Cut {
+    /// For each member, whether it is on the side without the console.
+    pub(super) is_cut_off: Vec<bool>,
+    pub(super) period_ms: Range<i64>,
+}
+
+/// Whether `interval_ms` overlaps `outage_ms` or the reconnection after it.
+pub(super) fn is_disturbed(interval_ms: &Range<i64>, outage_ms: &Range<i64>) -> bool {
+    interval_ms.start < outage_ms.end + RECONNECT_MS && outage_ms.start <= interval_ms.end
+}
+
+pub(super) fn plan_cut(
+    options: &LoadOptions,
+    layout: &Layout,
+    start_ms: i64,
+    random: &mut impl Rng,
+) -> Cut {
+    let duration_ms = options.get_duration_ms();
+    let cut_ms = options.cut_s.map_or(duration_ms / 2, |cut_s| cut_s * 1_000);
+    let cut_start_ms = start_ms + (duration_ms - cut_ms) / 2;
+    let is_listed = |member: usize| {
+        options
+            .cut_machines
+            .contains(&layout.members[member].machine)
+    };
+    let is_cut_off = if options.cut_machines.is_empty() {
+        choose_third(layout, random)
+    } else {
+        let console = layout.get_console_index();
+        (0..=console)
+            .map(|member| is_listed(member) != is_listed(console))
+            .collect()
+    };
+    Cut {
+        is_cut_off,
+        period_ms: cut_start_ms..cut_start_ms + cut_ms,
+    }
+}
+
+/// Chooses a third of the nodes: mostly whole sites, then minorities of further sites.
+fn choose_third(layout: &Layout, random: &mut impl Rng) -> Vec<bool> {
+    let mut is_cut_off = vec![false; layout.members.len()];
+    let mut remaining_count = layout.get_nodes().len() / 3;
+    let minority_count = remaining_count / 10;
+    let mut sites: Vec<_> = (0..layout.sites.len())
+        .map(|site| layout.get_site_nodes(site))
+        .collect();
+    sites.shuffle(random);
+    sites.retain(|nodes| {
+        let fits = nodes.len() + minority_count <= remaining_count;
+        if fits {
+            is_cut_off[nodes.clone()].fill(true);
+            remaining_count -= nodes.len();
+        }
+        !fits
+    });
+    for nodes in sites {
+        let count = remaining_count.min(nodes.len() * 2 / 5);
+        is_cut_off[nodes][..count].fill(true);
+        remaining_count -= count;
+    }
+    is_cut_off
+}
+
+pub(super) fn plan_faults(
+    options: &LoadOptions,
+    layout: &Layout,
+    start_ms: i64,
+    cut: Option<&Cut>,
+    random: &mut impl Rng,
+) -> Vec<Fault> {
+    let duration_ms = options.get_duration_ms();
+    let mut faults: Vec<Fault> = Vec::new();
+    if options.scenario == Scenario::All {
+        let crash_ms = start_ms + duration_ms / 2;
+        faults.push(Fault {
+            member: layout.get_console_index(),
+            kind: FaultKind::Kill,
+            period_ms: crash_ms..crash_ms + DOWNTIME_MS.start,
+        });
+    }
+    if !options.includes(Scenario::Churn) {
+        return faults;
+    }
+    let mut nodes: Vec<usize> = layout.get_nodes().collect();
+    let fault_count =
+        nodes.len() as f64 * options.churn_percent / 100.0 * duration_ms as f64 / 60_000.0;
+    for _ in 0..fault_count.ceil() as usize {
+        let begin_ms = start_ms + random.random_range(0..duration_ms);
+        let period_ms =
+            begin_ms..(begin_ms + random.random_range(DOWNTIME_MS)).min(start_ms + duration_ms);
+        let padded_ms = period_ms.start - RECOVERY_MS..period_ms.end + RECOVERY_MS;
+        let is_free = |&node: &usize| {
+            !faults
+                .iter()
+                .any(|other| other.member == node && is_disturbed(&padded_ms, &other.period_ms))
+        };
+        nodes.shuffle(random);
+        let Some(member) = nodes.iter().copied().find(is_free) else {
+            continue;
+        };
+        // Evidence is only promised to survive the loss of a disk after contact with its site.
+        let may_lack_contact = layout.get_site(member).node_count < 4
+            || cut.is_some_and(|cut| {
+                cut.is_cut_off[member] && is_disturbed(&padded_ms, &cut.period_ms)
+            });
+        let kind = match random.random_range(0..5) {
+            0 => FaultKind::Pause,
+            1 if !may_lack_contact => FaultKind::Wipe,
+            _ => FaultKind::Kill,
+        };
+        faults.push(Fault {
+            member,
+            kind,
+            period_ms,
+        });
+    }
+    faults
+}
+
+impl Fault {
+    /// Causes and ends the fault on schedule, and returns it with its actual period.
+    pub(super) fn execute(&self, cluster: &Cluster) -> anyhow::Result<Self> {
+        let members = &[self.member];
+        let begin = || {
+            cluster.require_process(self.member)?;
+            match self.kind {
+                FaultKind::Kill => cluster.kill(members),
+                FaultKind::Pause => cluster.pause(members),
+                FaultKind::Wipe => cluster.kill(members).and_then(|()| cluster.wipe(members)),
+            }
+        };
+        let end = || match self.kind {
+            FaultKind::Pause => cluster.resume(members),
+            FaultKind::Kill | FaultKind::Wipe => cluster.start(members),
+        };
+        Ok(Self {
+            period_ms: execute_outage(&self.period_ms, begin, end)?,
+            ..*self
+        })
+    }
+}
+
+impl Cut {
+    /// Cuts and heals on schedule, and returns the actual period.
+    pub(super) fn execute(&self, cluster: &Cluster) -> anyhow::Result<Range<i64>> {
+        let sides: Vec<u16> = self.is_cut_off.iter().copied().map(u16::from).collect();
+        execute_outage(
+            &self.period_ms,
+            || cluster.set_partition(&sides),
+            || cluster.set_partition(&[]),
+        )
+    }
+}
+
+fn execute_outage(
+    period_ms: &Range<i64>,
+    begin: impl Fn() -> anyhow::Result<()>,
+    end: impl Fn() -> anyhow::Result<()>,
+) -> anyhow::Result<Range<i64>> {
+    sleep_until(period_ms.start);
+    let start_ms = get_unix_ms();
+    begin()?;
+    sleep_until(period_ms.end);
+    end()?;
+    Ok(start_ms..get_unix_ms())
+}

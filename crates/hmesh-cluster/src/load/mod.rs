@@ -1,0 +1,34 @@
+//! The reference load: seeded events and faults, a record of each run, and its check.
+//!
+//! A [`Plan`] is a pure function of the options, the layout and the start time. Each machine
+//! executes its share with [`run_load`], and its [`Record`] holds only what a plan cannot
+//! predict: acknowledgement times, alerts and resource usage. [`check_records`] generates the
+//! events again and compares every alert with the oracle.
+
+mod attacks;
+mod check;
+mod events;
+mod faults;
+mod latency;
+mod monitor;
+mod options;
+mod plan;
+mod record;
+mod report;
+mod resources;
+mod rules;
+mod run;
+mod sender;
+#[cfg(test)]
+mod tests;
+
+pub use check::check_records;
+pub use options::LoadOptions;
+pub use plan::Plan;
+pub use record::Record;
+pub use report::Report;
+pub use rules::build_rule_sources;
+pub use run::run_load;
+
+/// A node counts as connected from this long after its start, resume or heal.
+pub const RECONNECT_MS: i64 = 10_000;

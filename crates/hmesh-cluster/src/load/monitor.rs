@@ -1,0 +1,182 @@
+//! Observation of a cluster under load: resource usage, alerts and membership.
+
+use std::collections::HashMap;
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use anyhow::ensure;
+
+use super::faults::is_disturbed;
+use super::plan::Plan;
+use super::record::{ObservedAlert, Sample};
+use crate::parallel::map_parallel;
+use crate::time::sleep_until;
+use crate::{Cluster, Process, get_unix_ms, sum_metric};
+
+const POLL_TIMEOUT: Duration = Duration::from_secs(2);
+const MEMBERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(250);
+const MEMBERSHIP_TIMEOUT_MS: i64 = 120_000;
+const CONSOLE_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// After the load, the console is followed until it has listed nothing new for this long.
+const SILENCE_MS: i64 = 10_000;
+/// The deadline for late alerts after the last fault has ended.
+const COMPLETENESS_MS: i64 = 30_000;
+
+/// The counters of one process at one time.
+struct Reading {
+    process: Process,
+    time_ms: i64,
+    resident_kib: u64,
+    counters: [u64; 5],
+}
+
+fn read_counters(cluster: &Cluster, member: usize) -> Option<Reading> {
+    let process = cluster
+        .get_process(member)
+        .filter(|process| !process.is_paused())?;
+    let text = cluster
+        .get_client(member)
+        .with_timeout(POLL_TIMEOUT)
+        .get_text("/metrics")
+        .ok()?;
+    let usage = process.get_usage()?;
+    let get_total =
+        |name, label| sum_metric(&text, &format!("hmesh_network_{name}_total"), label) as u64;
+    let wan = r#"scope="wan""#;
+    // In the order of `Counter`.
+    let counters = [
+        usage.cpu_ms,
+        get_total("sent_packets", ""),
+        get_total("sent_bytes", ""),
+        get_total("sent_bytes", wan),
+        get_total("received_bytes", wan),
+    ];
+    Some(Reading {
+        process,
+        time_ms: get_unix_ms(),
+        resident_kib: usage.resident_kib,
+        counters,
+    })
+}
+
+/// Samples every local process until the end of the load. Intervals with a restart are left out.
+pub(super) fn sample_resources(cluster: &Cluster, plan: &Plan) -> Vec<Sample> {
+    let members = cluster.get_local_members();
+    let interval_s = (plan.options.duration_s / 10).clamp(1, 10);
+    let take_readings = |offset_s: i64| {
+        sleep_until(plan.start_ms + offset_s * 1_000);
+        map_parallel(&members, |member| read_counters(cluster, member))
+    };
+    let mut samples = Vec::new();
+    let mut previous = take_readings(0);
+    for offset_s in (0..=plan.options.duration_s - interval_s).step_by(interval_s as usize) {
+        let current = take_readings(offset_s + interval_s);
+        for (&member, pair) in members.iter().zip(previous.iter().zip(&current)) {
+            if let (Some(before), Some(after)) = pair
+                && before.process == after.process
+            {
+                samples.push(Sample {
+                    member,
+                    offset_s: offset_s as u32,
+                    elapsed_ms: (after.time_ms - before.time_ms).max(1) as u32,
+                    resident_kib: after.resident_kib,
+                    increases: std::array::from_fn(|index| {
+                        after.counters[index].saturating_sub(before.counters[index])
+                    }),
+                });
+            }
+        }
+        previous = current;
+    }
+    samples
+}
+
+/// Waits until each local node has seen its whole site, apart from nodes with a planned fault,
+/// and returns that time.
+pub(super) fn wait_for_membership(cluster: &Cluster, plan: &Plan) -> anyhow::Result<i64> {
+    let layout = &plan.layout;
+    let deadline_ms = get_unix_ms() + MEMBERSHIP_TIMEOUT_MS;
+    let (mut pending, _) = cluster.split_console(cluster.get_local_members());
+    loop {
+        let now_ms = get_unix_ms();
+        let active_faults = plan
+            .faults
+            .iter()
+            .filter(|fault| is_disturbed(&(now_ms..now_ms), &fault.period_ms));
+        let absent: Vec<usize> = active_faults.map(|fault| fault.member).collect();
+        let is_whole = |node| {
+            let site_nodes = layout.get_site_nodes(layout.get_site_index(node));
+            let expected_count = site_nodes.filter(|peer| !absent.contains(peer)).count();
+            let status = cluster
+                .get_client(node)
+                .with_timeout(POLL_TIMEOUT)
+                .get_status();
+            status.is_ok_and(|status| status.members_alive >= expected_count)
+        };
+        pending.retain(|node| !absent.contains(node));
+        pending = map_parallel(&pending, |node| (!is_whole(node)).then_some(node))
+            .into_iter()
+            .flatten()
+            .collect();
+        let Some(&node) = pending.first() else {
+            return Ok(get_unix_ms());
+        };
+        ensure!(
+            now_ms < deadline_ms,
+            "{} lacks members {MEMBERSHIP_TIMEOUT_MS} ms after the heal",
+            layout.members[node].name
+        );
+        std::thread::sleep(MEMBERSHIP_POLL_INTERVAL);
+    }
+}
+
+/// Follows the console's alerts until it falls silent after `drained_ms`, the time at which the
+/// senders finished. Returns its final list, without the alerts of earlier loads.
+pub(super) fn follow_alerts(
+    cluster: &Cluster,
+    plan: &Plan,
+    drained_ms: &OnceLock<i64>,
+) -> anyhow::Result<Vec<ObservedAlert>> {
+    let client = cluster.get_client(plan.layout.get_console_index());
+    let periods = plan
+        .faults
+        .iter()
+        .map(|fault| &fault.period_ms)
+        .chain(plan.cut.iter().map(|cut| &cut.period_ms));
+    let mut end_ms = periods
+        .map(|period_ms| period_ms.end + COMPLETENESS_MS)
+        .max()
+        .unwrap_or(0);
+    let mut read_times_ms = HashMap::new();
+    let mut after = 0;
+    while drained_ms
+        .get()
+        .is_none_or(|drained_ms| get_unix_ms() < end_ms.max(drained_ms + SILENCE_MS))
+    {
+        let Ok(page) = client.get_alert_page(after, 1) else {
+            std::thread::sleep(CONSOLE_RETRY_INTERVAL);
+            continue;
+        };
+        let now_ms = get_unix_ms();
+        for alert in page.alerts {
+            after = alert.sequence;
+            end_ms = end_ms.max(now_ms + SILENCE_MS);
+            read_times_ms.insert((alert.sequence, alert.id), now_ms);
+        }
+    }
+    let mut alerts = Vec::new();
+    for alert in client.list_alerts()? {
+        let read_ms = read_times_ms
+            .remove(&(alert.sequence, alert.id.clone()))
+            .unwrap_or_else(get_unix_ms);
+        if alert.event_time.as_millisecond() >= plan.start_ms {
+            alerts.push(ObservedAlert { alert, read_ms });
+        }
+    }
+    ensure!(
+        read_times_ms.is_empty(),
+        "the console no longer lists {} alerts that it served",
+        read_times_ms.len()
+    );
+    Ok(alerts)
+}

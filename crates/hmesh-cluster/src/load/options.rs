@@ -1,0 +1,100 @@
+//! The command-line options of a load.
+
+use anyhow::ensure;
+use serde::{Deserialize, Serialize};
+
+/// What happens on top of the background load and the planted attacks.
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(super) enum Scenario {
+    /// No faults
+    Steady,
+    /// One entity causes events on every node
+    Scanner,
+    /// A third of the nodes is cut off, healed, and sent its matching events again
+    Heal,
+    /// Random nodes are killed, paused or wiped, and return
+    Churn,
+    /// Scanner, heal and churn at once, and a crash of the console
+    All,
+}
+
+/// The parameters of a load. All machines of a cluster must use the same values.
+#[derive(Clone, Debug, PartialEq, clap::Parser, Serialize, Deserialize)]
+pub struct LoadOptions {
+    /// What happens on top of the background load and the planted attacks
+    pub(super) scenario: Scenario,
+    /// The length of the load
+    #[arg(long, default_value_t = 180, value_parser = clap::value_parser!(i64).range(1..=7_200))]
+    pub(super) duration_s: i64,
+    /// Events per second and node, on average
+    #[arg(long, default_value_t = 333.0)]
+    pub(super) rate: f64,
+    /// The share of events that match a rule
+    #[arg(long, default_value_t = 1.0)]
+    pub(super) match_percent: f64,
+    /// The interval between requests to one node
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(i64).range(10..=1_000))]
+    pub(super) batch_ms: i64,
+    /// Planted attacks per second in the whole fleet. There are as many decoys
+    #[arg(long, default_value_t = 4.0)]
+    pub(super) attack_rate: f64,
+    /// The number of scanners
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=1_000))]
+    pub(super) scanner_count: u32,
+    /// Events per second, node and scanner. Scanners start after a fifth of the duration
+    #[arg(long, default_value_t = 1.0)]
+    pub(super) scanner_rate: f64,
+    /// The share of nodes that fail per minute
+    #[arg(long, default_value_t = 5.0)]
+    pub(super) churn_percent: f64,
+    /// The length of the cut, which is centred in the load [default: half the duration]
+    #[arg(long)]
+    pub(super) cut_s: Option<i64>,
+    /// Cut off these machines (indexes, comma-separated) instead of a seeded third of the nodes
+    #[arg(long, value_delimiter = ',')]
+    pub(super) cut_machines: Vec<usize>,
+    /// The seed of events and faults [default: the start time]
+    #[arg(long)]
+    pub(super) seed: Option<u64>,
+}
+
+impl LoadOptions {
+    /// Checks the ranges of the values.
+    pub fn validate(&self) -> anyhow::Result<()> {
+        for (flag, value, limit) in [
+            ("rate", self.rate, 40_000_000.0 / self.batch_ms as f64),
+            ("match-percent", self.match_percent, 100.0),
+            (
+                "attack-rate",
+                self.attack_rate,
+                300_000.0 / self.duration_s as f64,
+            ),
+            (
+                "scanner-rate",
+                self.scanner_rate,
+                10_000.0 / f64::from(self.scanner_count),
+            ),
+            ("churn-percent", self.churn_percent, 100.0),
+            (
+                "cut-s",
+                self.cut_s.unwrap_or(0) as f64,
+                self.duration_s as f64,
+            ),
+        ] {
+            ensure!(
+                (0.0..=limit).contains(&value),
+                "--{flag} is {value}, but must be from 0 to {limit:.0}"
+            );
+        }
+        Ok(())
+    }
+
+    pub(super) fn includes(&self, scenario: Scenario) -> bool {
+        self.scenario == scenario || self.scenario == Scenario::All
+    }
+
+    pub(super) fn get_duration_ms(&self) -> i64 {
+        self.duration_s * 1_000
+    }
+}

@@ -1,0 +1,228 @@
+//! Everything that a load does, as a pure function of its options, layout and start time.
+
+use std::collections::HashMap;
+
+use rand::{Rng, SeedableRng};
+use rand_distr::{Distribution, LogNormal, Poisson, Zipf};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::attacks::plan_attacks;
+use super::events::{EntityCodec, Event, FIRST_SCANNER_ENTITY, Signal};
+use super::faults::{Cut, Fault, plan_cut, plan_faults};
+use super::options::{LoadOptions, Scenario};
+use crate::Layout;
+
+/// The standard deviation of the logarithm of a node's rate: the busiest of 250 nodes gets about
+/// 4.5 times the mean.
+const RATE_SIGMA: f64 = 0.6;
+/// The share of batches that repeat the matching events of an earlier batch.
+const DUPLICATE_PROBABILITY: f64 = 0.01;
+const MAX_DUPLICATE_AGE_BATCHES: usize = 300;
+/// After a heal, the matching events of the whole cut are sent again within this time.
+const REPLAY_MS: i64 = 10_000;
+
+/// Independent streams of random numbers.
+#[derive(Clone, Copy)]
+pub(super) enum Stream {
+    Schedule,
+    Background,
+    Additions,
+    Filler,
+}
+
+/// The events and faults of one load. Each node gets one batch of events per interval.
+pub struct Plan {
+    pub(super) options: LoadOptions,
+    pub(super) layout: Layout,
+    pub(super) start_ms: i64,
+    pub(super) codec: EntityCodec,
+    pub(super) cut: Option<Cut>,
+    pub(super) faults: Vec<Fault>,
+    /// The mean number of background events in a batch of each node.
+    batch_sizes: Vec<f64>,
+    entity_ranks: Zipf<f64>,
+    /// By node and batch.
+    planted_events: HashMap<(usize, usize), Vec<Event>>,
+}
+
+impl Plan {
+    /// Plans a load that starts at Unix time `start_ms`.
+    pub fn new(mut options: LoadOptions, layout: Layout, start_ms: i64) -> anyhow::Result<Self> {
+        options.validate()?;
+        let seed = *options.seed.get_or_insert(start_ms.cast_unsigned());
+        let random = &mut build_random(seed, Stream::Schedule, 0, 0);
+        let mut batch_sizes = Vec::new();
+        for site in &layout.sites {
+            let shares: Vec<f64> = LogNormal::new(0.0, RATE_SIGMA)?
+                .sample_iter(&mut *random)
+                .take(site.node_count)
+                .collect();
+            let site_batch_size =
+                options.rate * options.batch_ms as f64 / 1_000.0 * site.node_count as f64;
+            let scale = site_batch_size / shares.iter().sum::<f64>();
+            batch_sizes.extend(shares.iter().map(|share| share * scale));
+        }
+        let attack_count = (options.attack_rate * options.duration_s as f64) as u32;
+        let copies = plan_attacks(
+            &layout,
+            start_ms..start_ms + options.get_duration_ms(),
+            attack_count,
+            random,
+        );
+        let cut = options
+            .includes(Scenario::Heal)
+            .then(|| plan_cut(&options, &layout, start_ms, random));
+        let mut plan = Self {
+            faults: plan_faults(&options, &layout, start_ms, cut.as_ref(), random),
+            codec: EntityCodec::new(start_ms),
+            entity_ranks: Zipf::new(FIRST_SCANNER_ENTITY.into(), 1.0)?,
+            planted_events: HashMap::new(),
+            options,
+            layout,
+            start_ms,
+            cut,
+            batch_sizes,
+        };
+        for copy in copies {
+            let batch = plan.count_due_batches(copy.node, copy.send_ms);
+            plan.planted_events
+                .entry((copy.node, batch))
+                .or_default()
+                .push(copy.event);
+        }
+        Ok(plan)
+    }
+
+    pub(super) fn get_random(
+        &self,
+        stream: Stream,
+        node: usize,
+        batch: usize,
+    ) -> Xoshiro256PlusPlus {
+        build_random(self.options.seed.unwrap_or_default(), stream, node, batch)
+    }
+
+    pub(super) fn get_end_ms(&self) -> i64 {
+        self.start_ms + self.options.get_duration_ms()
+    }
+
+    pub(super) fn get_scanner_start_ms(&self) -> Option<i64> {
+        self.options
+            .includes(Scenario::Scanner)
+            .then(|| self.start_ms + self.options.get_duration_ms() / 5)
+    }
+
+    pub(super) fn get_batch_count(&self) -> usize {
+        (self.options.get_duration_ms() / self.options.batch_ms) as usize
+    }
+
+    /// Returns when `batch` is to be sent to `node`. Nodes have different phases.
+    pub(super) fn get_due_ms(&self, node: usize, batch: usize) -> i64 {
+        let batch_ms = self.options.batch_ms;
+        self.start_ms + (node as i64 * 37) % batch_ms + (batch as i64 + 1) * batch_ms
+    }
+
+    /// Returns the number of batches of `node` that are due at or before `time_ms`.
+    pub(super) fn count_due_batches(&self, node: usize, time_ms: i64) -> usize {
+        let count = (time_ms - self.get_due_ms(node, 0)).div_euclid(self.options.batch_ms) + 1;
+        (count.max(0) as usize).min(self.get_batch_count())
+    }
+
+    /// Returns the number of events that match no rule in the first `batch_count` batches.
+    pub(super) fn count_filler_events(&self, node: usize, batch_count: usize) -> usize {
+        (self.batch_sizes[node] * (1.0 - self.options.match_percent / 100.0) * batch_count as f64)
+            as usize
+    }
+
+    /// Returns the matching events that `batch` of `node` carries, copies included.
+    pub(super) fn generate_events(&self, node: usize, batch: usize) -> Vec<Event> {
+        let mut events = Vec::new();
+        self.append_original_events(node, batch, &mut events);
+        let random = &mut self.get_random(Stream::Additions, node, batch);
+        if batch > 0 && random.random_bool(DUPLICATE_PROBABILITY) {
+            // A shipper retries at the same node, or fails over from another node of the site.
+            let site_nodes = self.layout.get_site_nodes(self.layout.get_site_index(node));
+            let origin = if random.random() {
+                node
+            } else {
+                random.random_range(site_nodes)
+            };
+            let earlier_batch =
+                random.random_range(batch.saturating_sub(MAX_DUPLICATE_AGE_BATCHES)..batch);
+            self.append_original_events(origin, earlier_batch, &mut events);
+        }
+        if let Some(cut) = self.cut.as_ref().filter(|cut| cut.is_cut_off[node]) {
+            let heal_batch = self.count_due_batches(node, cut.period_ms.end);
+            let replay_batch_count = (REPLAY_MS / self.options.batch_ms) as usize;
+            if let Some(offset) = batch
+                .checked_sub(heal_batch)
+                .filter(|&offset| offset < replay_batch_count)
+            {
+                let first_batch = self.count_due_batches(node, cut.period_ms.start) + offset;
+                for cut_batch in (first_batch..heal_batch).step_by(replay_batch_count) {
+                    self.append_original_events(node, cut_batch, &mut events);
+                }
+            }
+        }
+        events
+    }
+
+    fn append_original_events(&self, node: usize, batch: usize, events: &mut Vec<Event>) {
+        let options = &self.options;
+        let due_ms = self.get_due_ms(node, batch);
+        let random = &mut self.get_random(Stream::Background, node, batch);
+        let mut append_event = |signal, entity, random: &mut Xoshiro256PlusPlus| {
+            let value = [22, 443, 445][random.random_range(0..3)];
+            events.push(Event {
+                id: random.random(),
+                time_ms: due_ms - random.random_range(0..options.batch_ms),
+                host: node,
+                signal,
+                entity,
+                value,
+            });
+        };
+        for _ in 0..draw_count(
+            self.batch_sizes[node] * options.match_percent / 100.0,
+            random,
+        ) {
+            let signal = match random.random_range(0..100) {
+                0..45 => Signal::FirewallDenial,
+                45..75 => Signal::WebError,
+                75..95 => Signal::FileDenial,
+                _ => Signal::UnansweredFlow,
+            };
+            append_event(signal, self.entity_ranks.sample(random) as u32 - 1, random);
+        }
+        if self
+            .get_scanner_start_ms()
+            .is_some_and(|start_ms| due_ms >= start_ms)
+        {
+            let rate = options.scanner_rate * f64::from(options.scanner_count);
+            for _ in 0..draw_count(rate * options.batch_ms as f64 / 1_000.0, random) {
+                append_event(
+                    Signal::PortTouch,
+                    FIRST_SCANNER_ENTITY + random.random_range(0..options.scanner_count),
+                    random,
+                );
+            }
+        }
+        events.extend(
+            self.planted_events
+                .get(&(node, batch))
+                .into_iter()
+                .flatten(),
+        );
+    }
+}
+
+fn build_random(seed: u64, stream: Stream, node: usize, batch: usize) -> Xoshiro256PlusPlus {
+    let coordinates = (stream as u64) << 56 | (node as u64) << 32 | batch as u64;
+    Xoshiro256PlusPlus::seed_from_u64(xxh3_64_with_seed(&coordinates.to_le_bytes(), seed))
+}
+
+/// Draws from the Poisson distribution. A `mean` of 0 gives 0.
+fn draw_count(mean: f64, random: &mut impl Rng) -> usize {
+    Poisson::new(mean).map_or(0, |distribution| distribution.sample(random) as usize)
+}

@@ -1,0 +1,116 @@
+//! Execution of one machine's share of a load.
+
+use std::sync::{Arc, OnceLock};
+
+use anyhow::ensure;
+
+use super::monitor::{follow_alerts, sample_resources, wait_for_membership};
+use super::plan::Plan;
+use super::record::{Record, SenderRecord};
+use super::rules::build_rule_sources;
+use super::sender::Sender;
+use crate::parallel::join_thread;
+use crate::{Cluster, Process, get_unix_ms};
+
+/// Events per second that one thread sends with ample headroom.
+const EVENTS_PER_THREAD: f64 = 400_000.0;
+/// Nodes whose requests one thread handles with ample headroom.
+const NODES_PER_THREAD: f64 = 400.0;
+
+/// Sends the events of the local nodes, causes their faults, and records what happens.
+pub fn run_load(cluster: &Cluster, plan: Plan) -> anyhow::Result<Record> {
+    let lateness_ms = get_unix_ms() - plan.start_ms;
+    ensure!(
+        lateness_ms <= 0,
+        "the start time passed {lateness_ms} ms ago"
+    );
+    let rules = cluster
+        .get_rules_directory()
+        .map(|path| hmesh_rules::read_rule_directory(&path))
+        .transpose()?;
+    ensure!(
+        build_rule_sources().iter().all(|source| rules
+            .iter()
+            .flatten()
+            .any(|other| other.text == source.text)),
+        "the cluster must run the rules that `hmesh load rules` writes"
+    );
+    let mut record = Record::new(&plan, cluster.share.machine);
+    let sender = Arc::new(Sender::new(plan, cluster.get_token())?);
+    let plan = &sender.plan;
+    let (nodes, console) = cluster.split_console(cluster.get_local_members());
+    let thread_count =
+        nodes.len() as f64 * (plan.options.rate / EVENTS_PER_THREAD + 1.0 / NODES_PER_THREAD);
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(thread_count as usize + 1)
+        .enable_all()
+        .build()?;
+    let get_own_cpu_ms = || {
+        Process::get_current()
+            .get_usage()
+            .map_or(0, |usage| usage.cpu_ms)
+    };
+    let initial_cpu_ms = get_own_cpu_ms();
+    let drained_ms = OnceLock::new();
+
+    let mut results = Vec::new();
+    std::thread::scope(|scope| {
+        let samples = scope.spawn(|| sample_resources(cluster, plan));
+        let alerts = console.map(|_| scope.spawn(|| follow_alerts(cluster, plan, &drained_ms)));
+        let cut = plan
+            .cut
+            .as_ref()
+            .map(|cut| scope.spawn(|| (cut.execute(cluster), wait_for_membership(cluster, plan))));
+        let local_faults = plan
+            .faults
+            .iter()
+            .filter(|fault| cluster.is_local(fault.member));
+        let faults: Vec<_> = local_faults
+            .map(|fault| scope.spawn(|| fault.execute(cluster)))
+            .collect();
+
+        for (sender_record, result) in runtime.block_on(run_senders(&sender, &nodes)) {
+            record.senders.push(sender_record);
+            results.push(result);
+        }
+        drained_ms.get_or_init(get_unix_ms);
+        record.generator_cpu_ms = get_own_cpu_ms() - initial_cpu_ms;
+        record.samples = join_thread(samples);
+        for fault in faults {
+            results.push(join_thread(fault).map(|fault| record.faults.push(fault)));
+        }
+        if let Some((period_ms, whole_ms)) = cut.map(join_thread) {
+            results.push(period_ms.map(|period_ms| record.cut_ms = Some(period_ms)));
+            results.push(whole_ms.map(|whole_ms| record.membership_whole_ms = Some(whole_ms)));
+        }
+        if let Some(alerts) = alerts.map(join_thread) {
+            results.push(alerts.map(|alerts| record.alerts = alerts));
+        }
+    });
+    let crashes = cluster
+        .get_local_members()
+        .into_iter()
+        .filter_map(|member| cluster.require_process(member).err());
+    let errors = crashes.chain(results.into_iter().filter_map(Result::err));
+    record.errors = errors.map(|error| format!("{error:#}")).collect();
+    Ok(record)
+}
+
+async fn run_senders(
+    sender: &Arc<Sender>,
+    nodes: &[usize],
+) -> Vec<(SenderRecord, anyhow::Result<()>)> {
+    let mut tasks = tokio::task::JoinSet::new();
+    for &node in nodes {
+        let sender = Arc::clone(sender);
+        tasks.spawn(async move {
+            let mut record = SenderRecord {
+                node,
+                ..SenderRecord::default()
+            };
+            let result = sender.send_batches(&mut record).await;
+            (record, result)
+        });
+    }
+    tasks.join_all().await
+}

@@ -1,0 +1,55 @@
+//! `hmesh bench`: a local cluster, a load and its check in one command.
+
+use std::path::PathBuf;
+use std::time::Instant;
+
+use hmesh_cluster::load::{LoadOptions, Plan, RECONNECT_MS, build_rule_sources, run_load};
+use hmesh_cluster::{ScopedCluster, Topology, get_unix_ms};
+
+use super::load::ReportFormat;
+
+/// The arguments of `hmesh bench`.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A topology file, or a preset: 24, 100, 200, 1000 or 6000 nodes
+    #[arg(long, default_value = "200")]
+    topology: PathBuf,
+    /// Keep the cluster's logs and data in this directory [default: a temporary one]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    #[command(flatten)]
+    options: LoadOptions,
+    #[command(flatten)]
+    format: ReportFormat,
+}
+
+impl Arguments {
+    /// Runs the scenario, and fails if its check does.
+    pub fn run(self) -> anyhow::Result<()> {
+        self.options.validate()?;
+        let topology = Topology::resolve(&self.topology)?;
+        let start = Instant::now();
+        let cluster = ScopedCluster::create(
+            self.dir.as_deref(),
+            &topology,
+            &build_rule_sources(),
+            std::env::current_exe()?,
+        )?;
+        cluster.destroy_on_signal()?;
+        cluster.start_all()?;
+        eprintln!(
+            "{} nodes were ready in {:.1?}; running the load",
+            topology.count_nodes(),
+            start.elapsed()
+        );
+        let plan = Plan::new(
+            self.options,
+            cluster.get_layout().clone(),
+            get_unix_ms() + RECONNECT_MS,
+        )?;
+        let record = run_load(&cluster, plan)?;
+        record.write(&cluster.get_directory().join("load.record"))?;
+        drop(cluster);
+        self.format.report_records(vec![record])
+    }
+}

@@ -1,0 +1,65 @@
+//! The demonstration, and short loads whose every alert is checked against the oracle.
+
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use hmesh_cluster::Cluster;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+use crate::harness::{EXECUTABLE, expect_success, run_hmesh};
+
+#[test]
+fn the_demo_check_passes() {
+    let output = expect_success(run_hmesh(&["demo", "--check"]));
+    assert_eq!(output.matches("ALERT on console").count(), 2, "{output}");
+}
+
+#[test]
+fn an_interrupted_demo_leaves_no_process_and_no_file() {
+    let temporary = tempfile::tempdir().unwrap();
+    let mut demo = Command::new(EXECUTABLE)
+        .arg("demo")
+        .env("TMPDIR", temporary.path())
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut lines = BufReader::new(demo.stdout.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().starts_with("Console:")));
+    let directory = temporary
+        .path()
+        .read_dir()
+        .unwrap()
+        .next()
+        .unwrap()
+        .unwrap()
+        .path();
+    let cluster = Cluster::open(&directory).unwrap();
+    let statuses = cluster.get_statuses(&cluster.get_local_members());
+
+    kill_process(Pid::from_child(&demo), Signal::INT).unwrap();
+    assert_eq!(demo.wait().unwrap().code(), Some(130));
+    assert!(!directory.exists());
+    for status in statuses {
+        assert!(
+            !Path::new(&format!("/proc/{}", status.pid.unwrap())).exists(),
+            "{status:?}"
+        );
+    }
+}
+
+#[test]
+fn a_scanner_a_cut_churn_and_a_console_crash_cause_no_wrong_alert() {
+    let command = "bench all --topology 24 --duration-s 50 --cut-s 15 --rate 50 --match-percent 6 --churn-percent 15 --seed 1 --json";
+    let report: Value = expect_success(run_hmesh(&Vec::from_iter(command.split(' '))))
+        .parse()
+        .unwrap();
+    assert!(
+        report["correctness"]["required_episode_count"]
+            .as_u64()
+            .unwrap()
+            > 150
+    );
+    assert!(report["heal"]["late_alert_count"].as_u64().unwrap() > 0);
+}

@@ -1,0 +1,10 @@
+//! Tests of the `hmesh` binary, on real processes, sockets and disks.
+
+mod cluster_commands;
+mod corpus_replay;
+mod detection;
+mod durability;
+mod harness;
+mod load;
+mod network_partitions;
+mod role_failures;
