@@ -12,14 +12,13 @@ const HOUR_MS: i64 = 3_600_000;
 const BACKGROUND_WEIGHT: f64 = 0.05;
 
 /// Detection rules that nothing in the load matches. They bring the pack to 20 rules.
-const IDLE_SELECTIONS: [(&str, &str); 7] = [
+const IDLE_SELECTIONS: [(&str, &str); 6] = [
     ("process.command_line|contains", "sekurlsa::"),
     ("url.path|contains", "/etc/passwd"),
     ("url.path|endswith", "/.git/config"),
     ("user_agent.original|startswith", "sqlmap"),
     ("dns.question.name|re", "^[a-z0-9]{48,}\\."),
     ("message|contains", "possible break-in attempt"),
-    ("user.name", "guest"),
 ];
 
 pub(super) struct Correlation {
