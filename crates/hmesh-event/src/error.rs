@@ -23,6 +23,9 @@ pub enum ParseError {
         "Zeek row has no matching #fields header earlier in the same file, connection or request"
     )]
     MissingZeekHeader,
+    /// The line starts a JSON array.
+    #[error("line starts a JSON array, expected one object on each line")]
+    JsonArray,
     /// The line starts as JSON but is not a valid JSON object.
     #[error("invalid JSON at column {column}: expected {expected}")]
     InvalidJson {

@@ -31,6 +31,15 @@ impl<R: BufRead> LineReader<R> {
             .by_ref()
             .take(limit as u64)
             .read_until(b'\n', &mut self.line)?;
+        if self.line_number == 0
+            && !self.line.ends_with(b"\n")
+            && self.line.trim_ascii().contains(&b'\r')
+        {
+            return Err(io::Error::new(
+                io::ErrorKind::InvalidData,
+                "lines end with CR, expected LF or CRLF",
+            ));
+        }
         if length == limit && !self.line.ends_with(b"\n") {
             self.reader.skip_until(b'\n')?;
         }

@@ -96,6 +96,8 @@ impl Parser {
                 content: Content::Line { line, host: "" },
                 is_ecs: false,
             }
+        } else if line == "[" || line.starts_with("[{") {
+            return Err(ParseError::JsonArray);
         } else if zeek::is_row(line) {
             return Err(ParseError::MissingZeekHeader);
         } else {

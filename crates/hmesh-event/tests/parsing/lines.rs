@@ -71,6 +71,7 @@ fn a_rejected_line_names_its_cause_and_loses_no_other() {
             ParseError::LineTooLong,
         ),
         (b"\xff\xfe{\0}\0", ParseError::Utf16),
+        (b"[{}]", ParseError::JsonArray),
         (b"1799402340.000000\ta.test", ParseError::MissingZeekHeader),
         (
             br#"{"a" 1}"#,
@@ -87,4 +88,12 @@ fn a_rejected_line_names_its_cause_and_loses_no_other() {
         );
     }
     assert!(parse_file(&b"x".repeat(MAX_LINE_BYTES))[0].is_ok());
+}
+
+#[test]
+fn a_file_with_only_carriage_returns_is_refused() {
+    let error = LineReader::new(&b"first\rsecond\r"[..])
+        .read_line()
+        .unwrap_err();
+    assert_eq!(error.kind(), std::io::ErrorKind::InvalidData);
 }
