@@ -132,7 +132,7 @@ impl Cluster {
         Client {
             http: &self.http,
             token: self.get_token(),
-            url: self.get_layout().members[member].get_url(),
+            url: self.get_layout().get_url(member),
             timeout: Duration::from_secs(30),
         }
     }
@@ -194,7 +194,7 @@ impl Cluster {
         let mut pending = members.to_vec();
         wait_until(LISTEN_TIMEOUT, || {
             pending.retain(|&member| {
-                let address = self.get_layout().members[member].get_http_address();
+                let address = self.get_layout().get_http_address(member);
                 self.get_process(member).is_some()
                     && TcpStream::connect_timeout(&address, LISTEN_TIMEOUT).is_err()
             });
@@ -377,7 +377,7 @@ impl Cluster {
             .enumerate()
             .filter(|&(_, &side)| side > 0)
         {
-            sides[usize::from(side) - 1].push(self.get_mesh_address(member));
+            sides[usize::from(side) - 1].push(self.get_layout().get_mesh_address(member));
         }
         LinkEmulation::open(&self.get_emulation_path())?.set_partition(&sides);
         Ok(())

@@ -24,18 +24,6 @@ pub struct Member {
     pub port: u16,
 }
 
-impl Member {
-    /// Returns the address of the HTTP API, which only the member's own machine can reach.
-    pub fn get_http_address(&self) -> SocketAddr {
-        (Ipv4Addr::LOCALHOST, self.port).into()
-    }
-
-    /// Returns the base URL of the HTTP API.
-    pub fn get_url(&self) -> String {
-        format!("http://{}", self.get_http_address())
-    }
-}
-
 /// Where every process of a cluster runs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Layout {
@@ -59,6 +47,12 @@ impl Layout {
         keeps_sites_whole: bool,
     ) -> anyhow::Result<Self> {
         ensure!(!machines.is_empty(), "the list of machines is empty");
+        for (index, address) in machines.iter().enumerate() {
+            ensure!(
+                !machines[..index].contains(address),
+                "machine {address} is listed twice"
+            );
+        }
         let sites = topology.sites.clone();
         let capacity = (topology.count_nodes() + 1).div_ceil(machines.len());
         let is_splittable = |site: &Site| !keeps_sites_whole && site.kbit_s.is_none();
@@ -104,6 +98,26 @@ impl Layout {
             sites,
             members,
         })
+    }
+
+    /// Returns the UDP address of `member`.
+    pub fn get_mesh_address(&self, member: usize) -> SocketAddr {
+        let member = &self.members[member];
+        SocketAddr::new(self.machines[member.machine], member.port)
+    }
+
+    /// Returns the loopback address of the HTTP API of `member`.
+    pub fn get_http_address(&self, member: usize) -> SocketAddr {
+        let mut address = self.get_mesh_address(member);
+        if !address.ip().is_loopback() {
+            address.set_ip(Ipv4Addr::LOCALHOST.into());
+        }
+        address
+    }
+
+    /// Returns the base URL of the HTTP API of `member`.
+    pub fn get_url(&self, member: usize) -> String {
+        format!("http://{}", self.get_http_address(member))
     }
 
     /// Returns the member index of the console.
@@ -189,9 +203,11 @@ pub(crate) mod tests {
 
     use super::*;
 
-    pub(crate) fn build_layout(preset: &str, machine_count: usize) -> Layout {
+    pub(crate) fn build_layout(preset: &str, machine_count: u8) -> Layout {
         let topology = Topology::resolve(preset.as_ref()).unwrap();
-        let machines = vec![Ipv4Addr::LOCALHOST.into(); machine_count];
+        let machines = (1..=machine_count)
+            .map(|host| [127, 0, 0, host].into())
+            .collect();
         Layout::new(&topology, machines, &Vec::from_iter(9_000..16_000), false).unwrap()
     }
 

@@ -1,7 +1,7 @@
 //! Creation of a cluster's directory: configuration files, link emulation and `cluster.json`.
 
 use std::fs;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::Ipv4Addr;
 use std::path::{Path, absolute};
 
 use anyhow::{Context, ensure};
@@ -123,7 +123,7 @@ impl Cluster {
                 },
                 addresses: layout
                     .get_site_nodes(index)
-                    .map(|node| self.get_mesh_address(node))
+                    .map(|node| layout.get_mesh_address(node))
                     .collect(),
             })
             .collect();
@@ -133,16 +133,10 @@ impl Cluster {
                 kbit_s: None,
                 loss_percent: 0.0,
             },
-            addresses: vec![self.get_mesh_address(layout.get_console_index())],
+            addresses: vec![layout.get_mesh_address(layout.get_console_index())],
         });
         LinkEmulation::create(&self.get_emulation_path(), &sites)?;
         Ok(())
-    }
-
-    pub(crate) fn get_mesh_address(&self, member: usize) -> SocketAddr {
-        let layout = self.get_layout();
-        let member = &layout.members[member];
-        SocketAddr::new(layout.machines[member.machine], member.port)
     }
 
     fn build_mesh_config(&self, member: usize) -> MeshConfig {
@@ -153,7 +147,7 @@ impl Cluster {
             .flat_map(|site| layout.get_site_nodes(site))
             .map(|node| PeerConfig {
                 name: layout.members[node].name.clone(),
-                address: self.get_mesh_address(node),
+                address: layout.get_mesh_address(node),
             });
         let sites = layout.sites.iter().enumerate().map(|(index, site)| {
             // Members get different seeds, so that no node is dialled by the whole fleet.
@@ -169,7 +163,7 @@ impl Cluster {
                 name: site.name.clone(),
                 uplink: site.uplink,
                 seeds: offsets
-                    .map(|offset| self.get_mesh_address(first_node + offset))
+                    .map(|offset| layout.get_mesh_address(first_node + offset))
                     .collect(),
             }
         });
@@ -181,19 +175,20 @@ impl Cluster {
     }
 
     fn write_config(&self, index: usize) -> anyhow::Result<()> {
-        let member = &self.get_layout().members[index];
+        let layout = self.get_layout();
+        let member = &layout.members[index];
         let bundle_directory = &self.share.bundle_directory;
         let data_directory = self.get_data_directory(index);
         let credentials_directory = bundle_directory.join(KEYS_DIRECTORY).join(&member.name);
         let rules_directory = self.get_rules_directory();
         let mesh = self.build_mesh_config(index);
         let network = NetworkConfig {
-            listen: self.get_mesh_address(index),
+            listen: layout.get_mesh_address(index),
             emulation_file: Some(self.get_emulation_path()),
             ..NetworkConfig::default()
         };
         let http = HttpConfig {
-            listen: member.get_http_address(),
+            listen: layout.get_http_address(index),
             admin_token: Some(self.bundle.token.clone().try_into()?),
             ..HttpConfig::default()
         };
@@ -218,8 +213,8 @@ impl Cluster {
             json!({
                 "name": member.name,
                 "site": member.site.map(|site| &layout.sites[site].name),
-                "url": member.get_url(),
-                "mesh_address": self.get_mesh_address(index),
+                "url": layout.get_url(index),
+                "mesh_address": layout.get_mesh_address(index),
                 "data_directory": self.get_data_directory(index),
                 "config_file": self.get_config_path(index),
                 "log_file": self.get_log_path(index),

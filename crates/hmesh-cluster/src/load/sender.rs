@@ -57,7 +57,8 @@ impl Sender {
     /// Sends all batches of `record.node`.
     pub(super) async fn send_batches(&self, record: &mut SenderRecord) -> anyhow::Result<()> {
         let member = &self.plan.layout.members[record.node];
-        let url: reqwest::Url = format!("{}/v1/events", member.get_url()).parse()?;
+        let url: reqwest::Url =
+            format!("{}/v1/events", self.plan.layout.get_url(record.node)).parse()?;
         while record.sent_batch_count < self.plan.get_batch_count() {
             let first_batch = record.sent_batch_count;
             tokio::time::sleep(get_remaining_time(

@@ -131,7 +131,7 @@ fn the_whole_fleet_is_cut_at_a_third_and_churns_at_the_given_rate() {
 }
 
 #[test]
-#[ignore = "needs 3 GB of memory and a release build"]
+#[ignore = "needs 1.5 GB of memory and a minute"]
 fn ten_minutes_of_the_whole_fleet_can_be_checked_and_few_entities_cross() {
     let record = build_perfect_record(&build_plan("6000", "all --duration-s 600"));
     let report = check_records(vec![record]).unwrap();
