@@ -4,6 +4,7 @@ mod cluster_commands;
 mod corpus_replay;
 mod detection;
 mod durability;
+mod enrolment;
 mod harness;
 mod load;
 mod network_partitions;

@@ -1,0 +1,127 @@
+//! `hmesh ca` and `hmesh keygen`.
+
+use std::process::{Command, Output};
+
+use hmesh_identity::{Identity, Uplink};
+
+use crate::harness::{EXECUTABLE, expect_failure, expect_success};
+
+/// A working directory with the authority `ca` and the credentials `first` of a vessel's node.
+struct Workstation(tempfile::TempDir);
+
+impl Workstation {
+    fn new() -> Self {
+        let workstation = Self(tempfile::tempdir().unwrap());
+        workstation.run_successfully("ca create --fleet acme");
+        workstation.run_successfully(
+            "ca enrol --site aurora --uplink satellite --name first --days 1 --output first",
+        );
+        workstation
+    }
+
+    fn run_command(&self, arguments: &str) -> Output {
+        Command::new(EXECUTABLE)
+            .args(arguments.split(' '))
+            .current_dir(&self.0)
+            .env("HMESH_CA", "ca")
+            .output()
+            .unwrap()
+    }
+
+    #[track_caller]
+    fn run_successfully(&self, arguments: &str) -> String {
+        expect_success(self.run_command(arguments))
+    }
+
+    fn read_identity(&self, directory: &str) -> Identity {
+        hmesh_net::read_credentials(&self.0.path().join(directory))
+            .unwrap()
+            .identity()
+            .clone()
+    }
+}
+
+#[test]
+fn key_generated_on_a_node_is_enrolled_at_sea_and_renewed_ashore() {
+    let workstation = Workstation::new();
+    workstation.run_successfully("ca delegate --site aurora --days 30 --output site-ca");
+    let public_key = workstation.run_successfully("keygen spare");
+    assert_eq!(workstation.run_successfully("keygen spare"), public_key);
+    let public_key = public_key.trim();
+    workstation.run_successfully(&format!(
+        "ca enrol --ca site-ca --site aurora --name spare --public-key {public_key} --output spare"
+    ));
+    let at_sea = workstation.read_identity("spare");
+    assert!(at_sea.issuer_key.is_some() && at_sea.uplink == Uplink::Satellite);
+
+    workstation.run_successfully("ca renew spare/certificate.pem --output spare");
+    let renewed = workstation.read_identity("spare");
+    assert_eq!((renewed.node, renewed.issuer_key), (at_sea.node, None));
+    assert!(renewed.expires_ms > at_sea.expires_ms);
+    assert!(workstation.run_successfully("ca list").contains(public_key));
+}
+
+#[test]
+fn mistakes_are_refused_and_damage_nothing() {
+    let workstation = Workstation::new();
+    workstation.run_successfully("ca delegate --site aurora --output site-ca");
+    workstation.run_successfully("ca create --ca other --fleet acme");
+    let get_state = || {
+        (
+            workstation.read_identity("first"),
+            workstation.run_successfully("ca list"),
+        )
+    };
+    let expected_state = get_state();
+    for (arguments, expected) in [
+        ("ca create --fleet again", "never overwritten"),
+        (
+            "ca enrol --site aurora --name second --output first",
+            "never overwritten",
+        ),
+        (
+            "ca renew first/certificate.pem --output ca",
+            "never overwritten",
+        ),
+        (
+            "ca renew first/certificate.pem --ca other --output new",
+            "not signed by this fleet",
+        ),
+        (
+            "ca renew site-ca/certificate.pem --output new",
+            "not an identity",
+        ),
+        (
+            "ca enrol --site aurora --name first --output new",
+            "first.pem exists",
+        ),
+        (
+            "ca enrol --ca site-ca --site aurora --name first --output new",
+            "first.pem exists",
+        ),
+        (
+            "ca enrol --site aurora --name ../up --output new",
+            "invalid name",
+        ),
+        (
+            "ca enrol --site aurora --uplink terrestrial --name second --output new",
+            "other uplink",
+        ),
+        (
+            "ca enrol --site borealis --name second --output new",
+            "pass --uplink",
+        ),
+        (
+            "ca enrol --ca site-ca --site borealis --name second --output new",
+            "can issue only",
+        ),
+        (
+            "ca enrol --ca site-ca --site aurora --role operator --name second --output new",
+            "can issue only",
+        ),
+    ] {
+        expect_failure(workstation.run_command(arguments), expected);
+    }
+    assert_eq!(get_state(), expected_state);
+    assert!(!workstation.0.path().join("new").exists());
+}
