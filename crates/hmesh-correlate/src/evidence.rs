@@ -14,6 +14,8 @@ pub const PARTITION_BITS: u32 = 10;
 pub const MAX_ENTITY_BYTES: usize = 2048;
 /// The maximum length of [`Contribution::value`].
 pub const MAX_VALUE_BYTES: usize = 128;
+/// The event times that can count. Sums and differences of them cannot overflow.
+pub const VALID_TIMES_MS: Range<i64> = -(1 << 60)..1 << 60;
 
 /// A byte string that needs no allocation up to 16 bytes.
 pub type CompactBytes = SmallVec<[u8; 16]>;
@@ -36,18 +38,13 @@ pub struct Key {
 impl Key {
     /// Returns a hash that is equal on every node and in every version.
     pub fn get_hash(&self) -> u64 {
-        hash_key(self.rule, &self.entity)
+        xxh3_64_with_seed(&self.entity, u64::from(self.rule.0))
     }
 
     /// Returns the ring partition, which is below [`PARTITION_COUNT`].
     pub fn get_partition(&self) -> u16 {
         (self.get_hash() >> (64 - PARTITION_BITS)) as u16
     }
-}
-
-/// Returns [`Key::get_hash`] for a key that is not materialized.
-pub fn hash_key(rule: RuleId, entity: &[u8]) -> u64 {
-    xxh3_64_with_seed(entity, u64::from(rule.0))
 }
 
 /// What one event adds to one key. Two contributions are the same if all their fields are equal.
@@ -63,6 +60,17 @@ pub struct Contribution {
     pub fingerprint: u32,
     /// The counted value and the inner groups of a nested rule. Usually empty.
     pub value: CompactBytes,
+}
+
+impl Contribution {
+    /// Returns whether the entity, the value and the time are within their limits. Other
+    /// contributions are never stored or counted.
+    #[inline]
+    pub fn is_within_limits(&self) -> bool {
+        self.key.entity.len() <= MAX_ENTITY_BYTES
+            && self.value.len() <= MAX_VALUE_BYTES
+            && VALID_TIMES_MS.contains(&self.time_ms)
+    }
 }
 
 /// Where one copy of a contribution is logged.
@@ -139,7 +147,8 @@ pub enum Finding {
     Found(Witness),
     /// The episode exists only if invisible facts count.
     Masked,
-    /// The facts held do not prove the episode.
+    /// The facts held do not prove the episode, or the evaluation continues in the background and
+    /// the episode will be a candidate again.
     Absent,
 }
 
@@ -148,7 +157,7 @@ pub enum Finding {
 pub struct Score {
     /// The sum or count that the rule's condition tests.
     pub score: f64,
-    /// The origins of the evidence, in ascending order.
+    /// Origins that together hold all the evidence, in ascending order. A copy adds no origin.
     pub sources: Vec<u64>,
     /// Whether the evidence proves an episode at exactly this time.
     pub is_episode: bool,

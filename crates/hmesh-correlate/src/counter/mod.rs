@@ -1,0 +1,99 @@
+//! Sliding counters, one for each family of correlation types. They only move forward in time.
+
+mod distinct;
+mod ordered;
+mod sum;
+
+use hmesh_rules::CorrelationKind as Kind;
+
+use crate::decimal::convert_units;
+use crate::plan::Stage;
+use distinct::DistinctCounter;
+use ordered::OrderedCounter;
+use sum::SumCounter;
+
+/// One match of a listed rule. Counters take them sorted and without duplicates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Match {
+    /// Distinguishes the events of one millisecond.
+    pub event: u64,
+    pub input: usize,
+    /// The counted value, or 0.
+    pub token: u128,
+}
+
+/// How much a counter remembers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Precision {
+    /// The score is exact.
+    Score,
+    /// The score is exact while it is below the threshold, so memory is bounded by the threshold.
+    Condition,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Counter {
+    Sum(SumCounter),
+    Distinct(DistinctCounter),
+    Ordered(OrderedCounter),
+}
+
+impl Counter {
+    pub fn new(stage: &Stage) -> Self {
+        match stage.kind {
+            Kind::RiskScore | Kind::EventCount | Kind::ValueSum => Self::Sum(SumCounter::default()),
+            Kind::ValueCount | Kind::Temporal => Self::Distinct(DistinctCounter::default()),
+            Kind::TemporalOrdered => Self::Ordered(OrderedCounter::default()),
+        }
+    }
+
+    /// Moves to `time_ms`, adds all the `matches` of that millisecond, and returns the score in units.
+    #[inline]
+    pub fn advance(
+        &mut self,
+        stage: &Stage,
+        precision: Precision,
+        time_ms: i64,
+        matches: &[Match],
+    ) -> u128 {
+        let retained_units = match precision {
+            Precision::Score => u128::MAX,
+            Precision::Condition => stage.sufficient_units,
+        };
+        match self {
+            Self::Sum(counter) => counter.advance(stage, retained_units, time_ms, matches),
+            Self::Distinct(counter) => counter.advance(stage, retained_units, time_ms, matches),
+            Self::Ordered(counter) => counter.advance(stage, time_ms, matches),
+        }
+    }
+
+    /// Converts `units`, which the last `advance` to `time_ms` returned, to a score.
+    pub fn get_score(&self, stage: &Stage, time_ms: i64, units: u128) -> f64 {
+        let (units, exponent) = match self {
+            Self::Sum(counter) => counter
+                .get_decayed_value(stage, time_ms)
+                .unwrap_or((units, 0)),
+            _ => (units, 0),
+        };
+        // This builds `2^-exponent` exactly, or zero if that is not a normal number.
+        let factor = f64::from_bits(((1023 - exponent).max(0) as u64) << 52);
+        convert_units(units, stage.scale).min(f64::MAX) * factor
+    }
+
+    /// Appends the times of matches that suffice for the condition, which holds at `time_ms`.
+    pub fn append_support(&self, stage: &Stage, time_ms: i64, times: &mut Vec<i64>) {
+        match self {
+            Self::Sum(counter) => counter.append_support(stage, time_ms, times),
+            Self::Distinct(counter) => counter.append_support(times),
+            Self::Ordered(counter) => counter.append_support(times),
+        }
+    }
+
+    pub fn get_heap_bytes(&self) -> usize {
+        match self {
+            Self::Sum(counter) => counter.get_heap_bytes(),
+            Self::Distinct(counter) => counter.get_heap_bytes(),
+            Self::Ordered(counter) => counter.get_heap_bytes(),
+        }
+    }
+}

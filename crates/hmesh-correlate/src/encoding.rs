@@ -1,0 +1,87 @@
+//! The byte formats of [`crate::Key::entity`] and [`crate::Contribution::value`].
+//!
+//! An entity is a sequence of postcard-encoded [`EntityValue`]s. A contribution's value is a sequence
+//! of varint *tokens*, whose meaning the rule defines: counted values and the groups of nested rules.
+
+use std::net::IpAddr;
+
+use hmesh_event::CanonicalValue;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{CompactBytes, MAX_ENTITY_BYTES};
+
+/// The tag and the length of a text value.
+const TEXT_HEADER_BYTES: usize = 3;
+
+#[derive(Serialize, Deserialize)]
+enum EntityValue<'a> {
+    Ipv4([u8; 4]),
+    Ipv6([u8; 16]),
+    Text(&'a str),
+}
+
+fn append_encoded(bytes: CompactBytes, value: &impl Serialize) -> CompactBytes {
+    postcard::to_extend(value, bytes).expect("extending a vector cannot fail")
+}
+
+/// Encodes a tuple. A text that exceeds its share of [`MAX_ENTITY_BYTES`] is cut, and ends in a hash
+/// of the whole, so that it stays distinct.
+pub(crate) fn encode_entity<'a>(
+    values: impl ExactSizeIterator<Item = &'a CanonicalValue<'a>>,
+) -> CompactBytes {
+    let max_text_bytes = MAX_ENTITY_BYTES / values.len().max(1) - TEXT_HEADER_BYTES;
+    values.fold(CompactBytes::new(), |bytes, value| match value {
+        CanonicalValue::Address(IpAddr::V4(address)) => {
+            append_encoded(bytes, &EntityValue::Ipv4(address.octets()))
+        }
+        CanonicalValue::Address(IpAddr::V6(address)) => {
+            append_encoded(bytes, &EntityValue::Ipv6(address.octets()))
+        }
+        CanonicalValue::Text(text) if text.len() <= max_text_bytes => {
+            append_encoded(bytes, &EntityValue::Text(text))
+        }
+        CanonicalValue::Text(text) => {
+            let suffix = format!("…{:.32}", blake3::hash(text.as_bytes()).to_hex());
+            let prefix = &text[..text.floor_char_boundary(max_text_bytes - suffix.len())];
+            append_encoded(bytes, &EntityValue::Text(&format!("{prefix}{suffix}")))
+        }
+    })
+}
+
+/// Returns the values of an entity as alerts print them, up to the first malformed one.
+pub(crate) fn decode_entity(bytes: &[u8]) -> impl Iterator<Item = String> {
+    decode_sequence(bytes).map(|value| match value {
+        EntityValue::Ipv4(octets) => IpAddr::from(octets).to_string(),
+        EntityValue::Ipv6(octets) => IpAddr::from(octets).to_string(),
+        EntityValue::Text(text) => text.to_owned(),
+    })
+}
+
+/// Returns the token that stands for an encoded tuple: its bytes if they are few, else their hash.
+pub(crate) fn tokenize_tuple(encoded: &[u8]) -> u128 {
+    if encoded.len() < 8 {
+        encoded
+            .iter()
+            .fold(1, |token, &byte| token << 8 | u128::from(byte))
+    } else {
+        u128::from(xxh3_64(encoded) >> 1)
+    }
+}
+
+pub(crate) fn append_token(value: CompactBytes, token: u128) -> CompactBytes {
+    append_encoded(value, &token)
+}
+
+/// Returns the tokens of a contribution's value, up to the first malformed one.
+pub(crate) fn decode_tokens(value: &[u8]) -> impl Iterator<Item = u128> {
+    decode_sequence(value)
+}
+
+fn decode_sequence<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterator<Item = T> {
+    std::iter::from_fn(move || {
+        let (value, rest) = postcard::take_from_bytes(bytes).ok()?;
+        bytes = rest;
+        Some(value)
+    })
+}

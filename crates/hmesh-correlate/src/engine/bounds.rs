@@ -1,0 +1,302 @@
+//! The first filter on the insert path: which keys of one rule can be near its threshold at all.
+//!
+//! Time is cut into periods of one horizon, so the evidence at any time lies in two adjacent periods.
+//! A period's summary is a cache. While it is missing, every key may be at the threshold; when that
+//! happens often enough, the summary is rebuilt from the index.
+
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+use super::reader::{PAGE_SIZE, Store};
+use super::summary::{Layout, Summary};
+use crate::{Contribution, Direction, Extent, Rule, Selection, VALID_TIMES_MS};
+
+/// Up to this many inserts into a period without a summary, evaluating their keys is cheaper.
+const MISSES_BEFORE_REBUILD: u32 = 64;
+/// Each such insert pays for reading this many facts in rebuilds, which bounds cache thrashing.
+const REBUILD_CREDIT_PER_MISS: u64 = 256;
+
+#[derive(Debug, PartialEq)]
+enum State {
+    Complete,
+    Missing {
+        miss_count: u32,
+    },
+    /// The summary lacks the facts in `unread`.
+    Rebuilding {
+        unread: Selection,
+    },
+}
+
+struct Period {
+    summary: Summary,
+    state: State,
+    /// No fact of the period is newer.
+    newest_ms: i64,
+    /// The engine's insert count at the last use.
+    last_use: u64,
+}
+
+impl Period {
+    fn get_memory_bytes(&self) -> usize {
+        2 * size_of::<Self>() + self.summary.get_heap_bytes()
+    }
+
+    /// Returns the summary if it covers every fact of the key.
+    #[inline]
+    fn get_summary(&self, key_hash: u64) -> Option<&Summary> {
+        match &self.state {
+            State::Complete => Some(&self.summary),
+            State::Rebuilding { unread } if key_hash < unread.positions.start.key_hash => {
+                Some(&self.summary)
+            }
+            _ => None,
+        }
+    }
+}
+
+/// What the bounds say about an episode.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Assessment {
+    Impossible,
+    /// A rebuild in progress will tell.
+    Pending,
+    Possible,
+}
+
+pub(super) struct Bounds {
+    pub rule: Arc<Rule>,
+    layout: Layout,
+    periods: BTreeMap<i64, Period>,
+    /// The times at which the index may hold facts of a period that is not in `periods`.
+    unsummarized: Extent,
+    /// The periods being rebuilt, each with the number of facts to read.
+    rebuilds: Vec<(u64, i64)>,
+    rebuild_credit: u64,
+    /// Counts allocations, so that the engine knows when to check its memory budget.
+    pub allocation_count: usize,
+}
+
+impl Bounds {
+    pub fn new(rule: Arc<Rule>, store: &Store) -> Self {
+        let unsummarized = store.index.get_extent(rule.id(), &VALID_TIMES_MS);
+        Self {
+            layout: Layout::new(&rule.plan),
+            rule,
+            periods: BTreeMap::new(),
+            unsummarized,
+            rebuilds: Vec::new(),
+            rebuild_credit: unsummarized.fact_count.saturating_mul(4),
+            allocation_count: 0,
+        }
+    }
+
+    /// Counts `contribution`, which the index does not hold yet. Returns the event times at which
+    /// it may complete an episode.
+    #[inline]
+    pub fn add(
+        &mut self,
+        store: &Store,
+        clock: u64,
+        key_hash: u64,
+        leaf: usize,
+        contribution: &Contribution,
+    ) -> Option<RangeInclusive<i64>> {
+        let (time_ms, horizon_ms) = (contribution.time_ms, self.rule.horizon_ms());
+        let number = time_ms.div_euclid(horizon_ms);
+        let mut periods = self
+            .periods
+            .range_mut(number - 1..=number + 1)
+            .map(|(_, period)| period);
+        let (Some(previous), Some(current), Some(next)) =
+            (periods.next(), periods.next(), periods.next())
+        else {
+            (number - 1..=number + 1).for_each(|number| self.create_period(store, number));
+            return self.add(store, clock, key_hash, leaf, contribution);
+        };
+        (previous.last_use, current.last_use, next.last_use) = (clock, clock, clock);
+        current.newest_ms = current.newest_ms.max(time_ms);
+        if !matches!(current.state, State::Missing { .. }) {
+            self.allocation_count += usize::from(current.summary.add(
+                &self.rule.plan,
+                &self.layout,
+                key_hash,
+                leaf,
+                &contribution.value,
+            ));
+        }
+        let may_hold_now = may_hold(&self.layout, previous, current, key_hash);
+        let may_hold_next = may_contain(&self.layout, next, key_hash)
+            && may_hold(&self.layout, current, next, key_hash);
+        let first_ms = if may_hold_now {
+            time_ms
+        } else {
+            (number + 1) * horizon_ms
+        };
+        let last_ms = if may_hold_next {
+            next.newest_ms.min(time_ms + horizon_ms - 1)
+        } else {
+            current.newest_ms
+        };
+        if [previous, current, next]
+            .iter()
+            .any(|period| matches!(period.state, State::Missing { .. }))
+        {
+            (number - 1..=number + 1).for_each(|number| self.record_miss(store, number));
+        }
+        (first_ms <= last_ms).then_some(first_ms..=last_ms)
+    }
+
+    /// Tells whether the key can have an episode in `window`.
+    pub fn assess(&self, key_hash: u64, window: &Range<i64>) -> Assessment {
+        let horizon_ms = self.rule.horizon_ms();
+        let assess_period = |number: i64| {
+            let (Some(previous), Some(current)) =
+                (self.periods.get(&(number - 1)), self.periods.get(&number))
+            else {
+                return Assessment::Possible;
+            };
+            let is_pending = |period: &Period| {
+                matches!(period.state, State::Rebuilding { .. })
+                    && period.get_summary(key_hash).is_none()
+            };
+            if !may_contain(&self.layout, current, key_hash)
+                || !may_hold(&self.layout, previous, current, key_hash)
+            {
+                Assessment::Impossible
+            } else if is_pending(previous) || is_pending(current) {
+                Assessment::Pending
+            } else {
+                Assessment::Possible
+            }
+        };
+        assess_period(window.start.div_euclid(horizon_ms))
+            .max(assess_period((window.end - 1).div_euclid(horizon_ms)))
+    }
+
+    fn get_times(&self, number: i64) -> Range<i64> {
+        number * self.rule.horizon_ms()..(number + 1) * self.rule.horizon_ms()
+    }
+
+    fn create_period(&mut self, store: &Store, number: i64) {
+        let times = self.get_times(number);
+        self.periods.entry(number).or_insert_with(|| {
+            self.allocation_count += 1;
+            let extent = self
+                .unsummarized
+                .overlaps(&times)
+                .then(|| store.index.get_extent(self.rule.id(), &times));
+            let (state, newest_ms) = match extent.filter(|extent| extent.fact_count > 0) {
+                Some(extent) => (
+                    State::Missing { miss_count: 0 },
+                    extent.newest_ms.min(times.end - 1),
+                ),
+                None => (State::Complete, times.start),
+            };
+            Period {
+                summary: Summary::default(),
+                state,
+                newest_ms,
+                last_use: 0,
+            }
+        });
+    }
+
+    fn record_miss(&mut self, store: &Store, number: i64) {
+        let times = self.get_times(number);
+        let Some(period) = self.periods.get_mut(&number) else {
+            return;
+        };
+        let State::Missing { miss_count } = &mut period.state else {
+            return;
+        };
+        self.rebuild_credit = self.rebuild_credit.saturating_add(REBUILD_CREDIT_PER_MISS);
+        *miss_count = (*miss_count + 1) % MISSES_BEFORE_REBUILD;
+        if *miss_count == 0 {
+            let cost = store.index.get_extent(self.rule.id(), &times).fact_count;
+            if let Some(credit) = self.rebuild_credit.checked_sub(cost) {
+                self.rebuild_credit = credit;
+                period.state = State::Rebuilding {
+                    unread: Selection::new(self.rule.id(), 0..=u64::MAX, times),
+                };
+                self.rebuilds.push((cost, number));
+            }
+        }
+    }
+
+    /// Returns the cost and the period of the cheapest rebuild in progress.
+    pub fn get_next_rebuild(&self) -> Option<(u64, i64)> {
+        self.rebuilds.iter().min().copied()
+    }
+
+    /// Reads some facts of the cheapest rebuild, and returns whether that finished it.
+    pub fn continue_rebuild(&mut self, store: &mut Store) -> bool {
+        let Some((_, number)) = self.get_next_rebuild() else {
+            return false;
+        };
+        if let Some(Period { summary, state, .. }) = self.periods.get_mut(&number)
+            && let State::Rebuilding { unread } = state
+        {
+            let plan = &*self.rule.plan;
+            store.read_page(
+                unread,
+                Direction::Ascending,
+                16 * PAGE_SIZE,
+                |key_hash, fact| {
+                    if let Some(leaf) = plan.find_leaf(&fact.contribution) {
+                        self.allocation_count += usize::from(summary.add(
+                            plan,
+                            &self.layout,
+                            key_hash,
+                            leaf,
+                            &fact.contribution.value,
+                        ));
+                    }
+                },
+            );
+            if !unread.is_empty() {
+                return false;
+            }
+            *state = State::Complete;
+        }
+        self.rebuilds.retain(|(_, other)| *other != number);
+        true
+    }
+
+    /// Returns the last use and the size in bytes of each period.
+    pub fn list_usage(&self) -> impl ExactSizeIterator<Item = (u64, usize)> {
+        self.periods
+            .values()
+            .map(|period| (period.last_use, period.get_memory_bytes()))
+    }
+
+    /// Drops the periods whose last use is before `cutoff`.
+    pub fn evict(&mut self, cutoff: u64) {
+        let horizon_ms = self.rule.horizon_ms();
+        for (number, period) in self
+            .periods
+            .extract_if(.., |_, period| period.last_use < cutoff)
+        {
+            if period.summary.get_heap_bytes() > 0 || period.state != State::Complete {
+                self.unsummarized.add_fact(number * horizon_ms);
+                self.unsummarized.add_fact(period.newest_ms);
+            }
+        }
+    }
+}
+
+#[inline]
+fn may_contain(layout: &Layout, period: &Period, key_hash: u64) -> bool {
+    period
+        .get_summary(key_hash)
+        .is_none_or(|summary| summary.may_contain(layout, key_hash))
+}
+
+#[inline]
+fn may_hold(layout: &Layout, earlier: &Period, later: &Period, key_hash: u64) -> bool {
+    let summaries = earlier
+        .get_summary(key_hash)
+        .zip(later.get_summary(key_hash));
+    summaries.is_none_or(|summaries| layout.may_hold(0, summaries.into(), key_hash))
+}

@@ -1,0 +1,267 @@
+//! Creating an engine, changing its rules, checkpoints, expiry and cache eviction.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use hmesh_event::MAX_FUTURE_MS;
+use serde::{Deserialize, Serialize};
+
+use super::bounds::Bounds;
+use super::reader::{Retractions, Store};
+use super::review::{Review, ReviewScope};
+use super::watch::Status;
+use super::{Engine, Limits};
+use crate::plan::serialize;
+use crate::{Episode, EvidenceIndex, Key, Rule, RuleId, RuleSet, VALID_TIMES_MS};
+
+const CHECKPOINT_VERSION: u8 = 1;
+/// A cache entry is unused after this many inserts without it: five minutes in a 250-node site.
+const MAX_IDLE_INSERTS: u64 = 250_000;
+
+/// What the engine stores in the index at a commit. It includes the unfinished work, because the
+/// caller does not insert the facts before its checkpoint again.
+#[derive(Default, Serialize, Deserialize)]
+struct Checkpoint {
+    version: u8,
+    caller_checkpoint: Vec<u8>,
+    retractions: Retractions,
+    rule_digests: BTreeMap<RuleId, [u8; 32]>,
+    reviews: BTreeMap<RuleId, ReviewScope>,
+    candidates: Vec<Episode>,
+    candidate_ranges: BTreeMap<Key, Range<i64>>,
+}
+
+fn read_checkpoint(index: &dyn EvidenceIndex) -> Option<Checkpoint> {
+    postcard::from_bytes(&index.get_checkpoint()?)
+        .ok()
+        .filter(|checkpoint: &Checkpoint| checkpoint.version == CHECKPOINT_VERSION)
+}
+
+/// Returns the oldest last use to keep, given the last use and the size of each cache entry.
+fn find_eviction_cutoff(mut usage: Vec<(u64, usize)>, budget_bytes: usize, clock: u64) -> u64 {
+    usage.sort_unstable();
+    let mut total_bytes = 0;
+    let first_evicted = usage.iter().rfind(|(last_use, bytes)| {
+        total_bytes += bytes;
+        total_bytes
+            > if clock - last_use > MAX_IDLE_INSERTS {
+                budget_bytes / 16
+            } else {
+                budget_bytes
+            }
+    });
+    first_evicted.map_or(0, |(last_use, _)| last_use + 1)
+}
+
+impl Engine {
+    /// Creates an engine over `index`, which may already hold facts.
+    pub fn new(rules: Arc<RuleSet>, index: Box<dyn EvidenceIndex>) -> Self {
+        Self::with_limits(rules, index, Limits::default())
+    }
+
+    /// Like [`new`](Self::new), with other than the default limits.
+    pub fn with_limits(rules: Arc<RuleSet>, index: Box<dyn EvidenceIndex>, limits: Limits) -> Self {
+        let mut checkpoint = read_checkpoint(&*index).unwrap_or_default();
+        let mut engine = Self {
+            limits,
+            store: Store {
+                index,
+                retractions: checkpoint.retractions,
+                read_count: 0,
+            },
+            bounds: BTreeMap::new(),
+            watches: Default::default(),
+            candidates: Default::default(),
+            waiting_candidates: Vec::new(),
+            candidate_ranges: checkpoint.candidate_ranges,
+            searches: Default::default(),
+            reviews: BTreeMap::new(),
+            work_count: 0,
+            statistics: Default::default(),
+        };
+        for rule in rules.rules() {
+            engine
+                .bounds
+                .insert(rule.id(), Bounds::new(rule.clone(), &engine.store));
+            engine.reviews.extend(
+                checkpoint
+                    .reviews
+                    .remove(&rule.id())
+                    .map(|scope| Review::new(rule, scope)),
+            );
+            let digest = checkpoint.rule_digests.get(&rule.id());
+            if digest != Some(&rule.get_digest()) {
+                engine.start_review(rule, digest.is_some());
+            }
+        }
+        checkpoint
+            .candidates
+            .iter()
+            .for_each(|episode| engine.reopen(episode));
+        engine
+    }
+
+    /// Replaces the rules. All stored facts of a new rule are evaluated in the background, and so
+    /// are the recent ones of a changed rule.
+    pub fn set_rules(&mut self, rules: Arc<RuleSet>) {
+        let mut previous_bounds = std::mem::take(&mut self.bounds);
+        self.reviews.retain(|id, _| rules.get_rule(*id).is_some());
+        self.bounds.extend(
+            previous_bounds.extract_if(.., |id, bounds| rules.get_rule(*id) == Some(&bounds.rule)),
+        );
+        self.watches.retain(|key, watch| {
+            let Some(previous) = previous_bounds.get(&key.rule) else {
+                return true;
+            };
+            watch.reset_search();
+            rules
+                .get_rule(key.rule)
+                .is_some_and(|rule| rule.timespan_ms() == previous.rule.timespan_ms())
+        });
+        for rule in rules.rules() {
+            if !self.bounds.contains_key(&rule.id()) {
+                self.start_review(rule, previous_bounds.contains_key(&rule.id()));
+                self.bounds
+                    .insert(rule.id(), Bounds::new(rule.clone(), &self.store));
+            }
+        }
+        self.release_waiting_candidates();
+    }
+
+    fn start_review(&mut self, rule: &Rule, was_known: bool) {
+        let extent = self.store.index.get_extent(rule.id(), &VALID_TIMES_MS);
+        if extent.fact_count == 0 {
+            return;
+        }
+        // The engine has no clock, and the newest fact may be dated ahead.
+        let recent_ms = extent.newest_ms - MAX_FUTURE_MS - rule.timespan_ms();
+        let unfinished_ms = self
+            .reviews
+            .get(&rule.id())
+            .map_or(i64::MAX, |review| review.get_scope().times.start);
+        let start_ms = if was_known {
+            recent_ms.min(unfinished_ms)
+        } else {
+            extent.oldest_ms
+        };
+        self.reviews.extend([Review::new(
+            rule,
+            ReviewScope {
+                first_key_hash: 0,
+                times: start_ms..extent.newest_ms + 1,
+            },
+        )]);
+    }
+
+    /// Starts to make the facts inserted so far durable, together with `checkpoint`.
+    pub fn commit(&mut self, checkpoint: Vec<u8>) {
+        self.evict_bounds();
+        self.evict_watches();
+        let unsettled = self
+            .watches
+            .iter()
+            .filter(|(_, watch)| !matches!(watch.status, Status::Idle | Status::Decided));
+        let mut candidates: Vec<_> = unsettled
+            .filter_map(|(key, watch)| {
+                Some(Episode {
+                    key: key.clone(),
+                    window: watch.window,
+                    timespan_ms: self.bounds.get(&key.rule)?.rule.timespan_ms(),
+                })
+            })
+            .collect();
+        candidates.sort_unstable();
+        let checkpoint = Checkpoint {
+            version: CHECKPOINT_VERSION,
+            caller_checkpoint: checkpoint,
+            retractions: self.store.retractions.clone(),
+            rule_digests: self
+                .bounds
+                .iter()
+                .map(|(id, bounds)| (*id, bounds.rule.get_digest()))
+                .collect(),
+            reviews: self
+                .reviews
+                .iter()
+                .map(|(id, review)| (*id, review.get_scope()))
+                .collect(),
+            candidates,
+            candidate_ranges: self.candidate_ranges.clone(),
+        };
+        self.store.index.commit(serialize(&checkpoint));
+    }
+
+    /// Returns a checkpoint such that the index holds every fact inserted before its commit.
+    pub fn get_checkpoint(&self) -> Option<Vec<u8>> {
+        read_checkpoint(&*self.store.index).map(|checkpoint| checkpoint.caller_checkpoint)
+    }
+
+    /// Returns whether the index lost facts. The caller then clears it and inserts everything again.
+    pub fn is_damaged(&self) -> bool {
+        self.store.index.is_damaged()
+    }
+
+    /// Removes all facts and the checkpoint. Retractions and decided episodes stay.
+    pub fn clear(&mut self) {
+        self.store.index.clear();
+        for bounds in self.bounds.values_mut() {
+            *bounds = Bounds::new(bounds.rule.clone(), &self.store);
+        }
+        self.watches.retain(|_, watch| {
+            watch.reset_search();
+            watch.status == Status::Decided
+        });
+        self.candidates.clear();
+        self.waiting_candidates.clear();
+        self.candidate_ranges.clear();
+        self.searches.clear();
+        self.reviews.clear();
+    }
+
+    /// Permits the index to drop facts older than `before_ms`.
+    pub fn expire(&mut self, before_ms: i64) {
+        self.store.index.expire(before_ms);
+        let index = &self.store.index;
+        self.store.retractions.retain(|&(time_ms, _, _), rule| {
+            time_ms >= before_ms || index.get_extent(*rule, &(time_ms..time_ms + 1)).fact_count > 0
+        });
+    }
+
+    pub(super) fn evict_bounds(&mut self) {
+        let clock = self.statistics.inserted_facts;
+        let cutoff = find_eviction_cutoff(
+            self.bounds.values().flat_map(Bounds::list_usage).collect(),
+            self.limits.bounds_bytes,
+            clock,
+        );
+        for bounds in self.bounds.values_mut() {
+            bounds.allocation_count = 0;
+            bounds.evict(cutoff.min(clock));
+        }
+    }
+
+    #[inline]
+    pub(super) fn evict_watches_if_due(&mut self) {
+        if self.watches.allocated_bytes
+            > self.limits.watch_bytes.max(self.watches.retained_bytes) / 4
+        {
+            self.evict_watches();
+        }
+    }
+
+    fn evict_watches(&mut self) {
+        let usage = self
+            .watches
+            .iter()
+            .map(|(_, watch)| (watch.last_use, watch.get_memory_bytes()));
+        let cutoff = find_eviction_cutoff(
+            usage.collect(),
+            self.limits.watch_bytes / 4 * 3,
+            self.statistics.inserted_facts,
+        );
+        self.watches.retain(|_, watch| {
+            watch.last_use >= cutoff || matches!(watch.status, Status::Queued | Status::Searching)
+        });
+    }
+}

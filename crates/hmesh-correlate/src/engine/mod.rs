@@ -1,0 +1,395 @@
+//! Stores facts, and finds the episodes in them.
+//!
+//! An insert passes two filters, [`bounds`] and [`watch`], which never hide an episode. What passes
+//! both is a candidate, which [`search`] evaluates exactly from the index when the caller asks.
+
+mod bounds;
+mod lifecycle;
+mod partial;
+mod reader;
+mod review;
+mod scan;
+mod search;
+mod sketch;
+mod summary;
+mod watch;
+mod witness;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::{Range, RangeInclusive};
+
+use bounds::{Assessment, Bounds};
+use reader::{Store, select_key};
+use review::Review;
+pub use scan::{ScanCursor, ScanQuery};
+use watch::{Status, Watch, WatchTable, select_windows};
+
+use crate::{Direction, Episode, Fact, Key, RuleId};
+
+/// Beyond this many, candidates are emitted without waiting for their bounds to be rebuilt.
+const MAX_WAITING_CANDIDATES: usize = 1 << 16;
+
+/// The limits of an engine's caches and of its work per call. None of them changes a result.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// The memory for upper bounds. Below a sixteenth of it, unused bounds are kept too.
+    pub bounds_bytes: usize,
+    /// The memory for muted episodes and cached partials. Below a sixteenth of it, unused ones are
+    /// kept too.
+    pub watch_bytes: usize,
+    /// The facts that one call of [`Engine::find_witness`] reads before it defers the rest.
+    pub search_facts: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            bounds_bytes: 32 << 20,
+            watch_bytes: 16 << 20,
+            search_facts: 1 << 16,
+        }
+    }
+}
+
+/// Counters since the engine was created, and its current size.
+#[derive(Clone, Debug, Default)]
+pub struct Statistics {
+    /// Calls of [`Engine::insert`] that stored a fact.
+    pub inserted_facts: u64,
+    /// Facts dropped because their entity, value or time exceeded its limit.
+    pub rejected_facts: u64,
+    /// Episodes returned by [`Engine::poll_candidate`].
+    pub candidates: u64,
+    /// Exact evaluations that found no cached partial.
+    pub partial_loads: u64,
+    /// Facts read from the index.
+    pub read_facts: u64,
+    /// An estimate of the heap memory, including that of the index.
+    pub memory_bytes: u64,
+    /// The length of the index files.
+    pub disk_bytes: u64,
+}
+
+/// The evidence of one site or one ring owner.
+///
+/// After a batch of [`insert`](Self::insert) calls, drain [`poll_candidate`](Self::poll_candidate),
+/// and call [`find_witness`](Self::find_witness) or [`mark_decided`](Self::mark_decided) for each
+/// candidate, at once or later. While [`has_work`](Self::has_work) is true, call
+/// [`run_work`](Self::run_work) between other tasks, and drain the candidates again.
+pub struct Engine {
+    limits: Limits,
+    store: Store,
+    bounds: BTreeMap<RuleId, Bounds>,
+    watches: WatchTable,
+    candidates: VecDeque<Episode>,
+    /// Candidates that a rebuild of the bounds will probably refute.
+    waiting_candidates: Vec<Episode>,
+    /// Time ranges of many windows, of which those with an event of the key are candidates.
+    candidate_ranges: BTreeMap<Key, Range<i64>>,
+    searches: VecDeque<Episode>,
+    reviews: BTreeMap<RuleId, Review>,
+    /// Rotates `run_work` through the kinds of work.
+    work_count: usize,
+    statistics: Statistics,
+}
+
+fn get_windows(times: RangeInclusive<i64>, timespan_ms: i64) -> RangeInclusive<i64> {
+    times.start().div_euclid(timespan_ms)..=times.end().div_euclid(timespan_ms)
+}
+
+impl Engine {
+    /// Stores `fact`. Facts may come in any order, late, and repeatedly.
+    pub fn insert(&mut self, fact: Fact) {
+        if !fact.contribution.is_within_limits() {
+            self.statistics.rejected_facts += 1;
+            return;
+        }
+        self.statistics.inserted_facts += 1;
+        let key_hash = fact.contribution.key.get_hash();
+        let has_allocated = self.update_filters(key_hash, &fact).unwrap_or(false);
+        self.store.index.insert(key_hash, &fact);
+        if has_allocated {
+            self.evict_bounds();
+        }
+        self.evict_watches_if_due();
+    }
+
+    /// Returns whether the bounds have grown enough to check their budget.
+    #[inline]
+    fn update_filters(&mut self, key_hash: u64, fact: &Fact) -> Option<bool> {
+        let contribution = &fact.contribution;
+        let (key, time_ms, clock) = (
+            &contribution.key,
+            contribution.time_ms,
+            self.statistics.inserted_facts,
+        );
+        let bounds = self.bounds.get_mut(&key.rule)?;
+        let leaf = bounds.rule.plan.find_leaf(contribution)?;
+        let times = bounds.add(&self.store, clock, key_hash, leaf, contribution);
+        let has_allocated = bounds.allocation_count > bounds.list_usage().len() / 8;
+        let (plan, timespan_ms) = (&bounds.rule.plan, bounds.rule.timespan_ms());
+        let watches = self.watches.get_watches(key);
+        if !watches.is_empty() {
+            let units = plan.get_units(&plan.leaves[leaf].path[0], &contribution.value);
+            for watch in select_windows(
+                watches,
+                &get_windows(time_ms..=time_ms + plan.root().horizon_ms - 1, timespan_ms),
+            ) {
+                watch.last_use = clock;
+                watch.record_insert(time_ms, units, fact.source.node);
+            }
+        }
+        if let Some(times) = times {
+            let windows = get_windows(times.clone(), timespan_ms);
+            let watches = select_windows(watches, &windows);
+            if watches.len() as i64 <= windows.end() - windows.start()
+                || watches.iter().any(Watch::is_due)
+            {
+                self.enqueue_times(key, time_ms, times, timespan_ms);
+            }
+        }
+        Some(has_allocated)
+    }
+
+    /// Queues the episodes that a change at `time_ms` may have completed at one of `times`.
+    fn enqueue_times(
+        &mut self,
+        key: &Key,
+        time_ms: i64,
+        times: RangeInclusive<i64>,
+        timespan_ms: i64,
+    ) {
+        let windows = get_windows(times.clone(), timespan_ms);
+        // A nested rule may have a far longer timespan than the outer one.
+        if windows.end() - windows.start() > 2 {
+            let range = self
+                .candidate_ranges
+                .entry(key.clone())
+                .or_insert(*times.start()..*times.start());
+            *range = range.start.min(*times.start())..range.end.max(times.end() + 1);
+            return;
+        }
+        for window in windows {
+            let episode = Episode {
+                key: key.clone(),
+                window,
+                timespan_ms,
+            };
+            self.get_watch(&episode)
+                .earliest_insert_ms
+                .get_or_insert(time_ms);
+            self.enqueue_candidate(episode);
+        }
+    }
+
+    fn get_watch(&mut self, episode: &Episode) -> &mut Watch {
+        self.watches
+            .get_or_create(&episode.key, episode.window, self.statistics.inserted_facts)
+    }
+
+    fn enqueue_candidate(&mut self, episode: Episode) {
+        let watch = self.get_watch(&episode);
+        if watch.is_due() {
+            watch.status = Status::Queued;
+            self.candidates.push_back(episode);
+        }
+    }
+
+    /// Returns the bounds of the episode's rule, unless the episode cannot exist under it.
+    fn find_bounds(&self, episode: &Episode) -> Option<&Bounds> {
+        let bounds = self
+            .bounds
+            .get(&episode.key.rule)
+            .filter(|bounds| bounds.rule.timespan_ms() == episode.timespan_ms)?;
+        let valid_times = crate::VALID_TIMES_MS;
+        get_windows(valid_times.start..=valid_times.end, episode.timespan_ms)
+            .contains(&episode.window)
+            .then_some(bounds)
+    }
+
+    /// Returns an episode that may exist. Every episode is returned after the insert that completes
+    /// it, until it is marked as decided.
+    pub fn poll_candidate(&mut self) -> Option<Episode> {
+        loop {
+            let Some(episode) = self.candidates.pop_front() else {
+                self.candidates.shrink_to(64);
+                self.expand_candidate_range()?;
+                continue;
+            };
+            let Some(bounds) = self.find_bounds(&episode) else {
+                continue;
+            };
+            let assessment = bounds.assess(episode.key.get_hash(), &episode.get_time_range());
+            let can_wait = self.waiting_candidates.len() < MAX_WAITING_CANDIDATES;
+            let watch = self.get_watch(&episode);
+            match assessment {
+                _ if watch.status != Status::Queued => {}
+                Assessment::Impossible => self.watches.remove(&episode.key, episode.window),
+                Assessment::Pending if can_wait => self.waiting_candidates.push(episode),
+                _ => {
+                    watch.status = Status::Open;
+                    self.statistics.candidates += 1;
+                    return Some(episode);
+                }
+            }
+        }
+    }
+
+    /// Queues the first windows of one candidate range. Returns `None` if there is no range.
+    fn expand_candidate_range(&mut self) -> Option<()> {
+        let (key, times) = self.candidate_ranges.pop_first()?;
+        let Some(timespan_ms) = self
+            .bounds
+            .get(&key.rule)
+            .map(|bounds| bounds.rule.timespan_ms())
+        else {
+            return Some(());
+        };
+        let mut unread = select_key(&key, times.clone());
+        let mut windows = std::collections::BTreeSet::new();
+        self.store
+            .read_page(&mut unread, Direction::Ascending, 1, |_, fact| {
+                windows.insert(fact.contribution.time_ms.div_euclid(timespan_ms));
+            });
+        let mut next_ms = unread.positions.start.time_ms;
+        for window in windows {
+            next_ms = next_ms.max((window + 1) * timespan_ms);
+            self.enqueue_candidate(Episode {
+                key: key.clone(),
+                window,
+                timespan_ms,
+            });
+        }
+        if next_ms < times.end {
+            self.candidate_ranges.insert(key, next_ms..times.end);
+        }
+        Some(())
+    }
+
+    /// Stops returning `episode` as a candidate. The engine may forget this.
+    pub fn mark_decided(&mut self, episode: &Episode) {
+        if self.find_bounds(episode).is_some() {
+            let watch = self.get_watch(episode);
+            watch.status = Status::Decided;
+            watch.reset_search();
+            self.evict_watches_if_due();
+        }
+    }
+
+    /// Reverses [`mark_decided`](Self::mark_decided), and makes `episode` a candidate if it may exist.
+    pub fn reopen(&mut self, episode: &Episode) {
+        if self.find_bounds(episode).is_some() {
+            let watch = self.get_watch(episode);
+            if watch.status == Status::Decided {
+                watch.status = Status::Idle;
+            }
+            self.enqueue_candidate(episode.clone());
+        }
+    }
+
+    /// Removes a forged copy for good: inserting it again has no effect.
+    pub fn retract(&mut self, fact: &Fact) {
+        let (key, time_ms) = (&fact.contribution.key, fact.contribution.time_ms);
+        if !fact.contribution.is_within_limits() {
+            return;
+        }
+        self.store.retract(fact);
+        if let Some(bounds) = self.bounds.get(&key.rule) {
+            // The copy may have hidden a second source, so its removal can complete an episode.
+            let (times, timespan_ms) = (
+                time_ms..=time_ms + bounds.rule.horizon_ms() - 1,
+                bounds.rule.timespan_ms(),
+            );
+            select_windows(
+                self.watches.get_watches(key),
+                &get_windows(times.clone(), timespan_ms),
+            )
+            .iter_mut()
+            .for_each(Watch::reset_search);
+            self.enqueue_times(key, time_ms, times, timespan_ms);
+        }
+    }
+
+    /// Returns whether [`run_work`](Self::run_work) can make progress.
+    pub fn has_work(&self) -> bool {
+        !self.searches.is_empty()
+            || !self.reviews.is_empty()
+            || self
+                .bounds
+                .values()
+                .any(|bounds| bounds.get_next_rebuild().is_some())
+            || self.store.index.has_work()
+    }
+
+    /// Does a few milliseconds of deferred work, which may produce candidates.
+    pub fn run_work(&mut self) {
+        let tasks = [
+            Self::continue_search,
+            Self::continue_rebuild,
+            Self::continue_review,
+            Self::continue_index_work,
+        ];
+        for _ in tasks {
+            self.work_count = (self.work_count + 1) % tasks.len();
+            if tasks[self.work_count](self).is_some() {
+                break;
+            }
+        }
+    }
+
+    fn continue_rebuild(&mut self) -> Option<()> {
+        let rebuilding = self
+            .bounds
+            .values_mut()
+            .filter(|bounds| bounds.get_next_rebuild().is_some());
+        if rebuilding
+            .min_by_key(|bounds| bounds.get_next_rebuild())?
+            .continue_rebuild(&mut self.store)
+        {
+            self.release_waiting_candidates();
+        }
+        Some(())
+    }
+
+    fn release_waiting_candidates(&mut self) {
+        self.candidates
+            .extend(std::mem::take(&mut self.waiting_candidates));
+    }
+
+    fn continue_review(&mut self) -> Option<()> {
+        let (rule_id, mut review) = self.reviews.pop_first()?;
+        for episode in review.evaluate_page(&self.bounds.get(&rule_id)?.rule, &mut self.store) {
+            self.enqueue_candidate(episode);
+        }
+        if !review.is_finished() {
+            self.reviews.insert(rule_id, review);
+        }
+        Some(())
+    }
+
+    fn continue_index_work(&mut self) -> Option<()> {
+        self.store
+            .index
+            .has_work()
+            .then(|| self.store.index.run_work())
+    }
+
+    /// Returns the counters and the current size.
+    pub fn get_statistics(&self) -> Statistics {
+        let usage = self.store.index.get_usage();
+        let bounds_bytes: usize = self
+            .bounds
+            .values()
+            .flat_map(Bounds::list_usage)
+            .map(|(_, bytes)| bytes)
+            .sum();
+        Statistics {
+            read_facts: self.store.read_count,
+            memory_bytes: usage.memory_bytes
+                + (bounds_bytes + self.watches.retained_bytes + self.watches.allocated_bytes)
+                    as u64,
+            disk_bytes: usage.disk_bytes,
+            ..self.statistics
+        }
+    }
+}

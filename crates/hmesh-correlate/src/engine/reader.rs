@@ -1,0 +1,100 @@
+//! Reads facts from the index, without the retracted ones.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use crate::evaluator::Entry;
+use crate::plan::{Plan, serialize};
+use crate::{Direction, EvidenceIndex, Fact, Key, RuleId, Selection, Source};
+
+/// The facts to read at once: about 300 KB of entries.
+pub(super) const PAGE_SIZE: usize = 4096;
+
+/// Names one fact by its time, its position in its log, and a hash of its content.
+type FactId = (i64, Source, [u8; 32]);
+/// The retracted facts and their rules.
+pub(super) type Retractions = BTreeMap<FactId, RuleId>;
+
+pub(super) struct Store {
+    pub index: Box<dyn EvidenceIndex>,
+    pub retractions: Retractions,
+    /// The number of facts read so far, which is also the clock of work budgets.
+    pub read_count: u64,
+}
+
+fn identify_fact(fact: &Fact) -> FactId {
+    (
+        fact.contribution.time_ms,
+        fact.source,
+        blake3::hash(&serialize(&fact.contribution)).into(),
+    )
+}
+
+impl Store {
+    pub fn retract(&mut self, fact: &Fact) {
+        self.retractions
+            .insert(identify_fact(fact), fact.contribution.key.rule);
+    }
+
+    /// Like [`EvidenceIndex::read_page`], but `selection` may be empty.
+    pub fn read_page(
+        &mut self,
+        selection: &mut Selection,
+        direction: Direction,
+        page_size: usize,
+        mut visit: impl FnMut(u64, &Fact),
+    ) {
+        if selection.is_empty() {
+            return;
+        }
+        self.index
+            .read_page(selection, direction, page_size, &mut |key_hash, fact| {
+                self.read_count += 1;
+                let (time_ms, source) = (fact.contribution.time_ms, fact.source);
+                let is_retracted = !self.retractions.is_empty()
+                    && self
+                        .retractions
+                        .range((time_ms, source, [0; 32])..=(time_ms, source, [u8::MAX; 32]))
+                        .any(|(retracted, _)| *retracted == identify_fact(fact));
+                if !is_retracted {
+                    visit(key_hash, fact);
+                }
+            });
+    }
+}
+
+/// Reads the visible entries of one key.
+pub(super) struct KeyReader<'a> {
+    pub store: &'a mut Store,
+    pub plan: &'a Plan,
+    pub key: &'a Key,
+    pub is_visible: &'a mut dyn FnMut(&Source) -> bool,
+}
+
+pub(super) fn select_key(key: &Key, times: Range<i64>) -> Selection {
+    let key_hash = key.get_hash();
+    Selection::new(key.rule, key_hash..=key_hash, times)
+}
+
+impl KeyReader<'_> {
+    /// Removes some milliseconds from one end of `times`, and returns their entries, sorted.
+    pub fn read_entries(
+        &mut self,
+        times: &mut Range<i64>,
+        direction: Direction,
+        page_size: usize,
+    ) -> Vec<Entry> {
+        let mut selection = select_key(self.key, times.clone());
+        let mut entries = Vec::new();
+        self.store
+            .read_page(&mut selection, direction, page_size, |_, fact| {
+                if fact.contribution.key == *self.key && (self.is_visible)(&fact.source) {
+                    entries.extend(Entry::new(self.plan, fact));
+                }
+            });
+        *times = selection.positions.start.time_ms..selection.positions.end.time_ms;
+        // The stable sort merges the sorted runs of the index.
+        entries.sort();
+        entries
+    }
+}

@@ -1,0 +1,88 @@
+//! Finds the episodes that a new or changed rule has in facts that were stored before.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::reader::{PAGE_SIZE, Store};
+use crate::counter::Precision;
+use crate::evaluator::{Entry, Evaluator, split_by_time};
+use crate::{Direction, Episode, Key, Rule, RuleId, Selection};
+
+/// What a review still has to do. It is stored in checkpoints.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct ReviewScope {
+    pub first_key_hash: u64,
+    /// The event times at which to look for episodes.
+    pub times: Range<i64>,
+}
+
+/// One pass over all keys of a rule.
+pub(super) struct Review {
+    times: Range<i64>,
+    unread: Selection,
+    /// The keys whose facts continue on the next page.
+    evaluators: BTreeMap<Key, Evaluator>,
+}
+
+impl Review {
+    pub fn new(rule: &Rule, scope: ReviewScope) -> (RuleId, Self) {
+        let evidence_times = scope.times.start - rule.horizon_ms()..scope.times.end;
+        let unread = Selection::new(rule.id(), scope.first_key_hash..=u64::MAX, evidence_times);
+        (
+            rule.id(),
+            Self {
+                times: scope.times,
+                unread,
+                evaluators: BTreeMap::new(),
+            },
+        )
+    }
+
+    pub fn get_scope(&self) -> ReviewScope {
+        ReviewScope {
+            first_key_hash: self.unread.positions.start.key_hash,
+            times: self.times.clone(),
+        }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.unread.is_empty()
+    }
+
+    /// Evaluates one page, and returns its episodes.
+    pub fn evaluate_page(&mut self, rule: &Rule, store: &mut Store) -> Vec<Episode> {
+        let mut pages = BTreeMap::<Key, Vec<Entry>>::new();
+        store.read_page(
+            &mut self.unread,
+            Direction::Ascending,
+            2 * PAGE_SIZE,
+            |_, fact| {
+                pages
+                    .entry(fact.contribution.key.clone())
+                    .or_default()
+                    .extend(Entry::new(&rule.plan, fact));
+            },
+        );
+        let mut episodes = Vec::new();
+        for (key, mut page) in pages {
+            page.sort();
+            let evaluator = self
+                .evaluators
+                .entry(key.clone())
+                .or_insert_with(|| Evaluator::new(&rule.plan, Precision::Condition));
+            let mut from_ms = self.times.start;
+            for entries in split_by_time(&page) {
+                if evaluator.add_entries(&rule.plan, entries) && entries[0].time_ms >= from_ms {
+                    let episode = rule.get_episode(&key, entries[0].time_ms);
+                    from_ms = episode.get_time_range().end;
+                    episodes.push(episode);
+                }
+            }
+        }
+        self.evaluators
+            .retain(|key, _| key.get_hash() == self.unread.positions.start.key_hash);
+        episodes
+    }
+}

@@ -1,0 +1,125 @@
+//! Reading stored facts back, by key or by partition.
+
+use std::cmp::Reverse;
+use std::ops::Range;
+
+use super::Engine;
+use super::reader::{PAGE_SIZE, select_key};
+use crate::{Direction, Fact, Key, PARTITION_BITS, PARTITION_COUNT, RuleId, Selection};
+
+/// One call of [`Engine::scan`] reads at most this many pages.
+const MAX_PAGES_PER_SCAN: usize = 16;
+
+/// Selects the facts that are in one of `partitions` and match one of `ranges`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ScanQuery {
+    /// Ring partitions.
+    pub partitions: Vec<u16>,
+    /// Rules, each with the event times to read. They are read in this order.
+    pub ranges: Vec<(RuleId, Range<i64>)>,
+}
+
+/// The progress of one [`ScanQuery`]. It stays valid across inserts and merges.
+#[derive(Clone, Debug, Default)]
+pub struct ScanCursor {
+    range_index: usize,
+    partition_index: usize,
+    unread: Option<Selection>,
+    /// Facts that were read but exceeded the limit.
+    buffered: Vec<Fact>,
+}
+
+impl ScanCursor {
+    /// Returns the selection of the next run of consecutive partitions.
+    fn select_next(&mut self, query: &ScanQuery) -> Option<Selection> {
+        if self.partition_index >= query.partitions.len() {
+            self.partition_index = 0;
+            self.range_index += 1;
+        }
+        let (rule, times) = query.ranges.get(self.range_index)?;
+        let partitions = query.partitions[self.partition_index..]
+            .chunk_by(|left, right| right.checked_sub(1) == Some(*left))
+            .next()?;
+        self.partition_index += partitions.len();
+        let get_first_hash =
+            |partition: u16| u64::from(partition.min(PARTITION_COUNT - 1)) << (64 - PARTITION_BITS);
+        let last_hash =
+            get_first_hash(partitions[partitions.len() - 1]) | u64::MAX >> PARTITION_BITS;
+        let times = if partitions[0] < PARTITION_COUNT {
+            times.clone()
+        } else {
+            0..0
+        };
+        Some(Selection::new(
+            *rule,
+            get_first_hash(partitions[0])..=last_hash,
+            times,
+        ))
+    }
+}
+
+impl Engine {
+    /// Returns the newest `limit` facts of `key` in `times`, by time and source, descending.
+    pub fn load_facts(&mut self, key: &Key, times: Range<i64>, limit: usize) -> Vec<Fact> {
+        let mut unread = select_key(key, times);
+        let mut facts = Vec::new();
+        while facts.len() < limit && !unread.is_empty() {
+            let mut page = Vec::new();
+            self.store.read_page(
+                &mut unread,
+                Direction::Descending,
+                limit.min(PAGE_SIZE),
+                |_, fact| {
+                    if fact.contribution.key == *key {
+                        page.push((
+                            Reverse((fact.contribution.time_ms, fact.source)),
+                            fact.contribution.clone(),
+                        ));
+                    }
+                },
+            );
+            page.sort_unstable();
+            page.dedup();
+            facts.extend(
+                page.into_iter()
+                    .map(|(Reverse((_, source)), contribution)| Fact {
+                        contribution,
+                        source,
+                    }),
+            );
+        }
+        facts.truncate(limit);
+        facts
+    }
+
+    /// Returns up to `limit` more facts of `query`, possibly none, or `None` when it is finished.
+    /// Together the calls return every fact inserted before the first one.
+    pub fn scan(
+        &mut self,
+        query: &ScanQuery,
+        cursor: &mut ScanCursor,
+        limit: usize,
+    ) -> Option<Vec<Fact>> {
+        for _ in 0..MAX_PAGES_PER_SCAN {
+            if cursor.buffered.len() >= limit {
+                break;
+            }
+            let unread = cursor.unread.take().filter(|unread| !unread.is_empty());
+            let Some(mut unread) = unread.or_else(|| cursor.select_next(query)) else {
+                return (!cursor.buffered.is_empty()).then(|| std::mem::take(&mut cursor.buffered));
+            };
+            self.store.read_page(
+                &mut unread,
+                Direction::Ascending,
+                limit.min(PAGE_SIZE),
+                |_, fact| cursor.buffered.push(fact.clone()),
+            );
+            cursor.unread = Some(unread);
+        }
+        Some(
+            cursor
+                .buffered
+                .split_off(cursor.buffered.len().saturating_sub(limit)),
+        )
+    }
+}

@@ -1,0 +1,251 @@
+//! Exact evaluation of candidates and scores.
+
+use std::ops::Range;
+
+use super::Engine;
+use super::partial::{Outcome, Partial};
+use super::reader::{KeyReader, Store};
+use super::watch::{MaskedPartial, Partials, Status};
+use super::witness::{build_witness, compute_score};
+use crate::plan::Plan;
+use crate::{Episode, Finding, Key, Score, Source, VALID_TIMES_MS, Witness};
+
+/// A search that reads fewer facts is cheaper to repeat than to cache.
+const MIN_CACHED_FACTS: u64 = 32;
+
+/// The result of searching for a witness within a budget.
+enum Progress {
+    Found(Witness),
+    Masked {
+        is_suspended: bool,
+    },
+    /// The search over all facts did not find the episode, or not yet.
+    Unproven(Outcome),
+}
+
+impl Engine {
+    /// Evaluates `episode` exactly. A witness has the earliest possible time. It lists all the
+    /// evidence if that is at most 32 events, and otherwise the newest that suffices.
+    ///
+    /// If that needs more than [`crate::Limits::search_facts`] reads, the result is not `Found`, and
+    /// the episode becomes a candidate again when there is more to tell.
+    ///
+    /// The engine notices that hidden facts became visible if that includes the first or the last
+    /// hidden fact of their log.
+    pub fn find_witness(
+        &mut self,
+        episode: &Episode,
+        is_visible: &dyn Fn(&Source) -> bool,
+    ) -> Finding {
+        let Some(plan) = self
+            .find_bounds(episode)
+            .map(|bounds| bounds.rule.plan.clone())
+        else {
+            return Finding::Absent;
+        };
+        let (mut partials, cached_bytes) = self.take_partials(episode);
+        let first_read = self.store.read_count;
+        let progress = search_witness(
+            &mut self.store,
+            &plan,
+            episode,
+            &mut partials,
+            is_visible,
+            self.limits.search_facts,
+        );
+        let is_absent = matches!(progress, Progress::Unproven(Outcome::Absent(_)));
+        if cached_bytes > 0 || !is_absent || self.store.read_count - first_read >= MIN_CACHED_FACTS
+        {
+            self.store_partials(episode, partials, cached_bytes);
+        }
+        let finding = match progress {
+            Progress::Found(witness) => Finding::Found(witness),
+            Progress::Masked { is_suspended } => {
+                if is_suspended {
+                    self.enqueue_candidate(episode.clone());
+                }
+                Finding::Masked
+            }
+            Progress::Unproven(outcome) => {
+                let watch = self.get_watch(episode);
+                match (outcome, watch.status) {
+                    (_, Status::Decided) | (Outcome::Suspended, Status::Searching) => {}
+                    (Outcome::Absent(shortfall), _) => {
+                        (watch.status, watch.shortfall) = (Status::Idle, shortfall)
+                    }
+                    _ => {
+                        watch.status = Status::Searching;
+                        self.searches.push_back(episode.clone());
+                    }
+                }
+                Finding::Absent
+            }
+        };
+        self.evict_watches_if_due();
+        finding
+    }
+
+    /// Returns the score of `key` at `at_ms` from the visible facts. It reads all of the evidence.
+    pub fn get_score(
+        &mut self,
+        key: &Key,
+        at_ms: i64,
+        is_visible: &dyn Fn(&Source) -> bool,
+    ) -> Score {
+        match self
+            .bounds
+            .get(&key.rule)
+            .filter(|_| VALID_TIMES_MS.contains(&at_ms))
+        {
+            Some(bounds) => compute_score(
+                &mut KeyReader {
+                    store: &mut self.store,
+                    plan: &bounds.rule.plan,
+                    key,
+                    is_visible: &mut |source| is_visible(source),
+                },
+                at_ms,
+            ),
+            None => Score::default(),
+        }
+    }
+
+    /// Continues one suspended search over all facts. Returns `None` if there is none.
+    pub(super) fn continue_search(&mut self) -> Option<()> {
+        let episode = self.searches.pop_front()?;
+        let plan = self.find_bounds(&episode)?.rule.plan.clone();
+        if self.get_watch(&episode).status != Status::Searching {
+            return Some(());
+        }
+        let (mut partials, cached_bytes) = self.take_partials(&episode);
+        let read_limit = self.store.read_count + self.limits.search_facts;
+        let mut reader = KeyReader {
+            store: &mut self.store,
+            plan: &plan,
+            key: &episode.key,
+            is_visible: &mut |_| true,
+        };
+        match partials
+            .unmasked
+            .search(&mut reader, &episode.get_time_range(), read_limit)
+        {
+            Outcome::Suspended => self.searches.push_back(episode.clone()),
+            Outcome::Absent(shortfall) => {
+                let watch = self.get_watch(&episode);
+                (watch.status, watch.shortfall) = (Status::Idle, shortfall);
+            }
+            Outcome::Found(crossing) => {
+                partials.unmasked.keep_crossing(crossing);
+                self.get_watch(&episode).status = Status::Queued;
+                self.candidates.push_back(episode.clone());
+            }
+        }
+        self.store_partials(&episode, partials, cached_bytes);
+        Some(())
+    }
+
+    /// Removes the episode's partials from its watch, and tells them about the inserts since their
+    /// last use. Also returns their size, which is 0 if they are new.
+    fn take_partials(&mut self, episode: &Episode) -> (Box<Partials>, usize) {
+        let watch = self.get_watch(episode);
+        let cached_bytes = watch
+            .partials
+            .as_ref()
+            .map_or(0, |partials| partials.get_memory_bytes());
+        let mut partials = watch.partials.take().unwrap_or_default();
+        if let Some(time_ms) = watch.earliest_insert_ms.take() {
+            partials.unmasked.record_insert(time_ms);
+            if let Some(masked) = &mut partials.masked {
+                masked.partial.record_insert(time_ms);
+            }
+        }
+        self.statistics.partial_loads += u64::from(cached_bytes == 0);
+        (partials, cached_bytes)
+    }
+
+    fn store_partials(
+        &mut self,
+        episode: &Episode,
+        partials: Box<Partials>,
+        previous_bytes: usize,
+    ) {
+        self.watches.allocated_bytes += partials.get_memory_bytes().saturating_sub(previous_bytes);
+        self.get_watch(episode).partials = Some(partials);
+    }
+}
+
+/// Searches all facts first, because that result stays valid when visibility changes.
+fn search_witness(
+    store: &mut Store,
+    plan: &Plan,
+    episode: &Episode,
+    partials: &mut Partials,
+    is_visible: &dyn Fn(&Source) -> bool,
+    budget: u64,
+) -> Progress {
+    let (key, window) = (&episode.key, episode.get_time_range());
+    partials
+        .masked
+        .take_if(|masked| masked.hidden.values().flatten().any(is_visible));
+    if partials.masked.is_none() {
+        let mut reader = KeyReader {
+            store,
+            plan,
+            key,
+            is_visible: &mut |_| true,
+        };
+        match prove_crossing(&mut partials.unmasked, &mut reader, &window, budget) {
+            Ok(witness) if witness.facts.iter().all(|fact| is_visible(&fact.source)) => {
+                return Progress::Found(witness);
+            }
+            Ok(_) => {}
+            Err(outcome) => return Progress::Unproven(outcome),
+        }
+    }
+    let MaskedPartial { partial, hidden } = &mut **partials.masked.get_or_insert_default();
+    let mut record_visibility = |source: &Source| {
+        let is_visible = is_visible(source);
+        if !is_visible {
+            let [first, last] = hidden
+                .entry((source.node, source.log))
+                .or_insert([*source; 2]);
+            (*first, *last) = (*source.min(first), *source.max(last));
+        }
+        is_visible
+    };
+    match prove_crossing(
+        partial,
+        &mut KeyReader {
+            store,
+            plan,
+            key,
+            is_visible: &mut record_visibility,
+        },
+        &window,
+        budget,
+    ) {
+        Ok(witness) => Progress::Found(witness),
+        Err(outcome) => Progress::Masked {
+            is_suspended: matches!(outcome, Outcome::Suspended),
+        },
+    }
+}
+
+fn prove_crossing(
+    partial: &mut Partial,
+    reader: &mut KeyReader<'_>,
+    window: &Range<i64>,
+    budget: u64,
+) -> Result<Witness, Outcome> {
+    let read_limit = reader.store.read_count + budget;
+    loop {
+        match partial.search(reader, window, read_limit) {
+            Outcome::Found(crossing) => match build_witness(reader, crossing) {
+                Some(witness) => return Ok(witness),
+                // Facts that the partial counted have since expired, been hidden or been copied.
+                None => *partial = Partial::default(),
+            },
+            outcome => return Err(outcome),
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! A count-min sketch that grows with its content. It never underestimates.
+//!
+//! Cells saturate at the rule's threshold, so a hot key occupies no more than one at the threshold,
+//! and the size follows the smaller of the number of keys and the total divided by the threshold.
+
+const PROBE_COUNT: u64 = 3;
+const MIN_WORDS: usize = 8;
+/// Up to 16 KiB the only layer grows by duplication. That copies its noise too, so it is kept sparse.
+const MAX_DUPLICATED_WORDS: usize = 2048;
+const SPARSE_CELLS_PER_KEY: u64 = 512;
+/// A layer is full when it holds one saturated key's worth for this many cells.
+const CELLS_PER_KEY: u64 = 24;
+const LAYER_GROWTH: usize = 4;
+/// The fifth layer has 4 MiB. Beyond it, estimates get less precise.
+const MAX_LAYERS: usize = 5;
+
+/// The width of a sketch's cells, and what one step of a cell stands for.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct CellFormat {
+    bits_log2: u32,
+    units_per_step: u128,
+    /// A key below this many steps cannot meet the condition.
+    pub limit: u64,
+}
+
+impl CellFormat {
+    /// Returns the narrowest format that divides `required_units` into `step_count` steps or more.
+    pub fn new(required_units: u128, step_count: u128) -> Self {
+        let get_capacity = |bits_log2: u32| (1u128 << (1 << bits_log2)) - 1;
+        let bits_log2 = (0..5)
+            .find(|&bits_log2| get_capacity(bits_log2) >= step_count)
+            .unwrap_or(5);
+        let units_per_step = required_units.div_ceil(get_capacity(bits_log2)).max(1);
+        Self {
+            bits_log2,
+            units_per_step,
+            limit: required_units.div_ceil(units_per_step).max(1) as u64,
+        }
+    }
+
+    /// Rounds `units` up to steps. The result is at least 1, so that the sketch records presence.
+    pub fn count_steps(&self, units: u128) -> u64 {
+        units
+            .div_ceil(self.units_per_step)
+            .clamp(1, self.limit.into()) as u64
+    }
+
+    fn get_mask(&self) -> u64 {
+        (1 << (1 << self.bits_log2)) - 1
+    }
+
+    /// Returns the word index and the bit offset of each cell of a key.
+    #[inline]
+    fn locate_cells(
+        &self,
+        word_count: usize,
+        key_hash: u64,
+    ) -> impl Iterator<Item = (usize, u32)> + use<> {
+        // The size salts the hash, so that keys that collide in one layer do not in the next.
+        let product = u128::from(key_hash ^ word_count as u64) * 0x9E37_79B9_7F4A_7C15;
+        let hash = (product >> 64) as u64 ^ product as u64;
+        let bits_log2 = self.bits_log2;
+        (0..PROBE_COUNT).map(move |probe| {
+            let bit = hash.wrapping_add(probe * (hash >> 32 | 1)) << bits_log2;
+            ((bit / 64) as usize & (word_count - 1), (bit % 64) as u32)
+        })
+    }
+
+    #[inline]
+    fn estimate_layer(&self, layer: &[u64], key_hash: u64) -> u64 {
+        let cells = self
+            .locate_cells(layer.len(), key_hash)
+            .map(|(word, shift)| layer[word] >> shift & self.get_mask());
+        cells.fold(u64::MAX, u64::min)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Sketch {
+    /// A key's estimate is the sum over the layers. Only the last one is written.
+    layers: Vec<Vec<u64>>,
+    /// The steps added to the last layer.
+    step_count: u64,
+    /// The last layer is full at this `step_count`.
+    step_capacity: u64,
+}
+
+impl Sketch {
+    /// Returns an upper bound of the key's steps, or at least `format.limit`.
+    #[inline]
+    pub fn estimate(&self, format: &CellFormat, key_hash: u64) -> u64 {
+        let mut total = 0;
+        for layer in &self.layers {
+            total += format.estimate_layer(layer, key_hash);
+            if total >= format.limit {
+                break;
+            }
+        }
+        total
+    }
+
+    /// Adds `steps` with a conservative update, and returns whether memory was allocated.
+    #[inline]
+    pub fn add(&mut self, format: &CellFormat, key_hash: u64, steps: u64) -> bool {
+        let steps = steps.min(format.limit.saturating_sub(self.estimate(format, key_hash)));
+        if steps == 0 {
+            return false;
+        }
+        let is_full = self.step_count >= self.step_capacity;
+        if is_full {
+            self.grow(format);
+        }
+        self.step_count += steps;
+        let layer = self.layers.last_mut().expect("an empty sketch is full");
+        let target = (format.estimate_layer(layer, key_hash) + steps).min(format.limit);
+        for (word, shift) in format.locate_cells(layer.len(), key_hash) {
+            layer[word] += target.saturating_sub(layer[word] >> shift & format.get_mask()) << shift;
+        }
+        is_full
+    }
+
+    fn grow(&mut self, format: &CellFormat) {
+        match &mut self.layers[..] {
+            [] => self
+                .layers
+                .push(vec![0; MIN_WORDS << format.bits_log2.min(3)]),
+            [layer] if layer.len() < MAX_DUPLICATED_WORDS => layer.extend_from_within(..),
+            [.., last] => {
+                let word_count = last.len() * LAYER_GROWTH;
+                self.layers.push(vec![0; word_count]);
+                self.step_count = 0;
+            }
+        }
+        let word_count = self.layers[self.layers.len() - 1].len();
+        let cells_per_key = if word_count < MAX_DUPLICATED_WORDS {
+            SPARSE_CELLS_PER_KEY
+        } else {
+            CELLS_PER_KEY
+        };
+        self.step_capacity = match self.layers.len() {
+            MAX_LAYERS => u64::MAX,
+            _ => ((word_count as u64 * 64) >> format.bits_log2) * format.limit / cells_per_key,
+        };
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        size_of::<Self>()
+            + self
+                .layers
+                .iter()
+                .map(|layer| size_of_val(&layer[..]))
+                .sum::<usize>()
+    }
+}

@@ -1,0 +1,227 @@
+//! One alerting correlation rule.
+
+use std::sync::Arc;
+
+use hmesh_rules::{Correlation, CorrelationKind};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
+
+use crate::decimal::convert_units;
+use crate::encoding::{decode_entity, encode_entity};
+use crate::evaluator::{Entry, evaluate_entries};
+use crate::extractor::canonicalize_field;
+use crate::plan::{Plan, PlanError, hash_meaning, serialize};
+use crate::{Contribution, Episode, Fact, Key, RuleId};
+
+/// The number of values does not match the rule's `group-by`.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("expected one value for each group-by field ({}), but got {value_count}", group_by.join(", "))]
+pub struct KeyError {
+    group_by: Vec<String>,
+    value_count: usize,
+}
+
+/// A self-contained correlation rule. It is cheap to clone, and deserialization validates it.
+#[derive(Clone, Debug)]
+pub struct Rule {
+    id: RuleId,
+    definition: Arc<Correlation>,
+    pub(crate) plan: Arc<Plan>,
+}
+
+impl Rule {
+    /// Compiles `definition`.
+    pub fn new(definition: Correlation) -> Result<Self, PlanError> {
+        Ok(Self {
+            id: RuleId(hash_meaning(&definition, 0) as u32),
+            plan: Arc::new(Plan::compile(&definition)?),
+            definition: Arc::new(definition),
+        })
+    }
+
+    /// The hash of the name, type, `group-by` and counted field.
+    pub fn id(&self) -> RuleId {
+        self.id
+    }
+
+    /// The rule as it was loaded.
+    pub fn definition(&self) -> &Correlation {
+        &self.definition
+    }
+
+    /// The rule's `name`, else its `id`.
+    pub fn name(&self) -> &str {
+        &self.definition.name
+    }
+
+    /// The rule's title.
+    pub fn title(&self) -> &str {
+        &self.definition.title
+    }
+
+    /// The Sigma level.
+    pub fn level(&self) -> &str {
+        &self.definition.level
+    }
+
+    /// The Sigma tags.
+    pub fn tags(&self) -> &[String] {
+        &self.definition.tags
+    }
+
+    /// The `group-by` names.
+    pub fn group_by(&self) -> &[String] {
+        &self.definition.group_by
+    }
+
+    /// The number in the rule's condition.
+    pub fn threshold(&self) -> f64 {
+        self.definition.condition.threshold
+    }
+
+    /// The length of the sliding window.
+    pub fn timespan_ms(&self) -> i64 {
+        self.definition.timespan_ms
+    }
+
+    /// The half-life of a `risk_score` rule.
+    pub fn half_life_ms(&self) -> Option<i64> {
+        self.definition.half_life_ms
+    }
+
+    /// The correlation type as rule files spell it.
+    pub fn type_name(&self) -> &'static str {
+        self.definition.kind.as_str()
+    }
+
+    /// How far back evidence can matter: the timespans summed over the nesting.
+    pub fn horizon_ms(&self) -> i64 {
+        self.plan.root().horizon_ms
+    }
+
+    /// Returns a hash of the whole definition.
+    pub fn get_digest(&self) -> [u8; 32] {
+        blake3::hash(&serialize(self)).into()
+    }
+
+    /// Returns the episode whose window contains `time_ms`.
+    pub fn get_episode(&self, key: &Key, time_ms: i64) -> Episode {
+        let timespan_ms = self.timespan_ms();
+        Episode {
+            key: key.clone(),
+            window: time_ms.div_euclid(timespan_ms),
+            timespan_ms,
+        }
+    }
+
+    /// Returns the share of the threshold that `contribution` supplies, from 0 to 1.
+    pub fn get_significance(&self, contribution: &Contribution) -> f64 {
+        let plan = &*self.plan;
+        plan.find_leaf(contribution).map_or(0.0, |leaf| {
+            let shares = plan.leaves[leaf].path.iter().map(|edge| {
+                let required_units = plan.stages[edge.stage].required_units.max(1);
+                plan.get_units(edge, &contribution.value)
+                    .min(required_units) as f64
+                    / required_units as f64
+            });
+            shares.product()
+        })
+    }
+
+    /// Returns the score if `facts` alone prove an episode of `key` at `time_ms`: one of them has
+    /// that time, the condition holds, and no single node holds every event.
+    pub fn evaluate_at(&self, key: &Key, time_ms: i64, facts: &[Fact]) -> Option<f64> {
+        let facts = facts
+            .iter()
+            .filter(|fact| fact.contribution.key == *key && key.rule == self.id);
+        let mut entries: Vec<_> = facts
+            .filter_map(|fact| Entry::new(&self.plan, fact))
+            .collect();
+        entries.sort_unstable();
+        evaluate_entries(&self.plan, time_ms, &entries)
+    }
+
+    /// Returns the `group-by` names and their canonical values.
+    pub fn describe_entity(&self, key: &Key) -> Vec<(String, String)> {
+        self.group_by()
+            .iter()
+            .cloned()
+            .zip(decode_entity(&key.entity))
+            .collect()
+    }
+
+    /// Returns the name of the detection rule that `contribution` matched, and its weight: the
+    /// `risk_score` weight, the summed value, or 1.
+    pub fn describe_contribution(&self, contribution: &Contribution) -> (String, f64) {
+        let plan = &*self.plan;
+        let Some(leaf) = plan.find_leaf(contribution).map(|leaf| &plan.leaves[leaf]) else {
+            return (
+                format!("unknown rule {:08x}", contribution.matched_rule),
+                0.0,
+            );
+        };
+        let edge = &leaf.path[leaf.path.len() - 1];
+        let stage = &plan.stages[edge.stage];
+        let weight = match stage.kind {
+            CorrelationKind::ValueSum => {
+                convert_units(plan.get_units(edge, &contribution.value), stage.scale)
+            }
+            _ => stage.inputs[edge.input].weight,
+        };
+        (leaf.detection_name.clone(), weight)
+    }
+
+    /// Builds the key of the entity with one value for each `group-by` field.
+    pub fn build_key(&self, values: &[&str]) -> Result<Key, KeyError> {
+        if values.len() != self.group_by().len() {
+            return Err(KeyError {
+                group_by: self.group_by().to_vec(),
+                value_count: values.len(),
+            });
+        }
+        let canonicalize = |(position, value): (usize, _)| {
+            let is_domain = self
+                .plan
+                .leaves
+                .iter()
+                .any(|leaf| leaf.fields[leaf.entity[position]].is_domain);
+            canonicalize_field(is_domain, value)
+        };
+        let values: Vec<_> = values
+            .iter()
+            .copied()
+            .enumerate()
+            .map(canonicalize)
+            .collect();
+        Ok(Key {
+            rule: self.id,
+            entity: encode_entity(values.iter()),
+        })
+    }
+
+    /// Returns the [`Contribution::matched_rule`] of the listed detection rule `name`.
+    pub fn find_matched_rule(&self, name: &str) -> Option<u32> {
+        self.plan
+            .leaves
+            .iter()
+            .find(|leaf| leaf.detection_name == name)
+            .map(|leaf| leaf.id)
+    }
+}
+
+impl PartialEq for Rule {
+    fn eq(&self, other: &Self) -> bool {
+        self.definition == other.definition
+    }
+}
+
+impl Serialize for Rule {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.definition.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Rule {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::new(Correlation::deserialize(deserializer)?).map_err(D::Error::custom)
+    }
+}

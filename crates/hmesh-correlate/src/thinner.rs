@@ -1,0 +1,334 @@
+//! Withholds the contributions of a flood that cannot change which episodes exist.
+//!
+//! Each window of a key is thinned on its own. A set of contributions is *sufficient* if it meets
+//! the condition alone for as long as its oldest member is evidence. The origin publishes the first
+//! sufficient set, which settles the condition until the window ends, and the newest one, which
+//! settles it for as long as any contribution of the window is evidence. All between are redundant,
+//! whatever other nodes hold. For `value_count` and `temporal`, the same goes for the first and the
+//! newest contribution of each value. journal/thinning.md has the full argument.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use hmesh_rules::CorrelationKind as Kind;
+use smallvec::SmallVec;
+
+use crate::plan::{Plan, get_token};
+use crate::{Contribution, Episode, RuleSet};
+
+/// A window is flooded once it has more distinct events than this.
+const FLOOD_EVENT_COUNT: usize = 64;
+/// Most windows have at most this many events, and need no sufficient set.
+const UNTRACKED_EVENT_COUNT: usize = 4;
+/// A sufficient set of more contributions is not worth its memory.
+const MAX_SET_SIZE: usize = 4096;
+/// The limit of all sets together: about 10 MB.
+const MAX_TOTAL_SET_SIZE: usize = 1 << 15;
+const MAX_WINDOW_COUNT: usize = 1 << 15;
+/// A flood has paused after three of its longest recent gaps, within these limits. The upper one
+/// keeps the delay of an alert within its deadline.
+const PAUSE_LIMITS_MS: (i64, i64) = (700, 2500);
+/// A window is forgotten after one to two times this long without a contribution.
+const IDLE_TIMEOUT_MS: i64 = 30_000;
+
+/// What to do with an acknowledged contribution.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    /// Publish it.
+    Publish,
+    /// Publish it at low priority, because its key is flooded.
+    PublishFlood,
+    /// Keep it on the local disk. It comes back from a release call if it must be published.
+    Withhold,
+}
+
+/// Decides which of an origin's contributions are published.
+pub struct Thinner {
+    rules: Arc<RuleSet>,
+    windows: BTreeMap<Episode, Window>,
+    /// The windows that hold withheld contributions.
+    withholding: BTreeSet<Episode>,
+    total_set_size: usize,
+    next_cleanup_ms: i64,
+}
+
+#[derive(Default)]
+struct Window {
+    /// The distinct events, up to one more than [`FLOOD_EVENT_COUNT`].
+    fingerprints: SmallVec<[u32; UNTRACKED_EVENT_COUNT]>,
+    follows_flood: bool,
+    newest: Option<Box<NewestSet>>,
+    last_offer_ms: i64,
+    /// The longest recent time between offers.
+    gap_ms: i64,
+    /// A withheld contribution from this event time on makes a release due.
+    refresh_time_ms: i64,
+    is_release_due: bool,
+}
+
+impl Window {
+    fn is_flooded(&self) -> bool {
+        self.fingerprints.len() > FLOOD_EVENT_COUNT
+    }
+
+    fn get_set_size(&self) -> usize {
+        self.newest.as_ref().map_or(0, |set| set.members.len())
+    }
+}
+
+/// Contributions with equal slots count once together.
+type Slot = (u128, usize);
+
+struct Member {
+    units: u128,
+    newest_ms: i64,
+    /// The earliest published contribution of the slot.
+    first_published_ms: Option<i64>,
+    /// The contribution at `newest_ms`, while it is unpublished.
+    withheld: Option<Box<Contribution>>,
+}
+
+/// The newest contributions of a window, down to a sufficient set.
+#[derive(Default)]
+struct NewestSet {
+    members: BTreeMap<Slot, Member>,
+    slots_by_time: BTreeSet<(i64, Slot)>,
+    total_units: u128,
+    /// From this time on, published contributions meet the condition until the window ends.
+    settled_from_ms: Option<i64>,
+}
+
+impl NewestSet {
+    /// Records `contribution`, and returns whether it is withheld.
+    fn admit(
+        &mut self,
+        plan: &Plan,
+        leaf: usize,
+        contribution: &Contribution,
+        may_withhold: bool,
+        may_grow: bool,
+    ) -> bool {
+        let (stage, edge, time_ms) = (
+            plan.root(),
+            &plan.leaves[leaf].path[0],
+            contribution.time_ms,
+        );
+        let event = (time_ms as u128) << u32::BITS | u128::from(contribution.fingerprint);
+        let slot = match stage.kind {
+            Kind::ValueCount => (get_token(&contribution.value, edge.counted_token), 0),
+            Kind::Temporal => (0, edge.input),
+            Kind::RiskScore => (event, edge.input),
+            _ => (event, 0),
+        };
+        if !may_grow && !self.members.contains_key(&slot) {
+            return false;
+        }
+        let units = plan.get_units(edge, &contribution.value);
+        let member = self.members.entry(slot).or_insert(Member {
+            units: 0,
+            newest_ms: i64::MIN,
+            first_published_ms: None,
+            withheld: None,
+        });
+        let covered_from = [
+            self.settled_from_ms,
+            member.first_published_ms.filter(|_| units <= member.units),
+        ];
+        let is_withheld = may_withhold
+            && covered_from
+                .into_iter()
+                .flatten()
+                .any(|from_ms| from_ms <= time_ms);
+        if !is_withheld {
+            member.first_published_ms =
+                Some(member.first_published_ms.unwrap_or(time_ms).min(time_ms));
+        }
+        if (time_ms, units) > (member.newest_ms, member.units) {
+            self.slots_by_time.remove(&(member.newest_ms, slot));
+            self.slots_by_time.insert((time_ms, slot));
+            self.total_units = self.total_units - member.units + units;
+            (member.newest_ms, member.units) = (time_ms, units);
+            member.withheld = is_withheld.then(|| Box::new(contribution.clone()));
+        }
+        if self.total_units >= stage.sufficient_units && self.settled_from_ms.is_none() {
+            self.settled_from_ms = self
+                .members
+                .values()
+                .filter_map(|member| member.first_published_ms)
+                .max();
+        }
+        while self.members.len() > 1
+            && let Some(&(_, oldest)) = self.slots_by_time.first()
+            && self.total_units - self.members[&oldest].units >= stage.sufficient_units
+        {
+            self.slots_by_time.pop_first();
+            self.total_units -= self
+                .members
+                .remove(&oldest)
+                .map_or(0, |member| member.units);
+        }
+        is_withheld
+    }
+}
+
+impl Thinner {
+    /// Creates a thinner. When the rules change, call [`release_all`](Self::release_all) and replace it.
+    pub fn new(rules: Arc<RuleSet>) -> Self {
+        Self {
+            rules,
+            windows: BTreeMap::new(),
+            withholding: BTreeSet::new(),
+            total_set_size: 0,
+            next_cleanup_ms: i64::MIN,
+        }
+    }
+
+    /// Decides on one contribution. `now_ms` is monotonic.
+    pub fn offer(&mut self, contribution: &Contribution, now_ms: i64) -> Admission {
+        let Some(rule) = self.rules.get_rule(contribution.key.rule) else {
+            return Admission::Publish;
+        };
+        let Some(leaf) = rule.plan.find_leaf(contribution) else {
+            return Admission::Publish;
+        };
+        let episode = rule.get_episode(&contribution.key, contribution.time_ms);
+        let next_refresh_time_ms = contribution.time_ms + rule.timespan_ms() / 2 + 1;
+        let Some(window) = self.windows.get_mut(&episode) else {
+            self.open_window(
+                episode,
+                contribution.fingerprint,
+                next_refresh_time_ms,
+                now_ms,
+            );
+            return Admission::Publish;
+        };
+        if !window.is_flooded() && !window.fingerprints.contains(&contribution.fingerprint) {
+            window.fingerprints.push(contribution.fingerprint);
+        }
+        let gap_ms = now_ms
+            .saturating_sub(window.last_offer_ms)
+            .clamp(0, PAUSE_LIMITS_MS.1);
+        window.gap_ms = gap_ms.max(window.gap_ms - gap_ms / 16);
+        window.last_offer_ms = now_ms;
+        let is_flooded = window.is_flooded();
+        if rule.plan.is_additive()
+            && window.fingerprints.len() > UNTRACKED_EVENT_COUNT
+            && can_become_sufficient(&rule.plan)
+        {
+            let set_size = window.get_set_size();
+            let may_grow = set_size < MAX_SET_SIZE && self.total_set_size < MAX_TOTAL_SET_SIZE;
+            let is_withheld = window.newest.get_or_insert_default().admit(
+                &rule.plan,
+                leaf,
+                contribution,
+                is_flooded,
+                may_grow,
+            );
+            self.total_set_size = self.total_set_size - set_size + window.get_set_size();
+            if is_withheld {
+                if contribution.time_ms >= window.refresh_time_ms {
+                    window.refresh_time_ms = next_refresh_time_ms;
+                    window.is_release_due = true;
+                }
+                self.withholding.insert(episode);
+                return Admission::Withhold;
+            }
+        }
+        if is_flooded || window.follows_flood {
+            Admission::PublishFlood
+        } else {
+            Admission::Publish
+        }
+    }
+
+    fn open_window(
+        &mut self,
+        episode: Episode,
+        fingerprint: u32,
+        refresh_time_ms: i64,
+        now_ms: i64,
+    ) {
+        let previous = self.windows.get_mut(&Episode {
+            window: episode.window - 1,
+            ..episode.clone()
+        });
+        let follows_flood = previous.is_some_and(|previous| {
+            previous.is_release_due = true;
+            previous.is_flooded()
+        });
+        if self.windows.len() < MAX_WINDOW_COUNT {
+            let fingerprints = SmallVec::from_slice(&[fingerprint]);
+            self.windows.insert(
+                episode,
+                Window {
+                    fingerprints,
+                    follows_flood,
+                    last_offer_ms: now_ms,
+                    refresh_time_ms,
+                    ..Window::default()
+                },
+            );
+        }
+    }
+
+    /// Returns the withheld contributions that must be published now. Call it several times a second.
+    pub fn poll_release(&mut self, now_ms: i64) -> Vec<Contribution> {
+        let released = self.release_windows(|window| {
+            let pause_ms = (3 * window.gap_ms).clamp(PAUSE_LIMITS_MS.0, PAUSE_LIMITS_MS.1);
+            window.is_release_due || now_ms.saturating_sub(window.last_offer_ms) >= pause_ms
+        });
+        let is_full = self.windows.len() >= MAX_WINDOW_COUNT;
+        if now_ms >= self.next_cleanup_ms || is_full {
+            self.next_cleanup_ms = now_ms.saturating_add(IDLE_TIMEOUT_MS);
+            self.windows.retain(|_, window| {
+                now_ms.saturating_sub(window.last_offer_ms) < IDLE_TIMEOUT_MS
+                    && (window.is_flooded() || !is_full)
+            });
+            self.total_set_size = self.windows.values().map(Window::get_set_size).sum();
+        }
+        released
+    }
+
+    /// Returns what must be published so that everything withheld so far may be forgotten.
+    pub fn release_all(&mut self) -> Vec<Contribution> {
+        self.release_windows(|_| true)
+    }
+
+    /// Returns whether a later [`poll_release`](Self::poll_release) may return something.
+    pub fn is_withholding(&self) -> bool {
+        !self.withholding.is_empty()
+    }
+
+    fn release_windows(&mut self, is_due: impl Fn(&Window) -> bool) -> Vec<Contribution> {
+        let mut released = Vec::new();
+        self.withholding.retain(|episode| {
+            let Some(window) = self
+                .windows
+                .get_mut(episode)
+                .filter(|window| is_due(window))
+            else {
+                return true;
+            };
+            window.is_release_due = false;
+            let members = window
+                .newest
+                .iter_mut()
+                .flat_map(|set| set.members.values_mut());
+            released.extend(
+                members
+                    .filter_map(|member| member.withheld.take())
+                    .map(|contribution| *contribution),
+            );
+            false
+        });
+        released
+    }
+}
+
+/// Returns false if a sufficient set is certain to exceed [`MAX_SET_SIZE`].
+fn can_become_sufficient(plan: &Plan) -> bool {
+    let stage = plan.root();
+    !matches!(stage.kind, Kind::RiskScore | Kind::EventCount)
+        || (0..stage.inputs.len())
+            .any(|input| stage.get_units(input, 0) * MAX_SET_SIZE as u128 > stage.sufficient_units)
+}
