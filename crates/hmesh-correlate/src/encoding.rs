@@ -65,7 +65,16 @@ pub(crate) fn tokenize_tuple(encoded: &[u8]) -> u128 {
             .iter()
             .fold(1, |token, &byte| token << 8 | u128::from(byte))
     } else {
-        u128::from(xxh3_64(encoded) >> 1)
+        u128::from(xxh3_64(encoded) >> 2 | 1 << 62)
+    }
+}
+
+/// Reverses [`tokenize_tuple`] for a tuple of one value, as far as that is possible.
+pub(crate) fn describe_token(token: u128) -> String {
+    let bytes = token.to_be_bytes();
+    match &bytes[token.leading_zeros() as usize / 8..] {
+        [1, encoded @ ..] => decode_entity(encoded).collect(),
+        _ => format!("#{token:x}"),
     }
 }
 

@@ -104,10 +104,11 @@ pub(crate) fn canonicalize_field(is_domain: bool, value: &str) -> CanonicalValue
     canonicalize_value(if is_domain { "domain" } else { "" }, value)
 }
 
-fn read_field<'a>(event: &Event<'a>, field: &Field) -> FieldValues<'a> {
+fn read_field<'a>(event: &Event<'a>, field: &Field, is_grouping: bool) -> FieldValues<'a> {
     let read_values = |name| {
         event
             .get_all(name)
+            .filter(|value| !is_grouping || event.is_entity(value))
             .take(MAX_COMBINATIONS)
             .map(|value| canonicalize_field(field.is_domain, value))
             .collect()
@@ -130,7 +131,8 @@ fn append_templates(
     let fields: SmallVec<[_; 4]> = leaf
         .fields
         .iter()
-        .map(|field| read_field(event, field))
+        .enumerate()
+        .map(|(index, field)| read_field(event, field, leaf.entity.contains(&index)))
         .collect();
     let combination_count = fields.iter().fold(1, |count, values| {
         (count * values.len()).min(MAX_COMBINATIONS)

@@ -6,10 +6,10 @@ use hmesh_rules::{Correlation, CorrelationKind};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
 
 use crate::decimal::convert_units;
-use crate::encoding::{decode_entity, encode_entity};
+use crate::encoding::{decode_entity, describe_token, encode_entity};
 use crate::evaluator::{Entry, evaluate_entries};
 use crate::extractor::canonicalize_field;
-use crate::plan::{Plan, PlanError, hash_meaning, serialize};
+use crate::plan::{Plan, PlanError, get_token, hash_meaning, serialize};
 use crate::{Contribution, Episode, Fact, Key, RuleId};
 
 /// The number of values does not match the rule's `group-by`.
@@ -168,6 +168,15 @@ impl Rule {
             _ => stage.inputs[edge.input].weight,
         };
         (leaf.detection_name.clone(), weight)
+    }
+
+    /// Returns the value that a `value_count` rule counts: its text if that is short, else its hash.
+    pub fn describe_counted_value(&self, contribution: &Contribution) -> Option<String> {
+        let edge = self.plan.leaves[self.plan.find_leaf(contribution)?]
+            .path
+            .last()?;
+        let is_counted = self.plan.stages[edge.stage].kind == CorrelationKind::ValueCount;
+        is_counted.then(|| describe_token(get_token(&contribution.value, edge.counted_token)))
     }
 
     /// Builds the key of the entity with one value for each `group-by` field.

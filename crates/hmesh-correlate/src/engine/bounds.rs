@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use super::reader::{PAGE_SIZE, Store};
+use super::reader::Store;
 use super::summary::{Layout, Summary};
 use crate::{Contribution, Direction, Extent, Rule, Selection, VALID_TIMES_MS};
 
@@ -242,7 +242,7 @@ impl Bounds {
             store.read_page(
                 unread,
                 Direction::Ascending,
-                16 * PAGE_SIZE,
+                16 * store.page_size,
                 |key_hash, fact| {
                     if let Some(leaf) = plan.find_leaf(&fact.contribution) {
                         self.allocation_count += usize::from(summary.add(

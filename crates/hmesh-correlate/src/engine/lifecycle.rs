@@ -68,6 +68,7 @@ impl Engine {
             store: Store {
                 index,
                 retractions: checkpoint.retractions,
+                page_size: (limits.search_facts / 16) as usize,
                 read_count: 0,
             },
             bounds: BTreeMap::new(),

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use super::reader::{KeyReader, PAGE_SIZE};
+use super::reader::KeyReader;
 use crate::Direction;
 use crate::counter::Precision;
 use crate::evaluator::{Evaluator, split_by_time};
@@ -183,7 +183,7 @@ impl Partial {
         let plan = reader.plan;
         let has_full_lookback = self.lookback_shift.unwrap_or(0) == 0;
         let mut times = sweep.next_ms..window.end;
-        let page = reader.read_entries(&mut times, Direction::Ascending, PAGE_SIZE);
+        let page = reader.read_entries(&mut times, Direction::Ascending, reader.store.page_size);
         for entries in split_by_time(&page) {
             let time_ms = entries[0].time_ms;
             if has_full_lookback {

@@ -7,9 +7,6 @@ use crate::evaluator::Entry;
 use crate::plan::{Plan, serialize};
 use crate::{Direction, EvidenceIndex, Fact, Key, RuleId, Selection, Source};
 
-/// The facts to read at once: about 300 KB of entries.
-pub(super) const PAGE_SIZE: usize = 4096;
-
 /// Names one fact by its time, its position in its log, and a hash of its content.
 type FactId = (i64, Source, [u8; 32]);
 /// The retracted facts and their rules.
@@ -18,6 +15,8 @@ pub(super) type Retractions = BTreeMap<FactId, RuleId>;
 pub(super) struct Store {
     pub index: Box<dyn EvidenceIndex>,
     pub retractions: Retractions,
+    /// The facts to hold in memory at once: by default about 300 KB of entries.
+    pub page_size: usize,
     /// The number of facts read so far, which is also the clock of work budgets.
     pub read_count: u64,
 }

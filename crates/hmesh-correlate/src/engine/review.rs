@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::reader::{PAGE_SIZE, Store};
+use super::reader::Store;
 use crate::counter::Precision;
 use crate::evaluator::{Entry, Evaluator, split_by_time};
 use crate::{Direction, Episode, Key, Rule, RuleId, Selection};
@@ -57,7 +57,7 @@ impl Review {
         store.read_page(
             &mut self.unread,
             Direction::Ascending,
-            2 * PAGE_SIZE,
+            2 * store.page_size,
             |_, fact| {
                 pages
                     .entry(fact.contribution.key.clone())

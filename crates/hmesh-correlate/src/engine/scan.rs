@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::ops::Range;
 
 use super::Engine;
-use super::reader::{PAGE_SIZE, select_key};
+use super::reader::select_key;
 use crate::{Direction, Fact, Key, PARTITION_BITS, PARTITION_COUNT, RuleId, Selection};
 
 /// One call of [`Engine::scan`] reads at most this many pages.
@@ -68,7 +68,7 @@ impl Engine {
             self.store.read_page(
                 &mut unread,
                 Direction::Descending,
-                limit.min(PAGE_SIZE),
+                limit.min(self.store.page_size),
                 |_, fact| {
                     if fact.contribution.key == *key {
                         page.push((
@@ -111,7 +111,7 @@ impl Engine {
             self.store.read_page(
                 &mut unread,
                 Direction::Ascending,
-                limit.min(PAGE_SIZE),
+                limit.min(self.store.page_size),
                 |_, fact| cursor.buffered.push(fact.clone()),
             );
             cursor.unread = Some(unread);

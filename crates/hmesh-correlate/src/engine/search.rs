@@ -10,8 +10,8 @@ use super::witness::{build_witness, compute_score};
 use crate::plan::Plan;
 use crate::{Episode, Finding, Key, Score, Source, VALID_TIMES_MS, Witness};
 
-/// A search that reads fewer facts is cheaper to repeat than to cache.
-const MIN_CACHED_FACTS: u64 = 32;
+/// A search that fits its budget this many times is cheaper to repeat than to cache.
+const UNCACHED_SEARCHES_PER_BUDGET: u64 = 2048;
 
 /// The result of searching for a witness within a budget.
 enum Progress {
@@ -54,7 +54,10 @@ impl Engine {
             self.limits.search_facts,
         );
         let is_absent = matches!(progress, Progress::Unproven(Outcome::Absent(_)));
-        if cached_bytes > 0 || !is_absent || self.store.read_count - first_read >= MIN_CACHED_FACTS
+        if cached_bytes > 0
+            || !is_absent
+            || self.store.read_count - first_read
+                >= self.limits.search_facts / UNCACHED_SEARCHES_PER_BUDGET
         {
             self.store_partials(episode, partials, cached_bytes);
         }

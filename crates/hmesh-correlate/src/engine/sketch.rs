@@ -57,7 +57,8 @@ impl CellFormat {
         key_hash: u64,
     ) -> impl Iterator<Item = (usize, u32)> + use<> {
         // The size salts the hash, so that keys that collide in one layer do not in the next.
-        let product = u128::from(key_hash ^ word_count as u64) * 0x9E37_79B9_7F4A_7C15;
+        let product = u128::from(key_hash ^ word_count.max(MAX_DUPLICATED_WORDS) as u64)
+            * 0x9E37_79B9_7F4A_7C15;
         let hash = (product >> 64) as u64 ^ product as u64;
         let bits_log2 = self.bits_log2;
         (0..PROBE_COUNT).map(move |probe| {

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use smallvec::SmallVec;
 
 use super::partial::Crossing;
-use super::reader::{KeyReader, PAGE_SIZE};
+use super::reader::KeyReader;
 use crate::counter::Precision;
 use crate::evaluator::{Entry, Evaluator, evaluate_entries, split_by_event, split_by_time};
 use crate::plan::Plan;
@@ -14,8 +14,8 @@ use crate::{Direction, Score, Witness};
 
 /// Evidence of up to this many events is listed in full.
 const MAX_COMPLETE_EVENTS: usize = 32;
-/// Minimizing a witness may evaluate each of its entries this often.
-const MINIMIZATION_PASSES: usize = 32;
+/// Minimizing a witness may evaluate this many entries, beyond twice its own.
+const MINIMIZATION_BUDGET: usize = 1 << 15;
 
 /// Returns `None` if the visible facts no longer prove `crossing`.
 pub(super) fn build_witness(reader: &mut KeyReader<'_>, crossing: Crossing) -> Option<Witness> {
@@ -150,7 +150,11 @@ fn visit_near_times(
         unread.start = unread
             .start
             .max(find_next_time(unread.start) + 1 - lookback_ms);
-        let page = reader.read_entries(&mut unread, Direction::Ascending, PAGE_SIZE / 4);
+        let page = reader.read_entries(
+            &mut unread,
+            Direction::Ascending,
+            reader.store.page_size / 4,
+        );
         for entries in split_by_time(&page) {
             let distance_ms = find_next_time(entries[0].time_ms) - entries[0].time_ms;
             if distance_ms < lookback_ms {
@@ -172,8 +176,7 @@ fn minimize_entries(
         return entries;
     }
     let mut events: Vec<_> = split_by_event(&entries).collect();
-    let mut budget =
-        MINIMIZATION_PASSES * entries.len().clamp(PAGE_SIZE / 4, PAGE_SIZE) + 2 * entries.len();
+    let mut budget = MINIMIZATION_BUDGET + 2 * entries.len();
     let mut run_length = events.len();
     while run_length > 1 && events.len() > target_count {
         run_length = run_length.div_ceil(2);
