@@ -38,13 +38,19 @@ pub struct Key {
 impl Key {
     /// Returns a hash that is equal on every node and in every version.
     pub fn get_hash(&self) -> u64 {
-        xxh3_64_with_seed(&self.entity, u64::from(self.rule.0))
+        hash_key(self.rule, &self.entity)
     }
 
     /// Returns the ring partition, which is below [`PARTITION_COUNT`].
     pub fn get_partition(&self) -> u16 {
         (self.get_hash() >> (64 - PARTITION_BITS)) as u16
     }
+}
+
+/// Returns [`Key::get_hash`] for a key that is not materialized.
+#[inline]
+pub fn hash_key(rule: RuleId, entity: &[u8]) -> u64 {
+    xxh3_64_with_seed(entity, u64::from(rule.0))
 }
 
 /// What one event adds to one key. Two contributions are the same if all their fields are equal.

@@ -19,10 +19,10 @@ use super::segment::Class;
 use super::wal::{Manifest, Wal, WalFrame};
 use super::{ChunkId, format_file_name, list_file_ids, set_chunk_end, widen_to_chunks};
 use crate::FileSystem;
+use crate::index::{DiskIndex, INDEX_PREFIX};
 
 /// The approximate memory that a record takes in addition to its entries.
 const RECORD_OVERHEAD_BYTES: u64 = 128;
-const INDEX_PREFIX: &str = "index-";
 
 /// Size thresholds. Tests lower them to exercise flushes and expiry with little data.
 #[derive(Clone, Copy, Debug)]
@@ -373,8 +373,8 @@ impl Storage for Store {
         self.catalog.file_system.sync(&names, Box::new(on_complete));
     }
 
-    fn open_index(&mut self, _name: IndexName) -> Box<dyn EvidenceIndex> {
-        Box::new(hmesh_correlate::MemoryIndex::default())
+    fn open_index(&mut self, name: IndexName) -> Box<dyn EvidenceIndex> {
+        Box::new(DiskIndex::open(self.catalog.file_system.clone(), name))
     }
 
     fn get_status(&self) -> StorageStatus {

@@ -1,0 +1,144 @@
+//! A block: about 4 KiB of sorted facts of one rule.
+//!
+//! It is a sequence of groups, one for each key: the entity, the first time as an offset from the
+//! block's, the time span, and the facts as one byte string, so that a reader can skip them. A fact
+//! is its distance from the previous time, and its body. All of this is postcard.
+
+use hmesh_correlate::{Position, RuleId, hash_key};
+use hmesh_proto::encoding::encode_into;
+use serde::Deserialize;
+use serde_bytes::Bytes;
+
+const BLOCK_BYTES: usize = 4096;
+/// The usual content of a block of frequent keys.
+pub(super) const FACTS_PER_BLOCK: usize = 320;
+
+pub(super) type SortKey = (RuleId, Position);
+
+/// An encoded fact.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Record<'a> {
+    pub sort_key: SortKey,
+    pub entity: &'a [u8],
+    pub body: &'a [u8],
+}
+
+/// Decodes one value from the start of `bytes`, and advances past it.
+#[inline]
+pub(super) fn take_value<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
+    let (value, rest) = postcard::take_from_bytes(bytes).ok()?;
+    *bytes = rest;
+    Some(value)
+}
+
+#[derive(Default)]
+pub(super) struct BlockBuilder {
+    /// `None` while the block is empty.
+    first_key: Option<SortKey>,
+    groups: Vec<u8>,
+    entity: Vec<u8>,
+    /// The first and the last position of the open group.
+    positions: [Position; 2],
+    facts: Vec<u8>,
+}
+
+impl BlockBuilder {
+    #[inline]
+    pub fn has_room_for(&self, record: &Record<'_>) -> bool {
+        self.groups.len() + self.facts.len() < BLOCK_BYTES
+            && self
+                .first_key
+                .is_none_or(|(rule, _)| rule == record.sort_key.0)
+    }
+
+    #[inline]
+    pub fn push_record(&mut self, record: Record<'_>) {
+        let position = record.sort_key.1;
+        self.first_key.get_or_insert(record.sort_key);
+        if self.facts.is_empty()
+            || self.positions[0].key_hash != position.key_hash
+            || self.entity != record.entity
+        {
+            self.close_group();
+            record.entity.clone_into(&mut self.entity);
+            self.positions = [position; 2];
+        }
+        encode_into(
+            &(
+                position.time_ms.abs_diff(self.positions[1].time_ms),
+                Bytes::new(record.body),
+            ),
+            &mut self.facts,
+        );
+        self.positions[1] = position;
+    }
+
+    fn close_group(&mut self) {
+        if let Some((_, block_start)) = self.first_key
+            && !self.facts.is_empty()
+        {
+            let [first_ms, last_ms] = self.positions.map(|position| position.time_ms);
+            let group = (
+                Bytes::new(&self.entity),
+                first_ms - block_start.time_ms,
+                last_ms - first_ms,
+                Bytes::new(&self.facts),
+            );
+            encode_into(&group, &mut self.groups);
+            self.facts.clear();
+        }
+    }
+
+    /// Returns the first key and the content, unless the block is empty, and starts the next block.
+    pub fn take_block(&mut self) -> Option<(SortKey, Vec<u8>)> {
+        self.close_group();
+        Some((
+            self.first_key.take()?,
+            std::mem::replace(&mut self.groups, Vec::with_capacity(2 * BLOCK_BYTES)),
+        ))
+    }
+}
+
+/// The facts of one key in a block.
+pub(super) struct Group<'a> {
+    pub entity: &'a [u8],
+    pub first: Position,
+    pub last: Position,
+    facts: &'a [u8],
+}
+
+/// Iterates over a block whose checksum has been verified.
+pub(super) fn iterate_groups(
+    (rule, block_start): SortKey,
+    mut block: &[u8],
+) -> impl Iterator<Item = Group<'_>> {
+    std::iter::from_fn(move || {
+        let (entity, offset_ms, span_ms, facts): (_, i64, i64, _) = take_value(&mut block)?;
+        let first = Position {
+            key_hash: hash_key(rule, entity),
+            time_ms: block_start.time_ms.wrapping_add(offset_ms),
+        };
+        Some(Group {
+            entity,
+            first,
+            last: Position {
+                time_ms: first.time_ms.wrapping_add(span_ms),
+                ..first
+            },
+            facts,
+        })
+    })
+}
+
+impl<'a> Group<'a> {
+    /// Returns the position and the body of each fact.
+    #[inline]
+    pub fn iterate_facts(&self) -> impl Iterator<Item = (Position, &'a [u8])> + use<'a> {
+        let (mut position, mut facts) = (self.first, self.facts);
+        std::iter::from_fn(move || {
+            let (delta_ms, body) = take_value(&mut facts)?;
+            position.time_ms = position.time_ms.wrapping_add_unsigned(delta_ms);
+            Some((position, body))
+        })
+    }
+}

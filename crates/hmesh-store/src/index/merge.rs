@@ -1,0 +1,186 @@
+//! Size-tiered merges of runs, in slices. They also drop duplicates and expired facts.
+
+use std::io;
+use std::ops::Range;
+
+use super::Files;
+use super::block::{Record, SortKey, iterate_groups};
+use super::run::{Run, RunWriter};
+use crate::FileSystem;
+
+const FAN_IN: usize = 8;
+/// A fact is copied this often, and then rests in a run of about 13 million facts.
+const TIER_COUNT: u32 = 3;
+
+pub(super) enum MergeError {
+    Read(io::Error),
+    Write(io::Error),
+}
+
+/// Returns `None` for a run that is too large to be merged again.
+pub(super) fn get_tier(run: &Run, memtable_capacity: usize) -> Option<u32> {
+    let relative_size = 2 * run.extents.get_total().fact_count / memtable_capacity as u64;
+    Some(relative_size.max(1).ilog(FAN_IN as u64)).filter(|tier| *tier < TIER_COUNT)
+}
+
+/// Returns the oldest runs of a full tier, or else one whose time range is a quarter expired.
+pub(super) fn choose_inputs(
+    runs: &[Run],
+    memtable_capacity: usize,
+    expiry_ms: i64,
+) -> Option<Vec<&Run>> {
+    let select_tier = |tier| {
+        runs.iter()
+            .filter(|run| get_tier(run, memtable_capacity) == Some(tier))
+            .take(FAN_IN)
+            .collect()
+    };
+    let is_partly_expired = |run: &&Run| {
+        let extent = run.extents.get_total();
+        extent.oldest_ms + (extent.newest_ms - extent.oldest_ms) / 4 < expiry_ms
+    };
+    let full_tier = (0..TIER_COUNT)
+        .map(select_tier)
+        .find(|inputs: &Vec<_>| inputs.len() == FAN_IN);
+    full_tier.or_else(|| Some(vec![runs.iter().find(is_partly_expired)?]))
+}
+
+/// Reads the records of one run in order.
+struct Cursor {
+    run: Run,
+    next_block: usize,
+    block: Vec<u8>,
+    /// The sort key, the entity and the body of each record in `block`.
+    records: Vec<(SortKey, Range<usize>, Range<usize>)>,
+    index: usize,
+}
+
+impl Cursor {
+    #[inline]
+    fn get_record(&self) -> Option<Record<'_>> {
+        let (sort_key, entity, body) = self.records.get(self.index)?.clone();
+        Some(Record {
+            sort_key,
+            entity: &self.block[entity],
+            body: &self.block[body],
+        })
+    }
+
+    /// Reads the next block if the current one is exhausted.
+    fn refill(&mut self, file_system: &dyn FileSystem) -> Result<(), MergeError> {
+        if self.index < self.records.len() || self.next_block == self.run.block_count {
+            return Ok(());
+        }
+        let (first_key, block) = self
+            .run
+            .read_block(file_system, self.next_block)
+            .map_err(MergeError::Read)?;
+        let locate_slice = |slice: &[u8]| {
+            let start = slice.as_ptr().addr() - block.as_ptr().addr();
+            start..start + slice.len()
+        };
+        self.records.clear();
+        for group in iterate_groups(first_key, &block) {
+            self.records
+                .extend(group.iterate_facts().map(|(position, body)| {
+                    (
+                        (first_key.0, position),
+                        locate_slice(group.entity),
+                        locate_slice(body),
+                    )
+                }));
+        }
+        (self.block, self.index) = (block, 0);
+        self.next_block += 1;
+        Ok(())
+    }
+}
+
+pub(super) struct Merge {
+    cursors: Vec<Cursor>,
+    /// The indexes of the unfinished cursors, sorted by their current records.
+    order: Vec<usize>,
+    writer: RunWriter,
+    expiry_ms: i64,
+}
+
+impl Merge {
+    pub fn start(files: &mut Files, inputs: Vec<&Run>, expiry_ms: i64) -> Result<Self, MergeError> {
+        let create_cursor = |run: &Run| Cursor {
+            run: run.clone(),
+            next_block: 0,
+            block: Vec::new(),
+            records: Vec::new(),
+            index: 0,
+        };
+        let mut cursors: Vec<_> = inputs.into_iter().map(create_cursor).collect();
+        cursors
+            .iter_mut()
+            .try_for_each(|cursor| cursor.refill(&*files.file_system))?;
+        let mut order: Vec<_> = (0..cursors.len()).collect();
+        order.sort_by_key(|&index| cursors[index].get_record());
+        Ok(Self {
+            cursors,
+            order,
+            writer: RunWriter::create(files).map_err(MergeError::Write)?,
+            expiry_ms,
+        })
+    }
+
+    /// Copies about `record_count` records, and returns whether the inputs are exhausted.
+    pub fn copy_records(
+        &mut self,
+        files: &mut Files,
+        record_count: usize,
+    ) -> Result<bool, MergeError> {
+        for _ in 0..record_count {
+            let Some(&first) = self.order.first() else {
+                break;
+            };
+            let get_record = |rank: usize| self.cursors[*self.order.get(rank)?].get_record();
+            if let Some(record) = get_record(0)
+                && record.sort_key.1.time_ms >= self.expiry_ms
+                && get_record(1) != Some(record)
+            {
+                self.writer.push_record(record);
+            }
+            self.cursors[first].index += 1;
+            self.cursors[first].refill(&*files.file_system)?;
+            let record = self.cursors[first].get_record();
+            if record.is_none() {
+                self.order.remove(0);
+                continue;
+            }
+            for rank in 1..self.order.len() {
+                if self.cursors[self.order[rank]].get_record() >= record {
+                    break;
+                }
+                self.order.swap(rank - 1, rank);
+            }
+        }
+        self.writer.write_buffer(files).map_err(MergeError::Write)?;
+        Ok(self.order.is_empty())
+    }
+
+    /// Completes the output, and substitutes it for the inputs in `runs`.
+    pub fn replace_inputs(self, files: &mut Files, runs: &mut Vec<Run>) -> Result<(), MergeError> {
+        let output = self.writer.finish(files).map_err(MergeError::Write)?;
+        runs.retain(|run| {
+            self.cursors
+                .iter()
+                .all(|cursor| cursor.run.name != run.name)
+        });
+        runs.extend(Some(output).filter(|output| output.block_count > 0));
+        Ok(())
+    }
+
+    pub fn has_inputs_in(&self, runs: &[Run]) -> bool {
+        self.cursors
+            .iter()
+            .all(|cursor| runs.iter().any(|run| run.name == cursor.run.name))
+    }
+
+    pub fn get_output_name(&self) -> &str {
+        &self.writer.run.name
+    }
+}

@@ -1,0 +1,330 @@
+//! A sorted run: blocks, a directory of their handles after every 64, and a root directory at the end.
+//!
+//! Only the root stays in memory: 40 bytes for 256 KiB of facts.
+
+use std::io;
+use std::ops::Range;
+
+use hmesh_correlate::{Direction, Extent, Position, RuleId, Selection};
+use hmesh_proto::encoding::{decode, encode};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::block::{BlockBuilder, FACTS_PER_BLOCK, Record, SortKey, iterate_groups};
+use super::codec::Decoder;
+use super::{Files, report_corruption};
+use crate::FileSystem;
+
+const BLOCKS_PER_DIRECTORY: usize = 64;
+/// A large run is synced in steps of this size, because acknowledgements queue behind each sync.
+const SYNC_INTERVAL_BYTES: u64 = 4 << 20;
+
+/// The extent of each rule's facts.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Extents(Vec<(RuleId, Extent)>);
+
+impl Extents {
+    #[inline]
+    pub fn add_fact(&mut self, rule: RuleId, time_ms: i64) {
+        let index = self.find_rule(rule).unwrap_or_else(|index| {
+            self.0.insert(index, (rule, Extent::default()));
+            index
+        });
+        self.0[index].1.add_fact(time_ms);
+    }
+
+    /// Returns the extent of `rule` if it overlaps `times`, and otherwise an empty one.
+    pub fn select(&self, rule: RuleId, times: &Range<i64>) -> Extent {
+        self.find_rule(rule)
+            .ok()
+            .map(|index| self.0[index].1)
+            .filter(|extent| extent.overlaps(times))
+            .unwrap_or_default()
+    }
+
+    pub fn get_total(&self) -> Extent {
+        self.0
+            .iter()
+            .map(|(_, extent)| *extent)
+            .fold(Extent::default(), Extent::merge)
+    }
+
+    #[inline]
+    fn find_rule(&self, rule: RuleId) -> Result<usize, usize> {
+        self.0.binary_search_by_key(&rule, |(rule, _)| *rule)
+    }
+}
+
+/// Locates a block or a directory.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Handle {
+    first_key: SortKey,
+    offset: u64,
+    length: u32,
+    checksum: u32,
+}
+
+/// A run as the manifest describes it, and its cached directories.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Run {
+    pub name: String,
+    pub extents: Extents,
+    pub block_count: usize,
+    root_handle: Handle,
+    #[serde(skip)]
+    root: Vec<Handle>,
+    /// The directory that was read last, and its index.
+    #[serde(skip)]
+    directory: Option<(usize, Vec<Handle>)>,
+}
+
+impl Run {
+    /// Reads the root directory of a run that was deserialized.
+    pub fn load_root(&mut self, file_system: &dyn FileSystem) -> io::Result<()> {
+        self.root = self.read_directory(file_system, self.root_handle)?;
+        Ok(())
+    }
+
+    fn read_bytes(&self, file_system: &dyn FileSystem, handle: Handle) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; handle.length as usize];
+        file_system.read_at(&self.name, handle.offset, &mut bytes)?;
+        (xxh3_64(&bytes) as u32 == handle.checksum)
+            .then_some(bytes)
+            .ok_or_else(report_corruption)
+    }
+
+    fn read_directory(
+        &self,
+        file_system: &dyn FileSystem,
+        handle: Handle,
+    ) -> io::Result<Vec<Handle>> {
+        decode(&self.read_bytes(file_system, handle)?).ok_or_else(report_corruption)
+    }
+
+    fn get_directory(
+        &mut self,
+        file_system: &dyn FileSystem,
+        index: usize,
+    ) -> io::Result<&[Handle]> {
+        let directory = match self.directory.take() {
+            Some(cached) if cached.0 == index => cached,
+            _ => (
+                index,
+                self.read_directory(
+                    file_system,
+                    *self.root.get(index).ok_or_else(report_corruption)?,
+                )?,
+            ),
+        };
+        Ok(&self.directory.insert(directory).1)
+    }
+
+    fn get_handle(&mut self, file_system: &dyn FileSystem, block: usize) -> io::Result<Handle> {
+        let directory = self.get_directory(file_system, block / BLOCKS_PER_DIRECTORY)?;
+        directory
+            .get(block % BLOCKS_PER_DIRECTORY)
+            .copied()
+            .ok_or_else(report_corruption)
+    }
+
+    /// Returns the first key and the content of the block with the index `block`.
+    pub fn read_block(
+        &mut self,
+        file_system: &dyn FileSystem,
+        block: usize,
+    ) -> io::Result<(SortKey, Vec<u8>)> {
+        let handle = self.get_handle(file_system, block)?;
+        Ok((handle.first_key, self.read_bytes(file_system, handle)?))
+    }
+
+    fn count_blocks_before(
+        &mut self,
+        file_system: &dyn FileSystem,
+        key: SortKey,
+    ) -> io::Result<usize> {
+        let is_before = |handle: &Handle| handle.first_key < key;
+        let Some(index) = self.root.partition_point(is_before).checked_sub(1) else {
+            return Ok(0);
+        };
+        Ok(index * BLOCKS_PER_DIRECTORY
+            + self
+                .get_directory(file_system, index)?
+                .partition_point(is_before))
+    }
+
+    /// Returns the blocks that may hold selected facts.
+    fn find_blocks(
+        &mut self,
+        file_system: &dyn FileSystem,
+        selection: &Selection,
+    ) -> io::Result<Range<usize>> {
+        if self
+            .extents
+            .select(selection.rule, &selection.times)
+            .fact_count
+            == 0
+        {
+            return Ok(0..0);
+        }
+        let start =
+            self.count_blocks_before(file_system, (selection.rule, selection.positions.start))?;
+        Ok(start.saturating_sub(1)
+            ..self.count_blocks_before(file_system, (selection.rule, selection.positions.end))?)
+    }
+
+    /// Returns a position strictly inside `selection` that is about `fact_count` facts from one end,
+    /// if the run has that many.
+    pub fn find_boundary(
+        &mut self,
+        file_system: &dyn FileSystem,
+        selection: &Selection,
+        direction: Direction,
+        fact_count: usize,
+    ) -> io::Result<Option<Position>> {
+        let blocks = self.find_blocks(file_system, selection)?;
+        let block_count = fact_count / FACTS_PER_BLOCK + 2;
+        let first_block = match direction {
+            _ if blocks.len() <= block_count => return Ok(None),
+            Direction::Ascending => blocks.start + block_count,
+            Direction::Descending => blocks.end - block_count,
+        };
+        for block in first_block..blocks.end {
+            let (_, position) = self.get_handle(file_system, block)?.first_key;
+            if position > selection.positions.start {
+                return Ok(Some(position));
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn read_facts(
+        &mut self,
+        file_system: &dyn FileSystem,
+        page: &Selection,
+        decoder: &mut Decoder<'_>,
+    ) -> io::Result<()> {
+        for block in self.find_blocks(file_system, page)? {
+            let (first_key, bytes) = self.read_block(file_system, block)?;
+            // The first block may be the last one of the previous rule.
+            if first_key.0 != page.rule {
+                continue;
+            }
+            for group in iterate_groups(first_key, &bytes)
+                .take_while(|group| group.first < page.positions.end)
+            {
+                if group.last < page.positions.start
+                    || group.last.time_ms < page.times.start
+                    || group.first.time_ms >= page.times.end
+                {
+                    continue;
+                }
+                decoder.set_key(group.first.key_hash, group.entity);
+                for (position, body) in group
+                    .iterate_facts()
+                    .filter(|(position, _)| page.contains(*position))
+                {
+                    decoder
+                        .visit_body(position.time_ms, body)
+                        .ok_or_else(report_corruption)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn get_length(&self) -> u64 {
+        self.root_handle.offset + u64::from(self.root_handle.length)
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        (self.root.len() + BLOCKS_PER_DIRECTORY) * size_of::<Handle>()
+    }
+}
+
+/// Writes a run from records in order.
+#[derive(Default)]
+pub(super) struct RunWriter {
+    pub run: Run,
+    block: BlockBuilder,
+    directory: Vec<Handle>,
+    buffer: Vec<u8>,
+    written_length: u64,
+}
+
+impl RunWriter {
+    pub fn create(files: &mut Files) -> io::Result<Self> {
+        let name = files.get_name(&format!("{:08}.run", files.next_run_number));
+        files.next_run_number += 1;
+        files.file_system.create_file(&name)?;
+        Ok(Self {
+            run: Run {
+                name,
+                ..Run::default()
+            },
+            ..Self::default()
+        })
+    }
+
+    #[inline]
+    pub fn push_record(&mut self, record: Record<'_>) {
+        if !self.block.has_room_for(&record) {
+            self.close_block();
+        }
+        self.run
+            .extents
+            .add_fact(record.sort_key.0, record.sort_key.1.time_ms);
+        self.block.push_record(record);
+    }
+
+    fn append_bytes(&mut self, first_key: SortKey, bytes: &[u8]) -> Handle {
+        let offset = self.written_length + self.buffer.len() as u64;
+        self.buffer.extend_from_slice(bytes);
+        Handle {
+            first_key,
+            offset,
+            length: bytes.len() as u32,
+            checksum: xxh3_64(bytes) as u32,
+        }
+    }
+
+    fn close_block(&mut self) {
+        if let Some((first_key, bytes)) = self.block.take_block() {
+            let handle = self.append_bytes(first_key, &bytes);
+            self.directory.push(handle);
+            self.run.block_count += 1;
+        }
+        if self.directory.len() == BLOCKS_PER_DIRECTORY {
+            self.close_directory();
+        }
+    }
+
+    fn close_directory(&mut self) {
+        let directory = std::mem::take(&mut self.directory);
+        if let Some(first) = directory.first() {
+            let handle = self.append_bytes(first.first_key, &encode(&directory));
+            self.run.root.push(handle);
+        }
+    }
+
+    /// Appends the complete blocks to the file.
+    pub fn write_buffer(&mut self, files: &mut Files) -> io::Result<()> {
+        files.file_system.append(&self.run.name, &self.buffer)?;
+        let is_sync_due = self.written_length % SYNC_INTERVAL_BYTES + self.buffer.len() as u64
+            >= SYNC_INTERVAL_BYTES;
+        self.written_length += self.buffer.len() as u64;
+        self.buffer.clear();
+        if is_sync_due {
+            files.start_sync(std::slice::from_ref(&self.run.name));
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self, files: &mut Files) -> io::Result<Run> {
+        self.close_block();
+        self.close_directory();
+        self.run.root.shrink_to_fit();
+        self.run.root_handle = self.append_bytes(SortKey::default(), &encode(&self.run.root));
+        self.write_buffer(files)?;
+        Ok(self.run)
+    }
+}

@@ -1,0 +1,347 @@
+//! The index against a plain list of facts, through merges, crashes and disk faults.
+
+use hmesh_correlate::{Contribution, Engine, Key, ScanCursor, ScanQuery, Source};
+use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+use crate::file_system::{MemoryFileSystem, UnsyncedWrites};
+
+const ALL_TIMES: Range<i64> = i64::MIN..i64::MAX;
+
+/// An engine without rules, whose checkpoints are lengths of `facts`.
+struct Fixture {
+    random: ChaCha8Rng,
+    file_system: Arc<MemoryFileSystem>,
+    engine: Engine,
+    facts: Vec<Fact>,
+}
+
+fn open_engine(file_system: &Arc<MemoryFileSystem>) -> Engine {
+    let index = DiskIndex::open(file_system.clone(), IndexName::Ring);
+    Engine::new(
+        Arc::default(),
+        Box::new(DiskIndex {
+            memtable_capacity: 64,
+            ..index
+        }),
+    )
+}
+
+fn create_query(partitions: impl IntoIterator<Item = u16>, times: Range<i64>) -> ScanQuery {
+    ScanQuery {
+        partitions: partitions.into_iter().collect(),
+        ranges: [0, 1].map(|rule| (RuleId(rule), times.clone())).into(),
+    }
+}
+
+impl Fixture {
+    fn new(seed: u64) -> Self {
+        let file_system = Arc::default();
+        Self {
+            random: ChaCha8Rng::seed_from_u64(seed),
+            engine: open_engine(&file_system),
+            file_system,
+            facts: Vec::new(),
+        }
+    }
+
+    /// Inserts facts of unevenly frequent keys. Time advances by 1 ms a fact, and some facts are late.
+    fn insert_facts(&mut self, count: usize) {
+        for sequence in self.facts.len() as u64..(self.facts.len() + count) as u64 {
+            let random = &mut self.random;
+            let entity = (1.0 / random.random_range(0.001..1.0)) as usize;
+            let node = random.random_range(0..200);
+            let resolution_ms = *[1, 1, 3000].choose(random).unwrap();
+            let contribution = Contribution {
+                key: Key {
+                    rule: RuleId(random.random_bool(0.1).into()),
+                    entity: entity.to_string().repeat(entity % 9).as_bytes().into(),
+                },
+                matched_rule: random.random_range(0..3),
+                time_ms: sequence as i64 / resolution_ms * resolution_ms,
+                fingerprint: random.random(),
+                value: vec![7; *[0, 0, 3, 40].choose(random).unwrap()].into(),
+            };
+            self.insert_fact(Fact {
+                contribution,
+                source: Source {
+                    site: 1,
+                    node,
+                    log: sequence / 1000,
+                    sequence,
+                },
+            });
+        }
+    }
+
+    fn insert_fact(&mut self, fact: Fact) {
+        self.facts.push(fact.clone());
+        self.engine.insert(fact);
+    }
+
+    fn commit(&mut self) {
+        self.engine.commit(self.facts.len().to_le_bytes().into());
+    }
+
+    fn finish_work(&mut self) {
+        while self.engine.has_work() || self.file_system.complete_sync() {
+            self.engine.run_work();
+        }
+    }
+
+    fn run_random_step(&mut self) {
+        match self.random.random_range(0..10) {
+            0 => self.commit(),
+            1..3 => drop(self.file_system.complete_sync()),
+            3..7 => self.engine.run_work(),
+            _ => self.insert_facts(50),
+        }
+    }
+
+    /// Opens the index again, inserts what its checkpoint lacks, and returns the checkpoint.
+    fn restart(&mut self) -> usize {
+        self.engine = open_engine(&self.file_system);
+        let count = self
+            .engine
+            .get_checkpoint()
+            .map_or(0, |bytes| usize::from_le_bytes(bytes.try_into().unwrap()));
+        self.facts[count..]
+            .iter()
+            .for_each(|fact| self.engine.insert(fact.clone()));
+        count
+    }
+
+    fn scan_all(&mut self) -> Vec<Fact> {
+        let (query, mut cursor) = (create_query(0..1024, ALL_TIMES), ScanCursor::default());
+        let mut facts: Vec<_> = std::iter::from_fn(|| self.engine.scan(&query, &mut cursor, 1000))
+            .flatten()
+            .collect();
+        facts.sort_by_key(|fact| fact.source.sequence);
+        facts
+    }
+
+    fn assert_complete(&mut self) {
+        let stored = self.scan_all();
+        assert_eq!(
+            stored
+                .iter()
+                .zip(&self.facts)
+                .find(|(left, right)| left != right),
+            None
+        );
+        assert_eq!(stored.len(), self.facts.len());
+        assert!(!self.engine.is_damaged());
+    }
+}
+
+#[test]
+fn key_loads_return_the_newest_facts() {
+    for seed in 0..6 {
+        let mut fixture = Fixture::new(seed);
+        fixture.insert_facts(1);
+        for _ in 0..80 {
+            (0..10).for_each(|_| fixture.run_random_step());
+            let Contribution { key, time_ms, .. } = fixture
+                .facts
+                .choose(&mut fixture.random)
+                .unwrap()
+                .contribution
+                .clone();
+            let times = [
+                ALL_TIMES,
+                0..time_ms,
+                time_ms..time_ms + 1,
+                time_ms..time_ms + 4000,
+            ]
+            .choose(&mut fixture.random)
+            .unwrap()
+            .clone();
+            let limit = *[1, 100, 1500, usize::MAX]
+                .choose(&mut fixture.random)
+                .unwrap();
+            let mut expected: Vec<_> = fixture
+                .facts
+                .iter()
+                .filter(|fact| {
+                    fact.contribution.key == key && times.contains(&fact.contribution.time_ms)
+                })
+                .collect();
+            expected.sort_by_key(|fact| (fact.contribution.time_ms, fact.source));
+            assert!(
+                fixture
+                    .engine
+                    .load_facts(&key, times, limit)
+                    .iter()
+                    .eq(expected.into_iter().rev().take(limit)),
+                "seed {seed}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_scan_is_complete_despite_flushes_and_merges() {
+    for seed in 0..10 {
+        let mut fixture = Fixture::new(seed);
+        fixture.insert_facts(6000);
+        let query = create_query(
+            (0..1024).filter(|_| fixture.random.random_bool(0.7)),
+            500..5000,
+        );
+        let is_selected = |fact: &&Fact| {
+            query
+                .partitions
+                .contains(&fact.contribution.key.get_partition())
+                && (500..5000).contains(&fact.contribution.time_ms)
+        };
+        let expected: BTreeSet<_> = fixture.facts.iter().filter(is_selected).cloned().collect();
+        let (mut cursor, mut scanned) = (ScanCursor::default(), BTreeSet::new());
+        while let Some(facts) = fixture.engine.scan(&query, &mut cursor, 20) {
+            assert!(facts.len() <= 20);
+            scanned.extend(facts);
+            (0..3).for_each(|_| fixture.run_random_step());
+        }
+        assert!(scanned == expected, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_power_loss_keeps_the_last_finished_commit() {
+    for seed in 0..40 {
+        let mut fixture = Fixture::new(seed);
+        for round in 0..5 {
+            fixture.finish_work();
+            fixture.commit();
+            fixture.finish_work();
+            let committed_count = fixture.facts.len();
+            (0..60).for_each(|_| fixture.run_random_step());
+            fixture.file_system.lose_power(UnsyncedWrites::Tear {
+                seed: seed * 5 + round,
+            });
+            assert!(fixture.restart() >= committed_count, "seed {seed}");
+            fixture.assert_complete();
+        }
+    }
+}
+
+#[test]
+fn a_corrupt_byte_is_detected_and_never_returned() {
+    for seed in 0..40 {
+        let mut fixture = Fixture::new(seed);
+        fixture.insert_facts(1100);
+        fixture.commit();
+        fixture.finish_work();
+        fixture.restart();
+        let names = fixture.file_system.list_files(INDEX_PREFIX).unwrap();
+        let name = names.choose(&mut fixture.random).unwrap();
+        let offset = fixture
+            .random
+            .random_range(0..fixture.file_system.get_length(name).unwrap());
+        fixture.file_system.corrupt_byte(name, offset).unwrap();
+        if fixture.restart() > 0 {
+            assert!(
+                fixture
+                    .scan_all()
+                    .iter()
+                    .all(|fact| fixture.facts[fact.source.sequence as usize] == *fact)
+            );
+            assert!(fixture.engine.is_damaged(), "seed {seed}");
+            fixture.engine.clear();
+            assert_eq!(fixture.restart(), 0);
+        }
+        fixture.assert_complete();
+    }
+}
+
+#[test]
+fn a_full_disk_delays_writes_and_loses_nothing() {
+    let mut fixture = Fixture::new(0);
+    fixture.insert_facts(600);
+    fixture
+        .file_system
+        .set_capacity(Some(fixture.file_system.get_used_bytes() + 100));
+    fixture.insert_facts(600);
+    fixture.commit();
+    fixture.finish_work();
+    assert_eq!(fixture.engine.get_checkpoint(), None);
+    fixture.assert_complete();
+    fixture.file_system.set_capacity(None);
+    fixture.commit();
+    fixture.finish_work();
+    assert_eq!(fixture.restart(), 1200);
+    fixture.assert_complete();
+}
+
+#[test]
+fn a_failed_sync_never_publishes_its_manifest() {
+    let mut fixture = Fixture::new(0);
+    for is_failing in [false, true] {
+        fixture.file_system.set_sync_failing(is_failing);
+        fixture.insert_facts(100);
+        fixture.commit();
+        fixture.finish_work();
+        assert_eq!(fixture.engine.is_damaged(), is_failing);
+    }
+    assert_eq!(fixture.restart(), 100);
+}
+
+#[test]
+fn expiry_bounds_the_files_and_keeps_the_rest() {
+    let mut fixture = Fixture::new(0);
+    for _ in 0..100 {
+        fixture.insert_facts(500);
+        fixture.engine.expire(fixture.facts.len() as i64 - 6000);
+        fixture.finish_work();
+        fixture.commit();
+        fixture.finish_work();
+    }
+    assert!(fixture.file_system.list_files(INDEX_PREFIX).unwrap().len() < 20);
+    fixture.restart();
+    let mut stored = fixture.scan_all();
+    assert!(stored.len() < 8000, "{}", stored.len());
+    assert!(
+        stored
+            .iter()
+            .all(|fact| fixture.facts[fact.source.sequence as usize] == *fact)
+    );
+    for facts in [&mut stored, &mut fixture.facts] {
+        facts.retain(|fact| fact.contribution.time_ms >= 44_000);
+    }
+    assert!(stored == fixture.facts);
+}
+
+#[test]
+fn merges_drop_duplicates() {
+    let mut fixture = Fixture::new(0);
+    fixture.insert_facts(32);
+    fixture
+        .facts
+        .iter()
+        .cycle()
+        .take(15 * 32)
+        .for_each(|fact| fixture.engine.insert(fact.clone()));
+    fixture.finish_work();
+    fixture.assert_complete();
+}
+
+#[test]
+fn values_beyond_the_dictionary_limit_are_stored_inline() {
+    let mut fixture = Fixture::new(0);
+    for sequence in 0..17_000 {
+        let contribution = Contribution {
+            matched_rule: sequence as u32,
+            ..Contribution::default()
+        };
+        fixture.insert_fact(Fact {
+            contribution,
+            source: Source {
+                site: 0,
+                node: !sequence,
+                log: sequence,
+                sequence,
+            },
+        });
+    }
+    fixture.assert_complete();
+}
