@@ -296,7 +296,8 @@ mod tests {
 
     #[test]
     fn a_serialized_configuration_loads_again() {
-        let text = format!("{MINIMAL}[[input]]\ntype = \"file\"\npath = \"/a\"\ntime_zone = \"UTC\"");
+        let text =
+            format!("{MINIMAL}[[input]]\ntype = \"file\"\npath = \"/a\"\ntime_zone = \"UTC\"");
         let serialized = toml::to_string(&load_text(&text).1.unwrap()).unwrap();
         let reloaded = load_text(&serialized).1.unwrap();
         assert_eq!(toml::to_string(&reloaded).unwrap(), serialized);

@@ -1,7 +1,8 @@
 //! Alerts: verdicts as users see them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use hmesh_correlate::{Fact, Key, Rule, Source, Witness};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// Unix milliseconds, written as RFC 3339 UTC with milliseconds.
@@ -52,6 +53,9 @@ pub struct AlertEvidence {
     pub time: Timestamp,
     /// The weight before decay.
     pub weight: f64,
+    /// The counted value, or its hash in hexadecimal if it is long.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub value: Option<String>,
     /// With `time`, identifies the original line at `node`.
     pub fingerprint: u32,
 }
@@ -100,6 +104,59 @@ pub struct Alert {
     /// Why `verified` is false.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unverified_reason: Option<String>,
+}
+
+impl Alert {
+    /// Describes the episode that `witness` proves. `get_names` returns the node and site names
+    /// of a source. The fields about the decision and its verification keep their defaults.
+    pub fn from_witness(
+        rule: &Rule,
+        key: &Key,
+        witness: &Witness,
+        get_names: &dyn Fn(&Source) -> (String, String),
+    ) -> Alert {
+        let describe_fact = |fact: &Fact| {
+            let (node, site) = get_names(&fact.source);
+            let contribution = &fact.contribution;
+            let (listed_rule, weight) = rule.describe_contribution(contribution);
+
+            AlertEvidence {
+                node,
+                site,
+                rule: listed_rule,
+                time: Timestamp(contribution.time_ms),
+                weight,
+                value: rule.describe_counted_value(contribution),
+                fingerprint: contribution.fingerprint,
+            }
+        };
+        let mut evidence: Vec<AlertEvidence> = witness.facts.iter().map(describe_fact).collect();
+        evidence.sort_by_key(|item| item.time);
+        let sources: BTreeSet<String> = evidence.iter().map(|item| item.node.clone()).collect();
+        let episode = rule.get_episode(key, witness.time_ms);
+        let window_ms = episode.get_time_range();
+        Alert {
+            id: hex::encode(episode.get_id()),
+            rule: rule.name().to_owned(),
+            title: rule.title().to_owned(),
+            level: rule.level().to_owned(),
+            tags: rule.tags().to_vec(),
+            correlation_type: rule.type_name().to_owned(),
+            half_life_ms: rule.half_life_ms(),
+            entity: rule.describe_entity(key).into_iter().collect(),
+            window: Window {
+                start: Timestamp(window_ms.start),
+                end: Timestamp(window_ms.end),
+            },
+            event_time: Timestamp(witness.time_ms),
+            score: witness.score,
+            threshold: rule.threshold(),
+            sources: sources.into_iter().collect(),
+            evidence_count: evidence.len() as u64,
+            evidence,
+            ..Alert::default()
+        }
+    }
 }
 
 /// The result of checking a verdict.

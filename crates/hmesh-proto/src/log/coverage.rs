@@ -7,7 +7,7 @@ use hmesh_identity::{NodeId, SiteId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{LogId, Position, Stream};
+use super::{ChunkId, LogId, Position, Stream, get_chunk_range};
 
 type Bounds = SmallVec<[(u64, u64); 1]>;
 
@@ -147,6 +147,29 @@ impl Coverage {
     /// Iterates over the ranges of `first` and of the logs that sort after it.
     pub fn iter_from(&self, first: LogId) -> impl Iterator<Item = (LogId, Range<u64>)> {
         flatten_ranges(self.0.range(first..))
+    }
+
+    /// Removes and returns the highest positions of the first log that lie in one chunk.
+    pub(crate) fn pop_chunk(&mut self) -> Option<(ChunkId, Range<u8>)> {
+        self.pop_chunk_of(*self.0.keys().next()?)
+    }
+
+    /// Removes and returns the highest positions of `log` that lie in one chunk.
+    pub(crate) fn pop_chunk_of(&mut self, log: LogId) -> Option<(ChunkId, Range<u8>)> {
+        let range = self.get_last_range(log)?;
+        let sequence = range.start.max(get_chunk_range(range.end - 1).start);
+        self.remove(log, sequence..range.end);
+        let first = Position { log, sequence };
+        let offset = first.get_offset();
+        Some((
+            first.get_chunk(),
+            offset..offset + (range.end - sequence) as u8,
+        ))
+    }
+
+    /// Iterates over the logs that have a position in the set.
+    pub fn iter_logs(&self) -> impl Iterator<Item = LogId> {
+        self.0.keys().copied()
     }
 
     /// Removes every position of `other`.

@@ -115,3 +115,41 @@ pub fn get_chunk_range(sequence: u64) -> Range<u64> {
     let start = sequence - sequence % CHUNK_ENTRIES;
     start..start.saturating_add(CHUNK_ENTRIES)
 }
+
+/// The name of one chunk of a log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ChunkId {
+    pub log: LogId,
+    pub index: u64,
+}
+
+impl ChunkId {
+    /// Indexes from a peer must be below this, so that sequence arithmetic cannot overflow.
+    pub const INDEX_LIMIT: u64 = 1 << 48;
+
+    /// Returns the position of the entry at `offset` in this chunk.
+    pub fn get_position(self, offset: u8) -> Position {
+        Position {
+            log: self.log,
+            sequence: self.index * CHUNK_ENTRIES + u64::from(offset),
+        }
+    }
+
+    /// Returns the sequence numbers of the entries at `offsets`.
+    pub fn get_range(self, offsets: Range<u8>) -> Range<u64> {
+        self.get_position(offsets.start).sequence..self.get_position(offsets.end).sequence
+    }
+}
+
+impl Position {
+    pub(crate) fn get_chunk(self) -> ChunkId {
+        ChunkId {
+            log: self.log,
+            index: self.sequence / CHUNK_ENTRIES,
+        }
+    }
+
+    pub(crate) fn get_offset(self) -> u8 {
+        (self.sequence % CHUNK_ENTRIES) as u8
+    }
+}

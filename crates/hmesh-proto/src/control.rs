@@ -1,0 +1,313 @@
+//! Operators' commands. Each is a log of one entry in the fleet scope, signed by an operator key.
+//! Peers compare a digest of their control logs on every link, and subscribe when it differs.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use hmesh_correlate::{Rule, RuleSet, RuleSource, Thinner};
+use hmesh_identity::{Credentials, NodeId, PublicKey};
+use serde::{Deserialize, Serialize};
+
+use crate::api::{Now, Output, SubmissionId};
+use crate::encoding::{FORMAT_VERSION, compute_digest, decode_versioned, encode_versioned};
+use crate::log::{
+    ChunkId, Entries, FLEET_SCOPE, Head, LogId, MAX_CONTROL_BYTES, Piece, Position, Refusal,
+    Stream, hash_leaf,
+};
+use crate::mesh::Mesh;
+use crate::sync::get_site_keys;
+use crate::verdict::{Level, Verdict};
+use crate::wire::{Decoder, Encoder, Priority, Purpose};
+
+const KNOWN_RULES_STATE: &str = "known-rules";
+/// One transfer runs at a time, so that a rule pack arrives once; a stalled one blocks for this long.
+const TRANSFER_WAIT_MS: i64 = 10_000;
+
+/// A command to the whole fleet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ControlCommand {
+    /// Replaces the rules. The pack with the latest issue time wins.
+    PublishRules(Vec<RuleSource>),
+    /// Refuses a key's connections, and everything that it signed outside `retained`.
+    Revoke {
+        /// The key's owner.
+        node: NodeId,
+        /// The revoked key.
+        public_key: PublicKey,
+        /// The ends of the parts of its logs that stay valid.
+        retained: Vec<Position>,
+    },
+    /// Stops counting a node as enrolled in its site.
+    Retire {
+        /// The retired node.
+        node: NodeId,
+    },
+}
+
+/// Why a control record was refused.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ControlError {
+    /// The bytes are no control record of a supported version and size.
+    #[error("malformed control record, or larger than {MAX_CONTROL_BYTES} bytes")]
+    Malformed,
+    /// The signature or the certificate is not acceptable.
+    #[error("the record is not signed by a valid operator key of this fleet")]
+    Unauthorized,
+    /// The rule pack does not compile.
+    #[error("invalid rule pack: {0}")]
+    InvalidRules(String),
+    /// A pack with a later issue time is in use.
+    #[error("the rule pack in use was issued later, at {0}; check the operator's clock")]
+    Superseded(crate::alert::Timestamp),
+}
+
+#[derive(Serialize, Deserialize)]
+struct ControlEntry {
+    issued_at_ms: i64,
+    command: ControlCommand,
+}
+
+/// Returns a signed control record for [`Mesh::submit_control`].
+pub fn sign_control(operator: &Credentials, issued_at_ms: i64, command: ControlCommand) -> Vec<u8> {
+    let entry = encode_versioned(&ControlEntry {
+        issued_at_ms,
+        command,
+    });
+    let identity = operator.identity();
+    let epoch = compute_digest(&(&entry, identity.public_key)) % LogId::EPOCH_LIMIT;
+    let chunk = ChunkId {
+        log: LogId {
+            site: FLEET_SCOPE,
+            stream: Stream::Control,
+            origin: identity.node,
+            epoch,
+        },
+        index: 0,
+    };
+    let mut entries = Entries::default();
+    entries.push(&entry);
+    let head = Some(Head::sign(operator, chunk, &[hash_leaf(&entry)]));
+    let piece = Piece {
+        chunk,
+        offset: 0,
+        entries,
+        head,
+        certificate: Some(identity.certificate.clone()),
+    };
+    let mut record = vec![FORMAT_VERSION];
+    Encoder::default().put_piece(&piece, &mut record);
+    record
+}
+
+#[derive(Default)]
+pub struct Control {
+    pub digest: u64,
+    /// The issue time and log of the published pack in use.
+    published: Option<(i64, LogId)>,
+    /// The digests of all rules that this process has used or an operator has published.
+    known_rules: BTreeSet<[u8; 32]>,
+}
+
+impl Control {
+    pub fn is_rule_known(&self, rule: &Rule) -> bool {
+        self.known_rules.contains(&rule.get_digest())
+    }
+}
+
+impl Mesh {
+    /// Accepts the result of [`sign_control`] and spreads it. [`Output::Acknowledged`] follows
+    /// when it is durable.
+    pub fn submit_control(
+        &mut self,
+        now: Now,
+        record: &[u8],
+    ) -> Result<SubmissionId, ControlError> {
+        self.advance_clock(now);
+        let piece = record
+            .strip_prefix(&[FORMAT_VERSION])
+            .and_then(|mut input| Decoder::default().take_piece(&mut input));
+        let piece = piece
+            .filter(|piece| piece.chunk.log.stream == Stream::Control)
+            .ok_or(ControlError::Malformed)?;
+        let entry: ControlEntry = piece
+            .entries
+            .iter()
+            .next()
+            .and_then(decode_versioned)
+            .ok_or(ControlError::Malformed)?;
+        if let ControlCommand::PublishRules(sources) = &entry.command {
+            RuleSet::compile(sources)
+                .map_err(|error| ControlError::InvalidRules(error.to_string()))?;
+            if let Some((issued_at_ms, _)) = self
+                .control
+                .published
+                .filter(|(time_ms, _)| *time_ms > entry.issued_at_ms)
+            {
+                return Err(ControlError::Superseded(crate::alert::Timestamp(
+                    issued_at_ms,
+                )));
+            }
+        }
+        match self.logs.accept_piece(&piece, |_, _| i64::MAX) {
+            Ok(change) if change.offsets.is_empty() => {}
+            Ok(change) => self.handle_change(&change, None, Priority::Live),
+            Err(Refusal::Malformed) => return Err(ControlError::Malformed),
+            Err(_) => return Err(ControlError::Unauthorized),
+        }
+        Ok(self.acknowledge_after_sync())
+    }
+
+    /// Applies the stored commands at the start. Of the rule packs, only the latest is compiled.
+    pub(crate) fn load_control(&mut self) {
+        self.control.known_rules = self.load_state(KNOWN_RULES_STATE);
+        self.remember_rules(&self.rules.clone());
+        let mut stored = self.logs.select_held(FLEET_SCOPE, |_| true);
+        let mut packs = BTreeSet::new();
+        while let Some((chunk, _)) = stored.pop_chunk() {
+            let position = chunk.get_position(0);
+            match self
+                .logs
+                .read_entry(position)
+                .and_then(|entry| decode_versioned(&entry))
+            {
+                Some(ControlEntry {
+                    issued_at_ms,
+                    command: ControlCommand::PublishRules(_),
+                }) => drop(packs.insert((issued_at_ms, position))),
+                Some(entry) => self.apply_command(position.log, entry),
+                None => self.count_drop("control_malformed"),
+            }
+        }
+        while let Some((_, position)) = packs
+            .pop_last()
+            .filter(|_| self.control.published.is_none())
+        {
+            let entry = self.logs.read_entry(position).unwrap_or_default();
+            self.handle_control_entry(position, &entry);
+        }
+    }
+
+    pub(crate) fn handle_control_entry(&mut self, position: Position, entry: &[u8]) {
+        match decode_versioned(entry) {
+            Some(entry) => self.apply_command(position.log, entry),
+            None => self.count_drop("control_malformed"),
+        }
+        self.request_reconciliation();
+    }
+
+    fn apply_command(
+        &mut self,
+        log: LogId,
+        ControlEntry {
+            issued_at_ms,
+            command,
+        }: ControlEntry,
+    ) {
+        match command {
+            ControlCommand::PublishRules(sources) => match RuleSet::compile(&sources) {
+                Ok(rules) => {
+                    self.remember_rules(&rules);
+                    if self.control.published < Some((issued_at_ms, log)) {
+                        self.control.published = Some((issued_at_ms, log));
+                        self.replace_rules(Arc::new(rules));
+                    }
+                }
+                Err(error) => {
+                    tracing::error!(%error, "a published rule pack is invalid; the old rules stay");
+                    self.count_drop("rule_pack_invalid");
+                }
+            },
+            ControlCommand::Revoke {
+                public_key,
+                retained,
+                ..
+            } => self.revoke_key(public_key, &retained),
+            ControlCommand::Retire { node } => self.membership.retire_member(node),
+        }
+    }
+
+    fn remember_rules(&mut self, rules: &RuleSet) {
+        let known_count = self.control.known_rules.len();
+        self.control
+            .known_rules
+            .extend(rules.rules().iter().map(|rule| rule.get_digest()));
+        if self.control.known_rules.len() > known_count {
+            self.store_state(KNOWN_RULES_STATE, &self.control.known_rules.clone());
+            let awaiting = std::mem::take(&mut self.verdicts.awaiting_rule);
+            self.verdicts.unreported[Priority::Backlog as usize].extend(awaiting.iter());
+        }
+    }
+
+    fn replace_rules(&mut self, rules: Arc<RuleSet>) {
+        self.release_withheld_log();
+        self.thinner = Thinner::new(rules.clone());
+        if let Some(engine) = self.get_engine(Level::Site) {
+            engine.set_rules(rules.clone());
+        }
+        self.rules = rules.clone();
+        if self.owner.is_some() {
+            self.reset_owner();
+        }
+        self.outputs.push_back(Output::RulesChanged(rules));
+    }
+
+    fn revoke_key(&mut self, key: PublicKey, retained: &[Position]) {
+        self.logs.trust.revoke_key(key, retained);
+        self.membership.remove_revoked(&self.logs.trust);
+        for connection in self
+            .links
+            .find_links(|_, peer| self.logs.trust.is_revoked(peer))
+        {
+            self.reject_link(connection, "peer_revoked");
+        }
+        // The episodes that a revoked verdict had cancelled must be decided again.
+        let revoked = self.logs.find_revoked();
+        let mut verdicts: crate::log::Coverage = revoked
+            .iter()
+            .filter(|(log, _)| log.stream.is_verdict())
+            .collect();
+        while let Some((chunk, offsets)) = verdicts.pop_chunk() {
+            for (_, entry) in self.logs.read_entries(chunk, offsets) {
+                if let Some(episode) =
+                    Verdict::decode(&entry).map(|verdict| verdict.body.get_episode())
+                    && let Some(engine) = self.get_engine(Level::Site)
+                {
+                    engine.reopen(&episode);
+                    self.add_candidate(Level::Site, episode);
+                }
+            }
+        }
+        if self.owner.is_some() {
+            self.reset_owner();
+        }
+        self.logs.discredit_positions(&revoked);
+    }
+
+    /// Fetches control logs from one peer whose digest differs.
+    pub(crate) fn reconcile_control(&mut self) {
+        let held = self.logs.select_held(FLEET_SCOPE, |log| {
+            !self.logs.is_discredited(Position { log, sequence: 0 })
+        });
+        self.control.digest = compute_digest(&held);
+        let mut transfers = self.subscriptions.inbound.range(get_site_keys(FLEET_SCOPE));
+        if transfers.any(|(_, inbound)| self.clock_ms - inbound.started_ms < TRANSFER_WAIT_MS) {
+            return;
+        }
+        let mut differing = self.links.find_links(|link, _| {
+            link.control_digest
+                .is_some_and(|digest| digest != self.control.digest)
+        });
+        differing.retain(|connection| {
+            !self
+                .subscriptions
+                .inbound
+                .contains_key(&(FLEET_SCOPE, *connection))
+        });
+        if let Some(connection) = differing.pop()
+            && let Some(link) = self.links.get_mut(connection)
+        {
+            link.control_digest = None;
+            self.start_subscription((FLEET_SCOPE, connection), Purpose::Control);
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! Group commit. An acknowledgement or an alert is released only by a completed sync that began
+//! after its entries were written.
+
+use std::collections::BTreeMap;
+
+use hmesh_identity::SiteId;
+use rand::Rng;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::api::{Now, Output, SubmissionId, SubmitError};
+use crate::encoding::{decode_versioned, encode_versioned};
+use crate::log::{Coverage, LogId, Position, Stream, get_chunk_range};
+use crate::mesh::Mesh;
+use crate::storage::SyncToken;
+use crate::sync::get_retention_time;
+use crate::wire::Priority;
+
+/// The delay before peers' entries are synced. P4 allows 5 s.
+pub const REPLICA_SYNC_MS: i64 = 2000;
+const RETRY_SYNC_MS: i64 = 500;
+/// A chunk of verdicts is useful only when it has arrived whole, so the writer moves on at a size
+/// that crosses a 64 kbit/s link in a few seconds.
+const MAX_OPEN_CHUNK_BYTES: usize = 24 << 10;
+
+/// What waits for one sync.
+#[derive(Default)]
+pub struct SyncBatch {
+    pub submissions: Vec<SubmissionId>,
+    /// Verdicts to report, by [`Priority`].
+    pub verdicts: [Coverage; 2],
+    /// Withheld logs whose necessary entries this sync publishes.
+    pub released_logs: Vec<LogId>,
+}
+
+#[derive(Default)]
+pub struct Durability {
+    pub next_batch: SyncBatch,
+    /// The error of the last sync, if it failed.
+    pub failure: Option<String>,
+    running: Option<(SyncToken, SyncBatch)>,
+    due_ms: Option<i64>,
+    /// When peers' evidence must next be passed to storage.
+    replicas_due_ms: i64,
+    /// The ends of the logs that this node writes.
+    log_ends: BTreeMap<(SiteId, Stream), Position>,
+}
+
+impl Durability {
+    pub fn poll_timeout(&self) -> Option<i64> {
+        self.due_ms.filter(|_| self.running.is_none())
+    }
+
+    /// Makes the next entry of `stream` start a new log, and returns the old one.
+    pub fn close_log(&mut self, site: SiteId, stream: Stream) -> Option<LogId> {
+        self.log_ends.remove(&(site, stream)).map(|end| end.log)
+    }
+}
+
+impl Mesh {
+    /// Appends `entries` to this node's log of `stream` in the scope of `site`.
+    pub(crate) fn append_entries(
+        &mut self,
+        site: SiteId,
+        stream: Stream,
+        entries: impl IntoIterator<Item = Vec<u8>>,
+    ) {
+        let unix_ms = self.unix_ms;
+        let add_time = |entry: Vec<u8>| {
+            let time_ms = get_retention_time(stream, &entry, unix_ms);
+            (entry, time_ms)
+        };
+        let mut entries = entries.into_iter().map(add_time).peekable();
+        while entries.peek().is_some() {
+            let known_end = self.durability.log_ends.get(&(site, stream)).copied();
+            let mut end = known_end
+                .filter(|end| self.logs.can_append_at(*end))
+                .unwrap_or_else(|| {
+                    let epoch = self.random.random_range(0..LogId::EPOCH_LIMIT);
+                    Position {
+                        log: LogId {
+                            site,
+                            stream,
+                            origin: self.identity.node,
+                            epoch,
+                        },
+                        sequence: 0,
+                    }
+                });
+            let change = self.logs.append_own(&self.credentials, end, &mut entries);
+            let byte_count = self
+                .logs
+                .read_chunk(change.chunk, |chunk| chunk.entries.as_bytes().len());
+            end.sequence = if byte_count > MAX_OPEN_CHUNK_BYTES && !stream.is_evidence() {
+                get_chunk_range(end.sequence).end
+            } else {
+                end.sequence + change.offsets.len() as u64
+            };
+            self.durability.log_ends.insert((site, stream), end);
+            self.handle_change(&change, None, Priority::Live);
+        }
+    }
+
+    pub(crate) fn schedule_sync(&mut self, delay_ms: i64) {
+        let due_ms = self.clock_ms + delay_ms;
+        self.durability.due_ms = Some(
+            self.durability
+                .due_ms
+                .map_or(due_ms, |earlier_ms| earlier_ms.min(due_ms)),
+        );
+    }
+
+    /// Returns a submission that the next sync acknowledges.
+    pub(crate) fn acknowledge_after_sync(&mut self) -> SubmissionId {
+        let submission = SubmissionId(self.allocate_id());
+        self.durability.next_batch.submissions.push(submission);
+        self.schedule_sync(0);
+        submission
+    }
+
+    pub(crate) fn start_due_sync(&mut self) {
+        if self
+            .durability
+            .poll_timeout()
+            .is_none_or(|due_ms| due_ms > self.clock_ms)
+        {
+            return;
+        }
+        // Peers' evidence is written on its own schedule: each write stores one head per origin.
+        let own_node = self.identity.node;
+        let includes_replicas = self.clock_ms >= self.durability.replicas_due_ms;
+        let is_all_stored = (self.logs).store_pending(|log| {
+            includes_replicas || log.origin == own_node || !log.stream.is_evidence()
+        });
+        if includes_replicas {
+            self.durability.replicas_due_ms = self.clock_ms + REPLICA_SYNC_MS;
+        }
+        // The slack lets the next acknowledgement's sync serve both purposes.
+        self.durability.due_ms =
+            (!is_all_stored).then_some(self.durability.replicas_due_ms + REPLICA_SYNC_MS / 4);
+        let token = SyncToken(self.allocate_id());
+        self.durability.running = Some((token, std::mem::take(&mut self.durability.next_batch)));
+        self.logs.storage.begin_sync(token);
+    }
+
+    /// Reports the result of the [`crate::Storage::begin_sync`] call that had `token`.
+    pub fn handle_synced(&mut self, now: Now, token: SyncToken, result: Result<(), String>) {
+        self.advance_clock(now);
+        let Some((_, batch)) = self
+            .durability
+            .running
+            .take_if(|(running, _)| *running == token)
+        else {
+            return;
+        };
+        for submission in batch.submissions {
+            let result = result.clone().map_err(SubmitError::DiskFailure);
+            self.outputs
+                .push_back(Output::Acknowledged { submission, result });
+        }
+        let verdicts = match &result {
+            Ok(()) => {
+                batch
+                    .released_logs
+                    .into_iter()
+                    .for_each(|log| self.logs.remove_log(log));
+                &mut self.verdicts.unreported
+            }
+            Err(error) => {
+                if self.durability.failure.is_none() {
+                    tracing::error!(%error, "sync failed; events are refused until the disk recovers");
+                }
+                self.schedule_sync(RETRY_SYNC_MS);
+                self.durability
+                    .next_batch
+                    .released_logs
+                    .extend(batch.released_logs);
+                &mut self.durability.next_batch.verdicts
+            }
+        };
+        for (destination, source) in verdicts.iter_mut().zip(&batch.verdicts) {
+            destination.extend(source.iter());
+        }
+        self.durability.failure = result.err();
+    }
+
+    pub(crate) fn store_state(&mut self, name: &str, value: &impl Serialize) {
+        self.logs.storage.store_state(name, encode_versioned(value));
+        self.schedule_sync(REPLICA_SYNC_MS);
+    }
+
+    pub(crate) fn load_state<T: DeserializeOwned + Default>(&mut self, name: &str) -> T {
+        self.logs
+            .storage
+            .load_state(name)
+            .and_then(|bytes| decode_versioned(&bytes))
+            .unwrap_or_default()
+    }
+}

@@ -1,0 +1,201 @@
+//! A vessel's uplink.
+//!
+//! The first node in role order is the gateway. It keeps links to the vessel's three mirrors and
+//! subscribes on one, so each entry crosses the satellite once. The second node keeps two warm
+//! links. Heartbeats over the satellite are too rare for a quick failover, so each end's failure
+//! is detected by its neighbours: the gateway's by the tree, and a mirror's by the other mirrors.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use hmesh_identity::{NodeId, SiteId};
+
+use crate::api::ConnectionId;
+use crate::link::{Distance, Link};
+use crate::mesh::Mesh;
+use crate::placement::{REPLICA_COUNT, get_mirror_subject, rank_replicas};
+use crate::wire::{Message, Purpose};
+
+/// A shore site is passed over for [`SITE_BACKOFF_MS`] after this many failures in a row.
+const MAX_SITE_FAILURES: u32 = 2;
+const SITE_BACKOFF_MS: i64 = 60_000;
+/// Without an uplink for this long, any shore node will do until a mirror answers.
+const FALLBACK_MS: i64 = 2000;
+const FAST_SEARCH_MS: i64 = 4000;
+const SEARCH_INTERVAL_MS: i64 = 400;
+/// One handshake takes half a second of a 64 kbit/s link.
+const SLOW_SEARCH_INTERVAL_MS: i64 = 1000;
+
+#[derive(Default)]
+pub struct Gateway {
+    pub uplink: Option<ConnectionId>,
+    /// When this node last had an uplink or needed none.
+    satisfied_ms: i64,
+    next_search_ms: i64,
+    search_cursor: usize,
+    /// Consecutive failures and the time of the last, by shore site.
+    failures: BTreeMap<SiteId, (u32, i64)>,
+}
+
+impl Mesh {
+    /// Returns the addresses of the best `count` mirrors that have not failed recently.
+    fn select_mirror_addresses(&self, count: usize) -> Vec<SocketAddr> {
+        let subject = get_mirror_subject(self.identity.site);
+        let mut sites = self.directory.list_shore_sites();
+        sites.retain(|site| {
+            self.gateway
+                .failures
+                .get(site)
+                .is_none_or(|(failure_count, time_ms)| {
+                    *failure_count < MAX_SITE_FAILURES || self.clock_ms - time_ms > SITE_BACKOFF_MS
+                })
+        });
+        let select_address = |(site, rank): (SiteId, usize)| {
+            let is_usable = |address: &SocketAddr| !self.links.is_backed_off(*address);
+            let delegates = self
+                .rank_delegates(site, subject)
+                .into_iter()
+                .filter_map(|(_, address)| address);
+            let seed = self.directory.sites[&site]
+                .config
+                .seeds
+                .iter()
+                .copied()
+                .find(is_usable);
+            delegates
+                .filter(is_usable)
+                .nth(rank)
+                .or(seed.filter(|_| rank == 0))
+        };
+        rank_replicas(subject, &sites)
+            .take(sites.len() * REPLICA_COUNT)
+            .filter_map(select_address)
+            .take(count)
+            .collect()
+    }
+
+    pub(crate) fn reconcile_gateway(&mut self) {
+        let rank = if self.membership.is_ready() {
+            self.get_role_index()
+        } else {
+            usize::MAX
+        };
+        let mut mirrors = Vec::new();
+        let mut shore_links = Vec::new();
+        if rank <= 1 {
+            shore_links = self
+                .links
+                .find_links(|link, _| link.distance == Distance::Satellite);
+            for link in shore_links
+                .iter()
+                .filter_map(|connection| self.links.get(*connection))
+            {
+                let site = link.peer.as_ref().map(|peer| peer.site);
+                self.gateway.failures.retain(|failed, (_, time_ms)| {
+                    Some(*failed) != site || *time_ms >= link.heard_ms
+                });
+            }
+            for address in self.select_mirror_addresses(REPLICA_COUNT - rank) {
+                mirrors.extend(self.links.require_link(address, Distance::Satellite));
+            }
+        }
+        let current = self
+            .gateway
+            .uplink
+            .filter(|connection| self.links.get(*connection).is_some());
+        let outage_ms = self.clock_ms - self.gateway.satisfied_ms;
+        // After a failure, the link heard most recently is the likeliest to work.
+        let get_heard_ms =
+            |connection: &ConnectionId| self.links.get(*connection).map(|link| link.heard_ms);
+        let fallback = shore_links
+            .into_iter()
+            .max_by_key(get_heard_ms)
+            .filter(|_| outage_ms > FALLBACK_MS);
+        let uplink = (current.filter(|connection| mirrors.contains(connection)))
+            .or(mirrors.into_iter().rev().max_by_key(get_heard_ms))
+            .or(current)
+            .or(fallback)
+            .filter(|_| rank == 0);
+        if let Some(replaced) = current.filter(|_| current != uplink) {
+            self.end_subscription((self.identity.site, replaced));
+        }
+        self.gateway.uplink = uplink;
+        let mut is_satisfied = rank != 0;
+        if let Some(connection) = uplink {
+            self.require_subscription((self.identity.site, connection), Purpose::Uplink);
+            is_satisfied = self
+                .subscriptions
+                .outbound
+                .contains_key(&(self.identity.site, connection));
+        }
+        if is_satisfied {
+            self.gateway.satisfied_ms = self.clock_ms;
+        } else if uplink.is_none() || outage_ms > FALLBACK_MS / 2 {
+            self.search_shore(outage_ms);
+        }
+    }
+
+    /// Dials the next address, going round the shore sites.
+    fn search_shore(&mut self, outage_ms: i64) {
+        let sites = self.directory.list_shore_sites();
+        if sites.is_empty() || self.clock_ms < self.gateway.next_search_ms {
+            return;
+        }
+        let interval_ms = if outage_ms < FAST_SEARCH_MS {
+            SEARCH_INTERVAL_MS
+        } else {
+            SLOW_SEARCH_INTERVAL_MS
+        };
+        self.gateway.next_search_ms = self.clock_ms + interval_ms;
+        self.gateway.search_cursor += 1;
+        let site = self
+            .directory
+            .sites
+            .get_mut(&sites[self.gateway.search_cursor % sites.len()]);
+        if let Some(address) = site.and_then(|site| site.take_search_address()) {
+            self.links.dial_link(address, Distance::Satellite);
+        }
+    }
+
+    pub(crate) fn record_uplink_failure(&mut self, link: &Link) {
+        let is_at_address = |site: &super::directory::Site| {
+            site.config.seeds.contains(&link.address)
+                || site
+                    .delegates
+                    .iter()
+                    .any(|(_, address)| *address == link.address)
+        };
+        if let Some((site, _)) = self
+            .directory
+            .sites
+            .iter()
+            .find(|(_, site)| is_at_address(site))
+        {
+            let failures = self.gateway.failures.entry(*site).or_default();
+            *failures = (failures.0 + 1, self.clock_ms);
+        }
+    }
+
+    /// Tells the gateways of the vessels that this node mirrored together with `mirror`, whose
+    /// link `connection` has failed.
+    pub(crate) fn report_silent_mirror(&mut self, connection: ConnectionId, mirror: NodeId) {
+        let gateways = self.links.find_links(|link, peer| {
+            let inbound = self.subscriptions.inbound.get(&(peer.site, connection));
+            link.distance == Distance::Satellite
+                && inbound.is_some_and(|inbound| inbound.purpose == Purpose::Mirror)
+        });
+        for gateway in gateways {
+            self.links.send(gateway, Message::MirrorSilent(mirror));
+        }
+    }
+
+    pub(crate) fn handle_silent_mirror(&mut self, mirror: NodeId) {
+        if super::is_vessel_node(&self.identity) {
+            for connection in self.links.find_links(|link, peer| {
+                link.distance == Distance::Satellite && peer.node == mirror
+            }) {
+                self.close_link(connection, true);
+            }
+        }
+    }
+}

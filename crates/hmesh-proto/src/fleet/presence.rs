@@ -1,0 +1,180 @@
+//! Sites' reports on themselves, and the evidence that they make visible (P3).
+
+use std::collections::BTreeMap;
+
+use hmesh_correlate::Source;
+use hmesh_identity::{NodeId, SiteId};
+use serde::Serialize;
+
+use crate::api::ConnectionId;
+use crate::encoding::compute_digest;
+use crate::link::LOOPBACK;
+use crate::mesh::Mesh;
+use crate::sync::get_site_keys;
+use crate::verdict::Level;
+use crate::wire::{Message, Presence, Purpose};
+
+const REFRESH_MS: i64 = 5000;
+/// A site whose latest report is older than this is cut off. P3 allows 30 s.
+const STALE_MS: i64 = 18_000;
+/// Ages do not include transit time, so a relayed copy looks slightly newer than its original.
+const TRANSIT_MS: i64 = 1000;
+
+/// The time and digest of the last report sent on a subscription.
+#[derive(Default)]
+pub struct PresenceCursor(Option<(i64, u64)>);
+
+impl PresenceCursor {
+    /// Returns whether the report must be sent, and records it if so.
+    fn advance(&mut self, time_ms: i64, digest: u64) -> bool {
+        let is_due = self.0.is_none_or(|(sent_ms, sent_digest)| {
+            time_ms - sent_ms
+                >= if digest == sent_digest {
+                    REFRESH_MS - TRANSIT_MS
+                } else {
+                    TRANSIT_MS / 2
+                }
+        });
+        if is_due {
+            self.0 = Some((time_ms, digest));
+        }
+        is_due
+    }
+}
+
+/// Which origins' evidence counts.
+#[derive(Default, Serialize)]
+pub struct Mask {
+    /// The sites in reach; with `Some`, only these of their nodes count.
+    sites: BTreeMap<SiteId, Option<Vec<NodeId>>>,
+    shows_other_sites: bool,
+}
+
+impl Mask {
+    pub fn is_visible(&self, source: &Source) -> bool {
+        self.sites
+            .get(&SiteId(source.site))
+            .map_or(self.shows_other_sites, |minority| {
+                minority
+                    .as_ref()
+                    .is_none_or(|nodes| nodes.binary_search(&NodeId(source.node)).is_ok())
+            })
+    }
+}
+
+impl Mesh {
+    /// Returns the latest report of `site` and its time.
+    pub(crate) fn get_presence(&self, site: SiteId) -> Option<(Presence, i64)> {
+        if !self.is_own_site(site) {
+            let (presence, time_ms, _) = self.directory.sites.get(&site)?.presence.clone()?;
+            return Some((presence, time_ms));
+        }
+        let view = &self.membership.view;
+        let presence = Presence {
+            members_alive: view.alive.len(),
+            members_enrolled: view.enrolled_count,
+            minority: view.get_minority().map(<[NodeId]>::to_vec),
+            rule_version: self.rules.version(),
+            backlog_entries: self.count_uplink_backlog(),
+        };
+        Some((presence, self.clock_ms))
+    }
+
+    pub(crate) fn is_presence_fresh(&self, time_ms: i64) -> bool {
+        self.clock_ms - time_ms < STALE_MS
+    }
+
+    pub(crate) fn count_uplink_backlog(&self) -> u64 {
+        let uploads = self
+            .subscriptions
+            .outbound
+            .values()
+            .filter(|outbound| outbound.is_satellite_upload());
+        uploads
+            .map(|outbound| outbound.count_backlog_entries())
+            .sum()
+    }
+
+    /// Sends each held site's report along with its logs and feeds, where they leave the site.
+    pub(crate) fn send_presence(&mut self) {
+        for site in self.holdings.keys().copied().collect::<Vec<_>>() {
+            let Some((presence, time_ms)) = self.get_presence(site) else {
+                continue;
+            };
+            let digest = compute_digest(&presence);
+            let age_ms = u32::try_from(self.clock_ms - time_ms).unwrap_or(u32::MAX);
+            let subscriptions = (self.subscriptions.outbound.range_mut(get_site_keys(site)))
+                .filter(|(_, outbound)| {
+                    outbound.is_satellite_upload()
+                        || matches!(outbound.purpose, Purpose::Mirror | Purpose::Verdicts)
+                })
+                .map(|(key, outbound)| (key.1, &mut outbound.presence));
+            let feeds = self
+                .feeds
+                .range_mut(get_site_keys(site))
+                .map(|(key, feed)| (key.1, &mut feed.presence));
+            for (connection, cursor) in subscriptions.chain(feeds) {
+                if connection != LOOPBACK && cursor.advance(time_ms, digest) {
+                    self.links.send(
+                        connection,
+                        Message::Presence {
+                            site,
+                            presence: presence.clone(),
+                            age_ms,
+                        },
+                    );
+                }
+            }
+        }
+    }
+
+    pub(crate) fn handle_presence(
+        &mut self,
+        connection: ConnectionId,
+        id: SiteId,
+        presence: Presence,
+        age_ms: u32,
+    ) {
+        let is_subscribed = self.subscriptions.inbound.contains_key(&(id, connection))
+            || self.get_feed_link(id) == Some(connection);
+        let Some(site) = self.directory.sites.get_mut(&id).filter(|_| is_subscribed) else {
+            return;
+        };
+        let time_ms = self.clock_ms - i64::from(age_ms);
+        let is_newer = site.presence.as_ref().is_none_or(|(known, known_ms, _)| {
+            time_ms > known_ms + if *known == presence { TRANSIT_MS } else { 0 }
+        });
+        if is_newer {
+            site.presence = Some((presence, time_ms, connection));
+        }
+    }
+
+    pub(crate) fn build_mask(&self, level: Level) -> Mask {
+        let sites = if level == Level::Site {
+            vec![self.identity.site]
+        } else {
+            self.directory.list_sites()
+        };
+        let mut mask = Mask::default();
+        for site in sites {
+            if let Some((presence, _)) = self
+                .get_presence(site)
+                .filter(|(_, time_ms)| self.is_presence_fresh(*time_ms))
+            {
+                mask.sites.insert(site, presence.minority);
+            }
+        }
+        if level == Level::Ring {
+            // A shore site belongs to the side that has more than half of its nodes.
+            let shore_sites = self.directory.list_shore_sites();
+            let present_count = shore_sites
+                .iter()
+                .filter(|site| mask.sites.get(site) == Some(&None))
+                .count();
+            mask.shows_other_sites = present_count * 2 > shore_sites.len();
+            mask.sites
+                .retain(|site, _| !mask.shows_other_sites || *site == self.identity.site);
+        }
+        mask
+    }
+}

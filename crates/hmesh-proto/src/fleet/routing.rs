@@ -1,0 +1,213 @@
+//! Which shore sites are live, and which node to ask for a site's logs.
+//!
+//! There is no fleet-wide membership. A delegate or console keeps a link to every shore site, and
+//! each site announces its own delegates. Placement picks sites first and then a delegate in each,
+//! so churn inside one site changes nothing in another.
+
+use std::net::SocketAddr;
+
+use hmesh_identity::{NodeId, Role, SiteId};
+
+use super::is_shore_node;
+use crate::api::ConnectionId;
+use crate::link::{Distance, LOOPBACK};
+use crate::mesh::Mesh;
+use crate::placement::{REPLICA_COUNT, compute_rank_key, get_mirror_subject, rank_replicas};
+use crate::wire::Purpose;
+
+/// A site is no longer live this long after a link to it failed, unless something is heard.
+const DOUBT_TIMEOUT_MS: i64 = 900;
+/// The extra time for the first contact.
+const FIRST_CONTACT_MS: i64 = 600;
+const SEARCH_INTERVAL_MS: i64 = 400;
+/// After this long, a search slows down to [`SLOW_SEARCH_INTERVAL_MS`].
+const FAST_SEARCH_MS: i64 = 6000;
+const SLOW_SEARCH_INTERVAL_MS: i64 = 1500;
+
+/// A node and its address, which is `None` for this node.
+pub type Peer = (NodeId, Option<SocketAddr>);
+
+impl Mesh {
+    pub(crate) fn is_delegate(&self) -> bool {
+        is_shore_node(&self.identity)
+            && self
+                .membership
+                .view
+                .get_delegates()
+                .contains(&self.identity.node)
+    }
+
+    pub(crate) fn is_own_site(&self, site: SiteId) -> bool {
+        self.identity.role == Role::Node && site == self.identity.site
+    }
+
+    /// Returns the delegates of a shore site in their rank order for `subject`.
+    pub(crate) fn rank_delegates(&self, site: SiteId, subject: u64) -> Vec<Peer> {
+        let mut delegates: Vec<Peer> = if self.is_own_site(site) {
+            let delegates = self.membership.view.get_delegates().iter();
+            delegates
+                .map(|node| (*node, self.membership.get_address(*node)))
+                .collect()
+        } else {
+            let delegates = self
+                .directory
+                .sites
+                .get(&site)
+                .into_iter()
+                .flat_map(|site| &site.delegates);
+            delegates
+                .map(|(node, address)| (*node, Some(*address)))
+                .collect()
+        };
+        delegates.sort_by_cached_key(|(node, _)| compute_rank_key(subject, node.0));
+        delegates
+    }
+
+    /// Returns the mirrors of `site` in rank order. A shore site is one of its own replicas.
+    pub(crate) fn find_mirrors(&self, site: SiteId) -> Vec<Peer> {
+        let subject = get_mirror_subject(site);
+        let hosts: Vec<SiteId> = self
+            .live_shore_sites
+            .iter()
+            .copied()
+            .filter(|host| *host != site)
+            .collect();
+        rank_replicas(subject, &hosts)
+            .take(REPLICA_COUNT - usize::from(!self.directory.is_vessel(site)))
+            .filter_map(|(host, rank)| self.rank_delegates(host, subject).get(rank).copied())
+            .collect()
+    }
+
+    pub(crate) fn require_peer_link(&mut self, (node, address): Peer) -> Option<ConnectionId> {
+        let Some(address) = address else {
+            self.links.open_loopback(self.identity.clone());
+            return Some(LOOPBACK);
+        };
+        let is_member = self.membership.get_address(node).is_some();
+        let connection = self.links.require_link(
+            address,
+            if is_member {
+                Distance::Site
+            } else {
+                Distance::Shore
+            },
+        )?;
+        // Until the directories agree, the peer would refuse a site that it does not know.
+        self.shares_directory(connection).then_some(connection)
+    }
+
+    /// Returns a link to the first reachable peer, and dials up to two better ones.
+    fn choose_link(&mut self, peers: Vec<Peer>) -> Option<ConnectionId> {
+        let mut dial_count = 0;
+        for peer in peers {
+            let is_linked = peer
+                .1
+                .is_none_or(|address| self.links.find_dialled(address).is_some());
+            if is_linked || dial_count < 2 {
+                dial_count += usize::from(
+                    peer.1
+                        .is_some_and(|address| !self.links.is_backed_off(address)),
+                );
+                if let Some(connection) = self.require_peer_link(peer) {
+                    return Some(connection);
+                }
+            }
+        }
+        None
+    }
+
+    /// Returns a link to a node that holds the logs of `site`. Each asker ranks the holders
+    /// differently, so the owners of one partition rarely share a server.
+    pub(crate) fn require_holder(&mut self, site: SiteId) -> Option<ConnectionId> {
+        let subject = self.identity.node.0;
+        let mut holders = if self.is_own_site(site) {
+            vec![(self.identity.node, None)]
+        } else if self.live_shore_sites.contains(&site) {
+            self.rank_delegates(site, subject)
+        } else {
+            self.find_mirrors(site)
+        };
+        holders
+            .sort_by_key(|(node, address)| (address.is_some(), compute_rank_key(subject, node.0)));
+        self.choose_link(holders)
+    }
+
+    /// Keeps a link to every shore site, and updates `live_shore_sites`.
+    pub(crate) fn reconcile_shore_links(&mut self) {
+        let is_needed =
+            self.identity.role == Role::Console || self.is_delegate() || self.holdings.len() > 1;
+        self.live_shore_sites.clear();
+        for id in self.directory.list_shore_sites() {
+            if self.is_own_site(id) || self.contact_site(id, is_needed) {
+                self.live_shore_sites.push(id);
+            }
+        }
+    }
+
+    /// Returns whether the site is live.
+    fn contact_site(&mut self, id: SiteId, is_needed: bool) -> bool {
+        let is_linked = is_needed
+            && self
+                .choose_link(self.rank_delegates(id, self.identity.node.0))
+                .is_some();
+        let view = &self.membership.view;
+        let Some(site) = self.directory.sites.get_mut(&id) else {
+            return false;
+        };
+        if !is_needed {
+            site.doubted_ms = None;
+            return true;
+        }
+        if !is_linked {
+            site.doubted_ms
+                .get_or_insert(self.clock_ms + FIRST_CONTACT_MS);
+        }
+        let Some(doubted_ms) = site.doubted_ms else {
+            site.search_cursor = 0;
+            return true;
+        };
+        if self.clock_ms >= site.next_search_ms {
+            let is_fast = self.clock_ms - doubted_ms < FAST_SEARCH_MS;
+            site.next_search_ms = self.clock_ms
+                + if is_fast {
+                    SEARCH_INTERVAL_MS
+                } else {
+                    SLOW_SEARCH_INTERVAL_MS
+                };
+            // If this site is split, the other may be too, and any one of its nodes may be the
+            // only one in reach.
+            let is_split =
+                view.order.len() * 2 <= view.enrolled_count || self.identity.role == Role::Console;
+            let dial_count = if is_split && doubted_ms < self.clock_ms {
+                12
+            } else {
+                1 + usize::from(is_fast)
+            };
+            let mut addresses: Vec<_> = (0..dial_count)
+                .filter_map(|_| site.take_search_address())
+                .collect();
+            // The former delegates and the configured seeds are the likeliest to return.
+            let likely: Vec<_> = site
+                .delegates
+                .iter()
+                .map(|(_, address)| address)
+                .chain(site.config.seeds.iter().take(3))
+                .collect();
+            addresses
+                .extend(rand::seq::IndexedRandom::choose(&likely[..], &mut self.random).copied());
+            for address in addresses {
+                self.links.dial_link(address, Distance::Shore);
+            }
+        }
+        self.clock_ms - doubted_ms < DOUBT_TIMEOUT_MS
+    }
+
+    /// Subscribes a console to the verdicts of every site.
+    pub(crate) fn reconcile_console(&mut self) {
+        for site in self.directory.list_sites() {
+            if let Some(connection) = self.require_holder(site) {
+                self.require_subscription((site, connection), Purpose::Verdicts);
+            }
+        }
+    }
+}

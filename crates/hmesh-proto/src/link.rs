@@ -1,0 +1,538 @@
+//! Connections: dialling, liveness, flow control and pacing.
+//!
+//! Roles state on every pass which addresses they need ([`Links::require_link`]); a dialled link
+//! that nobody needs is closed. Only the dialling end starts subscriptions on a link.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use hmesh_identity::Identity;
+
+use crate::api::{ConnectionId, MAX_MESSAGE_BYTES, NetworkCommand, Scope};
+use crate::wire::{Decoder, Encoder, Message, Priority};
+
+/// Several times the links of a delegate in a fleet of 55 sites.
+pub const MAX_LINKS: usize = 2048;
+const UNUSED_TIMEOUT_MS: i64 = 4000;
+/// A receiver acknowledges at once after this many bytes.
+const ACKNOWLEDGEMENT_BYTES: u64 = 24 << 10;
+const MAX_QUEUED_MESSAGES: usize = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Distance {
+    Site,
+    Shore,
+    Satellite,
+}
+
+/// The timing and sizes of one kind of link.
+struct Profile {
+    dial_timeout_ms: i64,
+    /// How long a failed address is passed over.
+    backoff_ms: i64,
+    /// The heartbeat interval and silence timeout while the link carries a subscription.
+    active_ms: (i64, i64),
+    /// The same while it carries none.
+    standby_ms: (i64, i64),
+    /// The average interval between live messages; it bounds the packet rate under any load.
+    linger_ms: i64,
+    window_bytes: u64,
+    message_bytes: usize,
+}
+
+impl Distance {
+    fn get_profile(self) -> Profile {
+        let terrestrial = Profile {
+            dial_timeout_ms: 1500,
+            backoff_ms: 300,
+            active_ms: (240, 900),
+            standby_ms: (4000, 15_000),
+            linger_ms: 100,
+            window_bytes: 512 << 10,
+            message_bytes: 32 << 10,
+        };
+        match self {
+            Distance::Site => terrestrial,
+            Distance::Shore => Profile {
+                dial_timeout_ms: 2500,
+                backoff_ms: 2000,
+                linger_ms: 150,
+                ..terrestrial
+            },
+            // The window is five bandwidth-delay products at 512 kbit/s, so that the stall behind
+            // a lost packet does not idle the link.
+            Distance::Satellite => Profile {
+                dial_timeout_ms: 5000,
+                backoff_ms: 15_000,
+                active_ms: (1500, 5000),
+                standby_ms: (10_000, 35_000),
+                linger_ms: 200,
+                window_bytes: 256 << 10,
+                message_bytes: 4 << 10,
+            },
+        }
+    }
+}
+
+/// How far a message may run ahead of a link's pace. Later messages repay the advance, so urgency
+/// lowers latency without raising the average packet rate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    Routine = 0,
+    /// A contribution that is a large share of its threshold.
+    Significant = 4,
+    /// A verdict, or something that a peer waits for.
+    Immediate = 32,
+}
+
+/// One direction and priority of a link.
+#[derive(Default)]
+pub struct Flow {
+    pub encoder: Encoder,
+    pub decoder: Decoder,
+    sent_bytes: u64,
+    acknowledged_bytes: u64,
+    received_bytes: u64,
+}
+
+pub struct Link {
+    pub address: SocketAddr,
+    pub distance: Distance,
+    /// `None` until the handshake completes.
+    pub peer: Option<Arc<Identity>>,
+    pub opened_ms: i64,
+    pub heard_ms: i64,
+    pub flows: [Flow; 2],
+    /// The peer's last `Digests::control`, until a transfer is requested.
+    pub control_digest: Option<u64>,
+    /// The peer's last `Digests::sites`.
+    pub sites_digest: u64,
+    pub summary_cursor: u64,
+    /// Doubles the linger. Set on a leaf's link to its parent, which carries one origin only.
+    pub is_leaf_uplink: bool,
+    required_ms: i64,
+    sent_ms: i64,
+    heartbeat_ms: i64,
+    received_data_ms: i64,
+    unacknowledged_bytes: u64,
+    handshake_ms: i64,
+    /// Since when a reply or an acknowledgement has been due.
+    awaiting_ms: Option<i64>,
+    paced_until_ms: i64,
+    flush_ms: Option<i64>,
+    queued: Vec<Message>,
+}
+
+impl Link {
+    fn new(address: SocketAddr, distance: Distance, clock_ms: i64) -> Link {
+        Link {
+            address,
+            distance,
+            peer: None,
+            opened_ms: clock_ms,
+            heard_ms: clock_ms,
+            flows: Default::default(),
+            control_digest: None,
+            sites_digest: 0,
+            summary_cursor: 0,
+            is_leaf_uplink: false,
+            required_ms: clock_ms,
+            sent_ms: clock_ms,
+            heartbeat_ms: clock_ms,
+            received_data_ms: clock_ms,
+            unacknowledged_bytes: 0,
+            handshake_ms: 0,
+            awaiting_ms: None,
+            paced_until_ms: clock_ms,
+            flush_ms: None,
+            queued: Vec::new(),
+        }
+    }
+
+    pub fn count_bytes_in_flight(&self, priority: Priority) -> u64 {
+        let flow = &self.flows[priority as usize];
+        flow.sent_bytes - flow.acknowledged_bytes
+    }
+
+    pub fn has_window(&self, priority: Priority) -> bool {
+        self.count_bytes_in_flight(priority) < self.distance.get_profile().window_bytes
+    }
+
+    /// Returns the size at which a batch is sent as one message.
+    pub fn get_message_bytes(&self) -> usize {
+        self.distance.get_profile().message_bytes
+    }
+
+    fn get_linger_ms(&self) -> i64 {
+        self.distance.get_profile().linger_ms << u8::from(self.is_leaf_uplink)
+    }
+
+    fn is_silent(&self, connection: ConnectionId, watched_ms: Option<i64>, clock_ms: i64) -> bool {
+        let profile = self.distance.get_profile();
+        if self.peer.is_none() {
+            return clock_ms - self.opened_ms > profile.dial_timeout_ms;
+        }
+        let Some(watched_ms) = watched_ms else {
+            return clock_ms - self.heard_ms > profile.standby_ms.1;
+        };
+        // Satellite heartbeats are too rare for a quick failover, so a gateway also times the
+        // acknowledgement of its data.
+        let is_gateway = self.distance == Distance::Satellite && is_dialled(connection);
+        let is_reply_overdue = self
+            .awaiting_ms
+            .is_some_and(|since_ms| clock_ms - since_ms.max(watched_ms) > self.handshake_ms + 1400);
+        clock_ms - self.heard_ms.max(watched_ms + self.handshake_ms) > profile.active_ms.1
+            || (is_gateway && is_reply_overdue)
+    }
+}
+
+/// The link from a node to itself, on which an owner takes the feeds of the sites that it holds.
+pub const LOOPBACK: ConnectionId = ConnectionId(0);
+
+/// Whether this process dialled `connection`.
+pub fn is_dialled(connection: ConnectionId) -> bool {
+    connection.0.is_multiple_of(2)
+}
+
+#[derive(Default)]
+pub struct Links {
+    pub commands: VecDeque<NetworkCommand>,
+    pub clock_ms: i64,
+    pub oversized_count: u64,
+    links: BTreeMap<ConnectionId, Link>,
+    dialled: BTreeMap<SocketAddr, ConnectionId>,
+    backoff_until_ms: BTreeMap<SocketAddr, i64>,
+    last_id: u64,
+    next_flush_ms: Option<i64>,
+}
+
+impl Links {
+    pub fn open_loopback(&mut self, identity: Arc<Identity>) {
+        self.links.entry(LOOPBACK).or_insert_with(|| {
+            let address = (std::net::Ipv4Addr::UNSPECIFIED, 0).into();
+            Link {
+                peer: Some(identity),
+                ..Link::new(address, Distance::Site, self.clock_ms)
+            }
+        });
+        self.keep_link(LOOPBACK);
+    }
+
+    /// Returns the established link that this process dialled to `address`.
+    pub fn find_dialled(&self, address: SocketAddr) -> Option<ConnectionId> {
+        self.dialled
+            .get(&address)
+            .copied()
+            .filter(|connection| self.get_peer(*connection).is_some())
+    }
+
+    pub fn get(&self, connection: ConnectionId) -> Option<&Link> {
+        self.links.get(&connection)
+    }
+
+    pub fn get_mut(&mut self, connection: ConnectionId) -> Option<&mut Link> {
+        self.links.get_mut(&connection)
+    }
+
+    pub fn get_peer(&self, connection: ConnectionId) -> Option<&Arc<Identity>> {
+        self.links.get(&connection)?.peer.as_ref()
+    }
+
+    pub fn len(&self) -> usize {
+        self.links.len()
+    }
+
+    /// Returns the established links that satisfy `predicate`.
+    pub fn find_links(&self, predicate: impl Fn(&Link, &Identity) -> bool) -> Vec<ConnectionId> {
+        let is_selected =
+            |link: &Link| link.peer.as_ref().is_some_and(|peer| predicate(link, peer));
+        self.links
+            .iter()
+            .filter(|(_, link)| is_selected(link))
+            .map(|(connection, _)| *connection)
+            .collect()
+    }
+
+    /// Whether `address` failed recently and has not answered since.
+    pub fn is_backed_off(&self, address: SocketAddr) -> bool {
+        self.backoff_until_ms
+            .get(&address)
+            .is_some_and(|until_ms| *until_ms > self.clock_ms)
+    }
+
+    /// Keeps or starts a dialled link to `address`, and returns it even if it is not established.
+    pub fn dial_link(&mut self, address: SocketAddr, distance: Distance) -> ConnectionId {
+        if let Some(connection) = self.dialled.get(&address).copied() {
+            self.keep_link(connection);
+            return connection;
+        }
+        self.last_id += 2;
+        let connection = ConnectionId(self.last_id);
+        self.links
+            .insert(connection, Link::new(address, distance, self.clock_ms));
+        self.dialled.insert(address, connection);
+        let scope = if distance == Distance::Site {
+            Scope::Site
+        } else {
+            Scope::Wan
+        };
+        self.commands.push_back(NetworkCommand::Dial {
+            connection,
+            address,
+            scope,
+        });
+        connection
+    }
+
+    /// Like [`Links::dial_link`], but respects the backoff and returns only an established link.
+    pub fn require_link(
+        &mut self,
+        address: SocketAddr,
+        distance: Distance,
+    ) -> Option<ConnectionId> {
+        if self.is_backed_off(address) {
+            return None;
+        }
+        Some(self.dial_link(address, distance))
+            .filter(|connection| self.get_peer(*connection).is_some())
+    }
+
+    pub fn keep_link(&mut self, connection: ConnectionId) {
+        if let Some(link) = self.links.get_mut(&connection) {
+            link.required_ms = self.clock_ms;
+        }
+    }
+
+    /// Records a completed handshake. Returns false if the link is not needed.
+    pub fn establish_link(
+        &mut self,
+        connection: ConnectionId,
+        peer: Arc<Identity>,
+        address: SocketAddr,
+        distance: Distance,
+    ) -> bool {
+        if !is_dialled(connection) && self.links.len() < MAX_LINKS {
+            self.links
+                .insert(connection, Link::new(address, distance, self.clock_ms));
+        }
+        let Some(link) = self.links.get_mut(&connection) else {
+            return false;
+        };
+        link.peer = Some(peer);
+        link.distance = distance;
+        link.heard_ms = self.clock_ms;
+        link.required_ms = self.clock_ms;
+        link.handshake_ms = self.clock_ms - link.opened_ms;
+        self.backoff_until_ms.remove(&link.address);
+        for message in std::mem::take(&mut link.queued) {
+            self.send(connection, message);
+        }
+        true
+    }
+
+    /// Forgets a link. With `has_failed`, its address is passed over for a while.
+    pub fn remove_link(&mut self, connection: ConnectionId, has_failed: bool) -> Option<Link> {
+        let link = self.links.remove(&connection)?;
+        if is_dialled(connection) {
+            self.dialled.remove(&link.address);
+            if has_failed {
+                let until_ms = self.clock_ms + link.distance.get_profile().backoff_ms;
+                self.backoff_until_ms.insert(link.address, until_ms);
+            }
+        }
+        Some(link)
+    }
+
+    pub fn send(&mut self, connection: ConnectionId, message: Message) {
+        let Some(link) = self.links.get_mut(&connection) else {
+            return;
+        };
+        if link.peer.is_none() {
+            link.queued.truncate(MAX_QUEUED_MESSAGES);
+            link.queued.push(message);
+            return;
+        }
+        let payload = message.encode();
+        if payload.len() > MAX_MESSAGE_BYTES {
+            self.oversized_count += 1;
+            return;
+        }
+        if let Some(priority) = message.get_priority() {
+            link.flows[priority as usize].sent_bytes += payload.len() as u64;
+        }
+        if matches!(message, Message::Pieces(..) | Message::Sync(..)) {
+            link.awaiting_ms.get_or_insert(self.clock_ms);
+        }
+        link.sent_ms = self.clock_ms;
+        self.commands.push_back(NetworkCommand::Send {
+            connection,
+            channel: message.get_channel(),
+            payload,
+        });
+    }
+
+    /// Accounts for a received message of `byte_count` bytes.
+    pub fn record_receipt(
+        &mut self,
+        connection: ConnectionId,
+        message: &Message,
+        byte_count: usize,
+    ) {
+        let Some(link) = self.links.get_mut(&connection) else {
+            return;
+        };
+        link.heard_ms = self.clock_ms;
+        let mut has_window_opened = false;
+        if let Message::Heartbeat { received_bytes } = message {
+            has_window_opened =
+                !link.has_window(Priority::Live) || !link.has_window(Priority::Backlog);
+            for (flow, received) in link.flows.iter_mut().zip(received_bytes) {
+                flow.acknowledged_bytes =
+                    (*received).clamp(flow.acknowledged_bytes, flow.sent_bytes);
+            }
+        }
+        link.awaiting_ms =
+            (link.count_bytes_in_flight(Priority::Live) > 0).then_some(self.clock_ms);
+        if let Some(priority) = message.get_priority() {
+            link.flows[priority as usize].received_bytes += byte_count as u64;
+            link.unacknowledged_bytes += byte_count as u64;
+            link.received_data_ms = self.clock_ms;
+        }
+        if link.unacknowledged_bytes >= ACKNOWLEDGEMENT_BYTES {
+            self.send_heartbeat(connection);
+        }
+        if has_window_opened {
+            self.schedule_flush(connection, Urgency::Immediate);
+        }
+    }
+
+    fn send_heartbeat(&mut self, connection: ConnectionId) {
+        let Some(link) = self.links.get_mut(&connection) else {
+            return;
+        };
+        link.unacknowledged_bytes = 0;
+        link.heartbeat_ms = self.clock_ms;
+        let received_bytes = link.flows.each_ref().map(|flow| flow.received_bytes);
+        self.send(connection, Message::Heartbeat { received_bytes });
+    }
+
+    /// Sends due heartbeats. `is_serving` says whether the peer subscribes to anything.
+    pub fn send_heartbeats(&mut self, is_serving: impl Fn(ConnectionId) -> bool) {
+        let is_due = |connection: ConnectionId, link: &Link| {
+            let profile = link.distance.get_profile();
+            let is_mirror = link.distance == Distance::Satellite && !is_dialled(connection);
+            let interval_ms = if is_mirror && self.clock_ms - link.received_data_ms < 3000 {
+                400
+            } else if is_serving(connection) {
+                profile.active_ms.0
+            } else {
+                profile.standby_ms.0
+            };
+            // Other messages carry no acknowledgement, and a lost one must be repeated.
+            let is_receiving = self.clock_ms - link.received_data_ms < 5000;
+            let repeat_ms = if is_receiving {
+                1500
+            } else {
+                profile.standby_ms.0
+            };
+            let is_acknowledgement_due = self.clock_ms - link.heartbeat_ms >= repeat_ms;
+            link.peer.is_some()
+                && (self.clock_ms - link.sent_ms >= interval_ms || is_acknowledgement_due)
+        };
+        let due: Vec<_> = self
+            .links
+            .iter()
+            .filter(|(id, link)| is_due(**id, link))
+            .map(|(id, _)| *id)
+            .collect();
+        for connection in due {
+            self.send_heartbeat(connection);
+        }
+    }
+
+    /// Returns the links to close, each with whether it failed. `watched_ms` gives the links on
+    /// which this process subscribes, and since when.
+    pub fn find_expired(
+        &mut self,
+        watched_ms: &BTreeMap<ConnectionId, i64>,
+    ) -> Vec<(ConnectionId, bool)> {
+        self.backoff_until_ms
+            .retain(|_, until_ms| *until_ms > self.clock_ms);
+        let mut expired = Vec::new();
+        for (connection, link) in self
+            .links
+            .iter()
+            .filter(|(connection, _)| **connection != LOOPBACK)
+        {
+            let has_failed = link.is_silent(
+                *connection,
+                watched_ms.get(connection).copied(),
+                self.clock_ms,
+            );
+            let is_unused =
+                link.peer.is_some() && self.clock_ms - link.required_ms > UNUSED_TIMEOUT_MS;
+            if has_failed || (is_dialled(*connection) && is_unused) {
+                expired.push((*connection, has_failed));
+            }
+        }
+        expired
+    }
+
+    pub fn schedule_flush(&mut self, connection: ConnectionId, urgency: Urgency) {
+        let Some(link) = self.links.get(&connection) else {
+            return;
+        };
+        self.schedule_flush_at(
+            connection,
+            link.paced_until_ms - urgency as i64 * link.get_linger_ms(),
+        );
+    }
+
+    pub fn schedule_flush_at(&mut self, connection: ConnectionId, due_ms: i64) {
+        let Some(link) = self.links.get_mut(&connection) else {
+            return;
+        };
+        for deadline in [&mut link.flush_ms, &mut self.next_flush_ms] {
+            *deadline = Some(deadline.map_or(due_ms, |earlier_ms| earlier_ms.min(due_ms)));
+        }
+    }
+
+    /// Charges one live message to the link's pace.
+    pub fn advance_pace(&mut self, connection: ConnectionId) {
+        if let Some(link) = self.links.get_mut(&connection) {
+            let linger_ms = link.get_linger_ms();
+            let limit_ms = self.clock_ms + (Urgency::Significant as i64 + 1) * linger_ms;
+            link.paced_until_ms =
+                (link.paced_until_ms.max(self.clock_ms) + linger_ms).min(limit_ms);
+        }
+    }
+
+    pub fn get_next_flush_ms(&self) -> Option<i64> {
+        self.next_flush_ms
+    }
+
+    /// Returns the links whose flush is due. Those due within a quarter of their linger are
+    /// included, which merges wake-ups.
+    pub fn take_due_flushes(&mut self) -> Vec<ConnectionId> {
+        if self
+            .next_flush_ms
+            .is_none_or(|due_ms| due_ms > self.clock_ms)
+        {
+            return Vec::new();
+        }
+        let mut due = Vec::new();
+        for (connection, link) in &mut self.links {
+            let limit_ms = self.clock_ms + link.get_linger_ms() / 4;
+            if link
+                .flush_ms
+                .take_if(|due_ms| *due_ms <= limit_ms)
+                .is_some()
+            {
+                due.push(*connection);
+            }
+        }
+        self.next_flush_ms = self.links.values().filter_map(|link| link.flush_ms).min();
+        due
+    }
+}

@@ -1,0 +1,176 @@
+//! Admission of pieces from peers into the log store.
+
+use super::store::decode_fact;
+use super::{Appended, CHUNK_ENTRIES, ChunkId, ContributionView, LogStore, Piece, Stream};
+use crate::trust::may_write_log;
+
+/// The size limit of a rule pack entry.
+pub const MAX_CONTROL_BYTES: usize = 6 << 20;
+/// The size limit of any other entry; a full chunk of them fits one message.
+pub const MAX_ENTRY_BYTES: usize = 96 << 10;
+
+/// Why a piece was not accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// The piece starts after the end of the held prefix, which has this many entries.
+    Gap(u8),
+    MissingCertificate,
+    Malformed,
+    Unauthorized,
+    Revoked,
+    FalseSignature,
+    /// A verified entry differs from the piece's entry at the same position.
+    Conflict,
+    Expired,
+}
+
+impl Refusal {
+    pub fn get_reason(self) -> &'static str {
+        match self {
+            Refusal::Gap(_) => "record_gap",
+            Refusal::MissingCertificate => "record_missing_certificate",
+            Refusal::Malformed => "record_malformed",
+            Refusal::Unauthorized => "record_unauthorized",
+            Refusal::Revoked => "record_revoked",
+            Refusal::FalseSignature => "record_false_signature",
+            Refusal::Conflict => "record_conflict",
+            Refusal::Expired => "record_expired",
+        }
+    }
+}
+
+fn is_well_formed(piece: &Piece) -> bool {
+    let end = u64::from(piece.offset) + piece.entries.count();
+    let signed_count = piece.head.map(|head| u64::from(head.entry_count));
+    let is_within = |limit| piece.entries.iter().all(|entry| entry.len() <= limit);
+    let fits_stream = match piece.chunk.log.stream {
+        Stream::Evidence | Stream::Flood => {
+            signed_count.is_none_or(|count| (1..=end).contains(&count))
+        }
+        Stream::Control => signed_count == Some(1) && end == 1 && is_within(MAX_CONTROL_BYTES),
+        Stream::Withheld => false,
+        _ => signed_count == Some(end) && is_within(MAX_ENTRY_BYTES),
+    };
+    fits_stream && (1..=CHUNK_ENTRIES).contains(&end) && piece.chunk.index < ChunkId::INDEX_LIMIT
+}
+
+impl LogStore {
+    /// Adds what is new in `piece`. `get_time` returns the time from which an entry's retention
+    /// period runs.
+    pub fn accept_piece(
+        &mut self,
+        piece: &Piece,
+        get_time: impl Fn(Stream, &[u8]) -> i64,
+    ) -> Result<Appended, Refusal> {
+        if !is_well_formed(piece) {
+            return Err(Refusal::Malformed);
+        }
+        let log = piece.chunk.log;
+        let known_origin = self.get_origin(log);
+        let is_new_log = known_origin.is_none();
+        let origin = match (known_origin, &piece.certificate) {
+            (Some(origin), _) => origin,
+            // The first head must be checked at once, or a peer could bind the log to another
+            // certificate of the same node.
+            (None, Some(certificate)) if piece.head.is_some() => {
+                let origin = self.trust.verify_certificate(certificate);
+                origin
+                    .filter(|origin| may_write_log(origin, log))
+                    .ok_or(Refusal::Unauthorized)?
+            }
+            (None, _) => return Err(Refusal::MissingCertificate),
+        };
+        if let Some(start) = self.trust.find_revoked_start(&origin, log) {
+            if start <= piece.chunk.get_position(0).sequence {
+                return Err(Refusal::Revoked);
+            }
+            // The head of the last valid chunk may also cover revoked entries.
+            self.revoked.insert(log, start..u64::MAX);
+        }
+        if !is_new_log {
+            return self.extend_chunk(piece, false, get_time);
+        }
+        self.origins.insert(log, origin.clone());
+        let result = self.extend_chunk(piece, true, get_time);
+        match result {
+            Ok(_) => self.storage.store_certificate(log, &origin.certificate),
+            Err(_) => drop(self.origins.remove(&log)),
+        }
+        result
+    }
+
+    fn extend_chunk(
+        &mut self,
+        piece: &Piece,
+        is_new_log: bool,
+        get_time: impl Fn(Stream, &[u8]) -> i64,
+    ) -> Result<Appended, Refusal> {
+        let id = piece.chunk;
+        let stream = id.log.stream;
+        if self.open_chunk(id).conflicts_with(piece) {
+            self.verify_chunk(id);
+            self.discard_provisional(id);
+            if self.open_chunk(id).conflicts_with(piece) {
+                return Err(Refusal::Conflict);
+            }
+        }
+        let is_distrusted = self.distrusted_logs.contains(&id.log);
+        let expiry_ms = self.get_retention_start_ms();
+        let chunk = self.open_chunk(id);
+        let old_count = chunk.entry_count;
+        if piece.offset > old_count {
+            return Err(Refusal::Gap(old_count));
+        }
+        if old_count == 0
+            && piece
+                .entries
+                .iter()
+                .all(|entry| get_time(stream, entry) < expiry_ms)
+        {
+            self.expired
+                .insert(id.log, id.get_range(0..piece.entries.count() as u8));
+            return Err(Refusal::Expired);
+        }
+        for entry in piece.entries.iter().skip((old_count - piece.offset).into()) {
+            chunk.push_entry(entry, get_time(stream, entry));
+        }
+        let new_head = piece
+            .head
+            .filter(|head| head.entry_count > chunk.get_signed_count());
+        chunk.head = new_head.or(chunk.head);
+        let offsets = old_count..chunk.entry_count;
+        let must_verify = is_new_log
+            || new_head.is_some() && (chunk.is_sealed() || is_distrusted || !stream.is_evidence());
+        if must_verify && !self.verify_chunk(id) {
+            return Err(Refusal::FalseSignature);
+        }
+        if !offsets.is_empty() || new_head.is_some() {
+            self.record_growth(id, offsets.clone());
+        }
+        if is_distrusted {
+            self.resolve_disputes(id, offsets.clone());
+        }
+        Ok(Appended {
+            chunk: id,
+            offsets,
+            has_new_head: new_head.is_some(),
+            is_new_log,
+        })
+    }
+
+    fn resolve_disputes(&mut self, id: ChunkId, offsets: std::ops::Range<u8>) {
+        for (position, entry) in self.read_entries(id, offsets) {
+            let forged = self
+                .disputed
+                .remove(&position)
+                .filter(|disputed| *disputed != entry);
+            self.forged_facts
+                .extend(forged.and_then(|forged| decode_fact(position, &forged)));
+        }
+    }
+}
+
+/// Returns the event time of a contribution entry.
+pub fn get_contribution_time(entry: &[u8]) -> Option<i64> {
+    ContributionView::decode(entry).map(|contribution| contribution.time_ms)
+}

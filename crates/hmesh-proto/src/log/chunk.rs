@@ -1,0 +1,132 @@
+//! One chunk in memory, and the pieces in which it travels.
+
+use hmesh_identity::{Certificate, PublicKey};
+
+use super::merkle::{Hash, Head, compute_root, hash_leaf};
+use super::{CHUNK_ENTRIES, ChunkId, Entries};
+use crate::storage::{Record, TimeSpan};
+
+/// The entries of a chunk from `offset` on, as sent to a peer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Piece {
+    pub chunk: ChunkId,
+    pub offset: u8,
+    pub entries: Entries,
+    /// `None` while a gateway defers the signature.
+    pub head: Option<Head>,
+    /// Present if the receiver may not know the log.
+    pub certificate: Option<Certificate>,
+}
+
+/// A prefix of a chunk. `verified_head` covers no more than `head`, and `head` no more than
+/// `entries`. Entries beyond `verified_head` are provisional.
+pub struct Chunk {
+    pub entries: Entries,
+    pub entry_count: u8,
+    pub head: Option<Head>,
+    pub verified_head: Option<Head>,
+    /// The number of entries that storage holds.
+    pub stored_count: u8,
+    pub times: TimeSpan,
+    pub used_ms: i64,
+}
+
+impl Chunk {
+    pub fn from_record(record: Option<Record>) -> Chunk {
+        let entry_count = record
+            .as_ref()
+            .map_or(0, |record| record.entries.count() as u8);
+        Chunk {
+            entry_count,
+            head: record.as_ref().map(|record| Head {
+                entry_count,
+                signature: record.signature,
+            }),
+            verified_head: None,
+            stored_count: entry_count,
+            times: record
+                .as_ref()
+                .map_or(TimeSpan::EMPTY, |record| record.times),
+            entries: record.map(|record| record.entries).unwrap_or_default(),
+            used_ms: 0,
+        }
+    }
+
+    pub fn get_signed_count(&self) -> u8 {
+        self.head.map_or(0, |head| head.entry_count)
+    }
+
+    pub fn get_verified_count(&self) -> u8 {
+        self.verified_head.map_or(0, |head| head.entry_count)
+    }
+
+    /// Whether the chunk is full and has its last head.
+    pub fn is_sealed(&self) -> bool {
+        u64::from(self.get_signed_count()) == CHUNK_ENTRIES
+    }
+
+    pub fn push_entry(&mut self, entry: &[u8], time_ms: i64) {
+        self.entries.push(entry);
+        self.entry_count += 1;
+        self.times = self.times.merge(TimeSpan::from_time(time_ms));
+    }
+
+    pub fn hash_leaves(&self, entry_count: u8) -> Vec<Hash> {
+        self.entries
+            .iter()
+            .take(entry_count.into())
+            .map(hash_leaf)
+            .collect()
+    }
+
+    /// Checks `head` unless it is checked already.
+    pub fn verify_head(&mut self, id: ChunkId, key: &PublicKey) -> bool {
+        let is_valid = self.head == self.verified_head
+            || self.head.is_some_and(|head| {
+                head.verify(key, id, compute_root(&self.hash_leaves(head.entry_count)))
+            });
+        if is_valid {
+            self.verified_head = self.head;
+        }
+        is_valid
+    }
+
+    /// Whether `piece` has a different entry at an offset that this chunk holds.
+    pub fn conflicts_with(&self, piece: &Piece) -> bool {
+        piece.offset < self.entry_count && {
+            let held = self.entries.iter().skip(piece.offset.into());
+            held.zip(piece.entries.iter())
+                .any(|(held, received)| held != received)
+        }
+    }
+
+    /// Returns the signed entries that storage lacks, and marks them stored.
+    pub fn take_unstored(&mut self, id: ChunkId) -> Option<Record> {
+        let head = self
+            .head
+            .filter(|head| head.entry_count > self.stored_count)?;
+        let offset = std::mem::replace(&mut self.stored_count, head.entry_count);
+        let mut entries = self.entries.copy_from(offset.into());
+        entries.truncate((head.entry_count - offset).into());
+        let first_sequence = id.get_position(offset).sequence;
+        Some(Record {
+            log: id.log,
+            first_sequence,
+            entries,
+            signature: head.signature,
+            times: self.times,
+        })
+    }
+
+    pub fn build_piece(&self, id: ChunkId, offset: u8) -> Piece {
+        let offset = offset.min(self.entry_count);
+        let entries = self.entries.copy_from(offset.into());
+        Piece {
+            chunk: id,
+            offset,
+            entries,
+            head: self.head,
+            certificate: None,
+        }
+    }
+}

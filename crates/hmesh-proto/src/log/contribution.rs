@@ -1,0 +1,92 @@
+//! The signed form of a contribution.
+//!
+//! Little-endian: rule (4 bytes), matched rule (4), fingerprint (4), time (8), length of the
+//! value (1), the value, and the entity up to the end of the entry.
+
+use hmesh_correlate::{CompactBytes, Contribution, Key, MAX_ENTITY_BYTES, MAX_VALUE_BYTES, RuleId};
+
+/// Times from a peer must lie within this distance of 1970 (about 4,400 years).
+const TIME_LIMIT_MS: i64 = 1 << 47;
+
+/// A contribution that borrows its variable parts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ContributionView<'a> {
+    pub rule: RuleId,
+    pub matched_rule: u32,
+    pub fingerprint: u32,
+    pub time_ms: i64,
+    pub value: &'a [u8],
+    pub entity: &'a [u8],
+}
+
+/// Whether `time_ms` is small enough for all time arithmetic.
+pub fn is_valid_time(time_ms: i64) -> bool {
+    (-TIME_LIMIT_MS..TIME_LIMIT_MS).contains(&time_ms)
+}
+
+impl<'a> ContributionView<'a> {
+    pub fn decode(entry: &'a [u8]) -> Option<Self> {
+        let (rule, entry) = entry.split_first_chunk()?;
+        let (matched_rule, entry) = entry.split_first_chunk()?;
+        let (fingerprint, entry) = entry.split_first_chunk()?;
+        let (time, entry) = entry.split_first_chunk()?;
+        let (value_length, entry) = entry.split_first()?;
+        let (value, entity) = entry.split_at_checked(usize::from(*value_length))?;
+        let view = ContributionView {
+            rule: RuleId(u32::from_le_bytes(*rule)),
+            matched_rule: u32::from_le_bytes(*matched_rule),
+            fingerprint: u32::from_le_bytes(*fingerprint),
+            time_ms: i64::from_le_bytes(*time),
+            value,
+            entity,
+        };
+        view.is_valid().then_some(view)
+    }
+
+    pub fn is_valid(&self) -> bool {
+        self.value.len() <= MAX_VALUE_BYTES
+            && self.entity.len() <= MAX_ENTITY_BYTES
+            && is_valid_time(self.time_ms)
+    }
+
+    /// Replaces the content of `entry` with the encoding.
+    pub fn encode(&self, entry: &mut Vec<u8>) {
+        const { assert!(MAX_VALUE_BYTES <= u8::MAX as usize) };
+        entry.clear();
+        entry.extend_from_slice(&self.rule.0.to_le_bytes());
+        entry.extend_from_slice(&self.matched_rule.to_le_bytes());
+        entry.extend_from_slice(&self.fingerprint.to_le_bytes());
+        entry.extend_from_slice(&self.time_ms.to_le_bytes());
+        entry.push(self.value.len() as u8);
+        entry.extend_from_slice(self.value);
+        entry.extend_from_slice(self.entity);
+    }
+}
+
+impl<'a> From<&'a Contribution> for ContributionView<'a> {
+    fn from(contribution: &'a Contribution) -> Self {
+        ContributionView {
+            rule: contribution.key.rule,
+            matched_rule: contribution.matched_rule,
+            fingerprint: contribution.fingerprint,
+            time_ms: contribution.time_ms,
+            value: &contribution.value,
+            entity: &contribution.key.entity,
+        }
+    }
+}
+
+impl From<ContributionView<'_>> for Contribution {
+    fn from(view: ContributionView<'_>) -> Self {
+        Contribution {
+            key: Key {
+                rule: view.rule,
+                entity: CompactBytes::from_slice(view.entity),
+            },
+            matched_rule: view.matched_rule,
+            time_ms: view.time_ms,
+            fingerprint: view.fingerprint,
+            value: CompactBytes::from_slice(view.value),
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! Self-contained proofs that contributions are in their origins' signed logs.
+
+use std::sync::Arc;
+
+use hmesh_correlate::Fact;
+use hmesh_identity::{Certificate, Identity};
+use serde::{Deserialize, Serialize};
+
+use super::merkle::{Hash, Head, collect_path, hash_leaf, rebuild_root};
+use super::{CHUNK_ENTRIES, Chunk, ChunkId, ContributionView, Entries};
+use crate::trust::{Trust, may_write_log};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ChunkProof {
+    pub certificate_index: usize,
+    pub chunk: ChunkId,
+    pub head: Head,
+    /// Bit `n` is set if the entry at offset `n` is in `entries`.
+    pub selection: u64,
+    pub entries: Entries,
+    pub path: Vec<Hash>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Proof {
+    pub certificates: Vec<Certificate>,
+    pub chunks: Vec<ChunkProof>,
+}
+
+/// A contribution whose origin's signature has been checked.
+pub struct ProvenFact {
+    pub fact: Fact,
+    pub origin: Arc<Identity>,
+}
+
+impl Proof {
+    /// Adds the selected entries of `chunk` that its verified head covers.
+    pub fn add_entries(
+        &mut self,
+        id: ChunkId,
+        chunk: &Chunk,
+        selection: u64,
+        certificate: &Certificate,
+    ) {
+        let Some(head) = chunk.verified_head else {
+            return;
+        };
+        let selection = selection & u64::MAX >> (CHUNK_ENTRIES - u64::from(head.entry_count));
+        if selection == 0 {
+            return;
+        }
+        let leaves = chunk.hash_leaves(head.entry_count);
+        let (mut entries, mut path) = (Entries::default(), Vec::new());
+        collect_path(&leaves, 0..leaves.len(), selection, &mut path);
+        for (offset, entry) in chunk.entries.iter().enumerate() {
+            if selection >> offset & 1 == 1 {
+                entries.push(entry);
+            }
+        }
+        let certificate_index = self.add_certificate(certificate);
+        self.chunks.push(ChunkProof {
+            certificate_index,
+            chunk: id,
+            head,
+            selection,
+            entries,
+            path,
+        });
+    }
+
+    /// Adds the content of `other`, which must have passed [`Proof::verify`].
+    pub fn merge(&mut self, other: Proof) {
+        for mut chunk in other.chunks {
+            chunk.certificate_index =
+                self.add_certificate(&other.certificates[chunk.certificate_index]);
+            self.chunks.push(chunk);
+        }
+    }
+
+    fn add_certificate(&mut self, certificate: &Certificate) -> usize {
+        self.certificates
+            .iter()
+            .position(|known| known == certificate)
+            .unwrap_or_else(|| {
+                self.certificates.push(certificate.clone());
+                self.certificates.len() - 1
+            })
+    }
+
+    /// Returns the proven facts, or `None` if any part is false. Ignores revocations.
+    pub fn verify(&self, trust: &mut Trust) -> Option<Vec<ProvenFact>> {
+        let mut facts = Vec::new();
+        for proof in &self.chunks {
+            let origin =
+                trust.verify_certificate(self.certificates.get(proof.certificate_index)?)?;
+            let ChunkId { log, index } = proof.chunk;
+            if !(log.stream.is_evidence() && may_write_log(&origin, log))
+                || index >= ChunkId::INDEX_LIMIT
+                || u64::from(proof.head.entry_count) > CHUNK_ENTRIES
+            {
+                return None;
+            }
+            let (mut leaves, mut path) = (
+                proof.entries.iter().map(hash_leaf),
+                proof.path.iter().copied(),
+            );
+            let root = rebuild_root(
+                0..proof.head.entry_count.into(),
+                proof.selection,
+                &mut leaves,
+                &mut path,
+            )?;
+            let has_surplus = leaves.next().is_some() || path.next().is_some();
+            if has_surplus || !proof.head.verify(&origin.public_key, proof.chunk, root) {
+                return None;
+            }
+            let offsets =
+                (0..proof.head.entry_count).filter(|offset| proof.selection >> offset & 1 == 1);
+            for (offset, entry) in offsets.zip(proof.entries.iter()) {
+                let contribution = ContributionView::decode(entry)?.into();
+                let fact = Fact {
+                    contribution,
+                    source: proof.chunk.get_position(offset).into(),
+                };
+                facts.push(ProvenFact {
+                    fact,
+                    origin: origin.clone(),
+                });
+            }
+        }
+        Some(facts)
+    }
+}

@@ -1,0 +1,519 @@
+//! The logs that this process holds: a cache of chunks over [`Storage`].
+//!
+//! Signatures of evidence are checked lazily: when a chunk is sealed, when it leaves the cache,
+//! when a proof is built from it, and on [`LogStore::verify_pending`]. A check that fails cuts the
+//! chunk back to its last verified head, which reopens the range for repair, and makes every later
+//! piece of that log subject to a check on arrival.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use hmesh_correlate::Fact;
+use hmesh_identity::{Credentials, Identity, SiteId};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::merkle::Head;
+use super::{CHUNK_ENTRIES, Chunk, ChunkId, ContributionView, Coverage, LogId, Position, Proof};
+use crate::storage::Storage;
+use crate::trust::Trust;
+
+/// Twice the open chunks of a full site and several mirrors.
+const MAX_CACHED_CHUNKS: usize = 4096;
+/// Longer than any link's linger, so that forwarding never reads the disk.
+const SEALED_CACHE_MS: i64 = 2000;
+const OPEN_CACHE_MS: i64 = 120_000;
+const MAX_DISPUTED_ENTRIES: usize = 65_536;
+
+/// A change to one chunk.
+pub struct Appended {
+    pub chunk: ChunkId,
+    /// The new entries. Empty if only the head is new.
+    pub offsets: Range<u8>,
+    pub has_new_head: bool,
+    pub is_new_log: bool,
+}
+
+pub struct LogStore {
+    pub storage: Box<dyn Storage>,
+    pub trust: Trust,
+    /// Every held position, provisional ones included.
+    pub held: Coverage,
+    /// Provisional facts whose position turned out to hold another entry.
+    pub forged_facts: Vec<Fact>,
+    pub signature_check_count: u64,
+    pub false_signature_count: u64,
+    pub(super) clock_ms: i64,
+    pub(super) chunks: FxHashMap<ChunkId, Chunk>,
+    pub(super) origins: FxHashMap<LogId, Arc<Identity>>,
+    /// Positions refused as expired, which are not asked for again.
+    pub(super) expired: Coverage,
+    /// Entries that were cut off after a failed check, until their position is filled again.
+    pub(super) disputed: BTreeMap<Position, Vec<u8>>,
+    pub revoked: Coverage,
+    pub(super) distrusted_logs: FxHashSet<LogId>,
+    /// The cached chunks that may have signed entries which storage lacks.
+    unstored: FxHashSet<ChunkId>,
+    expiry_ms: i64,
+    pub evidence_expiry_ms: i64,
+    known_corrupt_count: u64,
+    version: u64,
+    log_versions: FxHashMap<LogId, u64>,
+}
+
+impl LogStore {
+    pub fn new(mut storage: Box<dyn Storage>, trust: Trust) -> Self {
+        LogStore {
+            held: storage.load_coverage(),
+            storage,
+            trust,
+            expiry_ms: i64::MIN,
+            evidence_expiry_ms: i64::MIN,
+            forged_facts: Vec::new(),
+            signature_check_count: 0,
+            false_signature_count: 0,
+            clock_ms: 0,
+            chunks: FxHashMap::default(),
+            origins: FxHashMap::default(),
+            expired: Coverage::default(),
+            disputed: BTreeMap::new(),
+            revoked: Coverage::default(),
+            distrusted_logs: FxHashSet::default(),
+            unstored: FxHashSet::default(),
+            known_corrupt_count: 0,
+            version: 1,
+            log_versions: FxHashMap::default(),
+        }
+    }
+
+    pub fn get_origin(&mut self, log: LogId) -> Option<Arc<Identity>> {
+        if let Some(origin) = self.origins.get(&log) {
+            return Some(origin.clone());
+        }
+        let origin = self
+            .trust
+            .verify_certificate(&self.storage.load_certificate(log)?)?;
+        self.origins.insert(log, origin.clone());
+        Some(origin)
+    }
+
+    /// Reads a chunk from storage. Positions that turn out to be lost leave `held`.
+    fn load_chunk(&mut self, id: ChunkId) -> Chunk {
+        let is_held = self.held.contains(id.get_position(0));
+        let record = is_held
+            .then(|| self.storage.read_chunk(id.log, id.index))
+            .flatten();
+        let chunk = Chunk::from_record(record);
+        self.held
+            .remove(id.log, id.get_range(chunk.entry_count..CHUNK_ENTRIES as u8));
+        chunk
+    }
+
+    /// Returns a chunk, empty if it is not held, and keeps it in the cache.
+    pub(super) fn open_chunk(&mut self, id: ChunkId) -> &mut Chunk {
+        if !self.chunks.contains_key(&id) {
+            let chunk = self.load_chunk(id);
+            self.chunks.insert(id, chunk);
+        }
+        let chunk = self
+            .chunks
+            .get_mut(&id)
+            .expect("the chunk was just inserted");
+        chunk.used_ms = self.clock_ms;
+        chunk
+    }
+
+    /// Calls `read` with a chunk, empty if it is not held, without adding it to the cache.
+    pub fn read_chunk<T>(&mut self, id: ChunkId, read: impl FnOnce(&Chunk) -> T) -> T {
+        match self.chunks.get(&id) {
+            Some(chunk) => read(chunk),
+            None => read(&self.load_chunk(id)),
+        }
+    }
+
+    /// Whether a chunk was used recently.
+    pub fn is_cached(&self, id: ChunkId) -> bool {
+        self.chunks.contains_key(&id)
+    }
+
+    /// Whether any entry of a chunk, whose index may come from a peer, is held.
+    pub fn holds_chunk(&self, id: ChunkId) -> bool {
+        id.index < ChunkId::INDEX_LIMIT && self.held.contains(id.get_position(0))
+    }
+
+    pub fn read_entry(&mut self, position: Position) -> Option<Vec<u8>> {
+        self.read_chunk(position.get_chunk(), |chunk| {
+            chunk
+                .entries
+                .iter()
+                .nth(position.get_offset().into())
+                .map(<[u8]>::to_vec)
+        })
+    }
+
+    /// Calls `visit` with each held entry of `id` at `offsets`.
+    pub fn visit_entries(
+        &mut self,
+        id: ChunkId,
+        offsets: Range<u8>,
+        mut visit: impl FnMut(Position, &[u8]),
+    ) {
+        self.read_chunk(id, |chunk| {
+            for (offset, entry) in offsets
+                .clone()
+                .zip(chunk.entries.iter().skip(offsets.start.into()))
+            {
+                visit(id.get_position(offset), entry);
+            }
+        });
+    }
+
+    pub fn read_entries(&mut self, id: ChunkId, offsets: Range<u8>) -> Vec<(Position, Vec<u8>)> {
+        let mut entries = Vec::new();
+        self.visit_entries(id, offsets, |position, entry| {
+            entries.push((position, entry.to_vec()))
+        });
+        entries
+    }
+
+    pub fn read_facts(&mut self, id: ChunkId, offsets: Range<u8>) -> Vec<Fact> {
+        let mut facts = Vec::with_capacity(offsets.len());
+        self.visit_entries(id, offsets, |position, entry| {
+            facts.extend(decode_fact(position, entry))
+        });
+        facts
+    }
+
+    /// Whether an origin may continue its log at `end`: the open chunk is still whole.
+    pub fn can_append_at(&mut self, end: Position) -> bool {
+        let is_log_held = end.sequence == 0 || self.held.get_last_range(end.log).is_some();
+        let expiry_ms = self.evidence_expiry_ms;
+        let chunk = self.open_chunk(end.get_chunk());
+        is_log_held
+            && chunk.entry_count == end.get_offset()
+            && (chunk.entry_count == 0 || chunk.times.newest_ms >= expiry_ms)
+    }
+
+    /// Appends entries with their times at `end` of this node's own log, as many as the chunk
+    /// takes, and signs the chunk. `entries` must not be empty.
+    pub fn append_own(
+        &mut self,
+        credentials: &Credentials,
+        end: Position,
+        entries: &mut impl Iterator<Item = (Vec<u8>, i64)>,
+    ) -> Appended {
+        let is_new_log = end.sequence == 0;
+        if is_new_log {
+            self.storage
+                .store_certificate(end.log, &credentials.identity().certificate);
+        }
+        let id = end.get_chunk();
+        let chunk = self.open_chunk(id);
+        for (entry, time_ms) in entries.take(CHUNK_ENTRIES as usize - usize::from(end.get_offset()))
+        {
+            chunk.push_entry(&entry, time_ms);
+        }
+        chunk.head = Some(Head::sign(
+            credentials,
+            id,
+            &chunk.hash_leaves(chunk.entry_count),
+        ));
+        chunk.verified_head = chunk.head;
+        let offsets = end.get_offset()..chunk.entry_count;
+        self.record_growth(id, offsets.clone());
+        Appended {
+            chunk: id,
+            offsets,
+            has_new_head: true,
+            is_new_log,
+        }
+    }
+
+    pub(super) fn record_growth(&mut self, id: ChunkId, offsets: Range<u8>) {
+        self.held.insert(id.log, id.get_range(offsets));
+        self.log_versions.insert(id.log, self.version);
+        self.unstored.insert(id);
+    }
+
+    /// Checks the head of a chunk, and cuts the chunk back if it is false.
+    pub(super) fn verify_chunk(&mut self, id: ChunkId) -> bool {
+        let origin = self.get_origin(id.log);
+        let chunk = self.open_chunk(id);
+        if chunk.head == chunk.verified_head {
+            return true;
+        }
+        let is_valid = origin.is_some_and(|origin| chunk.verify_head(id, &origin.public_key));
+        self.signature_check_count += 1;
+        if !is_valid {
+            self.false_signature_count += 1;
+            self.discard_provisional(id);
+        }
+        is_valid
+    }
+
+    pub(super) fn discard_provisional(&mut self, id: ChunkId) {
+        let kept_count = self.open_chunk(id).get_verified_count();
+        let discarded = kept_count..CHUNK_ENTRIES as u8;
+        for (position, entry) in self.read_entries(id, discarded.clone()) {
+            if self.held.contains(position) && self.disputed.len() < MAX_DISPUTED_ENTRIES {
+                self.disputed.insert(position, entry);
+            }
+        }
+        let chunk = self.open_chunk(id);
+        chunk.entries.truncate(kept_count.into());
+        chunk.entry_count = kept_count;
+        chunk.head = chunk.verified_head;
+        if chunk.stored_count > kept_count {
+            chunk.stored_count = 0;
+            self.storage.remove_chunk(id.log, id.index);
+            self.unstored.insert(id);
+        }
+        if self.held.get_last_range(id.log).is_some() {
+            self.distrusted_logs.insert(id.log);
+        }
+        self.held.remove(id.log, id.get_range(discarded));
+    }
+
+    /// Checks every unchecked head.
+    pub fn verify_pending(&mut self) {
+        for id in self.find_chunks(|chunk| chunk.head != chunk.verified_head) {
+            self.verify_chunk(id);
+        }
+    }
+
+    fn find_chunks(&self, predicate: impl Fn(&Chunk) -> bool) -> Vec<ChunkId> {
+        self.chunks
+            .iter()
+            .filter(|(_, chunk)| predicate(chunk))
+            .map(|(id, _)| *id)
+            .collect()
+    }
+
+    /// Whether the entry at `position` is revoked, or failed its check and has not been replaced.
+    pub fn is_discredited(&self, position: Position) -> bool {
+        self.disputed.contains_key(&position) || self.revoked.contains(position)
+    }
+
+    /// Whether `position` is held but its head is still deferred.
+    pub fn is_unsigned(&self, position: Position) -> bool {
+        self.chunks.get(&position.get_chunk()).is_some_and(|chunk| {
+            (chunk.get_signed_count()..chunk.entry_count).contains(&position.get_offset())
+        })
+    }
+
+    /// Proves those of `positions` that a valid head covers.
+    pub fn build_proof(&mut self, positions: impl IntoIterator<Item = Position>) -> Proof {
+        let mut selections = BTreeMap::<ChunkId, u64>::new();
+        for position in positions {
+            if position.log.stream.is_evidence() && self.held.contains(position) {
+                *selections.entry(position.get_chunk()).or_default() |= 1 << position.get_offset();
+            }
+        }
+        let mut proof = Proof::default();
+        for (id, selection) in selections {
+            self.verify_chunk(id);
+            if let Some(origin) = self.get_origin(id.log) {
+                proof.add_entries(id, self.open_chunk(id), selection, &origin.certificate);
+            }
+        }
+        proof
+    }
+
+    /// Returns the held positions of the selected logs of `site`, unsigned ones included.
+    pub fn select_held(&self, site: SiteId, is_selected: impl Fn(LogId) -> bool) -> Coverage {
+        self.held
+            .iter_site(site)
+            .filter(|(log, _)| is_selected(*log))
+            .collect()
+    }
+
+    /// Returns the held positions of the selected logs of `site` that a head covers, and no
+    /// revocation.
+    pub fn select_signed(&self, site: SiteId, is_selected: impl Fn(LogId) -> bool) -> Coverage {
+        let mut coverage = self.select_held(site, is_selected);
+        coverage.subtract(&self.revoked);
+        for (id, chunk) in &self.chunks {
+            if chunk.get_signed_count() < chunk.entry_count {
+                coverage.remove(
+                    id.log,
+                    id.get_range(chunk.get_signed_count()..chunk.entry_count),
+                );
+            }
+        }
+        coverage
+    }
+
+    /// Returns the positions of the selected logs of `site` that no peer needs to send.
+    pub fn select_covered(&self, site: SiteId, is_selected: impl Fn(LogId) -> bool) -> Coverage {
+        let mut coverage = self.select_signed(site, &is_selected);
+        coverage.extend(
+            self.expired
+                .iter_site(site)
+                .filter(|(log, _)| is_selected(*log)),
+        );
+        coverage
+    }
+
+    /// Returns the signed positions of the selected logs of `site` that changed since the call
+    /// that set `cursor`. A cursor of 0 selects them all.
+    pub fn select_changed(
+        &mut self,
+        site: SiteId,
+        cursor: &mut u64,
+        is_selected: impl Fn(LogId) -> bool,
+    ) -> Coverage {
+        self.version += 1;
+        let since = std::mem::replace(cursor, self.version);
+        self.select_signed(site, |log| {
+            is_selected(log) && self.log_versions.get(&log).copied().unwrap_or(0) >= since
+        })
+    }
+
+    /// Removes from `coverage` what is held or was refused as expired.
+    pub fn retain_missing(&self, coverage: &mut Coverage) {
+        let known: Vec<_> = coverage
+            .iter()
+            .flat_map(|(log, range)| {
+                let parts = self.held.intersect(log, range.clone());
+                parts
+                    .chain(self.expired.intersect(log, range))
+                    .map(move |part| (log, part))
+            })
+            .collect();
+        for (log, range) in known {
+            coverage.remove(log, range);
+        }
+    }
+
+    /// Passes the signed entries of the selected logs to storage. Returns whether none remain.
+    pub fn store_pending(&mut self, is_selected: impl Fn(LogId) -> bool) -> bool {
+        self.unstored.retain(|id| {
+            let chunk = is_selected(id.log)
+                .then(|| self.chunks.get_mut(id))
+                .flatten();
+            if let Some(record) = chunk.and_then(|chunk| chunk.take_unstored(*id)) {
+                self.storage.append(record);
+            }
+            !is_selected(id.log)
+        });
+        self.unstored.is_empty()
+    }
+
+    pub fn is_cache_full(&self) -> bool {
+        self.chunks.len() > MAX_CACHED_CHUNKS
+    }
+
+    /// Stores and evicts idle chunks; when the cache is full, every signed chunk.
+    pub fn evict_chunks(&mut self, clock_ms: i64) {
+        self.clock_ms = clock_ms;
+        let is_full = self.is_cache_full();
+        let is_signed = |chunk: &Chunk| chunk.get_signed_count() == chunk.entry_count;
+        let is_overrun = is_full
+            && self
+                .chunks
+                .values()
+                .filter(|chunk| !is_signed(chunk))
+                .count()
+                > MAX_CACHED_CHUNKS / 2;
+        let idle = self.find_chunks(|chunk| {
+            let is_open = !chunk.is_sealed() && chunk.entry_count > 0;
+            let lifetime_ms = if is_open {
+                OPEN_CACHE_MS
+            } else {
+                SEALED_CACHE_MS
+            };
+            clock_ms - chunk.used_ms > lifetime_ms || (is_full && is_signed(chunk)) || is_overrun
+        });
+        for id in idle {
+            self.verify_chunk(id);
+            let mut chunk = self
+                .chunks
+                .remove(&id)
+                .expect("verification keeps the chunk cached");
+            self.held.remove(
+                id.log,
+                id.get_range(chunk.get_signed_count()..chunk.entry_count),
+            );
+            if let Some(record) = chunk.take_unstored(id) {
+                self.storage.append(record);
+            }
+        }
+    }
+
+    /// Returns the held positions that a revocation covers.
+    pub fn find_revoked(&mut self) -> Coverage {
+        let mut revoked = Coverage::default();
+        for log in self.held.iter_logs().collect::<Vec<_>>() {
+            if let Some(start) = self
+                .get_origin(log)
+                .and_then(|origin| self.trust.find_revoked_start(&origin, log))
+            {
+                revoked.extend(
+                    self.held
+                        .intersect(log, start..u64::MAX)
+                        .map(|range| (log, range)),
+                );
+            }
+        }
+        revoked
+    }
+
+    /// Stops counting `revoked`. The entries stay stored until they expire, so that the index,
+    /// which still has their facts, is filtered after a restart too.
+    pub fn discredit_positions(&mut self, revoked: &Coverage) {
+        self.revoked.extend(revoked.iter());
+    }
+
+    pub fn remove_log(&mut self, log: LogId) {
+        self.chunks.retain(|id, _| id.log != log);
+        self.storage.remove_log(log);
+        self.held.remove(log, 0..u64::MAX);
+    }
+
+    /// Returns the start of the retention period. Older chunks are neither sent nor accepted.
+    pub fn get_retention_start_ms(&self) -> i64 {
+        self.expiry_ms
+    }
+
+    /// Deletes chunks older than `expiry_ms` and evidence older than `evidence_expiry_ms`, and
+    /// forgets the chunks that storage found damaged.
+    pub fn expire_chunks(&mut self, expiry_ms: i64, evidence_expiry_ms: i64) {
+        self.evidence_expiry_ms = evidence_expiry_ms;
+        self.expiry_ms = expiry_ms;
+        self.store_pending(|_| true);
+        let lost = self.storage.expire(expiry_ms);
+        let corrupt_count = self.storage.get_status().corrupt_record_count;
+        if std::mem::replace(&mut self.known_corrupt_count, corrupt_count) == corrupt_count {
+            self.expired.extend(lost.iter());
+        }
+        self.held.subtract(&lost);
+        let mut cached_logs = BTreeSet::new();
+        for (id, chunk) in &mut self.chunks {
+            let range = id.get_range(0..chunk.entry_count);
+            if lost.intersect(id.log, range.clone()).next().is_some() {
+                // The cached copy is whole, so it is stored again.
+                chunk.stored_count = 0;
+                self.held.insert(id.log, range);
+                self.unstored.insert(*id);
+                cached_logs.insert(id.log);
+            }
+        }
+        for (log, origin) in self
+            .origins
+            .iter()
+            .filter(|(log, _)| cached_logs.contains(log))
+        {
+            self.storage.store_certificate(*log, &origin.certificate);
+        }
+        let is_held = |log: &LogId| self.held.get_last_range(*log).is_some();
+        self.origins.retain(|log, _| is_held(log));
+        self.log_versions.retain(|log, _| is_held(log));
+    }
+}
+
+pub(super) fn decode_fact(position: Position, entry: &[u8]) -> Option<Fact> {
+    Some(Fact {
+        contribution: ContributionView::decode(entry)?.into(),
+        source: position.into(),
+    })
+}

@@ -1,0 +1,48 @@
+//! The protocol's clock: monotonic time without this process's own stalls.
+//!
+//! A node that was paused or starved has not been listening, so that time says nothing about its
+//! peers. Leaving it out of every timeout keeps such a node from suspecting all of them.
+
+use crate::api::Now;
+
+/// Lateness up to this is ordinary scheduling delay.
+const STALL_TOLERANCE_MS: i64 = 150;
+
+pub struct Clock {
+    start: Now,
+    monotonic_ms: i64,
+    stalled_ms: i64,
+}
+
+impl Clock {
+    pub fn new(start: Now) -> Self {
+        Clock {
+            start,
+            monotonic_ms: start.monotonic_ms,
+            stalled_ms: 0,
+        }
+    }
+
+    /// Returns the protocol time, which starts at 0.
+    pub fn get_time_ms(&self) -> i64 {
+        self.monotonic_ms - self.start.monotonic_ms - self.stalled_ms
+    }
+
+    /// Advances to `now`, given that a call was due by `deadline_ms`. Returns whether it stalled.
+    pub fn advance(&mut self, now: Now, deadline_ms: i64) -> bool {
+        let limit_ms = deadline_ms.max(self.get_time_ms()) + STALL_TOLERANCE_MS;
+        self.monotonic_ms = self.monotonic_ms.max(now.monotonic_ms);
+        let stall_ms = (self.get_time_ms() - limit_ms).max(0);
+        self.stalled_ms += stall_ms;
+        stall_ms > 0
+    }
+
+    pub fn convert_to_monotonic(&self, time_ms: i64) -> i64 {
+        time_ms + self.start.monotonic_ms + self.stalled_ms
+    }
+
+    /// Returns the wall time as it would be had the wall clock not been set since the start.
+    pub fn estimate_unix_ms(&self) -> i64 {
+        self.start.unix_ms + self.monotonic_ms - self.start.monotonic_ms
+    }
+}

@@ -1,0 +1,261 @@
+//! Inputs from the transport: admitting peers, dispatching their messages and closing links.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use hmesh_identity::{Identity, Role};
+
+use super::Mesh;
+use crate::api::{ConnectionId, NetworkCommand, Now};
+use crate::fleet::{is_shore_node, is_vessel_node};
+use crate::link::{Distance, is_dialled};
+use crate::wire::{Message, Priority, Purpose};
+
+impl Mesh {
+    /// Reports a completed handshake, dialled or accepted.
+    pub fn handle_connected(
+        &mut self,
+        now: Now,
+        connection: ConnectionId,
+        peer: Identity,
+        address: SocketAddr,
+    ) {
+        self.advance_clock(now);
+        let distance = if peer.role == Role::Node && self.is_own_site(peer.site) {
+            Distance::Site
+        } else if is_vessel_node(&peer) || is_vessel_node(&self.identity) {
+            Distance::Satellite
+        } else {
+            Distance::Shore
+        };
+        // Between sites, only a shore node accepts connections.
+        let acceptor = if is_dialled(connection) {
+            &peer
+        } else {
+            &*self.identity
+        };
+        let is_permitted = (distance == Distance::Site || is_shore_node(acceptor))
+            && peer.role != Role::Operator
+            && peer.node != self.identity.node;
+        if self.logs.trust.is_revoked(&peer) {
+            self.reject_link(connection, "peer_revoked");
+        } else if is_permitted
+            && self
+                .links
+                .establish_link(connection, Arc::new(peer), address, distance)
+        {
+            self.greet_peer(connection);
+            self.request_reconciliation();
+        } else {
+            self.reject_link(connection, "connection_refused");
+        }
+    }
+
+    /// Reports that a connection has ended or a dial has failed.
+    pub fn handle_closed(&mut self, now: Now, connection: ConnectionId) {
+        self.advance_clock(now);
+        // An accepting end closes only for cause; a dialling end also when it has no more need.
+        self.forget_link(connection, is_dialled(connection));
+    }
+
+    /// Passes a datagram that arrived outside any connection.
+    pub fn handle_probe(&mut self, now: Now, address: SocketAddr, payload: &[u8]) {
+        self.advance_clock(now);
+        let result = match self.identity.role {
+            Role::Node => self
+                .membership
+                .handle_probe(address, payload, &mut self.logs.trust),
+            _ => Err("probe_unauthorized"),
+        };
+        if let Err(reason) = result {
+            self.count_drop(reason);
+        }
+    }
+
+    /// Passes a message that arrived on any channel of `connection`.
+    pub fn handle_message(&mut self, now: Now, connection: ConnectionId, payload: &[u8]) {
+        self.advance_clock(now);
+        self.dispatch_message(connection, payload);
+    }
+
+    pub(super) fn dispatch_message(&mut self, connection: ConnectionId, payload: &[u8]) {
+        let Some(peer) = self.links.get_peer(connection).cloned() else {
+            return;
+        };
+        let Some(message) = Message::decode(payload) else {
+            // The stream's dictionaries and byte counts cannot skip a message.
+            return self.reject_link(connection, "message_malformed");
+        };
+        self.links
+            .record_receipt(connection, &message, payload.len());
+        if let Some(site) = self
+            .directory
+            .sites
+            .get_mut(&peer.site)
+            .filter(|_| is_shore_node(&peer))
+        {
+            site.doubted_ms = None;
+        }
+        let is_ashore = is_shore_node(&peer) && is_shore_node(&self.identity);
+        match message {
+            Message::Heartbeat { .. } => {}
+            Message::Pieces(priority, batch) => self.handle_pieces(connection, priority, &batch),
+            Message::Sync(site, message) => self.handle_sync_message((site, connection), message),
+            Message::Site(message) => self.handle_site_message(connection, message),
+            Message::Digests { control, sites } => self.handle_digests(connection, control, sites),
+            Message::Sites(sites) => {
+                sites
+                    .into_iter()
+                    .for_each(|site| self.directory.add_site(site));
+                self.request_reconciliation();
+            }
+            Message::Delegates {
+                delegates,
+                contacts,
+            } => self.handle_delegates(connection, delegates, contacts),
+            Message::Presence {
+                site,
+                presence,
+                age_ms,
+            } => self.handle_presence(connection, site, presence, age_ms),
+            Message::RequestLines(request, query) => {
+                self.route_lines_query(Some((connection, request)), query);
+            }
+            Message::Lines(request, lines) => self.handle_lines(connection, request, lines),
+            Message::MirrorSilent(mirror) if is_shore_node(&peer) => {
+                self.handle_silent_mirror(mirror)
+            }
+            Message::Proof {
+                id,
+                priority: Priority::Backlog,
+                proof,
+            } => self.handle_page(id, &proof),
+            Message::RequestProof { id, site, query }
+                if is_ashore || peer.role == Role::Console =>
+            {
+                self.handle_proof_request(connection, id, site, query);
+            }
+            Message::Proof { id, proof, .. } if is_ashore => {
+                self.handle_proof(connection, id, proof)
+            }
+            Message::Facts(priority, batch) if is_ashore => {
+                self.handle_facts(connection, priority, &batch)
+            }
+            Message::FeedRequest(site, request) if is_ashore => {
+                self.handle_feed_request((site, connection), request)
+            }
+            Message::FeedReply(site, reply) if is_ashore => {
+                self.handle_feed_reply(connection, site, reply)
+            }
+            Message::Notice { site, verdict } if is_ashore => {
+                self.handle_notice(site, verdict.into_vec())
+            }
+            Message::RequestSettlement {
+                id,
+                site,
+                proposed,
+                oldest_ms,
+            } if is_ashore => {
+                self.handle_settlement_request((site, connection), id, proposed, oldest_ms);
+            }
+            Message::ConfirmSettlement {
+                id,
+                site,
+                partitions,
+            } if is_ashore => {
+                self.handle_confirmation((site, connection), id, partitions);
+            }
+            _ => self.reject_link(connection, "message_unauthorized"),
+        }
+    }
+
+    /// Closes a link because of what the peer sent, and counts `reason`.
+    pub(crate) fn reject_link(&mut self, connection: ConnectionId, reason: &'static str) {
+        self.count_drop(reason);
+        self.close_link(connection, true);
+    }
+
+    pub(crate) fn close_link(&mut self, connection: ConnectionId, has_failed: bool) {
+        self.links
+            .commands
+            .push_back(NetworkCommand::Close { connection });
+        self.forget_link(connection, has_failed);
+    }
+
+    fn forget_link(&mut self, connection: ConnectionId, has_failed: bool) {
+        let Some(link) = self.links.remove_link(connection, has_failed) else {
+            return;
+        };
+        if has_failed {
+            self.counters.link_failures += 1;
+            tracing::debug!(address = %link.address, peer = link.peer.as_ref().map(|peer| &peer.name), "link failed");
+            match (link.distance, &link.peer) {
+                (Distance::Satellite, _) if is_dialled(connection) => {
+                    self.record_uplink_failure(&link)
+                }
+                (Distance::Site, Some(peer)) => self.membership.check_member(peer.node, true),
+                (Distance::Shore, Some(peer)) if is_shore_node(peer) => {
+                    if let Some(site) = self.directory.sites.get_mut(&peer.site) {
+                        site.doubted_ms.get_or_insert(self.clock_ms);
+                    }
+                }
+                _ => {}
+            }
+            if let Some(peer) = &link.peer {
+                self.report_silent_mirror(connection, peer.node);
+            }
+        }
+        self.subscriptions
+            .inbound
+            .retain(|key, _| key.1 != connection);
+        self.subscriptions
+            .outbound
+            .retain(|key, _| key.1 != connection);
+        self.feeds.retain(|key, _| key.1 != connection);
+        if let Some(owner) = &mut self.owner {
+            owner.forget_link(connection);
+        }
+        self.request_reconciliation();
+    }
+
+    pub(super) fn close_expired_links(&mut self) {
+        let inbound = self
+            .subscriptions
+            .inbound
+            .iter()
+            .filter(|(_, inbound)| inbound.purpose != Purpose::Control);
+        let feeds = self.owner.iter().flat_map(|owner| owner.list_feed_links());
+        let mut watched_ms = BTreeMap::new();
+        for (connection, since_ms) in inbound
+            .map(|(key, inbound)| (key.1, inbound.started_ms))
+            .chain(feeds)
+        {
+            let earliest_ms = watched_ms.entry(connection).or_insert(since_ms);
+            *earliest_ms = since_ms.min(*earliest_ms);
+        }
+        for (connection, has_failed) in self.links.find_expired(&watched_ms) {
+            // Missed heartbeats are first-hand evidence, so no further check is needed.
+            if let Some(peer) = self
+                .links
+                .get_peer(connection)
+                .filter(|_| has_failed && watched_ms.contains_key(&connection))
+            {
+                self.membership.suspect_member(peer.node, true);
+            }
+            self.close_link(connection, has_failed);
+        }
+    }
+
+    pub(super) fn send_heartbeats(&mut self) {
+        let serving: BTreeSet<ConnectionId> = self
+            .subscriptions
+            .outbound
+            .keys()
+            .chain(self.feeds.keys())
+            .map(|key| key.1)
+            .collect();
+        self.links
+            .send_heartbeats(|connection| serving.contains(&connection));
+    }
+}

@@ -1,0 +1,105 @@
+//! The node as an origin: logging its own contributions, and thinning floods.
+
+use hmesh_correlate::{Admission, Contribution};
+
+use crate::api::{Now, Output, SubmissionId, SubmitError};
+use crate::log::{ContributionView, Stream};
+use crate::mesh::Mesh;
+
+impl Mesh {
+    /// Logs the contributions of some events. [`Output::Acknowledged`] follows when they are
+    /// durable.
+    pub fn submit_contributions(
+        &mut self,
+        now: Now,
+        contributions: Vec<Contribution>,
+    ) -> Result<SubmissionId, SubmitError> {
+        self.advance_clock(now);
+        if let Some(failure) = &self.durability.failure {
+            return Err(SubmitError::DiskFailure(failure.clone()));
+        }
+        self.check_disk_budget()?;
+        if contributions.is_empty() {
+            let submission = SubmissionId(self.allocate_id());
+            self.outputs.push_back(Output::Acknowledged {
+                submission,
+                result: Ok(()),
+            });
+            return Ok(submission);
+        }
+        self.counters.submitted_contributions += contributions.len() as u64;
+        let withheld = self.thin_contributions(contributions, Stream::Evidence);
+        self.counters.withheld_contributions += withheld.len() as u64;
+        self.append_contributions(Stream::Withheld, withheld);
+        Ok(self.acknowledge_after_sync())
+    }
+
+    /// Publishes what thinning requires, quiet keys in `quiet_stream`, and returns the rest.
+    fn thin_contributions(
+        &mut self,
+        contributions: Vec<Contribution>,
+        quiet_stream: Stream,
+    ) -> Vec<Contribution> {
+        let (mut quiet, mut flooded, mut withheld) = (Vec::new(), Vec::new(), Vec::new());
+        for contribution in contributions {
+            match self.thinner.offer(&contribution, self.clock_ms) {
+                Admission::Publish => quiet.push(contribution),
+                Admission::PublishFlood => flooded.push(contribution),
+                Admission::Withhold => withheld.push(contribution),
+            }
+        }
+        self.append_contributions(quiet_stream, quiet);
+        self.append_contributions(Stream::Flood, flooded);
+        withheld
+    }
+
+    fn append_contributions(&mut self, stream: Stream, contributions: Vec<Contribution>) {
+        let entries = contributions.iter().map(|contribution| {
+            let mut entry = Vec::with_capacity(32);
+            ContributionView::from(contribution).encode(&mut entry);
+            entry
+        });
+        self.append_entries(self.identity.site, stream, entries);
+    }
+
+    /// Publishes the withheld contributions that have become necessary.
+    pub(crate) fn release_due_contributions(&mut self) {
+        let released = self.thinner.poll_release(self.clock_ms);
+        self.append_contributions(Stream::Flood, released);
+    }
+
+    /// Publishes every withheld contribution that could ever matter, and deletes the withheld log
+    /// once they are durable.
+    pub(crate) fn release_withheld_log(&mut self) {
+        if let Some(log) = self
+            .durability
+            .close_log(self.identity.site, Stream::Withheld)
+        {
+            let released = self.thinner.release_all();
+            self.append_contributions(Stream::Flood, released);
+            self.durability.next_batch.released_logs.push(log);
+            self.schedule_sync(0);
+        }
+    }
+
+    /// Thins again what earlier runs withheld: a crash loses the record of what was released.
+    pub(crate) fn recover_withheld_logs(&mut self) {
+        let mut withheld = self
+            .logs
+            .select_held(self.identity.site, |log| log.stream == Stream::Withheld);
+        self.durability
+            .next_batch
+            .released_logs
+            .extend(withheld.iter_logs());
+        let chunks: Vec<_> = std::iter::from_fn(|| withheld.pop_chunk()).collect();
+        for (chunk, offsets) in chunks.into_iter().rev() {
+            let facts = self.logs.read_facts(chunk, offsets);
+            self.thin_contributions(
+                facts.into_iter().map(|fact| fact.contribution).collect(),
+                Stream::Flood,
+            );
+        }
+        let released = self.thinner.release_all();
+        self.append_contributions(Stream::Flood, released);
+    }
+}

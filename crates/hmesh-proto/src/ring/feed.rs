@@ -1,0 +1,224 @@
+//! An owner's side of the feed of one site.
+//!
+//! Invariant: every selected fact in `covered` has been delivered, or is selected by one of
+//! `loads`. A load is forgotten only at a checkpoint from the server that completed it, and that
+//! checkpoint replaces what earlier servers vouched for. So coverage never widens with a selector.
+
+use std::collections::BTreeMap;
+
+use hmesh_identity::SiteId;
+
+use crate::api::ConnectionId;
+use crate::link::Links;
+use crate::log::{Coverage, Position};
+use crate::mesh::Mesh;
+use crate::wire::{Checkpoint, FeedReply, FeedRequest, Message, Priority, Selector};
+
+/// A checkpoint lists every active log of the site; a resumed feed scans what came after it.
+const CHECKPOINT_INTERVAL_MS: i64 = 30_000;
+/// With more loads than this waiting for a server, everything is loaded again instead.
+const MAX_LOADS: usize = 64;
+
+#[derive(Default)]
+pub struct Feed {
+    pub connection: Option<ConnectionId>,
+    pub subscribed_ms: i64,
+    pub oldest_unsettled_ms: Option<i64>,
+    covered: Option<Coverage>,
+    loads: BTreeMap<u64, Selector>,
+    /// The last request sent, until the server has finished it.
+    unfinished_id: Option<u64>,
+    requested_checkpoint: Option<u64>,
+    received_checkpoint: Option<Checkpoint>,
+    next_checkpoint_ms: i64,
+    /// The last checkpoint, if the server had everything of its site that it could get.
+    complete_checkpoint: Option<u64>,
+}
+
+/// What a feed needs to send requests.
+pub struct Requester<'a> {
+    pub site: SiteId,
+    pub links: &'a mut Links,
+    pub last_id: &'a mut u64,
+}
+
+impl Requester<'_> {
+    fn allocate_id(&mut self) -> u64 {
+        *self.last_id += 1;
+        *self.last_id
+    }
+
+    fn send_request(&mut self, connection: Option<ConnectionId>, request: FeedRequest) {
+        if let Some(connection) = connection {
+            self.links
+                .send(connection, Message::FeedRequest(self.site, request));
+        }
+    }
+}
+
+impl Feed {
+    pub fn covers(&self, coverage: &Coverage) -> bool {
+        self.covered
+            .as_ref()
+            .is_some_and(|covered| covered.is_superset(coverage))
+    }
+
+    pub fn is_complete_since(&self, id: u64) -> bool {
+        self.loads.is_empty()
+            && self
+                .complete_checkpoint
+                .is_some_and(|checkpoint| checkpoint > id)
+    }
+
+    /// Moves the feed to another server, or to none. `new_loads` select what `live` adds to the
+    /// former selector, and `full_loads` everything needed.
+    pub fn change_server(
+        &mut self,
+        requester: &mut Requester,
+        connection: Option<ConnectionId>,
+        live: &Selector,
+        new_loads: Vec<Selector>,
+        full_loads: Vec<Selector>,
+    ) {
+        requester.send_request(self.connection, FeedRequest::Unsubscribe);
+        self.connection = connection;
+        self.subscribed_ms = requester.links.clock_ms;
+        self.requested_checkpoint = None;
+        self.received_checkpoint = None;
+        self.next_checkpoint_ms = 0;
+        self.unfinished_id = None;
+        let unconfirmed: Vec<Selector> = std::mem::take(&mut self.loads)
+            .into_values()
+            .chain(new_loads)
+            .collect();
+        requester.send_request(connection, FeedRequest::Subscribe(live.clone()));
+        let Some(covered) = self.covered.clone() else {
+            return self.send_loads(requester, full_loads);
+        };
+        let id = *self.unfinished_id.insert(requester.allocate_id());
+        requester.send_request(connection, FeedRequest::Resume { id, covered });
+        self.send_loads(requester, unconfirmed);
+    }
+
+    /// Replaces the live selector, and loads the stored facts that it adds.
+    pub fn change_selector(
+        &mut self,
+        requester: &mut Requester,
+        live: &Selector,
+        loads: Vec<Selector>,
+    ) {
+        requester.send_request(self.connection, FeedRequest::Subscribe(live.clone()));
+        self.send_loads(requester, loads);
+        if self.connection.is_none() && self.loads.len() > MAX_LOADS {
+            self.loads.clear();
+            self.covered = None;
+            self.complete_checkpoint = None;
+        }
+    }
+
+    fn send_loads(&mut self, requester: &mut Requester, loads: Vec<Selector>) {
+        for selector in loads {
+            let id = *self.unfinished_id.insert(requester.allocate_id());
+            requester.send_request(
+                self.connection,
+                FeedRequest::Load {
+                    id,
+                    selector: selector.clone(),
+                },
+            );
+            self.loads.insert(id, selector);
+        }
+    }
+
+    /// Applies a checkpoint that has arrived on both channels, and requests the next when due.
+    pub fn advance_checkpoints(&mut self, requester: &mut Requester) {
+        if let Some(checkpoint) = self
+            .received_checkpoint
+            .take_if(|_| self.unfinished_id.is_none())
+        {
+            let mut covered = self
+                .covered
+                .take()
+                .filter(|_| !checkpoint.is_first)
+                .unwrap_or_default();
+            covered.extend(checkpoint.changed.iter_site(requester.site));
+            self.covered = Some(covered);
+            self.loads.retain(|id, _| *id > checkpoint.id);
+            self.requested_checkpoint = None;
+            self.complete_checkpoint = checkpoint.is_complete.then_some(checkpoint.id);
+        }
+        let is_idle = self.connection.is_some()
+            && self.unfinished_id.is_none()
+            && self.requested_checkpoint.is_none();
+        if is_idle
+            && (!self.loads.is_empty() || requester.links.clock_ms >= self.next_checkpoint_ms)
+        {
+            self.next_checkpoint_ms = requester.links.clock_ms + CHECKPOINT_INTERVAL_MS;
+            let id = *self.requested_checkpoint.insert(requester.allocate_id());
+            self.unfinished_id = Some(id);
+            requester.send_request(self.connection, FeedRequest::Checkpoint { id });
+        }
+    }
+}
+
+impl Mesh {
+    pub(crate) fn get_feed_link(&self, site: SiteId) -> Option<ConnectionId> {
+        self.owner.as_ref()?.feeds.get(&site)?.connection
+    }
+
+    pub(crate) fn handle_facts(
+        &mut self,
+        connection: ConnectionId,
+        priority: Priority,
+        mut batch: &[u8],
+    ) {
+        while !batch.is_empty() {
+            let Some(link) = self.links.get_mut(connection) else {
+                return;
+            };
+            let fact = link.flows[priority as usize].decoder.take_fact(&mut batch);
+            let Some(fact) =
+                fact.filter(|fact| Position::from(fact.source).log.stream.is_evidence())
+            else {
+                return self.reject_link(connection, "message_malformed");
+            };
+            let is_requested = self.get_feed_link(SiteId(fact.source.site)) == Some(connection);
+            match self.owner.as_mut().filter(|_| is_requested) {
+                Some(owner) => owner.engine.insert(fact),
+                None => self.count_drop("fact_unsolicited"),
+            }
+            self.counters.feed_facts[priority as usize] += 1;
+        }
+    }
+
+    pub(crate) fn handle_feed_reply(
+        &mut self,
+        connection: ConnectionId,
+        site: SiteId,
+        reply: FeedReply,
+    ) {
+        let feed = self
+            .owner
+            .as_mut()
+            .and_then(|owner| owner.feeds.get_mut(&site));
+        let Some(feed) = feed.filter(|feed| feed.connection == Some(connection)) else {
+            return;
+        };
+        match reply {
+            FeedReply::Loaded { id } => {
+                feed.unfinished_id = feed.unfinished_id.filter(|unfinished| *unfinished != id)
+            }
+            FeedReply::Checkpoint(checkpoint)
+                if feed.requested_checkpoint == Some(checkpoint.id) =>
+            {
+                feed.received_checkpoint = Some(checkpoint);
+            }
+            FeedReply::Checkpoint(_) => {}
+            FeedReply::Unsettled { oldest_ms } => {
+                feed.oldest_unsettled_ms = Some(oldest_ms);
+                self.request_reconciliation();
+            }
+            FeedReply::Verdict(_, verdict) => self.handle_feed_verdict(verdict.into_vec()),
+        }
+    }
+}

@@ -1,0 +1,224 @@
+//! The one primitive that moves log entries: subscribe with the ranges already covered.
+//!
+//! A server keeps, per subscription, only the positions that it still has to send, and reads the
+//! entries and the latest head when the link has room. So a slow peer costs no buffer, and heads
+//! coalesce by themselves. A subscriber's coverage is what its own store holds; no server ever
+//! vouches for a range, so none can hide a gap.
+
+mod outbound;
+mod receive;
+mod send;
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use hmesh_identity::{Role, SiteId, Uplink};
+
+pub use self::outbound::Outbound;
+pub use self::receive::get_retention_time;
+use crate::api::ConnectionId;
+use crate::link::{Urgency, is_dialled};
+use crate::log::{ChunkId, FLEET_SCOPE, Stream};
+use crate::mesh::Mesh;
+use crate::wire::{Message, Purpose, SyncMessage};
+
+/// How long a subscription outlives its need, so that its replacement can start first.
+const LEASE_MS: i64 = 1500;
+
+impl Purpose {
+    /// Whether `stream` flows toward the dialling end (`to_dialler`) or away from it.
+    pub fn carries_stream(self, stream: Stream, to_dialler: bool) -> bool {
+        match (self, stream) {
+            (_, Stream::Withheld) => false,
+            (Purpose::Control, _) | (_, Stream::Control) => {
+                self == Purpose::Control && stream == Stream::Control
+            }
+            (Purpose::Tree | Purpose::Mirror, _) => true,
+            (Purpose::Handoff, _) => !to_dialler,
+            // Settlements never travel ashore: if the shore lost them, it also lost the evidence,
+            // and must evaluate that again.
+            (Purpose::Uplink, _) => {
+                to_dialler == matches!(stream, Stream::Notice | Stream::Settlement)
+            }
+            (Purpose::Verdicts, _) => to_dialler && stream == Stream::Verdict,
+        }
+    }
+
+    fn is_mutual(self) -> bool {
+        !matches!(self, Purpose::Verdicts | Purpose::Control)
+    }
+}
+
+/// A subscription of this process.
+pub struct Inbound {
+    pub purpose: Purpose,
+    pub started_ms: i64,
+    /// Whether the server was ready when it finished.
+    pub is_server_ready: bool,
+    required_ms: i64,
+    caught_up: [bool; 2],
+}
+
+impl Inbound {
+    pub fn is_caught_up(&self) -> bool {
+        self.caught_up == [true; 2]
+    }
+}
+
+/// Identifies a subscription or a feed.
+pub type SubscriptionKey = (SiteId, ConnectionId);
+
+/// Returns the keys of all subscriptions to `site`.
+pub fn get_site_keys(site: SiteId) -> RangeInclusive<SubscriptionKey> {
+    (site, ConnectionId(0))..=(site, ConnectionId(u64::MAX))
+}
+
+#[derive(Default)]
+pub struct Subscriptions {
+    pub inbound: BTreeMap<SubscriptionKey, Inbound>,
+    pub outbound: BTreeMap<SubscriptionKey, Outbound>,
+    /// When each chunk was last asked for again.
+    resends_ms: BTreeMap<(ChunkId, ConnectionId), i64>,
+}
+
+impl Subscriptions {
+    /// Returns the connections on which this process subscribes to `site` for `purpose`.
+    pub fn find_inbound(&self, site: SiteId, purpose: Purpose) -> Vec<ConnectionId> {
+        let subscriptions = self.inbound.range(get_site_keys(site));
+        subscriptions
+            .filter(|(_, inbound)| inbound.purpose == purpose)
+            .map(|(key, _)| key.1)
+            .collect()
+    }
+}
+
+impl Mesh {
+    /// Keeps or starts a subscription on a dialled link.
+    pub(crate) fn require_subscription(&mut self, key: SubscriptionKey, purpose: Purpose) {
+        self.links.keep_link(key.1);
+        match self.subscriptions.inbound.get_mut(&key) {
+            Some(inbound) if inbound.purpose == purpose => inbound.required_ms = self.clock_ms,
+            _ => self.start_subscription(key, purpose),
+        }
+    }
+
+    pub(crate) fn start_subscription(
+        &mut self,
+        (site, connection): SubscriptionKey,
+        purpose: Purpose,
+    ) {
+        let covered = self.logs.select_covered(site, |log| {
+            purpose.carries_stream(log.stream, is_dialled(connection))
+        });
+        let inbound = Inbound {
+            purpose,
+            started_ms: self.clock_ms,
+            is_server_ready: false,
+            required_ms: self.clock_ms,
+            caught_up: [false; 2],
+        };
+        self.subscriptions
+            .inbound
+            .insert((site, connection), inbound);
+        self.links.send(
+            connection,
+            Message::Sync(site, SyncMessage::Subscribe { purpose, covered }),
+        );
+    }
+
+    pub(crate) fn end_subscription(&mut self, key: SubscriptionKey) {
+        self.subscriptions.inbound.remove(&key);
+        self.subscriptions.outbound.remove(&key);
+        self.links
+            .send(key.1, Message::Sync(key.0, SyncMessage::Unsubscribe));
+    }
+
+    pub(crate) fn expire_subscriptions(&mut self) {
+        let expired: Vec<SubscriptionKey> = (self.subscriptions.inbound.iter())
+            .filter(|(key, inbound)| is_dialled(key.1) && inbound.purpose != Purpose::Control)
+            .filter(|(_, inbound)| self.clock_ms - inbound.required_ms > LEASE_MS)
+            .map(|(key, _)| *key)
+            .collect();
+        for key in expired {
+            self.end_subscription(key);
+        }
+        self.subscriptions
+            .resends_ms
+            .retain(|_, time_ms| self.clock_ms - *time_ms < receive::RESEND_INTERVAL_MS);
+    }
+
+    fn may_subscribe(&self, (site, connection): SubscriptionKey, purpose: Purpose) -> bool {
+        let Some(peer) = self.links.get_peer(connection) else {
+            return false;
+        };
+        if purpose == Purpose::Control {
+            return site == FLEET_SCOPE;
+        }
+        if is_dialled(connection) {
+            let inbound = self.subscriptions.inbound.get(&(site, connection));
+            return purpose.is_mutual()
+                && inbound.is_some_and(|inbound| inbound.purpose == purpose);
+        }
+        let is_peer_eligible = match purpose {
+            Purpose::Tree => {
+                peer.role == Role::Node && peer.site == site && self.identity.site == site
+            }
+            Purpose::Uplink => {
+                peer.role == Role::Node && peer.site == site && peer.uplink == Uplink::Satellite
+            }
+            Purpose::Mirror | Purpose::Handoff => crate::fleet::is_shore_node(peer),
+            Purpose::Verdicts | Purpose::Control => peer.role == Role::Console,
+        };
+        is_peer_eligible && self.may_hold_site(site)
+    }
+
+    pub(crate) fn handle_sync_message(&mut self, key: SubscriptionKey, message: SyncMessage) {
+        let (site, connection) = key;
+        match message {
+            SyncMessage::Subscribe { purpose, .. } if !self.may_subscribe(key, purpose) => {
+                // On a dialled link, this is the answer to a subscription that has ended since.
+                if !is_dialled(connection) {
+                    self.reject_link(connection, "subscription_unauthorized");
+                }
+            }
+            SyncMessage::Subscribe { purpose, covered } => {
+                let outbound =
+                    Outbound::new(purpose, !is_dialled(connection), site, &covered, &self.logs);
+                self.subscriptions.outbound.insert(key, outbound);
+                self.links.schedule_flush(connection, Urgency::Immediate);
+                if !is_dialled(connection) && purpose != Purpose::Control {
+                    self.open_holding(site);
+                    self.request_reconciliation();
+                    if purpose.is_mutual() {
+                        self.start_subscription(key, purpose);
+                    }
+                }
+            }
+            SyncMessage::Unsubscribe => {
+                self.subscriptions.inbound.remove(&key);
+                self.subscriptions.outbound.remove(&key);
+            }
+            SyncMessage::CaughtUp { priority, is_ready } => {
+                let Some(inbound) = self.subscriptions.inbound.get_mut(&key) else {
+                    return;
+                };
+                inbound.caught_up[priority as usize] = true;
+                inbound.is_server_ready = is_ready;
+                if inbound.purpose == Purpose::Control && inbound.is_caught_up() {
+                    self.subscriptions.inbound.remove(&key);
+                }
+                self.request_reconciliation();
+            }
+            SyncMessage::Resend { chunk, offset } => {
+                if self.logs.holds_chunk(chunk)
+                    && chunk.log.site == site
+                    && let Some(outbound) = self.subscriptions.outbound.get_mut(&key)
+                {
+                    outbound.queue_resend(chunk, offset);
+                    self.links.schedule_flush(connection, Urgency::Immediate);
+                }
+            }
+            SyncMessage::RequestHeads { chunks } => self.handle_head_request(key, chunks),
+        }
+    }
+}

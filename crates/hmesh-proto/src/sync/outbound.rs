@@ -1,0 +1,203 @@
+//! What a server still has to send on one subscription.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hmesh_identity::SiteId;
+
+use crate::fleet::PresenceCursor;
+use crate::log::{Appended, CHUNK_ENTRIES, ChunkId, Coverage, LogId, LogStore, Position};
+use crate::wire::{Priority, Purpose};
+
+/// Live chunks beyond this many join the backlog, which is stored as ranges.
+const MAX_LIVE_CHUNKS: usize = 2048;
+/// More missing verdicts than this in one chunk are a backlog.
+const MAX_LIVE_VERDICTS: u64 = 4;
+/// A gateway sends the heads of significant contributions at once, up to 8 a second on average
+/// (4 kbit/s) in bursts of 64.
+const EAGER_HEAD_INTERVAL_MS: i64 = 125;
+const EAGER_HEAD_BURST: i64 = 64;
+
+pub struct Outbound {
+    pub purpose: Purpose,
+    pub presence: PresenceCursor,
+    /// The chunks whose head a gateway has not sent, with the time by which it must.
+    pub(super) deferred_heads_ms: BTreeMap<ChunkId, i64>,
+    /// The logs that the peer may not know, for each priority: the channels overtake each other.
+    pub(super) unknown_logs: [BTreeSet<LogId>; 2],
+    pub(super) is_caught_up: [bool; 2],
+    to_dialler: bool,
+    /// Each chunk is sent from this offset to its end.
+    live: BTreeMap<ChunkId, u8>,
+    backlog: Coverage,
+    last_backlog_log: Option<LogId>,
+    eager_heads_paced_ms: i64,
+}
+
+impl Outbound {
+    pub fn new(
+        purpose: Purpose,
+        to_dialler: bool,
+        site: SiteId,
+        covered: &Coverage,
+        logs: &LogStore,
+    ) -> Self {
+        let mut missing =
+            logs.select_held(site, |log| purpose.carries_stream(log.stream, to_dialler));
+        missing.subtract(covered);
+        let unknown: BTreeSet<LogId> = missing
+            .iter_logs()
+            .filter(|log| covered.get_last_range(*log).is_none())
+            .collect();
+        let recent_chunks: Vec<ChunkId> = missing
+            .iter_logs()
+            .filter_map(|log| {
+                let range = missing.get_last_range(log)?;
+                let chunk = Position {
+                    log,
+                    sequence: range.end - 1,
+                }
+                .get_chunk();
+                let is_small =
+                    log.stream.is_evidence() || range.end - range.start <= MAX_LIVE_VERDICTS;
+                (is_small && purpose != Purpose::Control && logs.is_cached(chunk)).then_some(chunk)
+            })
+            .collect();
+        let mut outbound = Outbound {
+            purpose,
+            presence: PresenceCursor::default(),
+            deferred_heads_ms: BTreeMap::new(),
+            unknown_logs: [unknown.clone(), unknown],
+            is_caught_up: [false; 2],
+            to_dialler,
+            live: BTreeMap::new(),
+            backlog: missing,
+            last_backlog_log: None,
+            eager_heads_paced_ms: 0,
+        };
+        for chunk in recent_chunks {
+            outbound.queue_head(chunk);
+        }
+        outbound
+    }
+
+    /// Whether this is a gateway's subscription toward the shore.
+    pub fn is_satellite_upload(&self) -> bool {
+        self.purpose == Purpose::Uplink && !self.to_dialler
+    }
+
+    pub fn count_backlog_entries(&self) -> u64 {
+        // Only the last chunk of a log can be open; earlier ones are full.
+        let chunks = self.live.iter().zip(self.live.keys().skip(1));
+        let full_chunks = chunks.filter(|((chunk, _), next)| chunk.log == next.log);
+        self.backlog.count_entries()
+            + full_chunks
+                .map(|((_, offset), _)| CHUNK_ENTRIES - u64::from(*offset))
+                .sum::<u64>()
+    }
+
+    pub fn has_pending(&self, priority: Priority) -> bool {
+        match priority {
+            Priority::Live => !self.live.is_empty(),
+            Priority::Backlog => !self.backlog.is_empty(),
+        }
+    }
+
+    /// Queues a change. Returns whether this subscription carries it.
+    pub fn queue_change(&mut self, change: &Appended, priority: Priority) -> bool {
+        let log = change.chunk.log;
+        if !self.purpose.carries_stream(log.stream, self.to_dialler) {
+            return false;
+        }
+        if change.is_new_log {
+            for logs in &mut self.unknown_logs {
+                logs.insert(log);
+            }
+        }
+        let is_live = priority == Priority::Live && self.live.len() < MAX_LIVE_CHUNKS;
+        if is_live || change.offsets.is_empty() || self.live.contains_key(&change.chunk) {
+            self.queue_live(change.chunk, change.offsets.start);
+        } else {
+            self.backlog
+                .insert(log, change.chunk.get_range(change.offsets.clone()));
+        }
+        true
+    }
+
+    /// Queues a chunk on the live channel, with any part of it that waits in the backlog: a
+    /// receiver takes a chunk only in order.
+    fn queue_live(&mut self, chunk: ChunkId, mut offset: u8) {
+        let range = chunk.get_range(0..CHUNK_ENTRIES as u8);
+        let waiting = self.backlog.intersect(chunk.log, range.clone()).next();
+        if let Some(waiting) = waiting {
+            offset = offset.min((waiting.start - range.start) as u8);
+            self.backlog.remove(chunk.log, range);
+        }
+        let queued_offset = self.live.entry(chunk).or_insert(offset);
+        *queued_offset = offset.min(*queued_offset);
+    }
+
+    /// Queues the head of `chunk` for the next message.
+    pub fn queue_head(&mut self, chunk: ChunkId) {
+        if self
+            .purpose
+            .carries_stream(chunk.log.stream, self.to_dialler)
+        {
+            self.queue_live(chunk, CHUNK_ENTRIES as u8);
+            self.deferred_heads_ms.insert(chunk, i64::MIN);
+        }
+    }
+
+    /// Queues the head of `chunk` if the budget for eager heads allows.
+    pub fn queue_eager_head(&mut self, chunk: ChunkId, clock_ms: i64) {
+        let paced_ms = self.eager_heads_paced_ms.max(clock_ms) + EAGER_HEAD_INTERVAL_MS;
+        let is_queued = self.deferred_heads_ms.get(&chunk) == Some(&i64::MIN);
+        if !is_queued && paced_ms - clock_ms <= EAGER_HEAD_BURST * EAGER_HEAD_INTERVAL_MS {
+            self.eager_heads_paced_ms = paced_ms;
+            self.queue_head(chunk);
+        }
+    }
+
+    pub fn queue_resend(&mut self, chunk: ChunkId, offset: u8) {
+        if self
+            .purpose
+            .carries_stream(chunk.log.stream, self.to_dialler)
+        {
+            self.queue_head(chunk);
+            self.queue_live(chunk, offset);
+            self.unknown_logs[Priority::Live as usize].extend((offset == 0).then_some(chunk.log));
+        }
+    }
+
+    /// Queues the deferred heads that are due.
+    pub fn queue_due_heads(&mut self, clock_ms: i64) {
+        let due = self
+            .deferred_heads_ms
+            .iter()
+            .filter(|(_, due_ms)| **due_ms <= clock_ms);
+        for chunk in due.map(|(chunk, _)| *chunk).collect::<Vec<_>>() {
+            self.queue_head(chunk);
+        }
+    }
+
+    /// Removes the next chunk to send, with its first offset. The backlog goes stream by stream,
+    /// and within a stream takes the newest chunk of each log in turn.
+    pub fn pop_chunk(&mut self, priority: Priority) -> Option<(ChunkId, u8)> {
+        if priority == Priority::Live {
+            return self.live.pop_first();
+        }
+        let first = self.backlog.iter_logs().next()?;
+        let next = self.last_backlog_log.and_then(|last| {
+            self.backlog
+                .iter_from(last)
+                .map(|(log, _)| log)
+                .find(|log| *log != last)
+        });
+        let log = next
+            .filter(|log| log.stream == first.stream)
+            .unwrap_or(first);
+        self.last_backlog_log = Some(log);
+        self.backlog
+            .pop_chunk_of(log)
+            .map(|(chunk, offsets)| (chunk, offsets.start))
+    }
+}

@@ -1,0 +1,190 @@
+//! Turning pending positions into messages.
+
+use hmesh_identity::SiteId;
+
+use super::{Outbound, SubscriptionKey, get_site_keys};
+use crate::api::ConnectionId;
+use crate::link::Urgency;
+use crate::log::{Appended, CHUNK_ENTRIES, ChunkId, LogStore, Piece};
+use crate::mesh::Mesh;
+use crate::wire::{Message, Priority, Purpose, SyncMessage};
+
+/// Returns the next piece of `outbound`, or `None` when nothing is pending. A gateway defers the
+/// head of an open evidence chunk until `head_due_ms`.
+fn take_piece(
+    outbound: &mut Outbound,
+    priority: Priority,
+    logs: &mut LogStore,
+    clock_ms: i64,
+    head_due_ms: i64,
+) -> Option<Piece> {
+    loop {
+        let (id, offset) = outbound.pop_chunk(priority)?;
+        let due_ms = outbound
+            .deferred_heads_ms
+            .remove(&id)
+            .unwrap_or(head_due_ms);
+        let expiry_ms = logs.get_retention_start_ms();
+        let piece = logs.read_chunk(id, |chunk| {
+            (chunk.entry_count > 0 && chunk.times.newest_ms >= expiry_ms)
+                .then(|| chunk.build_piece(id, offset))
+        });
+        let Some(mut piece) = piece else { continue };
+        let is_open = piece
+            .head
+            .is_some_and(|head| u64::from(head.entry_count) < CHUNK_ENTRIES);
+        let may_defer = outbound.is_satellite_upload()
+            && priority == Priority::Live
+            && id.log.stream.is_evidence();
+        if piece.head.is_some() && outbound.unknown_logs[priority as usize].remove(&id.log) {
+            piece.certificate = logs
+                .get_origin(id.log)
+                .map(|origin| origin.certificate.clone());
+        } else if may_defer && is_open && due_ms > clock_ms {
+            outbound.deferred_heads_ms.insert(id, due_ms);
+            piece.head = None;
+        }
+        return Some(piece);
+    }
+}
+
+impl Mesh {
+    /// Queues a change on every subscription except the one of `source`.
+    pub(crate) fn forward_change(
+        &mut self,
+        change: &Appended,
+        source: Option<ConnectionId>,
+        priority: Priority,
+        urgency: Urgency,
+    ) {
+        for ((_, connection), outbound) in self
+            .subscriptions
+            .outbound
+            .range_mut(get_site_keys(change.chunk.log.site))
+        {
+            if Some(*connection) != source && outbound.queue_change(change, priority) {
+                if urgency == Urgency::Significant && outbound.is_satellite_upload() {
+                    outbound.queue_eager_head(change.chunk, self.clock_ms);
+                }
+                self.links.schedule_flush(*connection, urgency);
+            }
+        }
+    }
+
+    /// Sends what the subscriptions on `connection` have pending, as far as the window allows.
+    pub(crate) fn flush_subscriptions(
+        &mut self,
+        connection: ConnectionId,
+        priority: Priority,
+    ) -> bool {
+        let keys: Vec<SubscriptionKey> = self
+            .subscriptions
+            .outbound
+            .keys()
+            .filter(|key| key.1 == connection)
+            .copied()
+            .collect();
+        keys.into_iter().fold(false, |has_sent, key| {
+            self.flush_subscription(key, priority) | has_sent
+        })
+    }
+
+    fn flush_subscription(&mut self, key: SubscriptionKey, priority: Priority) -> bool {
+        let (site, connection) = key;
+        let Some(outbound) = self.subscriptions.outbound.get_mut(&key) else {
+            return false;
+        };
+        let head_due_ms = self.clock_ms + i64::from(self.config.uplink_signature_interval_ms);
+        let mut has_sent = false;
+        while let Some(link) = self
+            .links
+            .get_mut(connection)
+            .filter(|link| link.has_window(priority))
+        {
+            let mut batch = Vec::new();
+            while batch.len() < link.get_message_bytes()
+                && let Some(piece) = take_piece(
+                    outbound,
+                    priority,
+                    &mut self.logs,
+                    self.clock_ms,
+                    head_due_ms,
+                )
+            {
+                link.flows[priority as usize]
+                    .encoder
+                    .put_piece(&piece, &mut batch);
+            }
+            if batch.is_empty() {
+                break;
+            }
+            self.links
+                .send(connection, Message::Pieces(priority, batch.into()));
+            has_sent = true;
+        }
+        if !outbound.has_pending(priority)
+            && !std::mem::replace(&mut outbound.is_caught_up[priority as usize], true)
+        {
+            let caught_up = SyncMessage::CaughtUp {
+                priority,
+                is_ready: self.membership.is_ready(),
+            };
+            self.links.send(connection, Message::Sync(site, caught_up));
+            if outbound.purpose == Purpose::Control && outbound.is_caught_up == [true; 2] {
+                self.subscriptions.outbound.remove(&key);
+            }
+        }
+        has_sent
+    }
+
+    pub(crate) fn send_due_heads(&mut self) {
+        for ((_, connection), outbound) in &mut self.subscriptions.outbound {
+            outbound.queue_due_heads(self.clock_ms);
+            if outbound.is_satellite_upload() && outbound.has_pending(Priority::Live) {
+                self.links.schedule_flush(*connection, Urgency::Routine);
+            }
+        }
+    }
+
+    /// Asks the gateway of `site` for deferred heads, through the other mirrors if its uplink ends
+    /// elsewhere.
+    pub(crate) fn request_heads(&mut self, site: SiteId, chunks: &[ChunkId]) {
+        if !self.send_head_request(site, Purpose::Uplink, chunks) {
+            self.send_head_request(site, Purpose::Mirror, chunks);
+        }
+    }
+
+    fn send_head_request(&mut self, site: SiteId, purpose: Purpose, chunks: &[ChunkId]) -> bool {
+        let connections = self.subscriptions.find_inbound(site, purpose);
+        for connection in &connections {
+            self.links.send(
+                *connection,
+                Message::Sync(
+                    site,
+                    SyncMessage::RequestHeads {
+                        chunks: chunks.to_vec(),
+                    },
+                ),
+            );
+        }
+        !connections.is_empty()
+    }
+
+    pub(super) fn handle_head_request(&mut self, key: SubscriptionKey, mut chunks: Vec<ChunkId>) {
+        let Some(outbound) = self.subscriptions.outbound.get_mut(&key) else {
+            return;
+        };
+        chunks.truncate(crate::verdict::MAX_PROVEN_FACTS);
+        if outbound.is_satellite_upload() {
+            // A head that is no longer deferred may be stuck behind a lost packet of the same
+            // stream, so sending it again would gain nothing.
+            chunks.retain(|chunk| outbound.deferred_heads_ms.contains_key(chunk));
+            chunks
+                .into_iter()
+                .for_each(|chunk| outbound.queue_head(chunk));
+            self.links.schedule_flush(key.1, Urgency::Immediate);
+        } else if outbound.purpose == Purpose::Mirror {
+            self.send_head_request(key.0, Purpose::Uplink, &chunks);
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Which keys may sign what: verified certificates and revocations.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use hmesh_identity::{Certificate, Identity, PublicKey, Role, TrustRoot, Uplink};
+use rustc_hash::FxHashMap;
+
+use crate::log::{Coverage, FLEET_SCOPE, LogId, Position, Stream};
+
+/// Above the size of a fleet; reaching it only costs repeated verification.
+const MAX_CACHED_CERTIFICATES: usize = 20_000;
+
+pub struct Trust {
+    root: TrustRoot,
+    identities: FxHashMap<Certificate, Arc<Identity>>,
+    /// The positions that remain valid, by revoked key.
+    revocations: BTreeMap<PublicKey, Coverage>,
+}
+
+impl Trust {
+    pub fn new(root: TrustRoot) -> Self {
+        Trust {
+            root,
+            identities: FxHashMap::default(),
+            revocations: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the identity in `certificate` if this fleet issued it. Ignores revocations.
+    pub fn verify_certificate(&mut self, certificate: &Certificate) -> Option<Arc<Identity>> {
+        if let Some(identity) = self.identities.get(certificate) {
+            return Some(identity.clone());
+        }
+        let identity = Arc::new(self.root.verify_certificate(certificate).ok()?);
+        if self.identities.len() >= MAX_CACHED_CERTIFICATES {
+            self.identities.clear();
+        }
+        self.identities
+            .insert(identity.certificate.clone(), identity.clone());
+        Some(identity)
+    }
+
+    /// Revokes `key` for every position except those before the ends in `retained`. Several
+    /// revocations of one key retain their intersection, whatever their order.
+    pub fn revoke_key(&mut self, key: PublicKey, retained: &[Position]) {
+        let ranges = retained.iter().map(|end| (end.log, 0..end.sequence));
+        let coverage = match self.revocations.get(&key) {
+            None => ranges.collect(),
+            Some(earlier) => ranges
+                .flat_map(|(log, range)| earlier.intersect(log, range).map(move |part| (log, part)))
+                .collect(),
+        };
+        self.revocations.insert(key, coverage);
+    }
+
+    pub fn is_revoked(&self, identity: &Identity) -> bool {
+        self.find_revocations(identity).next().is_some()
+    }
+
+    pub fn is_revoked_at(&self, identity: &Identity, position: Position) -> bool {
+        self.find_revoked_start(identity, position.log)
+            .is_some_and(|start| start <= position.sequence)
+    }
+
+    /// Returns the first sequence number of `log` that a revocation of `identity` covers.
+    pub fn find_revoked_start(&self, identity: &Identity, log: LogId) -> Option<u64> {
+        self.find_revocations(identity)
+            .map(|retained| retained.get_last_range(log).map_or(0, |range| range.end))
+            .min()
+    }
+
+    fn find_revocations(&self, identity: &Identity) -> impl Iterator<Item = &Coverage> {
+        let keys = [Some(identity.public_key), identity.issuer_key];
+        keys.into_iter()
+            .flatten()
+            .filter_map(|key| self.revocations.get(&key))
+    }
+}
+
+/// Whether `identity` is allowed to be the origin of `log`.
+pub fn may_write_log(identity: &Identity, log: LogId) -> bool {
+    let is_permitted = match log.stream {
+        Stream::Control => identity.role == Role::Operator && log.site == FLEET_SCOPE,
+        Stream::Notice | Stream::Settlement => {
+            identity.role == Role::Node && identity.uplink == Uplink::Terrestrial
+        }
+        _ => identity.role == Role::Node && identity.site == log.site,
+    };
+    is_permitted && identity.node == log.origin && log.epoch < LogId::EPOCH_LIMIT
+}

@@ -1,0 +1,173 @@
+//! A console's check of the verdicts that carry only a sample: it fetches the key's evidence with
+//! proofs from each site, a page at a time, and evaluates the rule itself.
+//!
+//! Missing evidence is no proof of forgery, since a disk may have been lost. So a verdict that
+//! cannot be completed stays listed as unverified, and is tried again at growing intervals.
+
+use std::collections::BTreeSet;
+
+use hmesh_correlate::Fact;
+use hmesh_identity::SiteId;
+
+use super::prover::MAX_PAGE_FACTS;
+use super::{CheckedVerdict, Verdict};
+use crate::log::{Position, Proof};
+use crate::mesh::Mesh;
+use crate::wire::{Message, ProofQuery, Purpose};
+
+/// Checking a page takes about 10 ms.
+const PAGE_FACTS: usize = 256;
+const PAGE_TIMEOUT_MS: i64 = 10_000;
+const CONCURRENT_JOBS: usize = 4;
+const MAX_JOB_FACTS: usize = 2_000_000;
+/// Longer than a gateway defers a head by default.
+const FIRST_ATTEMPT_MS: i64 = 10_000;
+/// The last of these attempts comes after about two weeks.
+const MAX_ATTEMPTS: u32 = 17;
+
+struct Job {
+    position: Position,
+    attempt: u32,
+    verdict: CheckedVerdict,
+    facts: Vec<Fact>,
+    /// The sites still to fetch; the last is in progress.
+    sites: Vec<SiteId>,
+    page_end_ms: i64,
+    page_limit: usize,
+    request_id: u64,
+    deadline_ms: i64,
+}
+
+#[derive(Default)]
+pub struct Completions {
+    /// The due time, position and attempt number of each waiting verdict.
+    waiting: BTreeSet<(i64, Position, u32)>,
+    jobs: Vec<Job>,
+}
+
+impl Completions {
+    pub fn add_verdict(&mut self, position: Position, clock_ms: i64) {
+        self.schedule_attempt(position, 0, clock_ms);
+    }
+
+    fn schedule_attempt(&mut self, position: Position, attempt: u32, clock_ms: i64) {
+        if attempt < MAX_ATTEMPTS {
+            self.waiting
+                .insert((clock_ms + (FIRST_ATTEMPT_MS << attempt), position, attempt));
+        }
+    }
+}
+
+impl Mesh {
+    pub(crate) fn reconcile_completions(&mut self) {
+        let expired: Vec<Job> = self
+            .completions
+            .jobs
+            .extract_if(.., |job| job.deadline_ms <= self.clock_ms)
+            .collect();
+        for job in expired {
+            self.completions
+                .schedule_attempt(job.position, job.attempt + 1, self.clock_ms);
+        }
+        while self.completions.jobs.len() < CONCURRENT_JOBS
+            && self
+                .completions
+                .waiting
+                .first()
+                .is_some_and(|(due_ms, ..)| *due_ms <= self.clock_ms)
+            && let Some((_, position, attempt)) = self.completions.waiting.pop_first()
+        {
+            let bytes = self.logs.read_entry(position).unwrap_or_default();
+            let Ok(verdict) = Verdict::check(&bytes, &mut self.logs.trust) else {
+                continue;
+            };
+            self.continue_job(Job {
+                position,
+                attempt,
+                facts: Vec::new(),
+                sites: verdict.body.sites.iter().copied().collect(),
+                page_end_ms: verdict.body.time_ms + 1,
+                page_limit: PAGE_FACTS,
+                request_id: 0,
+                deadline_ms: 0,
+                verdict,
+            });
+        }
+    }
+
+    /// Requests the job's next page, or concludes it.
+    fn continue_job(&mut self, mut job: Job) {
+        let body = &job.verdict.body;
+        let Some(&site) = job.sites.last().filter(|_| job.facts.len() < MAX_JOB_FACTS) else {
+            job.verdict.is_complete = body.is_supported_by(&job.facts);
+            return match self
+                .logs
+                .read_entry(job.position)
+                .filter(|_| job.verdict.is_complete)
+            {
+                Some(bytes) => self.emit_alert(job.position, &job.verdict, bytes),
+                None => {
+                    self.completions
+                        .schedule_attempt(job.position, job.attempt + 1, self.clock_ms)
+                }
+            };
+        };
+        job.request_id = self.allocate_id();
+        job.deadline_ms = self.clock_ms + PAGE_TIMEOUT_MS;
+        let query = ProofQuery::Key {
+            key: body.key.clone(),
+            times_ms: body.oldest_ms..job.page_end_ms,
+            limit: job.page_limit,
+        };
+        if let Some(connection) = self
+            .subscriptions
+            .find_inbound(site, Purpose::Verdicts)
+            .pop()
+        {
+            self.links.send(
+                connection,
+                Message::RequestProof {
+                    id: job.request_id,
+                    site,
+                    query,
+                },
+            );
+        }
+        self.completions.jobs.push(job);
+    }
+
+    pub(crate) fn handle_page(&mut self, id: u64, proof: &Proof) {
+        let Some(mut job) = self
+            .completions
+            .jobs
+            .extract_if(.., |job| job.request_id == id)
+            .next()
+        else {
+            return;
+        };
+        let page = proof.verify(&mut self.logs.trust).unwrap_or_default();
+        let oldest_ms = page
+            .iter()
+            .map(|proven| proven.fact.contribution.time_ms)
+            .min();
+        // Pages overlap by one millisecond. A page that one millisecond fills is fetched again larger.
+        match oldest_ms.filter(|_| page.len() * 2 >= job.page_limit) {
+            Some(oldest_ms) if oldest_ms + 1 < job.page_end_ms => job.page_end_ms = oldest_ms + 1,
+            Some(_) if job.page_limit < MAX_PAGE_FACTS => job.page_limit *= 2,
+            Some(_) => job.page_end_ms -= 1,
+            None => {
+                job.sites.pop();
+                job.page_end_ms = job.verdict.body.time_ms + 1;
+                job.page_limit = PAGE_FACTS;
+            }
+        }
+        let valid = page.into_iter().filter(|proven| {
+            !self
+                .logs
+                .trust
+                .is_revoked_at(&proven.origin, proven.fact.source.into())
+        });
+        job.facts.extend(valid.map(|proven| proven.fact));
+        self.continue_job(job);
+    }
+}

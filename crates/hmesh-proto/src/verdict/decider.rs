@@ -1,0 +1,350 @@
+//! From a candidate episode to a verdict.
+//!
+//! Every node that evaluates a key may decide it. The first in rank does so at once; the others
+//! wait by rank, and stop when a verdict arrives that they have checked. A dead decider therefore
+//! costs one rank's wait, and a second decider only a duplicate verdict.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hmesh_correlate::{Engine, Episode, Finding, Source};
+use hmesh_identity::SiteId;
+
+use super::VerdictBody;
+use super::prover::Proving;
+use crate::encoding::compute_digest;
+use crate::log::{MAX_ENTRY_BYTES, Stream};
+use crate::mesh::Mesh;
+use crate::placement::compute_rank_key;
+use crate::wire::Message;
+
+/// The wait of each of the next two deciders; several times a verdict's way through the site.
+const RANK_WAIT_MS: i64 = 300;
+/// The wait of the last node of a site.
+const LAST_RANK_WAIT_MS: i64 = 2000;
+/// The ring's extra wait when one site has all the evidence and normally decides by itself.
+const SINGLE_SITE_WAIT_MS: i64 = 600;
+/// The wait before evidence that could not be proven is tried again.
+const UNPROVEN_RETRY_MS: i64 = 2000;
+const DECISIONS_PER_SLICE: usize = 32;
+
+/// Which evidence a decision uses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Level {
+    Site,
+    Ring,
+}
+
+pub type CandidateKey = (Level, Episode);
+
+#[derive(Default)]
+pub struct Candidate {
+    pub proving: Option<Proving>,
+    /// Evidence whose proof could not be had in this round.
+    pub unproven_sources: BTreeSet<Source>,
+    pub unproven_sites: BTreeSet<SiteId>,
+    created_ms: i64,
+    /// `None` while the episode exists only with masked evidence.
+    due_ms: Option<i64>,
+}
+
+#[derive(Default)]
+pub struct Decider {
+    candidates: BTreeMap<CandidateKey, Candidate>,
+    queue: BTreeSet<(i64, CandidateKey)>,
+    mask_digest: u64,
+}
+
+impl Decider {
+    pub fn poll_timeout(&self) -> Option<i64> {
+        self.queue.first().map(|(due_ms, _)| *due_ms)
+    }
+
+    pub fn count_candidates(&self) -> usize {
+        self.candidates.len()
+    }
+
+    /// Iterates over the undecided candidates that existed at `time_ms`.
+    pub fn list_candidates(&self, level: Level, time_ms: i64) -> impl Iterator<Item = &Episode> {
+        let candidates = self.candidates.iter();
+        candidates
+            .filter(move |(key, candidate)| key.0 == level && candidate.created_ms <= time_ms)
+            .map(|(key, _)| &key.1)
+    }
+
+    pub(super) fn take_candidate(&mut self, key: &CandidateKey) -> Option<Candidate> {
+        let (key, candidate) = self.candidates.remove_entry(key)?;
+        if let Some(due_ms) = candidate.due_ms {
+            self.queue.remove(&(due_ms, key));
+        }
+        Some(candidate)
+    }
+
+    pub(super) fn put_candidate(
+        &mut self,
+        key: CandidateKey,
+        mut candidate: Candidate,
+        due_ms: Option<i64>,
+    ) {
+        candidate.due_ms = due_ms;
+        self.queue
+            .extend(due_ms.map(|due_ms| (due_ms, key.clone())));
+        self.candidates.insert(key, candidate);
+    }
+
+    /// Returns the candidates whose proof gathering satisfies `predicate`.
+    pub(super) fn find_proving(&self, predicate: impl Fn(&Proving) -> bool) -> Vec<CandidateKey> {
+        let candidates = self.candidates.iter();
+        candidates
+            .filter(|(_, candidate)| candidate.proving.as_ref().is_some_and(&predicate))
+            .map(|(key, _)| key.clone())
+            .collect()
+    }
+}
+
+impl Mesh {
+    pub(crate) fn get_engine(&mut self, level: Level) -> Option<&mut Engine> {
+        match level {
+            Level::Site => self
+                .holdings
+                .get_mut(&self.identity.site)
+                .map(|holding| &mut holding.engine),
+            Level::Ring => self.owner.as_mut().map(|owner| &mut owner.engine),
+        }
+    }
+
+    pub(crate) fn collect_candidates(&mut self) {
+        for level in [Level::Site, Level::Ring] {
+            while let Some(episode) = self.get_engine(level).and_then(Engine::poll_candidate) {
+                self.add_candidate(level, episode);
+            }
+        }
+    }
+
+    fn compute_site_wait_ms(&self, episode: &Episode) -> i64 {
+        let subject = episode.key.get_hash();
+        let own_key = compute_rank_key(subject, self.identity.node.0);
+        let deciders = self.membership.view.get_ready();
+        let rank = deciders
+            .iter()
+            .filter(|node| compute_rank_key(subject, node.0) < own_key)
+            .count() as i64;
+        let spread_ms = LAST_RANK_WAIT_MS - 3 * RANK_WAIT_MS;
+        rank.min(3) * RANK_WAIT_MS + (rank - 3).max(0) * spread_ms / deciders.len().max(1) as i64
+    }
+
+    pub(crate) fn add_candidate(&mut self, level: Level, episode: Episode) {
+        let key = (level, episode);
+        let is_scheduled = |candidate: &Candidate| {
+            candidate.due_ms.is_some() && (level == Level::Site || candidate.proving.is_some())
+        };
+        if self.decider.candidates.get(&key).is_some_and(is_scheduled) {
+            return;
+        }
+        // Ring owners all fetch their proofs at once, and wait by rank afterwards.
+        let wait_ms = if level == Level::Site {
+            self.compute_site_wait_ms(&key.1)
+        } else {
+            0
+        };
+        let candidate = self.decider.take_candidate(&key).unwrap_or(Candidate {
+            created_ms: self.clock_ms,
+            ..Default::default()
+        });
+        self.decider
+            .put_candidate(key, candidate, Some(self.clock_ms + wait_ms));
+    }
+
+    pub(super) fn finish_candidate(&mut self, level: Level, episode: &Episode) {
+        self.decider.take_candidate(&(level, episode.clone()));
+        if let Some(engine) = self.get_engine(level) {
+            engine.mark_decided(episode);
+        }
+    }
+
+    /// Evaluates the masked candidates again if the view has changed.
+    pub(crate) fn retry_masked_candidates(&mut self) {
+        let ring_mask = self.owner.as_ref().map(|_| self.build_mask(Level::Ring));
+        let owned = self.owner.as_ref().map(|owner| {
+            (
+                owner.list_connected_sites(),
+                owner.list_partitions().count(),
+            )
+        });
+        let digest = compute_digest(&(self.build_mask(Level::Site), ring_mask, owned));
+        if std::mem::replace(&mut self.decider.mask_digest, digest) == digest {
+            return;
+        }
+        let masked = self
+            .decider
+            .candidates
+            .iter()
+            .filter(|(_, candidate)| candidate.due_ms.is_none());
+        for (level, episode) in masked.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
+            self.add_candidate(level, episode);
+        }
+    }
+
+    pub(crate) fn run_due_decisions(&mut self) {
+        for _ in 0..DECISIONS_PER_SLICE {
+            let Some((_, key)) = self
+                .decider
+                .queue
+                .first()
+                .filter(|(due_ms, _)| *due_ms <= self.clock_ms)
+                .cloned()
+            else {
+                return;
+            };
+            if let Some(candidate) = self.decider.take_candidate(&key) {
+                self.advance_candidate(key, candidate);
+            }
+        }
+    }
+
+    /// Takes the next step with a candidate, and puts it back unless it is finished.
+    fn advance_candidate(&mut self, key: CandidateKey, mut candidate: Candidate) {
+        let (level, episode) = &key;
+        let ring_rank = self
+            .owner
+            .as_ref()
+            .and_then(|owner| owner.get_rank(episode.key.get_partition()));
+        let rule = self
+            .rules
+            .get_rule(episode.key.rule)
+            .filter(|rule| rule.timespan_ms() == episode.timespan_ms);
+        let Some(rule) = rule
+            .filter(|_| *level == Level::Site || ring_rank.is_some())
+            .cloned()
+        else {
+            return;
+        };
+        if self.is_decided(*level, episode) {
+            return self.finish_candidate(*level, episode);
+        }
+        match candidate.proving.take() {
+            Some(proving) if proving.is_finished() => return self.write_verdict(&key, proving),
+            Some(proving) => proving.record_failure(&mut candidate),
+            None => {}
+        }
+        self.counters.evaluations += 1;
+        let due_ms = match self.find_witness(&key, &candidate) {
+            Finding::Absent => return,
+            Finding::Masked => {
+                // A site without a feed is tried again when the feed returns.
+                let has_feed = |site: &SiteId| self.get_feed_link(*site).is_some();
+                let may_succeed = !candidate.unproven_sources.is_empty()
+                    || candidate.unproven_sites.iter().any(has_feed);
+                candidate.unproven_sources.clear();
+                candidate.unproven_sites.clear();
+                may_succeed.then_some(self.clock_ms + UNPROVEN_RETRY_MS)
+            }
+            Finding::Found(witness) => {
+                let is_single_site = witness
+                    .facts
+                    .iter()
+                    .all(|fact| fact.source.site == witness.facts[0].source.site);
+                let wait_ms = ring_rank
+                    .filter(|_| *level == Level::Ring)
+                    .map_or(0, |rank| {
+                        rank as i64 * RANK_WAIT_MS
+                            + if is_single_site {
+                                SINGLE_SITE_WAIT_MS
+                            } else {
+                                0
+                            }
+                    });
+                let proving =
+                    candidate
+                        .proving
+                        .insert(Proving::new(rule, witness, wait_ms, self.clock_ms));
+                self.request_proofs(*level, proving);
+                Some(proving.get_due_ms(self.clock_ms))
+            }
+        };
+        self.decider.put_candidate(key, candidate, due_ms);
+    }
+
+    fn find_witness(&mut self, (level, episode): &CandidateKey, candidate: &Candidate) -> Finding {
+        self.evaluate_visible(*level, |engine, is_visible| {
+            engine.find_witness(episode, &|source| {
+                is_visible(source)
+                    && !candidate.unproven_sources.contains(source)
+                    && !candidate.unproven_sites.contains(&SiteId(source.site))
+            })
+        })
+        .unwrap_or(Finding::Absent)
+    }
+
+    /// Calls `evaluate` with the engine of `level` and the test of which evidence counts.
+    pub(crate) fn evaluate_visible<T>(
+        &mut self,
+        level: Level,
+        evaluate: impl FnOnce(&mut Engine, &dyn Fn(&Source) -> bool) -> T,
+    ) -> Option<T> {
+        let mask = self.build_mask(level);
+        let engine = match level {
+            Level::Site => &mut self.holdings.get_mut(&self.identity.site)?.engine,
+            Level::Ring => &mut self.owner.as_mut()?.engine,
+        };
+        Some(evaluate(engine, &|source| {
+            mask.is_visible(source) && !self.logs.is_discredited((*source).into())
+        }))
+    }
+
+    fn write_verdict(&mut self, (level, episode): &CandidateKey, proving: Proving) {
+        let Proving {
+            rule,
+            witness,
+            proof,
+            ..
+        } = proving;
+        let sites: BTreeSet<SiteId> = witness
+            .facts
+            .iter()
+            .map(|fact| SiteId(fact.source.site))
+            .collect();
+        let verdict = VerdictBody {
+            rule: (*rule).clone(),
+            key: episode.key.clone(),
+            time_ms: witness.time_ms,
+            score: witness.score,
+            detected_ms: self.unix_ms,
+            fact_count: witness.facts.len() as u64,
+            oldest_ms: witness
+                .facts
+                .iter()
+                .map(|fact| fact.contribution.time_ms)
+                .min()
+                .unwrap_or(witness.time_ms),
+            sites: sites.clone(),
+            proof,
+        }
+        .sign(&self.credentials);
+        if verdict.len() > MAX_ENTRY_BYTES {
+            tracing::error!(
+                rule = rule.name(),
+                bytes = verdict.len(),
+                limit = MAX_ENTRY_BYTES,
+                "verdict is too large"
+            );
+            return self.count_drop("verdict_oversized");
+        }
+        for site in sites
+            .into_iter()
+            .filter(|site| self.directory.is_vessel(*site))
+        {
+            if let Some(connection) = self.get_feed_link(site) {
+                self.links.send(
+                    connection,
+                    Message::Notice {
+                        site,
+                        verdict: verdict.clone().into(),
+                    },
+                );
+            }
+        }
+        self.counters.verdicts += 1;
+        self.append_entries(self.identity.site, Stream::Verdict, [verdict]);
+        self.finish_candidate(*level, episode);
+    }
+}

@@ -1,0 +1,14 @@
+//! Verdicts: deciding them, proving them, checking them and reporting them as alerts.
+
+mod completion;
+mod decider;
+mod format;
+mod prover;
+mod report;
+mod table;
+
+pub use self::completion::Completions;
+pub use self::decider::{Decider, Level};
+pub use self::format::{CheckedVerdict, Verdict, VerdictBody, VerdictError, verify_proof};
+pub use self::prover::{DeferredProof, MAX_PROVEN_FACTS};
+pub use self::table::VerdictTable;

@@ -1,0 +1,306 @@
+//! Gathering the proofs of a witness, and serving proofs to others.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use hmesh_correlate::{Fact, Rule, Source, Witness};
+use hmesh_identity::SiteId;
+
+use super::Level;
+use super::decider::{Candidate, CandidateKey};
+use crate::api::ConnectionId;
+use crate::log::{Position, Proof};
+use crate::mesh::Mesh;
+use crate::wire::{Message, Priority, ProofQuery};
+
+pub const MAX_PROVEN_FACTS: usize = 128;
+pub const MAX_PAGE_FACTS: usize = 8192;
+/// A larger proof is replaced by a sample; this one takes 1.5 s of a 64 kbit/s link.
+const MAX_PROOF_BYTES: usize = 12 << 10;
+const SAMPLE_NODES: usize = 4;
+/// A holder waits this long for deferred heads: two satellite round trips and a retransmission.
+const HEAD_WAIT_MS: i64 = 2600;
+const PROOF_TIMEOUT_MS: i64 = HEAD_WAIT_MS + 500;
+const MAX_DEFERRED_PROOFS: usize = 4096;
+
+fn estimate_proof_bytes(facts: &[Fact]) -> usize {
+    let nodes: BTreeSet<_> = facts.iter().map(|fact| fact.source.node).collect();
+    let chunks: BTreeSet<_> = facts
+        .iter()
+        .map(|fact| Position::from(fact.source).get_chunk())
+        .collect();
+    let entry_bytes = facts
+        .iter()
+        .map(|fact| 90 + fact.contribution.key.entity.len() + fact.contribution.value.len());
+    nodes.len() * 300 + chunks.len() * 200 + entry_bytes.sum::<usize>()
+}
+
+/// Returns all `facts` if their proof is small; otherwise the oldest fact of a few nodes, whose
+/// heads are the likeliest to have arrived.
+fn select_proven_facts(facts: &[Fact]) -> Vec<Fact> {
+    if facts.len() <= MAX_PROVEN_FACTS && estimate_proof_bytes(facts) <= MAX_PROOF_BYTES {
+        return facts.to_vec();
+    }
+    let mut sorted: Vec<&Fact> = facts.iter().collect();
+    sorted.sort_by_key(|fact| fact.contribution.time_ms);
+    let mut nodes = BTreeSet::new();
+    sorted
+        .into_iter()
+        .filter(|fact| nodes.insert(fact.source.node))
+        .take(SAMPLE_NODES)
+        .cloned()
+        .collect()
+}
+
+pub struct Proving {
+    pub rule: Arc<Rule>,
+    pub witness: Witness,
+    pub proof: Proof,
+    unproven: BTreeMap<Source, Fact>,
+    /// The sites that have not answered, with the request sent to each.
+    requests: BTreeMap<SiteId, Option<(u64, ConnectionId)>>,
+    rank_wait_ms: i64,
+    deadline_ms: i64,
+}
+
+impl Proving {
+    pub fn new(rule: Arc<Rule>, witness: Witness, rank_wait_ms: i64, clock_ms: i64) -> Self {
+        let facts = select_proven_facts(&witness.facts);
+        Proving {
+            rule,
+            witness,
+            proof: Proof::default(),
+            requests: facts
+                .iter()
+                .map(|fact| (SiteId(fact.source.site), None))
+                .collect(),
+            unproven: facts.into_iter().map(|fact| (fact.source, fact)).collect(),
+            rank_wait_ms,
+            deadline_ms: clock_ms + PROOF_TIMEOUT_MS,
+        }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.unproven.is_empty()
+    }
+
+    /// Returns when the candidate must be looked at next.
+    pub fn get_due_ms(&self, clock_ms: i64) -> i64 {
+        match (self.is_finished(), self.requests.is_empty()) {
+            (true, _) => clock_ms + self.rank_wait_ms,
+            (false, true) => clock_ms,
+            (false, false) => self.deadline_ms,
+        }
+    }
+
+    /// Excludes what could not be proven from the candidate's next witness.
+    pub fn record_failure(self, candidate: &mut Candidate) {
+        let sources = self.unproven.into_keys();
+        candidate
+            .unproven_sources
+            .extend(sources.filter(|source| !self.requests.contains_key(&SiteId(source.site))));
+        candidate.unproven_sites.extend(self.requests.into_keys());
+    }
+}
+
+/// A request that waits for deferred heads.
+pub struct DeferredProof {
+    connection: ConnectionId,
+    id: u64,
+    positions: Vec<Position>,
+    deadline_ms: i64,
+}
+
+impl Mesh {
+    /// Proves from local logs, or asks each site's current feed server if it has not been asked.
+    pub(super) fn request_proofs(&mut self, level: Level, proving: &mut Proving) {
+        for (site, request) in proving.requests.clone() {
+            let sources = proving
+                .unproven
+                .keys()
+                .filter(|source| source.site == site.0);
+            let positions: Vec<Position> = sources.map(|source| (*source).into()).collect();
+            if level == Level::Site {
+                let proof = self.logs.build_proof(positions);
+                self.apply_proof(level, proving, site, proof);
+            } else if let Some(connection) = self.get_feed_link(site)
+                && request.is_none_or(|(_, asked)| asked != connection)
+            {
+                let id = self.allocate_id();
+                proving.requests.insert(site, Some((id, connection)));
+                self.links.send(
+                    connection,
+                    Message::RequestProof {
+                        id,
+                        site,
+                        query: ProofQuery::Positions(positions),
+                    },
+                );
+            }
+        }
+    }
+
+    /// Repeats the requests whose server has been replaced.
+    pub(crate) fn redirect_proof_requests(&mut self) {
+        let is_stale = |(site, request): (&SiteId, &Option<(u64, ConnectionId)>)| {
+            self.get_feed_link(*site)
+                .is_some_and(|connection| request.is_none_or(|(_, asked)| asked != connection))
+        };
+        for key in self
+            .decider
+            .find_proving(|proving| proving.requests.iter().any(is_stale))
+        {
+            self.update_proving(key, |mesh, proving| {
+                mesh.request_proofs(Level::Ring, proving)
+            });
+        }
+    }
+
+    fn update_proving(&mut self, key: CandidateKey, update: impl FnOnce(&mut Mesh, &mut Proving)) {
+        let Some(mut candidate) = self.decider.take_candidate(&key) else {
+            return;
+        };
+        let due_ms = candidate.proving.as_mut().map_or(self.clock_ms, |proving| {
+            update(self, proving);
+            proving.get_due_ms(self.clock_ms)
+        });
+        self.decider.put_candidate(key, candidate, Some(due_ms));
+    }
+
+    pub(crate) fn handle_proof(&mut self, connection: ConnectionId, id: u64, proof: Proof) {
+        let find_site = |proving: &Proving| {
+            proving
+                .requests
+                .iter()
+                .find(|(_, request)| **request == Some((id, connection)))
+                .map(|(site, _)| *site)
+        };
+        if let Some(key) = self
+            .decider
+            .find_proving(|proving| find_site(proving).is_some())
+            .pop()
+        {
+            self.update_proving(key, |mesh, proving| {
+                if let Some(site) = find_site(proving) {
+                    mesh.apply_proof(Level::Ring, proving, site, proof);
+                }
+            });
+        }
+    }
+
+    fn apply_proof(&mut self, level: Level, proving: &mut Proving, site: SiteId, proof: Proof) {
+        proving.requests.remove(&site);
+        let facts = (proof.chunks.len() <= proving.unproven.len())
+            .then(|| proof.verify(&mut self.logs.trust))
+            .flatten();
+        let is_requested =
+            |source: &Source| source.site == site.0 && proving.unproven.contains_key(source);
+        let Some(facts) =
+            facts.filter(|facts| facts.iter().all(|proven| is_requested(&proven.fact.source)))
+        else {
+            return self.count_drop("proof_false");
+        };
+        for proven in facts {
+            let source = proven.fact.source;
+            let Some(expected) = proving.unproven.get(&source) else {
+                continue;
+            };
+            if *expected == proven.fact
+                && !self.logs.trust.is_revoked_at(&proven.origin, source.into())
+            {
+                proving.unproven.remove(&source);
+            } else if let Some(engine) = self.get_engine(level) {
+                engine.retract(expected);
+                if *expected != proven.fact {
+                    engine.insert(proven.fact);
+                }
+                self.count_drop("fact_retracted");
+            }
+        }
+        proving.proof.merge(proof);
+    }
+
+    pub(crate) fn handle_proof_request(
+        &mut self,
+        connection: ConnectionId,
+        id: u64,
+        site: SiteId,
+        query: ProofQuery,
+    ) {
+        match query {
+            ProofQuery::Positions(positions)
+                if positions.len() <= MAX_PROVEN_FACTS
+                    && self.deferred_proofs.len() < MAX_DEFERRED_PROOFS =>
+            {
+                let unsigned = positions
+                    .iter()
+                    .filter(|position| self.logs.is_unsigned(**position));
+                let mut chunks: Vec<_> = unsigned.map(|position| position.get_chunk()).collect();
+                chunks.dedup();
+                if !chunks.is_empty() {
+                    self.counters.head_requests += 1;
+                    self.request_heads(site, &chunks);
+                }
+                self.deferred_proofs.push(DeferredProof {
+                    connection,
+                    id,
+                    positions,
+                    deadline_ms: self.clock_ms + HEAD_WAIT_MS,
+                });
+            }
+            ProofQuery::Key {
+                key,
+                times_ms,
+                limit,
+            } if limit <= MAX_PAGE_FACTS
+                && self
+                    .links
+                    .get(connection)
+                    .is_some_and(|link| link.has_window(Priority::Backlog)) =>
+            {
+                let holding = self
+                    .holdings
+                    .get_mut(&site)
+                    .filter(|_| !times_ms.is_empty());
+                let facts = holding
+                    .map(|holding| holding.engine.load_facts(&key, times_ms, limit))
+                    .unwrap_or_default();
+                let proof = self
+                    .logs
+                    .build_proof(facts.iter().map(|fact| fact.source.into()));
+                self.links.send(
+                    connection,
+                    Message::Proof {
+                        id,
+                        priority: Priority::Backlog,
+                        proof,
+                    },
+                );
+            }
+            _ => self.count_drop("proof_request_over_limit"),
+        }
+    }
+
+    /// Answers the requests whose heads have arrived or whose time is up.
+    pub(crate) fn answer_proof_requests(&mut self) {
+        self.deferred_proofs.retain(|request| {
+            let is_waiting = request.deadline_ms > self.clock_ms
+                && request
+                    .positions
+                    .iter()
+                    .any(|position| self.logs.is_unsigned(*position));
+            if !is_waiting {
+                let proof = self.logs.build_proof(request.positions.iter().copied());
+                self.links.send(
+                    request.connection,
+                    Message::Proof {
+                        id: request.id,
+                        priority: Priority::Live,
+                        proof,
+                    },
+                );
+            }
+            is_waiting
+        });
+    }
+}

@@ -1,0 +1,274 @@
+//! The compact encoding of pieces and facts on one ordered stream.
+//!
+//! Both ends keep dictionaries of the logs and contribution shapes seen so far. A value is sent as
+//! its index; an index one past the end introduces a new value. Sequence numbers and times are
+//! differences. A contribution to an IPv4 entity takes about 11 bytes.
+
+use std::hash::Hash;
+
+use hmesh_correlate::{Fact, RuleId};
+use rustc_hash::FxHashMap;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::encode_into;
+use crate::log::{CHUNK_ENTRIES, ChunkId, ContributionView, Entries, LogId, Piece, Position};
+
+/// At this size a dictionary starts again.
+const MAX_DICTIONARY_SIZE: usize = 4096;
+const HAS_HEAD: u64 = 1;
+const HAS_CERTIFICATE: u64 = 2;
+const FLAG_BITS: u32 = 2;
+
+/// The parts of a contribution that repeat.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Shape {
+    rule: RuleId,
+    matched_rule: u32,
+    value_length: usize,
+    /// The entity's first byte, which is a type tag.
+    entity_tag: Option<u8>,
+    entity_tail_length: usize,
+}
+
+fn take_value<T: DeserializeOwned>(input: &mut &[u8]) -> Option<T> {
+    let (value, remainder) = postcard::take_from_bytes(input).ok()?;
+    *input = remainder;
+    Some(value)
+}
+
+/// Writes the reference to `value` and returns the state that the dictionary keeps for it.
+fn put_reference<'a, T: Copy + Eq + Hash + Serialize, State: Default>(
+    dictionary: &'a mut FxHashMap<T, (usize, State)>,
+    value: T,
+    output: &mut Vec<u8>,
+) -> &'a mut State {
+    match dictionary.get(&value) {
+        Some((index, _)) => encode_into(index, output),
+        None => {
+            encode_into(&(dictionary.len(), value), output);
+            if dictionary.len() == MAX_DICTIONARY_SIZE {
+                dictionary.clear();
+            }
+        }
+    }
+    let next_index = dictionary.len();
+    &mut dictionary
+        .entry(value)
+        .or_insert((next_index, State::default()))
+        .1
+}
+
+fn take_reference<'a, T: DeserializeOwned, State: Default>(
+    dictionary: &'a mut Vec<(T, State)>,
+    input: &mut &[u8],
+) -> Option<&'a mut (T, State)> {
+    let index: usize = take_value(input)?;
+    if index != dictionary.len() {
+        return dictionary.get_mut(index);
+    }
+    if dictionary.len() == MAX_DICTIONARY_SIZE {
+        dictionary.clear();
+    }
+    dictionary.push((take_value(input)?, State::default()));
+    dictionary.last_mut()
+}
+
+#[derive(Default)]
+pub struct Encoder {
+    /// The state is the sequence number after the last entry sent.
+    logs: FxHashMap<LogId, (usize, u64)>,
+    shapes: FxHashMap<Shape, (usize, ())>,
+    time_ms: i64,
+}
+
+impl Encoder {
+    pub fn put_piece(&mut self, piece: &Piece, output: &mut Vec<u8>) {
+        let entry_count = piece.entries.count();
+        let flags = piece.head.map_or(0, |_| HAS_HEAD)
+            | piece.certificate.as_ref().map_or(0, |_| HAS_CERTIFICATE);
+        encode_into(&(entry_count << FLAG_BITS | flags), output);
+        self.put_position(piece.chunk.get_position(piece.offset), entry_count, output);
+        for entry in piece.entries.iter() {
+            match ContributionView::decode(entry).filter(|_| piece.chunk.log.stream.is_evidence()) {
+                Some(contribution) => self.put_contribution(contribution, output),
+                None => encode_into(serde_bytes::Bytes::new(entry), output),
+            }
+        }
+        if let Some(head) = &piece.head {
+            output.push(head.entry_count);
+            output.extend_from_slice(&head.signature.0);
+        }
+        if let Some(certificate) = &piece.certificate {
+            encode_into(certificate, output);
+        }
+    }
+
+    pub fn put_fact(&mut self, fact: &Fact, output: &mut Vec<u8>) {
+        self.put_position(fact.source.into(), 1, output);
+        self.put_contribution((&fact.contribution).into(), output);
+    }
+
+    fn put_position(&mut self, position: Position, entry_count: u64, output: &mut Vec<u8>) {
+        let expected = put_reference(&mut self.logs, position.log, output);
+        encode_into(&(position.sequence.wrapping_sub(*expected) as i64), output);
+        *expected = position.sequence + entry_count;
+    }
+
+    fn put_contribution(&mut self, contribution: ContributionView, output: &mut Vec<u8>) {
+        let entity_tail = contribution.entity.get(1..).unwrap_or_default();
+        let shape = Shape {
+            rule: contribution.rule,
+            matched_rule: contribution.matched_rule,
+            value_length: contribution.value.len(),
+            entity_tag: contribution.entity.first().copied(),
+            entity_tail_length: entity_tail.len(),
+        };
+        put_reference(&mut self.shapes, shape, output);
+        encode_into(&contribution.time_ms.wrapping_sub(self.time_ms), output);
+        self.time_ms = contribution.time_ms;
+        output.extend_from_slice(&contribution.fingerprint.to_le_bytes());
+        output.extend_from_slice(contribution.value);
+        output.extend_from_slice(entity_tail);
+    }
+}
+
+/// After a method returns `None`, the dictionaries are undefined and the stream must be closed.
+#[derive(Default)]
+pub struct Decoder {
+    logs: Vec<(LogId, u64)>,
+    shapes: Vec<(Shape, ())>,
+    time_ms: i64,
+    entity: Vec<u8>,
+    entry: Vec<u8>,
+}
+
+impl Decoder {
+    pub fn take_piece(&mut self, input: &mut &[u8]) -> Option<Piece> {
+        let header: u64 = take_value(input)?;
+        let entry_count = Some(header >> FLAG_BITS).filter(|count| *count <= CHUNK_ENTRIES)?;
+        let first = self.take_position(entry_count, input)?;
+        let mut entries = Entries::default();
+        let mut entry = std::mem::take(&mut self.entry);
+        for _ in 0..entry_count {
+            if first.log.stream.is_evidence() {
+                self.take_contribution(input)?.encode(&mut entry);
+                entries.push(&entry);
+            } else {
+                let length: usize = take_value(input)?;
+                entries.push(input.split_off(..length)?);
+            }
+        }
+        self.entry = entry;
+        let mut piece = Piece {
+            chunk: first.get_chunk(),
+            offset: first.get_offset(),
+            entries,
+            head: None,
+            certificate: None,
+        };
+        if header & HAS_HEAD != 0 {
+            let entry_count = *input.split_off_first()?;
+            let signature = hmesh_identity::Signature(input.split_off(..64)?.try_into().ok()?);
+            piece.head = Some(crate::log::Head {
+                entry_count,
+                signature,
+            });
+        }
+        if header & HAS_CERTIFICATE != 0 {
+            piece.certificate = Some(take_value(input)?);
+        }
+        Some(piece)
+    }
+
+    pub fn take_fact(&mut self, input: &mut &[u8]) -> Option<Fact> {
+        let source = self.take_position(1, input)?.into();
+        Some(Fact {
+            contribution: self.take_contribution(input)?.into(),
+            source,
+        })
+    }
+
+    fn take_position(&mut self, entry_count: u64, input: &mut &[u8]) -> Option<Position> {
+        let (log, expected) = take_reference(&mut self.logs, input)?;
+        let sequence = expected.checked_add_signed(take_value(input)?)?;
+        if sequence / CHUNK_ENTRIES >= ChunkId::INDEX_LIMIT || log.epoch >= LogId::EPOCH_LIMIT {
+            return None;
+        }
+        *expected = sequence + entry_count;
+        Some(Position {
+            log: *log,
+            sequence,
+        })
+    }
+
+    fn take_contribution<'a, 'input: 'a>(
+        &'a mut self,
+        input: &mut &'input [u8],
+    ) -> Option<ContributionView<'a>> {
+        let (shape, ()) = *take_reference(&mut self.shapes, input)?;
+        self.time_ms = self.time_ms.wrapping_add(take_value(input)?);
+        let fingerprint = u32::from_le_bytes(input.split_off(..4)?.try_into().ok()?);
+        let value = input.split_off(..shape.value_length)?;
+        self.entity.clear();
+        self.entity.extend(shape.entity_tag);
+        self.entity
+            .extend_from_slice(input.split_off(..shape.entity_tail_length)?);
+        let contribution = ContributionView {
+            rule: shape.rule,
+            matched_rule: shape.matched_rule,
+            fingerprint,
+            time_ms: self.time_ms,
+            value,
+            entity: &self.entity,
+        };
+        contribution.is_valid().then_some(contribution)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hmesh_identity::{NodeId, SiteId};
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+    use crate::log::Stream;
+
+    #[test]
+    fn facts_survive_encoding_across_dictionary_restarts() {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(3);
+        let (mut encoder, mut decoder) = (Encoder::default(), Decoder::default());
+        for _ in 0..4 * MAX_DICTIONARY_SIZE {
+            let origin = NodeId(random.random_range(0..2 * MAX_DICTIONARY_SIZE as u64));
+            let log = LogId {
+                site: SiteId(9),
+                stream: Stream::Evidence,
+                origin,
+                epoch: 5,
+            };
+            let bytes: [u8; 24] = random.random();
+            let contribution = ContributionView {
+                rule: RuleId(random.random_range(0..100)),
+                matched_rule: 7,
+                fingerprint: random.random(),
+                time_ms: random.random_range(0..1 << 42),
+                value: &bytes[..random.random_range(0..9)],
+                entity: &bytes[random.random_range(0..=24)..],
+            };
+            let source = Position {
+                log,
+                sequence: random.random_range(0..10_000),
+            }
+            .into();
+            let fact = Fact {
+                contribution: contribution.into(),
+                source,
+            };
+            let mut encoded = Vec::new();
+            encoder.put_fact(&fact, &mut encoded);
+            let mut input = &encoded[..];
+            assert_eq!(decoder.take_fact(&mut input), Some(fact));
+            assert!(input.is_empty());
+        }
+    }
+}
