@@ -99,7 +99,7 @@ libfuzzer_sys::fuzz_target!(|input: (bool, Vec<(usize, u16, Vec<u8>)>)| {
             store.read_chunk(log, sequence / CHUNK_ENTRIES);
         }
     }
-    store.expire(200);
+    store.expire(200, 200);
     for index in 0..4 {
         append_record(&mut store, &disk, 3, index * 16);
     }

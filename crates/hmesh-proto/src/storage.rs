@@ -109,10 +109,10 @@ pub trait Storage: Send {
     /// Forgets a whole log.
     fn remove_log(&mut self, log: LogId);
 
-    /// Deletes some or all chunks whose newest time is below `before_ms`. Called about once a
-    /// minute; it may also verify a bounded part of the files. Returns the positions that are no
-    /// longer stored, through expiry or damage.
-    fn expire(&mut self, before_ms: i64) -> Coverage;
+    /// Deletes some or all chunks whose newest time is below `before_ms`, or for published
+    /// evidence below `evidence_before_ms`. Called about once a minute; it may also verify a bounded
+    /// part of the files. Returns the positions that are no longer stored, through expiry or damage.
+    fn expire(&mut self, before_ms: i64, evidence_before_ms: i64) -> Coverage;
 
     /// Replaces the value of `name` (up to a few MiB; changed a few times a minute at most).
     fn store_state(&mut self, name: &str, value: Vec<u8>);

@@ -481,7 +481,7 @@ impl LogStore {
         self.evidence_expiry_ms = evidence_expiry_ms;
         self.expiry_ms = expiry_ms;
         self.store_pending(|_| true);
-        let lost = self.storage.expire(expiry_ms);
+        let lost = self.storage.expire(expiry_ms, evidence_expiry_ms);
         let corrupt_count = self.storage.get_status().corrupt_record_count;
         if std::mem::replace(&mut self.known_corrupt_count, corrupt_count) == corrupt_count {
             self.expired.extend(lost.iter());

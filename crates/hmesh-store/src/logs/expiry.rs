@@ -5,6 +5,7 @@ use std::io;
 
 use hmesh_proto::{Coverage, get_chunk_range};
 
+use super::catalog::Segment;
 use super::segment::{Class, Run};
 use super::store::Store;
 use super::{FileId, get_chunk_indexes, remove_obsolete_file, widen_to_chunks};
@@ -13,11 +14,12 @@ use super::{FileId, get_chunk_indexes, remove_obsolete_file, widen_to_chunks};
 const MAX_SEGMENTS_PER_CALL: usize = 16;
 
 impl Store {
-    pub(super) fn expire_chunks(&mut self, before_ms: i64) -> io::Result<()> {
+    /// `get_limit_ms` returns the time below which the chunks of a class have expired.
+    pub(super) fn expire_chunks(&mut self, get_limit_ms: impl Fn(Class) -> i64) -> io::Result<()> {
         let expired = self
             .memtable
             .iter_records()
-            .filter(|record| record.times.newest_ms < before_ms);
+            .filter(|record| record.times.newest_ms < get_limit_ms(record.log.stream.into()));
         for (log, sequences) in expired
             .map(|record| (record.log, get_chunk_range(record.first_sequence)))
             .collect::<Vec<_>>()
@@ -25,18 +27,19 @@ impl Store {
             self.discard_chunks(log, sequences);
         }
         self.memtable.update_oldest_evidence();
-        let candidates = self.catalog.segments.iter().filter(|(id, segment)| {
-            (segment.expiry_ms < before_ms || segment.class == Some(Class::Withheld))
-                && self
-                    .flush
-                    .as_ref()
-                    .is_none_or(|flush| !flush.lengths.contains_key(id))
-        });
         let mut deleted_count = 0;
-        for (id, expiry_ms) in candidates
-            .map(|(&id, segment)| (id, segment.expiry_ms))
-            .collect::<Vec<_>>()
-        {
+        for id in self.catalog.segments.keys().copied().collect::<Vec<_>>() {
+            let Segment {
+                class, expiry_ms, ..
+            } = self.catalog.segments[&id];
+            let before_ms = class.map_or(i64::MAX, &get_limit_ms);
+            let is_being_written = self
+                .flush
+                .as_ref()
+                .is_some_and(|flush| flush.lengths.contains_key(&id));
+            if is_being_written || (expiry_ms >= before_ms && class != Some(Class::Withheld)) {
+                continue;
+            }
             let runs = self.catalog.read_summary(id)?.runs;
             let is_removed = |run: &Run| {
                 self.coverage

@@ -325,10 +325,17 @@ impl Storage for Store {
         self.memtable.remove_certificate(log);
     }
 
-    fn expire(&mut self, before_ms: i64) -> Coverage {
+    fn expire(&mut self, before_ms: i64, evidence_before_ms: i64) -> Coverage {
+        let get_limit_ms = |class| {
+            if class == Class::Evidence {
+                evidence_before_ms
+            } else {
+                before_ms
+            }
+        };
         self.finish_pending_writes();
         for result in [
-            self.expire_chunks(before_ms),
+            self.expire_chunks(get_limit_ms),
             self.scrub_segments(),
             self.measure_indexes(),
         ] {

@@ -1,0 +1,162 @@
+//! Runs many seeds of a scenario in parallel. See `docs/simulator.md`.
+
+use std::panic::catch_unwind;
+use std::process::ExitCode;
+
+use clap::{Parser, ValueEnum};
+use hmesh_sim::scenarios::{generate_churn, generate_random, generate_vessel_outage};
+use hmesh_sim::{Report, Scenario, TIMELY_MS, Violation, run_scenario, summarize_latencies};
+use rayon::prelude::*;
+
+const HOUR_MS: i64 = 3_600_000;
+
+#[derive(Clone, Copy, ValueEnum)]
+enum ScenarioName {
+    /// A few minutes of random faults in a random fleet
+    Random,
+    /// A vessel is cut off while all its nodes restart and a third lose their disks
+    VesselOutage,
+    /// 5% of the nodes stop each hour
+    Churn,
+}
+
+/// Simulates hmesh fleets under faults and checks their promises
+#[derive(Parser)]
+struct Arguments {
+    #[arg(value_enum, default_value_t = ScenarioName::Random)]
+    scenario: ScenarioName,
+    /// The first seed
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// The number of seeds
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// The virtual duration [default: 336 for vessel-outage, 24 for churn]
+    #[arg(long, value_parser = clap::value_parser!(i64).range(1..=336))]
+    hours: Option<i64>,
+    /// Logs actions and alerts (info), connections (debug) or messages (trace)
+    #[arg(long, value_name = "LEVEL")]
+    log: Option<tracing::Level>,
+    /// First removes every action that the seed does not need in order to fail
+    #[arg(long)]
+    shrink: bool,
+}
+
+impl Arguments {
+    fn generate_scenario(&self, seed: u64) -> Scenario {
+        match self.scenario {
+            ScenarioName::Random => generate_random(seed),
+            ScenarioName::VesselOutage => {
+                generate_vessel_outage(seed, self.hours.unwrap_or(14 * 24) * HOUR_MS)
+            }
+            ScenarioName::Churn => generate_churn(seed, self.hours.unwrap_or(24) * HOUR_MS),
+        }
+    }
+}
+
+fn run_catching_panics(scenario: &Scenario) -> Report {
+    catch_unwind(|| run_scenario(scenario)).unwrap_or_else(|_| {
+        let violation = Violation {
+            promise: "no panic",
+            message: "see stderr".into(),
+        };
+        Report {
+            violations: vec![violation],
+            ..Report::default()
+        }
+    })
+}
+
+/// Removes ever smaller blocks of actions while the same promise stays broken.
+fn shrink_scenario(scenario: &mut Scenario) {
+    let find_broken_promise = |scenario: &Scenario| {
+        run_catching_panics(scenario)
+            .violations
+            .first()
+            .map(|violation| violation.promise)
+    };
+    let Some(promise) = find_broken_promise(scenario) else {
+        return;
+    };
+    for block_length in [64, 16, 4, 1] {
+        for start in (0..scenario.actions.len()).step_by(block_length).rev() {
+            let mut candidate = scenario.clone();
+            candidate
+                .actions
+                .drain(start..scenario.actions.len().min(start + block_length));
+            if find_broken_promise(&candidate) == Some(promise) {
+                *scenario = candidate;
+            }
+        }
+    }
+}
+
+fn run_seed(arguments: &Arguments, seed: u64) -> Report {
+    let mut scenario = arguments.generate_scenario(seed);
+    if arguments.shrink {
+        shrink_scenario(&mut scenario);
+    }
+    let _subscriber = arguments.log.map(|level| {
+        let builder = tracing_subscriber::fmt()
+            .with_max_level(level)
+            .without_time()
+            .with_target(false)
+            .with_ansi(false);
+        tracing::subscriber::set_default(builder.finish())
+    });
+    tracing::info!("{:?}", scenario.topology);
+    let report = run_catching_panics(&scenario);
+    for violations in report
+        .violations
+        .chunk_by(|left, right| left.promise == right.promise)
+    {
+        let Violation { promise, message } = &violations[0];
+        println!(
+            "seed {seed} breaks {promise} ({} times): {message}",
+            violations.len()
+        );
+    }
+    for sample in report
+        .latencies
+        .iter()
+        .filter(|sample| sample.latency_ms > TIMELY_MS)
+    {
+        println!("seed {seed} has a late alert: {sample:?}");
+    }
+    report
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let seeds = arguments.seed..arguments.seed + arguments.count;
+    let reports: Vec<Report> = seeds
+        .par_bridge()
+        .map(|seed| run_seed(&arguments, seed))
+        .collect();
+    let failed_count = reports
+        .iter()
+        .filter(|report| !report.violations.is_empty())
+        .count();
+    let episode_count: usize = reports.iter().map(|report| report.episode_count).sum();
+    let hours =
+        reports.iter().map(|report| report.duration_ms).sum::<i64>() as f64 / HOUR_MS as f64;
+    println!(
+        "{failed_count} of {} seeds failed; {episode_count} episodes in {hours:.1} virtual hours",
+        reports.len()
+    );
+    let samples: Vec<_> = reports
+        .into_iter()
+        .flat_map(|report| report.latencies)
+        .collect();
+    let mut is_timely = true;
+    for (class, (sample_count, [median_ms, p99_ms, max_ms])) in summarize_latencies(&samples) {
+        println!(
+            "{class:?}: {sample_count} samples, median {median_ms} ms, p99 {p99_ms} ms, maximum {max_ms} ms"
+        );
+        is_timely &= p99_ms <= TIMELY_MS;
+    }
+    if !is_timely {
+        println!("P2 is broken: a p99 exceeds {TIMELY_MS} ms");
+    }
+    ExitCode::from(u8::from(failed_count > 0 || !is_timely))
+}

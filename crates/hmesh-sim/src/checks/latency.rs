@@ -1,0 +1,174 @@
+//! Measures the detection latency of each episode to which P2 applies.
+
+use std::collections::BTreeMap;
+
+use hmesh_oracle::{Episode, Oracle, RequiredEpisode};
+
+use crate::history::{History, ServedAlert};
+use crate::workload::parse_episode;
+use crate::{HostIndex, Topology};
+
+/// The promised 99th percentile of the detection latency.
+pub const TIMELY_MS: i64 = 5000;
+/// The limit for any single episode. The percentile is checked over many runs.
+pub const MAX_LATENCY_MS: i64 = 20_000;
+const FAULT_PROXIMITY_MS: i64 = 10_000;
+
+/// A group of episodes whose latencies are summarized together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum LatencyClass {
+    /// All sources are in one site.
+    Site,
+    /// The sources are in several shore sites.
+    Shore,
+    /// The sources are in several sites, one of them a vessel.
+    Satellite,
+    /// Any of those, completed within 10 s of the start or end of a fault.
+    NearFault,
+}
+
+/// The latency of one episode.
+#[derive(Clone, Debug, PartialEq)]
+pub struct LatencySample {
+    /// The episode.
+    pub episode: Episode<u32>,
+    /// The nodes that acknowledged its evidence.
+    pub sources: Vec<HostIndex>,
+    /// The classes that the sample belongs to.
+    pub classes: Vec<LatencyClass>,
+    /// Whether the alert was due at the console, as opposed to a node on the sources' side.
+    pub is_due_at_console: bool,
+    /// The time of the last necessary acknowledgement.
+    pub completed_ms: i64,
+    /// The time from then until the alert, or until a fault ended the obligation.
+    pub latency_ms: i64,
+}
+
+/// Returns the sample count, the median, the 99th percentile and the maximum of each class.
+pub fn summarize_latencies(samples: &[LatencySample]) -> BTreeMap<LatencyClass, (usize, [i64; 3])> {
+    let mut latencies = BTreeMap::<_, Vec<_>>::new();
+    for sample in samples {
+        sample
+            .classes
+            .iter()
+            .for_each(|&class| latencies.entry(class).or_default().push(sample.latency_ms));
+    }
+    let summarize = |mut values: Vec<i64>| {
+        values.sort_unstable();
+        (
+            values.len(),
+            [50, 99, 100].map(|percent| values[(values.len() * percent).div_ceil(100) - 1]),
+        )
+    };
+    latencies
+        .into_iter()
+        .map(|(class, values)| (class, summarize(values)))
+        .collect()
+}
+
+pub(super) fn measure_latencies(
+    topology: &Topology,
+    history: &History,
+    oracle: &Oracle<u32>,
+) -> Vec<LatencySample> {
+    let mut alerts = BTreeMap::<_, Vec<_>>::new();
+    for served in &history.alerts {
+        alerts
+            .entry(parse_episode(&served.alert))
+            .or_default()
+            .push(served);
+    }
+    let required = oracle.find_required_episodes().into_iter();
+    required
+        .filter_map(|required| {
+            measure_latency(
+                topology,
+                history,
+                alerts.entry(Some(required.episode)).or_default(),
+                &required,
+            )
+        })
+        .collect()
+}
+
+fn measure_latency(
+    topology: &Topology,
+    history: &History,
+    alerts: &[&ServedAlert],
+    required: &RequiredEpisode<u32>,
+) -> Option<LatencySample> {
+    let completed_ms = required.completed_ms;
+    let sources: Vec<HostIndex> = required.sources.keys().map(|&node| node as usize).collect();
+    let (&first_source, &first_ms) = required.sources.iter().min_by_key(|source| source.1)?;
+    let first_source = first_source as usize;
+    let find_disconnection_ms = |host, start_ms| {
+        history
+            .timeline
+            .find_disconnection_ms(first_source, host, start_ms)
+            .min(history.end_ms)
+    };
+    let is_one_site = sources
+        .iter()
+        .all(|source| topology.get_peers(first_source).contains(source));
+    // A vessel reaches other sites and the console only through a shore node.
+    let relay_end_ms = topology
+        .get_shore_nodes()
+        .map(|node| find_disconnection_ms(node, first_ms))
+        .max()
+        .unwrap_or(i64::MIN);
+    let source_ends = sources
+        .iter()
+        .map(|&source| find_disconnection_ms(source, first_ms));
+    let sources_end_ms = source_ends
+        .chain((!is_one_site).then_some(relay_end_ms))
+        .min()?;
+    let console_end_ms = find_disconnection_ms(topology.get_console(), completed_ms)
+        .min(relay_end_ms)
+        .min(sources_end_ms);
+    let is_due_at_console = console_end_ms > completed_ms + TIMELY_MS;
+    let end_ms = if is_due_at_console {
+        console_end_ms
+    } else {
+        sources_end_ms
+    };
+    if end_ms <= completed_ms + TIMELY_MS {
+        return None;
+    }
+    let is_readable = |served: &&&ServedAlert| match (is_due_at_console, is_one_site) {
+        (true, _) => served.host == topology.get_console(),
+        (false, true) if !topology.get_peers(first_source).contains(&served.host) => {
+            served.host == topology.get_console()
+        }
+        (false, _) => history.timeline.get_periods_from(served.time_ms)[0]
+            .is_same_side(first_source, served.host),
+    };
+    let alert_ms = alerts
+        .iter()
+        .find(is_readable)
+        .map_or(end_ms, |served| served.time_ms.min(end_ms));
+    let mut classes = vec![match (
+        is_one_site,
+        sources.iter().any(|&source| topology.is_on_vessel(source)),
+    ) {
+        (true, _) => LatencyClass::Site,
+        (false, false) => LatencyClass::Shore,
+        (false, true) => LatencyClass::Satellite,
+    }];
+    let next_change = history
+        .timeline
+        .get_periods_from(completed_ms - FAULT_PROXIMITY_MS)
+        .get(1);
+    classes.extend(
+        next_change
+            .filter(|period| period.start_ms <= completed_ms)
+            .map(|_| LatencyClass::NearFault),
+    );
+    Some(LatencySample {
+        episode: required.episode,
+        sources,
+        classes,
+        is_due_at_console,
+        completed_ms,
+        latency_ms: (alert_ms - completed_ms).max(0),
+    })
+}

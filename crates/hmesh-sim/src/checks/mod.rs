@@ -1,0 +1,175 @@
+//! One check per promise of `docs/guarantees.md`. Each returns a message per violation.
+
+mod complete;
+mod durable;
+mod exactly_once;
+mod latency;
+mod no_centre;
+mod no_false_alert;
+mod no_stale_view;
+mod survival;
+mod timely;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hmesh_oracle::{Episode, Oracle};
+pub use latency::{LatencyClass, LatencySample, TIMELY_MS, summarize_latencies};
+
+use crate::history::{History, ServedAlert, Submission};
+use crate::workload::{EPOCH_MS, parse_episode};
+use crate::{Event, HostIndex, RuleKind, Scenario, Topology};
+
+/// A node with more events of one key may withhold some, and scores are then only lower bounds.
+const FLOOD_EVENT_COUNT: usize = 64;
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Violation {
+    /// The promise, such as `P4`.
+    pub promise: &'static str,
+    /// What was observed.
+    pub message: String,
+}
+
+/// The result of one run.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Report {
+    /// Empty if every promise was kept.
+    pub violations: Vec<Violation>,
+    /// The number of episodes that the console lists at the end.
+    pub episode_count: usize,
+    /// The latencies of the episodes to which P2 applies.
+    pub latencies: Vec<LatencySample>,
+    /// The virtual duration.
+    pub duration_ms: i64,
+    /// A hash of every message and its arrival time.
+    pub traffic_digest: u64,
+}
+
+/// What the checks share.
+struct Run<'a> {
+    topology: &'a Topology,
+    history: &'a History,
+    /// Knows every delivery and every acknowledgement.
+    oracle: Oracle<u32>,
+    console_episodes: BTreeSet<Episode<u32>>,
+    /// For each submission, whether P4 promises that it survives the run.
+    survivals: Vec<bool>,
+    latencies: Vec<LatencySample>,
+    /// The number of events sent, by node, rule and entity.
+    event_counts: BTreeMap<(HostIndex, RuleKind, u32), usize>,
+}
+
+impl Run<'_> {
+    fn is_flooded(&self, host: HostIndex, event: &Event) -> bool {
+        self.event_counts.get(&(host, event.rule, event.entity)) > Some(&FLOOD_EVENT_COUNT)
+    }
+
+    /// Iterates over the first appearance of each verdict.
+    fn iter_verdicts(&self) -> impl Iterator<Item = &ServedAlert> {
+        let mut positions = BTreeSet::new();
+        self.history
+            .alerts
+            .iter()
+            .filter(move |served| positions.insert(served.position))
+    }
+
+    /// Returns the decider, and the earliest true time at which its clock showed `detected_at`.
+    fn find_decision(&self, served: &ServedAlert) -> Option<(HostIndex, i64)> {
+        let decider = self.topology.find_host(&served.alert.detected_by)?;
+        let timeline = &self.history.timeline;
+        timeline.0.iter().find_map(|period| {
+            let offset_ms = period.hosts[decider].clock_offset_ms;
+            let time_ms = served.alert.detected_at.0 - EPOCH_MS - offset_ms;
+            let end_ms = timeline.find_end_ms(period.start_ms, |later| {
+                later.hosts[decider].clock_offset_ms == offset_ms
+            });
+            (period.start_ms.max(0)..=end_ms.min(served.time_ms))
+                .contains(&time_ms)
+                .then_some((decider, time_ms))
+        })
+    }
+}
+
+/// Builds an oracle from copies of events: the event, its node and its acknowledgement time.
+fn build_oracle(copies: impl Iterator<Item = (Event, HostIndex, Option<i64>)>) -> Oracle<u32> {
+    let mut history =
+        hmesh_oracle::History::new(RuleKind::ALL.map(RuleKind::build_oracle_rule).into());
+    for (event, host, acknowledged_ms) in copies {
+        history.add_delivery(
+            event.rule as usize,
+            event.entity,
+            event.build_delivery(host, acknowledged_ms),
+        );
+    }
+    history.into_oracle()
+}
+
+/// Yields the copies in `submission`. Unless `is_required`, they may count but need not.
+fn iter_copies(
+    submission: &Submission,
+    is_required: bool,
+) -> impl Iterator<Item = (Event, HostIndex, Option<i64>)> {
+    let acknowledged_ms = submission.acknowledged_ms.filter(|_| is_required);
+    submission
+        .events
+        .iter()
+        .map(move |&event| (event, submission.host, acknowledged_ms))
+}
+
+pub(crate) fn check_history(scenario: &Scenario, history: &History) -> Report {
+    let topology = &scenario.topology;
+    let oracle = build_oracle(
+        history
+            .submissions
+            .iter()
+            .flat_map(|submission| iter_copies(submission, true)),
+    );
+    let mut event_counts = BTreeMap::new();
+    for (event, host, _) in history
+        .submissions
+        .iter()
+        .flat_map(|submission| iter_copies(submission, true))
+    {
+        *event_counts
+            .entry((host, event.rule, event.entity))
+            .or_default() += 1;
+    }
+    let run = Run {
+        event_counts,
+        topology,
+        history,
+        console_episodes: history
+            .iter_console_alerts()
+            .filter_map(parse_episode)
+            .collect(),
+        survivals: history
+            .submissions
+            .iter()
+            .map(|submission| survival::must_survive(topology, history, submission))
+            .collect(),
+        latencies: latency::measure_latencies(topology, history, &oracle),
+        oracle,
+    };
+    let results = [
+        ("P1", no_false_alert::find_violations(&run)),
+        ("P2", timely::find_violations(&run)),
+        ("P3", no_stale_view::find_violations(&run)),
+        ("P4", durable::find_violations(&run)),
+        ("P5", exactly_once::find_violations(&run)),
+        ("P6", complete::find_violations(&run)),
+        ("P8", no_centre::find_violations(&run)),
+    ];
+    let violations = results.into_iter().flat_map(|(promise, messages)| {
+        messages
+            .into_iter()
+            .map(move |message| Violation { promise, message })
+    });
+    Report {
+        violations: violations.collect(),
+        episode_count: run.console_episodes.len(),
+        latencies: run.latencies,
+        duration_ms: history.end_ms,
+        traffic_digest: history.traffic_digest,
+    }
+}

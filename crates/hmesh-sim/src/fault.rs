@@ -1,0 +1,254 @@
+//! The faults, and how each starts and ends.
+
+use std::collections::BTreeSet;
+
+use hmesh_proto::Roles;
+use hmesh_store::FileSystem;
+use hmesh_store::file_system::UnsyncedWrites;
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+
+use crate::timeline::{HostCondition, Period};
+use crate::world::World;
+use crate::{CutDirection, HostIndex, Impairment};
+
+/// The alert store commits asynchronously, so a crash loses the alerts of this last interval.
+const ALERT_COMMIT_MS: i64 = 50;
+
+/// Something that goes wrong for a while.
+#[derive(Clone, Debug)]
+pub enum Fault {
+    /// A fault of one machine.
+    Host(Target, HostFault),
+    /// Drops packets between these hosts and all others. Cuts may overlap.
+    Cut(BTreeSet<HostIndex>, CutDirection),
+    /// Loses, duplicates and reorders packets everywhere.
+    Impair(Impairment),
+}
+
+/// Selects a host when the fault starts. A role selects a random node that has it, if any does.
+#[derive(Clone, Copy, Debug)]
+pub enum Target {
+    /// This host.
+    Host(HostIndex),
+    /// The root of a broadcast tree.
+    TreeRoot,
+    /// The gateway of a vessel.
+    Gateway,
+    /// The shore end of a vessel's uplink.
+    UplinkPeer,
+    /// A mirror of another site.
+    Mirror,
+    /// An owner of ring partitions.
+    RingOwner,
+}
+
+/// A fault of one machine.
+#[derive(Clone, Copy, Debug)]
+pub enum HostFault {
+    /// Stops the process, which starts again when the fault ends.
+    Crash(Crash, Option<DiskReplacement>),
+    /// SIGSTOP, then SIGCONT.
+    Pause,
+    /// Writes fail with `ENOSPC`.
+    FullDisk,
+    /// Syncs fail, and the bytes that they cover never reach the device.
+    FailingSync,
+    /// Syncs take up to 3 s.
+    SlowDisk,
+    /// Inverts one random byte of a random file. The end of the fault does not repair it.
+    CorruptByte,
+    /// The wall clock jumps, and jumps back when the fault ends.
+    ClockOffset {
+        /// The size of the first jump.
+        offset_ms: i64,
+    },
+}
+
+/// How a process stops.
+#[derive(Clone, Copy, Debug)]
+pub enum Crash {
+    /// SIGKILL. The page cache survives.
+    Kill,
+    /// A power loss that drops all unsynced writes.
+    DropWrites,
+    /// A power loss that keeps random parts of them.
+    TearWrites,
+}
+
+/// What a crashed host's disk is replaced with.
+#[derive(Clone, Copy, Debug)]
+pub enum DiskReplacement {
+    /// An empty disk.
+    Empty,
+    /// The last backup.
+    Backup,
+}
+
+impl World<'_> {
+    /// Starts `fault`. `id` identifies it in `end_fault`.
+    pub fn start_fault(&mut self, id: usize, fault: &Fault) {
+        match fault {
+            Fault::Cut(side, direction) => drop(
+                self.network
+                    .paths
+                    .cuts
+                    .insert(id, (side.clone(), *direction)),
+            ),
+            Fault::Impair(impairment) => {
+                drop(self.network.paths.impairments.insert(id, *impairment))
+            }
+            Fault::Host(target, fault) => {
+                let Some(host) = self.select_host(*target) else {
+                    return;
+                };
+                tracing::info!(id, host, "fault target");
+                self.hosts[host].faults.insert(id, *fault);
+                match *fault {
+                    HostFault::Crash(crash, replacement) => {
+                        self.crash_host(host, crash, replacement)
+                    }
+                    HostFault::CorruptByte => self.corrupt_disk(host),
+                    _ => {}
+                }
+                self.apply_host_faults(host);
+            }
+        }
+        self.record_period(self.now_ms);
+    }
+
+    pub fn end_fault(&mut self, id: usize) {
+        self.network.paths.cuts.remove(&id);
+        self.network.paths.impairments.remove(&id);
+        if let Some(host) = self
+            .hosts
+            .iter_mut()
+            .position(|host| host.faults.remove(&id).is_some())
+        {
+            self.apply_host_faults(host);
+        }
+        self.record_period(self.now_ms);
+    }
+
+    fn select_host(&mut self, target: Target) -> Option<HostIndex> {
+        let has_role: fn(Roles) -> bool = match target {
+            Target::Host(host) => return Some(host),
+            Target::TreeRoot => |roles| roles.tree_root,
+            Target::Gateway => |roles| roles.gateway,
+            Target::UplinkPeer => |roles| !roles.uplink_sites.is_empty(),
+            Target::Mirror => |roles| !roles.mirrored_sites.is_empty(),
+            Target::RingOwner => |roles| roles.owned_partition_count > 0,
+        };
+        let nodes = self.scenario.topology.get_nodes();
+        nodes
+            .filter(|&node| {
+                self.hosts[node]
+                    .process
+                    .as_ref()
+                    .is_some_and(|process| has_role(process.mesh.get_roles()))
+            })
+            .choose(&mut self.rng)
+    }
+
+    fn crash_host(&mut self, index: HostIndex, crash: Crash, replacement: Option<DiskReplacement>) {
+        let host = &mut self.hosts[index];
+        host.process = None;
+        host.alert_indexes
+            .retain(|&index| self.history.alerts[index].time_ms < self.now_ms - ALERT_COMMIT_MS);
+        match crash {
+            Crash::Kill => host.disk.kill_process(),
+            Crash::DropWrites => host.disk.lose_power(UnsyncedWrites::Drop),
+            Crash::TearWrites => host.disk.lose_power(UnsyncedWrites::Tear {
+                seed: self.rng.random(),
+            }),
+        }
+        let (snapshot, alert_indexes) = match replacement {
+            None => return,
+            Some(DiskReplacement::Empty) => Default::default(),
+            Some(DiskReplacement::Backup) => host.backup.clone(),
+        };
+        host.disk.restore_snapshot(&snapshot);
+        host.alert_indexes = alert_indexes;
+        self.history.disk_losses.push((self.now_ms, index));
+    }
+
+    fn corrupt_disk(&mut self, index: HostIndex) {
+        let host = &mut self.hosts[index];
+        let names = host
+            .disk
+            .list_files("")
+            .expect("listing cannot fail in memory");
+        if let Some(name) = names.choose(&mut self.rng)
+            && let Ok(length @ 1..) = host.disk.get_length(name)
+        {
+            let offset = self.rng.random_range(0..length);
+            tracing::info!(name, offset, length, "corrupting a byte");
+            host.disk
+                .corrupt_byte(name, offset)
+                .expect("the offset is in the file");
+            host.is_corrupt = true;
+            self.history.disk_losses.push((self.now_ms, index));
+        }
+    }
+
+    /// Puts a host's disk and process into the state that its active faults determine.
+    pub fn apply_host_faults(&mut self, index: HostIndex) {
+        let _span = self.enter_span(index);
+        let host = &mut self.hosts[index];
+        host.disk
+            .set_sync_failing(host.has_fault(|fault| matches!(fault, HostFault::FailingSync)));
+        let is_full = host.has_fault(|fault| matches!(fault, HostFault::FullDisk));
+        host.disk.set_capacity(
+            is_full.then(|| host.disk.get_used_bytes() + self.rng.random_range(0..500)),
+        );
+        if self.rng.random() {
+            host.disk.evict_page_cache();
+        }
+        if host.process.is_none() && !host.has_fault(|fault| matches!(fault, HostFault::Crash(..)))
+        {
+            let config = self.scenario.topology.build_config(index);
+            host.start_process(
+                self.now_ms,
+                config,
+                self.scenario.store_options,
+                &self.history,
+                self.rng.random(),
+            );
+            self.history
+                .disk_losses
+                .extend(host.is_corrupt.then_some((self.now_ms, index)));
+        }
+        self.network
+            .set_process_state(index, host.get_process_state());
+        let deferred_inputs = host
+            .process
+            .as_mut()
+            .map(|process| std::mem::take(&mut process.deferred_inputs));
+        for input in deferred_inputs.into_iter().flatten() {
+            self.handle_input(index, input);
+        }
+    }
+
+    pub fn record_period(&mut self, start_ms: i64) {
+        let paths = &self.network.paths;
+        let hosts = self
+            .hosts
+            .iter()
+            .enumerate()
+            .map(|(index, host)| HostCondition {
+                is_healthy: host.is_healthy(),
+                side: paths
+                    .cuts
+                    .values()
+                    .map(|(side, _)| side.contains(&index))
+                    .collect(),
+                clock_offset_ms: host.get_clock_offset_ms(),
+            });
+        let is_network_impaired = !paths.impairments.is_empty();
+        self.history.timeline.0.push(Period {
+            start_ms,
+            hosts: hosts.collect(),
+            is_network_impaired,
+        });
+    }
+}

@@ -1,0 +1,153 @@
+//! One simulated machine: its disk, its clock and the process that runs on it.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, mpsc};
+
+use hmesh_identity::Credentials;
+use hmesh_proto::{Coverage, Mesh, MeshConfig, Now, SubmissionId, SyncToken};
+use hmesh_store::file_system::Snapshot;
+use hmesh_store::{MemoryFileSystem, Store, StoreOptions};
+
+use crate::HostFault;
+use crate::history::History;
+use crate::network::{ProcessState, TransportEvent};
+use crate::workload::{EPOCH_MS, RULES};
+
+type SyncResult = (SyncToken, Result<(), String>);
+
+/// Something that wakes a process.
+pub enum Input {
+    Transport(TransportEvent),
+    Synced(SyncResult),
+    /// The index of a request in `History::submissions`.
+    Submission(usize),
+    Timeout,
+}
+
+pub struct Process {
+    pub mesh: Mesh,
+    pub started_ms: i64,
+    pub sync_results: mpsc::Receiver<SyncResult>,
+    /// The indexes in `History::submissions` of the requests that wait for a reply.
+    pub submissions: BTreeMap<SubmissionId, usize>,
+    /// Inputs that arrived during a pause.
+    pub deferred_inputs: Vec<Input>,
+    /// The times of the current timer and disk events. Others are obsolete.
+    pub timer_ms: Option<i64>,
+    pub sync_completion_ms: Option<i64>,
+}
+
+pub struct Host {
+    pub credentials: Credentials,
+    pub disk: Arc<MemoryFileSystem>,
+    /// The alert store, as indexes in `History::alerts`.
+    pub alert_indexes: Vec<usize>,
+    pub backup: (Snapshot, Vec<usize>),
+    pub process: Option<Process>,
+    /// The active faults, by the index of their action.
+    pub faults: BTreeMap<usize, HostFault>,
+    /// Whether the disk has a corrupt byte, which any later start may be the first to read.
+    pub is_corrupt: bool,
+}
+
+impl Host {
+    pub fn new(credentials: Credentials) -> Self {
+        Host {
+            credentials,
+            disk: Arc::default(),
+            alert_indexes: Vec::new(),
+            backup: Default::default(),
+            process: None,
+            faults: BTreeMap::new(),
+            is_corrupt: false,
+        }
+    }
+
+    pub fn has_fault(&self, predicate: impl Fn(&HostFault) -> bool) -> bool {
+        self.faults.values().any(predicate)
+    }
+
+    pub fn get_process_state(&self) -> ProcessState {
+        match self.process {
+            None => ProcessState::Stopped,
+            Some(_) if self.has_fault(|fault| matches!(fault, HostFault::Pause)) => {
+                ProcessState::Paused
+            }
+            Some(_) => ProcessState::Running,
+        }
+    }
+
+    pub fn is_healthy(&self) -> bool {
+        self.get_process_state() == ProcessState::Running
+            && !self.has_fault(|fault| {
+                matches!(
+                    fault,
+                    HostFault::FullDisk | HostFault::FailingSync | HostFault::SlowDisk
+                )
+            })
+    }
+
+    pub fn get_clock_offset_ms(&self) -> i64 {
+        let get_offset_ms = |fault: &HostFault| match fault {
+            HostFault::ClockOffset { offset_ms } => *offset_ms,
+            _ => 0,
+        };
+        self.faults.values().map(get_offset_ms).sum()
+    }
+
+    pub fn read_clocks(&self, now_ms: i64) -> Now {
+        let started_ms = self
+            .process
+            .as_ref()
+            .map_or(now_ms, |process| process.started_ms);
+        Now {
+            monotonic_ms: now_ms - started_ms,
+            unix_ms: EPOCH_MS + now_ms + self.get_clock_offset_ms(),
+        }
+    }
+
+    pub fn start_process(
+        &mut self,
+        now_ms: i64,
+        config: MeshConfig,
+        store_options: StoreOptions,
+        history: &History,
+        seed: [u8; 32],
+    ) {
+        let (sender, sync_results) = mpsc::channel();
+        let on_synced = move |token, result| {
+            sender
+                .send((token, result))
+                .expect("a crash cancels pending syncs")
+        };
+        let store = Store::open(self.disk.clone(), store_options, on_synced)
+            .expect("the store recovers from every fault");
+        let mut reported = Coverage::default();
+        for served in self
+            .alert_indexes
+            .iter()
+            .map(|&index| &history.alerts[index])
+            .filter(|served| served.alert.verified)
+        {
+            reported.insert_position(served.position);
+        }
+        let mesh = Mesh::new(
+            config,
+            self.credentials.clone(),
+            RULES.clone(),
+            Box::new(store),
+            reported,
+            seed,
+            self.read_clocks(now_ms),
+        );
+        self.process = Some(Process {
+            mesh,
+            started_ms: now_ms,
+            sync_results,
+            submissions: BTreeMap::new(),
+            deferred_inputs: vec![Input::Timeout],
+            timer_ms: None,
+            sync_completion_ms: None,
+        });
+    }
+}

@@ -1,0 +1,124 @@
+//! What happens to one packet between two hosts: delay, loss and cuts.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::{HostIndex, Topology};
+
+/// The rate of a vessel's link in each direction.
+pub const SATELLITE_KBIT_S: i64 = 512;
+const SATELLITE_LOSS_PROBABILITY: f64 = 0.01;
+
+/// Which packets a cut drops, seen from the hosts that it lists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CutDirection {
+    /// All packets that cross the cut.
+    Both,
+    /// Packets that they send.
+    Outbound,
+    /// Packets that are sent to them.
+    Inbound,
+}
+
+/// Degrades all paths.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Impairment {
+    /// The probability that a packet is lost. On a stream, that delays the message.
+    pub loss_probability: f64,
+    /// The probability that a probe arrives twice. QUIC discards duplicates of other packets.
+    pub duplication_probability: f64,
+    /// The maximum random delay, which reorders datagrams, channels and connections.
+    pub jitter_ms: i64,
+}
+
+pub struct Paths {
+    pub topology: Topology,
+    /// The active faults, by the index of their action.
+    pub cuts: BTreeMap<usize, (BTreeSet<HostIndex>, CutDirection)>,
+    pub impairments: BTreeMap<usize, Impairment>,
+    pub rng: ChaCha8Rng,
+}
+
+impl Paths {
+    pub fn is_cut(&self, from: HostIndex, to: HostIndex) -> bool {
+        self.cuts.values().any(|(side, direction)| {
+            match (side.contains(&from), side.contains(&to)) {
+                (true, false) => *direction != CutDirection::Inbound,
+                (false, true) => *direction != CutDirection::Outbound,
+                _ => false,
+            }
+        })
+    }
+
+    /// Whether `from` may send the first packet. A vessel only dials out.
+    pub fn is_dialable(&self, from: HostIndex, to: HostIndex) -> bool {
+        !self.topology.is_on_vessel(to) || self.topology.get_peers(to).contains(&from)
+    }
+
+    /// Returns the index of the rate-limited link on the path. Each vessel has one per direction.
+    pub fn find_satellite_link(&self, from: HostIndex, to: HostIndex) -> Option<usize> {
+        let sites = [from, to].map(|host| self.topology.get_site(host));
+        let direction = [from, to]
+            .iter()
+            .position(|&host| self.topology.is_on_vessel(host))?;
+        (sites[0] != sites[1]).then_some(2 * sites[direction] + direction)
+    }
+
+    pub fn get_round_trip_ms(&self, from: HostIndex, to: HostIndex) -> i64 {
+        if self.topology.get_peers(from).contains(&to) {
+            2
+        } else if self.find_satellite_link(from, to).is_some() {
+            700
+        } else {
+            40
+        }
+    }
+
+    /// Returns the time after which a packet that was lost `retry_count` times before is sent again.
+    pub fn get_retransmission_timeout_ms(
+        &self,
+        from: HostIndex,
+        to: HostIndex,
+        retry_count: u32,
+    ) -> i64 {
+        (self.get_round_trip_ms(from, to) * 5 / 4 + 100) << retry_count.min(8)
+    }
+
+    fn get_impairment(&self) -> Impairment {
+        self.impairments
+            .values()
+            .next_back()
+            .copied()
+            .unwrap_or_default()
+    }
+
+    pub fn draw_delay_ms(&mut self, from: HostIndex, to: HostIndex) -> i64 {
+        let jitter_ms = self.get_impairment().jitter_ms + 1;
+        self.get_round_trip_ms(from, to) / 2 + self.rng.random_range(0..=jitter_ms)
+    }
+
+    pub fn draw_loss(&mut self, from: HostIndex, to: HostIndex) -> bool {
+        let satellite_loss = self
+            .find_satellite_link(from, to)
+            .map_or(0.0, |_| SATELLITE_LOSS_PROBABILITY);
+        let probability = satellite_loss + self.get_impairment().loss_probability;
+        self.rng.random_bool(probability)
+    }
+
+    pub fn draw_duplication(&mut self) -> bool {
+        let probability = self.get_impairment().duplication_probability;
+        self.rng.random_bool(probability)
+    }
+
+    /// Returns the delay of a packet that is retransmitted until it arrives.
+    pub fn draw_reliable_delay_ms(&mut self, from: HostIndex, to: HostIndex) -> i64 {
+        let (mut delay_ms, mut retry_count) = (self.draw_delay_ms(from, to), 0);
+        while self.draw_loss(from, to) {
+            delay_ms += self.get_retransmission_timeout_ms(from, to, retry_count);
+            retry_count += 1;
+        }
+        delay_ms
+    }
+}

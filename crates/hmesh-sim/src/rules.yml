@@ -1,0 +1,81 @@
+# RuleKind::build_oracle_rule states the same rules for the oracle.
+title: Step 0
+name: step_0
+logsource: {product: simulator}
+detection:
+  selection: {event.action: step_0}
+  condition: selection
+---
+title: Step 1
+name: step_1
+logsource: {product: simulator}
+detection:
+  selection: {event.action: step_1}
+  condition: selection
+---
+title: Step 2
+name: step_2
+logsource: {product: simulator}
+detection:
+  selection: {event.action: step_2}
+  condition: selection
+---
+title: Simulated risk_score
+name: risk_score
+level: high
+correlation:
+  type: risk_score
+  rules: [step_0, step_1, step_2]
+  group-by: [risk_score]
+  timespan: 1h
+  weights: {step_0: 15, step_1: 25, step_2: 40}
+  half-life: 15m
+  condition: {gte: 100}
+---
+title: Simulated event_count
+name: event_count
+level: high
+correlation:
+  type: event_count
+  rules: [step_0, step_1, step_2]
+  group-by: [event_count]
+  timespan: 1m
+  condition: {gte: 5}
+---
+title: Simulated value_count
+name: value_count
+level: high
+correlation:
+  type: value_count
+  rules: [step_0, step_1, step_2]
+  group-by: [value_count]
+  timespan: 24h
+  condition: {field: amount, gte: 4}
+---
+title: Simulated value_sum
+name: value_sum
+level: high
+correlation:
+  type: value_sum
+  rules: [step_0, step_1, step_2]
+  group-by: [value_sum]
+  timespan: 10m
+  condition: {field: amount, gt: 20}
+---
+title: Simulated temporal
+name: temporal
+level: high
+correlation:
+  type: temporal
+  rules: [step_0, step_1, step_2]
+  group-by: [temporal]
+  timespan: 30s
+---
+title: Simulated temporal_ordered
+name: temporal_ordered
+level: high
+correlation:
+  type: temporal_ordered
+  rules: [step_0, step_1, step_2]
+  group-by: [temporal_ordered]
+  timespan: 2m

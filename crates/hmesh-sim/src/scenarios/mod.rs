@@ -1,0 +1,19 @@
+//! Generators of scenarios.
+
+mod faults;
+mod long;
+mod random;
+mod traffic;
+
+pub use long::{generate_churn, generate_vessel_outage};
+pub use random::generate_random;
+
+const SECOND_MS: i64 = 1000;
+const MINUTE_MS: i64 = 60 * SECOND_MS;
+const HOUR_MS: i64 = 60 * MINUTE_MS;
+const DAY_MS: i64 = 24 * HOUR_MS;
+
+/// Returns one of `options`, which must not be empty.
+fn choose_one<T: Clone>(rng: &mut impl rand::Rng, options: &[T]) -> T {
+    options[rng.random_range(0..options.len())].clone()
+}

@@ -1,0 +1,100 @@
+//! A few minutes of random faults in a small random fleet.
+
+use hmesh_store::StoreOptions;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::faults::{draw_crash, draw_faults};
+use super::traffic::{add_attacks, add_burst};
+use super::{SECOND_MS, choose_one};
+use crate::{Action, CutDirection, Fault, HostFault, Scenario, Target, Topology};
+
+/// Returns the scenario of `seed`: up to 5 shore sites and 3 vessels of 1 to 12 nodes.
+pub fn generate_random(seed: u64) -> Scenario {
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    let shore_site_count = choose_one(rng, &[0, 1, 1, 2, 2, 3, 3, 4, 5]);
+    let vessel_count = choose_one(rng, &[0, 1, 1, 2, 2, 3]).max(usize::from(shore_site_count == 0));
+    let sizes: Vec<usize> = (0..shore_site_count + vessel_count)
+        .map(|_| choose_one(rng, &[1, 1, 1, 2, 2, 2, 3, 3, 3, 4, 5, 6, 12]))
+        .collect();
+    let mut scenario = Scenario::new(
+        seed,
+        Topology::new(&sizes[..shore_site_count], &sizes[shore_site_count..]),
+    );
+    let flush_bytes = choose_one(rng, &[1 << 10, 8 << 10, 1 << 20]);
+    scenario.store_options = StoreOptions {
+        flush_bytes,
+        min_segment_bytes: flush_bytes,
+    };
+
+    let end_ms = rng.random_range(40..160) * SECOND_MS;
+    add_attacks(&mut scenario, rng, 25, 0..end_ms);
+    for entity_count in [1, 300] {
+        if rng.random_bool(0.3) {
+            let start_ms = rng.random_range(0..end_ms - 20 * SECOND_MS);
+            add_burst(&mut scenario, rng, start_ms, entity_count);
+        }
+    }
+    scenario.actions.retain(|(time_ms, _)| *time_ms < end_ms);
+    add_crashes_after_requests(&mut scenario, rng);
+    scenario
+        .actions
+        .push((rng.random_range(0..end_ms / 2), Action::BackUpDisks));
+    for _ in 0..choose_one(rng, &[1, 2, 4, 8, 16]) {
+        let start_ms = rng.random_range(0..end_ms);
+        let max_duration_ms = choose_one(rng, &[2, 15, 60, 120]) * SECOND_MS;
+        for fault in draw_faults(rng, &scenario.topology) {
+            scenario.add_fault(
+                start_ms,
+                rng.random_range(1..max_duration_ms).min(end_ms - start_ms),
+                fault,
+            );
+        }
+    }
+    if rng.random_bool(0.2) {
+        add_flapping_uplink(&mut scenario, rng, end_ms);
+    }
+    if rng.random_bool(0.3) {
+        for host in scenario.topology.get_hosts() {
+            let offset_ms = rng.random_range(-300 * SECOND_MS..300 * SECOND_MS);
+            scenario.add_fault(
+                0,
+                end_ms,
+                Fault::Host(Target::Host(host), HostFault::ClockOffset { offset_ms }),
+            );
+        }
+    }
+    scenario
+}
+
+/// Crashes nodes while they sync, acknowledge or publish a request, which random times rarely hit.
+fn add_crashes_after_requests(scenario: &mut Scenario, rng: &mut impl Rng) {
+    for _ in 0..choose_one(rng, &[0, 0, 1, 4]) {
+        if let (sent_ms, Action::Send(host, _)) = choose_one(rng, &scenario.actions) {
+            let max_delay_ms = choose_one(rng, &[30, 400]);
+            let fault = Fault::Host(Target::Host(host), draw_crash(rng, 0.0));
+            scenario.add_fault(
+                sent_ms + rng.random_range(0..max_delay_ms),
+                rng.random_range(1..5 * SECOND_MS),
+                fault,
+            );
+        }
+    }
+}
+
+fn add_flapping_uplink(scenario: &mut Scenario, rng: &mut impl Rng, end_ms: i64) {
+    let hosts = scenario
+        .topology
+        .get_site_hosts(scenario.topology.get_sites().end - 1);
+    let max_interval_ms = choose_one(rng, &[2, 10]) * SECOND_MS;
+    let mut time_ms = rng.random_range(0..end_ms);
+    while time_ms < end_ms {
+        let duration_ms = rng.random_range(100..max_interval_ms);
+        scenario.add_fault(
+            time_ms,
+            duration_ms,
+            Fault::Cut(hosts.clone().collect(), CutDirection::Both),
+        );
+        time_ms += duration_ms + rng.random_range(100..max_interval_ms);
+    }
+}

@@ -1,0 +1,117 @@
+//! Generates the events that clients send.
+
+use std::ops::Range;
+
+use rand::Rng;
+
+use super::{DAY_MS, HOUR_MS, SECOND_MS, choose_one};
+use crate::workload::STEP_COUNT;
+use crate::{Action, Event, HostIndex, RuleKind, Scenario};
+
+/// Adds the events of a new entity, sent to `nodes` during `send_times`. Their number is near the
+/// threshold, so that one lost or doubled event changes whether there is an episode.
+pub fn add_attack(
+    scenario: &mut Scenario,
+    rng: &mut impl Rng,
+    nodes: Range<HostIndex>,
+    send_times: Range<i64>,
+    time_shift_ms: i64,
+) {
+    let rule = choose_one(rng, &RuleKind::ALL);
+    let entity = scenario.actions.len() as u32;
+    let sufficient_count = match rule {
+        RuleKind::Temporal | RuleKind::TemporalOrdered => 3,
+        RuleKind::ValueCount => 4,
+        RuleKind::RiskScore | RuleKind::EventCount | RuleKind::ValueSum => 5,
+    };
+    let event_count: u32 = sufficient_count + choose_one(rng, &[0, 1, 1, 1, 1, 2, 6]) - 1;
+    let max_gap_ms = choose_one(
+        rng,
+        &[0, SECOND_MS, rule.build_oracle_rule().timespan_ms / 4],
+    );
+    let mut time_ms = send_times.start + time_shift_ms - max_gap_ms * i64::from(event_count);
+    for index in 0..event_count {
+        time_ms += rng.random_range(0..=max_gap_ms);
+        let event = Event {
+            rule,
+            entity,
+            time_ms,
+            id: index.into(),
+            step: index % STEP_COUNT,
+            value: 3 + index,
+        };
+        let (node, sent_ms) = (
+            rng.random_range(nodes.clone()),
+            rng.random_range(send_times.clone()),
+        );
+        scenario
+            .actions
+            .push((sent_ms, Action::Send(node, vec![event])));
+        let later_ms = sent_ms + rng.random_range(0..20 * SECOND_MS);
+        match rng.random_range(0..12) {
+            0 => scenario
+                .actions
+                .push((later_ms, Action::Send(node, vec![event]))),
+            1 => scenario.actions.push((
+                later_ms,
+                Action::Send(rng.random_range(nodes.clone()), vec![event]),
+            )),
+            2..6 => scenario
+                .actions
+                .push((later_ms, Action::QueryScore(node, event))),
+            _ => {}
+        }
+    }
+}
+
+/// Adds `attack_count` attacks on a node, a site or the fleet. Some are late or dated ahead.
+pub fn add_attacks(
+    scenario: &mut Scenario,
+    rng: &mut impl Rng,
+    attack_count: usize,
+    send_times: Range<i64>,
+) {
+    for _ in 0..attack_count {
+        let topology = &scenario.topology;
+        let node = rng.random_range(topology.get_nodes());
+        let nodes = match rng.random_range(0..10) {
+            0 => node..node + 1,
+            1..5 => topology.get_peers(node),
+            _ => topology.get_nodes(),
+        };
+        let time_shift_ms = match rng.random_range(0..20) {
+            0 => rng.random_range(0..20 * HOUR_MS),
+            1 => -rng.random_range(0..3 * DAY_MS),
+            2 => -rng.random_range(0..2 * HOUR_MS),
+            _ => 0,
+        };
+        let start_ms = rng.random_range(send_times.clone());
+        let end_ms = send_times
+            .end
+            .min(start_ms + choose_one(rng, &[10, SECOND_MS, 5 * SECOND_MS, 60 * SECOND_MS]));
+        add_attack(scenario, rng, nodes, start_ms..end_ms, time_shift_ms);
+    }
+}
+
+/// Adds requests of many events each, within 20 s from `start_ms`. With few entities they are a
+/// flood that the origins thin; with many they fill whole chunks.
+pub fn add_burst(scenario: &mut Scenario, rng: &mut impl Rng, start_ms: i64, entity_count: u32) {
+    let rule = choose_one(rng, &RuleKind::ALL);
+    let first_entity = (scenario.actions.len() as u32 + 1) * 100_000;
+    let nodes = [(); 2].map(|()| rng.random_range(scenario.topology.get_nodes()));
+    for _ in 0..rng.random_range(2..6) {
+        let sent_ms = start_ms + rng.random_range(0..20 * SECOND_MS);
+        let node = choose_one(rng, &nodes);
+        let events = (0..rng.random_range(1..100)).map(|_| Event {
+            rule,
+            entity: first_entity + rng.random_range(0..entity_count),
+            time_ms: sent_ms - rng.random_range(0..5 * SECOND_MS),
+            id: rng.random(),
+            step: rng.random_range(0..STEP_COUNT),
+            value: rng.random_range(1..8),
+        });
+        scenario
+            .actions
+            .push((sent_ms, Action::Send(node, events.collect())));
+    }
+}

@@ -1,0 +1,168 @@
+//! The sites and hosts of a simulated fleet, with their names, addresses, keys and configuration.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::Range;
+
+use hmesh_identity::{Authority, Credentials, NEVER_EXPIRES_MS, Role, Uplink};
+use hmesh_proto::{MeshConfig, PeerConfig, SiteConfig};
+
+/// Identifies a node or the console, which has the highest index.
+pub type HostIndex = usize;
+
+/// The number of addresses of each shore site in a configuration, as `hmesh cluster` writes it.
+const SEED_COUNT: usize = 8;
+
+/// Shore sites, then vessels, then a site that holds only the console.
+#[derive(Clone, Debug)]
+pub struct Topology {
+    shore_site_count: usize,
+    site_hosts: Vec<Range<HostIndex>>,
+    /// Part of every name. Roles follow from hashes of names, so this varies them between seeds.
+    pub(crate) name_salt: u64,
+}
+
+impl Topology {
+    /// Creates a fleet from the node counts of its shore sites and of its vessels.
+    pub fn new(shore_sizes: &[usize], vessel_sizes: &[usize]) -> Self {
+        let mut site_hosts: Vec<Range<HostIndex>> = Vec::new();
+        for size in [shore_sizes, vessel_sizes, &[1]].concat() {
+            let start = site_hosts.last().map_or(0, |hosts| hosts.end);
+            site_hosts.push(start..start + size);
+        }
+        Topology {
+            shore_site_count: shore_sizes.len(),
+            site_hosts,
+            name_salt: 0,
+        }
+    }
+
+    /// Returns the console. All lower indexes are nodes.
+    pub fn get_console(&self) -> HostIndex {
+        self.site_hosts[self.get_sites().end].start
+    }
+
+    /// Returns the indexes of the sites that have nodes.
+    pub fn get_sites(&self) -> Range<usize> {
+        0..self.site_hosts.len() - 1
+    }
+
+    /// Returns the hosts of `site`.
+    pub fn get_site_hosts(&self, site: usize) -> Range<HostIndex> {
+        self.site_hosts[site].clone()
+    }
+
+    pub(crate) fn get_hosts(&self) -> Range<HostIndex> {
+        0..self.get_console() + 1
+    }
+
+    pub(crate) fn get_nodes(&self) -> Range<HostIndex> {
+        0..self.get_console()
+    }
+
+    pub(crate) fn get_shore_sites(&self) -> Range<usize> {
+        0..self.shore_site_count
+    }
+
+    pub(crate) fn get_shore_nodes(&self) -> Range<HostIndex> {
+        0..self.site_hosts[self.shore_site_count].start
+    }
+
+    pub(crate) fn get_site(&self, host: HostIndex) -> usize {
+        self.site_hosts.partition_point(|hosts| hosts.end <= host)
+    }
+
+    /// Returns the hosts of the site of `host`, including `host`.
+    pub(crate) fn get_peers(&self, host: HostIndex) -> Range<HostIndex> {
+        self.get_site_hosts(self.get_site(host))
+    }
+
+    pub(crate) fn is_on_vessel(&self, host: HostIndex) -> bool {
+        (self.get_shore_nodes().end..self.get_console()).contains(&host)
+    }
+
+    fn get_uplink(&self, host: HostIndex) -> Uplink {
+        if self.is_on_vessel(host) {
+            Uplink::Satellite
+        } else {
+            Uplink::Terrestrial
+        }
+    }
+
+    fn format_site_name(&self, site: usize) -> String {
+        format!("site{}-{site}", self.name_salt)
+    }
+
+    fn format_host_name(host: HostIndex) -> String {
+        format!("host-{host}")
+    }
+
+    pub(crate) fn find_host(&self, name: &str) -> Option<HostIndex> {
+        self.get_hosts()
+            .find(|&host| Self::format_host_name(host) == name)
+    }
+
+    /// Returns a documentation address whose port is `host + 1`. No socket is ever opened.
+    pub(crate) fn get_address(host: HostIndex) -> SocketAddr {
+        (Ipv4Addr::new(192, 0, 2, host as u8), host as u16 + 1).into()
+    }
+
+    pub(crate) fn resolve_address(&self, address: SocketAddr) -> Option<HostIndex> {
+        let host = usize::from(address.port()).checked_sub(1)?;
+        (host <= self.get_console() && Self::get_address(host) == address).then_some(host)
+    }
+
+    pub(crate) fn issue_credentials(
+        &self,
+        authority: &Authority,
+        host: HostIndex,
+        key_seed: [u8; 32],
+    ) -> Credentials {
+        let role = if host == self.get_console() {
+            Role::Console
+        } else {
+            Role::Node
+        };
+        let site_name = self.format_site_name(self.get_site(host));
+        authority.issue_credentials(
+            &Self::format_host_name(host),
+            &site_name,
+            role,
+            self.get_uplink(host),
+            key_seed,
+            NEVER_EXPIRES_MS,
+        )
+    }
+
+    pub(crate) fn build_config(&self, host: HostIndex) -> MeshConfig {
+        let peers = self
+            .get_peers(host)
+            .filter(|&peer| peer != self.get_console());
+        let sites = self.get_sites().map(|site| {
+            let hosts = self.get_site_hosts(site);
+            let seeds = hosts
+                .clone()
+                .cycle()
+                .skip(host)
+                .take(SEED_COUNT.min(hosts.len()));
+            SiteConfig {
+                name: self.format_site_name(site),
+                uplink: self.get_uplink(hosts.start),
+                seeds: seeds
+                    .filter(|&seed| !self.is_on_vessel(seed))
+                    .map(Self::get_address)
+                    .collect(),
+            }
+        });
+        MeshConfig {
+            advertise: Some(Self::get_address(host)),
+            peers: peers
+                .map(|peer| PeerConfig {
+                    name: Self::format_host_name(peer),
+                    address: Self::get_address(peer),
+                })
+                .collect(),
+            sites: sites.collect(),
+            ..MeshConfig::default()
+        }
+    }
+}

@@ -1,0 +1,315 @@
+//! The event loop, which does for every host what the node's driver does for one.
+
+use hmesh_correlate::Extractor;
+use hmesh_identity::Authority;
+use hmesh_proto::{Output, VerdictOutcome};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::history::{History, ScoreReply, ServedAlert, Submission};
+use crate::host::{Host, Input};
+use crate::network::{Network, ProcessState, TransportEvent};
+use crate::scheduler::Scheduler;
+use crate::workload::RULES;
+use crate::{Action, Event, HostFault, HostIndex, Scenario, Topology};
+
+enum WorldEvent {
+    Boot(HostIndex),
+    /// These hold an index in `Scenario::actions`.
+    Action(usize),
+    FaultEnd(usize),
+    Timer(HostIndex),
+    SyncCompletion(HostIndex),
+}
+
+pub struct World<'a> {
+    pub scenario: &'a Scenario,
+    pub now_ms: i64,
+    pub rng: ChaCha8Rng,
+    pub hosts: Vec<Host>,
+    pub network: Network,
+    pub history: History,
+    scheduler: Scheduler<WorldEvent>,
+    extractor: Extractor,
+}
+
+impl<'a> World<'a> {
+    pub fn new(scenario: &'a Scenario) -> Self {
+        let topology = &scenario.topology;
+        let mut rng = ChaCha8Rng::seed_from_u64(!scenario.seed);
+        let authority = Authority::from_seed(rng.random(), "simulation");
+        let mut scheduler = Scheduler::default();
+        for host in topology.get_hosts() {
+            scheduler.schedule_event(rng.random_range(0..1000), WorldEvent::Boot(host));
+        }
+        for (index, (time_ms, _)) in scenario.actions.iter().enumerate() {
+            scheduler.schedule_event(*time_ms, WorldEvent::Action(index));
+        }
+        World {
+            scenario,
+            now_ms: 0,
+            hosts: topology
+                .get_hosts()
+                .map(|host| Host::new(topology.issue_credentials(&authority, host, rng.random())))
+                .collect(),
+            network: Network::new(topology.clone(), ChaCha8Rng::from_rng(&mut rng)),
+            rng,
+            history: History::default(),
+            scheduler,
+            extractor: Extractor::new(RULES.clone()),
+        }
+    }
+
+    pub fn run(mut self) -> History {
+        self.record_period(i64::MIN);
+        let end_ms = self.scenario.compute_deadline_ms();
+        loop {
+            self.now_ms = end_ms
+                .min(self.scheduler.peek_time())
+                .min(self.network.peek_time());
+            self.network.now_ms = self.now_ms;
+            if self.now_ms == end_ms {
+                break;
+            } else if self.network.peek_time() == self.now_ms {
+                self.network.run_event();
+            } else if let Some(event) = self.scheduler.pop_event() {
+                self.run_event(event);
+            }
+            while let Some((host, event)) = self.network.delivered.pop_front() {
+                self.handle_input(host, Input::Transport(event));
+            }
+        }
+        for index in 0..self.history.submissions.len() {
+            let submission = &self.history.submissions[index];
+            let event = submission.events[submission.events.len() - 1];
+            for peer in self.scenario.topology.get_peers(submission.host) {
+                self.query_score(peer, event);
+            }
+        }
+        let console_alert_indexes = self
+            .hosts
+            .swap_remove(self.scenario.topology.get_console())
+            .alert_indexes;
+        History {
+            end_ms,
+            console_alert_indexes,
+            ..self.history
+        }
+    }
+
+    pub fn enter_span(&self, host: HostIndex) -> tracing::span::EnteredSpan {
+        tracing::info_span!(parent: None, "", ms = self.now_ms, host).entered()
+    }
+
+    fn run_event(&mut self, event: WorldEvent) {
+        let now_ms = self.now_ms;
+        let take_if_due =
+            |time_ms: &mut Option<i64>| time_ms.take_if(|time_ms| *time_ms == now_ms).is_some();
+        match event {
+            WorldEvent::Boot(host) => {
+                self.apply_host_faults(host);
+                self.record_period(now_ms);
+            }
+            WorldEvent::Action(index) => self.run_action(index),
+            WorldEvent::FaultEnd(id) => {
+                tracing::info!(ms = now_ms, id, "end of {:?}", self.scenario.actions[id].1);
+                self.end_fault(id);
+            }
+            WorldEvent::Timer(host) => {
+                if self.hosts[host]
+                    .process
+                    .as_mut()
+                    .is_some_and(|process| take_if_due(&mut process.timer_ms))
+                {
+                    self.handle_input(host, Input::Timeout);
+                }
+            }
+            WorldEvent::SyncCompletion(index) => {
+                let host = &mut self.hosts[index];
+                if let Some(process) = &mut host.process
+                    && take_if_due(&mut process.sync_completion_ms)
+                {
+                    host.disk.complete_sync();
+                    if let Ok(result) = process.sync_results.try_recv() {
+                        self.handle_input(index, Input::Synced(result));
+                    }
+                    self.schedule_sync_completion(index);
+                }
+            }
+        }
+    }
+
+    fn run_action(&mut self, index: usize) {
+        let action = &self.scenario.actions[index].1;
+        tracing::info!(ms = self.now_ms, id = index, "{action:?}");
+        match action {
+            Action::Send(host, _) if self.hosts[*host].process.is_none() => {}
+            Action::Send(host, events) => {
+                let submission = Submission {
+                    host: *host,
+                    events: events.clone(),
+                    sent_ms: self.now_ms,
+                    acknowledged_ms: None,
+                };
+                self.history.submissions.push(submission);
+                self.handle_input(*host, Input::Submission(self.history.submissions.len() - 1));
+            }
+            Action::QueryScore(host, event) => self.query_score(*host, *event),
+            Action::BackUpDisks => {
+                for host in &mut self.hosts {
+                    host.backup = (host.disk.take_snapshot(), host.alert_indexes.clone());
+                }
+            }
+            Action::Inject { fault, duration_ms } => {
+                self.scheduler
+                    .schedule_event(self.now_ms + duration_ms, WorldEvent::FaultEnd(index));
+                self.start_fault(index, fault);
+            }
+        }
+    }
+
+    fn query_score(&mut self, index: HostIndex, event: Event) {
+        let host = &mut self.hosts[index];
+        if let (ProcessState::Running, Some(process)) =
+            (host.get_process_state(), &mut host.process)
+        {
+            let contribution = &event.extract_contributions(&mut self.extractor)[0];
+            let score = process
+                .mesh
+                .get_score(&contribution.key, contribution.time_ms)
+                .map(|reply| reply.score);
+            self.history.scores.push(ScoreReply {
+                host: index,
+                time_ms: self.now_ms,
+                event,
+                score,
+            });
+        }
+    }
+
+    pub fn handle_input(&mut self, index: HostIndex, input: Input) {
+        let _span = self.enter_span(index);
+        let now = self.hosts[index].read_clocks(self.now_ms);
+        let state = self.hosts[index].get_process_state();
+        let peer_identity = match input {
+            Input::Transport(TransportEvent::Connected { peer, .. }) => {
+                Some(self.hosts[peer].credentials.identity().clone())
+            }
+            _ => None,
+        };
+        let Host {
+            process: Some(process),
+            alert_indexes,
+            ..
+        } = &mut self.hosts[index]
+        else {
+            return;
+        };
+        if state == ProcessState::Paused {
+            return process.deferred_inputs.push(input);
+        }
+        let (mesh, history) = (&mut process.mesh, &mut self.history);
+        if let Input::Transport(
+            TransportEvent::Message(_, payload) | TransportEvent::Probe { payload, .. },
+        ) = &input
+        {
+            history.traffic_digest =
+                xxh3_64_with_seed(payload, history.traffic_digest ^ self.now_ms as u64);
+        }
+        match input {
+            Input::Transport(TransportEvent::Connected { connection, peer }) => {
+                tracing::debug!(connection = connection.0, peer, "connected");
+                mesh.handle_connected(
+                    now,
+                    connection,
+                    peer_identity.expect("it was looked up above"),
+                    Topology::get_address(peer),
+                );
+            }
+            Input::Transport(TransportEvent::Closed(connection)) => {
+                tracing::debug!(connection = connection.0, "closed");
+                mesh.handle_closed(now, connection);
+            }
+            Input::Transport(TransportEvent::Message(connection, payload)) => {
+                mesh.handle_message(now, connection, &payload)
+            }
+            Input::Transport(TransportEvent::Probe { peer, payload }) => {
+                mesh.handle_probe(now, Topology::get_address(peer), &payload)
+            }
+            Input::Synced((token, result)) => mesh.handle_synced(now, token, result),
+            Input::Submission(submission_index) => {
+                let events = history.submissions[submission_index].events.iter();
+                let contributions = events
+                    .flat_map(|event| event.extract_contributions(&mut self.extractor))
+                    .collect();
+                process.submissions.extend(
+                    mesh.submit_contributions(now, contributions)
+                        .map(|id| (id, submission_index)),
+                );
+            }
+            Input::Timeout => mesh.handle_timeout(now),
+        }
+        while let Some(output) = mesh.poll_output(now) {
+            match output {
+                Output::Network(command) => self.network.execute_command(index, command),
+                Output::Acknowledged { submission, result } => {
+                    let submission_index = process
+                        .submissions
+                        .remove(&submission)
+                        .expect("each submission gets one reply");
+                    history.submissions[submission_index].acknowledged_ms =
+                        result.is_ok().then_some(self.now_ms);
+                }
+                Output::Verdict { position, outcome } => match *outcome {
+                    VerdictOutcome::Accepted { alert, .. } => {
+                        tracing::info!(entity = ?alert.entity, window = %alert.window.start, alert.detected_by, alert.verified, "alert");
+                        alert_indexes.push(history.alerts.len());
+                        history.alerts.push(ServedAlert {
+                            host: index,
+                            time_ms: self.now_ms,
+                            position,
+                            alert,
+                        });
+                    }
+                    VerdictOutcome::Quarantined { origin, reason } => {
+                        history.quarantine_reasons.push(format!(
+                            "host {index} quarantined a verdict of {origin}: {reason}"
+                        ));
+                    }
+                },
+                Output::RulesChanged(_)
+                | Output::LinesRequested { .. }
+                | Output::LinesAnswered { .. } => {}
+            }
+        }
+        // Like a real timer, the simulated one has a resolution of 1 ms.
+        let timer_ms = mesh
+            .poll_timeout()
+            .saturating_add(process.started_ms)
+            .max(self.now_ms + 1);
+        if process.timer_ms.replace(timer_ms) != Some(timer_ms) {
+            self.scheduler
+                .schedule_event(timer_ms, WorldEvent::Timer(index));
+        }
+        self.schedule_sync_completion(index);
+    }
+
+    fn schedule_sync_completion(&mut self, index: HostIndex) {
+        let host = &mut self.hosts[index];
+        let max_latency_ms = if host.has_fault(|fault| matches!(fault, HostFault::SlowDisk)) {
+            3000
+        } else {
+            20
+        };
+        if let Some(process) = &mut host.process
+            && process.sync_completion_ms.is_none()
+            && host.disk.get_pending_sync_count() > 0
+        {
+            let time_ms = self.now_ms + self.rng.random_range(1..=max_latency_ms);
+            process.sync_completion_ms = Some(time_ms);
+            self.scheduler
+                .schedule_event(time_ms, WorldEvent::SyncCompletion(index));
+        }
+    }
+}
