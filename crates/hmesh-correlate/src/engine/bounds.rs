@@ -9,7 +9,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use super::reader::Store;
-use super::summary::{Layout, Summary};
+use super::summary::{Addition, Layout, Summary};
 use crate::{Contribution, Direction, Extent, Rule, Selection, VALID_TIMES_MS};
 
 /// Up to this many inserts into a period without a summary, evaluating their keys is cheaper.
@@ -121,9 +121,13 @@ impl Bounds {
             self.allocation_count += usize::from(current.summary.add(
                 &self.rule.plan,
                 &self.layout,
-                key_hash,
-                leaf,
-                &contribution.value,
+                &previous.summary,
+                Addition {
+                    key_hash,
+                    leaf,
+                    value: &contribution.value,
+                    remaining_ms: (number + 1) * horizon_ms - time_ms,
+                },
             ));
         }
         let may_hold_now = may_hold(&self.layout, previous, current, key_hash);
@@ -238,7 +242,8 @@ impl Bounds {
         if let Some(Period { summary, state, .. }) = self.periods.get_mut(&number)
             && let State::Rebuilding { unread } = state
         {
-            let plan = &*self.rule.plan;
+            let (plan, end_ms, unknown_previous) =
+                (&*self.rule.plan, unread.times.end, Summary::default());
             store.read_page(
                 unread,
                 Direction::Ascending,
@@ -248,9 +253,13 @@ impl Bounds {
                         self.allocation_count += usize::from(summary.add(
                             plan,
                             &self.layout,
-                            key_hash,
-                            leaf,
-                            &fact.contribution.value,
+                            &unknown_previous,
+                            Addition {
+                                key_hash,
+                                leaf,
+                                value: &fact.contribution.value,
+                                remaining_ms: end_ms - fact.contribution.time_ms,
+                            },
                         ));
                     }
                 },

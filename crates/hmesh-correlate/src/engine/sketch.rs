@@ -9,7 +9,7 @@ const MIN_WORDS: usize = 8;
 const MAX_DUPLICATED_WORDS: usize = 2048;
 const SPARSE_CELLS_PER_KEY: u64 = 512;
 /// A layer is full when it holds one saturated key's worth for this many cells.
-const CELLS_PER_KEY: u64 = 24;
+const CELLS_PER_KEY: u64 = 40;
 const LAYER_GROWTH: usize = 4;
 /// The fifth layer has 4 MiB. Beyond it, estimates get less precise.
 const MAX_LAYERS: usize = 5;
@@ -103,7 +103,11 @@ impl Sketch {
     /// Adds `steps` with a conservative update, and returns whether memory was allocated.
     #[inline]
     pub fn add(&mut self, format: &CellFormat, key_hash: u64, steps: u64) -> bool {
-        let steps = steps.min(format.limit.saturating_sub(self.estimate(format, key_hash)));
+        let steps = if steps == 0 {
+            0
+        } else {
+            steps.min(format.limit.saturating_sub(self.estimate(format, key_hash)))
+        };
         if steps == 0 {
             return false;
         }

@@ -20,16 +20,25 @@ pub(super) struct Layout {
     stages: Vec<StageLayout>,
 }
 
+/// The channels that bound a period's facts at times in that period, and in the next one. They
+/// differ for `risk_score`, whose carried weights have decayed, and for `value_count`, whose own
+/// channel omits the values carried in.
+#[derive(Clone, Copy)]
+struct Channels {
+    own: usize,
+    carried: usize,
+}
+
 struct LeafLayout {
-    channel: usize,
-    kind: Kind,
+    channels: Channels,
+
     /// The steps of one contribution, unless they depend on its value.
     steps: u64,
 }
 
 #[derive(Default)]
 struct StageLayout {
-    channels: Vec<usize>,
+    channels: Vec<Channels>,
     nested_stages: Vec<usize>,
     /// Whether the condition needs all of the above, or any.
     needs_all: bool,
@@ -81,16 +90,15 @@ impl Layout {
             let stage = &plan.stages[edge.stage];
             let channels = &mut layout.stages[edge.stage].channels;
             if channels.is_empty() || is_temporal(stage) {
-                channels.push(layout.formats.len());
-                layout.formats.push(choose_format(stage));
+                let own = layout.formats.len();
+                let carried =
+                    own + usize::from(matches!(stage.kind, Kind::RiskScore | Kind::ValueCount));
+                channels.push(Channels { own, carried });
+                layout.formats.resize(carried + 1, choose_format(stage));
             }
-            let channel = channels[channels.len() - 1];
-            let steps = layout.formats[channel].count_steps(stage.get_units(edge.input, 0));
-            layout.leaves.push(LeafLayout {
-                channel,
-                kind: stage.kind,
-                steps,
-            });
+            let channels = channels[channels.len() - 1];
+            let steps = layout.formats[channels.own].count_steps(stage.get_units(edge.input, 0));
+            layout.leaves.push(LeafLayout { channels, steps });
         }
         layout
     }
@@ -98,11 +106,11 @@ impl Layout {
     /// Returns whether the facts of two adjacent periods may meet the condition of `stage`.
     pub fn may_hold(&self, stage: usize, summaries: [&Summary; 2], key_hash: u64) -> bool {
         let stage = &self.stages[stage];
-        let channels = stage.channels.iter().map(|&channel| {
-            let format = &self.formats[channel];
-            let first = summaries[0].estimate(channel, format, key_hash);
-            first >= format.limit
-                || first + summaries[1].estimate(channel, format, key_hash) >= format.limit
+        let channels = stage.channels.iter().map(|&Channels { own, carried }| {
+            let format = &self.formats[own];
+            let steps = summaries[1].estimate(own, format, key_hash);
+            steps >= format.limit
+                || steps + summaries[0].estimate(carried, format, key_hash) >= format.limit
         });
         let mut results = channels.chain(
             stage
@@ -118,6 +126,15 @@ impl Layout {
     }
 }
 
+/// A contribution as a summary needs it.
+pub(super) struct Addition<'a> {
+    pub key_hash: u64,
+    pub leaf: usize,
+    pub value: &'a [u8],
+    /// The time from the event to the end of its period.
+    pub remaining_ms: i64,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Summary {
     /// One for each channel, or none while the period is empty.
@@ -127,43 +144,69 @@ pub(super) struct Summary {
 }
 
 impl Summary {
-    /// Counts a contribution with `value` to `leaf`, and returns whether memory was allocated.
+    /// Counts `addition`, and returns whether memory was allocated.
     #[inline]
     pub fn add(
         &mut self,
         plan: &Plan,
         layout: &Layout,
-        key_hash: u64,
-        leaf: usize,
-        value: &[u8],
+        previous: &Self,
+        addition: Addition<'_>,
     ) -> bool {
+        let Addition {
+            key_hash,
+            leaf,
+            value,
+            remaining_ms,
+        } = addition;
         let LeafLayout {
-            channel,
-            kind,
-            mut steps,
+            channels: Channels { own, carried },
+            steps,
         } = layout.leaves[leaf];
-        let format = &layout.formats[channel];
+        let (format, path) = (&layout.formats[own], &plan.leaves[leaf].path);
+        let edge = &path[path.len() - 1];
         let seen_capacity = self.seen_values.capacity();
-        if kind == Kind::ValueCount {
-            if self.seen_values.len() >= MAX_SEEN_VALUES {
-                self.seen_values.clear();
+        let (own_steps, carried_steps) = match &plan.stages[edge.stage] {
+            Stage {
+                half_life: Some(half_life),
+                ..
+            } => (steps, half_life.bound_decayed_steps(steps, remaining_ms)),
+            Stage {
+                kind: Kind::ValueSum,
+                ..
+            } => (format.count_steps(plan.get_units(edge, value)), 0),
+            Stage {
+                kind: Kind::ValueCount,
+                ..
+            } => {
+                if self.seen_values.len() >= MAX_SEEN_VALUES {
+                    self.seen_values.clear();
+                }
+                let value_hash = xxh3_64_with_seed(value, key_hash.wrapping_add(own as u64));
+                let is_saturated =
+                    |channel| self.estimate(channel, format, key_hash) >= format.limit;
+                if (is_saturated(own) && is_saturated(carried))
+                    || !self.seen_values.insert(value_hash)
+                {
+                    return false;
+                }
+                (
+                    if previous.seen_values.contains(&value_hash) {
+                        0
+                    } else {
+                        steps
+                    },
+                    steps,
+                )
             }
-            let value_hash = xxh3_64_with_seed(value, key_hash.wrapping_add(channel as u64));
-            if self.estimate(channel, format, key_hash) >= format.limit
-                || !self.seen_values.insert(value_hash)
-            {
-                return false;
-            }
-        } else if kind == Kind::ValueSum
-            && let Some(edge) = plan.leaves[leaf].path.last()
-        {
-            steps = format.count_steps(plan.get_units(edge, value));
-        }
+            _ => (steps, 0),
+        };
         if self.sketches.is_empty() {
             self.sketches = vec![Sketch::default(); layout.formats.len()];
         }
-        self.sketches[channel].add(format, key_hash, steps)
-            || self.seen_values.capacity() != seen_capacity
+        self.sketches[own].add(format, key_hash, own_steps)
+            | self.sketches[carried].add(format, key_hash, carried_steps)
+            | (self.seen_values.capacity() != seen_capacity)
     }
 
     #[inline]

@@ -1,6 +1,9 @@
 //! Tests of the public API, from rule text and JSON events to episodes.
 
+mod contract;
+mod costs;
 mod generator;
 mod naive;
 mod properties;
 mod support;
+mod thinning;

@@ -108,3 +108,8 @@ pub fn collect_witnesses(engine: &mut Engine) -> BTreeMap<Episode, Witness> {
         .map(get_witness)
         .collect()
 }
+
+/// Compiles one correlation called `main` from the content of its `correlation` map.
+pub fn compile_rule(correlation: &str) -> Arc<RuleSet> {
+    try_compile_rules(&format_rule("main", correlation)).unwrap()
+}
