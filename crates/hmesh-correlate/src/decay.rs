@@ -69,15 +69,6 @@ impl HalfLife {
         halve_units(self.decay_within_interval(units, offset_ms), half_lives)
     }
 
-    /// Returns a cheap, positive upper bound of what remains of `steps`, below `2^32`, after `age_ms`.
-    #[inline]
-    pub fn bound_decayed_steps(self, steps: u64, age_ms: i64) -> u64 {
-        // The age in 256ths of a half-life, rounded down. Dividing by a lower bound rounds up.
-        let age = ((age_ms as u128 * u128::from(self.reciprocal)) >> 56) as u64;
-        let divisor = POWER_TABLES[0][age as usize % 256] >> (FRACTION_BITS - 30);
-        ((steps << 30).div_ceil(divisor) >> (age / 256).min(63)) + 1
-    }
-
     fn decay_within_interval(self, units: u128, offset_ms: u64) -> u128 {
         if offset_ms == 0 {
             return units;

@@ -9,13 +9,14 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use super::reader::Store;
-use super::summary::{Addition, Layout, Summary};
+use super::summary::{Layout, Summary};
 use crate::{Contribution, Direction, Extent, Rule, Selection, VALID_TIMES_MS};
 
 /// Up to this many inserts into a period without a summary, evaluating their keys is cheaper.
 const MISSES_BEFORE_REBUILD: u32 = 64;
 /// Each such insert pays for reading this many facts in rebuilds, which bounds cache thrashing.
 const REBUILD_CREDIT_PER_MISS: u64 = 256;
+const PAGES_PER_REBUILD_SLICE: usize = 8;
 
 #[derive(Debug, PartialEq)]
 enum State {
@@ -122,12 +123,9 @@ impl Bounds {
                 &self.rule.plan,
                 &self.layout,
                 &previous.summary,
-                Addition {
-                    key_hash,
-                    leaf,
-                    value: &contribution.value,
-                    remaining_ms: (number + 1) * horizon_ms - time_ms,
-                },
+                key_hash,
+                leaf,
+                &contribution.value,
             ));
         }
         let may_hold_now = may_hold(&self.layout, previous, current, key_hash);
@@ -242,28 +240,30 @@ impl Bounds {
         if let Some(Period { summary, state, .. }) = self.periods.get_mut(&number)
             && let State::Rebuilding { unread } = state
         {
-            let (plan, end_ms, unknown_previous) =
-                (&*self.rule.plan, unread.times.end, Summary::default());
-            store.read_page(
-                unread,
-                Direction::Ascending,
-                16 * store.page_size,
-                |key_hash, fact| {
-                    if let Some(leaf) = plan.find_leaf(&fact.contribution) {
-                        self.allocation_count += usize::from(summary.add(
-                            plan,
-                            &self.layout,
-                            &unknown_previous,
-                            Addition {
+            let (plan, unknown_previous) = (&*self.rule.plan, Summary::default());
+            for _ in 0..PAGES_PER_REBUILD_SLICE {
+                store.read_page(
+                    unread,
+                    Direction::Ascending,
+                    store.page_size,
+                    |key_hash, fact| {
+                        if let Some(leaf) = plan.find_leaf(&fact.contribution) {
+                            self.allocation_count += usize::from(summary.add(
+                                plan,
+                                &self.layout,
+                                &unknown_previous,
                                 key_hash,
                                 leaf,
-                                value: &fact.contribution.value,
-                                remaining_ms: end_ms - fact.contribution.time_ms,
-                            },
-                        ));
-                    }
-                },
-            );
+                                &fact.contribution.value,
+                            ));
+                        }
+                    },
+                );
+                let next = &mut unread.positions.start;
+                if summary.is_saturated(&self.layout, next.key_hash) {
+                    next.time_ms = i64::MAX;
+                }
+            }
             if !unread.is_empty() {
                 return false;
             }

@@ -4,15 +4,15 @@
 //! and the size follows the smaller of the number of keys and the total divided by the threshold.
 
 const PROBE_COUNT: u64 = 3;
-const MIN_WORDS: usize = 8;
+const MIN_WORDS: usize = 32;
 /// Up to 16 KiB the only layer grows by duplication. That copies its noise too, so it is kept sparse.
 const MAX_DUPLICATED_WORDS: usize = 2048;
 const SPARSE_CELLS_PER_KEY: u64 = 512;
 /// A layer is full when it holds one saturated key's worth for this many cells.
 const CELLS_PER_KEY: u64 = 40;
 const LAYER_GROWTH: usize = 4;
-/// The fifth layer has 4 MiB. Beyond it, estimates get less precise.
-const MAX_LAYERS: usize = 5;
+/// A layer of 4 MiB is the last. When it is full, estimates get less precise.
+const MAX_WORDS: usize = 1 << 19;
 
 /// The width of a sketch's cells, and what one step of a cell stands for.
 #[derive(Clone, Copy, Debug)]
@@ -84,9 +84,21 @@ pub(super) struct Sketch {
     step_count: u64,
     /// The last layer is full at this `step_count`.
     step_capacity: u64,
+    /// The steps added to all layers.
+    total_step_count: u64,
+    /// The steps that the first layer is sized for.
+    expected_step_count: u64,
 }
 
 impl Sketch {
+    /// Returns an empty sketch that needs one layer for as much content as this one has.
+    pub fn create_successor(&self) -> Self {
+        Self {
+            expected_step_count: self.total_step_count + self.total_step_count / 8,
+            ..Self::default()
+        }
+    }
+
     /// Returns an upper bound of the key's steps, or at least `format.limit`.
     #[inline]
     pub fn estimate(&self, format: &CellFormat, key_hash: u64) -> u64 {
@@ -116,6 +128,7 @@ impl Sketch {
             self.grow(format);
         }
         self.step_count += steps;
+        self.total_step_count += steps;
         let layer = self.layers.last_mut().expect("an empty sketch is full");
         let target = (format.estimate_layer(layer, key_hash) + steps).min(format.limit);
         for (word, shift) in format.locate_cells(layer.len(), key_hash) {
@@ -126,12 +139,19 @@ impl Sketch {
 
     fn grow(&mut self, format: &CellFormat) {
         match &mut self.layers[..] {
-            [] => self
-                .layers
-                .push(vec![0; MIN_WORDS << format.bits_log2.min(3)]),
+            [] => {
+                let bit_count =
+                    (self.expected_step_count / format.limit * CELLS_PER_KEY) << format.bits_log2;
+                self.layers.push(vec![
+                    0;
+                    (bit_count as usize / 64)
+                        .clamp(MIN_WORDS, MAX_WORDS)
+                        .next_power_of_two()
+                ]);
+            }
             [layer] if layer.len() < MAX_DUPLICATED_WORDS => layer.extend_from_within(..),
             [.., last] => {
-                let word_count = last.len() * LAYER_GROWTH;
+                let word_count = MAX_WORDS.min(last.len() * LAYER_GROWTH);
                 self.layers.push(vec![0; word_count]);
                 self.step_count = 0;
             }
@@ -142,8 +162,8 @@ impl Sketch {
         } else {
             CELLS_PER_KEY
         };
-        self.step_capacity = match self.layers.len() {
-            MAX_LAYERS => u64::MAX,
+        self.step_capacity = match word_count {
+            MAX_WORDS => u64::MAX,
             _ => ((word_count as u64 * 64) >> format.bits_log2) * format.limit / cells_per_key,
         };
     }

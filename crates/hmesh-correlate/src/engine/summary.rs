@@ -21,8 +21,7 @@ pub(super) struct Layout {
 }
 
 /// The channels that bound a period's facts at times in that period, and in the next one. They
-/// differ for `risk_score`, whose carried weights have decayed, and for `value_count`, whose own
-/// channel omits the values carried in.
+/// differ only for `value_count`, whose own channel omits the values carried in.
 #[derive(Clone, Copy)]
 struct Channels {
     own: usize,
@@ -91,8 +90,7 @@ impl Layout {
             let channels = &mut layout.stages[edge.stage].channels;
             if channels.is_empty() || is_temporal(stage) {
                 let own = layout.formats.len();
-                let carried =
-                    own + usize::from(matches!(stage.kind, Kind::RiskScore | Kind::ValueCount));
+                let carried = own + usize::from(stage.kind == Kind::ValueCount);
                 channels.push(Channels { own, carried });
                 layout.formats.resize(carried + 1, choose_format(stage));
             }
@@ -126,15 +124,6 @@ impl Layout {
     }
 }
 
-/// A contribution as a summary needs it.
-pub(super) struct Addition<'a> {
-    pub key_hash: u64,
-    pub leaf: usize,
-    pub value: &'a [u8],
-    /// The time from the event to the end of its period.
-    pub remaining_ms: i64,
-}
-
 #[derive(Debug, Default)]
 pub(super) struct Summary {
     /// One for each channel, or none while the period is empty.
@@ -144,69 +133,66 @@ pub(super) struct Summary {
 }
 
 impl Summary {
-    /// Counts `addition`, and returns whether memory was allocated.
+    /// Counts a contribution with `value` to `leaf`, and returns whether memory was allocated.
     #[inline]
     pub fn add(
         &mut self,
         plan: &Plan,
         layout: &Layout,
         previous: &Self,
-        addition: Addition<'_>,
+        key_hash: u64,
+        leaf: usize,
+        value: &[u8],
     ) -> bool {
-        let Addition {
-            key_hash,
-            leaf,
-            value,
-            remaining_ms,
-        } = addition;
         let LeafLayout {
             channels: Channels { own, carried },
-            steps,
+            mut steps,
         } = layout.leaves[leaf];
         let (format, path) = (&layout.formats[own], &plan.leaves[leaf].path);
         let edge = &path[path.len() - 1];
-        let seen_capacity = self.seen_values.capacity();
-        let (own_steps, carried_steps) = match &plan.stages[edge.stage] {
-            Stage {
-                half_life: Some(half_life),
-                ..
-            } => (steps, half_life.bound_decayed_steps(steps, remaining_ms)),
-            Stage {
-                kind: Kind::ValueSum,
-                ..
-            } => (format.count_steps(plan.get_units(edge, value)), 0),
-            Stage {
-                kind: Kind::ValueCount,
-                ..
-            } => {
+        if self.sketches.is_empty() {
+            self.sketches = previous
+                .sketches
+                .iter()
+                .map(Sketch::create_successor)
+                .collect();
+            self.sketches
+                .resize(layout.formats.len(), Sketch::default());
+        }
+        let mut has_allocated = false;
+        match plan.stages[edge.stage].kind {
+            Kind::ValueSum => steps = format.count_steps(plan.get_units(edge, value)),
+            Kind::ValueCount => {
                 if self.seen_values.len() >= MAX_SEEN_VALUES {
                     self.seen_values.clear();
                 }
+                has_allocated = self.seen_values.len() == self.seen_values.capacity();
                 let value_hash = xxh3_64_with_seed(value, key_hash.wrapping_add(own as u64));
-                let is_saturated =
-                    |channel| self.estimate(channel, format, key_hash) >= format.limit;
-                if (is_saturated(own) && is_saturated(carried))
+                if self
+                    .estimate(own, format, key_hash)
+                    .min(self.estimate(carried, format, key_hash))
+                    >= format.limit
                     || !self.seen_values.insert(value_hash)
                 {
                     return false;
                 }
-                (
-                    if previous.seen_values.contains(&value_hash) {
-                        0
-                    } else {
-                        steps
-                    },
-                    steps,
-                )
+                has_allocated |= self.sketches[carried].add(format, key_hash, steps);
+                if previous.seen_values.contains(&value_hash) {
+                    return has_allocated;
+                }
             }
-            _ => (steps, 0),
-        };
-        if self.sketches.is_empty() {
-            self.sketches = vec![Sketch::default(); layout.formats.len()];
+            _ => {}
         }
-        self.sketches[own].add(format, key_hash, own_steps)
-            | self.sketches[carried].add(format, key_hash, carried_steps)
-            | (self.seen_values.capacity() != seen_capacity)
+        self.sketches[own].add(format, key_hash, steps) || has_allocated
+    }
+
+    /// Returns whether more facts of the key would change nothing.
+    pub fn is_saturated(&self, layout: &Layout, key_hash: u64) -> bool {
+        layout
+            .formats
+            .iter()
+            .enumerate()
+            .all(|(channel, format)| self.estimate(channel, format, key_hash) >= format.limit)
     }
 
     #[inline]

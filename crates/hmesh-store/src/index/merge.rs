@@ -1,5 +1,6 @@
 //! Size-tiered merges of runs, in slices. They also drop duplicates and expired facts.
 
+use std::cmp::Ordering;
 use std::io;
 use std::ops::Range;
 
@@ -66,11 +67,26 @@ impl Cursor {
         })
     }
 
-    /// Reads the next block if the current one is exhausted.
-    fn refill(&mut self, file_system: &dyn FileSystem) -> Result<(), MergeError> {
-        if self.index < self.records.len() || self.next_block == self.run.block_count {
-            return Ok(());
+    /// Compares the current records of two unfinished cursors.
+    #[inline]
+    fn compare(&self, other: &Self) -> Ordering {
+        let by_key = self.records[self.index]
+            .0
+            .cmp(&other.records[other.index].0);
+        by_key.then_with(|| self.get_record().cmp(&other.get_record()))
+    }
+
+    /// Moves to the next record, and returns whether there is one.
+    #[inline]
+    fn advance(&mut self, file_system: &dyn FileSystem) -> Result<bool, MergeError> {
+        self.index += 1;
+        if self.index == self.records.len() && self.next_block < self.run.block_count {
+            self.read_next_block(file_system)?;
         }
+        Ok(self.index < self.records.len())
+    }
+
+    fn read_next_block(&mut self, file_system: &dyn FileSystem) -> Result<(), MergeError> {
         let (first_key, block) = self
             .run
             .read_block(file_system, self.next_block)
@@ -116,7 +132,7 @@ impl Merge {
         let mut cursors: Vec<_> = inputs.into_iter().map(create_cursor).collect();
         cursors
             .iter_mut()
-            .try_for_each(|cursor| cursor.refill(&*files.file_system))?;
+            .try_for_each(|cursor| cursor.read_next_block(&*files.file_system))?;
         let mut order: Vec<_> = (0..cursors.len()).collect();
         order.sort_by_key(|&index| cursors[index].get_record());
         Ok(Self {
@@ -137,22 +153,26 @@ impl Merge {
             let Some(&first) = self.order.first() else {
                 break;
             };
-            let get_record = |rank: usize| self.cursors[*self.order.get(rank)?].get_record();
-            if let Some(record) = get_record(0)
+            let cursor = &self.cursors[first];
+            let is_duplicate = self
+                .order
+                .get(1)
+                .is_some_and(|&second| cursor.compare(&self.cursors[second]).is_eq());
+            if let Some(record) = cursor.get_record()
                 && record.sort_key.1.time_ms >= self.expiry_ms
-                && get_record(1) != Some(record)
+                && !is_duplicate
             {
                 self.writer.push_record(record);
             }
-            self.cursors[first].index += 1;
-            self.cursors[first].refill(&*files.file_system)?;
-            let record = self.cursors[first].get_record();
-            if record.is_none() {
+            if !self.cursors[first].advance(&*files.file_system)? {
                 self.order.remove(0);
                 continue;
             }
             for rank in 1..self.order.len() {
-                if self.cursors[self.order[rank]].get_record() >= record {
+                if self.cursors[first]
+                    .compare(&self.cursors[self.order[rank]])
+                    .is_le()
+                {
                     break;
                 }
                 self.order.swap(rank - 1, rank);

@@ -1,12 +1,12 @@
 //! A sorted run: blocks, a directory of their handles after every 64, and a root directory at the end.
 //!
-//! Only the root stays in memory: 40 bytes for 256 KiB of facts.
+//! Only the root stays in memory: 36 bytes for 256 KiB of facts.
 
 use std::io;
 use std::ops::Range;
 
 use hmesh_correlate::{Direction, Extent, Position, RuleId, Selection};
-use hmesh_proto::encoding::{decode, encode};
+
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -64,6 +64,39 @@ struct Handle {
     checksum: u32,
 }
 
+/// A handle in a directory. The width is fixed, so that a search decodes only what it compares.
+type EncodedHandle = [u8; 36];
+
+impl Handle {
+    fn encode(&self) -> EncodedHandle {
+        let (rule, position) = self.first_key;
+        let mut bytes = [0; _];
+        bytes[..4].copy_from_slice(&rule.0.to_le_bytes());
+        bytes[4..12].copy_from_slice(&position.key_hash.to_le_bytes());
+        bytes[12..20].copy_from_slice(&position.time_ms.to_le_bytes());
+        bytes[20..28].copy_from_slice(&self.offset.to_le_bytes());
+        bytes[28..32].copy_from_slice(&self.length.to_le_bytes());
+        bytes[32..].copy_from_slice(&self.checksum.to_le_bytes());
+        bytes
+    }
+
+    #[inline]
+    fn decode(bytes: &EncodedHandle) -> Self {
+        let read_u32 = |offset: usize| u32::from_le_bytes(bytes[offset..].as_chunks().0[0]);
+        let read_u64 = |offset: usize| u64::from_le_bytes(bytes[offset..].as_chunks().0[0]);
+        let position = Position {
+            key_hash: read_u64(4),
+            time_ms: read_u64(12) as i64,
+        };
+        Self {
+            first_key: (RuleId(read_u32(0)), position),
+            offset: read_u64(20),
+            length: read_u32(28),
+            checksum: read_u32(32),
+        }
+    }
+}
+
 /// A run as the manifest describes it, and its cached directories.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Run {
@@ -72,10 +105,10 @@ pub(super) struct Run {
     pub block_count: usize,
     root_handle: Handle,
     #[serde(skip)]
-    root: Vec<Handle>,
+    root: Vec<EncodedHandle>,
     /// The directory that was read last, and its index.
     #[serde(skip)]
-    directory: Option<(usize, Vec<Handle>)>,
+    directory: Option<(usize, Vec<EncodedHandle>)>,
 }
 
 impl Run {
@@ -97,22 +130,25 @@ impl Run {
         &self,
         file_system: &dyn FileSystem,
         handle: Handle,
-    ) -> io::Result<Vec<Handle>> {
-        decode(&self.read_bytes(file_system, handle)?).ok_or_else(report_corruption)
+    ) -> io::Result<Vec<EncodedHandle>> {
+        Ok(self.read_bytes(file_system, handle)?.as_chunks().0.to_vec())
     }
 
     fn get_directory(
         &mut self,
         file_system: &dyn FileSystem,
         index: usize,
-    ) -> io::Result<&[Handle]> {
+    ) -> io::Result<&[EncodedHandle]> {
         let directory = match self.directory.take() {
             Some(cached) if cached.0 == index => cached,
             _ => (
                 index,
                 self.read_directory(
                     file_system,
-                    *self.root.get(index).ok_or_else(report_corruption)?,
+                    self.root
+                        .get(index)
+                        .map(Handle::decode)
+                        .ok_or_else(report_corruption)?,
                 )?,
             ),
         };
@@ -123,7 +159,7 @@ impl Run {
         let directory = self.get_directory(file_system, block / BLOCKS_PER_DIRECTORY)?;
         directory
             .get(block % BLOCKS_PER_DIRECTORY)
-            .copied()
+            .map(Handle::decode)
             .ok_or_else(report_corruption)
     }
 
@@ -142,7 +178,7 @@ impl Run {
         file_system: &dyn FileSystem,
         key: SortKey,
     ) -> io::Result<usize> {
-        let is_before = |handle: &Handle| handle.first_key < key;
+        let is_before = |handle: &EncodedHandle| Handle::decode(handle).first_key < key;
         let Some(index) = self.root.partition_point(is_before).checked_sub(1) else {
             return Ok(0);
         };
@@ -237,7 +273,7 @@ impl Run {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        (self.root.len() + BLOCKS_PER_DIRECTORY) * size_of::<Handle>()
+        (self.root.len() + BLOCKS_PER_DIRECTORY) * size_of::<EncodedHandle>()
     }
 }
 
@@ -246,7 +282,7 @@ impl Run {
 pub(super) struct RunWriter {
     pub run: Run,
     block: BlockBuilder,
-    directory: Vec<Handle>,
+    directory: Vec<EncodedHandle>,
     buffer: Vec<u8>,
     written_length: u64,
 }
@@ -290,7 +326,7 @@ impl RunWriter {
     fn close_block(&mut self) {
         if let Some((first_key, bytes)) = self.block.take_block() {
             let handle = self.append_bytes(first_key, &bytes);
-            self.directory.push(handle);
+            self.directory.push(handle.encode());
             self.run.block_count += 1;
         }
         if self.directory.len() == BLOCKS_PER_DIRECTORY {
@@ -301,8 +337,9 @@ impl RunWriter {
     fn close_directory(&mut self) {
         let directory = std::mem::take(&mut self.directory);
         if let Some(first) = directory.first() {
-            let handle = self.append_bytes(first.first_key, &encode(&directory));
-            self.run.root.push(handle);
+            let handle =
+                self.append_bytes(Handle::decode(first).first_key, directory.as_flattened());
+            self.run.root.push(handle.encode());
         }
     }
 
@@ -323,7 +360,7 @@ impl RunWriter {
         self.close_block();
         self.close_directory();
         self.run.root.shrink_to_fit();
-        self.run.root_handle = self.append_bytes(SortKey::default(), &encode(&self.run.root));
+        self.run.root_handle = self.append_bytes(SortKey::default(), &self.run.root.concat());
         self.write_buffer(files)?;
         Ok(self.run)
     }
