@@ -7,6 +7,7 @@ mod cluster;
 mod demo;
 mod keygen;
 mod load;
+mod node;
 mod parse;
 mod server;
 mod status;
@@ -31,6 +32,8 @@ pub enum Command {
     Load(load::Arguments),
     /// Start a cluster, run a load scenario on it, and report latency and cost
     Bench(bench::Arguments),
+    /// Run a node
+    Node(node::Arguments),
     /// Print each event of a log file as one line of JSON with ECS fields
     Parse(parse::Arguments),
 }
@@ -47,6 +50,7 @@ impl Command {
             Self::Cluster(arguments) => arguments.run(),
             Self::Load(arguments) => arguments.run(),
             Self::Bench(arguments) => arguments.run(),
+            Self::Node(arguments) => node::run(arguments),
             Self::Parse(arguments) => parse::run(arguments),
         }
     }

@@ -64,6 +64,12 @@ impl Parser {
         }
     }
 
+    /// Forgets the stream's state but keeps the caches, so that the parser can serve another stream.
+    pub fn reset_stream(&mut self) {
+        self.zeek_schema = zeek::Schema::default();
+        self.occurrence_counter.as_ref().map(RefCell::take);
+    }
+
     /// Updates the stream's state with a line that an earlier run has processed. To resume a file,
     /// pass its first lines, for a Zeek header, and those just before the offset, for equal lines.
     pub fn replay_line(&mut self, line: &[u8]) {

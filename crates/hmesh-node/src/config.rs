@@ -1,6 +1,7 @@
 //! The TOML configuration of a node, and the sections that the console shares.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroU8;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow};
@@ -165,7 +166,7 @@ pub struct IngestConfig {
     /// The zone of timestamps that lack one. The default is the system's zone.
     pub time_zone: Option<TimeZoneName>,
     /// The most threads that parse and match. They start on demand and exit when idle.
-    pub max_workers: std::num::NonZeroUsize,
+    pub max_workers: NonZeroU8,
     /// The most input that is held in memory. Above it, HTTP clients get 429.
     pub max_pending_mib: u32,
     /// The disk budget for the original lines of matched events. 0 keeps none.
@@ -177,7 +178,7 @@ impl Default for IngestConfig {
         Self {
             time_zone: None,
             // A collector has other work to do.
-            max_workers: std::num::NonZeroUsize::new(2).expect("2 is not zero"),
+            max_workers: NonZeroU8::new(2).expect("2 is not zero"),
             // Four requests of the largest size.
             max_pending_mib: 64,
             // About 12 days at 3 matching events of 300 bytes a second.

@@ -1,0 +1,119 @@
+//! Bearer tokens and what each permits.
+
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use anyhow::Context;
+use axum::extract::{Request, State};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use hmesh_alerts::ApiError;
+
+use super::body::discard_request;
+use crate::config::{HttpConfig, Token};
+
+const ADMIN_TOKEN_FILE_NAME: &str = "admin.token";
+
+/// A class of requests. The admin token has all three.
+#[derive(Clone, Copy)]
+pub enum Permission {
+    Ingest,
+    Read,
+    Admin,
+}
+
+/// The hashes of the tokens, which compare in constant time.
+#[derive(Clone, Copy)]
+pub struct Tokens {
+    ingest: Option<blake3::Hash>,
+    read: Option<blake3::Hash>,
+    admin: blake3::Hash,
+}
+
+impl Tokens {
+    pub fn load(config: &HttpConfig, data_directory: &Path) -> anyhow::Result<Self> {
+        let path = data_directory.join(ADMIN_TOKEN_FILE_NAME);
+        let admin_token = match &config.admin_token {
+            Some(token) => token.clone(),
+            None => read_or_create_token(&path).with_context(|| path.display().to_string())?,
+        };
+        let hash_token = |token: &Token| blake3::hash(token.as_str().as_bytes());
+        Ok(Self {
+            ingest: config.ingest_token.as_ref().map(hash_token),
+            read: config.read_token.as_ref().map(hash_token),
+            admin: hash_token(&admin_token),
+        })
+    }
+
+    fn check_permission(
+        &self,
+        headers: &HeaderMap,
+        permission: Permission,
+    ) -> Result<(), ApiError> {
+        let hash = get_bearer_token(headers).map(|token| blake3::hash(token.as_bytes()));
+        if hash.is_none() || ![self.ingest, self.read, Some(self.admin)].contains(&hash) {
+            let message = "missing or wrong token: send the header `Authorization: Bearer TOKEN`";
+            return Err(ApiError::new(StatusCode::UNAUTHORIZED, message));
+        }
+        let (expected, setting) = match permission {
+            Permission::Ingest => (self.ingest, "ingest_token"),
+            Permission::Read => (self.read, "read_token"),
+            Permission::Admin => (None, "admin_token"),
+        };
+        if hash == expected || hash == Some(self.admin) {
+            return Ok(());
+        }
+        Err(ApiError::new(
+            StatusCode::FORBIDDEN,
+            format!("this request needs the {setting}"),
+        ))
+    }
+}
+
+/// Middleware. A safe method needs [`Permission::Read`], and any other `write_permission`.
+pub async fn authorize_request(
+    State((tokens, write_permission)): State<(Tokens, Permission)>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let permission = if request.method().is_safe() {
+        Permission::Read
+    } else {
+        write_permission
+    };
+    match tokens.check_permission(request.headers(), permission) {
+        Ok(()) => next.run(request).await,
+        Err(error) => {
+            discard_request(request).await;
+            error.into_response()
+        }
+    }
+}
+
+fn get_bearer_token(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers
+        .get(header::AUTHORIZATION)?
+        .to_str()
+        .ok()?
+        .split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+}
+
+fn read_or_create_token(path: &Path) -> anyhow::Result<Token> {
+    let mut file = std::fs::File::options()
+        .read(true)
+        .append(true)
+        .create(true)
+        .mode(0o600)
+        .open(path)?;
+    let mut text = std::io::read_to_string(&file)?;
+    if text.is_empty() {
+        text = hex::encode(rand::random::<[u8; 24]>());
+        writeln!(file, "{text}")?;
+        file.sync_all()?;
+        tracing::info!(path = %path.display(), "generated the admin token");
+    }
+    text.trim().to_owned().try_into()
+}

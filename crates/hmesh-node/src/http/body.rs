@@ -1,0 +1,131 @@
+//! Reads request bodies within the size limit and the node's memory budget.
+
+use std::io::Read;
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use axum::extract::Request;
+use axum::http::{StatusCode, header};
+use bytes::Bytes;
+use hmesh_alerts::ApiError;
+use http_body_util::BodyExt;
+
+use crate::ingest::{Ingestor, MAX_BATCH_BYTES, Reservation};
+
+/// A stalled upload releases its share of the memory budget after this time.
+const READ_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long the body of a refused request is read and discarded.
+const DISCARD_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Returns the decompressed body, and the share of the memory budget that it occupies.
+pub async fn read_body(
+    ingestor: &Ingestor,
+    request: Request,
+) -> Result<(Bytes, Reservation<'_>), ApiError> {
+    let mut reservation = ingestor.create_reservation();
+    let declared_length = usize::try_from(request.body().size_hint().lower()).unwrap_or(usize::MAX);
+    let admission =
+        grow_reservation(&mut reservation, declared_length).and_then(|()| is_gzip(&request));
+    let is_compressed = match admission {
+        Ok(is_compressed) => is_compressed,
+        Err(error) => {
+            discard_request(request).await;
+            return Err(error);
+        }
+    };
+    let mut body = request.into_body();
+    let mut bytes = match collect_frames(&mut body, declared_length, &mut reservation).await {
+        Ok(bytes) => bytes,
+        Err(error) => {
+            drop(reservation);
+            discard_body(body).await;
+            return Err(error);
+        }
+    };
+    if is_compressed {
+        bytes = ingestor
+            .run_on_worker(move || decompress_gzip(&bytes))
+            .await?;
+        grow_reservation(&mut reservation, bytes.len())?;
+    }
+    Ok((bytes, reservation))
+}
+
+async fn collect_frames(
+    body: &mut Body,
+    declared_length: usize,
+    reservation: &mut Reservation<'_>,
+) -> Result<Bytes, ApiError> {
+    let mut buffer = Vec::new();
+    loop {
+        let Ok(frame) = tokio::time::timeout(READ_TIMEOUT, body.frame()).await else {
+            let message = format!("no part of the body arrived for {READ_TIMEOUT:?}");
+            return Err(ApiError::new(StatusCode::REQUEST_TIMEOUT, message));
+        };
+        let Some(frame) = frame else {
+            return Ok(buffer.into());
+        };
+        let frame = frame
+            .map_err(|error| ApiError::bad_request(format!("cannot read the body: {error}")))?;
+        let data = frame.into_data().unwrap_or_default();
+        if declared_length > 0 && data.len() == declared_length {
+            return Ok(data);
+        }
+        grow_reservation(reservation, buffer.len() + data.len())?;
+        buffer.reserve(declared_length.saturating_sub(buffer.len()));
+        buffer.extend_from_slice(&data);
+    }
+}
+
+fn grow_reservation(reservation: &mut Reservation<'_>, byte_count: usize) -> Result<(), ApiError> {
+    if byte_count > MAX_BATCH_BYTES {
+        let message = format!(
+            "the body exceeds {} MiB, uncompressed",
+            MAX_BATCH_BYTES >> 20
+        );
+        return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, message));
+    }
+    if !reservation.try_grow_to(byte_count) {
+        let message = "pending input has reached ingest.max_pending_mib; send the request again";
+        return Err(ApiError::new(StatusCode::TOO_MANY_REQUESTS, message));
+    }
+    Ok(())
+}
+
+fn is_gzip(request: &Request) -> Result<bool, ApiError> {
+    let Some(encoding) = request.headers().get(header::CONTENT_ENCODING) else {
+        return Ok(false);
+    };
+    match &encoding.as_bytes().to_ascii_lowercase()[..] {
+        b"gzip" | b"x-gzip" => Ok(true),
+        b"identity" | b"" => Ok(false),
+        _ => Err(ApiError::new(
+            StatusCode::UNSUPPORTED_MEDIA_TYPE,
+            format!("unsupported Content-Encoding {encoding:?}, expected gzip"),
+        )),
+    }
+}
+
+/// Stops one byte past the size limit.
+fn decompress_gzip(compressed: &[u8]) -> Result<Bytes, ApiError> {
+    let mut output = Vec::new();
+    flate2::bufread::MultiGzDecoder::new(compressed)
+        .take(MAX_BATCH_BYTES as u64 + 1)
+        .read_to_end(&mut output)
+        .map_err(|error| ApiError::bad_request(format!("invalid gzip body: {error}")))?;
+    Ok(output.into())
+}
+
+/// Consumes the body of a refused request. Closing a socket with unread input resets the
+/// connection, and a client that is still writing would never see the status.
+pub async fn discard_request(request: Request) {
+    // With `Expect: 100-continue`, reading would ask the client to send the body.
+    if !request.headers().contains_key(header::EXPECT) {
+        discard_body(request.into_body()).await;
+    }
+}
+
+async fn discard_body(mut body: Body) {
+    let read_frames = async { while let Some(Ok(_)) = body.frame().await {} };
+    _ = tokio::time::timeout(DISCARD_TIMEOUT, read_frames).await;
+}

@@ -1,0 +1,85 @@
+//! The HTTP server of a node or a console.
+
+mod auth;
+mod body;
+mod events;
+mod routes;
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio_util::sync::CancellationToken;
+
+use self::auth::Tokens;
+pub use self::routes::{Api, MetricsSource};
+use crate::config::HttpConfig;
+use crate::ingest::Ingestor;
+use crate::listener::{Connection, Listener};
+
+/// Longer than the idle timeout of common clients, so that the client closes first and no request
+/// races with a close.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(900);
+/// Bounds the request head, and the memory of a connection.
+const MAX_READ_BUFFER_BYTES: usize = 128 << 10;
+
+/// A bound HTTP port and its tokens.
+pub struct Server {
+    listener: Listener,
+    tokens: Tokens,
+}
+
+impl Server {
+    pub fn bind(config: &HttpConfig, data_directory: &Path) -> anyhow::Result<Self> {
+        anyhow::ensure!(
+            config.tls.is_some() || config.listen.ip().to_canonical().is_loopback(),
+            "http.listen = \"{}\" is not a loopback address, so http.tls is required",
+            config.listen
+        );
+        Ok(Self {
+            tokens: Tokens::load(config, data_directory)?,
+            listener: Listener::bind(config.listen, config.tls.as_ref())?,
+        })
+    }
+
+    pub fn get_address(&self) -> std::io::Result<SocketAddr> {
+        self.listener.get_address()
+    }
+
+    /// Serves until `shutdown`, and then until the requests in progress are answered.
+    pub async fn serve_api(
+        self,
+        api: Api,
+        ingestor: Option<Arc<Ingestor>>,
+        shutdown: CancellationToken,
+    ) {
+        let router = routes::build_router(api, ingestor, self.tokens, &shutdown);
+        self.listener
+            .serve_connections(shutdown.clone(), |connection, _| {
+                serve_connection(connection, router, shutdown)
+            })
+            .await;
+    }
+}
+
+async fn serve_connection(connection: Connection, router: Router, shutdown: CancellationToken) {
+    let connection = hyper::server::conn::http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE_TIMEOUT)
+        .max_buf_size(MAX_READ_BUFFER_BYTES)
+        .serve_connection(TokioIo::new(connection), TowerToHyperService::new(router));
+    let mut connection = pin!(connection);
+    if shutdown
+        .run_until_cancelled(connection.as_mut())
+        .await
+        .is_none()
+    {
+        connection.as_mut().graceful_shutdown();
+        _ = connection.await;
+    }
+}

@@ -1,0 +1,117 @@
+//! Inputs other than HTTP.
+
+mod file;
+pub mod framing;
+mod relp;
+mod syslog;
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, bail};
+use bytes::BytesMut;
+use hmesh_event::TimeZone;
+use tokio::io::AsyncReadExt;
+use tokio_util::sync::CancellationToken;
+
+use crate::config::{InputConfig, InputKind};
+use crate::ingest::{EventStream, Ingestor, Protocol};
+use crate::listener::{Connection, Listener};
+use crate::service::Service;
+
+const MIN_READ_BYTES: usize = 16 << 10;
+const MAX_READ_BYTES: usize = 256 << 10;
+
+/// What the connections or files of one input share.
+#[derive(Clone)]
+struct Input {
+    ingestor: Arc<Ingestor>,
+    time_zone: Option<TimeZone>,
+    shutdown: CancellationToken,
+}
+
+impl Input {
+    fn open_stream(&self, protocol: Protocol) -> EventStream {
+        self.ingestor.open_stream(protocol, self.time_zone.clone())
+    }
+}
+
+/// A connection and the bytes that are not yet decoded.
+struct BufferedConnection {
+    connection: Connection,
+    buffer: BytesMut,
+    /// Follows the size of recent reads, so that only busy connections have large buffers.
+    read_size: usize,
+}
+
+impl BufferedConnection {
+    /// Appends to `buffer`. Returns false at the end of the stream.
+    async fn fill_buffer(&mut self) -> std::io::Result<bool> {
+        self.buffer.reserve(self.read_size);
+        let byte_count = self.connection.read_buf(&mut self.buffer).await?;
+        self.read_size = (2 * byte_count).clamp(MIN_READ_BYTES, MAX_READ_BYTES);
+        Ok(byte_count > 0)
+    }
+}
+
+/// Binds the input's port or starts following its files, as a task of `service`.
+pub fn start_input(
+    service: &mut Service,
+    ingestor: &Arc<Ingestor>,
+    config: &InputConfig,
+    data_directory: &Path,
+) -> anyhow::Result<()> {
+    let input = Input {
+        ingestor: ingestor.clone(),
+        time_zone: config.time_zone.clone().map(|name| name.0),
+        shutdown: service.shutdown.clone(),
+    };
+    let kind = config.kind;
+    match (kind, config.listen, &config.path, &config.tls) {
+        (InputKind::File, None, Some(pattern), None) => {
+            service.spawn_task(file::follow_files(input, pattern, data_directory)?);
+        }
+        (InputKind::File, ..) => {
+            bail!("a file input needs `path`, and takes neither `listen` nor `tls`")
+        }
+        (InputKind::SyslogUdp, Some(address), None, None) => {
+            let socket = syslog::bind_udp(address)
+                .with_context(|| format!("cannot listen on UDP {address}"))?;
+            tracing::info!(?kind, address = %socket.local_addr()?, "listening");
+            service.spawn_task(syslog::serve_datagrams(input, socket));
+        }
+        (InputKind::SyslogUdp, ..) => {
+            bail!("a syslog_udp input needs `listen`, and takes neither `path` nor `tls`")
+        }
+        (_, Some(address), None, tls) => {
+            let listener = Listener::bind(address, tls.as_ref())?;
+            tracing::info!(?kind, address = %listener.get_address()?, "listening");
+            service.spawn_task(async move {
+                let shutdown = input.shutdown.clone();
+                let handler =
+                    move |connection, peer| serve_connection(input, kind, connection, peer);
+                listener.serve_connections(shutdown, handler).await;
+                Ok(())
+            });
+        }
+        _ => bail!("a relp or syslog_tcp input needs `listen`, and takes no `path`"),
+    }
+    Ok(())
+}
+
+async fn serve_connection(input: Input, kind: InputKind, connection: Connection, peer: SocketAddr) {
+    let connection = BufferedConnection {
+        connection,
+        buffer: BytesMut::new(),
+        read_size: MIN_READ_BYTES,
+    };
+    let result = match kind {
+        InputKind::Relp => relp::serve_session(&input, connection).await,
+        _ => syslog::serve_stream(&input, connection).await,
+    };
+    if let Err(error) = result {
+        input.ingestor.count_drop("connection_error");
+        tracing::warn!(?kind, %peer, %error, "closed a connection");
+    }
+}

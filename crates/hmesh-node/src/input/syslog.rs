@@ -1,0 +1,89 @@
+//! Syslog over TCP, TLS and UDP. Nothing is acknowledged.
+
+use std::net::SocketAddr;
+
+use bytes::Buf;
+use parking_lot::Mutex;
+use tokio::net::UdpSocket;
+use tokio::sync::Notify;
+
+use super::framing::{SyslogDecoder, SyslogFrame, is_final_line};
+use super::{BufferedConnection, Input};
+use crate::ingest::{BatchBuilder, Protocol};
+
+const MAX_DATAGRAM_BYTES: usize = 1 << 16;
+/// Bounds the datagrams that wait while the previous batch is synced, and the socket's buffer.
+const MAX_QUEUED_BYTES: usize = 4 << 20;
+
+/// Serves one TCP or TLS client. While the node is busy, TCP flow control slows the client.
+pub async fn serve_stream(input: &Input, mut client: BufferedConnection) -> anyhow::Result<()> {
+    let mut stream = input.open_stream(Protocol::SyslogTcp);
+    let (mut decoder, mut messages) = (SyslogDecoder::default(), BatchBuilder::default());
+    loop {
+        // The read comes first, so that a shutdown still ingests what has arrived.
+        let is_open = tokio::select! {
+            biased;
+            is_open = client.fill_buffer() => is_open?,
+            () = input.shutdown.cancelled() => return Ok(()),
+        };
+        while let Some((frame, length)) = decoder.decode_frame(&client.buffer) {
+            match frame {
+                SyslogFrame::Message(range) => messages.push_record(&client.buffer[range]),
+                SyslogFrame::TooLong => input.ingestor.count_drop("line_too_long"),
+                SyslogFrame::Skipped => {}
+            }
+            client.buffer.advance(length);
+        }
+        if !is_open && is_final_line(&client.buffer) {
+            messages.push_record(&client.buffer);
+        }
+        stream.ingest_batch(messages.take_batch()).await?;
+        if !is_open {
+            return Ok(());
+        }
+    }
+}
+
+pub fn bind_udp(address: SocketAddr) -> std::io::Result<UdpSocket> {
+    let socket = std::net::UdpSocket::bind(address)?;
+    socket.set_nonblocking(true)?;
+    socket2::SockRef::from(&socket).set_recv_buffer_size(MAX_QUEUED_BYTES)?;
+    UdpSocket::from_std(socket)
+}
+
+/// Treats each datagram as one message, and keeps receiving while a batch is synced.
+pub async fn serve_datagrams(input: Input, socket: UdpSocket) -> anyhow::Result<()> {
+    let (queue, has_messages) = (Mutex::new(BatchBuilder::default()), Notify::new());
+    let receive_datagrams = async {
+        let mut datagram = vec![0; MAX_DATAGRAM_BYTES];
+        while let Some(result) = input
+            .shutdown
+            .run_until_cancelled(socket.recv(&mut datagram))
+            .await
+        {
+            let mut queue = queue.lock();
+            match result {
+                Err(_) => input.ingestor.count_drop("connection_error"),
+                Ok(_) if queue.get_byte_count() >= MAX_QUEUED_BYTES => {
+                    input.ingestor.count_drop("udp_queue_full")
+                }
+                Ok(length) => queue.push_record(&datagram[..length]),
+            }
+            has_messages.notify_one();
+        }
+        has_messages.notify_one();
+    };
+    let ingest_queue = async {
+        let mut stream = input.open_stream(Protocol::SyslogUdp);
+        loop {
+            has_messages.notified().await;
+            let is_last = input.shutdown.is_cancelled();
+            let batch = queue.lock().take_batch();
+            stream.ingest_batch(batch).await?;
+            if is_last {
+                return Ok(());
+            }
+        }
+    };
+    tokio::join!(receive_datagrams, ingest_queue).1
+}

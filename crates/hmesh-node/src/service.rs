@@ -1,0 +1,229 @@
+//! What a node and a console have in common: the mesh, its files, the alert store and the HTTP server.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use hmesh_alerts::{AlertStore, StoreOptions};
+use hmesh_correlate::RuleSet;
+use hmesh_identity::{Identity, Role};
+use hmesh_net::{NetworkConfig, Transport};
+use hmesh_proto::{Mesh, MeshConfig};
+use hmesh_store::{DiskFileSystem, Store};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::mpsc;
+use tokio::task::{JoinHandle, JoinSet};
+use tokio_util::sync::CancellationToken;
+
+use crate::config::HttpConfig;
+use crate::driver::{Clock, Driver, DriverMessage, MeshHandle};
+use crate::http::{Api, MetricsSource, Server};
+use crate::ingest::{Ingestor, LineStore};
+use crate::metrics::MetricsWriter;
+
+/// How long requests in progress may take to finish after SIGTERM.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The settings of a [`Service`].
+pub struct ServiceConfig {
+    /// The role that the certificate must have.
+    pub role: Role,
+    /// Holds the logs, indexes and alerts.
+    pub data_directory: PathBuf,
+    /// Holds the key and the certificates.
+    pub credentials_directory: PathBuf,
+    /// Holds Sigma rules. Without it the built-in pack applies.
+    pub rules_directory: Option<PathBuf>,
+    /// Protocol settings.
+    pub mesh: MeshConfig,
+    /// Transport settings.
+    pub network: NetworkConfig,
+    /// The HTTP API.
+    pub http: HttpConfig,
+    /// The alert store's profile.
+    pub alert_store: StoreOptions,
+    /// The disk budget for matched lines; 0 for a console.
+    pub matched_lines_mib: u32,
+}
+
+/// A mesh member whose driver is running, and whose HTTP port is bound but not yet served.
+pub struct Service {
+    /// The running mesh.
+    pub mesh: MeshHandle,
+    /// The alerts that the mesh has reported.
+    pub alerts: AlertStore,
+    /// Cancelled when the shutdown begins.
+    pub shutdown: CancellationToken,
+    pub(crate) lines: Arc<LineStore>,
+    /// Enables the node's routes.
+    pub(crate) ingestor: Option<Arc<Ingestor>>,
+    server: Server,
+    driver: JoinHandle<()>,
+    tasks: JoinSet<anyhow::Result<()>>,
+    metrics_sources: Vec<MetricsSource>,
+    signals: [Signal; 2],
+}
+
+impl Service {
+    /// Recovers the data directory and joins the mesh. Call it inside [`crate::run_process`].
+    pub fn start(mut config: ServiceConfig) -> anyhow::Result<Self> {
+        let signals = [
+            signal(SignalKind::terminate())?,
+            signal(SignalKind::interrupt())?,
+        ];
+        let credentials = hmesh_net::read_credentials(&config.credentials_directory)?;
+        let identity = credentials.identity().clone();
+        ensure!(
+            identity.role == config.role,
+            "the certificate in {} has the role {:?}, expected {:?}",
+            config.credentials_directory.display(),
+            identity.role,
+            config.role
+        );
+        let rules = load_rules(config.rules_directory.as_deref())?;
+        // This locks the directory, so it precedes everything else that writes there.
+        let file_system = Arc::new(DiskFileSystem::open(&config.data_directory.join("mesh"))?);
+        let server = Server::bind(&config.http, &config.data_directory)?;
+        let transport = Transport::bind(&config.network, &credentials)?;
+        let mesh_address = transport.local_address();
+        if !mesh_address.ip().is_unspecified() {
+            config.mesh.advertise.get_or_insert(mesh_address);
+        }
+
+        let (sender, messages) = mpsc::unbounded_channel();
+        let sync_sender = sender.clone();
+        let on_synced =
+            move |token, result| _ = sync_sender.send(DriverMessage::Synced(token, result));
+        let describe_directory = || format!("data directory {}", config.data_directory.display());
+        let storage = Store::open(file_system, Default::default(), on_synced)
+            .with_context(describe_directory)?;
+        let alerts = AlertStore::open(&config.data_directory, config.alert_store)
+            .with_context(describe_directory)?;
+        let lines = LineStore::open(
+            &config.data_directory,
+            u64::from(config.matched_lines_mib) << 20,
+        );
+        let lines = Arc::new(lines.with_context(describe_directory)?);
+
+        let clock = Clock::start();
+        let mesh = Mesh::new(
+            config.mesh,
+            credentials,
+            Arc::new(rules),
+            Box::new(storage),
+            alerts.get_coverage(),
+            rand::random(),
+            clock.get_now(),
+        );
+        let mesh = MeshHandle::new(mesh, clock, sender);
+        let driver = Driver {
+            handle: mesh.clone(),
+            transport,
+            messages,
+            alerts: alerts.clone(),
+            lines: lines.clone(),
+        };
+        tracing::info!(
+            name = identity.name,
+            site = identity.site_name,
+            %mesh_address,
+            http_address = %server.get_address()?,
+            "started"
+        );
+        let mut service = Self {
+            mesh,
+            alerts,
+            shutdown: CancellationToken::new(),
+            lines,
+            ingestor: None,
+            server,
+            driver: tokio::spawn(driver.run()),
+            tasks: JoinSet::new(),
+            metrics_sources: Vec::new(),
+            signals,
+        };
+        service.add_metrics(move |writer| write_identity_metrics(writer, &identity));
+        Ok(service)
+    }
+
+    /// Makes each scrape of `/metrics` call `source`.
+    pub fn add_metrics(&mut self, source: impl Fn(&mut MetricsWriter) + Send + Sync + 'static) {
+        self.metrics_sources.push(Box::new(source));
+    }
+
+    /// Runs `task`, which should return soon after [`Self::shutdown`] is cancelled. An error stops
+    /// the process.
+    pub fn spawn_task(&mut self, task: impl Future<Output = anyhow::Result<()>> + Send + 'static) {
+        self.tasks.spawn(task);
+    }
+
+    /// Serves HTTP until SIGTERM, SIGINT or a fatal error. Then finishes the requests in progress,
+    /// closes the mesh connections and commits the alert store.
+    pub async fn serve_until_stopped(mut self) -> anyhow::Result<()> {
+        let api = Api {
+            mesh: self.mesh.clone(),
+            alerts: self.alerts.clone(),
+            metrics_sources: self.metrics_sources,
+        };
+        let server = self
+            .server
+            .serve_api(api, self.ingestor, self.shutdown.clone());
+        self.tasks.spawn(async {
+            server.await;
+            Ok(())
+        });
+        let alert_writer = tokio::spawn(self.alerts.run_writer());
+        let [terminate, interrupt] = &mut self.signals;
+        let result = tokio::select! {
+            _ = terminate.recv() => Ok(()),
+            _ = interrupt.recv() => Ok(()),
+            result = join_tasks(&mut self.tasks) => result,
+            error = alert_writer => Err(error?).context("the alert store failed"),
+            result = &mut self.driver => return result.context("the mesh driver failed"),
+        };
+
+        tracing::info!("stopping");
+        self.shutdown.cancel();
+        let drained = tokio::time::timeout(SHUTDOWN_TIMEOUT, join_tasks(&mut self.tasks)).await;
+        self.mesh.stop_driver();
+        self.driver.await?;
+        let flushed = self.alerts.flush().await;
+        result?;
+        drained.unwrap_or(Ok(()))?;
+        Ok(flushed?)
+    }
+}
+
+/// Waits for all of `tasks`, or for the first that fails.
+async fn join_tasks(tasks: &mut JoinSet<anyhow::Result<()>>) -> anyhow::Result<()> {
+    while let Some(result) = tasks.join_next().await {
+        result??;
+    }
+    Ok(())
+}
+
+fn load_rules(directory: Option<&Path>) -> anyhow::Result<RuleSet> {
+    let sources = match directory {
+        Some(directory) => hmesh_rules::read_rule_directory(directory)?,
+        None => hmesh_rules::get_default_sources(),
+    };
+    Ok(RuleSet::compile(&sources)?)
+}
+
+fn write_identity_metrics(writer: &mut MetricsWriter, identity: &Identity) {
+    let labels = [
+        ("name", identity.name.as_str()),
+        ("site", &identity.site_name),
+        ("version", env!("CARGO_PKG_VERSION")),
+    ];
+    writer
+        .begin_gauge("info", "The identity and version of this process.")
+        .write_sample(&labels, 1);
+    writer
+        .begin_gauge(
+            "certificate_expiry_timestamp_seconds",
+            "When the mesh certificate expires.",
+        )
+        .write_sample(&[], identity.expires_ms / 1000);
+}
