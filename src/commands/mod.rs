@@ -9,6 +9,7 @@ mod keygen;
 mod load;
 mod node;
 mod parse;
+mod send;
 mod server;
 mod status;
 
@@ -34,6 +35,8 @@ pub enum Command {
     Bench(bench::Arguments),
     /// Run a node
     Node(node::Arguments),
+    /// Replay log files to a node
+    Send(send::Arguments),
     /// Print each event of a log file as one line of JSON with ECS fields
     Parse(parse::Arguments),
 }
@@ -51,6 +54,7 @@ impl Command {
             Self::Load(arguments) => arguments.run(),
             Self::Bench(arguments) => arguments.run(),
             Self::Node(arguments) => node::run(arguments),
+            Self::Send(arguments) => send::run(arguments),
             Self::Parse(arguments) => parse::run(arguments),
         }
     }

@@ -8,4 +8,5 @@ mod enrolment;
 mod harness;
 mod load;
 mod network_partitions;
+mod node;
 mod role_failures;

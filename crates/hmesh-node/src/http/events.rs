@@ -2,44 +2,64 @@
 
 use std::sync::Arc;
 
+use anyhow::Context;
 use axum::Json;
 use axum::extract::{Request, State};
 use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
 use hmesh_alerts::ApiError;
 use hmesh_event::TimeZone;
 
 use super::body::{discard_request, read_body};
 use super::routes::Parameters;
-use crate::ingest::{Batch, Ingestor, Protocol, Report};
+use crate::ingest::{Batch, EventStream, Ingestor, Protocol, Report};
 
 /// Replies 200 only after every contribution of the request is on disk.
 pub async fn post_events(
     State(ingestor): State<Arc<Ingestor>>,
     parameters: Parameters,
     request: Request,
-) -> Result<(StatusCode, Json<Report>), ApiError> {
-    let time_zone = match parameters
-        .get_optional("time_zone")
-        .map(TimeZone::get)
-        .transpose()
-    {
-        Ok(time_zone) => time_zone,
+) -> Result<Response, ApiError> {
+    let mut stream = match open_stream(&ingestor, &parameters) {
+        Ok(stream) => stream,
         Err(error) => {
             discard_request(request).await;
-            return Err(ApiError::bad_request(format!("invalid time_zone: {error}")));
+            return Err(ApiError::bad_request(format!("{error:#}")));
         }
     };
     let (body, _reservation) = read_body(&ingestor, request).await?;
-    let report = ingestor
-        .open_stream(Protocol::Http, time_zone)
+    let report = stream
         .ingest_batch(Batch::from_request_body(body))
         .await
         .map_err(ApiError::unavailable)?;
     // A line over a limit fails the request only if that loses no other line.
-    let status = if report.exceeds_limit && report.accepted == 0 {
-        StatusCode::BAD_REQUEST
-    } else {
-        StatusCode::OK
-    };
-    Ok((status, Json(report)))
+    if report.accepted == 0
+        && let Some(rejection) = report
+            .rejected
+            .iter()
+            .find(|rejection| rejection.reason.is_limit())
+    {
+        let error = format!("line {}: {}", rejection.line, rejection.reason);
+        return Ok((StatusCode::BAD_REQUEST, Json(Refusal { error, report })).into_response());
+    }
+    Ok(Json(report).into_response())
+}
+
+#[derive(serde::Serialize)]
+struct Refusal {
+    error: String,
+    #[serde(flatten)]
+    report: Report,
+}
+
+fn open_stream(ingestor: &Arc<Ingestor>, parameters: &Parameters) -> anyhow::Result<EventStream> {
+    let time_zone = parameters
+        .get_optional("time_zone")
+        .map(TimeZone::get)
+        .transpose();
+    let mut stream = ingestor.open_stream(Protocol::Http, time_zone.context("invalid time_zone")?);
+    if let Some(text) = parameters.get_optional("shift_ms") {
+        stream.shift_ms = text.parse().context("invalid shift_ms")?;
+    }
+    Ok(stream)
 }

@@ -32,9 +32,6 @@ pub struct Report {
     /// The number of contributions extracted.
     #[serde(skip)]
     pub contribution_count: u64,
-    /// Whether a record was too long or too deeply nested.
-    #[serde(skip)]
-    pub exceeds_limit: bool,
     /// Samples of host name and clock offset in milliseconds.
     #[serde(skip)]
     pub skews: Vec<(String, i64)>,
@@ -58,6 +55,14 @@ pub enum Reason {
 }
 
 impl Reason {
+    /// Whether the record is too long or too deeply nested.
+    pub fn is_limit(&self) -> bool {
+        matches!(
+            self,
+            Self::Parse(ParseError::LineTooLong | ParseError::TooDeep)
+        )
+    }
+
     /// Returns the value of the metric label `reason`.
     pub fn get_label(&self) -> &'static str {
         match self {
@@ -90,19 +95,35 @@ pub struct Job {
     line_number: u64,
 }
 
-struct TimeCheck {
+/// Fixes each event's time, and checks it against the clock.
+pub struct TimeCheck {
     received_ms: i64,
     retention_ms: i64,
+    shift_ms: i64,
     uses_receipt_time: bool,
     skewed_count: u32,
 }
 
 impl TimeCheck {
+    pub fn new(protocol: Protocol, received_ms: i64, retention_ms: i64, shift_ms: i64) -> Self {
+        let uses_receipt_time = matches!(protocol, Protocol::SyslogTcp | Protocol::SyslogUdp);
+        Self {
+            received_ms,
+            retention_ms,
+            shift_ms,
+            uses_receipt_time,
+            skewed_count: 0,
+        }
+    }
+
     fn validate_event(
         &mut self,
         event: &mut Event<'_>,
         skews: &mut Vec<(String, i64)>,
     ) -> Result<(), TimeError> {
+        event.time_ms = event
+            .time_ms
+            .map(|time_ms| time_ms.saturating_add(self.shift_ms));
         if self.uses_receipt_time {
             event.time_ms.get_or_insert(self.received_ms);
         }
@@ -121,14 +142,7 @@ impl TimeCheck {
 }
 
 impl Job {
-    pub fn new(
-        batch: Batch,
-        parser: Parser,
-        protocol: Protocol,
-        received_ms: i64,
-        retention_ms: i64,
-    ) -> Self {
-        let uses_receipt_time = matches!(protocol, Protocol::SyslogTcp | Protocol::SyslogUdp);
+    pub fn new(batch: Batch, parser: Parser, time_check: TimeCheck) -> Self {
         Self {
             parser,
             report: Report::default(),
@@ -136,12 +150,7 @@ impl Job {
             lines: LineBuffer::default(),
             is_finished: false,
             batch,
-            time_check: TimeCheck {
-                received_ms,
-                retention_ms,
-                uses_receipt_time,
-                skewed_count: 0,
-            },
+            time_check,
             line_number: 0,
         }
     }
@@ -197,10 +206,6 @@ impl Job {
 
     fn reject_record(&mut self, reason: Reason) {
         let report = &mut self.report;
-        report.exceeds_limit |= matches!(
-            reason,
-            Reason::Parse(ParseError::LineTooLong | ParseError::TooDeep)
-        );
         // The reply stays proportional to the request, even if each line is one byte.
         if report.rejected.len() < 1024 + self.batch.get_byte_count() / 64 {
             report.rejected.push(Rejection {

@@ -20,7 +20,7 @@ use tokio::sync::Semaphore;
 
 pub use self::batch::{Batch, BatchBuilder};
 pub use self::job::Report;
-use self::job::{Job, SUBMISSION_CONTRIBUTIONS};
+use self::job::{Job, SUBMISSION_CONTRIBUTIONS, TimeCheck};
 pub use self::lines::LineStore;
 use self::statistics::Statistics;
 use crate::config::IngestConfig;
@@ -174,6 +174,7 @@ impl Ingestor {
             })
         });
         EventStream {
+            shift_ms: 0,
             ingestor: self.clone(),
             protocol,
             parser: Some(parser),
@@ -270,6 +271,8 @@ impl Ingestor {
 
 /// The records of one request, connection or file, in order.
 pub struct EventStream {
+    /// Added to the time of every event.
+    pub shift_ms: i64,
     ingestor: Arc<Ingestor>,
     protocol: Protocol,
     /// `None` while a job holds it.
@@ -283,13 +286,13 @@ impl EventStream {
             .parser
             .take()
             .expect("a stream is not used after a failed or cancelled batch");
-        Box::new(Job::new(
-            batch,
-            parser,
+        let time_check = TimeCheck::new(
             self.protocol,
             get_unix_ms(),
             self.ingestor.retention_ms,
-        ))
+            self.shift_ms,
+        );
+        Box::new(Job::new(batch, parser, time_check))
     }
 
     /// Returns `Ok` once all contributions of `batch` are on disk. If the disk fails and the client

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use bytes::Buf;
 use parking_lot::Mutex;
+use tokio::io::AsyncWriteExt;
 use tokio::net::UdpSocket;
 use tokio::sync::Notify;
 
@@ -39,6 +40,8 @@ pub async fn serve_stream(input: &Input, mut client: BufferedConnection) -> anyh
         }
         stream.ingest_batch(messages.take_batch()).await?;
         if !is_open {
+            // RFC 5425 asks for a close_notify in return. The client may be gone already.
+            _ = client.connection.shutdown().await;
             return Ok(());
         }
     }

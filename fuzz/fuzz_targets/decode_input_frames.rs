@@ -1,0 +1,35 @@
+//! The RELP and syslog decoders never panic, and their result does not depend on read boundaries.
+#![no_main]
+
+use hmesh_node::framing::{SyslogDecoder, SyslogFrame, decode_relp_frame};
+
+/// Decodes `input` as if it arrived in reads of `read_size` bytes.
+fn split_syslog(input: &[u8], read_size: usize) -> Vec<&[u8]> {
+    let (mut decoder, mut start, mut messages) = (SyslogDecoder::default(), 0, Vec::new());
+    for end in (0..input.len()).step_by(read_size).chain([input.len()]) {
+        while let Some((frame, length)) = decoder.decode_frame(&input[start..end]) {
+            assert!(length > 0);
+            if let SyslogFrame::Message(range) = frame {
+                messages.push(&input[start..start + length][range]);
+            }
+            start += length;
+        }
+    }
+    messages
+}
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    let expected = split_syslog(input, usize::MAX);
+    for read_size in [1, 7] {
+        assert_eq!(split_syslog(input, read_size), expected);
+    }
+    let mut rest = input;
+    while let Ok(Some((frame, length))) = decode_relp_frame(rest) {
+        assert_eq!(decode_relp_frame(&rest[..length - 1]), Ok(None));
+        assert_eq!(
+            decode_relp_frame(&rest[..length]),
+            Ok(Some((frame, length)))
+        );
+        rest = &rest[length..];
+    }
+});

@@ -1,0 +1,72 @@
+# Example alert rules for a scrape job named "hmesh". docs/configuration.md describes the metrics.
+groups:
+  - name: hmesh
+    rules:
+      - alert: HmeshDown
+        expr: up{job="hmesh"} == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} does not answer." }
+
+      - alert: HmeshNotReady
+        expr: hmesh_ready == 0
+        for: 15m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} has not caught up with its site." }
+
+      - alert: HmeshCutOff
+        expr: hmesh_members_enrolled > 1 and hmesh_members_alive <= hmesh_members_enrolled / 2
+        for: 5m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} reaches at most half of its site." }
+
+      - alert: HmeshDiskRefusesEvents
+        expr: hmesh_storage_failing == 1 or on (instance) increase(hmesh_drops_total{component="ingest", reason="disk"}[5m]) > 0
+        labels: { severity: critical }
+        annotations: { summary: "The disk of {{ $labels.instance }} is full, failing or over its budget." }
+
+      - alert: HmeshOverloaded
+        expr: increase(hmesh_drops_total{reason=~"over_capacity|udp_queue_full"}[5m]) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} receives more events than it can process." }
+
+      - alert: HmeshNoEvents
+        expr: sum without (input) (increase(hmesh_ingest_accepted_events_total[1h])) == 0
+        for: 15m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} receives no events." }
+
+      - alert: HmeshRejectsEvents
+        expr: sum without (reason) (rate(hmesh_ingest_rejected_events_total[15m])) > 0.05 * rate(hmesh_ingest_accepted_events_total[15m])
+        for: 30m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} rejects over 5% of its {{ $labels.input }} input." }
+
+      - alert: HmeshFileUnreadable
+        expr: increase(hmesh_drops_total{reason="file_unreadable"}[5m]) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations: { summary: "A file input of {{ $labels.instance }} is missing or unreadable; see its log." }
+
+      - alert: HmeshSourceClockSkew
+        expr: abs(hmesh_source_clock_skew_seconds) > 600
+        for: 30m
+        labels: { severity: warning }
+        annotations: { summary: "The timestamps of {{ $labels.host }} are {{ $value | humanizeDuration }} off." }
+
+      - alert: HmeshUplinkBacklog
+        expr: hmesh_uplink_backlog_entries > 100000
+        for: 1h
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} entries at {{ $labels.instance }} wait for the satellite link." }
+
+      - alert: HmeshFalseSignature
+        expr: increase(hmesh_signature_failures_total[1h]) > 0
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} received altered or forged evidence." }
+
+      - alert: HmeshCertificateExpires
+        expr: hmesh_certificate_expiry_timestamp_seconds - time() < 90 * 86400
+        labels: { severity: warning }
+        annotations: { summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}." }

@@ -1,0 +1,265 @@
+//! `hmesh send`: replays log files to a node over HTTP.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use hmesh_console::{ApiClient, StatusError};
+use hmesh_event::{LineReader, MAX_LINE_BYTES, ParseError, Parser, ParserOptions, TimeZone};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use jiff::{SignedDuration, Timestamp};
+use reqwest::{Method, StatusCode};
+use serde::Deserialize;
+
+use super::server::ServerArguments;
+
+const BATCH_BYTES: usize = 1 << 20;
+/// Bounds the `#` lines of a Zeek header, which every request repeats.
+const MAX_HEADER_BYTES: usize = 64 << 10;
+const MAX_PRINTED_REJECTIONS: u64 = 10;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// The arguments of `hmesh send`.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Log files in any supported format, one event a line. Names that end in .gz are decompressed
+    #[arg(required = true)]
+    files: Vec<PathBuf>,
+    /// Move all events by the same amount, so that the newest one is dated now
+    #[arg(long)]
+    shift: bool,
+    /// Move all events by this amount, such as 720h or -90m
+    #[arg(
+        long,
+        value_name = "DURATION",
+        conflicts_with = "shift",
+        allow_hyphen_values = true
+    )]
+    shift_by: Option<SignedDuration>,
+    /// The IANA time zone of timestamps that state none [default: the node's; UTC with a shift]
+    #[arg(long, value_parser = TimeZone::get)]
+    time_zone: Option<TimeZone>,
+    #[command(flatten)]
+    server: ServerArguments,
+}
+
+/// Sends every line until it is acknowledged. Fails if lines were rejected and none was accepted.
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments {
+        files,
+        shift,
+        mut shift_by,
+        mut time_zone,
+        server,
+    } = arguments;
+    let mut total_bytes = 0;
+    for path in &files {
+        total_bytes += path
+            .metadata()
+            .with_context(|| describe_read_error(path))?
+            .len();
+    }
+    let progress = ProgressBar::new(total_bytes)
+        .with_style(ProgressStyle::with_template(
+            "{msg} {wide_bar} {bytes}/{total_bytes} {bytes_per_sec} {eta}",
+        )?)
+        .with_finish(ProgressFinish::AndClear);
+    if shift || shift_by.is_some() {
+        // The node must read the timestamps as they are read here.
+        let time_zone = time_zone.get_or_insert(TimeZone::UTC);
+        if shift {
+            progress.set_message("scanning");
+            let duration = compute_shift(&files, time_zone, &progress)?;
+            progress
+                .suspend(|| eprintln!("to send the same events again, pass --shift-by {duration}"));
+            progress.reset();
+            shift_by = Some(duration);
+        }
+    }
+    let mut query =
+        Vec::from_iter(shift_by.map(|duration| ("shift_ms", duration.as_millis().to_string())));
+    query.extend(time_zone.map(|zone| ("time_zone", zone.iana_name().unwrap_or("UTC").to_owned())));
+    progress.set_message("sending");
+    server.run_with_client(async |client| {
+        let mut sender = Sender {
+            client,
+            query,
+            progress,
+            accepted_count: 0,
+            rejected_count: 0,
+        };
+        for path in &files {
+            sender
+                .send_file(path)
+                .await
+                .with_context(|| format!("cannot send {}", path.display()))?;
+        }
+        sender.progress.finish_and_clear();
+        println!(
+            "{} accepted, {} rejected",
+            sender.accepted_count, sender.rejected_count
+        );
+        ensure!(
+            sender.accepted_count > 0 || sender.rejected_count == 0,
+            "every line was rejected"
+        );
+        Ok(())
+    })
+}
+
+fn describe_read_error(path: &Path) -> String {
+    format!("cannot read {}", path.display())
+}
+
+fn open_lines(
+    path: &Path,
+    progress: &ProgressBar,
+) -> std::io::Result<LineReader<impl BufRead + use<>>> {
+    let mut reader: Box<dyn Read> = Box::new(progress.wrap_read(File::open(path)?));
+    if path.extension().is_some_and(|extension| extension == "gz") {
+        reader = Box::new(flate2::read::MultiGzDecoder::new(reader));
+    }
+    Ok(LineReader::new(BufReader::with_capacity(256 << 10, reader)))
+}
+
+/// Returns the time from the newest event in `files` until now.
+fn compute_shift(
+    files: &[PathBuf],
+    time_zone: &TimeZone,
+    progress: &ProgressBar,
+) -> anyhow::Result<SignedDuration> {
+    let now_ms = Timestamp::now().as_millisecond();
+    let mut newest_ms = None;
+    for path in files {
+        let mut parser = Parser::new(ParserOptions {
+            time_zone: time_zone.clone(),
+            ..ParserOptions::default()
+        });
+        let mut lines = open_lines(path, progress).with_context(|| describe_read_error(path))?;
+        while let Some((_, line)) = lines
+            .read_line()
+            .with_context(|| describe_read_error(path))?
+        {
+            if let Ok(Some(event)) = parser.parse_line(line, now_ms) {
+                newest_ms = newest_ms.max(event.time_ms);
+            }
+        }
+    }
+    let newest_ms = newest_ms.context("cannot shift: no line has a timestamp")?;
+    Ok(SignedDuration::from_millis(
+        now_ms.saturating_sub(newest_ms),
+    ))
+}
+
+#[derive(Deserialize)]
+struct Reply {
+    accepted: u64,
+    rejected: Vec<Rejection>,
+    #[serde(default)]
+    rejected_unlisted: u64,
+}
+
+#[derive(Deserialize)]
+struct Rejection {
+    line: usize,
+    reason: String,
+}
+
+/// A request body, and the number that each of its lines has in the file.
+#[derive(Clone, Default)]
+struct Batch {
+    body: Vec<u8>,
+    line_numbers: Vec<u64>,
+}
+
+impl Batch {
+    fn push_line(&mut self, line_number: u64, line: &[u8]) {
+        self.body.extend_from_slice(line);
+        self.line_numbers.push(line_number);
+    }
+}
+
+struct Sender<'a> {
+    client: &'a ApiClient,
+    query: Vec<(&'static str, String)>,
+    progress: ProgressBar,
+    accepted_count: u64,
+    rejected_count: u64,
+}
+
+impl Sender<'_> {
+    async fn send_file(&mut self, path: &Path) -> anyhow::Result<()> {
+        let mut lines = open_lines(path, &self.progress)?;
+        let (mut header, mut batch) = (Batch::default(), Batch::default());
+        while let Some((line_number, line)) = lines.read_line()? {
+            // The reader has truncated such a line.
+            if line.len() > MAX_LINE_BYTES + "\r\n".len() {
+                self.report_rejection(path, line_number, &ParseError::LineTooLong.to_string());
+                continue;
+            }
+            batch.push_line(line_number, line);
+            if line.starts_with(b"#separator") {
+                header = Batch::default();
+            }
+            if line.starts_with(b"#") && header.body.len() + line.len() <= MAX_HEADER_BYTES {
+                header.push_line(line_number, line);
+            }
+            if batch.body.len() >= BATCH_BYTES {
+                self.send_batch(path, std::mem::replace(&mut batch, header.clone()))
+                    .await?;
+            }
+        }
+        self.send_batch(path, batch).await
+    }
+
+    async fn send_batch(&mut self, path: &Path, batch: Batch) -> anyhow::Result<()> {
+        let request = self
+            .client
+            .build_request(Method::POST, "/v1/events")
+            .query(&self.query)
+            .body(batch.body);
+        let started = Instant::now();
+        let reply: Reply = loop {
+            match ApiClient::send(request.try_clone().context("invalid URL or token")?).await {
+                Ok(response) => break response.json().await?,
+                Err(error) if self.is_transient(&error) && started.elapsed() < RETRY_TIMEOUT => {
+                    self.progress.suspend(|| eprintln!("retrying: {error:#}"));
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
+                Err(error) => return Err(error),
+            }
+        };
+        for Rejection { line, reason } in reply.rejected {
+            let line_number = batch
+                .line_numbers
+                .get(line.wrapping_sub(1))
+                .context("invalid line number in the reply")?;
+            self.report_rejection(path, *line_number, &reason);
+        }
+        self.accepted_count += reply.accepted;
+        self.rejected_count += reply.rejected_unlisted;
+        Ok(())
+    }
+
+    fn is_transient(&self, error: &anyhow::Error) -> bool {
+        match error.downcast_ref::<StatusError>() {
+            Some(error) => matches!(
+                error.status,
+                StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE
+            ),
+            // A server that has never answered is more likely a wrong URL than a restarting node.
+            None => self.accepted_count + self.rejected_count > 0,
+        }
+    }
+
+    fn report_rejection(&mut self, path: &Path, line_number: u64, reason: &str) {
+        self.rejected_count += 1;
+        if self.rejected_count <= MAX_PRINTED_REJECTIONS {
+            self.progress
+                .suspend(|| eprintln!("{}:{line_number}: {reason}", path.display()));
+        }
+    }
+}

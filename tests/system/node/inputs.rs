@@ -1,0 +1,127 @@
+//! RELP, syslog and followed files.
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::net::{TcpStream, UdpSocket};
+
+use hmesh_cluster::wait_until;
+use hmesh_node::config::{InputConfig, InputKind};
+use jiff::Timestamp;
+
+use super::{ADDRESS, NODE, build_listener, format_failure, format_failure_at, start_single_node};
+use crate::harness::RECOVERY_TIMEOUT;
+
+#[test]
+fn a_message_acknowledged_over_relp_survives_a_kill() {
+    let fleet = start_single_node();
+    fleet.restart_node(|config| config.inputs = vec![build_listener(InputKind::Relp)]);
+    let exchange_frames = |frames: &[(&str, &str)]| {
+        let mut client = TcpStream::connect(fleet.get_input_address(InputKind::Relp)).unwrap();
+        let encode_frame = |((command, data), number): (&(&str, &str), u32)| {
+            format!("{number} {command} {} {data}\n", data.len())
+        };
+        client
+            .write_all(String::from_iter(frames.iter().zip(1..).map(encode_frame)).as_bytes())
+            .unwrap();
+        let mut responses = String::new();
+        client.read_to_string(&mut responses).unwrap();
+        responses
+    };
+    assert_eq!(exchange_frames(&[("syslog", &format_failure(1))]), "");
+    let responses = exchange_frames(&[
+        ("open", "relp_version=0\ncommands=syslog"),
+        ("syslog", "no timestamp"),
+        ("syslog", &format!("<38>{}", format_failure(2))),
+        ("close", ""),
+    ]);
+    assert!(
+        responses.starts_with("1 rsp 57 200 OK\nrelp_version=0\n"),
+        "{responses}"
+    );
+    assert!(
+        responses.ends_with("\n2 rsp 6 200 OK\n3 rsp 6 200 OK\n4 rsp 0\n0 serverclose 0\n"),
+        "{responses}"
+    );
+    fleet.restart_node(|_| {});
+    fleet.wait_for_score(1);
+}
+
+#[test]
+fn syslog_accepts_both_framings_datagrams_and_local_times() {
+    let fleet = start_single_node();
+    fleet.restart_node(|config| {
+        config.inputs = vec![
+            build_listener(InputKind::SyslogTcp),
+            build_listener(InputKind::SyslogUdp),
+        ];
+        config.inputs[1].time_zone = "Asia/Tokyo".to_owned().try_into().ok();
+    });
+    let [counted, delimited, unterminated] =
+        [1, 2, 3].map(|port| format!("<38>{}", format_failure(port)));
+    let mut client = TcpStream::connect(fleet.get_input_address(InputKind::SyslogTcp)).unwrap();
+    write!(
+        client,
+        "{} {counted}{delimited}\r\n{unterminated}",
+        counted.len()
+    )
+    .unwrap();
+    drop(client);
+    fleet.wait_for_score(3);
+
+    let local_time = Timestamp::now()
+        .in_tz("Asia/Tokyo")
+        .unwrap()
+        .strftime("<38>%b %e %T")
+        .to_string();
+    let undated =
+        format!("<38>1 - crane-7 sshd 812 - - Failed password for ops from {ADDRESS} port 5 ssh2");
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    for message in [format_failure_at(local_time, 4), undated] {
+        socket
+            .send_to(
+                message.as_bytes(),
+                fleet.get_input_address(InputKind::SyslogUdp),
+            )
+            .unwrap();
+    }
+    fleet.wait_for_score(5);
+}
+
+#[test]
+fn equal_lines_of_a_file_count_once_each_across_restarts_and_a_rotation() {
+    let fleet = start_single_node();
+    let path = fleet.cluster.get_directory().join("auth.log");
+    let line = format_failure(1);
+    let mut file = File::create(&path).unwrap();
+    writeln!(file, "\u{feff}{line}\r\n\r\n{line}").unwrap();
+    let input = InputConfig {
+        listen: None,
+        path: Some(path.clone()),
+        ..build_listener(InputKind::File)
+    };
+    fleet.restart_node(|config| config.inputs = vec![input]);
+    fleet.wait_for_score(2);
+
+    // No offset is saved yet, so the node reads the file again.
+    fleet.restart_node(|_| writeln!(file, "{line}").unwrap());
+    fleet.wait_for_score(3);
+
+    let data_directory = fleet.cluster.get_data_directory(fleet.find_member(NODE));
+    let is_offset_file =
+        |entry: fs::DirEntry| entry.file_name().to_string_lossy().ends_with(".json");
+    assert!(wait_until(RECOVERY_TIMEOUT, || fs::read_dir(
+        &data_directory
+    )
+    .unwrap()
+    .flatten()
+    .any(is_offset_file)));
+    fleet.restart_node(|_| {
+        writeln!(file, "{line}").unwrap();
+        fs::rename(&path, path.with_extension("log.1")).unwrap();
+        fs::write(&path, format_failure(2)).unwrap();
+    });
+    fleet.wait_for_score(5);
+    let get_accepted_count = || fleet.get_metric("hmesh_ingest_accepted_events_total", "file");
+    wait_until(RECOVERY_TIMEOUT, || get_accepted_count() >= 2.0);
+    assert_eq!(get_accepted_count(), 2.0);
+}

@@ -1,0 +1,206 @@
+//! Start-up checks, TLS, a failing disk and the shutdown.
+
+use std::io::Write;
+use std::net::TcpStream;
+use std::os::unix::fs::PermissionsExt;
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+
+use hmesh_cluster::wait_until;
+use hmesh_node::config::{InputKind, NodeConfig, TlsConfig};
+use rustix::process::{Pid, Resource, Rlimit, Signal};
+
+use super::{ChildGuard, NODE, build_listener, format_failure, send_request, start_single_node};
+use crate::harness::{EXECUTABLE, Fleet, RECOVERY_TIMEOUT, expect_failure, run_hmesh};
+
+/// Replaces the node with a child of this process. It ignores SIGXFSZ, so that a file size limit
+/// makes its writes fail.
+fn spawn_node(fleet: &Fleet) -> ChildGuard {
+    fleet.run_action(&format!("kill {NODE}"));
+    let mut command = Command::new("sh");
+    command.args([
+        "-c",
+        r#"trap '' XFSZ; exec "$0" node --config "$1""#,
+        EXECUTABLE,
+    ]);
+    command.arg(fleet.get_config_path());
+    ChildGuard(command.stderr(Stdio::null()).spawn().unwrap())
+}
+
+#[test]
+fn an_unsafe_or_inconsistent_configuration_is_refused() {
+    let fleet = start_single_node();
+    let path = fleet.get_config_path();
+    let original = std::fs::read(&path).unwrap();
+    let expect_refusal = |edit: fn(&mut NodeConfig), expected| {
+        fleet.edit_config(edit);
+        expect_failure(
+            run_hmesh(&["node", "--config", path.to_str().unwrap()]),
+            expected,
+        );
+        std::fs::write(&path, &original).unwrap();
+    };
+    expect_refusal(|_| {}, "in use by another process");
+    fleet.run_action(&format!("kill {NODE}"));
+    expect_refusal(
+        |config| config.http.listen = ([0, 0, 0, 0], 0).into(),
+        "http.tls is required",
+    );
+    expect_refusal(
+        |config| config.ingest.max_pending_mib = 1,
+        "max_pending_mib = 1",
+    );
+    expect_refusal(
+        |config| config.rules_directory = Some("absent".into()),
+        "absent",
+    );
+    expect_refusal(
+        |config| config.inputs = vec![build_listener(InputKind::File)],
+        "needs `path`",
+    );
+}
+
+#[test]
+fn a_full_disk_gives_503_and_loses_no_acknowledged_event() {
+    let fleet = start_single_node();
+    let node = spawn_node(&fleet);
+    let set_file_size_limit = |current| {
+        let limit = Rlimit {
+            current,
+            maximum: None,
+        };
+        rustix::process::prlimit(Some(Pid::from_child(&node.0)), Resource::Fsize, limit).unwrap();
+    };
+    fleet.wait_for_score(0);
+    assert_eq!(send_request(fleet.build_post(format_failure(1))).0, 200);
+
+    set_file_size_limit(Some(0));
+    let line = format_failure(2);
+    // The retries are repeats of an event that is only in memory.
+    for _ in 0..3 {
+        let response = fleet.build_post(line.clone()).send().unwrap();
+        assert_eq!(response.status(), 503);
+        assert!(response.headers().contains_key("retry-after"));
+    }
+    set_file_size_limit(None);
+    assert!(wait_until(RECOVERY_TIMEOUT, || send_request(
+        fleet.build_post(line.clone())
+    )
+    .0 == 200));
+    drop(node);
+    fleet.restart_node(|_| {});
+    fleet.wait_for_score(2);
+}
+
+#[test]
+fn sigterm_ends_a_long_poll_and_exits_with_success() {
+    let fleet = start_single_node();
+    fleet.edit_config(|config| {
+        config.inputs = [InputKind::Relp, InputKind::SyslogUdp]
+            .map(build_listener)
+            .into()
+    });
+    let mut node = spawn_node(&fleet);
+    fleet.wait_for_score(0);
+    let mut long_poll = TcpStream::connect(fleet.get_http_address()).unwrap();
+    let request = format!(
+        "GET /v1/alerts?wait=600 HTTP/1.1\r\nAuthorization: Bearer {}\r\n\r\n",
+        fleet.cluster.get_token()
+    );
+    long_poll.write_all(request.as_bytes()).unwrap();
+    assert_eq!(send_request(fleet.build_post(format_failure(1))).0, 200);
+
+    rustix::process::kill_process(Pid::from_child(&node.0), Signal::TERM).unwrap();
+    assert!(
+        std::io::read_to_string(long_poll)
+            .unwrap()
+            .starts_with("HTTP/1.1 503")
+    );
+    assert!(node.0.wait().unwrap().success());
+    fleet.restart_node(|_| {});
+    fleet.wait_for_score(1);
+}
+
+/// Writes a self-signed certificate for 127.0.0.1.
+fn create_certificate(fleet: &Fleet) -> (rcgen::CertifiedKey<rcgen::KeyPair>, TlsConfig) {
+    let issued = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    let directory = fleet.cluster.get_directory();
+    let tls = TlsConfig {
+        certificate_file: directory.join("tls.crt"),
+        key_file: directory.join("tls.key"),
+        client_ca_file: None,
+    };
+    std::fs::write(&tls.certificate_file, issued.cert.pem()).unwrap();
+    std::fs::write(&tls.key_file, issued.signing_key.serialize_pem()).unwrap();
+    (issued, tls)
+}
+
+#[test]
+fn https_accepts_the_generated_admin_token() {
+    let fleet = start_single_node();
+    let (issued, tls) = create_certificate(&fleet);
+    let mut url = String::new();
+    fleet.edit_config(|config| {
+        (config.http.tls, config.http.admin_token) = (Some(tls), None);
+        url = format!("https://{}/v1/status", config.http.listen);
+    });
+    let _node = spawn_node(&fleet);
+    let root = reqwest::Certificate::from_der(issued.cert.der()).unwrap();
+    let client = reqwest::blocking::Client::builder()
+        .no_proxy()
+        .add_root_certificate(root)
+        .build()
+        .unwrap();
+    assert!(wait_until(RECOVERY_TIMEOUT, || client
+        .get(&url)
+        .send()
+        .is_ok()));
+    assert_eq!(send_request(client.get(&url)).0, 401);
+    let token_path = fleet
+        .cluster
+        .get_data_directory(fleet.find_member(NODE))
+        .join("admin.token");
+    assert_eq!(
+        token_path.metadata().unwrap().permissions().mode() & 0o777,
+        0o600
+    );
+    let token = std::fs::read_to_string(token_path).unwrap();
+    assert_eq!(
+        send_request(client.get(&url).bearer_auth(token.trim())).1["node"],
+        NODE
+    );
+}
+
+#[test]
+fn syslog_over_tls_requires_a_client_certificate_if_configured() {
+    let fleet = start_single_node();
+    let (issued, mut tls) = create_certificate(&fleet);
+    tls.client_ca_file = Some(tls.certificate_file.clone());
+    let mut input = build_listener(InputKind::SyslogTcp);
+    input.tls = Some(tls);
+    fleet.restart_node(|config| config.inputs = vec![input]);
+
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(issued.cert.der().clone()).unwrap();
+    #[expect(deprecated, reason = "ring is the only provider in the build")]
+    let builder = rustls::ClientConfig::builder().with_root_certificates(roots);
+    let send_line = |config, port| {
+        let address = fleet.get_input_address(InputKind::SyslogTcp);
+        let connection =
+            rustls::ClientConnection::new(Arc::new(config), address.ip().into()).unwrap();
+        let mut stream = rustls::StreamOwned::new(connection, TcpStream::connect(address)?);
+        stream.write_all(format_failure(port).as_bytes())?;
+        stream.conn.send_close_notify();
+        std::io::read_to_string(stream)
+    };
+    assert!(send_line(builder.clone().with_no_client_auth(), 1).is_err());
+    let key = issued.signing_key.serialize_der().try_into().unwrap();
+    send_line(
+        builder
+            .with_client_auth_cert(vec![issued.cert.into()], key)
+            .unwrap(),
+        2,
+    )
+    .unwrap();
+    fleet.wait_for_score(1);
+}

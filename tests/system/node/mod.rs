@@ -1,0 +1,133 @@
+//! Tests of one node's HTTP API, inputs and life cycle.
+
+mod http_api;
+mod inputs;
+mod lifecycle;
+mod send;
+mod shippers;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use hmesh_cluster::{sum_metric, wait_until};
+use hmesh_node::config::{InputConfig, InputKind, NodeConfig};
+use jiff::Timestamp;
+use reqwest::Method;
+use reqwest::blocking::RequestBuilder;
+use serde_json::Value;
+
+use crate::harness::{Fleet, RECOVERY_TIMEOUT};
+
+const NODE: &str = "port-01-001";
+const ADDRESS: &str = "203.0.113.9";
+
+fn start_single_node() -> Fleet {
+    Fleet::start(&[("port", 1, 1)])
+}
+
+/// Returns an sshd line, dated `time`, of a failed login from [`ADDRESS`].
+fn format_failure_at(time: impl std::fmt::Display, port: usize) -> String {
+    format!("{time} crane-7 sshd[812]: Failed password for ops from {ADDRESS} port {port} ssh2")
+}
+
+fn format_failure(port: usize) -> String {
+    format_failure_at(format_args!("{:.3}", Timestamp::now()), port)
+}
+
+/// Returns an input on a port that the kernel chooses.
+fn build_listener(kind: InputKind) -> InputConfig {
+    InputConfig {
+        kind,
+        listen: Some(([127, 0, 0, 1], 0).into()),
+        path: None,
+        time_zone: None,
+        tls: None,
+    }
+}
+
+/// Returns the status code and the JSON body.
+fn send_request(request: RequestBuilder) -> (u16, Value) {
+    let response = request.send().unwrap();
+    (
+        response.status().as_u16(),
+        response.json().unwrap_or_default(),
+    )
+}
+
+/// Operations on [`NODE`].
+impl Fleet {
+    fn get_config_path(&self) -> PathBuf {
+        self.cluster.get_config_path(self.find_member(NODE))
+    }
+
+    fn get_http_address(&self) -> SocketAddr {
+        NodeConfig::load(&self.get_config_path())
+            .unwrap()
+            .http
+            .listen
+    }
+
+    fn edit_config(&self, edit: impl FnOnce(&mut NodeConfig)) {
+        let mut config = NodeConfig::load(&self.get_config_path()).unwrap();
+        edit(&mut config);
+        std::fs::write(self.get_config_path(), toml::to_string(&config).unwrap()).unwrap();
+    }
+
+    /// Kills the node, edits its configuration, starts it and waits until it answers.
+    fn restart_node(&self, edit: impl FnOnce(&mut NodeConfig)) {
+        self.run_action(&format!("kill {NODE}"));
+        self.edit_config(edit);
+        self.run_action(&format!("start {NODE}"));
+        assert!(wait_until(RECOVERY_TIMEOUT, || self
+            .get_client(NODE)
+            .get_status()
+            .is_ok()));
+    }
+
+    /// Returns the address that the node last logged for an input of `kind`.
+    fn get_input_address(&self, kind: InputKind) -> SocketAddr {
+        let log =
+            std::fs::read_to_string(self.cluster.get_log_path(self.find_member(NODE))).unwrap();
+        let mut entries = log
+            .lines()
+            .rev()
+            .filter_map(|line| line.parse::<Value>().ok());
+        let entry = entries
+            .find(|entry| entry["message"] == "listening" && entry["kind"] == format!("{kind:?}"));
+        entry.unwrap()["address"].as_str().unwrap().parse().unwrap()
+    }
+
+    fn build_post(&self, body: impl Into<reqwest::blocking::Body>) -> RequestBuilder {
+        self.get_client(NODE)
+            .build_request(Method::POST, "/v1/events")
+            .timeout(RECOVERY_TIMEOUT)
+            .body(body)
+    }
+
+    fn get_metric(&self, name: &str, label: &str) -> f64 {
+        sum_metric(
+            &self.get_client(NODE).get_text("/metrics").unwrap(),
+            name,
+            label,
+        )
+    }
+
+    /// Waits until the score of [`ADDRESS`] reaches `expected`, which it must not exceed.
+    #[track_caller]
+    fn wait_for_score(&self, expected: usize) {
+        wait_until(RECOVERY_TIMEOUT, || {
+            self.get_score(NODE, ADDRESS) >= expected as f64
+        });
+        assert_eq!(self.get_score(NODE, ADDRESS), expected as f64);
+    }
+}
+
+/// A child process that is killed when the test ends.
+struct ChildGuard(std::process::Child);
+
+impl Drop for ChildGuard {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}

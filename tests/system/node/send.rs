@@ -1,0 +1,79 @@
+//! `hmesh send`.
+
+use std::process::Output;
+
+use super::http_api::compress_gzip;
+use super::{format_failure_at, start_single_node};
+use crate::harness::{Fleet, expect_failure, expect_success, run_hmesh};
+
+fn send_file(fleet: &Fleet, name: &str, content: &[u8], options: &[&str]) -> Output {
+    let path = fleet.cluster.get_directory().join(name);
+    std::fs::write(&path, content).unwrap();
+    let url = format!("http://{}", fleet.get_http_address());
+    let arguments = [
+        "send",
+        path.to_str().unwrap(),
+        "--url",
+        &url,
+        "--token",
+        fleet.cluster.get_token(),
+    ];
+    run_hmesh(&[&arguments, options].concat())
+}
+
+#[test]
+fn an_old_log_counts_only_when_shifted_and_the_same_shift_adds_nothing() {
+    let fleet = start_single_node();
+    // The first line is more than the rule's timespan before the last.
+    let lines = ["08:00", "09:30", "10:00"]
+        .map(|time| format_failure_at(format!("2019-03-01T{time}:00Z"), 1));
+    let log = format!("\u{feff}{}\r\n\r\nno timestamp", lines.join("\r\n")).into_bytes();
+    expect_failure(
+        send_file(&fleet, "old.log", &log, &[]),
+        "old.log:3: timestamp is older",
+    );
+
+    let output = send_file(&fleet, "old.log.gz", &compress_gzip(&log), &["--shift"]);
+    let messages = String::from_utf8(output.stderr.clone()).unwrap();
+    assert_eq!(expect_success(output), "3 accepted, 1 rejected\n");
+    assert!(
+        messages.contains("old.log.gz:5: event has no timestamp"),
+        "{messages}"
+    );
+    fleet.wait_for_score(2);
+
+    let shift = messages.lines().next().unwrap().rsplit(' ').next().unwrap();
+    let log = format!(
+        "{}\n{}",
+        lines.join("\n"),
+        format_failure_at("2019-03-01T09:45:00Z", 1)
+    );
+    expect_success(send_file(
+        &fleet,
+        "old.log",
+        log.as_bytes(),
+        &["--shift-by", shift],
+    ));
+    fleet.wait_for_score(3);
+}
+
+#[test]
+fn a_zeek_header_applies_to_every_request_of_a_large_file() {
+    let fleet = start_single_node();
+    let row = format!(
+        "{}.250000\tCHhAvVGS1DHFjwGM9\t192.0.2.1\t50000\n",
+        jiff::Timestamp::now().as_second()
+    );
+    let log = format!(
+        "#separator \\x09\n#path\tconn\n#fields\tts\tuid\tid.orig_h\tid.orig_p\n{}{{\n",
+        row.repeat(50_000)
+    );
+    let output = send_file(&fleet, "conn.log", log.as_bytes(), &[]);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("conn.log:50004: invalid JSON"));
+    assert_eq!(expect_success(output), "50000 accepted, 1 rejected\n");
+    // A later request does not inherit the columns.
+    expect_failure(
+        send_file(&fleet, "conn.log", row.as_bytes(), &[]),
+        "every line was rejected",
+    );
+}
