@@ -10,7 +10,7 @@ use hmesh_identity::NodeId;
 use rand::seq::IndexedRandom;
 
 use crate::api::ConnectionId;
-use crate::link::Distance;
+use crate::link::{Distance, Urgency};
 use crate::log::Coverage;
 use crate::mesh::Mesh;
 use crate::placement::find_parent;
@@ -87,6 +87,11 @@ impl Mesh {
         if !self.membership.is_ready() && self.has_caught_up() {
             tracing::info!("caught up with the site");
             self.membership.announce_ready();
+            // Subscribers that caught up earlier wait for a `CaughtUp` from a ready server.
+            for (key, outbound) in self.subscriptions.outbound.range_mut(get_site_keys(site)) {
+                outbound.is_caught_up = [false; 2];
+                self.links.schedule_flush(key.1, Urgency::Immediate);
+            }
         }
     }
 

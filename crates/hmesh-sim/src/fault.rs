@@ -89,14 +89,14 @@ impl World<'_> {
     /// Starts `fault`. `id` identifies it in `end_fault`.
     pub fn start_fault(&mut self, id: usize, fault: &Fault) {
         match fault {
-            Fault::Cut(side, direction) => drop(
+            Fault::Cut(side, direction) => {
                 self.network
                     .paths
                     .cuts
-                    .insert(id, (side.clone(), *direction)),
-            ),
+                    .insert(id, (side.clone(), *direction));
+            }
             Fault::Impair(impairment) => {
-                drop(self.network.paths.impairments.insert(id, *impairment))
+                self.network.paths.impairments.insert(id, *impairment);
             }
             Fault::Host(target, fault) => {
                 let Some(host) = self.select_host(*target) else {

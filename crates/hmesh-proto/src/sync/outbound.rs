@@ -24,7 +24,7 @@ pub struct Outbound {
     pub(super) deferred_heads_ms: BTreeMap<ChunkId, i64>,
     /// The logs that the peer may not know, for each priority: the channels overtake each other.
     pub(super) unknown_logs: [BTreeSet<LogId>; 2],
-    pub(super) is_caught_up: [bool; 2],
+    pub is_caught_up: [bool; 2],
     to_dialler: bool,
     /// Each chunk is sent from this offset to its end.
     live: BTreeMap<ChunkId, u8>,
