@@ -4,6 +4,7 @@ mod alerts;
 mod bench;
 mod ca;
 mod cluster;
+mod console;
 mod demo;
 mod keygen;
 mod load;
@@ -12,6 +13,7 @@ mod parse;
 mod send;
 mod server;
 mod status;
+mod verify;
 
 /// The subcommands of `hmesh`.
 #[derive(clap::Subcommand)]
@@ -23,6 +25,10 @@ pub enum Command {
     Keygen(keygen::Arguments),
     /// Print the alerts of a node or console
     Alerts(alerts::Arguments),
+    /// Check an alert's exported proof offline
+    Verify(verify::Arguments),
+    /// Run a console: the fleet's alert store, the analysts' page and the outputs
+    Console(console::Arguments),
     /// Print the state of a node or console, and of the sites that it knows
     Status(status::Arguments),
     /// Start a small local fleet and show it detecting attacks
@@ -48,6 +54,8 @@ impl Command {
             Self::Ca(command) => ca::run(command),
             Self::Keygen(arguments) => keygen::run(arguments),
             Self::Alerts(arguments) => alerts::run(arguments),
+            Self::Verify(arguments) => verify::run(arguments),
+            Self::Console(arguments) => console::run(arguments),
             Self::Status(arguments) => status::run(arguments),
             Self::Demo(arguments) => arguments.run(),
             Self::Cluster(arguments) => arguments.run(),

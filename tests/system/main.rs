@@ -1,6 +1,7 @@
 //! Tests of the `hmesh` binary, on real processes, sockets and disks.
 
 mod cluster_commands;
+mod console;
 mod corpus_replay;
 mod detection;
 mod durability;

@@ -3,7 +3,9 @@
 mod client;
 mod config;
 pub mod output;
+mod service;
 mod tls;
 
 pub use client::{AlertCursor, ApiClient, StatusError};
 pub use config::ConsoleConfig;
+pub use service::run_console;

@@ -18,4 +18,4 @@ pub use input::framing;
 pub use metrics::MetricsWriter;
 pub use node::run_node;
 pub use process::run_process;
-pub use service::{Service, ServiceConfig};
+pub use service::{Service, ServiceConfig, load_rules};

@@ -203,7 +203,8 @@ async fn join_tasks(tasks: &mut JoinSet<anyhow::Result<()>>) -> anyhow::Result<(
     Ok(())
 }
 
-fn load_rules(directory: Option<&Path>) -> anyhow::Result<RuleSet> {
+/// Compiles the rules in `directory`, or else the built-in pack.
+pub fn load_rules(directory: Option<&Path>) -> anyhow::Result<RuleSet> {
     let sources = match directory {
         Some(directory) => hmesh_rules::read_rule_directory(directory)?,
         None => hmesh_rules::get_default_sources(),

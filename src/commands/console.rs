@@ -1,0 +1,18 @@
+//! `hmesh console`: runs a console in the foreground.
+
+use std::path::PathBuf;
+
+use hmesh_console::{ConsoleConfig, run_console};
+
+/// The arguments of `hmesh console`.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The console's TOML file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+/// Runs until SIGTERM or SIGINT.
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    hmesh_node::run_process(run_console(ConsoleConfig::load(&arguments.config)?))
+}
