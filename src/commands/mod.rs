@@ -11,6 +11,7 @@ mod load;
 mod node;
 mod parse;
 mod send;
+mod rules;
 mod server;
 mod status;
 mod verify;
@@ -45,6 +46,9 @@ pub enum Command {
     Send(send::Arguments),
     /// Print each event of a log file as one line of JSON with ECS fields
     Parse(parse::Arguments),
+    /// Check, test and export Sigma rules
+    #[command(subcommand)]
+    Rules(rules::Command),
 }
 
 impl Command {
@@ -64,6 +68,7 @@ impl Command {
             Self::Node(arguments) => node::run(arguments),
             Self::Send(arguments) => send::run(arguments),
             Self::Parse(arguments) => parse::run(arguments),
+            Self::Rules(command) => command.run(),
         }
     }
 }

@@ -3,6 +3,8 @@
 mod cluster_commands;
 mod console;
 mod corpus_replay;
+mod default_rules;
+mod rules_commands;
 mod detection;
 mod durability;
 mod enrolment;
