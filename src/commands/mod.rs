@@ -44,6 +44,8 @@ pub enum Command {
     Node(node::Arguments),
     /// Replay log files to a node
     Send(send::Arguments),
+    /// Measure the CPU cost and latency of ingest on one node
+    BenchIngest(hmesh_cluster::IngestOptions),
     /// Print each event of a log file as one line of JSON with ECS fields
     Parse(parse::Arguments),
     /// Check, test and export Sigma rules
@@ -67,6 +69,7 @@ impl Command {
             Self::Bench(arguments) => arguments.run(),
             Self::Node(arguments) => node::run(arguments),
             Self::Send(arguments) => send::run(arguments),
+            Self::BenchIngest(options) => hmesh_cluster::run_ingest_benchmark(&options),
             Self::Parse(arguments) => parse::run(arguments),
             Self::Rules(command) => command.run(),
         }

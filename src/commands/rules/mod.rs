@@ -52,7 +52,9 @@ fn read_sources(directory: &Path) -> anyhow::Result<Vec<RuleSource>> {
 /// Compiles `sources` as a node does. The error lists every refused rule.
 fn compile_rules(sources: &[RuleSource]) -> anyhow::Result<RuleSet> {
     RuleSet::compile(sources).map_err(|first_error| {
-        let errors = RulePack::compile_with_all_errors(sources).err().unwrap_or_else(|| vec![first_error]);
+        let errors = RulePack::compile_with_all_errors(sources)
+            .err()
+            .unwrap_or_else(|| vec![first_error]);
         anyhow!(Vec::from_iter(errors.iter().map(ToString::to_string)).join("\nerror: "))
     })
 }
@@ -71,7 +73,10 @@ fn check_rules(directory: &Path, is_strict: bool) -> anyhow::Result<()> {
         rules.rules().len(),
         pack.warnings().len(),
     );
-    ensure!(!is_strict || pack.warnings().is_empty(), "--strict allows no warnings");
+    ensure!(
+        !is_strict || pack.warnings().is_empty(),
+        "--strict allows no warnings"
+    );
     Ok(())
 }
 
@@ -81,6 +86,10 @@ fn export_rules(directory: &Path) -> anyhow::Result<()> {
         ensure!(!path.exists(), "{} already exists", path.display());
     }
     hmesh_cluster::write_rules(directory, &sources)?;
-    println!("wrote {} rule files to {}", sources.len(), directory.display());
+    println!(
+        "wrote {} rule files to {}",
+        sources.len(),
+        directory.display()
+    );
     Ok(())
 }

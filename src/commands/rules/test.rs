@@ -32,9 +32,13 @@ pub struct Arguments {
 
 /// Prints the alerts to standard output in event time order, and a summary to standard error.
 pub fn run(mut arguments: Arguments) -> anyhow::Result<()> {
-    let rules = Arc::new(super::compile_rules(&super::read_sources(&arguments.directory)?)?);
+    let rules = Arc::new(super::compile_rules(&super::read_sources(
+        &arguments.directory,
+    )?)?);
     let mut seen_paths = BTreeSet::new();
-    arguments.files.retain(|path| seen_paths.insert(path.clone()));
+    arguments
+        .files
+        .retain(|path| seen_paths.insert(path.clone()));
     let mut replay = Replay {
         extractor: Extractor::new(rules.clone()),
         engine: Engine::new(rules.clone(), Box::new(MemoryIndex::default())),
@@ -43,7 +47,9 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<()> {
         now_ms: jiff::Timestamp::now().as_millisecond(),
     };
     for (node, path) in (0..).zip(&arguments.files) {
-        replay.read_file(path, node).with_context(|| format!("cannot read {}", path.display()))?;
+        replay
+            .read_file(path, node)
+            .with_context(|| format!("cannot read {}", path.display()))?;
     }
     let alerts = replay.find_alerts(&arguments.files);
     match print_alerts(&alerts) {
@@ -69,9 +75,18 @@ impl Replay {
     fn read_file(&mut self, path: &Path, node: u64) -> io::Result<()> {
         let file = File::open(path)?;
         let progress = ProgressBar::new(file.metadata()?.len());
-        let mut lines = LineReader::new(BufReader::with_capacity(1 << 18, progress.wrap_read(file)));
-        let mut parser = Parser::new(ParserOptions { time_zone: self.time_zone.clone(), count_equal_lines: true });
-        let mut source = Source { site: 0, node, log: node, sequence: 0 };
+        let mut lines =
+            LineReader::new(BufReader::with_capacity(1 << 18, progress.wrap_read(file)));
+        let mut parser = Parser::new(ParserOptions {
+            time_zone: self.time_zone.clone(),
+            count_equal_lines: true,
+        });
+        let mut source = Source {
+            site: 0,
+            node,
+            log: node,
+            sequence: 0,
+        };
         let (mut event_count, mut rejection_count) = (0u64, 0);
         let mut reject_line = |line_number: u64, reason: &dyn std::fmt::Display| {
             rejection_count += 1;
@@ -93,18 +108,30 @@ impl Replay {
                 Err(error) => reject_line(line_number, &error),
             }
             for contribution in contributions.drain(..) {
-                self.engine.insert(Fact { contribution, source });
+                self.engine.insert(Fact {
+                    contribution,
+                    source,
+                });
                 source.sequence += 1;
             }
         }
         progress.finish_and_clear();
-        eprintln!("{}: events: {event_count}, contributions: {}, rejected lines: {rejection_count}", path.display(), source.sequence);
+        eprintln!(
+            "{}: events: {event_count}, contributions: {}, rejected lines: {rejection_count}",
+            path.display(),
+            source.sequence
+        );
         Ok(())
     }
 
     /// Decides only after all files are read, so that their order cannot change the result.
     fn find_alerts(&mut self, paths: &[PathBuf]) -> Vec<Alert> {
-        let name_source = |source: &Source| (paths[source.node as usize].display().to_string(), String::new());
+        let name_source = |source: &Source| {
+            (
+                paths[source.node as usize].display().to_string(),
+                String::new(),
+            )
+        };
         let mut alerts = std::collections::BTreeMap::new();
         loop {
             if let Some(episode) = self.engine.poll_candidate() {

@@ -26,6 +26,7 @@ pub use check::check_records;
 pub use options::LoadOptions;
 pub use plan::Plan;
 pub use record::Record;
+pub(crate) use report::Distribution;
 pub use report::Report;
 pub use rules::build_rule_sources;
 pub use run::run_load;

@@ -18,15 +18,15 @@ const EXAMPLE_COUNT: usize = 8;
 
 /// Nearest-rank percentiles. All are 0 if there is no sample.
 #[derive(Debug, Serialize)]
-pub(super) struct Distribution {
-    pub(super) count: usize,
-    pub(super) p50: f64,
-    pub(super) p99: f64,
-    pub(super) max: f64,
+pub(crate) struct Distribution {
+    pub(crate) count: usize,
+    pub(crate) p50: f64,
+    pub(crate) p99: f64,
+    pub(crate) max: f64,
 }
 
 impl Distribution {
-    pub(super) fn new(mut samples: Vec<f64>) -> Self {
+    pub(crate) fn new(mut samples: Vec<f64>) -> Self {
         samples.sort_unstable_by(f64::total_cmp);
         let get_percentile = |percent: usize| {
             samples[..(samples.len() * percent).div_ceil(100)]

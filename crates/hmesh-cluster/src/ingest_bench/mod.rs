@@ -1,0 +1,56 @@
+//! Measures the ingest path of a real node: CPU cost by input, latency, and overload.
+
+mod latency;
+mod node;
+mod stages;
+mod throughput;
+mod workload;
+
+use std::path::PathBuf;
+
+/// The settings of the ingest benchmark.
+#[derive(clap::Args)]
+pub struct IngestOptions {
+    /// The parts to run
+    #[arg(value_enum, default_values = ["stages", "throughput", "latency", "overload"])]
+    parts: Vec<Part>,
+    /// An rsigma executable, to compare with `rsigma engine eval` on the same events
+    #[arg(long)]
+    rsigma: Option<PathBuf>,
+    /// The hmesh executable to measure [default: this one]
+    #[arg(long)]
+    executable: Option<PathBuf>,
+    /// The numbers of rules for the throughput part, comma-separated
+    #[arg(long, value_delimiter = ',', default_value = "20,2000", value_parser = clap::value_parser!(u16).range(1..))]
+    rule_counts: Vec<u16>,
+    /// The events in each run of the throughput part. They are held in memory, about 1 KB each
+    #[arg(long, default_value_t = 500_000, value_parser = clap::value_parser!(u32).range(100_000..))]
+    events: u32,
+    /// The runs of each input in the throughput part
+    #[arg(long, default_value = "3")]
+    runs: std::num::NonZeroUsize,
+    /// Selects the rules and events
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Part {
+    Stages,
+    Throughput,
+    Latency,
+    Overload,
+}
+
+/// Runs the benchmark and prints its results. Fails if any event is lost or matched wrongly.
+pub fn run_ingest_benchmark(options: &IngestOptions) -> anyhow::Result<()> {
+    options.parts.iter().try_for_each(|part| match part {
+        Part::Throughput => options
+            .rule_counts
+            .iter()
+            .try_for_each(|&count| throughput::measure_inputs(options, count.into())),
+        Part::Stages => stages::measure_stages(options),
+        Part::Latency => latency::measure_latency(options),
+        Part::Overload => latency::measure_overload(options),
+    })
+}

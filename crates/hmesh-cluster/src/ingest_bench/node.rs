@@ -1,0 +1,133 @@
+//! The measured node, and a client for each of its inputs.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, Write};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use reqwest::{Method, StatusCode};
+
+use super::{IngestOptions, workload::Workload};
+use crate::{ScopedCluster, Topology, Usage, sum_metric};
+
+/// The measured node has two peers, so that its cost includes signing and broadcasting.
+pub(super) const SITE_NODE_COUNT: usize = 3;
+/// The default window of rsyslog's `omrelp`.
+const RELP_WINDOW: usize = 128;
+
+/// The first node of a site, with every kind of stream input.
+pub(super) struct Node {
+    pub(super) cluster: ScopedCluster,
+    relp_address: SocketAddr,
+    syslog_address: SocketAddr,
+    log_path: PathBuf,
+}
+
+impl Node {
+    pub(super) fn start(options: &IngestOptions, workload: &Workload) -> anyhow::Result<Self> {
+        let topology = Topology::from_sizes(&[("port", 1, SITE_NODE_COUNT)])?;
+        let executable = options
+            .executable
+            .clone()
+            .map_or_else(std::env::current_exe, Ok)?;
+        let cluster = ScopedCluster::create(None, &topology, &workload.build_rules(), executable)?;
+        cluster.destroy_on_signal()?;
+        let bind_port = || TcpListener::bind((Ipv4Addr::LOCALHOST, 0));
+        let (relp_address, syslog_address) =
+            (bind_port()?.local_addr()?, bind_port()?.local_addr()?);
+        let log_path = cluster.get_directory().join("input.log");
+        File::create(&log_path)?;
+        writeln!(
+            File::options()
+                .append(true)
+                .open(cluster.get_config_path(0))?,
+            "\n[[input]]\ntype = 'relp'\nlisten = '{relp_address}'\n\
+             [[input]]\ntype = 'syslog_tcp'\nlisten = '{syslog_address}'\n\
+             [[input]]\ntype = 'file'\npath = {log_path:?}"
+        )?;
+        cluster.start_all()?;
+        Ok(Self {
+            cluster,
+            relp_address,
+            syslog_address,
+            log_path,
+        })
+    }
+
+    pub(super) fn get_usage(&self) -> anyhow::Result<Usage> {
+        self.cluster
+            .get_process(0)
+            .and_then(|process| process.get_usage())
+            .context("the node has exited")
+    }
+
+    /// Returns the sum of a counter over all labels.
+    pub(super) fn get_counter(&self, name: &str) -> anyhow::Result<usize> {
+        Ok(sum_metric(&self.cluster.get_client(0).get_text("/metrics")?, name, "") as usize)
+    }
+
+    /// Returns whether `body` was acknowledged, rather than refused with 429.
+    pub(super) fn post_body(&self, body: Bytes) -> anyhow::Result<bool> {
+        let response = self
+            .cluster
+            .get_client(0)
+            .build_request(Method::POST, "/v1/events")
+            .body(body)
+            .send()?;
+        let (status, text) = (response.status(), response.text()?);
+        ensure!(
+            status == StatusCode::TOO_MANY_REQUESTS || text.contains(r#""rejected":[]"#),
+            "the node answered {status}: {text}"
+        );
+        Ok(status.is_success())
+    }
+
+    pub(super) fn send_syslog(&self, lines: &[String]) -> anyhow::Result<()> {
+        write_lines(TcpStream::connect(self.syslog_address)?, lines)
+    }
+
+    pub(super) fn append_to_file(&self, lines: &[String]) -> anyhow::Result<()> {
+        write_lines(File::options().append(true).open(&self.log_path)?, lines)
+    }
+
+    /// Sends one window at a time, and waits for its acknowledgements.
+    pub(super) fn send_relp(&self, lines: &[String]) -> anyhow::Result<()> {
+        let mut stream = TcpStream::connect(self.relp_address)?;
+        stream.set_nodelay(true)?;
+        // The response to `open` continues with lines of offers.
+        let response_lines = BufReader::new(stream.try_clone()?)
+            .lines()
+            .map_while(Result::ok);
+        let mut responses = response_lines.filter(|line| line.contains(" rsp "));
+        let mut transaction = 0;
+        let mut send_window = |command: &str, payloads: &[String]| {
+            let frames = payloads.iter().map(|payload| {
+                transaction += 1;
+                format!("{transaction} {command} {} {payload}\n", payload.len())
+            });
+            stream.write_all(String::from_iter(frames).as_bytes())?;
+            let success_count = responses
+                .by_ref()
+                .take(payloads.len())
+                .filter(|line| line.contains(" 200 "))
+                .count();
+            ensure!(
+                success_count == payloads.len(),
+                "the node refused a RELP `{command}` command"
+            );
+            Ok(())
+        };
+        send_window("open", &["relp_version=0\ncommands=syslog".into()])?;
+        lines
+            .chunks(RELP_WINDOW)
+            .try_for_each(|window| send_window("syslog", window))
+    }
+}
+
+pub(super) fn write_lines(mut output: impl Write, lines: &[String]) -> anyhow::Result<()> {
+    Ok(lines
+        .chunks(1000)
+        .try_for_each(|chunk| output.write_all((chunk.join("\n") + "\n").as_bytes()))?)
+}

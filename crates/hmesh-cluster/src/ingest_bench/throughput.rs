@@ -1,0 +1,161 @@
+//! Events per CPU second for each input of a node, and for rsigma.
+
+use std::fs::File;
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+
+use super::IngestOptions;
+use super::node::{Node, write_lines};
+use super::workload::{Events, Workload};
+use crate::{load::Distribution, wait_until};
+
+const COMPLETION_TIMEOUT: Duration = Duration::from_secs(120);
+const COUNTERS: [&str; 2] = [
+    "hmesh_ingest_accepted_events_total",
+    "hmesh_ingest_contributions_total",
+];
+
+type SendEvents = fn(&Node, &Events) -> anyhow::Result<()>;
+
+const INPUTS: [(&str, SendEvents); 7] = [
+    ("JSON, HTTP, 1000 a request", |node, events| {
+        post_batches(node, &events.json_lines, 1000)
+    }),
+    ("JSON, HTTP, 128 a request", |node, events| {
+        post_batches(node, &events.json_lines, 128)
+    }),
+    ("JSON, HTTP, 33 a request", |node, events| {
+        post_batches(node, &events.json_lines, 33)
+    }),
+    ("syslog, HTTP, 1000 a request", |node, events| {
+        post_batches(node, &events.syslog_lines, 1000)
+    }),
+    ("syslog, RELP, 128 a window", |node, events| {
+        node.send_relp(&events.syslog_lines)
+    }),
+    ("syslog, TCP", |node, events| {
+        node.send_syslog(&events.syslog_lines)
+    }),
+    ("syslog, file", |node, events| {
+        node.append_to_file(&events.syslog_lines)
+    }),
+];
+
+pub(super) fn measure_inputs(options: &IngestOptions, rule_count: usize) -> anyhow::Result<()> {
+    println!(
+        "Events per CPU second with {rule_count} rules: median (range) of {} runs",
+        options.runs
+    );
+    let mut workload = Workload::new(options.seed, rule_count);
+    let node = Node::start(options, &workload)?;
+    let to_rate = |cpu_ms: u64| f64::from(options.events) * 1000.0 / cpu_ms as f64;
+    let (mut node_rates, mut rsigma_rates) = (INPUTS.map(|_| Vec::new()), Vec::new());
+    for _ in 0..options.runs.get() {
+        for (index, (_, send_events)) in INPUTS.into_iter().enumerate() {
+            // Each input gets new events, because a node does less work for a repeat.
+            let events = workload.generate_events(options.events as usize);
+            node_rates[index].push(to_rate(measure_node(&node, &events, send_events)?));
+            if index == 0
+                && let Some(executable) = &options.rsigma
+            {
+                rsigma_rates.push(to_rate(measure_rsigma(executable, &node, &events)?));
+            }
+        }
+    }
+    let baseline = Distribution::new(rsigma_rates.clone()).p50;
+    let rows = INPUTS.map(|(label, _)| label).into_iter().zip(node_rates);
+    for (label, rates) in rows.chain(
+        options
+            .rsigma
+            .as_ref()
+            .map(|_| ("JSON, rsigma engine eval", rsigma_rates)),
+    ) {
+        let min = rates.iter().copied().fold(f64::INFINITY, f64::min);
+        let Distribution { p50, max, .. } = Distribution::new(rates);
+        let ratio = options
+            .rsigma
+            .as_ref()
+            .map(|_| format!("  {:.1}x rsigma", p50 / baseline));
+        println!(
+            "  {label:30}{p50:9.0} ({min:.0} to {max:.0}){}",
+            ratio.unwrap_or_default()
+        );
+    }
+    Ok(())
+}
+
+fn post_batches(node: &Node, lines: &[String], batch_size: usize) -> anyhow::Result<()> {
+    lines
+        .chunks(batch_size)
+        .try_for_each(|batch| node.cluster.get_client(0).post_events(batch))
+}
+
+/// Returns the CPU milliseconds of the node's whole process until it has stored `events`.
+fn measure_node(node: &Node, events: &Events, send_events: SendEvents) -> anyhow::Result<u64> {
+    let read_counters = || {
+        anyhow::Ok([
+            node.get_counter(COUNTERS[0])?,
+            node.get_counter(COUNTERS[1])?,
+        ])
+    };
+    let [event_count, contribution_count] = read_counters()?;
+    let expected = [
+        event_count + events.json_lines.len(),
+        contribution_count + events.match_count,
+    ];
+    let start_ms = node.get_usage()?.cpu_ms;
+    send_events(node, events)?;
+    wait_until(COMPLETION_TIMEOUT, || {
+        // Serving metrics costs CPU too, so poll rarely. The pause also covers the last broadcast.
+        std::thread::sleep(Duration::from_millis(300));
+        node.get_counter(COUNTERS[0])
+            .is_ok_and(|count| count >= expected[0])
+    });
+    let cpu_ms = node.get_usage()?.cpu_ms - start_ms;
+    let actual = read_counters()?;
+    ensure!(
+        actual == expected,
+        "{COUNTERS:?} are {actual:?}, expected {expected:?}"
+    );
+    Ok(cpu_ms)
+}
+
+/// Returns the CPU milliseconds that rsigma needs for the detection rules, without its start-up.
+fn measure_rsigma(executable: &Path, node: &Node, events: &Events) -> anyhow::Result<u64> {
+    let rules_path = node
+        .cluster
+        .get_rules_directory()
+        .context("the cluster has no rules")?
+        .join("detections.yml");
+    let events_path = node.cluster.get_directory().join("events.ndjson");
+    let run_rsigma = |lines: &[String], expected_count: usize| {
+        write_lines(File::create(&events_path)?, lines)?;
+        let start_ms = get_children_cpu_ms()?;
+        let output = Command::new(executable)
+            .args(
+                "engine eval --quiet --input-format json --output-format ndjson --rules".split(' '),
+            )
+            .arg(&rules_path)
+            .args(["--event", &format!("@{}", events_path.display())])
+            .env("RAYON_NUM_THREADS", "1")
+            .output()
+            .with_context(|| format!("cannot run {}", executable.display()))?;
+        let match_count = output.stdout.iter().filter(|&&byte| byte == b'\n').count();
+        ensure!(
+            output.status.success() && match_count == expected_count,
+            "rsigma found {match_count} matches, expected {expected_count}: {}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+        Ok(get_children_cpu_ms()? - start_ms)
+    };
+    Ok(run_rsigma(&events.json_lines, events.match_count)?.saturating_sub(run_rsigma(&[], 0)?))
+}
+
+/// Returns the user and system time of this process's exited children.
+fn get_children_cpu_ms() -> anyhow::Result<u64> {
+    let stat = procfs::process::Process::myself()?.stat()?;
+    Ok((stat.cutime + stat.cstime).unsigned_abs() * 1000 / procfs::ticks_per_second())
+}
