@@ -203,11 +203,7 @@ pub(crate) fn fold_character(character: char) -> char {
 /// Returns `text` case-folded, using `buffer` only if that may change it.
 #[inline]
 pub(crate) fn fold_text<'a>(text: &'a str, buffer: &'a mut String) -> &'a str {
-    // No early exit, so that the loop is vectorized.
-    let may_change = text.bytes().fold(false, |found, byte| {
-        found | byte.is_ascii_uppercase() | !byte.is_ascii()
-    });
-    if !may_change {
+    if is_lower_case_ascii(text.as_bytes()) {
         return text;
     }
     buffer.clear();
@@ -218,4 +214,42 @@ pub(crate) fn fold_text<'a>(text: &'a str, buffer: &'a mut String) -> &'a str {
         buffer.extend(text.chars().map(fold_character));
     }
     buffer
+}
+
+/// Tests eight bytes at a time. Most values are too short for a vectorized loop.
+#[inline]
+fn is_lower_case_ascii(bytes: &[u8]) -> bool {
+    const ONES: u64 = u64::MAX / 0xff;
+    let Some(last_word) = bytes.last_chunk() else {
+        return bytes
+            .iter()
+            .all(|byte| byte.is_ascii() && !byte.is_ascii_uppercase());
+    };
+    // Sets the high bit of each byte that is not ASCII, or is at least `A` but not above `Z`.
+    let mark_bytes = |word: &[u8; 8]| {
+        let word = u64::from_ne_bytes(*word);
+        let mark_from = |first: u8| word.wrapping_add(ONES * u64::from(0x80 - first));
+        word | (mark_from(b'A') & !mark_from(b'Z' + 1))
+    };
+    let words = bytes.as_chunks().0.iter();
+    words.fold(mark_bytes(last_word), |marks, word| {
+        marks | mark_bytes(word)
+    }) & (ONES * 0x80)
+        == 0
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn text_folding_equals_character_folding_at_every_offset() {
+        for character in '\0'..='\u{17f}' {
+            for (before, after) in (0..18).flat_map(|before| [(before, 0), (before, 7)]) {
+                let text = format!("{}{character}{}", "@".repeat(before), "[".repeat(after));
+                let expected: String = text.chars().map(fold_character).collect();
+                assert_eq!(fold_text(&text, &mut String::new()), expected);
+            }
+        }
+    }
 }

@@ -9,7 +9,7 @@ use hmesh_rules::{MatchState, RulePack, RuleSource};
 use super::IngestOptions;
 use super::workload::Workload;
 
-/// Few enough to stay in the processor's cache, as a request body does.
+/// Too many for the branch predictor to learn.
 const EVENT_COUNT: usize = 20_000;
 const PASS_COUNT: usize = 30;
 
@@ -40,6 +40,9 @@ fn measure_pack(label: &str, sources: &[RuleSource], mut workload: Workload) -> 
         ("JSON", &events.json_lines),
         ("syslog", &events.syslog_lines),
     ] {
+        // Contiguous, as in a request body.
+        let body = lines.join("\n");
+        let lines = &Vec::from_iter(body.lines());
         let (mut parse_ns, mut total_ns) = (f64::MAX, f64::MAX);
         for _ in 0..PASS_COUNT {
             parse_ns = parse_ns.min(time_pass(lines, |event| event.fields().len())?);
@@ -57,7 +60,7 @@ fn measure_pack(label: &str, sources: &[RuleSource], mut workload: Workload) -> 
 }
 
 fn time_pass(
-    lines: &[String],
+    lines: &[&str],
     mut consume_event: impl FnMut(&Event) -> usize,
 ) -> anyhow::Result<f64> {
     let (mut parser, now_ms, start) = (Parser::default(), crate::get_unix_ms(), Instant::now());

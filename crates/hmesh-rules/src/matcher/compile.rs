@@ -8,12 +8,16 @@ use crate::{
     expression::{Atom, Expression, Literal, Position, Predicate},
 };
 
-// Estimated costs, in units of one hash lookup or one evaluation of a rule that fails at once.
+// Estimated costs, in units of one hash lookup.
 const LOOKUP_COST: usize = 1;
 const SCAN_COST: usize = 6;
+/// Evaluating a triggered rule that does not match.
+const RULE_COST: usize = 6;
 const PREDICATE_COST: usize = 100;
 /// A keyword is searched in every field of an event.
 const KEYWORD_COST_FACTOR: usize = 10;
+/// An atom without literals triggers its rule on every value of its field, so it is the last choice.
+const UNINDEXED_SHARING_COUNT: usize = 1 << 16;
 
 impl Matcher {
     /// Compiles one expression per rule.
@@ -86,7 +90,16 @@ impl<'a> Compiler<'a> {
             .iter()
             .map(|operand| self.compile_expression(operand))
             .collect();
-        compiled.sort_by_key(|(_, cost)| *cost);
+        // Negations are exceptions, which rarely decide a conjunction.
+        compiled.sort_by_key(|(operation, cost)| {
+            (
+                matches!(
+                    (expression, operation),
+                    (Expression::And(_), Operation::Not(_))
+                ),
+                *cost,
+            )
+        });
         let cost = compiled.iter().map(|(_, cost)| cost).sum();
         (
             combine(
@@ -123,6 +136,7 @@ impl<'a> Compiler<'a> {
             fields.push(CompiledField {
                 name_indexes,
                 literals: LiteralIndex::default(),
+                triggered_rules: Vec::new(),
             });
             fields.len() - 1
         })
@@ -151,7 +165,10 @@ impl<'a> Compiler<'a> {
             self.statistics.push(AtomStatistics {
                 evaluation_cost: estimate_cost(atom),
                 use_count: 0,
-                sharing_count: 0,
+                sharing_count: match *atom.predicate {
+                    Predicate::AnyLiteral(_) => 0,
+                    _ => UNINDEXED_SHARING_COUNT,
+                },
             });
             self.matcher.atoms.len() - 1
         };
@@ -189,11 +206,15 @@ impl<'a> Compiler<'a> {
         }
     }
 
-    /// Returns the cheapest literal atoms of which one holds whenever `operation` is `expected`.
+    /// Returns the cheapest atoms of which one holds whenever `operation` is `expected`.
     fn choose_triggers(&self, operation: &Operation, expected: bool) -> Option<Vec<usize>> {
         let (operands, needs_all) = match operation {
             Operation::Literal { atom_index, .. } => return expected.then(|| vec![*atom_index]),
-            Operation::Predicate { .. } => return None,
+            Operation::Predicate { atom_index } => {
+                let predicate = &*self.matcher.atoms[*atom_index].predicate;
+                let needs_value = !matches!(predicate, Predicate::Null | Predicate::Exists);
+                return (expected && needs_value).then(|| vec![*atom_index]);
+            }
             Operation::Not(operand) => return self.choose_triggers(operand, !expected),
             Operation::And(operands) => (operands, expected),
             Operation::Or(operands) => (operands, !expected),
@@ -207,14 +228,19 @@ impl<'a> Compiler<'a> {
         choices.flatten().min_by_key(|triggers| {
             let statistics = triggers.iter().map(|&index| &self.statistics[index]);
             statistics
-                .map(|atom| atom.evaluation_cost + atom.sharing_count)
+                .map(|atom| atom.evaluation_cost + atom.sharing_count * RULE_COST)
                 .sum::<usize>()
         })
     }
 
     fn add_trigger(&mut self, atom_index: usize, rule_index: usize) {
         let atom = &mut self.matcher.atoms[atom_index];
-        atom.triggered_rules.push(rule_index);
+        match *atom.predicate {
+            Predicate::AnyLiteral(_) => atom.triggered_rules.push(rule_index),
+            _ => self.matcher.fields[atom.field_index]
+                .triggered_rules
+                .push(rule_index),
+        }
         let name_indexes = &self.matcher.fields[atom.field_index].name_indexes;
         if name_indexes.is_empty() {
             self.matcher.keyword_trigger_field = Some(atom.field_index);

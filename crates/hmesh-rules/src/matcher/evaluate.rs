@@ -3,7 +3,7 @@
 use hmesh_event::{Event, Field, ValueKind};
 use jiff::{Timestamp, fmt::temporal::Pieces, tz::Offset};
 
-use super::{CompiledAtom, Matcher, Operation};
+use super::{CompiledAtom, CompiledField, Matcher, Operation};
 use crate::{
     expression::{Position, Predicate, TimePart, parse_number},
     pattern::fold_text,
@@ -152,9 +152,15 @@ impl<'a> Context<'a> {
     /// Records the literal atoms of a field that hold, and the rules that they trigger.
     fn scan_field(&self, field_index: usize, results: &mut Results) {
         results.scanned_fields[field_index] = self.values.generation;
-        let literals = &self.matcher.fields[field_index].literals;
+        let CompiledField {
+            literals,
+            triggered_rules,
+            ..
+        } = &self.matcher.fields[field_index];
+        let mut triggered_rules = triggered_rules.iter().copied();
         let holds = self.encode_result(true);
         for value in self.get_values(field_index) {
+            results.rules.extend(&mut triggered_rules);
             literals.scan_value(value, &mut results.fold_buffer, |atom_indexes| {
                 for &atom_index in atom_indexes {
                     if std::mem::replace(&mut results.atoms[atom_index], holds) != holds {

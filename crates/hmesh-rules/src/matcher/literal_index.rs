@@ -54,7 +54,10 @@ impl LiteralIndex {
         if !patterns.is_empty() {
             let pattern_bytes: usize = patterns.iter().map(|text| text.len()).sum();
             let kind = (pattern_bytes <= MAX_DFA_PATTERN_BYTES).then_some(AhoCorasickKind::DFA);
-            let automaton = AhoCorasick::builder().kind(kind).build(patterns);
+            let automaton = AhoCorasick::builder()
+                .kind(kind)
+                .prefilter(false)
+                .build(patterns);
             index.automaton = Some(automaton.expect("the literals of a field are below 2 GiB"));
         }
         index

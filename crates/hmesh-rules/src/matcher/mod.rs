@@ -3,7 +3,7 @@
 //! Equal atoms of different rules are merged, and evaluated at most once per event. All literals
 //! of one field form a [`LiteralIndex`], so one pass over a value decides all of their atoms.
 //!
-//! Each rule has *triggers*: literal atoms, one of which holds whenever the rule matches. Only the
+//! Each rule has *triggers*: atoms, one of which holds whenever the rule matches. Only the
 //! fields with triggers are scanned for every event, and only triggered rules are evaluated, which
 //! scans further fields on demand. Triggers are atoms of the rule itself, tested on decoded and
 //! case-folded values, so they cannot miss a match.
@@ -45,6 +45,8 @@ struct CompiledField {
     /// The first of these names that an event has supplies the values. Empty for keywords.
     name_indexes: Vec<usize>,
     literals: LiteralIndex,
+    /// The rules that any value triggers, because their trigger has no literal.
+    triggered_rules: Vec<usize>,
 }
 
 #[derive(Debug)]
