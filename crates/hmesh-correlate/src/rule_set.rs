@@ -36,13 +36,12 @@ impl RuleSet {
             let name = &correlation.name;
             let rule = Arc::new(
                 Rule::new(correlation.clone())
-                    .map_err(|error| locate_error(sources, name, &error))?,
+                    .map_err(|error| pack.build_correlation_error(name, error.to_string()))?,
             );
             if rules_by_id.insert(rule.id(), rule.clone()).is_some() {
-                return Err(locate_error(
-                    sources,
+                return Err(pack.build_correlation_error(
                     name,
-                    &PlanError::HashCollision(name.clone()),
+                    PlanError::HashCollision(name.clone()).to_string(),
                 ));
             }
             rules.push(rule);
@@ -84,27 +83,5 @@ impl RuleSet {
     /// Returns the alerting correlation called `name`.
     pub fn find_rule(&self, name: &str) -> Option<&Arc<Rule>> {
         self.rules.iter().find(|rule| rule.name() == name)
-    }
-}
-
-/// Points `error` at the top-level line that gives the rule its `name`.
-fn locate_error(sources: &[RuleSource], name: &str, error: &PlanError) -> RuleError {
-    let defines_name = |line: &str| {
-        line.split_once(':').is_some_and(|(key, value)| {
-            ["name", "id", "title"].contains(&key) && value.trim().trim_matches(['"', '\'']) == name
-        })
-    };
-    let location = sources.iter().find_map(|source| {
-        Some((
-            source.path.clone(),
-            source.text.lines().position(defines_name)? + 1,
-        ))
-    });
-    let (path, line) = location.unzip();
-    RuleError {
-        path: path.unwrap_or_default(),
-        line,
-        rule: Some(name.to_owned()),
-        reason: error.to_string(),
     }
 }

@@ -25,6 +25,8 @@ const MAX_PACK_ATOMS: usize = 2_000_000;
 pub struct RulePack {
     detection_names: Vec<String>,
     correlations: Vec<Correlation>,
+    /// The path and line of each correlation, by name.
+    locations: BTreeMap<String, (String, usize)>,
     filter_count: usize,
     warnings: Vec<RuleError>,
     matcher: Matcher,
@@ -79,11 +81,15 @@ impl RulePack {
         correlations: BTreeMap<usize, Correlation>,
     ) -> Self {
         let mut warnings = loader.warnings;
-        let mut listed_names = BTreeSet::new();
+        let (mut listed_names, mut locations) = (BTreeSet::new(), BTreeMap::new());
         for (&index, correlation) in &correlations {
             let document = &catalog.documents[index];
             let warning = diagnostics::check_correlation(catalog, document, correlation);
             warnings.extend(warning.map(|reason| document.build_error(reason)));
+            locations.insert(
+                correlation.name.clone(),
+                (document.path.to_owned(), document.root.line),
+            );
             listed_names.extend(correlation.rules.iter().map(|rule| rule.name.as_str()));
         }
         let (mut detection_names, mut expressions) = (Vec::new(), Vec::new());
@@ -106,6 +112,7 @@ impl RulePack {
         Self {
             detection_names,
             correlations: correlations.into_values().collect(),
+            locations,
             filter_count: catalog.iter_kind(DocumentKind::Filter).count(),
             warnings,
             matcher: Matcher::compile(&expressions),
@@ -121,6 +128,17 @@ impl RulePack {
     /// Returns every correlation in file order, including those that raise no alerts.
     pub fn correlations(&self) -> &[Correlation] {
         &self.correlations
+    }
+
+    /// Returns an error that points at the correlation `name`, for a later stage that refuses it.
+    pub fn build_correlation_error(&self, name: &str, reason: String) -> RuleError {
+        let (path, line) = self.locations.get(name).cloned().unzip();
+        RuleError {
+            path: path.unwrap_or_default(),
+            line,
+            rule: Some(name.to_owned()),
+            reason,
+        }
     }
 
     /// Returns the names of the detection rules in file order.

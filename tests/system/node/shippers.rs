@@ -141,7 +141,10 @@ fn promtool_accepts_the_metrics_and_the_example_rules() {
         );
         all_metrics += &metrics;
     }
-    let rules_path = concat!(env!("CARGO_MANIFEST_DIR"), "/packaging/prometheus-rules.yml");
+    let rules_path = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/packaging/prometheus-rules.yml"
+    );
     expect_success(
         Command::new("promtool")
             .args(["check", "rules", rules_path])

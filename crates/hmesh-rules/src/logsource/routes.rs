@@ -171,12 +171,15 @@ pub(super) fn find_route(product: &str, category: &str, service: &str) -> Option
             &[],
         ),
         (_, "firewall", _) => build_route(
-            [match_field("observer.type", &["firewall"])],
+            [
+                match_dataset(&["iptables", "pfsense", "cisco.asa", "fortigate"]),
+                match_field("observer.type", &["firewall"]),
+            ],
             &[FIREWALL_FIELDS],
         ),
         (_, "dns" | "dns_query", _) | (_, _, "dns") => build_route(
             [
-                match_dataset(&["bind", "dnsmasq"]),
+                match_dataset(&["bind", "dnsmasq", "*.dns"]),
                 match_field("network.protocol", &["dns"]),
                 require_field("dns.question.name"),
             ],
@@ -185,7 +188,7 @@ pub(super) fn find_route(product: &str, category: &str, service: &str) -> Option
         (_, "webserver" | "proxy", _) | (_, _, "apache" | "nginx") | ("apache" | "nginx", ..) => {
             build_route(
                 [
-                    match_dataset(&["web.*"]),
+                    match_dataset(&["web.*", "*.http"]),
                     match_field("event.category", &["web"]),
                     require_field("url.original"),
                     require_field("url.path"),

@@ -11,6 +11,8 @@ use crate::{
 
 /// Ends a list in `ValueLists::next_values`.
 const END_OF_LIST: usize = usize::MAX;
+/// `fieldref` compares every pair of two arrays, so only this many elements of each take part.
+const MAX_REFERENCE_VALUES: usize = 256;
 
 /// Scratch memory for matching. Keep one per thread; it can be reused with any pack.
 #[derive(Debug, Default)]
@@ -236,8 +238,9 @@ impl<'a> Context<'a> {
                 .any(|ordering| orderings.contains(&ordering)),
             Predicate::FieldReference {
                 position, is_cased, ..
-            } => values.any(|value| {
+            } => values.take(MAX_REFERENCE_VALUES).any(|value| {
                 self.get_values(atom.other_field_index)
+                    .take(MAX_REFERENCE_VALUES)
                     .any(|other| contains_at(value, other, *position, *is_cased))
             }),
         }
