@@ -27,7 +27,6 @@ pub fn build_alert(user_name: &str, window_index: i64) -> Alert {
     let start_ms = window_index * TIMESPAN_MS;
     let evidence: Vec<_> = (["port-01", "vessel-01"].into_iter().zip(1..))
         .map(|(site, number)| AlertEvidence {
-            value: None,
             node: format!("{site}-001"),
             site: site.to_owned(),
             rule: "login_failure".to_owned(),

@@ -20,7 +20,7 @@ let browser, page;
 async function openPage(serverName, fragment = "") {
   const url = cluster.getUrl(serverName);
   const newPage = await browser.newPage({ viewport: { width: 1440, height: 900 } });
-  newPage.setDefaultTimeout(60_000);
+  newPage.setDefaultTimeout(40_000);
   newPage.on("pageerror", (error) => pageErrors.push(error.message));
   newPage.on("console", (message) => {
     if (message.text().includes("Content Security Policy")) pageErrors.push(message.text());
