@@ -5,6 +5,7 @@ mod bench;
 mod ca;
 mod cluster;
 mod console;
+mod control;
 mod demo;
 mod keygen;
 mod load;
@@ -24,6 +25,10 @@ pub enum Command {
     Ca(ca::Command),
     /// Create a private key on the host that will use it, and print its public key
     Keygen(keygen::Arguments),
+    /// Stop counting a node as a member of its site
+    Retire(control::RetireArguments),
+    /// Make the fleet refuse a key
+    Revoke(control::RevokeArguments),
     /// Print the alerts of a node or console
     Alerts(alerts::Arguments),
     /// Check an alert's exported proof offline
@@ -59,6 +64,8 @@ impl Command {
         match self {
             Self::Ca(command) => ca::run(command),
             Self::Keygen(arguments) => keygen::run(arguments),
+            Self::Retire(arguments) => control::retire_node(arguments),
+            Self::Revoke(arguments) => control::revoke_key(arguments),
             Self::Alerts(arguments) => alerts::run(arguments),
             Self::Verify(arguments) => verify::run(arguments),
             Self::Console(arguments) => console::run(arguments),

@@ -6,7 +6,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{anyhow, ensure};
 use hmesh_correlate::RuleSet;
+use hmesh_proto::ControlCommand;
 use hmesh_rules::{RulePack, RuleSource, get_default_sources, read_rule_directory};
+
+use super::control::OperatorArguments;
 
 /// Stands for the built-in pack where a rule directory is expected.
 const BUILTIN_NAME: &str = "builtin";
@@ -24,6 +27,13 @@ pub enum Command {
     },
     /// Print the alerts that log files would raise, one JSON object a line
     Test(test::Arguments),
+    /// Sign the rules, and replace those of the whole fleet with them
+    Publish {
+        /// The rule directory, or `builtin`
+        directory: PathBuf,
+        #[command(flatten)]
+        operator: OperatorArguments,
+    },
     /// Write the built-in rules to a directory, as a starting point for your own
     Export {
         /// Created if it is missing
@@ -37,6 +47,10 @@ impl Command {
         match self {
             Self::Check { directory, strict } => check_rules(&directory, strict),
             Self::Test(arguments) => test::run(arguments),
+            Self::Publish {
+                directory,
+                operator,
+            } => publish_rules(&directory, operator),
             Self::Export { directory } => export_rules(&directory),
         }
     }
@@ -78,6 +92,18 @@ fn check_rules(directory: &Path, is_strict: bool) -> anyhow::Result<()> {
         "--strict allows no warnings"
     );
     Ok(())
+}
+
+fn publish_rules(directory: &Path, operator: OperatorArguments) -> anyhow::Result<()> {
+    let sources = read_sources(directory)?;
+    let rules = compile_rules(&sources)?;
+    ensure!(
+        !rules.rules().is_empty(),
+        "{} has no correlation rule, so the fleet would raise no alerts",
+        directory.display()
+    );
+    let summary = format!("Published rule version {:016x}", rules.version());
+    operator.submit_command(async |_, _| Ok((ControlCommand::PublishRules(sources), summary)))
 }
 
 fn export_rules(directory: &Path) -> anyhow::Result<()> {

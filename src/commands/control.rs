@@ -1,0 +1,141 @@
+//! `hmesh retire` and `hmesh revoke`. Like `hmesh rules publish`, each signs a control record with an
+//! operator's key and hands it to one node or console, from which it spreads to the fleet.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use hmesh_console::ApiClient;
+use hmesh_identity::{Credentials, Role, TrustRoot};
+use hmesh_net::{read_credentials, read_identity};
+use hmesh_proto::{ControlCommand, Position, sign_control};
+use reqwest::Method;
+
+use super::server::ServerArguments;
+
+/// Who signs a control record, and which server receives it.
+#[derive(clap::Args)]
+pub struct OperatorArguments {
+    /// The credentials directory of an operator
+    #[arg(long = "operator", env = "HMESH_OPERATOR", value_name = "DIR")]
+    operator_directory: PathBuf,
+    #[command(flatten)]
+    server: ServerArguments,
+}
+
+impl OperatorArguments {
+    /// Submits the command that `build_command` returns, then prints the summary that it returns.
+    pub fn submit_command(
+        self,
+        build_command: impl AsyncFnOnce(
+            &TrustRoot,
+            &ApiClient,
+        ) -> anyhow::Result<(ControlCommand, String)>,
+    ) -> anyhow::Result<()> {
+        let now_ms = jiff::Timestamp::now().as_millisecond();
+        let credentials = read_credentials(&self.operator_directory)?;
+        check_operator(&credentials, now_ms)
+            .with_context(|| self.operator_directory.display().to_string())?;
+        self.server.run_with_client(async |client: &ApiClient| {
+            let (command, summary) = build_command(credentials.trust_root(), client).await?;
+            let record = sign_control(&credentials, now_ms, command);
+            ApiClient::send(
+                client
+                    .build_request(Method::POST, "/v1/control")
+                    .body(record),
+            )
+            .await?;
+            println!("{summary}");
+            Ok(())
+        })
+    }
+}
+
+fn check_operator(credentials: &Credentials, now_ms: i64) -> anyhow::Result<()> {
+    let identity = credentials.identity();
+    ensure!(
+        identity.role == Role::Operator,
+        "the certificate has the role {:?}, expected Operator",
+        identity.role
+    );
+    ensure!(identity.expires_ms >= now_ms, "the certificate has expired");
+    Ok(())
+}
+
+/// The arguments of `hmesh retire`.
+#[derive(clap::Args)]
+pub struct RetireArguments {
+    /// The node's certificate: issued/SITE/NAME.pem in the authority's directory
+    certificate: PathBuf,
+    #[command(flatten)]
+    operator: OperatorArguments,
+}
+
+/// Removes a node from the enrolled members of its site.
+pub fn retire_node(
+    RetireArguments {
+        certificate,
+        operator,
+    }: RetireArguments,
+) -> anyhow::Result<()> {
+    operator.submit_command(async |trust_root, _| {
+        let identity = read_identity(&certificate, trust_root)?;
+        let summary = format!("Retired {} of site {}", identity.name, identity.site_name);
+        Ok((
+            ControlCommand::Retire {
+                node: identity.node,
+            },
+            summary,
+        ))
+    })
+}
+
+/// The arguments of `hmesh revoke`.
+#[derive(clap::Args)]
+pub struct RevokeArguments {
+    /// The certificate of a node, console, operator or site authority: issued/SITE/NAME.pem in the
+    /// authority's directory
+    certificate: PathBuf,
+    /// Also void what the key has signed so far. By default, what the server holds stays valid
+    #[arg(long)]
+    void_history: bool,
+    /// For a site authority: a node that it enrolled, whose history stays valid. Repeatable
+    #[arg(long, value_name = "NAME", conflicts_with = "void_history")]
+    keep_history_of: Vec<String>,
+    #[command(flatten)]
+    operator: OperatorArguments,
+}
+
+/// Revokes a key from the ends of its logs, as the server knows them.
+pub fn revoke_key(arguments: RevokeArguments) -> anyhow::Result<()> {
+    arguments
+        .operator
+        .submit_command(async |trust_root, client| {
+            let identity = read_identity(&arguments.certificate, trust_root)?;
+            let mut retained = Vec::new();
+            let own_name = (!arguments.void_history).then_some(&identity.name);
+            for name in arguments.keep_history_of.iter().chain(own_name) {
+                let request = client
+                    .build_request(Method::GET, "/v1/control/positions")
+                    .query(&[("site", &identity.site_name), ("node", name)]);
+                retained.extend(
+                    ApiClient::send(request)
+                        .await?
+                        .json::<Vec<Position>>()
+                        .await?,
+                );
+            }
+            let entry_count: u64 = retained.iter().map(|end| end.sequence).sum();
+            let summary = format!(
+                "Revoked {} of site {}; {entry_count} earlier log entries stay valid",
+                identity.name, identity.site_name
+            );
+            Ok((
+                ControlCommand::Revoke {
+                    node: identity.node,
+                    public_key: identity.public_key,
+                    retained,
+                },
+                summary,
+            ))
+        })
+}

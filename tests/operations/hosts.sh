@@ -1,0 +1,75 @@
+# shellcheck shell=bash
+# Test hosts. Each is a network namespace, and a directory that stands for its file system.
+
+scripts_directory=$(realpath "$(dirname "${BASH_SOURCE[0]}")")
+work_directory=$(mktemp -d)
+namespace_prefix=hmesh-$$
+namespaces=()
+
+remove_hosts() {
+    local status=$? namespace
+    if ((status != 0)); then tail -n 15 "$work_directory"/*/service.log >&2 || true; fi
+    for namespace in "${namespaces[@]}"; do
+        ip netns pids "$namespace" | xargs --no-run-if-empty kill -KILL
+        ip netns delete "$namespace"
+    done
+    rm -r "$work_directory"
+}
+trap remove_hosts EXIT
+
+fail_test() {
+    echo "FAILED: $1" >&2
+    exit 1
+}
+
+install_package() {
+    dpkg-deb --extract "$1" "$work_directory/package"
+    cp "$scripts_directory/systemctl" "$work_directory/package/usr/bin"
+}
+
+add_namespace() {
+    ip netns add "$namespace_prefix-$1"
+    namespaces+=("$namespace_prefix-$1")
+}
+
+# Creates the bridges "terrestrial" and "satellite", and the link between them.
+create_network() {
+    add_namespace switch
+    ip -netns "$namespace_prefix-switch" -batch - <<EOF
+link add terrestrial up type bridge
+link add satellite up type bridge
+link add earth-station up master terrestrial type veth peer name antenna
+link set antenna up master satellite
+EOF
+}
+
+set_satellite_link() {
+    ip -netns "$namespace_prefix-switch" link set antenna "$1"
+}
+
+add_host() {
+    local host=$1 bridge=$2 address=$3
+    mkdir -p "$work_directory/$host/etc/hmesh"
+    add_namespace "$host"
+    ip -netns "$namespace_prefix-switch" link add "$host" up master "$bridge" type veth \
+        peer name eth0 netns "$namespace_prefix-$host"
+    ip -netns "$namespace_prefix-$host" -batch - <<EOF
+address add $address/8 dev eth0
+link set eth0 up
+link set lo up
+EOF
+}
+
+run_on_host() {
+    ip netns exec "$namespace_prefix-$1" \
+        env --chdir "$work_directory/$1" PATH="$work_directory/package/usr/bin:$PATH" "${@:2}"
+}
+
+# Runs the code block that follows "<!-- step: $2 -->" on host $1, whose directory replaces the root.
+run_step() {
+    local commands
+    commands=$(sed -n "/^<!-- step: $2 -->/,/^\`\`\`\$/p" "$scripts_directory/../../docs/operations.md" |
+        sed -E "1,2d; \$d; s#/(etc|var/lib)/hmesh#$work_directory/$1&#g")
+    [[ $commands ]] || fail_test "docs/operations.md has no step $2"
+    run_on_host "$1" bash -euo pipefail -c "$commands"
+}
