@@ -76,7 +76,7 @@ pub(super) fn plan_cut(
 fn choose_third(layout: &Layout, random: &mut impl Rng) -> Vec<bool> {
     let mut is_cut_off = vec![false; layout.members.len()];
     let mut remaining_count = layout.get_nodes().len() / 3;
-    let minority_count = remaining_count / 10;
+    let minority_count = remaining_count.div_ceil(10);
     let mut sites: Vec<_> = (0..layout.sites.len())
         .map(|site| layout.get_site_nodes(site))
         .collect();
