@@ -173,6 +173,17 @@ pub trait EvidenceIndex: Send {
     /// Returns the resources in use.
     fn get_usage(&self) -> IndexUsage;
 
+    /// Keeps an evicted cache entry outside memory until `newest_ms` expires, if possible, and
+    /// returns its id.
+    fn spill_value(&mut self, _newest_ms: i64, _bytes: &[u8]) -> Option<u64> {
+        None
+    }
+
+    /// Removes and returns a value that this instance spilled.
+    fn take_spilled_value(&mut self, _id: u64) -> Option<Vec<u8>> {
+        None
+    }
+
     /// Returns whether facts were lost.
     fn is_damaged(&self) -> bool {
         false

@@ -26,6 +26,8 @@ enum Order {
     Live,
     NewestFirst,
     Shuffled,
+    /// One origin's log after another, as when an index is rebuilt.
+    ByOrigin,
 }
 
 /// Inserts facts of 300,000 Zipf(1) entities under one risk_score rule, and decides every episode.
@@ -47,7 +49,7 @@ struct Arguments {
     #[arg(long, default_value_t = 1)]
     timespan_hours: i64,
     /// The threshold, in events of the mean weight.
-    #[arg(long, default_value_t = 300)]
+    #[arg(long, default_value_t = 2000)]
     threshold_events: u64,
     /// The order in which the minutes arrive.
     #[arg(long, value_enum, default_value_t = Order::Live)]
@@ -99,11 +101,22 @@ struct Load {
     arguments: Arguments,
     rule: Arc<Rule>,
     sequences: Vec<u64>,
+    /// Stands for a node's verdicts, which survive a restart.
+    decided_ids: BTreeSet<[u8; 16]>,
 }
 
 impl Load {
     /// Returns the facts of one step, which do not depend on the order of the steps.
     fn generate_facts(&mut self, step: i64) -> Vec<Fact> {
+        // By origin, a step has the usual number of facts, from one node over a longer time.
+        let is_by_origin = matches!(self.arguments.order, Order::ByOrigin);
+        let step_ms = STEP_MS
+            * if is_by_origin {
+                self.sequences.len() as i64
+            } else {
+                1
+            };
+        let duration_ms = self.arguments.hours * 3_600_000;
         let mut random = ChaCha8Rng::seed_from_u64(self.arguments.seed << 32 | step as u64);
         let matched_rules = DETECTION_NAMES.map(|name| {
             self.rule
@@ -119,7 +132,12 @@ impl Load {
             } else {
                 ((2.0 * ENTITY_COUNT).powf(random.random()) / 2.0).round() as u64
             };
-            let node = random.random_range(0..self.sequences.len());
+            let offset_ms = step * step_ms + random.random_range(-STEP_MS / 4..step_ms);
+            let node = if is_by_origin {
+                (offset_ms / duration_ms) as usize
+            } else {
+                random.random_range(0..self.sequences.len())
+            };
             self.sequences[node] += 1;
             let contribution = Contribution {
                 key: Key {
@@ -127,7 +145,7 @@ impl Load {
                     entity: rank.to_be_bytes()[3..].into(),
                 },
                 matched_rule: matched_rules[random.random_range(0..matched_rules.len())],
-                time_ms: START_MS + step * STEP_MS + random.random_range(-STEP_MS / 4..STEP_MS),
+                time_ms: START_MS + offset_ms % duration_ms,
                 fingerprint: random.random(),
                 value: CompactBytes::new(),
             };
@@ -159,7 +177,9 @@ impl Load {
                 let candidates: BTreeSet<_> =
                     searches.measure(|| std::iter::from_fn(|| engine.poll_candidate()).collect());
                 for episode in candidates {
-                    if let Finding::Found(witness) =
+                    if self.decided_ids.contains(&episode.get_id()) {
+                        searches.measure(|| engine.mark_decided(&episode));
+                    } else if let Finding::Found(witness) =
                         searches.measure(|| engine.find_witness(&episode, &|_| true))
                     {
                         assert_eq!(
@@ -168,6 +188,7 @@ impl Load {
                             Some(witness.score)
                         );
                         searches.measure(|| engine.mark_decided(&episode));
+                        self.decided_ids.insert(episode.get_id());
                         witness_count += 1;
                     }
                 }
@@ -236,12 +257,13 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (steps, last_steps) = steps.split_at(steps.len() - STEPS_PER_COMMIT);
     let mut minutes: Vec<_> = steps.chunks(STEPS_PER_COMMIT).collect();
     match arguments.order {
-        Order::Live => {}
+        Order::Live | Order::ByOrigin => {}
         Order::NewestFirst => minutes.reverse(),
         Order::Shuffled => minutes.shuffle(&mut ChaCha8Rng::seed_from_u64(arguments.seed)),
     }
     let mut load = Load {
         sequences: vec![0; arguments.nodes],
+        decided_ids: BTreeSet::new(),
         arguments,
         rule: rules.rules()[0].clone(),
     };

@@ -1,8 +1,9 @@
 //! The first filter on the insert path: which keys of one rule can be near its threshold at all.
 //!
 //! Time is cut into periods of one horizon, so the evidence at any time lies in two adjacent periods.
-//! A period's summary is a cache. While it is missing, every key may be at the threshold; when that
-//! happens often enough, the summary is rebuilt from the index.
+//! A period's summary is a cache, which is spilled to the index when it is evicted. While it is missing,
+//! as after a restart, every key may be at the threshold; when that happens often enough, the summary
+//! is rebuilt from the facts.
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
@@ -10,6 +11,7 @@ use std::sync::Arc;
 
 use super::reader::Store;
 use super::summary::{Layout, Summary};
+use crate::plan::serialize;
 use crate::{Contribution, Direction, Extent, Rule, Selection, VALID_TIMES_MS};
 
 /// Up to this many inserts into a period without a summary, evaluating their keys is cheaper.
@@ -72,6 +74,10 @@ pub(super) struct Bounds {
     periods: BTreeMap<i64, Period>,
     /// The times at which the index may hold facts of a period that is not in `periods`.
     unsummarized: Extent,
+    /// The ids of the spilled summaries, by period.
+    spilled: BTreeMap<i64, u64>,
+    /// Counts the summaries that were read back. Each commit halves it.
+    pub reload_count: usize,
     /// The periods being rebuilt, each with the number of facts to read.
     rebuilds: Vec<(u64, i64)>,
     rebuild_credit: u64,
@@ -87,6 +93,8 @@ impl Bounds {
             rule,
             periods: BTreeMap::new(),
             unsummarized,
+            spilled: BTreeMap::new(),
+            reload_count: 0,
             rebuilds: Vec::new(),
             rebuild_credit: unsummarized.fact_count.saturating_mul(4),
             allocation_count: 0,
@@ -98,7 +106,7 @@ impl Bounds {
     #[inline]
     pub fn add(
         &mut self,
-        store: &Store,
+        store: &mut Store,
         clock: u64,
         key_hash: u64,
         leaf: usize,
@@ -181,10 +189,23 @@ impl Bounds {
         number * self.rule.horizon_ms()..(number + 1) * self.rule.horizon_ms()
     }
 
-    fn create_period(&mut self, store: &Store, number: i64) {
+    fn create_period(&mut self, store: &mut Store, number: i64) {
         let times = self.get_times(number);
         self.periods.entry(number).or_insert_with(|| {
             self.allocation_count += 1;
+            let spilled = self
+                .spilled
+                .remove(&number)
+                .and_then(|id| store.index.take_spilled_value(id));
+            if let Some(Ok((summary, newest_ms))) = spilled.as_deref().map(postcard::from_bytes) {
+                self.reload_count += 1;
+                return Period {
+                    summary,
+                    state: State::Complete,
+                    newest_ms,
+                    last_use: 0,
+                };
+            }
             let extent = self
                 .unsummarized
                 .overlaps(&times)
@@ -280,8 +301,14 @@ impl Bounds {
             .map(|period| (period.last_use, period.get_memory_bytes()))
     }
 
-    /// Drops the periods whose last use is before `cutoff`.
-    pub fn evict(&mut self, cutoff: u64) {
+    pub fn expire(&mut self, before_ms: i64) {
+        self.spilled = self
+            .spilled
+            .split_off(&before_ms.div_euclid(self.rule.horizon_ms()));
+    }
+
+    /// Spills the periods whose last use is before `cutoff`.
+    pub fn evict(&mut self, store: &mut Store, cutoff: u64) {
         let horizon_ms = self.rule.horizon_ms();
         for (number, period) in self
             .periods
@@ -290,6 +317,13 @@ impl Bounds {
             if period.summary.get_heap_bytes() > 0 || period.state != State::Complete {
                 self.unsummarized.add_fact(number * horizon_ms);
                 self.unsummarized.add_fact(period.newest_ms);
+                if period.state == State::Complete {
+                    let id = store.index.spill_value(
+                        period.newest_ms,
+                        &serialize(&(period.summary, period.newest_ms)),
+                    );
+                    self.spilled.extend(id.map(|id| (number, id)));
+                }
             }
         }
     }

@@ -1,5 +1,6 @@
 //! Creating an engine, changing its rules, checkpoints, expiry and cache eviction.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,16 +9,21 @@ use hmesh_event::MAX_FUTURE_MS;
 use serde::{Deserialize, Serialize};
 
 use super::bounds::Bounds;
+use super::partial::Shortfall;
 use super::reader::{Retractions, Store};
 use super::review::{Review, ReviewScope};
-use super::watch::Status;
+use super::watch::{Status, Watch};
 use super::{Engine, Limits};
 use crate::plan::serialize;
 use crate::{Episode, EvidenceIndex, Key, Rule, RuleId, RuleSet, VALID_TIMES_MS};
 
 const CHECKPOINT_VERSION: u8 = 1;
+const MAX_CHECKPOINT_SHORTFALLS: usize = 4096;
 /// A cache entry is unused after this many inserts without it: five minutes in a 250-node site.
 const MAX_IDLE_INSERTS: u64 = 250_000;
+/// This many recent reloads mean that old times are visited repeatedly, as when one log after another
+/// is inserted.
+const REVISIT_RELOAD_COUNT: usize = 8;
 
 /// What the engine stores in the index at a commit. It includes the unfinished work, because the
 /// caller does not insert the facts before its checkpoint again.
@@ -29,6 +35,8 @@ struct Checkpoint {
     rule_digests: BTreeMap<RuleId, [u8; 32]>,
     reviews: BTreeMap<RuleId, ReviewScope>,
     candidates: Vec<Episode>,
+    /// These spare a restart the searches of the busiest undecided keys.
+    shortfalls: Vec<(Episode, Shortfall)>,
     candidate_ranges: BTreeMap<Key, Range<i64>>,
 }
 
@@ -39,13 +47,17 @@ fn read_checkpoint(index: &dyn EvidenceIndex) -> Option<Checkpoint> {
 }
 
 /// Returns the oldest last use to keep, given the last use and the size of each cache entry.
-fn find_eviction_cutoff(mut usage: Vec<(u64, usize)>, budget_bytes: usize, clock: u64) -> u64 {
+fn find_eviction_cutoff(
+    mut usage: Vec<(u64, usize)>,
+    budget_bytes: usize,
+    idle_before: u64,
+) -> u64 {
     usage.sort_unstable();
     let mut total_bytes = 0;
     let first_evicted = usage.iter().rfind(|(last_use, bytes)| {
         total_bytes += bytes;
         total_bytes
-            > if clock - last_use > MAX_IDLE_INSERTS {
+            > if *last_use < idle_before {
                 budget_bytes / 16
             } else {
                 budget_bytes
@@ -94,6 +106,14 @@ impl Engine {
             let digest = checkpoint.rule_digests.get(&rule.id());
             if digest != Some(&rule.get_digest()) {
                 engine.start_review(rule, digest.is_some());
+                checkpoint
+                    .shortfalls
+                    .retain(|(episode, _)| episode.key.rule != rule.id());
+            }
+        }
+        for (episode, shortfall) in checkpoint.shortfalls {
+            if engine.find_bounds(&episode).is_some() {
+                engine.get_watch(&episode).shortfall = shortfall;
             }
         }
         checkpoint
@@ -159,20 +179,34 @@ impl Engine {
     pub fn commit(&mut self, checkpoint: Vec<u8>) {
         self.evict_bounds();
         self.evict_watches();
-        let unsettled = self
-            .watches
-            .iter()
-            .filter(|(_, watch)| !matches!(watch.status, Status::Idle | Status::Decided));
-        let mut candidates: Vec<_> = unsettled
-            .filter_map(|(key, watch)| {
-                Some(Episode {
-                    key: key.clone(),
-                    window: watch.window,
-                    timespan_ms: self.bounds.get(&key.rule)?.rule.timespan_ms(),
-                })
-            })
-            .collect();
+        self.bounds
+            .values_mut()
+            .for_each(|bounds| bounds.reload_count /= 2);
+        let (mut candidates, mut shortfalls) = (Vec::new(), Vec::new());
+        for (key, watch) in self.watches.iter() {
+            let Some(bounds) = self.bounds.get(&key.rule) else {
+                continue;
+            };
+            let episode = Episode {
+                key: key.clone(),
+                window: watch.window,
+                timespan_ms: bounds.rule.timespan_ms(),
+            };
+            match watch.status {
+                Status::Decided => {}
+                Status::Idle => {
+                    shortfalls.push(((Reverse(watch.last_use), episode), watch.shortfall))
+                }
+                _ => candidates.push(episode),
+            }
+        }
         candidates.sort_unstable();
+        shortfalls.sort_unstable_by(|left, right| left.0.cmp(&right.0));
+        let shortfalls = shortfalls
+            .into_iter()
+            .take(MAX_CHECKPOINT_SHORTFALLS)
+            .map(|((_, episode), shortfall)| (episode, shortfall))
+            .collect();
         let checkpoint = Checkpoint {
             version: CHECKPOINT_VERSION,
             caller_checkpoint: checkpoint,
@@ -188,6 +222,7 @@ impl Engine {
                 .map(|(id, review)| (*id, review.get_scope()))
                 .collect(),
             candidates,
+            shortfalls,
             candidate_ranges: self.candidate_ranges.clone(),
         };
         self.store.index.commit(serialize(&checkpoint));
@@ -223,6 +258,9 @@ impl Engine {
     /// Permits the index to drop facts older than `before_ms`.
     pub fn expire(&mut self, before_ms: i64) {
         self.store.index.expire(before_ms);
+        self.bounds
+            .values_mut()
+            .for_each(|bounds| bounds.expire(before_ms));
         let index = &self.store.index;
         self.store.retractions.retain(|&(time_ms, _, _), rule| {
             time_ms >= before_ms || index.get_extent(*rule, &(time_ms..time_ms + 1)).fact_count > 0
@@ -234,11 +272,11 @@ impl Engine {
         let cutoff = find_eviction_cutoff(
             self.bounds.values().flat_map(Bounds::list_usage).collect(),
             self.limits.bounds_bytes,
-            clock,
+            clock.saturating_sub(MAX_IDLE_INSERTS),
         );
         for bounds in self.bounds.values_mut() {
             bounds.allocation_count = 0;
-            bounds.evict(cutoff.min(clock));
+            bounds.evict(&mut self.store, cutoff.min(clock));
         }
     }
 
@@ -252,17 +290,36 @@ impl Engine {
     }
 
     fn evict_watches(&mut self) {
-        let usage = self
+        let idle_before = self
+            .statistics
+            .inserted_facts
+            .saturating_sub(MAX_IDLE_INSERTS);
+        let is_pending = |watch: &Watch| matches!(watch.status, Status::Queued | Status::Searching);
+        // Partials go first: the rest of a watch is small, and prevents most searches.
+        let partials = self
             .watches
             .iter()
-            .map(|(_, watch)| (watch.last_use, watch.get_memory_bytes()));
-        let cutoff = find_eviction_cutoff(
-            usage.collect(),
-            self.limits.watch_bytes / 4 * 3,
-            self.statistics.inserted_facts,
-        );
+            .filter_map(|(_, watch)| watch.partials.as_ref());
+        let usage = partials.map(|partials| (partials.last_use, partials.get_memory_bytes()));
+        let cutoff = find_eviction_cutoff(usage.collect(), self.limits.watch_bytes / 4, 0);
         self.watches.retain(|_, watch| {
-            watch.last_use >= cutoff || matches!(watch.status, Status::Queued | Status::Searching)
+            if !is_pending(watch) {
+                watch
+                    .partials
+                    .take_if(|partials| partials.last_use < cutoff || watch.last_use < idle_before);
+            }
+            true
         });
+        let is_revisiting = self
+            .bounds
+            .values()
+            .any(|bounds| bounds.reload_count >= REVISIT_RELOAD_COUNT);
+        let cutoff = find_eviction_cutoff(
+            self.watches.list_usage().collect(),
+            self.limits.watch_bytes / 4 * 3,
+            if is_revisiting { 0 } else { idle_before },
+        );
+        self.watches
+            .retain(|_, watch| watch.last_use >= cutoff || is_pending(watch));
     }
 }

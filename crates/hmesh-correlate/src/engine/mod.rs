@@ -125,7 +125,7 @@ impl Engine {
         );
         let bounds = self.bounds.get_mut(&key.rule)?;
         let leaf = bounds.rule.plan.find_leaf(contribution)?;
-        let times = bounds.add(&self.store, clock, key_hash, leaf, contribution);
+        let times = bounds.add(&mut self.store, clock, key_hash, leaf, contribution);
         let has_allocated = bounds.allocation_count > bounds.list_usage().len() / 8;
         let (plan, timespan_ms) = (&bounds.rule.plan, bounds.rule.timespan_ms());
         let watches = self.watches.get_watches(key);

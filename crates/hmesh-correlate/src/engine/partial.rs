@@ -6,6 +6,8 @@
 
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 use super::reader::KeyReader;
 use crate::Direction;
 use crate::counter::Precision;
@@ -30,7 +32,7 @@ pub(super) struct Crossing {
 }
 
 /// What must be inserted before an absent episode can exist.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Shortfall {
     /// At least this many units.
     pub units: u128,

@@ -30,8 +30,8 @@ impl Engine {
     /// If that needs more than [`crate::Limits::search_facts`] reads, the result is not `Found`, and
     /// the episode becomes a candidate again when there is more to tell.
     ///
-    /// The engine notices that hidden facts became visible if that includes the first or the last
-    /// hidden fact of their log.
+    /// `is_visible` may change between calls. If it hid over 1,024 facts of the episode, a change is
+    /// certain to be noticed only if it reveals the first or the last hidden fact of a log.
     pub fn find_witness(
         &mut self,
         episode: &Episode,
@@ -169,9 +169,10 @@ impl Engine {
     fn store_partials(
         &mut self,
         episode: &Episode,
-        partials: Box<Partials>,
+        mut partials: Box<Partials>,
         previous_bytes: usize,
     ) {
+        partials.last_use = self.statistics.inserted_facts;
         self.watches.allocated_bytes += partials.get_memory_bytes().saturating_sub(previous_bytes);
         self.get_watch(episode).partials = Some(partials);
     }
@@ -189,7 +190,7 @@ fn search_witness(
     let (key, window) = (&episode.key, episode.get_time_range());
     partials
         .masked
-        .take_if(|masked| masked.hidden.values().flatten().any(is_visible));
+        .take_if(|masked| masked.hidden.iter().any(is_visible));
     if partials.masked.is_none() {
         let mut reader = KeyReader {
             store,
@@ -209,10 +210,7 @@ fn search_witness(
     let mut record_visibility = |source: &Source| {
         let is_visible = is_visible(source);
         if !is_visible {
-            let [first, last] = hidden
-                .entry((source.node, source.log))
-                .or_insert([*source; 2]);
-            (*first, *last) = (*source.min(first), *source.max(last));
+            hidden.insert(*source);
         }
         is_visible
     };

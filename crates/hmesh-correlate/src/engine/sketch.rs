@@ -3,6 +3,8 @@
 //! Cells saturate at the rule's threshold, so a hot key occupies no more than one at the threshold,
 //! and the size follows the smaller of the number of keys and the total divided by the threshold.
 
+use serde::{Deserialize, Serialize};
+
 const PROBE_COUNT: u64 = 3;
 const MIN_WORDS: usize = 32;
 /// Up to 16 KiB the only layer grows by duplication. That copies its noise too, so it is kept sparse.
@@ -76,7 +78,7 @@ impl CellFormat {
     }
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Sketch {
     /// A key's estimate is the sum over the layers. Only the last one is written.
     layers: Vec<Vec<u64>>,
@@ -115,24 +117,27 @@ impl Sketch {
     /// Adds `steps` with a conservative update, and returns whether memory was allocated.
     #[inline]
     pub fn add(&mut self, format: &CellFormat, key_hash: u64, steps: u64) -> bool {
-        let steps = if steps == 0 {
-            0
-        } else {
-            steps.min(format.limit.saturating_sub(self.estimate(format, key_hash)))
-        };
-        if steps == 0 {
-            return false;
-        }
         let is_full = self.step_count >= self.step_capacity;
         if is_full {
             self.grow(format);
         }
-        self.step_count += steps;
-        self.total_step_count += steps;
-        let layer = self.layers.last_mut().expect("an empty sketch is full");
-        let target = (format.estimate_layer(layer, key_hash) + steps).min(format.limit);
-        for (word, shift) in format.locate_cells(layer.len(), key_hash) {
-            layer[word] += target.saturating_sub(layer[word] >> shift & format.get_mask()) << shift;
+        let (layer, older_layers) = self
+            .layers
+            .split_last_mut()
+            .expect("an empty sketch is full");
+        let older_steps: u64 = older_layers
+            .iter()
+            .map(|layer| format.estimate_layer(layer, key_hash))
+            .sum();
+        let estimate = format.estimate_layer(layer, key_hash);
+        let target = (estimate + steps).min(format.limit.saturating_sub(older_steps));
+        if target > estimate {
+            self.step_count += target - estimate;
+            self.total_step_count += target - estimate;
+            for (word, shift) in format.locate_cells(layer.len(), key_hash) {
+                layer[word] +=
+                    target.saturating_sub(layer[word] >> shift & format.get_mask()) << shift;
+            }
         }
         is_full
     }

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 
 use hmesh_rules::CorrelationKind as Kind;
 use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::sketch::{CellFormat, Sketch};
@@ -124,7 +125,7 @@ impl Layout {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Summary {
     /// One for each channel, or none while the period is empty.
     sketches: Vec<Sketch>,

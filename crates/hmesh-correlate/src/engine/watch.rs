@@ -1,6 +1,6 @@
 //! The second filter on the insert path: what is known about episodes that the bounds permit.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::RangeInclusive;
 
 use rustc_hash::FxBuildHasher;
@@ -26,14 +26,47 @@ pub(super) enum Status {
 #[derive(Debug, Default)]
 pub(super) struct MaskedPartial {
     pub partial: Partial,
-    /// The first and the last hidden source of each node and log.
-    pub hidden: BTreeMap<(u64, u64), [Source; 2]>,
+    pub hidden: HiddenSources,
+}
+
+const MAX_LISTED_SOURCES: usize = 1024;
+
+/// The sources that a search skipped: all of them up to a limit, and a sample of the rest.
+#[derive(Debug, Default)]
+pub(super) struct HiddenSources {
+    listed: BTreeSet<Source>,
+    /// The first and the last other source of each node and log.
+    extremes: BTreeMap<(u64, u64), [Source; 2]>,
+}
+
+impl HiddenSources {
+    pub fn insert(&mut self, source: Source) {
+        if self.listed.len() < MAX_LISTED_SOURCES {
+            self.listed.insert(source);
+        } else {
+            let [first, last] = self
+                .extremes
+                .entry((source.node, source.log))
+                .or_insert([source; 2]);
+            (*first, *last) = (source.min(*first), source.max(*last));
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Source> {
+        self.listed.iter().chain(self.extremes.values().flatten())
+    }
+
+    fn get_heap_bytes(&self) -> usize {
+        (self.listed.len() + 2 * self.extremes.len()) * 2 * size_of::<Source>()
+    }
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Partials {
     pub unmasked: Partial,
     pub masked: Option<Box<MaskedPartial>>,
+    /// The engine's insert count at the last search.
+    pub last_use: u64,
 }
 
 impl Partials {
@@ -41,7 +74,7 @@ impl Partials {
         let masked_bytes = self.masked.as_ref().map_or(0, |masked| {
             size_of::<MaskedPartial>()
                 + masked.partial.get_heap_bytes()
-                + masked.hidden.len() * size_of::<[Source; 4]>()
+                + masked.hidden.get_heap_bytes()
         });
         size_of::<Self>() + self.unmasked.get_heap_bytes() + masked_bytes
     }
@@ -81,18 +114,10 @@ impl Watch {
         self.shortfall = Shortfall::default();
         self.partials = None;
     }
-
-    /// Returns the size including an equal share of the table.
-    pub fn get_memory_bytes(&self) -> usize {
-        WATCH_BYTES
-            + self
-                .partials
-                .as_ref()
-                .map_or(0, |partials| partials.get_memory_bytes())
-    }
 }
 
-const WATCH_BYTES: usize = size_of::<Watch>() + 2 * size_of::<(Key, Vec<Watch>)>();
+/// An entry of the half-full table.
+const KEY_BYTES: usize = 2 * size_of::<(Key, Vec<Watch>)>();
 
 /// All watches. Losing one that is in no queue only costs another candidate.
 #[derive(Default)]
@@ -117,7 +142,7 @@ impl WatchTable {
         let index = watches
             .binary_search_by_key(&window, |watch| watch.window)
             .unwrap_or_else(|index| {
-                self.allocated_bytes += WATCH_BYTES;
+                self.allocated_bytes += KEY_BYTES + size_of::<Watch>();
                 watches.reserve_exact(1);
                 watches.insert(
                     index,
@@ -138,6 +163,22 @@ impl WatchTable {
             .flat_map(|(key, watches)| watches.iter().map(move |watch| (key, watch)))
     }
 
+    /// Returns the last use and the size in bytes of each watch.
+    pub fn list_usage(&self) -> impl Iterator<Item = (u64, usize)> {
+        self.watches.values().flat_map(|watches| {
+            watches.iter().map(|watch| {
+                let partials_bytes = watch
+                    .partials
+                    .as_ref()
+                    .map_or(0, |partials| partials.get_memory_bytes());
+                (
+                    watch.last_use,
+                    KEY_BYTES / watches.len() + size_of::<Watch>() + partials_bytes,
+                )
+            })
+        })
+    }
+
     pub fn retain(&mut self, mut is_kept: impl FnMut(&Key, &mut Watch) -> bool) {
         self.watches.retain(|key, watches| {
             watches.retain_mut(|watch| is_kept(key, watch));
@@ -145,7 +186,7 @@ impl WatchTable {
             !watches.is_empty()
         });
         self.watches.shrink_to(2 * self.watches.len());
-        self.retained_bytes = self.iter().map(|(_, watch)| watch.get_memory_bytes()).sum();
+        self.retained_bytes = self.list_usage().map(|(_, bytes)| bytes).sum();
         self.allocated_bytes = 0;
     }
 

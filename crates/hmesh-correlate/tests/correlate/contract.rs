@@ -277,3 +277,29 @@ fn mutated_rules_and_facts_are_refused_or_evaluated_consistently() {
         }
     }
 }
+
+#[test]
+fn one_fact_of_a_hidden_log_can_become_visible() {
+    let rules = compile_rule(COUNT_RULE);
+    let mut origins = Origins::new(&rules);
+    let mut acknowledge = |node, minute: i64| {
+        origins.acknowledge_event(node, START_MS + minute * 60_000, r#""kind":"a""#)
+    };
+    let mut engine = create_engine(
+        &rules,
+        &[acknowledge(1, 1), acknowledge(1, 2), acknowledge(1, 3)].concat(),
+    );
+    let episode = engine.poll_candidate().unwrap();
+    for minute in [10, 20] {
+        engine.insert(acknowledge(2, minute).remove(0));
+        assert_eq!(
+            engine.find_witness(&episode, &|source| source.node == 2),
+            Finding::Masked
+        );
+    }
+    let finding = engine.find_witness(&episode, &|source| source.node == 2 || source.sequence == 2);
+    assert!(matches!(
+        finding,
+        Finding::Found(Witness { score: 2.0, .. })
+    ));
+}

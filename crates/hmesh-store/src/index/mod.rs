@@ -5,6 +5,7 @@
 //! # Files
 //!
 //! - `PREFIX-NUMBER.run`: an immutable sorted run ([`run`], [`block`]).
+//! - `PREFIX-NUMBER.spill`: evicted cache entries of the running process ([`spill`]).
 //! - `PREFIX-manifest`: the format version, the runs, the dictionaries and the checkpoint ([`manifest`]).
 //!
 //! # Invariants
@@ -21,6 +22,7 @@ mod manifest;
 mod memtable;
 mod merge;
 mod run;
+mod spill;
 #[cfg(test)]
 mod tests;
 
@@ -38,6 +40,7 @@ use manifest::Commit;
 use memtable::Memtable;
 use merge::{Merge, MergeError, choose_inputs};
 use run::{Run, RunWriter};
+use spill::SpillFiles;
 
 /// The start of the name of every index file.
 pub(crate) const INDEX_PREFIX: &str = "index-";
@@ -70,6 +73,7 @@ struct State {
     memtable: Memtable,
     runs: Vec<Run>,
     merge: Option<Merge>,
+    spill_files: SpillFiles,
     /// Whether the runs or the expiry time changed since the last search for a merge.
     may_need_merge: bool,
     expiry_ms: Option<i64>,
@@ -138,6 +142,7 @@ impl DiskIndex {
 
     fn remove_unused_files(&self) {
         let (state, file_system) = (&self.state, &self.files.file_system);
+        let spill_files = state.spill_files.list_used_files(&self.files);
         let is_used = |name: &String| {
             state.runs.iter().any(|run| run.name == *name)
                 || state
@@ -145,6 +150,7 @@ impl DiskIndex {
                     .as_ref()
                     .is_some_and(|merge| merge.get_output_name() == name)
                 || self.is_committed_file(name)
+                || spill_files.contains(name)
         };
         let result = file_system
             .list_files(&self.files.prefix)
@@ -331,6 +337,7 @@ impl EvidenceIndex for DiskIndex {
             .runs
             .retain(|run| run.extents.get_total().newest_ms >= before_ms);
         self.state.expiry_ms = Some(before_ms);
+        self.state.spill_files.expire(before_ms);
         self.state.may_need_merge = true;
         if self.state.runs.len() < run_count {
             self.state
@@ -361,6 +368,22 @@ impl EvidenceIndex for DiskIndex {
                 + state.codec.get_memory_bytes()) as u64,
             disk_bytes: state.runs.iter().map(Run::get_length).sum(),
         }
+    }
+
+    fn spill_value(&mut self, newest_ms: i64, bytes: &[u8]) -> Option<u64> {
+        let id = self
+            .state
+            .spill_files
+            .write_value(&self.files, newest_ms, bytes)
+            .ok();
+        if self.state.spill_files.has_rotated() {
+            self.remove_unused_files();
+        }
+        id
+    }
+
+    fn take_spilled_value(&mut self, id: u64) -> Option<Vec<u8>> {
+        self.state.spill_files.take_value(&self.files, id)
     }
 
     fn is_damaged(&self) -> bool {

@@ -1,6 +1,9 @@
 //! The index against a plain list of facts, through merges, crashes and disk faults.
 
-use hmesh_correlate::{Contribution, Engine, Key, ScanCursor, ScanQuery, Source};
+use hmesh_correlate::{
+    Contribution, Engine, Finding, Key, Limits, MemoryIndex, RuleSet, RuleSource, ScanCursor,
+    ScanQuery, Source,
+};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 
@@ -344,4 +347,78 @@ fn values_beyond_the_dictionary_limit_are_stored_inline() {
         });
     }
     fixture.assert_complete();
+}
+
+#[test]
+fn restarts_and_spilled_bounds_lose_no_episode() {
+    let text = "{title: a, name: a, logsource: {product: test}, detection: {selection: {kind: a}, condition: selection}}\n\
+        ---\n\
+        {title: count, correlation: {type: event_count, rules: [a], timespan: 2s, condition: {gte: 6}}}";
+    let rules = Arc::new(
+        RuleSet::compile(&[RuleSource {
+            path: "rules.yml".into(),
+            text: text.into(),
+        }])
+        .unwrap(),
+    );
+    let decide_candidates = |engine: &mut Engine, episodes: &mut BTreeSet<_>| loop {
+        match engine.poll_candidate() {
+            Some(episode) if engine.find_witness(&episode, &|_| true) != Finding::Absent => {
+                episodes.insert(episode);
+            }
+            None if !engine.has_work() => break,
+            _ => engine.run_work(),
+        }
+    };
+    for seed in 0..10 {
+        let mut fixture = Fixture::new(seed);
+        fixture.insert_facts(8000);
+        let Fixture {
+            mut facts,
+            mut random,
+            ..
+        } = fixture;
+        facts
+            .chunks_mut(1 << (seed + 4))
+            .for_each(|facts| facts.shuffle(&mut random));
+        let file_system = Arc::new(MemoryFileSystem::default());
+        let limits = Limits {
+            bounds_bytes: (seed as usize % 2) << 20,
+            ..Limits::default()
+        };
+        let open_engine = || {
+            Engine::with_limits(
+                rules.clone(),
+                Box::new(DiskIndex::open(file_system.clone(), IndexName::Ring)),
+                limits,
+            )
+        };
+        let (mut engine, mut reference) = (
+            open_engine(),
+            Engine::new(rules.clone(), Box::new(MemoryIndex::default())),
+        );
+        let (mut episodes, mut expected) = (BTreeSet::new(), BTreeSet::new());
+        for batch in facts.chunks_mut(300) {
+            for fact in batch {
+                fact.contribution.key.rule = rules.rules()[0].id();
+                fact.contribution.matched_rule = rules.rules()[0].find_matched_rule("a").unwrap();
+                engine.insert(fact.clone());
+                reference.insert(fact.clone());
+            }
+            if random.random() {
+                decide_candidates(&mut engine, &mut episodes);
+            }
+            if random.random() {
+                engine.commit(Vec::new());
+                while engine.has_work() || file_system.complete_sync() {
+                    engine.run_work();
+                }
+                file_system.lose_power(UnsyncedWrites::Drop);
+                engine = open_engine();
+            }
+        }
+        decide_candidates(&mut engine, &mut episodes);
+        decide_candidates(&mut reference, &mut expected);
+        assert!(expected.len() > 50 && episodes == expected, "seed {seed}");
+    }
 }
