@@ -50,16 +50,17 @@ fn print_report(status: Status, fleet: FleetReport) -> std::io::Result<()> {
         "SITE\tUPLINK\tLINK\tNODES\tLAST HEARD\tBACKLOG\tRULES"
     )?;
     for site in fleet.sites {
+        let link = match site.connected {
+            _ if site.site == status.site => "this site",
+            true => "connected",
+            false => "no news",
+        };
         writeln!(
             table,
             "{}\t{}\t{}\t{}/{}\t{}\t{}\t{}",
             site.site.escape_debug(),
             format!("{:?}", site.uplink).to_lowercase(),
-            if site.connected {
-                "connected"
-            } else {
-                "no news"
-            },
+            link,
             site.members_alive,
             site.members_enrolled,
             site.last_heard_at

@@ -12,9 +12,14 @@ import {
 import { formatCount, formatDuration, formatNumber, formatShortTime } from "./format.js";
 
 const MAX_SITES_IN_WARNING = 3;
+const NODE_SCOPE_NOTE =
+  "A node reports on its own site only. The console shows every site and its link.";
 
-/** @param {Fleet} fleet */
-export function renderFleet(fleet) {
+/**
+ * @param {Fleet} fleet
+ * @param {string} ownSite The site of the server.
+ */
+export function renderFleet(fleet, ownSite) {
   const sites = fleet.sites.toSorted(
     (first, second) =>
       Number(first.connected) - Number(second.connected) || first.site.localeCompare(second.site),
@@ -41,6 +46,7 @@ export function renderFleet(fleet) {
       createElement("strong", {}, value),
     ),
   );
+  const isNode = sites.some((site) => site.site === ownSite);
   const headings = [
     "Site",
     "Link",
@@ -50,16 +56,21 @@ export function renderFleet(fleet) {
     "Backlog",
     "Rule version",
   ];
-  const rows = sites.map((site) => renderSite(site, fleet.time, largestGroup?.[0].rule_version));
+  const rows = sites.map((site) =>
+    renderSite(site, site.site === ownSite, fleet.time, largestGroup?.[0].rule_version),
+  );
   updateContent(
     "fleet-view",
-    createElement("div", { class: "statistics" }, ...cards),
+    isNode
+      ? createElement("p", { class: "muted" }, NODE_SCOPE_NOTE)
+      : createElement("div", { class: "statistics" }, ...cards),
     createElement("section", { class: "card" }, createTable(headings, rows)),
   );
-  getElement("site-count").textContent = `${connected.length}/${sites.length}`;
-  getElement("fleet-warning").textContent = describeDisconnected(
-    sites.filter((site) => !site.connected),
-  );
+  getElement("site-count").textContent = isNode ? "" : `${connected.length}/${sites.length}`;
+  getElement("fleet-warning").textContent =
+    sites.length === 0
+      ? "This console knows no site. List one in [[mesh.sites]]."
+      : describeDisconnected(sites.filter((site) => !site.connected));
 }
 
 /**
@@ -85,14 +96,19 @@ function describeDisconnected(sites) {
 
 /**
  * @param {Site} site
+ * @param {boolean} isOwnSite
  * @param {string} serverTime
  * @param {string | null} commonVersion The rule version of most sites.
  */
-function renderSite(site, serverTime, commonVersion) {
+function renderSite(site, isOwnSite, serverTime, commonVersion) {
   const link = site.connected
     ? createBadge("success", "Connected")
     : createBadge("warning", "No news");
-  const identity = [createElement("strong", {}, site.site), link, site.uplink];
+  const identity = [
+    createElement("strong", {}, site.site),
+    isOwnSite ? createBadge("neutral", "This site") : link,
+    site.uplink,
+  ];
   if (!site.last_heard_at) return createRow(...identity, "not yet", "–", "–", "–");
   const ageMs = Math.max(Date.parse(serverTime) - Date.parse(site.last_heard_at), 0);
   const members = `${site.members_alive} / ${site.members_enrolled}`;

@@ -71,13 +71,16 @@ function showRoute() {
 /** @param {string} token */
 async function signIn(token) {
   sessionStorage.setItem(TOKEN_KEY, token.trim());
+  /** @type {{node: string, site: string}} */
+  let server;
   try {
-    getElement("server-name").textContent = (await fetchJson("status")).node;
+    server = await fetchJson("status");
   } catch (error) {
     showSignIn(`Sign-in failed: ${describeError(error)}`);
     return;
   }
   if (!getElement("application").hidden) return;
+  getElement("server-name").textContent = server.node;
   getElement("sign-in").remove();
   getElement("application").hidden = false;
   addEventListener("unauthorized", signOut);
@@ -85,7 +88,7 @@ async function signIn(token) {
   addEventListener("resize", () => detailPane?.render());
   showRoute();
   listPane.startPolling();
-  const updateFleet = () => fetchJson("fleet").then(renderFleet);
+  const updateFleet = async () => renderFleet(await fetchJson("fleet"), server.site);
   pollUntilAborted(new AbortController().signal, FLEET_POLL_INTERVAL_MS, updateFleet, () => {
     getElement("fleet-warning").textContent = "The current state of the fleet is unknown.";
   });

@@ -128,7 +128,11 @@ class Axes {
       Math.ceil(minTickSeconds / 86_400) * 86_400;
     const labelRange = tickSeconds >= 86_400 ? [5, 10] : [11, tickSeconds >= 60 ? 16 : 19];
     return [
-      ...listMultiples(0, this.maxScore, scoreStep).flatMap((score) => [
+      ...listMultiples(
+        0,
+        this.maxScore,
+        this.maxScore > 1 ? Math.ceil(scoreStep) : scoreStep,
+      ).flatMap((score) => [
         this.drawLevel("grid", score),
         createShape(
           "text",

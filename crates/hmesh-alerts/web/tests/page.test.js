@@ -19,7 +19,7 @@ let browser, page;
 
 async function openPage(serverName, fragment = "") {
   const url = cluster.getUrl(serverName);
-  const newPage = await browser.newPage({ viewport: { width: 1440, height: 900 } });
+  const newPage = await browser.newPage({ viewport: { width: 1440, height: 945 } });
   newPage.setDefaultTimeout(40_000);
   newPage.on("pageerror", (error) => pageErrors.push(error.message));
   newPage.on("console", (message) => {
@@ -95,12 +95,13 @@ test("consecutive episodes are one incident, and old ones are marked late", asyn
 test("a vessel that is cut off shows its own alerts, and the console says it has no news", async () => {
   await sendGuesses("pilot", ["vessel-02-001", "port-01-003"]);
   await openIncident("pilot");
+  const crewPage = await openPage("vessel-02-002", `#token=${cluster.manifest.token}`);
+  await crewPage.getByText("pilot").waitFor();
   await cluster.runAction("partition", "vessel-02");
   await clickButton("Fetch log lines");
   await waitForText("vessel-02-001 is unreachable");
   assert.match(await page.locator(".log-line code").textContent(), /port-01-003.*pilot/);
 
-  const crewPage = await openPage("vessel-02-002", `#token=${cluster.manifest.token}`);
   await sendGuesses("engine-room", ["vessel-02-001", "vessel-02-002"]);
   await crewPage.getByText("engine-room").waitFor();
   assert.ok(!crewPage.url().includes(cluster.manifest.token));
@@ -192,7 +193,7 @@ test("a user name that contains HTML stays text", async () => {
   await page.setViewportSize({ width: 400, height: 800 });
   await saveScreenshot("phone");
   assert.equal(await page.evaluate("document.documentElement.scrollWidth"), 400);
-  await page.setViewportSize({ width: 1440, height: 900 });
+  await page.setViewportSize({ width: 1440, height: 945 });
 });
 
 test("the page reports a lost console, and resumes with the states kept", async () => {
