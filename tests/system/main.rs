@@ -2,6 +2,7 @@
 
 mod cluster_commands;
 mod console;
+mod control;
 mod corpus_replay;
 mod default_rules;
 mod detection;

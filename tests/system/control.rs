@@ -1,0 +1,49 @@
+//! Who may sign control records. `tests/operations/run` covers how the records spread.
+
+use crate::harness::{Fleet, expect_failure, expect_success, run_hmesh};
+
+#[test]
+fn only_an_unrevoked_operator_of_the_fleet_publishes_rules() {
+    let fleet = Fleet::start(&[("port", 1, 1)]);
+    let directory = fleet.cluster.get_directory();
+    let description: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(directory.join("cluster.json")).unwrap()).unwrap();
+    let [url, token] = [&description["nodes"][0]["url"], &description["token"]]
+        .map(|value| value.as_str().unwrap());
+    let run_command = |command: &str| {
+        let arguments = Vec::from_iter(
+            command
+                .split(' ')
+                .map(|word| word.replace("DIR", directory.to_str().unwrap())),
+        );
+        run_hmesh(&Vec::from_iter(arguments.iter().map(String::as_str)))
+    };
+    let run_signed = |signer: &str, command: &str| {
+        run_command(&format!(
+            "{command} --operator DIR/{signer} --url {url} --token {token}"
+        ))
+    };
+    expect_success(run_command("ca create --ca DIR/other-ca --fleet other"));
+    expect_success(run_command(
+        "ca enrol --ca DIR/other-ca --site office --name other --role operator --output DIR/other",
+    ));
+
+    expect_failure(
+        run_signed("other", "rules publish builtin"),
+        "not signed by a valid operator",
+    );
+    expect_failure(
+        run_signed("keys/port-01-001", "rules publish builtin"),
+        "expected Operator",
+    );
+    expect_success(run_signed("keys/operator", "rules publish builtin"));
+    let summary = expect_success(run_signed(
+        "keys/operator",
+        "revoke DIR/keys/operator/certificate.pem",
+    ));
+    assert!(summary.contains("; 1 earlier"), "{summary}");
+    expect_failure(
+        run_signed("keys/operator", "rules publish builtin"),
+        "not signed by a valid operator",
+    );
+}
