@@ -84,6 +84,15 @@ pub struct StorageStatus {
     pub oldest_evidence_ms: Option<i64>,
 }
 
+/// Positions that are no longer stored.
+#[derive(Debug, Default)]
+pub struct Discarded {
+    /// Deleted because of their age.
+    pub expired: Coverage,
+    /// Lost to corruption; peers may have them.
+    pub damaged: Coverage,
+}
+
 /// Durable logs, small state values and evidence indexes.
 pub trait Storage: Send {
     /// Returns every stored position. Each chunk is held as a prefix. Called once, at the start.
@@ -111,8 +120,8 @@ pub trait Storage: Send {
 
     /// Deletes some or all chunks whose newest time is below `before_ms`, or for published
     /// evidence below `evidence_before_ms`. Called about once a minute; it may also verify a bounded
-    /// part of the files. Returns the positions that are no longer stored, through expiry or damage.
-    fn expire(&mut self, before_ms: i64, evidence_before_ms: i64) -> Coverage;
+    /// part of the files. Returns the positions that are no longer stored.
+    fn expire(&mut self, before_ms: i64, evidence_before_ms: i64) -> Discarded;
 
     /// Replaces the value of `name` (up to a few MiB; changed a few times a minute at most).
     fn store_state(&mut self, name: &str, value: Vec<u8>);

@@ -14,6 +14,9 @@ use crate::scheduler::Scheduler;
 use crate::workload::RULES;
 use crate::{Action, Event, HostFault, HostIndex, Scenario, Topology};
 
+/// A query that is the first to read a corrupt index is refused. A client repeats it after this.
+const QUERY_RETRY_MS: i64 = 8000;
+
 enum WorldEvent {
     Boot(HostIndex),
     /// These hold an index in `Scenario::actions`.
@@ -61,9 +64,7 @@ impl<'a> World<'a> {
         }
     }
 
-    pub fn run(mut self) -> History {
-        self.record_period(i64::MIN);
-        let end_ms = self.scenario.compute_deadline_ms();
+    fn run_until(&mut self, end_ms: i64) {
         loop {
             self.now_ms = end_ms
                 .min(self.scheduler.peek_time())
@@ -80,13 +81,15 @@ impl<'a> World<'a> {
                 self.handle_input(host, Input::Transport(event));
             }
         }
-        for index in 0..self.history.submissions.len() {
-            let submission = &self.history.submissions[index];
-            let event = submission.events[submission.events.len() - 1];
-            for peer in self.scenario.topology.get_peers(submission.host) {
-                self.query_score(peer, event);
-            }
-        }
+    }
+
+    pub fn run(mut self) -> History {
+        self.record_period(i64::MIN);
+        let end_ms = self.scenario.compute_deadline_ms();
+        self.run_until(end_ms - QUERY_RETRY_MS);
+        self.query_all_scores();
+        self.run_until(end_ms);
+        self.query_all_scores();
         let console_alert_indexes = self
             .hosts
             .swap_remove(self.scenario.topology.get_console())
@@ -95,6 +98,17 @@ impl<'a> World<'a> {
             end_ms,
             console_alert_indexes,
             ..self.history
+        }
+    }
+
+    /// Asks every node for the score of one key of each request that its site received.
+    fn query_all_scores(&mut self) {
+        for index in 0..self.history.submissions.len() {
+            let submission = &self.history.submissions[index];
+            let event = submission.events[submission.events.len() - 1];
+            for peer in self.scenario.topology.get_peers(submission.host) {
+                self.query_score(peer, event);
+            }
         }
     }
 

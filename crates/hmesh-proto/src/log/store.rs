@@ -15,7 +15,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::merkle::Head;
 use super::{CHUNK_ENTRIES, Chunk, ChunkId, ContributionView, Coverage, LogId, Position, Proof};
-use crate::storage::Storage;
+use crate::storage::{Discarded, Storage};
 use crate::trust::Trust;
 
 /// Twice the open chunks of a full site and several mirrors.
@@ -56,7 +56,6 @@ pub struct LogStore {
     unstored: FxHashSet<ChunkId>,
     expiry_ms: i64,
     pub evidence_expiry_ms: i64,
-    known_corrupt_count: u64,
     version: u64,
     log_versions: FxHashMap<LogId, u64>,
 }
@@ -80,7 +79,6 @@ impl LogStore {
             revoked: Coverage::default(),
             distrusted_logs: FxHashSet::default(),
             unstored: FxHashSet::default(),
-            known_corrupt_count: 0,
             version: 1,
             log_versions: FxHashMap::default(),
         }
@@ -481,11 +479,12 @@ impl LogStore {
         self.evidence_expiry_ms = evidence_expiry_ms;
         self.expiry_ms = expiry_ms;
         self.store_pending(|_| true);
-        let lost = self.storage.expire(expiry_ms, evidence_expiry_ms);
-        let corrupt_count = self.storage.get_status().corrupt_record_count;
-        if std::mem::replace(&mut self.known_corrupt_count, corrupt_count) == corrupt_count {
-            self.expired.extend(lost.iter());
-        }
+        let Discarded {
+            expired,
+            damaged: mut lost,
+        } = self.storage.expire(expiry_ms, evidence_expiry_ms);
+        self.expired.extend(expired.iter());
+        lost.extend(expired.iter());
         self.held.subtract(&lost);
         let mut cached_logs = BTreeSet::new();
         for (id, chunk) in &mut self.chunks {

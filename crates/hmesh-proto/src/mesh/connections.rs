@@ -87,6 +87,7 @@ impl Mesh {
             // The stream's dictionaries and byte counts cannot skip a message.
             return self.reject_link(connection, "message_malformed");
         };
+        tracing::trace!(connection = connection.0, peer = peer.name, ?message);
         self.links
             .record_receipt(connection, &message, payload.len());
         if let Some(site) = self

@@ -13,6 +13,13 @@ pub fn find_violations(run: &Run) -> Vec<String> {
         let Some((decider, decided_ms)) = run.find_decision(served) else {
             continue;
         };
+        // Every host that the decider reaches must have had the time to notice the cut.
+        let decision_period = &run.history.timeline.get_periods_from(decided_ms)[0];
+        let side: Vec<_> = run
+            .topology
+            .get_nodes()
+            .filter(|&host| decision_period.is_same_side(decider, host))
+            .collect();
         for source in served
             .alert
             .sources
@@ -21,12 +28,15 @@ pub fn find_violations(run: &Run) -> Vec<String> {
         {
             let is_foreign = run.topology.is_on_vessel(decider)
                 && !run.topology.get_peers(decider).contains(&source);
-            let masked_until_ms = run
-                .history
-                .timeline
-                .find_end_ms(decided_ms - NOTICE_MS, |period| {
-                    must_mask(run.topology, period, decider, source)
-                });
+            let masked_until_ms =
+                run.history
+                    .timeline
+                    .find_end_ms(decided_ms - NOTICE_MS, |period| {
+                        period.hosts[decider].is_healthy
+                            && side
+                                .iter()
+                                .all(|&host| must_mask(run.topology, period, host, source, decider))
+                    });
             if is_foreign || masked_until_ms > decided_ms {
                 violations.push(format!("host {decider} counted evidence of unreachable host {source} for {:?} at {decided_ms} ms", served.alert.entity));
             }
@@ -35,11 +45,18 @@ pub fn find_violations(run: &Run) -> Vec<String> {
     violations
 }
 
-fn must_mask(topology: &Topology, period: &Period, decider: HostIndex, source: HostIndex) -> bool {
+/// Whether `decider` would have to mask `source` if it were on the side of `host`.
+fn must_mask(
+    topology: &Topology,
+    period: &Period,
+    host: HostIndex,
+    source: HostIndex,
+    decider: HostIndex,
+) -> bool {
     let count_on_side = |site| {
         topology
             .get_site_hosts(site)
-            .filter(|&host| period.is_same_side(decider, host))
+            .filter(|&other| period.is_same_side(host, other))
             .count()
     };
     let source_peers = topology.get_peers(source);
@@ -50,8 +67,7 @@ fn must_mask(topology: &Topology, period: &Period, decider: HostIndex, source: H
         .filter(|&site| count_on_side(site) > 0)
         .count()
         > shore_sites.len();
-    let may_count = period.is_same_side(decider, source)
+    !(period.is_same_side(host, source)
         || has_site_majority
-        || (has_shore_majority && !source_peers.contains(&decider));
-    period.hosts[decider].is_healthy && !may_count
+        || (has_shore_majority && !source_peers.contains(&decider)))
 }

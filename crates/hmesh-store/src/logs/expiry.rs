@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::ops::Range;
 
-use hmesh_proto::{Coverage, get_chunk_range};
+use hmesh_proto::{Coverage, LogId, get_chunk_range};
 
 use super::catalog::Segment;
 use super::segment::{Class, Run};
@@ -65,6 +66,15 @@ impl Store {
             self.memtable.tombstones = needed.collect();
         }
         Ok(())
+    }
+
+    fn discard_chunks(&mut self, log: LogId, sequences: Range<u64>) {
+        self.discarded.expired.extend(
+            self.coverage
+                .intersect(log, sequences.clone())
+                .map(|stored| (log, stored)),
+        );
+        self.remove_chunks(log, sequences);
     }
 
     fn delete_segment(&mut self, id: FileId, runs: &[Run], before_ms: i64) -> io::Result<()> {

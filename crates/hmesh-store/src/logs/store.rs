@@ -8,8 +8,8 @@ use std::sync::{Arc, OnceLock};
 use hmesh_correlate::EvidenceIndex;
 use hmesh_identity::Certificate;
 use hmesh_proto::{
-    CHUNK_ENTRIES, Coverage, IndexName, LogId, Record, Storage, StorageStatus, SyncToken,
-    get_chunk_range,
+    CHUNK_ENTRIES, Coverage, Discarded, IndexName, LogId, Record, Storage, StorageStatus,
+    SyncToken, get_chunk_range,
 };
 
 use super::catalog::{self, Catalog};
@@ -60,7 +60,7 @@ pub struct Store {
     /// Every stored position.
     pub(super) coverage: Coverage,
     /// Positions that expired or were damaged, until `expire` returns them.
-    discarded: Coverage,
+    pub(super) discarded: Discarded,
     on_synced: Arc<SyncListener>,
     pending_sync: Option<PendingSync>,
     /// Why the last sync failed.
@@ -88,7 +88,7 @@ impl Store {
             catalog: Catalog::new(file_system),
             flush: None,
             coverage: Coverage::default(),
-            discarded: Coverage::default(),
+            discarded: Discarded::default(),
             on_synced: Arc::new(on_synced),
             pending_sync: None,
             sync_error: None,
@@ -102,7 +102,7 @@ impl Store {
         for frame in recovered.frames {
             store.replay_frame(frame);
         }
-        store.discarded = Coverage::default();
+        store.discarded = Discarded::default();
         store.measure_indexes()?;
         Ok(store)
     }
@@ -164,10 +164,12 @@ impl Store {
         } = record;
         let entry_count = record.entries.count();
         if first_sequence.is_multiple_of(CHUNK_ENTRIES) {
-            self.discarded.remove(log, get_chunk_range(first_sequence));
+            self.discarded
+                .damaged
+                .remove(log, get_chunk_range(first_sequence));
         } else if self.get_stored_end(log, first_sequence) < Some(first_sequence) {
             // The prefix was damaged, and `expire` has not reported that yet.
-            self.discarded.insert(
+            self.discarded.damaged.insert(
                 log,
                 first_sequence..first_sequence.saturating_add(entry_count),
             );
@@ -208,24 +210,17 @@ impl Store {
             .read_chunk((log, sequences.start / CHUNK_ENTRIES), suffix)?;
         let record = record.filter(|record| record.entries.count() == stored_end - sequences.start);
         if record.is_none() {
-            self.discard_chunks(log, sequences);
+            self.discarded
+                .damaged
+                .insert(log, sequences.start..stored_end);
+            self.remove_chunks(log, sequences);
         }
         Ok(record)
     }
 
-    fn remove_chunks(&mut self, log: LogId, sequences: Range<u64>) {
+    pub(super) fn remove_chunks(&mut self, log: LogId, sequences: Range<u64>) {
         self.coverage.remove(log, sequences.clone());
         self.memtable.remove_chunks(log, sequences);
-    }
-
-    /// Removes whole chunks, and reports their positions in the result of the next `expire`.
-    pub(super) fn discard_chunks(&mut self, log: LogId, sequences: Range<u64>) {
-        self.discarded.extend(
-            self.coverage
-                .intersect(log, sequences.clone())
-                .map(|stored| (log, stored)),
-        );
-        self.remove_chunks(log, sequences);
     }
 
     /// Applies the results of the sync and the flush that have finished since the last call.
@@ -325,7 +320,7 @@ impl Storage for Store {
         self.memtable.remove_certificate(log);
     }
 
-    fn expire(&mut self, before_ms: i64, evidence_before_ms: i64) -> Coverage {
+    fn expire(&mut self, before_ms: i64, evidence_before_ms: i64) -> Discarded {
         let get_limit_ms = |class| {
             if class == Class::Evidence {
                 evidence_before_ms

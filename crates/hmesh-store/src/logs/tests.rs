@@ -136,7 +136,7 @@ fn apply_random_change(
         }
         3..8 if can_expire => {
             let before_ms = time_ms - rng.random_range(20..150);
-            let discarded = store.expire(before_ms, before_ms);
+            let discarded = store.expire(before_ms, before_ms).expired;
             let is_expired = |record: &Record| {
                 record.times.newest_ms < before_ms
                     && discarded
@@ -320,12 +320,12 @@ fn scrubbing_reports_damage_that_no_read_has_found() {
     for name in fixture.disk.list_files("segment-").unwrap() {
         fixture.disk.corrupt_byte(&name, 300).unwrap();
     }
-    let damaged = fixture.store.expire(0, 0);
+    let damaged = fixture.store.expire(0, 0).damaged;
     assert_eq!(damaged.count_entries(), 2 * CHUNK_ENTRIES);
     for (log, range) in damaged.iter() {
         fixture.append_synced(expected[&(log, range.start / CHUNK_ENTRIES)].clone());
     }
-    assert!(fixture.store.expire(0, 0).is_empty());
+    assert!(fixture.store.expire(0, 0).damaged.is_empty());
     assert_eq!(fixture.store.get_status().corrupt_record_count, 2);
     assert_eq!(Fixture::open(fixture.disk).read_all_chunks(), expected);
 }
