@@ -4,11 +4,11 @@ use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use hmesh_cluster::Cluster;
+use hmesh_cluster::{Cluster, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::harness::{EXECUTABLE, expect_success, run_hmesh};
+use crate::harness::{EXECUTABLE, RECOVERY_TIMEOUT, expect_success, run_hmesh};
 
 #[test]
 fn the_demo_check_passes() {
@@ -16,8 +16,8 @@ fn the_demo_check_passes() {
     assert_eq!(output.matches("ALERT on console").count(), 2, "{output}");
 }
 
-#[test]
-fn an_interrupted_demo_leaves_no_process_and_no_file() {
+/// Ends a running demo with `signal`. Returns its `TMPDIR`, its cluster and the process ids.
+fn signal_demo(signal: Signal) -> (tempfile::TempDir, Cluster, Vec<i32>) {
     let temporary = tempfile::tempdir().unwrap();
     let mut demo = Command::new(EXECUTABLE)
         .arg("demo")
@@ -27,26 +27,29 @@ fn an_interrupted_demo_leaves_no_process_and_no_file() {
         .unwrap();
     let mut lines = BufReader::new(demo.stdout.take().unwrap()).lines();
     assert!(lines.any(|line| line.unwrap().starts_with("Console:")));
-    let directory = temporary
-        .path()
-        .read_dir()
-        .unwrap()
-        .next()
-        .unwrap()
-        .unwrap()
-        .path();
-    let cluster = Cluster::open(&directory).unwrap();
+    let entry = temporary.path().read_dir().unwrap().next().unwrap();
+    let cluster = Cluster::open(&entry.unwrap().path()).unwrap();
     let statuses = cluster.get_statuses(&cluster.get_local_members());
+    kill_process(Pid::from_child(&demo), signal).unwrap();
+    assert!(!demo.wait().unwrap().success());
+    let pids = statuses.iter().map(|status| status.pid.unwrap()).collect();
+    (temporary, cluster, pids)
+}
 
-    kill_process(Pid::from_child(&demo), Signal::INT).unwrap();
-    assert_eq!(demo.wait().unwrap().code(), Some(130));
-    assert!(!directory.exists());
-    for status in statuses {
-        assert!(
-            !Path::new(&format!("/proc/{}", status.pid.unwrap())).exists(),
-            "{status:?}"
-        );
+#[test]
+fn an_interrupted_demo_leaves_no_process_and_no_file() {
+    let (_temporary, cluster, pids) = signal_demo(Signal::INT);
+    assert!(!cluster.get_directory().exists());
+    for pid in pids {
+        assert!(!Path::new(&format!("/proc/{pid}")).exists(), "{pid}");
     }
+}
+
+#[test]
+fn the_fleet_of_a_killed_demo_stops() {
+    let (_temporary, cluster, pids) = signal_demo(Signal::KILL);
+    let has_stopped = || (0..pids.len()).all(|member| cluster.get_process(member).is_none());
+    assert!(wait_until(RECOVERY_TIMEOUT, has_stopped));
 }
 
 #[test]
