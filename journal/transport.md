@@ -29,6 +29,9 @@ apart. Giving quinn a clock that runs 24 times slower turns the limit into 600 m
 The third row rests on a misreading of quinn, which already adds a pending acknowledgement to outgoing data. It gained
 nothing and was removed. Of the remaining CPU time, `perf` puts 59% in the kernel, most of it in switching and waking tasks.
 
+In a 24-node cluster at the reference load, quinn's counters showed 41,305 packets for 38,957 stream and heartbeat
+frames, handshakes included.
+
 The delay has two costs. The loss of a last packet is noticed after 600 ms instead of 25; any later packet, such as a
 heartbeat, reveals it at once. And a congestion window below ten packets would wait 600 ms for each flight, so
 terrestrial paths use CUBIC with a minimum window of 30 packets.
