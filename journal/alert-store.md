@@ -69,3 +69,7 @@ and retries have their own backoff. Nothing is dropped; order is not kept.
 Syslog has no acknowledgement, and a TCP write to a dead receiver succeeds. Each batch therefore has its own
 connection, which the sender half-closes; only the receiver's orderly close confirms it. That proves that the
 receiver read the batch, not that it stored it.
+
+One run on a 10-node cluster (debug build) raised 10,005 alerts, 10,000 of them in 26 s. rsyslog over TCP and a
+webhook each received exactly 10,005, the webhook's last 0.3 s after the console listed it. After a wipe, the
+console was refilled in 11.5 s.

@@ -73,7 +73,7 @@ export function renderScore(alert, plotWidth) {
       createElement(
         "p",
         { class: "muted" },
-        "The listed weights do not add up to this score (a sample, or a nested rule), so only their times are plotted.",
+        "This score is not the sum of the listed contributions, so only their times are plotted.",
       ),
   );
 }

@@ -47,7 +47,8 @@ function computeSteps(alert) {
   return alert.evidence.map((item) => {
     const timeMs = Date.parse(item.time);
     let score = previous.score * computeDecay(alert, timeMs - previous.timeMs) + item.weight;
-    if (alert.correlation_type.startsWith("temporal")) score = countedValues.add(item.rule).size;
+    // With more items than listed rules, it is unknown which item completed each rule.
+    if (alert.correlation_type.startsWith("temporal")) score = previous.score + 1;
     if (alert.correlation_type === "value_count")
       score = countedValues.add(item.value ?? item).size;
     previous = { timeMs, score };
