@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Fact, RuleId};
 
+/// An index forgets its oldest spilled values beyond this many: 21 days of 16 one-hour rules.
+pub const MAX_SPILLED_VALUES: usize = 8192;
+
 /// The sort key of a fact within its rule: the key's hash, then the event time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position {

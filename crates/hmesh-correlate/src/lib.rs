@@ -23,7 +23,10 @@ pub use engine::{Engine, Limits, ScanCursor, ScanQuery, Statistics};
 pub use evidence::*;
 pub use extractor::Extractor;
 pub use hmesh_rules::RuleSource;
-pub use index::{Direction, EvidenceIndex, Extent, IndexUsage, MemoryIndex, Position, Selection};
+pub use index::{
+    Direction, EvidenceIndex, Extent, IndexUsage, MAX_SPILLED_VALUES, MemoryIndex, Position,
+    Selection,
+};
 pub use plan::PlanError;
 pub use rule::{KeyError, Rule};
 pub use rule_set::{RuleSet, RuleSetError};

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use super::reader::Store;
 use super::summary::{Layout, Summary};
 use crate::plan::serialize;
-use crate::{Contribution, Direction, Extent, Rule, Selection, VALID_TIMES_MS};
+use crate::{Contribution, Direction, Extent, MAX_SPILLED_VALUES, Rule, Selection, VALID_TIMES_MS};
 
 /// Up to this many inserts into a period without a summary, evaluating their keys is cheaper.
 const MISSES_BEFORE_REBUILD: u32 = 64;
@@ -322,6 +322,9 @@ impl Bounds {
                         period.newest_ms,
                         &serialize(&(period.summary, period.newest_ms)),
                     );
+                    if self.spilled.len() >= MAX_SPILLED_VALUES {
+                        self.spilled.pop_first();
+                    }
                     self.spilled.extend(id.map(|id| (number, id)));
                 }
             }

@@ -12,6 +12,8 @@ use crate::FileSystem;
 const FAN_IN: usize = 8;
 /// A fact is copied this often, and then rests in a run of about 13 million facts.
 const TIER_COUNT: u32 = 3;
+/// An expired fact stays at most this long, whatever else its run holds.
+const MAX_EXPIRY_DELAY_MS: i64 = 2 * 86_400_000;
 
 pub(super) enum MergeError {
     Read(io::Error),
@@ -38,7 +40,8 @@ pub(super) fn choose_inputs(
     };
     let is_partly_expired = |run: &&Run| {
         let extent = run.extents.get_total();
-        extent.oldest_ms + (extent.newest_ms - extent.oldest_ms) / 4 < expiry_ms
+        extent.oldest_ms + ((extent.newest_ms - extent.oldest_ms) / 4).min(MAX_EXPIRY_DELAY_MS)
+            < expiry_ms
     };
     let full_tier = (0..TIER_COUNT)
         .map(select_tier)

@@ -74,8 +74,7 @@ struct State {
     runs: Vec<Run>,
     merge: Option<Merge>,
     spill_files: SpillFiles,
-    /// Whether the runs or the expiry time changed since the last search for a merge.
-    may_need_merge: bool,
+    is_merge_due: bool,
     expiry_ms: Option<i64>,
     checkpoint: Option<Vec<u8>>,
     commit: Option<Commit>,
@@ -179,15 +178,21 @@ impl DiskIndex {
         let run = written.inspect_err(|_| self.remove_unused_files())?;
         self.state.runs.push(run);
         self.state.memtable.clear();
-        self.state.may_need_merge = true;
+        self.schedule_merge();
         Ok(())
+    }
+
+    fn schedule_merge(&mut self) {
+        let expiry_ms = self.state.expiry_ms.unwrap_or(i64::MIN);
+        self.state.is_merge_due =
+            choose_inputs(&self.state.runs, self.memtable_capacity, expiry_ms).is_some();
     }
 
     fn continue_merge(&mut self) -> Result<(), MergeError> {
         let state = &mut self.state;
         let expiry_ms = state.expiry_ms.unwrap_or(i64::MIN);
         if state.merge.is_none()
-            && std::mem::take(&mut state.may_need_merge)
+            && std::mem::take(&mut state.is_merge_due)
             && let Some(inputs) = choose_inputs(&state.runs, self.memtable_capacity, expiry_ms)
         {
             state.merge = Some(Merge::start(&mut self.files, inputs, expiry_ms)?);
@@ -197,7 +202,7 @@ impl DiskIndex {
         };
         if merge.copy_records(&mut self.files, 2 * self.memtable_capacity)? {
             merge.replace_inputs(&mut self.files, &mut state.runs)?;
-            state.may_need_merge = true;
+            self.schedule_merge();
             self.remove_unused_files();
         } else {
             state.merge = Some(merge);
@@ -317,7 +322,7 @@ impl EvidenceIndex for DiskIndex {
     fn commit(&mut self, checkpoint: Vec<u8>) {
         self.poll_syncs();
         // This also retries a merge whose write failed.
-        self.state.may_need_merge = true;
+        self.schedule_merge();
         if self.state.commit.is_none()
             && !self.state.is_damaged
             && let Err(error) = self.start_commit(checkpoint)
@@ -338,7 +343,7 @@ impl EvidenceIndex for DiskIndex {
             .retain(|run| run.extents.get_total().newest_ms >= before_ms);
         self.state.expiry_ms = Some(before_ms);
         self.state.spill_files.expire(before_ms);
-        self.state.may_need_merge = true;
+        self.schedule_merge();
         if self.state.runs.len() < run_count {
             self.state
                 .merge
@@ -397,7 +402,7 @@ impl EvidenceIndex for DiskIndex {
             .first()
             .is_some_and(|sync| sync.get_result().is_some());
         !self.state.is_damaged
-            && (has_sync_result || self.state.merge.is_some() || self.state.may_need_merge)
+            && (has_sync_result || self.state.merge.is_some() || self.state.is_merge_due)
     }
 
     fn run_work(&mut self) {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
+use hmesh_correlate::MAX_SPILLED_VALUES;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Files;
@@ -48,6 +49,9 @@ impl SpillFiles {
             (self.file_number, self.file_length) = (file_number + 1, 0);
         }
         written?;
+        if self.values.len() >= MAX_SPILLED_VALUES {
+            self.values.pop_first();
+        }
         self.next_id += 1;
         self.values.insert(
             self.next_id,
