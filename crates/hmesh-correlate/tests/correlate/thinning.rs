@@ -83,19 +83,25 @@ fn thinning_never_changes_the_episodes_or_their_times() {
         let max_depth = choose_one(&mut random, &[0, 0, 0, 1]);
         let mut definition = generate_definition(&mut random, "main", max_depth, false);
         if definition.kind != "value_count" {
-            definition.threshold_tenths *= choose_one(&mut random, &[1, 30]);
+            definition.threshold_tenths *= choose_one(&mut random, &[1, 4, 20]);
         }
+        definition.half_life_ms =
+            (definition.timespan_ms / 1000 / choose_one(&mut random, &[1, 2, 3])).max(1) * 1000;
         let rules = compile_definition(&definition);
         let flood_ms = definition.timespan_ms * choose_one(&mut random, &[1, 3, 8]) / 4;
-        let mut flood = generate_events(&mut random, 0..1200, flood_ms);
+        let mut flood = generate_events(&mut random, 0..800, flood_ms);
         let (origin_count, direction, jitter_ms) = (
             random.random_range(1..=2),
-            choose_one(&mut random, &[1, 1, 1, -1]),
-            choose_one(&mut random, &[1, 500, 1 << 30]),
+            choose_one(&mut random, &[1, 1, 1, 1, 1, -1]),
+            choose_one(&mut random, &[1, 1, 50, 500, 1 << 30]),
         );
         flood
             .iter_mut()
             .for_each(|event| event.nodes = [10 + event.id as u64 % origin_count].into());
+        flood
+            .iter_mut()
+            .skip(50)
+            .for_each(|event| event.address = 1);
         flood.extend_from_within(..100);
         flood.sort_by_cached_key(|event| {
             direction * event.time_ms + random.random_range(0..jitter_ms)
@@ -128,6 +134,7 @@ fn thinning_never_changes_the_episodes_or_their_times() {
                 flood_ms + definition.timespan_ms,
             );
             if random.random() {
+                others[0].address = 1;
                 others[0].time_ms = START_MS + flood_ms + definition.timespan_ms
                     - random.random_range(0..flood_ms / 20);
             }
