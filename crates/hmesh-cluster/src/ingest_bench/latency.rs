@@ -120,7 +120,7 @@ pub(super) fn measure_latency(options: &IngestOptions) -> anyhow::Result<()> {
 
     // Only a matching event has to be synced.
     let matching_events = std::iter::repeat_with(|| workload.generate_events(1))
-        .filter(|events| events.match_count == 1);
+        .filter(|events| events.matching_indexes == [0]);
     let bodies: Vec<Bytes> = matching_events
         .take(1000)
         .map(|events| events.json_lines.concat().into())

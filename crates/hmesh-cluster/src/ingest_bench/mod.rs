@@ -29,6 +29,9 @@ pub struct IngestOptions {
     /// The runs of each input in the throughput part
     #[arg(long, default_value = "3")]
     runs: std::num::NonZeroUsize,
+    /// Restricts the throughput part to the inputs whose label contains this text
+    #[arg(long, default_value = "")]
+    input: String,
     /// Selects the rules and events
     #[arg(long, default_value_t = 1)]
     seed: u64,

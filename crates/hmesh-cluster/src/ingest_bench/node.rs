@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use reqwest::{Method, StatusCode};
+use reqwest::StatusCode;
 
 use super::{IngestOptions, workload::Workload};
 use crate::{ScopedCluster, Topology, Usage, sum_metric};
@@ -20,6 +20,8 @@ const RELP_WINDOW: usize = 128;
 /// The first node of a site, with every kind of stream input.
 pub(super) struct Node {
     pub(super) cluster: ScopedCluster,
+    /// Keeps connections alive, as log shippers do. The cluster's own client does not.
+    http: reqwest::blocking::Client,
     relp_address: SocketAddr,
     syslog_address: SocketAddr,
     log_path: PathBuf,
@@ -50,6 +52,7 @@ impl Node {
         cluster.start_all()?;
         Ok(Self {
             cluster,
+            http: reqwest::blocking::Client::builder().no_proxy().build()?,
             relp_address,
             syslog_address,
             log_path,
@@ -70,10 +73,11 @@ impl Node {
 
     /// Returns whether `body` was acknowledged, rather than refused with 429.
     pub(super) fn post_body(&self, body: Bytes) -> anyhow::Result<bool> {
+        let url = self.cluster.get_client(0).url + "/v1/events";
         let response = self
-            .cluster
-            .get_client(0)
-            .build_request(Method::POST, "/v1/events")
+            .http
+            .post(url)
+            .bearer_auth(self.cluster.get_token())
             .body(body)
             .send()?;
         let (status, text) = (response.status(), response.text()?);

@@ -17,6 +17,8 @@ const COUNTERS: [&str; 2] = [
     "hmesh_ingest_accepted_events_total",
     "hmesh_ingest_contributions_total",
 ];
+/// rsigma's time grows with the rule count, so with many rules it gets only the first events.
+const MAX_RSIGMA_EVALUATIONS: usize = 40_000_000;
 
 type SendEvents = fn(&Node, &Events) -> anyhow::Result<()>;
 
@@ -52,21 +54,26 @@ pub(super) fn measure_inputs(options: &IngestOptions, rule_count: usize) -> anyh
     let mut workload = Workload::new(options.seed, rule_count);
     let node = Node::start(options, &workload)?;
     let to_rate = |cpu_ms: u64| f64::from(options.events) * 1000.0 / cpu_ms as f64;
-    let (mut node_rates, mut rsigma_rates) = (INPUTS.map(|_| Vec::new()), Vec::new());
+    let inputs = Vec::from_iter(
+        INPUTS
+            .into_iter()
+            .filter(|(label, _)| label.contains(&options.input)),
+    );
+    let (mut node_rates, mut rsigma_rates) = (vec![Vec::new(); inputs.len()], Vec::new());
     for _ in 0..options.runs.get() {
-        for (index, (_, send_events)) in INPUTS.into_iter().enumerate() {
+        for (index, (_, send_events)) in inputs.iter().copied().enumerate() {
             // Each input gets new events, because a node does less work for a repeat.
             let events = workload.generate_events(options.events as usize);
             node_rates[index].push(to_rate(measure_node(&node, &events, send_events)?));
             if index == 0
                 && let Some(executable) = &options.rsigma
             {
-                rsigma_rates.push(to_rate(measure_rsigma(executable, &node, &events)?));
+                rsigma_rates.push(measure_rsigma(executable, &node, &events, rule_count)?);
             }
         }
     }
     let baseline = Distribution::new(rsigma_rates.clone()).p50;
-    let rows = INPUTS.map(|(label, _)| label).into_iter().zip(node_rates);
+    let rows = inputs.iter().map(|(label, _)| *label).zip(node_rates);
     for (label, rates) in rows.chain(
         options
             .rsigma
@@ -88,9 +95,13 @@ pub(super) fn measure_inputs(options: &IngestOptions, rule_count: usize) -> anyh
 }
 
 fn post_batches(node: &Node, lines: &[String], batch_size: usize) -> anyhow::Result<()> {
-    lines
-        .chunks(batch_size)
-        .try_for_each(|batch| node.cluster.get_client(0).post_events(batch))
+    lines.chunks(batch_size).try_for_each(|batch| {
+        ensure!(
+            node.post_body(batch.join("\n").into())?,
+            "the node refused its only request"
+        );
+        Ok(())
+    })
 }
 
 /// Returns the CPU milliseconds of the node's whole process until it has stored `events`.
@@ -104,7 +115,7 @@ fn measure_node(node: &Node, events: &Events, send_events: SendEvents) -> anyhow
     let [event_count, contribution_count] = read_counters()?;
     let expected = [
         event_count + events.json_lines.len(),
-        contribution_count + events.match_count,
+        contribution_count + events.matching_indexes.len(),
     ];
     let start_ms = node.get_usage()?.cpu_ms;
     send_events(node, events)?;
@@ -123,8 +134,13 @@ fn measure_node(node: &Node, events: &Events, send_events: SendEvents) -> anyhow
     Ok(cpu_ms)
 }
 
-/// Returns the CPU milliseconds that rsigma needs for the detection rules, without its start-up.
-fn measure_rsigma(executable: &Path, node: &Node, events: &Events) -> anyhow::Result<u64> {
+/// Returns rsigma's events per CPU second on the detection rules, without its start-up.
+fn measure_rsigma(
+    executable: &Path,
+    node: &Node,
+    events: &Events,
+    rule_count: usize,
+) -> anyhow::Result<f64> {
     let rules_path = node
         .cluster
         .get_rules_directory()
@@ -151,7 +167,16 @@ fn measure_rsigma(executable: &Path, node: &Node, events: &Events) -> anyhow::Re
         );
         Ok(get_children_cpu_ms()? - start_ms)
     };
-    Ok(run_rsigma(&events.json_lines, events.match_count)?.saturating_sub(run_rsigma(&[], 0)?))
+    let event_count = events
+        .json_lines
+        .len()
+        .min(MAX_RSIGMA_EVALUATIONS / rule_count);
+    let match_count = events
+        .matching_indexes
+        .partition_point(|&index| index < event_count);
+    let cpu_ms = run_rsigma(&events.json_lines[..event_count], match_count)?
+        .saturating_sub(run_rsigma(&[], 0)?);
+    Ok(event_count as f64 * 1000.0 / cpu_ms as f64)
 }
 
 /// Returns the user and system time of this process's exited children.

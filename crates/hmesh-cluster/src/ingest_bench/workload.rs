@@ -26,8 +26,8 @@ pub(super) struct Workload {
 pub(super) struct Events {
     pub(super) json_lines: Vec<String>,
     pub(super) syslog_lines: Vec<String>,
-    /// The number of events that match a rule. None matches two.
-    pub(super) match_count: usize,
+    /// The indexes of the events that match a rule. None matches two.
+    pub(super) matching_indexes: Vec<usize>,
 }
 
 impl Workload {
@@ -120,7 +120,7 @@ impl Workload {
                 self.indicators[rule_index].clone(),
                 format_subnet(rule_index),
             );
-            events.match_count += 1;
+            events.matching_indexes.push(events.json_lines.len());
         }
         let entity = self
             .random
