@@ -109,8 +109,8 @@ pub struct Link {
     /// The peer's last `Digests::sites`.
     pub sites_digest: u64,
     pub summary_cursor: u64,
-    /// Doubles the linger. Set on a leaf's link to its parent, which carries one origin only.
-    pub is_leaf_uplink: bool,
+    /// Doubles the linger. Set on tree links outside the site's core.
+    pub is_peripheral: bool,
     required_ms: i64,
     sent_ms: i64,
     heartbeat_ms: i64,
@@ -136,7 +136,7 @@ impl Link {
             control_digest: None,
             sites_digest: 0,
             summary_cursor: 0,
-            is_leaf_uplink: false,
+            is_peripheral: false,
             required_ms: clock_ms,
             sent_ms: clock_ms,
             heartbeat_ms: clock_ms,
@@ -165,7 +165,7 @@ impl Link {
     }
 
     fn get_linger_ms(&self) -> i64 {
-        self.distance.get_profile().linger_ms << u8::from(self.is_leaf_uplink)
+        self.distance.get_profile().linger_ms << u8::from(self.is_peripheral)
     }
 
     fn is_silent(&self, connection: ConnectionId, watched_ms: Option<i64>, clock_ms: i64) -> bool {

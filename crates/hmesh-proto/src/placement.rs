@@ -6,7 +6,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Owners per ring partition, and sites that hold the logs of a site ashore.
 pub const REPLICA_COUNT: usize = 3;
-const TREE_FANOUT: usize = 8;
+pub const TREE_FANOUT: usize = 8;
 const MEMBERS_PER_DELEGATE: usize = 16;
 
 /// Returns the sort key of `candidate` for `subject`; the lowest key wins.

@@ -10,7 +10,7 @@ use hmesh_identity::NodeId;
 use rand::seq::IndexedRandom;
 
 use crate::api::ConnectionId;
-use crate::link::{Distance, Urgency};
+use crate::link::{Distance, Urgency, is_dialled};
 use crate::log::Coverage;
 use crate::mesh::Mesh;
 use crate::placement::find_parent;
@@ -20,6 +20,7 @@ use crate::wire::{Message, Purpose, SiteMessage};
 const SUMMARY_INTERVAL_MS: i64 = 2000;
 /// Longer than the tree's latency; a shorter timeout causes constant grafts.
 const PULL_TIMEOUT_MS: i64 = 1200;
+const HEAD_DEFERRAL_MS: i64 = 4000;
 const GRAFT_MS: i64 = 6000;
 const LAZY_PEER_MS: i64 = 20_000;
 /// A parent that does not complete a handshake in this time is checked by probes.
@@ -77,12 +78,13 @@ impl Mesh {
                 self.require_subscription((site, connection), Purpose::Tree);
                 let is_leaf = self.subscriptions.outbound.len() == 1;
                 if let Some(link) = self.links.get_mut(connection) {
-                    link.is_leaf_uplink = is_leaf;
+                    link.is_peripheral = is_leaf;
                 }
             } else if self.clock_ms - linked_ms >= SLOW_DIAL_MS {
                 self.membership.check_member(parent, true);
             }
         }
+        self.pace_children();
         self.reconcile_lazy_peer();
         if !self.membership.is_ready() && self.has_caught_up() {
             tracing::info!("caught up with the site");
@@ -91,6 +93,33 @@ impl Mesh {
             for (key, outbound) in self.subscriptions.outbound.range_mut(get_site_keys(site)) {
                 outbound.is_caught_up = [false; 2];
                 self.links.schedule_flush(key.1, Urgency::Immediate);
+            }
+        }
+    }
+
+    /// Slows the links toward children outside the core, which decide only if all of the core
+    /// fails to. Heads are deferred once, on the hop that leaves the core.
+    fn pace_children(&mut self) {
+        let core = self.membership.view.get_core();
+        let is_in_core = core.contains(&self.identity.node);
+        for (key, outbound) in self
+            .subscriptions
+            .outbound
+            .range_mut(get_site_keys(self.identity.site))
+        {
+            if outbound.purpose == Purpose::Tree
+                && !is_dialled(key.1)
+                && let Some(link) = self.links.get_mut(key.1)
+            {
+                link.is_peripheral = link
+                    .peer
+                    .as_ref()
+                    .is_some_and(|peer| !core.contains(&peer.node));
+                outbound.head_deferral_ms = if is_in_core && link.is_peripheral {
+                    HEAD_DEFERRAL_MS
+                } else {
+                    0
+                };
             }
         }
     }

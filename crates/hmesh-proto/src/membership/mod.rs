@@ -24,7 +24,7 @@ use rand_chacha::ChaCha8Rng;
 
 use self::member::{Health, Member};
 use crate::config::MeshConfig;
-use crate::placement::{compute_role_key, count_delegates};
+use crate::placement::{TREE_FANOUT, compute_role_key, count_delegates};
 use crate::trust::Trust;
 
 /// Four times the largest supported site.
@@ -49,6 +49,14 @@ impl View {
 
     pub fn get_delegates(&self) -> &[NodeId] {
         &self.order[..count_delegates(self.enrolled_count).min(self.ready_count)]
+    }
+
+    /// Returns the top of the tree, which includes the delegates. These nodes receive every head
+    /// at once, and rank first among the site's deciders.
+    pub fn get_core(&self) -> &[NodeId] {
+        &self.order[..count_delegates(self.enrolled_count)
+            .max(1 + TREE_FANOUT)
+            .min(self.order.len())]
     }
 
     /// Returns the live members if they are not more than half of the enrolled ones.

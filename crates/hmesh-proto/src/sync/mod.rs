@@ -182,8 +182,11 @@ impl Mesh {
                 }
             }
             SyncMessage::Subscribe { purpose, covered } => {
-                let outbound =
+                let mut outbound =
                     Outbound::new(purpose, !is_dialled(connection), site, &covered, &self.logs);
+                if outbound.is_satellite_upload() {
+                    outbound.head_deferral_ms = self.config.uplink_signature_interval_ms.into();
+                }
                 self.subscriptions.outbound.insert(key, outbound);
                 self.links.schedule_flush(connection, Urgency::Immediate);
                 if !is_dialled(connection) && purpose != Purpose::Control {

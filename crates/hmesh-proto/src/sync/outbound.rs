@@ -1,8 +1,9 @@
 //! What a server still has to send on one subscription.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hmesh_identity::SiteId;
+use rustc_hash::FxHashMap;
 
 use crate::fleet::PresenceCursor;
 use crate::log::{Appended, CHUNK_ENTRIES, ChunkId, Coverage, LogId, LogStore, Position};
@@ -17,17 +18,28 @@ const MAX_LIVE_VERDICTS: u64 = 4;
 const EAGER_HEAD_INTERVAL_MS: i64 = 125;
 const EAGER_HEAD_BURST: i64 = 64;
 
+/// A chunk that is to be sent from `offset` to its end.
+#[derive(Clone, Copy)]
+pub struct PendingChunk {
+    pub offset: u8,
+    pub with_head: bool,
+}
+
 pub struct Outbound {
     pub purpose: Purpose,
     pub presence: PresenceCursor,
-    /// The chunks whose head a gateway has not sent, with the time by which it must.
-    pub(super) deferred_heads_ms: BTreeMap<ChunkId, i64>,
+    /// How long the head of an open evidence chunk may lag behind its entries. A head is five
+    /// times the size of a contribution.
+    pub head_deferral_ms: i64,
     /// The logs that the peer may not know, for each priority: the channels overtake each other.
     pub(super) unknown_logs: [BTreeSet<LogId>; 2],
     pub is_caught_up: [bool; 2],
     to_dialler: bool,
-    /// Each chunk is sent from this offset to its end.
-    live: BTreeMap<ChunkId, u8>,
+    live: BTreeMap<ChunkId, PendingChunk>,
+    /// The due time of each deferred head.
+    deferred_heads_ms: FxHashMap<ChunkId, i64>,
+    /// The same in order of time, including heads that have been sent since.
+    head_queue: VecDeque<(i64, ChunkId)>,
     backlog: Coverage,
     last_backlog_log: Option<LogId>,
     eager_heads_paced_ms: i64,
@@ -65,7 +77,9 @@ impl Outbound {
         let mut outbound = Outbound {
             purpose,
             presence: PresenceCursor::default(),
-            deferred_heads_ms: BTreeMap::new(),
+            head_deferral_ms: 0,
+            deferred_heads_ms: FxHashMap::default(),
+            head_queue: VecDeque::new(),
             unknown_logs: [unknown.clone(), unknown],
             is_caught_up: [false; 2],
             to_dialler,
@@ -91,7 +105,7 @@ impl Outbound {
         let full_chunks = chunks.filter(|((chunk, _), next)| chunk.log == next.log);
         self.backlog.count_entries()
             + full_chunks
-                .map(|((_, offset), _)| CHUNK_ENTRIES - u64::from(*offset))
+                .map(|((_, pending), _)| CHUNK_ENTRIES - u64::from(pending.offset))
                 .sum::<u64>()
     }
 
@@ -103,7 +117,7 @@ impl Outbound {
     }
 
     /// Queues a change. Returns whether this subscription carries it.
-    pub fn queue_change(&mut self, change: &Appended, priority: Priority) -> bool {
+    pub fn queue_change(&mut self, change: &Appended, priority: Priority, clock_ms: i64) -> bool {
         let log = change.chunk.log;
         if !self.purpose.carries_stream(log.stream, self.to_dialler) {
             return false;
@@ -115,7 +129,23 @@ impl Outbound {
         }
         let is_live = priority == Priority::Live && self.live.len() < MAX_LIVE_CHUNKS;
         if is_live || change.offsets.is_empty() || self.live.contains_key(&change.chunk) {
-            self.queue_live(change.chunk, change.offsets.start);
+            let is_deferred = self.head_deferral_ms > 0
+                && log.stream.is_evidence()
+                && u64::from(change.offsets.end) < CHUNK_ENTRIES;
+            if change.has_new_head && is_deferred {
+                self.deferred_heads_ms
+                    .entry(change.chunk)
+                    .or_insert_with(|| {
+                        let due_ms = clock_ms + self.head_deferral_ms;
+                        self.head_queue.push_back((due_ms, change.chunk));
+                        due_ms
+                    });
+            }
+            self.queue_live(
+                change.chunk,
+                change.offsets.start,
+                change.has_new_head && !is_deferred,
+            );
         } else {
             self.backlog
                 .insert(log, change.chunk.get_range(change.offsets.clone()));
@@ -125,15 +155,22 @@ impl Outbound {
 
     /// Queues a chunk on the live channel, with any part of it that waits in the backlog: a
     /// receiver takes a chunk only in order.
-    fn queue_live(&mut self, chunk: ChunkId, mut offset: u8) {
+    fn queue_live(&mut self, chunk: ChunkId, mut offset: u8, with_head: bool) {
         let range = chunk.get_range(0..CHUNK_ENTRIES as u8);
         let waiting = self.backlog.intersect(chunk.log, range.clone()).next();
         if let Some(waiting) = waiting {
             offset = offset.min((waiting.start - range.start) as u8);
             self.backlog.remove(chunk.log, range);
         }
-        let queued_offset = self.live.entry(chunk).or_insert(offset);
-        *queued_offset = offset.min(*queued_offset);
+        let pending = self
+            .live
+            .entry(chunk)
+            .or_insert(PendingChunk { offset, with_head });
+        pending.offset = pending.offset.min(offset);
+        pending.with_head |= with_head;
+        if with_head {
+            self.deferred_heads_ms.remove(&chunk);
+        }
     }
 
     /// Queues the head of `chunk` for the next message.
@@ -142,16 +179,25 @@ impl Outbound {
             .purpose
             .carries_stream(chunk.log.stream, self.to_dialler)
         {
-            self.queue_live(chunk, CHUNK_ENTRIES as u8);
-            self.deferred_heads_ms.insert(chunk, i64::MIN);
+            self.queue_live(chunk, CHUNK_ENTRIES as u8, true);
         }
     }
 
-    /// Queues the head of `chunk` if the budget for eager heads allows.
+    pub fn is_head_deferred(&self, chunk: ChunkId) -> bool {
+        self.deferred_heads_ms.contains_key(&chunk)
+    }
+
+    /// Queues a deferred head; over a satellite, only if the budget for eager heads allows.
     pub fn queue_eager_head(&mut self, chunk: ChunkId, clock_ms: i64) {
-        let paced_ms = self.eager_heads_paced_ms.max(clock_ms) + EAGER_HEAD_INTERVAL_MS;
-        let is_queued = self.deferred_heads_ms.get(&chunk) == Some(&i64::MIN);
-        if !is_queued && paced_ms - clock_ms <= EAGER_HEAD_BURST * EAGER_HEAD_INTERVAL_MS {
+        let cost_ms = if self.is_satellite_upload() {
+            EAGER_HEAD_INTERVAL_MS
+        } else {
+            0
+        };
+        let paced_ms = self.eager_heads_paced_ms.max(clock_ms) + cost_ms;
+        if self.is_head_deferred(chunk)
+            && paced_ms - clock_ms <= EAGER_HEAD_BURST * EAGER_HEAD_INTERVAL_MS
+        {
             self.eager_heads_paced_ms = paced_ms;
             self.queue_head(chunk);
         }
@@ -162,26 +208,29 @@ impl Outbound {
             .purpose
             .carries_stream(chunk.log.stream, self.to_dialler)
         {
-            self.queue_head(chunk);
-            self.queue_live(chunk, offset);
+            self.queue_live(chunk, offset.min(CHUNK_ENTRIES as u8), true);
             self.unknown_logs[Priority::Live as usize].extend((offset == 0).then_some(chunk.log));
         }
     }
 
-    /// Queues the deferred heads that are due.
-    pub fn queue_due_heads(&mut self, clock_ms: i64) {
-        let due = self
-            .deferred_heads_ms
-            .iter()
-            .filter(|(_, due_ms)| **due_ms <= clock_ms);
-        for chunk in due.map(|(chunk, _)| *chunk).collect::<Vec<_>>() {
-            self.queue_head(chunk);
+    /// Queues the deferred heads that are due. Returns whether there were any.
+    pub fn queue_due_heads(&mut self, clock_ms: i64) -> bool {
+        let mut has_queued = false;
+        while let Some((due_ms, chunk)) = self
+            .head_queue
+            .pop_front_if(|(due_ms, _)| *due_ms <= clock_ms)
+        {
+            if self.deferred_heads_ms.get(&chunk) == Some(&due_ms) {
+                self.queue_head(chunk);
+                has_queued = true;
+            }
         }
+        has_queued
     }
 
-    /// Removes the next chunk to send, with its first offset. The backlog goes stream by stream,
+    /// Removes the next chunk to send. The backlog goes stream by stream,
     /// and within a stream takes the newest chunk of each log in turn.
-    pub fn pop_chunk(&mut self, priority: Priority) -> Option<(ChunkId, u8)> {
+    pub fn pop_chunk(&mut self, priority: Priority) -> Option<(ChunkId, PendingChunk)> {
         if priority == Priority::Live {
             return self.live.pop_first();
         }
@@ -196,8 +245,14 @@ impl Outbound {
             .filter(|log| log.stream == first.stream)
             .unwrap_or(first);
         self.last_backlog_log = Some(log);
-        self.backlog
-            .pop_chunk_of(log)
-            .map(|(chunk, offsets)| (chunk, offsets.start))
+        self.backlog.pop_chunk_of(log).map(|(chunk, offsets)| {
+            (
+                chunk,
+                PendingChunk {
+                    offset: offsets.start,
+                    with_head: true,
+                },
+            )
+        })
     }
 }

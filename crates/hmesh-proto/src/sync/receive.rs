@@ -134,8 +134,8 @@ impl Mesh {
                 );
                 self.index_fact(fact);
             }
-            if change.offsets.is_empty() {
-                // Only a requested or overdue head arrives alone.
+            if change.offsets.is_empty() && !self.is_own_site(change.chunk.log.site) {
+                // A head that arrives alone may be one that another mirror waits for.
                 urgency = Urgency::Significant;
             }
         } else if stream != Stream::Withheld {

@@ -5,43 +5,25 @@ use hmesh_identity::SiteId;
 use super::{Outbound, SubscriptionKey, get_site_keys};
 use crate::api::ConnectionId;
 use crate::link::Urgency;
-use crate::log::{Appended, CHUNK_ENTRIES, ChunkId, LogStore, Piece};
+use crate::log::{Appended, ChunkId, LogStore, Piece};
 use crate::mesh::Mesh;
 use crate::wire::{Message, Priority, Purpose, SyncMessage};
 
-/// Returns the next piece of `outbound`, or `None` when nothing is pending. A gateway defers the
-/// head of an open evidence chunk until `head_due_ms`.
-fn take_piece(
-    outbound: &mut Outbound,
-    priority: Priority,
-    logs: &mut LogStore,
-    clock_ms: i64,
-    head_due_ms: i64,
-) -> Option<Piece> {
+/// Returns the next piece of `outbound`, or `None` when nothing is pending.
+fn take_piece(outbound: &mut Outbound, priority: Priority, logs: &mut LogStore) -> Option<Piece> {
     loop {
-        let (id, offset) = outbound.pop_chunk(priority)?;
-        let due_ms = outbound
-            .deferred_heads_ms
-            .remove(&id)
-            .unwrap_or(head_due_ms);
+        let (id, pending) = outbound.pop_chunk(priority)?;
         let expiry_ms = logs.get_retention_start_ms();
         let piece = logs.read_chunk(id, |chunk| {
             (chunk.entry_count > 0 && chunk.times.newest_ms >= expiry_ms)
-                .then(|| chunk.build_piece(id, offset))
+                .then(|| chunk.build_piece(id, pending.offset))
         });
         let Some(mut piece) = piece else { continue };
-        let is_open = piece
-            .head
-            .is_some_and(|head| u64::from(head.entry_count) < CHUNK_ENTRIES);
-        let may_defer = outbound.is_satellite_upload()
-            && priority == Priority::Live
-            && id.log.stream.is_evidence();
         if piece.head.is_some() && outbound.unknown_logs[priority as usize].remove(&id.log) {
             piece.certificate = logs
                 .get_origin(id.log)
                 .map(|origin| origin.certificate.clone());
-        } else if may_defer && is_open && due_ms > clock_ms {
-            outbound.deferred_heads_ms.insert(id, due_ms);
+        } else if !pending.with_head {
             piece.head = None;
         }
         return Some(piece);
@@ -62,8 +44,9 @@ impl Mesh {
             .outbound
             .range_mut(get_site_keys(change.chunk.log.site))
         {
-            if Some(*connection) != source && outbound.queue_change(change, priority) {
-                if urgency == Urgency::Significant && outbound.is_satellite_upload() {
+            if Some(*connection) != source && outbound.queue_change(change, priority, self.clock_ms)
+            {
+                if urgency == Urgency::Significant {
                     outbound.queue_eager_head(change.chunk, self.clock_ms);
                 }
                 self.links.schedule_flush(*connection, urgency);
@@ -94,7 +77,7 @@ impl Mesh {
         let Some(outbound) = self.subscriptions.outbound.get_mut(&key) else {
             return false;
         };
-        let head_due_ms = self.clock_ms + i64::from(self.config.uplink_signature_interval_ms);
+
         let mut has_sent = false;
         while let Some(link) = self
             .links
@@ -103,13 +86,7 @@ impl Mesh {
         {
             let mut batch = Vec::new();
             while batch.len() < link.get_message_bytes()
-                && let Some(piece) = take_piece(
-                    outbound,
-                    priority,
-                    &mut self.logs,
-                    self.clock_ms,
-                    head_due_ms,
-                )
+                && let Some(piece) = take_piece(outbound, priority, &mut self.logs)
             {
                 link.flows[priority as usize]
                     .encoder
@@ -139,8 +116,7 @@ impl Mesh {
 
     pub(crate) fn send_due_heads(&mut self) {
         for ((_, connection), outbound) in &mut self.subscriptions.outbound {
-            outbound.queue_due_heads(self.clock_ms);
-            if outbound.is_satellite_upload() && outbound.has_pending(Priority::Live) {
+            if outbound.queue_due_heads(self.clock_ms) {
                 self.links.schedule_flush(*connection, Urgency::Routine);
             }
         }
@@ -178,7 +154,7 @@ impl Mesh {
         if outbound.is_satellite_upload() {
             // A head that is no longer deferred may be stuck behind a lost packet of the same
             // stream, so sending it again would gain nothing.
-            chunks.retain(|chunk| outbound.deferred_heads_ms.contains_key(chunk));
+            chunks.retain(|chunk| outbound.is_head_deferred(*chunk));
             chunks
                 .into_iter()
                 .for_each(|chunk| outbound.queue_head(chunk));

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hmesh_correlate::{Engine, Episode, Finding, Source};
-use hmesh_identity::SiteId;
+use hmesh_identity::{NodeId, SiteId};
 
 use super::VerdictBody;
 use super::prover::Proving;
@@ -122,11 +122,13 @@ impl Mesh {
 
     fn compute_site_wait_ms(&self, episode: &Episode) -> i64 {
         let subject = episode.key.get_hash();
-        let own_key = compute_rank_key(subject, self.identity.node.0);
+        let core = self.membership.view.get_core();
+        let compute_key = |node: &NodeId| (!core.contains(node), compute_rank_key(subject, node.0));
+        let own_key = compute_key(&self.identity.node);
         let deciders = self.membership.view.get_ready();
         let rank = deciders
             .iter()
-            .filter(|node| compute_rank_key(subject, node.0) < own_key)
+            .filter(|node| compute_key(node) < own_key)
             .count() as i64;
         let spread_ms = LAST_RANK_WAIT_MS - 3 * RANK_WAIT_MS;
         rank.min(3) * RANK_WAIT_MS + (rank - 3).max(0) * spread_ms / deciders.len().max(1) as i64
