@@ -54,6 +54,10 @@ impl Trust {
         self.revocations.insert(key, coverage);
     }
 
+    pub fn has_revocations(&self) -> bool {
+        !self.revocations.is_empty()
+    }
+
     pub fn is_revoked(&self, identity: &Identity) -> bool {
         self.find_revocations(identity).next().is_some()
     }

@@ -65,6 +65,14 @@ impl LogStore {
         if !is_well_formed(piece) {
             return Err(Refusal::Malformed);
         }
+        // The usual piece continues a cached chunk, whose log has been admitted already.
+        if !self.trust.has_revocations()
+            && self.chunks.get(&piece.chunk).is_some_and(|chunk| {
+                chunk.verified_head.is_some() || chunk.entry_count > chunk.stored_count
+            })
+        {
+            return self.extend_chunk(piece, false, get_time);
+        }
         let log = piece.chunk.log;
         let known_origin = self.get_origin(log);
         let is_new_log = known_origin.is_none();

@@ -2,6 +2,7 @@
 
 use hmesh_identity::{Certificate, PublicKey};
 
+use super::entries::split_entries;
 use super::merkle::{Hash, Head, compute_root, hash_leaf};
 use super::{CHUNK_ENTRIES, ChunkId, Entries};
 use crate::storage::{Record, TimeSpan};
@@ -29,14 +30,24 @@ pub struct Chunk {
     pub stored_count: u8,
     pub times: TimeSpan,
     pub used_ms: i64,
+    /// The byte offset of each entry in `entries`, and of their end.
+    byte_offsets: [u32; CHUNK_ENTRIES as usize + 1],
 }
 
 impl Chunk {
     pub fn from_record(record: Option<Record>) -> Chunk {
         let entry_count = record
             .as_ref()
-            .map_or(0, |record| record.entries.count() as u8);
+            .map_or(0, |record| record.entries.count().min(CHUNK_ENTRIES) as u8);
+        let mut byte_offsets = [0; CHUNK_ENTRIES as usize + 1];
+        for (slot, end) in byte_offsets[1..]
+            .iter_mut()
+            .zip(record.iter().flat_map(|record| record.entries.iter_ends()))
+        {
+            *slot = end as u32;
+        }
         Chunk {
+            byte_offsets,
             entry_count,
             head: record.as_ref().map(|record| Head {
                 entry_count,
@@ -68,7 +79,18 @@ impl Chunk {
     pub fn push_entry(&mut self, entry: &[u8], time_ms: i64) {
         self.entries.push(entry);
         self.entry_count += 1;
+        self.byte_offsets[usize::from(self.entry_count)] = self.entries.as_bytes().len() as u32;
         self.times = self.times.merge(TimeSpan::from_time(time_ms));
+    }
+
+    fn get_bytes_from(&self, offset: u8) -> &[u8] {
+        &self.entries.as_bytes()
+            [self.byte_offsets[usize::from(offset.min(self.entry_count))] as usize..]
+    }
+
+    /// Iterates over the entries from `offset` on.
+    pub fn iter_from(&self, offset: u8) -> impl Iterator<Item = &[u8]> {
+        split_entries(self.get_bytes_from(offset)).map(|(entry, _)| entry)
     }
 
     pub fn hash_leaves(&self, entry_count: u8) -> Vec<Hash> {
@@ -94,7 +116,7 @@ impl Chunk {
     /// Whether `piece` has a different entry at an offset that this chunk holds.
     pub fn conflicts_with(&self, piece: &Piece) -> bool {
         piece.offset < self.entry_count && {
-            let held = self.entries.iter().skip(piece.offset.into());
+            let held = self.iter_from(piece.offset);
             held.zip(piece.entries.iter())
                 .any(|(held, received)| held != received)
         }
@@ -106,7 +128,7 @@ impl Chunk {
             .head
             .filter(|head| head.entry_count > self.stored_count)?;
         let offset = std::mem::replace(&mut self.stored_count, head.entry_count);
-        let mut entries = self.entries.copy_from(offset.into());
+        let mut entries = Entries::from_bytes(self.get_bytes_from(offset).to_vec());
         entries.truncate((head.entry_count - offset).into());
         let first_sequence = id.get_position(offset).sequence;
         Some(Record {
@@ -120,7 +142,7 @@ impl Chunk {
 
     pub fn build_piece(&self, id: ChunkId, offset: u8) -> Piece {
         let offset = offset.min(self.entry_count);
-        let entries = self.entries.copy_from(offset.into());
+        let entries = Entries::from_bytes(self.get_bytes_from(offset).to_vec());
         Piece {
             chunk: id,
             offset,

@@ -29,7 +29,7 @@ impl Entries {
 
     /// Iterates over the entries.
     pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
-        self.iter_with_remainder().map(|(entry, _)| entry)
+        split_entries(&self.0).map(|(entry, _)| entry)
     }
 
     /// Counts the entries, in linear time.
@@ -48,16 +48,23 @@ impl Entries {
     }
 
     fn get_offset(&self, entry_count: u64) -> usize {
-        let last = self.iter_with_remainder().take(entry_count as usize).last();
-        last.map_or(0, |(_, remainder)| self.0.len() - remainder.len())
+        self.iter_ends()
+            .take(entry_count as usize)
+            .last()
+            .unwrap_or(0)
     }
 
-    fn iter_with_remainder(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
-        let mut remainder = &self.0[..];
-        std::iter::from_fn(move || {
-            let entry;
-            (entry, remainder) = postcard::take_from_bytes(remainder).ok()?;
-            Some((entry, remainder))
-        })
+    /// Iterates over the byte offset at which each entry ends.
+    pub(super) fn iter_ends(&self) -> impl Iterator<Item = usize> {
+        split_entries(&self.0).map(|(_, remainder)| self.0.len() - remainder.len())
     }
+}
+
+/// Iterates over encoded entries, each with the bytes that follow it.
+pub(super) fn split_entries(mut remainder: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
+    std::iter::from_fn(move || {
+        let entry;
+        (entry, remainder) = postcard::take_from_bytes(remainder).ok()?;
+        Some((entry, remainder))
+    })
 }

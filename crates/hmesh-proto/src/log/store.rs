@@ -142,9 +142,8 @@ impl LogStore {
     pub fn read_entry(&mut self, position: Position) -> Option<Vec<u8>> {
         self.read_chunk(position.get_chunk(), |chunk| {
             chunk
-                .entries
-                .iter()
-                .nth(position.get_offset().into())
+                .iter_from(position.get_offset())
+                .next()
                 .map(<[u8]>::to_vec)
         })
     }
@@ -157,10 +156,7 @@ impl LogStore {
         mut visit: impl FnMut(Position, &[u8]),
     ) {
         self.read_chunk(id, |chunk| {
-            for (offset, entry) in offsets
-                .clone()
-                .zip(chunk.entries.iter().skip(offsets.start.into()))
-            {
+            for (offset, entry) in offsets.clone().zip(chunk.iter_from(offsets.start)) {
                 visit(id.get_position(offset), entry);
             }
         });

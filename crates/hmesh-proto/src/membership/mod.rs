@@ -24,7 +24,7 @@ use rand_chacha::ChaCha8Rng;
 
 use self::member::{Health, Member};
 use crate::config::MeshConfig;
-use crate::placement::{TREE_FANOUT, compute_role_key, count_delegates};
+use crate::placement::{TREE_FANOUT, compute_role_key, count_delegates, rank_nodes};
 use crate::trust::Trust;
 
 /// Four times the largest supported site.
@@ -57,6 +57,16 @@ impl View {
         &self.order[..count_delegates(self.enrolled_count)
             .max(1 + TREE_FANOUT)
             .min(self.order.len())]
+    }
+
+    /// Returns the ready members in their rank order for the key that has `key_hash`.
+    pub fn rank_deciders(&self, key_hash: u64) -> Vec<NodeId> {
+        let (core, others) = self
+            .get_ready()
+            .split_at(self.get_core().len().min(self.ready_count));
+        [core, others]
+            .map(|nodes| rank_nodes(key_hash, nodes.iter().copied()))
+            .concat()
     }
 
     /// Returns the live members if they are not more than half of the enrolled ones.

@@ -8,7 +8,7 @@ use hmesh_identity::{NodeId, Role, SiteId};
 use super::Mesh;
 use crate::fleet::is_vessel_node;
 use crate::log::{Coverage, Position};
-use crate::placement::{REPLICA_COUNT, rank_nodes};
+use crate::placement::REPLICA_COUNT;
 use crate::status::{Owners, Roles, SiteReport, SiteScore, Status};
 use crate::verdict::{Level, Verdict};
 use crate::wire::Purpose;
@@ -116,10 +116,7 @@ impl Mesh {
     /// Returns the deciders of `key`.
     pub fn get_owners(&self, key: &Key) -> Owners {
         let partition = key.get_partition();
-        let deciders = rank_nodes(
-            key.get_hash(),
-            self.membership.view.get_ready().iter().copied(),
-        );
+        let deciders = self.membership.view.rank_deciders(key.get_hash());
         Owners {
             partition,
             site_deciders: self.list_member_names(deciders.into_iter().take(REPLICA_COUNT)),

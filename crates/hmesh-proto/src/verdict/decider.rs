@@ -7,14 +7,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hmesh_correlate::{Engine, Episode, Finding, Source};
-use hmesh_identity::{NodeId, SiteId};
+use hmesh_identity::SiteId;
 
 use super::VerdictBody;
 use super::prover::Proving;
 use crate::encoding::compute_digest;
 use crate::log::{MAX_ENTRY_BYTES, Stream};
 use crate::mesh::Mesh;
-use crate::placement::compute_rank_key;
 use crate::wire::Message;
 
 /// The wait of each of the next two deciders; several times a verdict's way through the site.
@@ -121,14 +120,10 @@ impl Mesh {
     }
 
     fn compute_site_wait_ms(&self, episode: &Episode) -> i64 {
-        let subject = episode.key.get_hash();
-        let core = self.membership.view.get_core();
-        let compute_key = |node: &NodeId| (!core.contains(node), compute_rank_key(subject, node.0));
-        let own_key = compute_key(&self.identity.node);
-        let deciders = self.membership.view.get_ready();
+        let deciders = self.membership.view.rank_deciders(episode.key.get_hash());
         let rank = deciders
             .iter()
-            .filter(|node| compute_key(node) < own_key)
+            .take_while(|node| **node != self.identity.node)
             .count() as i64;
         let spread_ms = LAST_RANK_WAIT_MS - 3 * RANK_WAIT_MS;
         rank.min(3) * RANK_WAIT_MS + (rank - 3).max(0) * spread_ms / deciders.len().max(1) as i64

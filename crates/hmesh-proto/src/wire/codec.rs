@@ -16,6 +16,7 @@ use crate::log::{CHUNK_ENTRIES, ChunkId, ContributionView, Entries, LogId, Piece
 
 /// At this size a dictionary starts again.
 const MAX_DICTIONARY_SIZE: usize = 4096;
+const USUAL_ENTRY_BYTES: usize = 40;
 const HAS_HEAD: u64 = 1;
 const HAS_CERTIFICATE: u64 = 2;
 const FLAG_BITS: u32 = 2;
@@ -148,7 +149,8 @@ impl Decoder {
         let header: u64 = take_value(input)?;
         let entry_count = Some(header >> FLAG_BITS).filter(|count| *count <= CHUNK_ENTRIES)?;
         let first = self.take_position(entry_count, input)?;
-        let mut entries = Entries::default();
+        let mut entries =
+            Entries::from_bytes(Vec::with_capacity(entry_count as usize * USUAL_ENTRY_BYTES));
         let mut entry = std::mem::take(&mut self.entry);
         for _ in 0..entry_count {
             if first.log.stream.is_evidence() {
