@@ -15,6 +15,9 @@ mod control;
 mod durability;
 pub mod encoding;
 mod fleet;
+#[cfg(any(test, feature = "fuzzing"))]
+#[cfg_attr(not(test), expect(dead_code, reason = "fuzzing uses only a part"))]
+mod harness;
 mod lines;
 mod link;
 mod log;
@@ -27,6 +30,8 @@ mod ring;
 mod status;
 mod storage;
 mod sync;
+#[cfg(test)]
+mod tests;
 mod tree;
 mod trust;
 mod verdict;

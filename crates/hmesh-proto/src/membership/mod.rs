@@ -12,7 +12,7 @@
 
 mod detector;
 mod member;
-mod probe;
+pub mod probe;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;

@@ -1,0 +1,148 @@
+//! Rules, contributions, and the signed records that a test peer makes by hand.
+
+use std::sync::{Arc, LazyLock};
+
+use hmesh_correlate::{Contribution, Key, Rule, RuleSet, RuleSource};
+use hmesh_identity::{Authority, Credentials, NEVER_EXPIRES_MS, Role, Uplink};
+
+use crate::log::{
+    Chunk, ChunkId, ContributionView, Entries, Head, LogId, Piece, Proof, Stream, hash_leaf,
+};
+use crate::verdict::VerdictBody;
+
+/// The wall time at which a fleet starts: 20 minutes into a window of the rules.
+pub const START_MS: i64 = 1_799_403_600_000;
+/// A rule that needs 3 events, so that a verdict carries its whole proof.
+pub const SMALL_RULE: &str = "small";
+/// A rule that needs 150 events, so that a verdict carries a sample.
+pub const LARGE_RULE: &str = "large";
+
+pub static AUTHORITY: LazyLock<Authority> =
+    LazyLock::new(|| Authority::from_seed([1; 32], "fleet"));
+pub static OPERATOR: LazyLock<Credentials> =
+    LazyLock::new(|| issue_credentials(&AUTHORITY, "operator", "office", Role::Operator));
+pub static RULES: LazyLock<Arc<RuleSet>> = LazyLock::new(|| {
+    let sources = build_rule_pack(&[(SMALL_RULE, 3), (LARGE_RULE, 150)]);
+    Arc::new(RuleSet::compile(&sources).unwrap())
+});
+
+/// Issues a key. A site whose name starts with `vessel` has a satellite uplink.
+pub fn issue_credentials(authority: &Authority, name: &str, site: &str, role: Role) -> Credentials {
+    let uplink = if site.starts_with("vessel") {
+        Uplink::Satellite
+    } else {
+        Uplink::Terrestrial
+    };
+    let key_seed = blake3::keyed_hash(&authority.trust_root().public_key().0, name.as_bytes());
+    authority.issue_credentials(name, site, role, uplink, key_seed.into(), NEVER_EXPIRES_MS)
+}
+
+/// Returns one `event_count` rule for each name and threshold.
+pub fn build_rule_pack(thresholds: &[(&str, u32)]) -> Vec<RuleSource> {
+    let mut text = "title: Login\nname: login\nlogsource: {product: test}\n\
+                    detection: {selection: {event.action: login}, condition: selection}\n"
+        .to_owned();
+    for (name, threshold) in thresholds {
+        text += &format!(
+            "---\ntitle: {name}\nname: {name}\ncorrelation: {{type: event_count, rules: [login], \
+             group-by: [user.name], timespan: 1h, condition: {{gte: {threshold}}}}}\n"
+        );
+    }
+    let path = "rules.yml".to_owned();
+    vec![RuleSource { path, text }]
+}
+
+pub fn get_rule(key: &Key) -> &'static Rule {
+    RULES.get_rule(key.rule).unwrap()
+}
+
+pub fn build_key(rule: &str, user: &str) -> Key {
+    RULES.find_rule(rule).unwrap().build_key(&[user]).unwrap()
+}
+
+/// Returns one contribution for each of `event_ids`, dated that many milliseconds after the start.
+pub fn build_contributions(
+    key: &Key,
+    event_ids: impl IntoIterator<Item = u32>,
+) -> Vec<Contribution> {
+    let matched_rule = RULES.rules()[0].find_matched_rule("login").unwrap();
+    let build_contribution = |event_id| Contribution {
+        key: key.clone(),
+        matched_rule,
+        time_ms: START_MS + i64::from(event_id),
+        fingerprint: event_id,
+        value: Default::default(),
+    };
+    event_ids.into_iter().map(build_contribution).collect()
+}
+
+pub fn encode_contributions(contributions: &[Contribution]) -> Entries {
+    let (mut entries, mut entry) = (Entries::default(), Vec::new());
+    for contribution in contributions {
+        ContributionView::from(contribution).encode(&mut entry);
+        entries.push(&entry);
+    }
+    entries
+}
+
+pub fn build_log_id(origin: &Credentials, stream: Stream, epoch: u64) -> LogId {
+    let identity = origin.identity();
+    LogId {
+        site: identity.site,
+        stream,
+        origin: identity.node,
+        epoch,
+    }
+}
+
+/// Returns the first chunk of `log` with a head and a certificate of `signer`.
+pub fn sign_piece(signer: &Credentials, log: LogId, entries: Entries) -> Piece {
+    let chunk = ChunkId { log, index: 0 };
+    let leaves: Vec<_> = entries.iter().map(hash_leaf).collect();
+    Piece {
+        chunk,
+        offset: 0,
+        entries,
+        head: Some(Head::sign(signer, chunk, &leaves)),
+        certificate: Some(signer.identity().certificate.clone()),
+    }
+}
+
+/// Returns the proof of every entry of results of [`sign_piece`], without checking them.
+pub fn build_proof<'a>(pieces: impl IntoIterator<Item = &'a Piece>) -> Proof {
+    let mut proof = Proof::default();
+    for piece in pieces {
+        let chunk = Chunk {
+            entries: piece.entries.clone(),
+            verified_head: piece.head,
+            ..Chunk::from_record(None)
+        };
+        proof.add_entries(
+            piece.chunk,
+            &chunk,
+            u64::MAX,
+            piece.certificate.as_ref().unwrap(),
+        );
+    }
+    proof
+}
+
+/// Returns the claim that the events `0..threshold` of `key` make an episode.
+pub fn build_verdict(key: &Key, proof: Proof) -> VerdictBody {
+    let rule = get_rule(key);
+    VerdictBody {
+        rule: rule.clone(),
+        key: key.clone(),
+        time_ms: START_MS + rule.threshold() as i64 - 1,
+        score: rule.threshold(),
+        detected_ms: START_MS,
+        fact_count: rule.threshold() as u64,
+        oldest_ms: START_MS,
+        sites: proof
+            .chunks
+            .iter()
+            .map(|proof| proof.chunk.log.site)
+            .collect(),
+        proof,
+    }
+}

@@ -1,0 +1,204 @@
+//! A few real [`Mesh`] values on virtual time, for this crate's tests and fuzz targets.
+//!
+//! Unlike the simulator, which injects faults below the protocol, this harness sees the private
+//! wire types. A misbehaving peer is an ordinary host whose messages a test filters or extends.
+
+mod fixtures;
+mod network;
+mod storage;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use hmesh_correlate::{Contribution, Key};
+use hmesh_identity::{Credentials, Identity, Role};
+
+pub use self::fixtures::*;
+use self::network::{Filter, Network};
+pub use self::network::{Payload, get_address};
+use self::storage::MemoryStorage;
+use crate::encoding::encode;
+use crate::fleet::is_shore_node;
+use crate::placement::compute_role_key;
+use crate::{
+    Coverage, Mesh, MeshConfig, Now, Output, PeerConfig, Position, RequestId, SiteConfig,
+    VerdictOutcome,
+};
+
+/// Hosts are numbered site by site in role order, so a site's first host is the root of its tree
+/// and, on a vessel, the gateway. The console is last.
+pub type HostIndex = usize;
+
+pub struct Host {
+    pub credentials: Credentials,
+    pub storage: MemoryStorage,
+    pub filters: Vec<Filter>,
+    /// The latest outcome of each verdict.
+    pub outcomes: BTreeMap<Position, VerdictOutcome>,
+    pub answered_lines: BTreeMap<RequestId, Option<Vec<Option<String>>>>,
+    mesh: Option<Mesh>,
+}
+
+pub struct Fleet {
+    pub hosts: Vec<Host>,
+    pub console: HostIndex,
+    pub network: Network,
+    pub now: Now,
+}
+
+impl Fleet {
+    /// Starts a console and sites of the given names and node counts, and waits until they connect.
+    pub fn start(sites: &[(&str, usize)]) -> Fleet {
+        let issue_site = |&(site, node_count): &(&str, usize)| {
+            let mut nodes: Vec<_> = (0..node_count)
+                .map(|index| {
+                    issue_credentials(&AUTHORITY, &format!("{site}-{index}"), site, Role::Node)
+                })
+                .collect();
+            nodes.sort_by_key(|node| compute_role_key(node.identity().node));
+            nodes
+        };
+        let console = issue_credentials(&AUTHORITY, "console", "office", Role::Console);
+        let hosts: Vec<Host> = (sites.iter().flat_map(issue_site).chain([console]))
+            .map(|credentials| Host {
+                credentials,
+                storage: MemoryStorage::default(),
+                filters: Vec::new(),
+                outcomes: BTreeMap::new(),
+                answered_lines: BTreeMap::new(),
+                mesh: None,
+            })
+            .collect();
+        let mut fleet = Fleet {
+            console: hosts.len() - 1,
+            hosts,
+            network: Network::default(),
+            now: Now {
+                monotonic_ms: 0,
+                unix_ms: START_MS,
+            },
+        };
+        (0..=fleet.console).for_each(|host| fleet.restart_host(host));
+        fleet.run_for(8000);
+        fleet
+    }
+
+    fn build_config(&self, host: HostIndex) -> MeshConfig {
+        let mut config = MeshConfig::default();
+        for peer in 0..self.console {
+            let (identity, address) = (self.get_identity(peer), get_address(peer));
+            if identity.site == self.get_identity(host).site {
+                let name = identity.name.clone();
+                config.peers.push(PeerConfig { name, address });
+            }
+            config.sites.push(SiteConfig {
+                name: identity.site_name.clone(),
+                uplink: identity.uplink,
+                seeds: Vec::from_iter(is_shore_node(identity).then_some(address)),
+            });
+        }
+        config
+    }
+
+    pub fn stop_host(&mut self, host: HostIndex) {
+        self.hosts[host].mesh = None;
+        self.network.remove_routes(host);
+    }
+
+    pub fn restart_host(&mut self, host: HostIndex) {
+        self.stop_host(host);
+        self.hosts[host].mesh = Some(Mesh::new(
+            self.build_config(host),
+            self.hosts[host].credentials.clone(),
+            RULES.clone(),
+            Box::new(self.hosts[host].storage.clone()),
+            Coverage::default(),
+            blake3::hash(&encode(&(host, self.now.monotonic_ms))).into(),
+            self.now,
+        ));
+    }
+
+    pub fn get_identity(&self, host: HostIndex) -> &Identity {
+        self.hosts[host].credentials.identity()
+    }
+
+    pub fn get_mesh(&mut self, host: HostIndex) -> &mut Mesh {
+        self.hosts[host].mesh.as_mut().expect("the host is running")
+    }
+
+    /// Passes an input to the mesh of `host`, and acts on its outputs.
+    pub fn apply_input<T>(
+        &mut self,
+        host: HostIndex,
+        input: impl FnOnce(&mut Mesh, Now) -> T,
+    ) -> T {
+        let now = self.now;
+        let result = input(self.get_mesh(host), now);
+        while let Some(output) = self.get_mesh(host).poll_output(now) {
+            match output {
+                Output::Network(command) => self.execute_command(host, command),
+                Output::Verdict { position, outcome } => {
+                    self.hosts[host].outcomes.insert(position, *outcome);
+                }
+                Output::LinesRequested { request, keys } => {
+                    let lines = keys
+                        .iter()
+                        .map(|key| Some(format!("host {host} line {}", key.fingerprint)));
+                    self.get_mesh(host)
+                        .answer_lines(now, request, lines.collect());
+                }
+                Output::LinesAnswered { request, lines } => {
+                    self.hosts[host].answered_lines.insert(request, lines);
+                }
+                Output::Acknowledged { result, .. } => result.unwrap(),
+                Output::RulesChanged(_) => {}
+            }
+        }
+        let pending_sync = self.hosts[host].storage.lock_content().pending_sync.take();
+        if let Some(token) = pending_sync {
+            self.complete_sync(host, token);
+        }
+        result
+    }
+
+    fn complete_sync(&mut self, host: HostIndex, token: crate::SyncToken) {
+        self.apply_input(host, |mesh, now| mesh.handle_synced(now, token, Ok(())));
+    }
+
+    pub fn submit_contributions(&mut self, host: HostIndex, contributions: Vec<Contribution>) {
+        self.apply_input(host, |mesh, now| {
+            mesh.submit_contributions(now, contributions)
+        })
+        .unwrap();
+    }
+
+    pub fn submit_events(&mut self, host: HostIndex, key: &Key, event_ids: Range<u32>) {
+        self.submit_contributions(host, build_contributions(key, event_ids));
+    }
+
+    /// Advances virtual time.
+    pub fn run_for(&mut self, duration_ms: i64) {
+        let end_ms = self.now.monotonic_ms + duration_ms;
+        loop {
+            let (timeout_ms, due_host) = (self.hosts.iter().enumerate())
+                .filter_map(|(index, host)| Some((host.mesh.as_ref()?.poll_timeout(), index)))
+                .min()
+                .unwrap_or((i64::MAX, 0));
+            let input = self
+                .network
+                .inputs
+                .first_entry()
+                .filter(|input| input.key().0 <= timeout_ms);
+            let due_ms = input.as_ref().map_or(timeout_ms, |input| input.key().0);
+            self.now.monotonic_ms = due_ms.clamp(self.now.monotonic_ms, end_ms);
+            self.now.unix_ms = START_MS + self.now.monotonic_ms;
+            if due_ms > end_ms {
+                return;
+            }
+            match input.map(|input| input.remove()) {
+                Some((host, input)) => self.apply_input(host, input),
+                None => self.apply_input(due_host, Mesh::handle_timeout),
+            }
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! The virtual network. It decodes every message and encodes it again, so that a test can alter or
+//! insert pieces and facts without breaking a stream's dictionaries.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Ipv4Addr, SocketAddr};
+
+use hmesh_correlate::Fact;
+
+use super::{Fleet, HostIndex};
+use crate::api::{ConnectionId, NetworkCommand, Now};
+use crate::fleet::is_vessel_node;
+use crate::log::Piece;
+use crate::mesh::Mesh;
+use crate::wire::{Decoder, Encoder, Message, Priority};
+
+/// A message with its batch decoded.
+#[derive(Clone, Debug)]
+pub enum Payload {
+    Pieces(Priority, Vec<Piece>),
+    Facts(Priority, Vec<Fact>),
+    Message(Message),
+    Bytes(Vec<u8>),
+}
+
+/// Alters what a host sends to the given recipient. Returns false to drop it.
+pub type Filter = Box<dyn FnMut(HostIndex, &mut Payload) -> bool>;
+
+type Input = Box<dyn FnOnce(&mut Mesh, Now)>;
+
+/// One end of a connection.
+pub type Endpoint = (HostIndex, ConnectionId);
+
+struct Route {
+    remote: Endpoint,
+    codecs: [(Decoder, Encoder); 2],
+}
+
+impl Route {
+    fn decode_payload(&mut self, bytes: &[u8]) -> Payload {
+        match Message::decode(bytes).expect("a mesh sends well-formed messages") {
+            Message::Pieces(priority, batch) => {
+                let (decoder, mut input) = (&mut self.codecs[priority as usize].0, &batch[..]);
+                Payload::Pieces(
+                    priority,
+                    std::iter::from_fn(|| decoder.take_piece(&mut input)).collect(),
+                )
+            }
+            Message::Facts(priority, batch) => {
+                let (decoder, mut input) = (&mut self.codecs[priority as usize].0, &batch[..]);
+                Payload::Facts(
+                    priority,
+                    std::iter::from_fn(|| decoder.take_fact(&mut input)).collect(),
+                )
+            }
+            message => Payload::Message(message),
+        }
+    }
+
+    fn encode_payload(&mut self, payload: Payload) -> Vec<u8> {
+        let mut batch = Vec::new();
+        match payload {
+            Payload::Pieces(priority, pieces) => {
+                let encoder = &mut self.codecs[priority as usize].1;
+                pieces
+                    .iter()
+                    .for_each(|piece| encoder.put_piece(piece, &mut batch));
+                Message::Pieces(priority, batch.into()).encode()
+            }
+            Payload::Facts(priority, facts) => {
+                let encoder = &mut self.codecs[priority as usize].1;
+                facts
+                    .iter()
+                    .for_each(|fact| encoder.put_fact(fact, &mut batch));
+                Message::Facts(priority, batch.into()).encode()
+            }
+            Payload::Message(message) => message.encode(),
+            Payload::Bytes(bytes) => bytes,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Network {
+    /// One side of a network partition.
+    pub isolated: BTreeSet<HostIndex>,
+    /// The last probes, each with its sender and recipient.
+    pub recent_probes: Vec<(HostIndex, HostIndex, Vec<u8>)>,
+    /// Inputs in flight, by arrival time and sending order.
+    pub(super) inputs: BTreeMap<(i64, u64), (HostIndex, Input)>,
+    routes: BTreeMap<Endpoint, Route>,
+    input_count: u64,
+}
+
+impl Network {
+    /// Returns the ends at `sender` of its connections with `recipient`.
+    pub fn find_endpoints(&self, sender: HostIndex, recipient: HostIndex) -> Vec<Endpoint> {
+        let routes = self.routes.iter();
+        routes
+            .filter(|(local, route)| (local.0, route.remote.0) == (sender, recipient))
+            .map(|(local, _)| *local)
+            .collect()
+    }
+
+    pub(super) fn remove_routes(&mut self, host: HostIndex) {
+        self.routes
+            .retain(|local, route| local.0 != host && route.remote.0 != host);
+        self.inputs.retain(|_, (recipient, _)| *recipient != host);
+    }
+}
+
+/// Returns a documentation address whose port is `host`. No socket is ever opened.
+pub fn get_address(host: HostIndex) -> SocketAddr {
+    (Ipv4Addr::new(192, 0, 2, 1), host as u16).into()
+}
+
+impl Fleet {
+    fn is_reachable(&self, sender: HostIndex, recipient: HostIndex) -> bool {
+        let isolated = &self.network.isolated;
+        self.hosts
+            .get(recipient)
+            .is_some_and(|host| host.mesh.is_some())
+            && isolated.contains(&sender) == isolated.contains(&recipient)
+    }
+
+    fn queue_input(
+        &mut self,
+        sender: HostIndex,
+        recipient: HostIndex,
+        input: impl FnOnce(&mut Mesh, Now) + 'static,
+    ) {
+        let ends = [sender, recipient].map(|host| self.get_identity(host));
+        let latency_ms = if ends[0].site == ends[1].site {
+            1
+        } else if ends.into_iter().any(is_vessel_node) {
+            350
+        } else {
+            20
+        };
+        self.network.input_count += 1;
+        let order = (self.now.monotonic_ms + latency_ms, self.network.input_count);
+        self.network
+            .inputs
+            .insert(order, (recipient, Box::new(input)));
+    }
+
+    pub(super) fn execute_command(&mut self, sender: HostIndex, command: NetworkCommand) {
+        match command {
+            NetworkCommand::Dial {
+                connection,
+                address,
+                ..
+            } => self.open_connection((sender, connection), address.port().into()),
+            NetworkCommand::Send {
+                connection,
+                payload,
+                ..
+            } => {
+                let Some(route) = self.network.routes.get_mut(&(sender, connection)) else {
+                    return;
+                };
+                let mut payload = route.decode_payload(&payload);
+                let filters = &mut self.hosts[sender].filters;
+                if filters
+                    .iter_mut()
+                    .all(|filter| filter(route.remote.0, &mut payload))
+                {
+                    self.send_payload((sender, connection), payload);
+                }
+            }
+            NetworkCommand::Close { connection } => {
+                if let Some(Route { remote, .. }) =
+                    self.network.routes.remove(&(sender, connection))
+                {
+                    self.network.routes.remove(&remote);
+                    if self.is_reachable(sender, remote.0) {
+                        self.queue_input(sender, remote.0, move |mesh, now| {
+                            mesh.handle_closed(now, remote.1)
+                        });
+                    }
+                }
+            }
+            NetworkCommand::Probe {
+                address, payload, ..
+            } => self.send_probe(sender, address.port().into(), payload),
+        }
+    }
+
+    fn open_connection(&mut self, dialler: Endpoint, recipient: HostIndex) {
+        if !self.is_reachable(dialler.0, recipient) {
+            return;
+        }
+        let acceptor = (recipient, ConnectionId(self.network.input_count * 2 + 1));
+        for (local, remote) in [(dialler, acceptor), (acceptor, dialler)] {
+            let codecs = Default::default();
+            self.network.routes.insert(local, Route { remote, codecs });
+            let identity = self.get_identity(local.0).clone();
+            self.queue_input(local.0, remote.0, move |mesh, now| {
+                mesh.handle_connected(now, remote.1, identity, get_address(local.0))
+            });
+        }
+    }
+
+    /// Sends `payload` without filtering it. A stream that meets a network partition stays silent.
+    pub fn send_payload(&mut self, local: Endpoint, payload: Payload) {
+        let Some(route) = self.network.routes.get_mut(&local) else {
+            return;
+        };
+        let (bytes, remote) = (route.encode_payload(payload), route.remote);
+        if self.is_reachable(local.0, remote.0) {
+            self.queue_input(local.0, remote.0, move |mesh, now| {
+                mesh.handle_message(now, remote.1, &bytes)
+            });
+        } else {
+            self.network
+                .routes
+                .retain(|end, _| ![local, remote].contains(end));
+        }
+    }
+
+    pub fn send_probe(&mut self, sender: HostIndex, recipient: HostIndex, datagram: Vec<u8>) {
+        if self.is_reachable(sender, recipient) {
+            self.network.recent_probes.truncate(63);
+            self.network
+                .recent_probes
+                .insert(0, (sender, recipient, datagram.clone()));
+            self.queue_input(sender, recipient, move |mesh, now| {
+                mesh.handle_probe(now, get_address(sender), &datagram)
+            });
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! A feed server that lies to the ring owners.
+
+use hmesh_correlate::Fact;
+
+use super::*;
+
+/// The only node of its site, so every owner takes that site's feed from it.
+const SERVER: HostIndex = 0;
+
+fn start_fleet() -> Fleet {
+    let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 1), ("port-c", 1)]);
+    fleet.suppress_own_verdicts(SERVER);
+    fleet
+}
+
+/// Asserts that the two facts which `forge` makes of each authentic one raise no alert, and do not
+/// keep later evidence from raising it.
+#[track_caller]
+fn assert_forged_facts_are_harmless(forge: fn(&mut Fact, u32)) {
+    let mut fleet = start_fleet();
+    let key = build_key(SMALL_RULE, "target");
+    fleet.submit_events(SERVER, &build_key(SMALL_RULE, "other"), 0..2);
+    fleet.run_for(1000);
+    fleet.add_filter(SERVER, move |_, payload| {
+        if let Payload::Facts(_, facts) = payload {
+            for index in 0..2 {
+                let mut fact = facts[0].clone();
+                fact.contribution.fingerprint = 100 + index;
+                forge(&mut fact, index);
+                facts.push(fact);
+            }
+        }
+        true
+    });
+    fleet.submit_events(SERVER, &key, 10..11);
+    fleet.submit_events(1, &key, 20..21);
+    fleet.expect_no_alert(&key, REPAIR_MS);
+    assert!(fleet.get_mesh(2).counters.evaluations > 0);
+
+    fleet.submit_events(2, &key, 30..31);
+    fleet.expect_alert(&key, TIMELY_MS);
+    assert!(
+        fleet
+            .list_alerts(fleet.console, &key)
+            .iter()
+            .all(|alert| alert.score == 3.0)
+    );
+}
+
+#[test]
+fn facts_at_positions_that_hold_other_entries_are_harmless() {
+    assert_forged_facts_are_harmless(|fact, index| fact.source.sequence = index.into());
+}
+
+#[test]
+fn facts_at_positions_that_do_not_exist_are_harmless() {
+    assert_forged_facts_are_harmless(|fact, index| fact.source.node = index.into());
+}
+
+#[test]
+fn facts_that_share_the_position_of_an_authentic_one_are_harmless() {
+    assert_forged_facts_are_harmless(|fact, _| fact.contribution.time_ms -= 1);
+    assert_forged_facts_are_harmless(|fact, _| fact.contribution.time_ms += 1);
+}
+
+#[test]
+fn an_altered_proof_is_refused_and_requested_again() {
+    let mut fleet = start_fleet();
+    let key = build_key(SMALL_RULE, "target");
+    fleet.add_filter(SERVER, |_, payload| {
+        if let Payload::Message(Message::Proof { proof, .. }) = payload {
+            proof.chunks[0].head.signature.0[0] ^= 1;
+        }
+        true
+    });
+    fleet.submit_events(SERVER, &key, 0..2);
+    fleet.submit_events(1, &key, 2..3);
+    fleet.run_for(TIMELY_MS);
+    assert!(fleet.hosts[fleet.console].outcomes.is_empty());
+    assert!(fleet.count_drops(1, "proof_false") > 0);
+
+    fleet.hosts[SERVER].filters.pop();
+    fleet.expect_alert(&key, TIMELY_MS);
+}
+
+#[test]
+fn a_valid_verdict_that_a_feed_server_signs_but_never_logs_cancels_nothing() {
+    let mut fleet = start_fleet();
+    let key = build_key(SMALL_RULE, "target");
+    fleet.submit_events(1, &key, 0..2);
+    fleet.submit_events(2, &key, 2..3);
+    let verdict =
+        build_verdict(&key, fleet.prove_own_evidence(&[1, 2])).sign(&fleet.get_credentials(SERVER));
+    let reply = FeedReply::Verdict(Priority::Live, verdict.into());
+    let message = Message::FeedReply(fleet.get_identity(SERVER).site, reply);
+    for owner in [1, 2] {
+        fleet.inject_payload(SERVER, owner, Payload::Message(message.clone()));
+    }
+    fleet.expect_alert(&key, TIMELY_MS);
+    assert_eq!(fleet.count_drops(1, "verdict_false"), 0);
+}

@@ -1,0 +1,219 @@
+//! Scenarios on the in-process harness, and the actions and assertions that they share.
+//!
+//! A test of misbehaviour also shows that its honest variant raises the alert.
+
+mod control;
+mod feeds;
+mod keys;
+mod messages;
+mod probes;
+mod relays;
+mod retention;
+mod verdicts;
+mod vessels;
+
+use hmesh_correlate::{Contribution, Key};
+use hmesh_identity::Credentials;
+
+use crate::harness::*;
+use crate::log::{ContributionView, Piece, Position, Proof};
+use crate::wire::{FeedReply, Message, Priority};
+use crate::{Alert, ControlCommand, ControlError, Entries, Stream, VerdictOutcome, sign_control};
+
+/// The deadline of P2.
+const TIMELY_MS: i64 = 5000;
+/// Time for the periodic signature check, a change of lazy peer and a graft.
+const REPAIR_MS: i64 = 60_000;
+
+/// Returns a new evidence log of `origin` that holds `event_ids`.
+fn sign_events(origin: &Credentials, key: &Key, event_ids: std::ops::Range<u32>) -> Piece {
+    let log = build_log_id(origin, Stream::Evidence, event_ids.start.into());
+    sign_piece(
+        origin,
+        log,
+        encode_contributions(&build_contributions(key, event_ids)),
+    )
+}
+
+/// Returns a new verdict log of `origin` that holds `verdict`.
+fn sign_verdict_log(origin: &Credentials, epoch: u64, verdict: &[u8]) -> Piece {
+    let mut entries = Entries::default();
+    entries.push(verdict);
+    sign_piece(
+        origin,
+        build_log_id(origin, Stream::Verdict, epoch),
+        entries,
+    )
+}
+
+/// Applies `alter` to the contributions of `piece`, and leaves its head as it is.
+fn alter_contributions(piece: &mut Piece, alter: impl FnMut(&mut Contribution)) {
+    let views = piece.entries.iter().filter_map(ContributionView::decode);
+    let mut contributions: Vec<Contribution> = views.map(Into::into).collect();
+    contributions.iter_mut().for_each(alter);
+    piece.entries = encode_contributions(&contributions);
+}
+
+impl Fleet {
+    fn get_credentials(&self, host: HostIndex) -> Credentials {
+        self.hosts[host].credentials.clone()
+    }
+
+    fn add_filter(
+        &mut self,
+        host: HostIndex,
+        filter: impl FnMut(HostIndex, &mut Payload) -> bool + 'static,
+    ) {
+        self.hosts[host].filters.push(Box::new(filter));
+    }
+
+    /// Makes `relay` apply `alter` to the evidence of other origins that it forwards.
+    fn alter_relayed_evidence(
+        &mut self,
+        relay: HostIndex,
+        mut alter: impl FnMut(HostIndex, &mut Piece) + 'static,
+    ) {
+        let node = self.get_identity(relay).node;
+        self.add_filter(relay, move |recipient, payload| {
+            if let Payload::Pieces(_, pieces) = payload {
+                (pieces.iter_mut())
+                    .filter(|piece| {
+                        piece.chunk.log.stream.is_evidence() && piece.chunk.log.origin != node
+                    })
+                    .for_each(|piece| alter(recipient, piece));
+            }
+            true
+        });
+    }
+
+    /// Keeps the verdicts that the mesh of `host` decides from every other host.
+    fn suppress_own_verdicts(&mut self, host: HostIndex) {
+        let node = self.get_identity(host).node;
+        self.add_filter(host, move |_, payload| {
+            if let Payload::Pieces(_, pieces) = payload {
+                pieces.retain(|piece| {
+                    !piece.chunk.log.stream.is_verdict() || piece.chunk.log.origin != node
+                });
+            }
+            !matches!(
+                payload,
+                Payload::Message(
+                    Message::FeedReply(_, FeedReply::Verdict(..)) | Message::Notice { .. }
+                )
+            )
+        });
+    }
+
+    /// Sends `payload` on every connection between the two hosts.
+    #[track_caller]
+    fn inject_payload(&mut self, sender: HostIndex, recipient: HostIndex, payload: Payload) {
+        let endpoints = self.network.find_endpoints(sender, recipient);
+        assert!(
+            !endpoints.is_empty(),
+            "hosts {sender} and {recipient} are not connected"
+        );
+        for endpoint in endpoints {
+            self.send_payload(endpoint, payload.clone());
+        }
+    }
+
+    #[track_caller]
+    fn inject_piece(&mut self, sender: HostIndex, recipient: HostIndex, piece: &Piece) {
+        self.inject_payload(
+            sender,
+            recipient,
+            Payload::Pieces(Priority::Live, vec![piece.clone()]),
+        );
+    }
+
+    fn submit_command(
+        &mut self,
+        host: HostIndex,
+        command: ControlCommand,
+    ) -> Result<(), ControlError> {
+        let record = sign_control(&OPERATOR, self.now.unix_ms, command);
+        self.apply_input(host, |mesh, now| mesh.submit_control(now, &record))
+            .map(drop)
+    }
+
+    /// Returns a key of `rule` whose first decider in its site is `host`.
+    fn find_key_decided_by(&mut self, host: HostIndex, rule: &str) -> Key {
+        let name = self.get_identity(host).name.clone();
+        (0..1000)
+            .map(|index| build_key(rule, &format!("user-{index}")))
+            .find(|key| self.get_mesh(host).get_owners(key).site_deciders[0] == name)
+            .unwrap()
+    }
+
+    /// Returns a proof of the first two entries of the evidence logs that `origins` write.
+    fn prove_own_evidence(&mut self, origins: &[HostIndex]) -> Proof {
+        let mut proof = Proof::default();
+        for origin in origins {
+            let mesh = self.get_mesh(*origin);
+            let logs = mesh
+                .logs
+                .held
+                .iter_logs()
+                .filter(|log| log.origin == mesh.identity.node);
+            let positions: Vec<_> = logs
+                .flat_map(|log| [0, 1].map(|sequence| Position { log, sequence }))
+                .collect();
+            proof.merge(mesh.logs.build_proof(positions));
+        }
+        proof
+    }
+
+    fn list_alerts(&self, host: HostIndex, key: &Key) -> Vec<&Alert> {
+        let id = hex::encode(get_rule(key).get_episode(key, START_MS).get_id());
+        (self.hosts[host].outcomes.values())
+            .filter_map(|outcome| match outcome {
+                VerdictOutcome::Accepted { alert, .. } if alert.id == id => Some(alert),
+                _ => None,
+            })
+            .collect()
+    }
+
+    fn has_verified_alert(&self, host: HostIndex, key: &Key) -> bool {
+        self.list_alerts(host, key)
+            .iter()
+            .any(|alert| alert.verified)
+    }
+
+    fn count_drops(&mut self, host: HostIndex, reason: &str) -> u64 {
+        let drops = self.get_mesh(host).get_metrics().drops;
+        drops.get(reason).copied().unwrap_or(0)
+    }
+
+    #[track_caller]
+    fn run_until(&mut self, timeout_ms: i64, mut condition: impl FnMut(&mut Fleet) -> bool) {
+        let deadline_ms = self.now.monotonic_ms + timeout_ms;
+        while !condition(self) {
+            assert!(
+                self.now.monotonic_ms < deadline_ms,
+                "the condition is false after {timeout_ms} ms"
+            );
+            self.run_for(10);
+        }
+    }
+
+    /// Runs until the console has a verified alert for `key`.
+    #[track_caller]
+    fn expect_alert(&mut self, key: &Key, timeout_ms: i64) {
+        self.run_until(timeout_ms, |fleet| {
+            fleet.has_verified_alert(fleet.console, key)
+        });
+    }
+
+    /// Runs for `duration_ms`, and asserts that no host has an alert for `key`, verified or not.
+    #[track_caller]
+    fn expect_no_alert(&mut self, key: &Key, duration_ms: i64) {
+        self.run_for(duration_ms);
+        for host in 0..=self.console {
+            assert_eq!(
+                self.list_alerts(host, key).len(),
+                0,
+                "alerts on host {host}"
+            );
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! Settlement, expiry and the disk budget.
+
+use super::*;
+use crate::SubmitError;
+
+const HOUR_MS: i64 = 3_600_000;
+const DAY_MS: i64 = 24 * HOUR_MS;
+/// The longest interval between proposals, and one round.
+const SETTLEMENT_MS: i64 = 660_000;
+
+/// Returns 128 contributions to different keys, `age_ms` older than the start: two full chunks.
+fn build_old_contributions(age_ms: i64) -> Vec<Contribution> {
+    (0..128)
+        .flat_map(|index| build_contributions(&build_key(SMALL_RULE, &format!("old-{index}")), [0]))
+        .map(|contribution| Contribution {
+            time_ms: START_MS - age_ms,
+            ..contribution
+        })
+        .collect()
+}
+
+fn count_stored_entries(fleet: &Fleet, host: HostIndex, stream: Stream) -> u64 {
+    let content = fleet.hosts[host].storage.lock_content();
+    let records = content
+        .chunks
+        .values()
+        .filter(|record| record.log.stream == stream);
+    records.map(|record| record.entries.count()).sum()
+}
+
+fn restart_fleet_after(fleet: &mut Fleet, downtime_ms: i64) {
+    (0..=fleet.console).for_each(|host| fleet.stop_host(host));
+    fleet.run_for(downtime_ms);
+    (0..=fleet.console).for_each(|host| fleet.restart_host(host));
+    fleet.run_for(2 * REPAIR_MS);
+}
+
+fn wait_for_settlement(fleet: &mut Fleet, host: HostIndex) {
+    fleet.run_until(SETTLEMENT_MS, |fleet| {
+        count_stored_entries(fleet, host, Stream::Settlement) > 0
+    });
+}
+
+#[test]
+fn a_settlement_shortens_the_load_of_the_next_owner() {
+    let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 2), ("vessel", 1)]);
+    let measure_load = |fleet: &mut Fleet| {
+        fleet.run_for(TIMELY_MS);
+        fleet.restart_host(0);
+        fleet.run_for(20_000);
+        fleet.get_mesh(0).counters.feed_facts[Priority::Backlog as usize]
+    };
+    fleet.submit_contributions(3, build_old_contributions(10 * HOUR_MS));
+    assert!(measure_load(&mut fleet) >= 128);
+    wait_for_settlement(&mut fleet, 3);
+    assert_eq!(measure_load(&mut fleet), 0);
+}
+
+#[test]
+fn a_late_event_completes_an_episode_with_evidence_settled_days_ago() {
+    let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 2), ("vessel", 1)]);
+    let key = build_key(SMALL_RULE, "target");
+    fleet.submit_events(0, &key, 0..2);
+    wait_for_settlement(&mut fleet, 0);
+    restart_fleet_after(&mut fleet, 14 * DAY_MS);
+    assert_eq!(fleet.get_mesh(0).counters.feed_facts, [0; 2]);
+    fleet.submit_events(3, &key, 2..3);
+    fleet.expect_alert(&key, TIMELY_MS);
+}
+
+#[test]
+fn evidence_and_verdicts_expire_after_the_retention_period_and_rule_packs_never() {
+    let mut fleet = Fleet::start(&[("port", 2)]);
+    let key = build_key(SMALL_RULE, "target");
+    fleet
+        .submit_command(0, ControlCommand::PublishRules(RULES.sources().to_vec()))
+        .unwrap();
+    fleet.submit_events(0, &key, 0..2);
+    fleet.submit_events(1, &key, 2..3);
+    fleet.run_for(TIMELY_MS);
+    for (downtime_ms, expected_counts) in [(21 * DAY_MS, [3, 1, 1]), (2 * DAY_MS, [0, 0, 1])] {
+        restart_fleet_after(&mut fleet, downtime_ms);
+        for host in 0..2 {
+            let streams = [Stream::Evidence, Stream::Verdict, Stream::Control];
+            assert_eq!(
+                streams.map(|stream| count_stored_entries(&fleet, host, stream)),
+                expected_counts
+            );
+            let score = fleet.get_mesh(host).get_score(&key, START_MS + 2).unwrap();
+            assert_eq!(score.score, expected_counts[0] as f64);
+        }
+    }
+}
+
+#[test]
+fn a_verdict_reaches_the_console_after_an_outage_longer_than_the_retention_period() {
+    let mut fleet = Fleet::start(&[("port", 1), ("vessel", 2)]);
+    let key = build_key(SMALL_RULE, "target");
+    fleet.network.isolated = [1, 2].into();
+    fleet.submit_events(1, &key, 0..2);
+    fleet.submit_events(2, &key, 2..3);
+    fleet.run_until(TIMELY_MS, |fleet| fleet.has_verified_alert(1, &key));
+    restart_fleet_after(&mut fleet, 60 * DAY_MS);
+    fleet.network.isolated.clear();
+    fleet.expect_alert(&key, 30_000);
+}
+
+#[test]
+fn a_full_disk_refuses_events_until_old_evidence_is_settled_and_expires() {
+    let mut fleet = Fleet::start(&[("port", 1), ("vessel", 1)]);
+    let (vessel, key) = (1, build_key(SMALL_RULE, "target"));
+    let submit_event = |fleet: &mut Fleet| {
+        fleet.apply_input(vessel, |mesh, now| {
+            mesh.submit_contributions(now, build_contributions(&key, [1]))
+        })
+    };
+    fleet.hosts[vessel].storage.lock_content().bytes_per_entry = 1 << 20;
+    fleet.get_mesh(vessel).config.disk_budget_mib = 100;
+    fleet.network.isolated = [vessel].into();
+    fleet.submit_contributions(
+        vessel,
+        [
+            build_old_contributions(DAY_MS),
+            build_contributions(&key, [0]),
+        ]
+        .concat(),
+    );
+    fleet.run_for(SETTLEMENT_MS);
+    assert_eq!(
+        submit_event(&mut fleet),
+        Err(SubmitError::DiskBudget {
+            used_mib: 129,
+            budget_mib: 100
+        })
+    );
+
+    fleet.network.isolated.clear();
+    wait_for_settlement(&mut fleet, vessel);
+    fleet.run_for(2 * REPAIR_MS);
+    assert_eq!(count_stored_entries(&fleet, vessel, Stream::Evidence), 1);
+    assert_eq!(count_stored_entries(&fleet, 0, Stream::Evidence), 129);
+    submit_event(&mut fleet).unwrap();
+    fleet.submit_events(0, &key, 2..3);
+    fleet.expect_alert(&key, TIMELY_MS);
+}

@@ -1,0 +1,220 @@
+//! False verdicts, large verdicts, and attempts to keep a true one from the console.
+
+use hmesh_correlate::RuleSet;
+
+use super::*;
+use crate::verdict::VerdictBody;
+use crate::{VerdictError, verify_proof};
+
+const FORGER: HostIndex = 0;
+
+impl Fleet {
+    /// Makes `host` sign `body` and append it to its own verdict log.
+    fn log_verdict(&mut self, host: HostIndex, body: VerdictBody) {
+        self.apply_input(host, |mesh, now| {
+            mesh.advance_clock(now);
+            mesh.append_entries(
+                mesh.identity.site,
+                Stream::Verdict,
+                [body.sign(&mesh.credentials)],
+            );
+        });
+    }
+
+    fn list_quarantine_reasons(&self) -> Vec<String> {
+        (self.hosts[self.console].outcomes.values())
+            .filter_map(|outcome| match outcome {
+                VerdictOutcome::Quarantined { reason, .. } => Some(reason.clone()),
+                VerdictOutcome::Accepted { .. } => None,
+            })
+            .collect()
+    }
+
+    /// Submits the events `0..150`, a third to each of `origins`.
+    fn submit_large_episode(&mut self, key: &Key, origins: [HostIndex; 3]) {
+        for (origin, first_id) in origins.into_iter().zip([0, 50, 100]) {
+            self.submit_events(origin, key, first_id..first_id + 50);
+        }
+    }
+}
+
+#[test]
+fn a_verdict_with_a_false_proof_is_quarantined_and_blocks_no_true_one() {
+    type Forgery = fn(&mut VerdictBody, &Credentials);
+    let forgeries: [(Forgery, VerdictError); 5] = [
+        (|body, _| body.fact_count = 2, VerdictError::Unsupported),
+        (
+            |body, _| body.proof.merge(body.proof.clone()),
+            VerdictError::Unsupported,
+        ),
+        (
+            |body, forger| {
+                body.proof = build_proof(&[
+                    sign_events(forger, &body.key, 0..2),
+                    sign_events(forger, &body.key, 2..3),
+                ])
+            },
+            VerdictError::Unsupported,
+        ),
+        (
+            |body, _| {
+                let mut altered = body.proof.chunks[0].clone();
+                altered.entries = encode_contributions(&build_contributions(&body.key, [2]));
+                body.proof.chunks.push(altered);
+            },
+            VerdictError::FalseProof,
+        ),
+        (
+            |body, forger| {
+                let entries = encode_contributions(&build_contributions(&body.key, [2]));
+                body.proof.merge(build_proof(&[sign_piece(
+                    forger,
+                    body.proof.chunks[0].chunk.log,
+                    entries,
+                )]));
+            },
+            VerdictError::FalseProof,
+        ),
+    ];
+    for (forge, expected_error) in forgeries {
+        let mut fleet = Fleet::start(&[("port", 3)]);
+        let key = build_key(SMALL_RULE, "target");
+        fleet.submit_events(1, &key, 0..1);
+        fleet.submit_events(2, &key, 1..2);
+        let mut body = build_verdict(&key, fleet.prove_own_evidence(&[1, 2]));
+        forge(&mut body, &fleet.get_credentials(FORGER));
+        fleet.log_verdict(FORGER, body);
+        fleet.expect_no_alert(&key, TIMELY_MS);
+        assert_eq!(
+            fleet.list_quarantine_reasons(),
+            [expected_error.to_string()]
+        );
+
+        fleet.suppress_own_verdicts(FORGER);
+        fleet.submit_events(2, &key, 2..3);
+        fleet.expect_alert(&key, TIMELY_MS);
+    }
+}
+
+#[test]
+fn a_false_sample_or_an_invented_rule_is_never_verified_and_blocks_no_true_verdict() {
+    let lenient_rules = RuleSet::compile(&build_rule_pack(&[(SMALL_RULE, 2)])).unwrap();
+    for has_invented_rule in [false, true] {
+        let mut fleet = Fleet::start(&[("port", 3)]);
+        let key = build_key(SMALL_RULE, "target");
+        fleet.submit_events(1, &key, 1..2);
+        fleet.submit_events(2, &key, 2..3);
+        let mut body = build_verdict(&key, fleet.prove_own_evidence(&[1, 2]));
+        if has_invented_rule {
+            body.rule = (*lenient_rules.rules()[0]).clone();
+            (body.score, body.fact_count) = (2.0, 2);
+        }
+        fleet.log_verdict(FORGER, body);
+        fleet.run_for(REPAIR_MS);
+        assert_eq!(fleet.hosts[fleet.console].outcomes.len(), 1);
+        assert!((0..=fleet.console).all(|host| !fleet.has_verified_alert(host, &key)));
+
+        fleet.suppress_own_verdicts(FORGER);
+        fleet.submit_events(2, &key, 3..4);
+        fleet.expect_alert(&key, TIMELY_MS);
+    }
+}
+
+#[test]
+fn no_bit_of_an_exported_verdict_can_be_changed() {
+    let mut fleet = Fleet::start(&[("port", 2)]);
+    let key = build_key(SMALL_RULE, "target");
+    fleet.submit_events(0, &key, 0..2);
+    fleet.submit_events(1, &key, 2..3);
+    let verdict =
+        build_verdict(&key, fleet.prove_own_evidence(&[0, 1])).sign(&fleet.get_credentials(0));
+    let verify = |bytes: &[u8]| verify_proof(AUTHORITY.trust_root(), bytes, Some(&RULES));
+    assert!(verify(&verdict).unwrap().verified);
+    for index in 0..verdict.len() {
+        let mut altered = verdict.clone();
+        altered[index] ^= 1 << (index % 8);
+        assert!(verify(&altered).is_err(), "byte {index} is not protected");
+    }
+}
+
+#[test]
+fn the_console_completes_a_large_verdict_from_every_site_involved() {
+    let mut fleet = Fleet::start(&[("port-a", 2), ("port-b", 2), ("vessel", 2)]);
+    let key = build_key(LARGE_RULE, "target");
+    fleet.submit_large_episode(&key, [1, 3, 5]);
+    fleet.run_until(TIMELY_MS, |fleet| {
+        !fleet.list_alerts(fleet.console, &key).is_empty()
+    });
+    let alert = fleet.list_alerts(fleet.console, &key)[0];
+    assert!(!alert.verified && alert.evidence.len() < 150);
+    assert_eq!((alert.score, alert.evidence_count), (150.0, 150));
+    fleet.expect_alert(&key, 15_000);
+}
+
+#[test]
+fn a_true_sample_that_misstates_where_its_evidence_lies_is_still_verified() {
+    let mut fleet = Fleet::start(&[("port", 4)]);
+    let key = fleet.find_key_decided_by(FORGER, LARGE_RULE);
+    fleet.submit_large_episode(&key, [1, 2, 3]);
+    let mut body = build_verdict(&key, fleet.prove_own_evidence(&[2, 3]));
+    body.sites.clear();
+    body.oldest_ms = START_MS + 50;
+    fleet.log_verdict(FORGER, body);
+    fleet.expect_alert(&key, REPAIR_MS);
+}
+
+#[test]
+fn no_single_holder_can_keep_a_verdict_from_the_console() {
+    for holder in 0..3 {
+        let mut fleet = Fleet::start(&[("port", 3)]);
+        let (key, console) = (
+            fleet.find_key_decided_by((holder + 1) % 3, SMALL_RULE),
+            fleet.console,
+        );
+        fleet.add_filter(holder, move |recipient, payload| {
+            recipient != console || !matches!(payload, Payload::Pieces(..))
+        });
+        fleet.submit_events(1, &key, 0..2);
+        fleet.submit_events(2, &key, 2..3);
+        fleet.expect_alert(&key, TIMELY_MS);
+    }
+}
+
+#[test]
+fn two_verdict_entries_at_one_position_cancel_nothing() {
+    let mut fleet = Fleet::start(&[("vessel", 3), ("port", 1)]);
+    let (forger, key) = (2, fleet.find_key_decided_by(2, SMALL_RULE));
+    let credentials = fleet.get_credentials(forger);
+    fleet.suppress_own_verdicts(forger);
+    // The shore gets a malformed entry, and the vessel's deciders a valid verdict.
+    fleet.inject_piece(0, 3, &sign_verdict_log(&credentials, 1, b"malformed"));
+    fleet.submit_events(0, &key, 0..2);
+    fleet.submit_events(1, &key, 2..3);
+    let verdict = build_verdict(&key, fleet.prove_own_evidence(&[0, 1])).sign(&credentials);
+    fleet.inject_piece(forger, 0, &sign_verdict_log(&credentials, 1, &verdict));
+    fleet.expect_alert(&key, TIMELY_MS);
+    assert_eq!(fleet.count_drops(3, "record_conflict"), 1);
+    assert_eq!(
+        fleet.list_quarantine_reasons(),
+        [VerdictError::Malformed.to_string()]
+    );
+}
+
+#[test]
+fn a_verdict_that_exists_only_as_a_notice_reaches_the_console() {
+    let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 1), ("vessel", 1)]);
+    let key = build_key(SMALL_RULE, "target");
+    fleet.suppress_own_verdicts(FORGER);
+    fleet.submit_events(1, &key, 0..2);
+    fleet.submit_events(2, &key, 2..3);
+    let verdict =
+        build_verdict(&key, fleet.prove_own_evidence(&[1, 2])).sign(&fleet.get_credentials(FORGER));
+    let (site, verdict) = (fleet.get_identity(2).site, verdict.into());
+    fleet.inject_payload(
+        FORGER,
+        1,
+        Payload::Message(Message::Notice { site, verdict }),
+    );
+    fleet.run_until(TIMELY_MS, |fleet| fleet.has_verified_alert(2, &key));
+    fleet.expect_alert(&key, TIMELY_MS);
+}

@@ -1,0 +1,83 @@
+//! What travels from the shore to a vessel: notices and requests for original lines.
+
+use super::*;
+use crate::LineKey;
+
+fn start_fleet() -> Fleet {
+    Fleet::start(&[("port", 5), ("vessel-a", 3), ("vessel-b", 2)])
+}
+
+fn fetch_line(
+    fleet: &mut Fleet,
+    requester: HostIndex,
+    origin: HostIndex,
+) -> Option<Vec<Option<String>>> {
+    let identity = fleet.get_identity(origin).clone();
+    let keys = vec![LineKey {
+        time_ms: START_MS,
+        fingerprint: 42,
+    }];
+    let request = fleet.apply_input(requester, |mesh, now| {
+        mesh.request_lines(now, &identity.site_name, &identity.name, keys)
+    });
+    fleet.run_until(10_000, |fleet| {
+        fleet.hosts[requester].answered_lines.contains_key(&request)
+    });
+    fleet.hosts[requester].answered_lines[&request].clone()
+}
+
+#[test]
+fn every_host_fetches_original_lines_from_every_node() {
+    let mut fleet = start_fleet();
+    for requester in 0..=fleet.console {
+        for origin in 0..fleet.console {
+            let expected_lines = vec![Some(format!("host {origin} line 42"))];
+            assert_eq!(
+                fetch_line(&mut fleet, requester, origin),
+                Some(expected_lines),
+                "requester {requester}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_request_for_lines_fails_while_the_vessel_is_cut_off() {
+    let mut fleet = start_fleet();
+    let console = fleet.console;
+    fleet.network.isolated = (5..8).collect();
+    assert_eq!(fetch_line(&mut fleet, console, 7), None);
+    fleet.run_for(REPAIR_MS);
+    assert_eq!(fetch_line(&mut fleet, console, 7), None);
+    fleet.network.isolated.clear();
+    fleet.run_for(10_000);
+    assert!(fetch_line(&mut fleet, console, 7).is_some());
+    assert!((0..=console).all(|host| fleet.get_mesh(host).pending_lines.is_empty()));
+}
+
+#[test]
+fn a_ring_verdict_reaches_only_the_vessel_that_it_involves() {
+    let mut fleet = start_fleet();
+    let key = build_key(SMALL_RULE, "target");
+    fleet.submit_events(7, &key, 0..2);
+    fleet.submit_events(4, &key, 2..3);
+    fleet.run_for(TIMELY_MS);
+    assert!((5..8).all(|host| fleet.has_verified_alert(host, &key)));
+    assert!((8..10).all(|host| fleet.hosts[host].outcomes.is_empty()));
+}
+
+#[test]
+fn a_notice_waits_for_a_vessel_that_is_cut_off() {
+    let mut fleet = start_fleet();
+    let key = build_key(SMALL_RULE, "target");
+    fleet.submit_events(7, &key, 0..2);
+    fleet.run_for(TIMELY_MS);
+    fleet.network.isolated = (5..8).collect();
+    fleet.run_for(REPAIR_MS);
+    fleet.submit_events(4, &key, 2..3);
+    fleet.expect_alert(&key, TIMELY_MS);
+    assert!(!fleet.has_verified_alert(7, &key));
+
+    fleet.network.isolated.clear();
+    fleet.run_until(30_000, |fleet| fleet.has_verified_alert(7, &key));
+}
