@@ -218,10 +218,10 @@ impl Mesh {
                 }
             },
             ControlCommand::Revoke {
+                node,
                 public_key,
                 retained,
-                ..
-            } => self.revoke_key(public_key, &retained),
+            } => self.revoke_key(node, public_key, &retained),
             ControlCommand::Retire { node } => self.membership.retire_member(node),
         }
     }
@@ -251,9 +251,9 @@ impl Mesh {
         self.outputs.push_back(Output::RulesChanged(rules));
     }
 
-    fn revoke_key(&mut self, key: PublicKey, retained: &[Position]) {
+    fn revoke_key(&mut self, node: NodeId, key: PublicKey, retained: &[Position]) {
         self.logs.trust.revoke_key(key, retained);
-        self.membership.remove_revoked(&self.logs.trust);
+        self.membership.remove_revoked(node, &self.logs.trust);
         for connection in self
             .links
             .find_links(|_, peer| self.logs.trust.is_revoked(peer))

@@ -247,6 +247,8 @@ impl Mesh {
                 self.broadcast_suspicion(suspect, accuser, Some(connection))
             }
             SiteMessage::RequestMembers { mut known } => {
+                // Each new choice of this node as a lazy peer starts with a whole summary.
+                link.summary_cursor = 0;
                 known.sort();
                 let unknown = self
                     .membership

@@ -119,6 +119,10 @@ impl Mesh {
     /// Returns a link to a node that holds the logs of `site`. Each asker ranks the holders
     /// differently, so the owners of one partition rarely share a server.
     pub(crate) fn require_holder(&mut self, site: SiteId) -> Option<ConnectionId> {
+        self.choose_link(self.rank_holders(site))
+    }
+
+    fn rank_holders(&self, site: SiteId) -> Vec<Peer> {
         let subject = self.identity.node.0;
         let mut holders = if self.is_own_site(site) {
             vec![(self.identity.node, None)]
@@ -129,7 +133,7 @@ impl Mesh {
         };
         holders
             .sort_by_key(|(node, address)| (address.is_some(), compute_rank_key(subject, node.0)));
-        self.choose_link(holders)
+        holders
     }
 
     /// Keeps a link to every shore site, and updates `live_shore_sites`.
@@ -202,11 +206,18 @@ impl Mesh {
         self.clock_ms - doubted_ms < DOUBT_TIMEOUT_MS
     }
 
-    /// Subscribes a console to the verdicts of every site.
+    /// Subscribes a console to the verdicts of every site at two holders, so that neither can
+    /// withhold one.
     pub(crate) fn reconcile_console(&mut self) {
         for site in self.directory.list_sites() {
-            if let Some(connection) = self.require_holder(site) {
+            let mut holders = self.rank_holders(site);
+            for _ in 0..2 {
+                let Some(connection) = self.choose_link(holders.clone()) else {
+                    break;
+                };
                 self.require_subscription((site, connection), Purpose::Verdicts);
+                let chosen = self.links.get(connection).map(|link| link.address);
+                holders.retain(|(_, address)| *address != chosen);
             }
         }
     }

@@ -14,15 +14,17 @@ use crate::verdict::VerdictBody;
 pub const START_MS: i64 = 1_799_403_600_000;
 /// A rule that needs 3 events, so that a verdict carries its whole proof.
 pub const SMALL_RULE: &str = "small";
-/// A rule that needs 150 events, so that a verdict carries a sample.
+/// A rule that needs 480 events, so that a verdict carries a sample.
 pub const LARGE_RULE: &str = "large";
+/// A rule that needs 900 events, so that even the decider checks only a sample.
+pub const HUGE_RULE: &str = "huge";
 
 pub static AUTHORITY: LazyLock<Authority> =
     LazyLock::new(|| Authority::from_seed([1; 32], "fleet"));
 pub static OPERATOR: LazyLock<Credentials> =
     LazyLock::new(|| issue_credentials(&AUTHORITY, "operator", "office", Role::Operator));
 pub static RULES: LazyLock<Arc<RuleSet>> = LazyLock::new(|| {
-    let sources = build_rule_pack(&[(SMALL_RULE, 3), (LARGE_RULE, 150)]);
+    let sources = build_rule_pack(&[(SMALL_RULE, 3), (LARGE_RULE, 480), (HUGE_RULE, 900)]);
     Arc::new(RuleSet::compile(&sources).unwrap())
 });
 

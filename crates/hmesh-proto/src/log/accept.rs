@@ -1,7 +1,7 @@
 //! Admission of pieces from peers into the log store.
 
 use super::store::decode_fact;
-use super::{Appended, CHUNK_ENTRIES, ChunkId, ContributionView, LogStore, Piece, Stream};
+use super::{Appended, CHUNK_ENTRIES, Chunk, ChunkId, ContributionView, LogStore, Piece, Stream};
 use crate::trust::may_write_log;
 
 /// The size limit of a rule pack entry.
@@ -135,9 +135,7 @@ impl LogStore {
                 .iter()
                 .all(|entry| get_time(stream, entry) < expiry_ms)
         {
-            self.expired
-                .insert(id.log, id.get_range(0..piece.entries.count() as u8));
-            return Err(Refusal::Expired);
+            return Err(self.refuse_expired(piece));
         }
         for entry in piece.entries.iter().skip((old_count - piece.offset).into()) {
             chunk.push_entry(entry, get_time(stream, entry));
@@ -164,6 +162,23 @@ impl LogStore {
             has_new_head: new_head.is_some(),
             is_new_log,
         })
+    }
+
+    /// Stops asking for the entries that start a chunk, if their origin signed their times.
+    fn refuse_expired(&mut self, piece: &Piece) -> Refusal {
+        let id = piece.chunk;
+        let mut chunk = Chunk {
+            entries: piece.entries.clone(),
+            head: piece.head,
+            ..Chunk::from_record(None)
+        };
+        let origin = self.get_origin(id.log);
+        if !origin.is_some_and(|origin| chunk.verify_head(id, &origin.public_key)) {
+            return Refusal::FalseSignature;
+        }
+        self.expired
+            .insert(id.log, id.get_range(0..chunk.get_verified_count()));
+        Refusal::Expired
     }
 
     fn resolve_disputes(&mut self, id: ChunkId, offsets: std::ops::Range<u8>) {

@@ -41,6 +41,8 @@ pub struct LogStore {
     pub held: Coverage,
     /// Provisional facts whose position turned out to hold another entry.
     pub forged_facts: Vec<Fact>,
+    /// The chunks that were cut back, until peers have been asked for them again.
+    pub truncated_chunks: BTreeSet<ChunkId>,
     pub signature_check_count: u64,
     pub false_signature_count: u64,
     pub(super) clock_ms: i64,
@@ -69,6 +71,7 @@ impl LogStore {
             expiry_ms: i64::MIN,
             evidence_expiry_ms: i64::MIN,
             forged_facts: Vec::new(),
+            truncated_chunks: BTreeSet::new(),
             signature_check_count: 0,
             false_signature_count: 0,
             clock_ms: 0,
@@ -264,6 +267,7 @@ impl LogStore {
         }
         if self.held.get_last_range(id.log).is_some() {
             self.distrusted_logs.insert(id.log);
+            self.truncated_chunks.insert(id);
         }
         self.held.remove(id.log, id.get_range(discarded));
     }

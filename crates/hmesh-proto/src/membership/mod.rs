@@ -226,13 +226,14 @@ impl Membership {
         self.remove_members(|member_node, _| member_node == node);
     }
 
-    /// Removes the members whose key is revoked. They may return with a new key.
-    pub fn remove_revoked(&mut self, trust: &Trust) {
-        self.remove_members(|_, member| {
+    /// Removes the members whose key is revoked, and `owner` of a revoked key unless another key
+    /// of it is known. They may return with a new key.
+    pub fn remove_revoked(&mut self, owner: NodeId, trust: &Trust) {
+        self.remove_members(|node, member| {
             member
                 .authentication
                 .as_ref()
-                .is_some_and(|(identity, _)| trust.is_revoked(identity))
+                .map_or(node == owner, |(identity, _)| trust.is_revoked(identity))
         });
     }
 

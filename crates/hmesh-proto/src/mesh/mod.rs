@@ -359,6 +359,7 @@ impl Mesh {
             self.reconcile_completions();
         }
         self.expire_subscriptions();
+        self.request_truncated_chunks();
         self.expire_lines_requests();
         self.flush_links();
         self.send_heartbeats();

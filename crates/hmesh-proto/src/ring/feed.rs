@@ -218,7 +218,9 @@ impl Mesh {
                 feed.oldest_unsettled_ms = Some(oldest_ms);
                 self.request_reconciliation();
             }
-            FeedReply::Verdict(_, verdict) => self.handle_feed_verdict(verdict.into_vec()),
+            FeedReply::Verdict(_, verdict) => {
+                self.handle_feed_verdict((site, connection), verdict.into_vec())
+            }
         }
     }
 }

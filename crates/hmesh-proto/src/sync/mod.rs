@@ -40,7 +40,7 @@ impl Purpose {
             (Purpose::Uplink, _) => {
                 to_dialler == matches!(stream, Stream::Notice | Stream::Settlement)
             }
-            (Purpose::Verdicts, _) => to_dialler && stream == Stream::Verdict,
+            (Purpose::Verdicts, _) => to_dialler && stream.is_verdict(),
         }
     }
 

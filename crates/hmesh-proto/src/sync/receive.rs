@@ -1,6 +1,6 @@
 //! Taking pieces from peers, and passing new entries to the roles that use them.
 
-use super::SubscriptionKey;
+use super::{SubscriptionKey, get_site_keys};
 use crate::api::ConnectionId;
 use crate::link::{Urgency, is_dialled};
 use crate::log::{Appended, ChunkId, Piece, Refusal, Stream, get_contribution_time};
@@ -71,6 +71,15 @@ impl Mesh {
         }) {
             return self.count_drop("record_unsolicited");
         }
+        // Only a gateway defers heads, and only toward the shore.
+        let end = u64::from(piece.offset) + piece.entries.count();
+        if self.is_own_site(log.site)
+            && piece
+                .head
+                .is_none_or(|head| u64::from(head.entry_count) < end)
+        {
+            return self.count_drop("record_unsigned");
+        }
         let unix_ms = self.unix_ms;
         match self.logs.accept_piece(piece, |stream, entry| {
             get_retention_time(stream, entry, unix_ms)
@@ -86,6 +95,19 @@ impl Mesh {
                     Refusal::MissingCertificate => self.request_resend(key, piece.chunk, 0),
                     _ => {}
                 }
+            }
+        }
+    }
+
+    /// Asks every server for the chunks that failed a check, which they take for delivered.
+    pub(crate) fn request_truncated_chunks(&mut self) {
+        for chunk in std::mem::take(&mut self.logs.truncated_chunks) {
+            let servers = self
+                .subscriptions
+                .inbound
+                .range(get_site_keys(chunk.log.site));
+            for key in servers.map(|(key, _)| *key).collect::<Vec<_>>() {
+                self.request_resend(key, chunk, 0);
             }
         }
     }

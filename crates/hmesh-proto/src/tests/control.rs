@@ -31,6 +31,7 @@ fn a_published_pack_reaches_every_host_keeps_the_evidence_and_survives_a_restart
     let version = publish_threshold(&mut fleet, 4, 2);
     fleet.run_until(TIMELY_MS, |fleet| is_version_everywhere(fleet, version));
     fleet.expect_alert(&key, TIMELY_MS);
+    fleet.run_for(TIMELY_MS);
     (0..=fleet.console).for_each(|host| fleet.restart_host(host));
     assert!(is_version_everywhere(&mut fleet, version));
 }

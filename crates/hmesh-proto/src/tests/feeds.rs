@@ -1,6 +1,6 @@
 //! A feed server that lies to the ring owners.
 
-use hmesh_correlate::Fact;
+use hmesh_correlate::{Fact, Source};
 
 use super::*;
 
@@ -61,6 +61,38 @@ fn facts_at_positions_that_do_not_exist_are_harmless() {
 fn facts_that_share_the_position_of_an_authentic_one_are_harmless() {
     assert_forged_facts_are_harmless(|fact, _| fact.contribution.time_ms -= 1);
     assert_forged_facts_are_harmless(|fact, _| fact.contribution.time_ms += 1);
+}
+
+#[test]
+fn invented_facts_never_make_a_large_alert_or_a_verified_huge_one() {
+    for (rule, event_count) in [(LARGE_RULE, 480), (HUGE_RULE, 900)] {
+        let mut fleet = start_fleet();
+        let (forged_key, true_key) = (build_key(rule, "forged"), build_key(rule, "true"));
+        let invented = build_contributions(&forged_key, 2..event_count);
+        fleet.add_filter(SERVER, move |_, payload| {
+            if let Payload::Facts(_, facts) = payload {
+                let source = facts[0].source;
+                facts.extend(invented.iter().cloned().zip(1000..).map(
+                    |(contribution, sequence)| Fact {
+                        contribution,
+                        source: Source { sequence, ..source },
+                    },
+                ));
+            }
+            true
+        });
+        for key in [&forged_key, &true_key] {
+            fleet.submit_events(SERVER, key, 0..1);
+            fleet.submit_events(1, key, 1..2);
+        }
+        fleet.submit_events(SERVER, &true_key, 2..event_count);
+        fleet.run_for(REPAIR_MS);
+        assert!((0..=fleet.console).all(|host| !fleet.has_verified_alert(host, &forged_key)));
+        if rule == LARGE_RULE {
+            fleet.expect_no_alert(&forged_key, 0);
+        }
+        fleet.expect_alert(&true_key, 0);
+    }
 }
 
 #[test]

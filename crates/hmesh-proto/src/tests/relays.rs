@@ -7,9 +7,11 @@ const RELAY: HostIndex = 0;
 
 #[test]
 fn entries_that_a_tree_relay_moves_to_another_key_raise_no_alert() {
-    for (rule, event_count) in [(SMALL_RULE, 1), (LARGE_RULE, 50)] {
+    for (rule, event_count) in [(SMALL_RULE, 1), (LARGE_RULE, 160)] {
         let mut fleet = Fleet::start(&[("port", 4)]);
-        let (target, other) = (build_key(rule, "target"), build_key(rule, "other"));
+        let (target, other) = (fleet.find_key_decided_by(1, rule), build_key(rule, "other"));
+        (1..4).for_each(|host| fleet.submit_events(host, &build_key(rule, "first"), 0..1));
+        fleet.run_for(1000);
         let (forged, original) = (target.clone(), other.clone());
         // Each origin's oldest entry is authentic and in a log of its own, so a sample is provable.
         for host in 1..3 {
@@ -34,10 +36,11 @@ fn entries_that_a_tree_relay_moves_to_another_key_raise_no_alert() {
             fleet.submit_events(
                 host,
                 &other,
-                host as u32 * 100..host as u32 * 100 + event_count,
+                host as u32 * 10_000..host as u32 * 10_000 + event_count,
             );
         }
-        fleet.submit_events(RELAY, &target, 500..500 + event_count - 1);
+        let threshold = get_rule(&target).threshold() as u32;
+        fleet.submit_events(RELAY, &target, 502..500 + threshold - event_count);
         fleet.expect_no_alert(&target, REPAIR_MS);
         assert!(fleet.get_mesh(1).logs.false_signature_count > 0);
         fleet.expect_alert(&other, 0);
@@ -57,25 +60,28 @@ fn entries_that_a_tree_relay_moves_to_another_key_raise_no_alert() {
 /// `alter` to its evidence and decides nothing.
 #[track_caller]
 fn assert_alert_despite_relay(alter: fn(&mut Piece)) {
-    let mut fleet = Fleet::start(&[("vessel", 3)]);
-    let key = build_key(SMALL_RULE, "target");
-    fleet.submit_events(1, &key, 0..1);
-    fleet.run_for(1000);
-    fleet.suppress_own_verdicts(RELAY);
-    fleet.alter_relayed_evidence(RELAY, move |_, piece| alter(piece));
-    fleet.submit_events(1, &key, 1..2);
-    fleet.submit_events(2, &key, 2..3);
-    fleet.run_until(REPAIR_MS, |fleet| {
-        (1..3).all(|host| {
-            let score = fleet.get_mesh(host).get_score(&key, START_MS + 2).unwrap();
-            let stored = &fleet.hosts[host].storage.lock_content().chunks;
-            let evidence = stored
-                .values()
-                .filter(|record| record.log.stream.is_evidence());
-            let stored_count: u64 = evidence.map(|record| record.entries.count()).sum();
-            fleet.has_verified_alert(host, &key) && score.score == 3.0 && stored_count == 3
-        })
-    });
+    // The first head of a log is checked on arrival, and later ones lazily.
+    for unaltered_count in [0, 1] {
+        let mut fleet = Fleet::start(&[("vessel", 3)]);
+        let key = build_key(SMALL_RULE, "target");
+        fleet.submit_events(1, &key, 0..unaltered_count);
+        fleet.run_for(1000);
+        fleet.suppress_own_verdicts(RELAY);
+        fleet.alter_relayed_evidence(RELAY, move |_, piece| alter(piece));
+        fleet.submit_events(1, &key, unaltered_count..2);
+        fleet.submit_events(2, &key, 2..3);
+        fleet.run_until(REPAIR_MS, |fleet| {
+            (1..3).all(|host| {
+                let score = fleet.get_mesh(host).get_score(&key, START_MS + 2).unwrap();
+                let stored = &fleet.hosts[host].storage.lock_content().chunks;
+                let evidence = stored
+                    .values()
+                    .filter(|record| record.log.stream.is_evidence());
+                let stored_count: u64 = evidence.map(|record| record.entries.count()).sum();
+                fleet.has_verified_alert(host, &key) && score.score == 3.0 && stored_count == 3
+            })
+        });
+    }
 }
 
 #[test]

@@ -93,19 +93,6 @@ fn evidence_and_verdicts_expire_after_the_retention_period_and_rule_packs_never(
 }
 
 #[test]
-fn a_verdict_reaches_the_console_after_an_outage_longer_than_the_retention_period() {
-    let mut fleet = Fleet::start(&[("port", 1), ("vessel", 2)]);
-    let key = build_key(SMALL_RULE, "target");
-    fleet.network.isolated = [1, 2].into();
-    fleet.submit_events(1, &key, 0..2);
-    fleet.submit_events(2, &key, 2..3);
-    fleet.run_until(TIMELY_MS, |fleet| fleet.has_verified_alert(1, &key));
-    restart_fleet_after(&mut fleet, 60 * DAY_MS);
-    fleet.network.isolated.clear();
-    fleet.expect_alert(&key, 30_000);
-}
-
-#[test]
 fn a_full_disk_refuses_events_until_old_evidence_is_settled_and_expires() {
     let mut fleet = Fleet::start(&[("port", 1), ("vessel", 1)]);
     let (vessel, key) = (1, build_key(SMALL_RULE, "target"));

@@ -30,10 +30,11 @@ impl Fleet {
             .collect()
     }
 
-    /// Submits the events `0..150`, a third to each of `origins`.
+    /// Submits the events `0..threshold`, a third to each of `origins`.
     fn submit_large_episode(&mut self, key: &Key, origins: [HostIndex; 3]) {
-        for (origin, first_id) in origins.into_iter().zip([0, 50, 100]) {
-            self.submit_events(origin, key, first_id..first_id + 50);
+        let share = get_rule(key).threshold() as u32 / 3;
+        for (origin, index) in origins.into_iter().zip(0..) {
+            self.submit_events(origin, key, index * share..(index + 1) * share);
         }
     }
 }
@@ -140,15 +141,20 @@ fn no_bit_of_an_exported_verdict_can_be_changed() {
 #[test]
 fn the_console_completes_a_large_verdict_from_every_site_involved() {
     let mut fleet = Fleet::start(&[("port-a", 2), ("port-b", 2), ("vessel", 2)]);
-    let key = build_key(LARGE_RULE, "target");
-    fleet.submit_large_episode(&key, [1, 3, 5]);
-    fleet.run_until(TIMELY_MS, |fleet| {
-        !fleet.list_alerts(fleet.console, &key).is_empty()
-    });
-    let alert = fleet.list_alerts(fleet.console, &key)[0];
-    assert!(!alert.verified && alert.evidence.len() < 150);
-    assert_eq!((alert.score, alert.evidence_count), (150.0, 150));
-    fleet.expect_alert(&key, 15_000);
+    for (rule, event_count) in [(LARGE_RULE, 480), (HUGE_RULE, 900)] {
+        let key = build_key(rule, "target");
+        fleet.submit_large_episode(&key, [1, 3, 5]);
+        fleet.run_until(TIMELY_MS, |fleet| {
+            !fleet.list_alerts(fleet.console, &key).is_empty()
+        });
+        let alert = fleet.list_alerts(fleet.console, &key)[0];
+        assert!(!alert.verified && alert.evidence.len() < event_count);
+        assert_eq!(
+            (alert.score, alert.evidence_count),
+            (event_count as f64, event_count as u64)
+        );
+        fleet.expect_alert(&key, 15_000);
+    }
 }
 
 #[test]
@@ -158,7 +164,7 @@ fn a_true_sample_that_misstates_where_its_evidence_lies_is_still_verified() {
     fleet.submit_large_episode(&key, [1, 2, 3]);
     let mut body = build_verdict(&key, fleet.prove_own_evidence(&[2, 3]));
     body.sites.clear();
-    body.oldest_ms = START_MS + 50;
+    body.oldest_ms = START_MS + 160;
     fleet.log_verdict(FORGER, body);
     fleet.expect_alert(&key, REPAIR_MS);
 }

@@ -81,11 +81,16 @@ impl Mesh {
             let Ok(verdict) = Verdict::check(&bytes, &mut self.logs.trust) else {
                 continue;
             };
+            // Only the first attempt relies on the decider's list of sites.
+            let sites = match attempt {
+                0 => verdict.body.sites.iter().copied().collect(),
+                _ => self.directory.list_sites(),
+            };
             self.continue_job(Job {
                 position,
                 attempt,
                 facts: Vec::new(),
-                sites: verdict.body.sites.iter().copied().collect(),
+                sites,
                 page_end_ms: verdict.body.time_ms + 1,
                 page_limit: PAGE_FACTS,
                 request_id: 0,
@@ -97,6 +102,8 @@ impl Mesh {
 
     /// Requests the job's next page, or concludes it.
     fn continue_job(&mut self, mut job: Job) {
+        let find_holders = |site| self.subscriptions.find_inbound(site, Purpose::Verdicts);
+        job.sites.retain(|site| !find_holders(*site).is_empty());
         let body = &job.verdict.body;
         let Some(&site) = job.sites.last().filter(|_| job.facts.len() < MAX_JOB_FACTS) else {
             job.verdict.is_complete = body.is_supported_by(&job.facts);
@@ -112,27 +119,22 @@ impl Mesh {
                 }
             };
         };
+        let holders = find_holders(site);
+        let connection = holders[job.attempt as usize % holders.len()];
+        let oldest_ms = match job.attempt {
+            0 => body.oldest_ms,
+            _ => body.time_ms.saturating_sub(body.rule.horizon_ms()),
+        };
         job.request_id = self.allocate_id();
         job.deadline_ms = self.clock_ms + PAGE_TIMEOUT_MS;
         let query = ProofQuery::Key {
             key: body.key.clone(),
-            times_ms: body.oldest_ms..job.page_end_ms,
+            times_ms: oldest_ms..job.page_end_ms,
             limit: job.page_limit,
         };
-        if let Some(connection) = self
-            .subscriptions
-            .find_inbound(site, Purpose::Verdicts)
-            .pop()
-        {
-            self.links.send(
-                connection,
-                Message::RequestProof {
-                    id: job.request_id,
-                    site,
-                    query,
-                },
-            );
-        }
+        let id = job.request_id;
+        self.links
+            .send(connection, Message::RequestProof { id, site, query });
         self.completions.jobs.push(job);
     }
 

@@ -2,7 +2,8 @@
 //!
 //! Every node that evaluates a key may decide it. The first in rank does so at once; the others
 //! wait by rank, and stop when a verdict arrives that they have checked. A dead decider therefore
-//! costs one rank's wait, and a second decider only a duplicate verdict.
+//! costs one rank's wait, and a second decider only a duplicate verdict. Every node finds its
+//! witness before it waits, so that a later copy of the evidence cannot cancel the crossing.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,7 +11,7 @@ use hmesh_correlate::{Engine, Episode, Finding, Source};
 use hmesh_identity::SiteId;
 
 use super::VerdictBody;
-use super::prover::Proving;
+use super::prover::{Proving, limit_proof_size};
 use crate::encoding::compute_digest;
 use crate::log::{MAX_ENTRY_BYTES, Stream};
 use crate::mesh::Mesh;
@@ -137,18 +138,13 @@ impl Mesh {
         if self.decider.candidates.get(&key).is_some_and(is_scheduled) {
             return;
         }
-        // Ring owners all fetch their proofs at once, and wait by rank afterwards.
-        let wait_ms = if level == Level::Site {
-            self.compute_site_wait_ms(&key.1)
-        } else {
-            0
-        };
+
         let candidate = self.decider.take_candidate(&key).unwrap_or(Candidate {
             created_ms: self.clock_ms,
             ..Default::default()
         });
         self.decider
-            .put_candidate(key, candidate, Some(self.clock_ms + wait_ms));
+            .put_candidate(key, candidate, Some(self.clock_ms));
     }
 
     pub(super) fn finish_candidate(&mut self, level: Level, episode: &Episode) {
@@ -218,8 +214,28 @@ impl Mesh {
         if self.is_decided(*level, episode) {
             return self.finish_candidate(*level, episode);
         }
-        match candidate.proving.take() {
+        // The view may have changed during the wait.
+        let mask = candidate
+            .proving
+            .as_ref()
+            .map(|_| self.build_mask(*level))
+            .unwrap_or_default();
+        let is_visible = |proving: &Proving| {
+            proving
+                .witness
+                .facts
+                .iter()
+                .all(|fact| mask.is_visible(&fact.source))
+        };
+        match candidate.proving.take().filter(is_visible) {
             Some(proving) if proving.is_finished() => return self.write_verdict(&key, proving),
+            Some(mut proving) if *level == Level::Site && proving.has_open_requests() => {
+                self.request_proofs(*level, &mut proving);
+                candidate.proving = Some(proving);
+                return self
+                    .decider
+                    .put_candidate(key, candidate, Some(self.clock_ms));
+            }
             Some(proving) => proving.record_failure(&mut candidate),
             None => {}
         }
@@ -235,6 +251,12 @@ impl Mesh {
                 candidate.unproven_sites.clear();
                 may_succeed.then_some(self.clock_ms + UNPROVEN_RETRY_MS)
             }
+            // A site has hundreds of standbys, so each keeps its witness and proves it only in turn.
+            Finding::Found(witness) if *level == Level::Site => {
+                candidate.proving = Some(Proving::new(rule, witness, 0, self.clock_ms));
+                Some(self.clock_ms + self.compute_site_wait_ms(episode))
+            }
+            // Ring owners all fetch their proofs at once, and wait by rank afterwards.
             Finding::Found(witness) => {
                 let is_single_site = witness
                     .facts
@@ -314,7 +336,7 @@ impl Mesh {
                 .min()
                 .unwrap_or(witness.time_ms),
             sites: sites.clone(),
-            proof,
+            proof: limit_proof_size(proof),
         }
         .sign(&self.credentials);
         if verdict.len() > MAX_ENTRY_BYTES {

@@ -3,17 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use hmesh_correlate::{Fact, Rule, Source, Witness};
+use hmesh_correlate::{Fact, Rule, Witness};
 use hmesh_identity::SiteId;
 
 use super::Level;
 use super::decider::{Candidate, CandidateKey};
 use crate::api::ConnectionId;
+use crate::encoding::encode;
 use crate::log::{Position, Proof};
 use crate::mesh::Mesh;
 use crate::wire::{Message, Priority, ProofQuery};
 
-pub const MAX_PROVEN_FACTS: usize = 128;
+/// A decider checks the proof of every fact of a witness up to this size, in about 60 ms at most.
+pub const MAX_PROVEN_FACTS: usize = 512;
 pub const MAX_PAGE_FACTS: usize = 8192;
 /// A larger proof is replaced by a sample; this one takes 1.5 s of a 64 kbit/s link.
 const MAX_PROOF_BYTES: usize = 12 << 10;
@@ -23,22 +25,10 @@ const HEAD_WAIT_MS: i64 = 2600;
 const PROOF_TIMEOUT_MS: i64 = HEAD_WAIT_MS + 500;
 const MAX_DEFERRED_PROOFS: usize = 4096;
 
-fn estimate_proof_bytes(facts: &[Fact]) -> usize {
-    let nodes: BTreeSet<_> = facts.iter().map(|fact| fact.source.node).collect();
-    let chunks: BTreeSet<_> = facts
-        .iter()
-        .map(|fact| Position::from(fact.source).get_chunk())
-        .collect();
-    let entry_bytes = facts
-        .iter()
-        .map(|fact| 90 + fact.contribution.key.entity.len() + fact.contribution.value.len());
-    nodes.len() * 300 + chunks.len() * 200 + entry_bytes.sum::<usize>()
-}
-
-/// Returns all `facts` if their proof is small; otherwise the oldest fact of a few nodes, whose
+/// Returns all `facts` if they are few; otherwise the oldest fact of a few nodes, whose
 /// heads are the likeliest to have arrived.
 fn select_proven_facts(facts: &[Fact]) -> Vec<Fact> {
-    if facts.len() <= MAX_PROVEN_FACTS && estimate_proof_bytes(facts) <= MAX_PROOF_BYTES {
+    if facts.len() <= MAX_PROVEN_FACTS {
         return facts.to_vec();
     }
     let mut sorted: Vec<&Fact> = facts.iter().collect();
@@ -52,11 +42,30 @@ fn select_proven_facts(facts: &[Fact]) -> Vec<Fact> {
         .collect()
 }
 
+/// Returns `proof` if it is small; otherwise the smallest chunk proofs of two nodes.
+pub fn limit_proof_size(mut proof: Proof) -> Proof {
+    if encode(&proof).len() <= MAX_PROOF_BYTES {
+        return proof;
+    }
+    proof
+        .chunks
+        .sort_by_key(|chunk| chunk.entries.as_bytes().len());
+    let mut nodes = BTreeSet::new();
+    proof
+        .chunks
+        .retain(|chunk| nodes.len() < 2 && nodes.insert(chunk.chunk.log.origin));
+    // Merging drops the certificates that are no longer used.
+    let mut sample = Proof::default();
+    sample.merge(proof);
+    sample
+}
+
 pub struct Proving {
     pub rule: Arc<Rule>,
     pub witness: Witness,
     pub proof: Proof,
-    unproven: BTreeMap<Source, Fact>,
+    /// A feed server may claim several facts for one position.
+    unproven: BTreeSet<Fact>,
     /// The sites that have not answered, with the request sent to each.
     requests: BTreeMap<SiteId, Option<(u64, ConnectionId)>>,
     rank_wait_ms: i64,
@@ -74,7 +83,7 @@ impl Proving {
                 .iter()
                 .map(|fact| (SiteId(fact.source.site), None))
                 .collect(),
-            unproven: facts.into_iter().map(|fact| (fact.source, fact)).collect(),
+            unproven: facts.into_iter().collect(),
             rank_wait_ms,
             deadline_ms: clock_ms + PROOF_TIMEOUT_MS,
         }
@@ -82,6 +91,10 @@ impl Proving {
 
     pub fn is_finished(&self) -> bool {
         self.unproven.is_empty()
+    }
+
+    pub fn has_open_requests(&self) -> bool {
+        !self.requests.is_empty()
     }
 
     /// Returns when the candidate must be looked at next.
@@ -95,7 +108,7 @@ impl Proving {
 
     /// Excludes what could not be proven from the candidate's next witness.
     pub fn record_failure(self, candidate: &mut Candidate) {
-        let sources = self.unproven.into_keys();
+        let sources = self.unproven.into_iter().map(|fact| fact.source);
         candidate
             .unproven_sources
             .extend(sources.filter(|source| !self.requests.contains_key(&SiteId(source.site))));
@@ -117,9 +130,10 @@ impl Mesh {
         for (site, request) in proving.requests.clone() {
             let sources = proving
                 .unproven
-                .keys()
+                .iter()
+                .map(|fact| fact.source)
                 .filter(|source| source.site == site.0);
-            let positions: Vec<Position> = sources.map(|source| (*source).into()).collect();
+            let positions: Vec<Position> = sources.map(Position::from).collect();
             if level == Level::Site {
                 let proof = self.logs.build_proof(positions);
                 self.apply_proof(level, proving, site, proof);
@@ -193,26 +207,27 @@ impl Mesh {
         let facts = (proof.chunks.len() <= proving.unproven.len())
             .then(|| proof.verify(&mut self.logs.trust))
             .flatten();
-        let is_requested =
-            |source: &Source| source.site == site.0 && proving.unproven.contains_key(source);
-        let Some(facts) =
-            facts.filter(|facts| facts.iter().all(|proven| is_requested(&proven.fact.source)))
-        else {
+        let requested: BTreeSet<_> = (proving.unproven.iter().map(|fact| fact.source))
+            .filter(|source| source.site == site.0)
+            .collect();
+        let Some(facts) = facts.filter(|facts| {
+            facts
+                .iter()
+                .all(|proven| requested.contains(&proven.fact.source))
+        }) else {
             return self.count_drop("proof_false");
         };
         for proven in facts {
             let source = proven.fact.source;
-            let Some(expected) = proving.unproven.get(&source) else {
-                continue;
-            };
-            if *expected == proven.fact
-                && !self.logs.trust.is_revoked_at(&proven.origin, source.into())
-            {
-                proving.unproven.remove(&source);
-            } else if let Some(engine) = self.get_engine(level) {
-                engine.retract(expected);
-                if *expected != proven.fact {
-                    engine.insert(proven.fact);
+            if !self.logs.trust.is_revoked_at(&proven.origin, source.into()) {
+                proving.unproven.remove(&proven.fact);
+            }
+            for refuted in proving.unproven.iter().filter(|fact| fact.source == source) {
+                if let Some(engine) = self.get_engine(level) {
+                    engine.retract(refuted);
+                    if *refuted != proven.fact {
+                        engine.insert(proven.fact.clone());
+                    }
                 }
                 self.count_drop("fact_retracted");
             }

@@ -9,6 +9,7 @@ use crate::alert::VerdictOutcome;
 use crate::api::Output;
 use crate::log::{MAX_ENTRY_BYTES, Position, Stream};
 use crate::mesh::Mesh;
+use crate::sync::SubscriptionKey;
 use crate::wire::Priority;
 
 /// The delay before a peer's verdict is synced and served. It batches the syncs that one verdict
@@ -53,9 +54,28 @@ impl Mesh {
         Some(episode)
     }
 
-    pub(crate) fn handle_feed_verdict(&mut self, bytes: Vec<u8>) {
+    pub(crate) fn handle_feed_verdict(
+        &mut self,
+        (site, connection): SubscriptionKey,
+        bytes: Vec<u8>,
+    ) {
+        let server = self
+            .links
+            .get_peer(connection)
+            .map(|peer| peer.node)
+            .filter(|node| *node != self.identity.node);
+        // A server could sign a verdict and never log it. That must not cancel an episode of
+        // other sites, whose evidence it cannot withhold.
+        let is_uncorroborated = |verdict: &CheckedVerdict| {
+            let is_local = verdict
+                .facts
+                .iter()
+                .all(|proven| proven.origin.site == site);
+            Some(verdict.decider.node) == server && !is_local
+        };
         match Verdict::check(&bytes, &mut self.logs.trust) {
             Err(_) => self.count_drop("verdict_false"),
+            Ok(verdict) if is_uncorroborated(&verdict) => {}
             Ok(verdict) if verdict.is_complete => self.mute_episode(Level::Ring, &verdict),
             Ok(verdict) => self
                 .verdicts
