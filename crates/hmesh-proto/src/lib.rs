@@ -16,6 +16,8 @@ mod durability;
 pub mod encoding;
 mod fleet;
 #[cfg(any(test, feature = "fuzzing"))]
+pub mod fuzzing;
+#[cfg(any(test, feature = "fuzzing"))]
 #[cfg_attr(not(test), expect(dead_code, reason = "fuzzing uses only a part"))]
 mod harness;
 mod lines;

@@ -110,6 +110,16 @@ pub fn sign_piece(signer: &Credentials, log: LogId, entries: Entries) -> Piece {
     }
 }
 
+/// Returns a new evidence log of `origin` that holds `event_ids`.
+pub fn sign_events(origin: &Credentials, key: &Key, event_ids: std::ops::Range<u32>) -> Piece {
+    let log = build_log_id(origin, Stream::Evidence, event_ids.start.into());
+    sign_piece(
+        origin,
+        log,
+        encode_contributions(&build_contributions(key, event_ids)),
+    )
+}
+
 /// Returns the proof of every entry of results of [`sign_piece`], without checking them.
 pub fn build_proof<'a>(pieces: impl IntoIterator<Item = &'a Piece>) -> Proof {
     let mut proof = Proof::default();

@@ -16,7 +16,7 @@ use hmesh_identity::{Credentials, Identity, Role};
 pub use self::fixtures::*;
 use self::network::{Filter, Network};
 pub use self::network::{Payload, get_address};
-use self::storage::MemoryStorage;
+pub use self::storage::MemoryStorage;
 use crate::encoding::encode;
 use crate::fleet::is_shore_node;
 use crate::placement::compute_role_key;

@@ -7,7 +7,7 @@ use hmesh_correlate::{EvidenceIndex, MemoryIndex};
 use hmesh_identity::Certificate;
 
 use crate::log::{CHUNK_ENTRIES, Coverage, LogId};
-use crate::storage::{IndexName, Record, Storage, StorageStatus, SyncToken};
+use crate::storage::{Discarded, IndexName, Record, Storage, StorageStatus, SyncToken};
 
 #[derive(Default)]
 pub struct Content {
@@ -76,7 +76,7 @@ impl Storage for MemoryStorage {
         self.lock_content().chunks.retain(|key, _| key.0 != log);
     }
 
-    fn expire(&mut self, before_ms: i64, evidence_before_ms: i64) -> Coverage {
+    fn expire(&mut self, before_ms: i64, evidence_before_ms: i64) -> Discarded {
         let chunks = &mut self.lock_content().chunks;
         let expired = chunks.extract_if(.., |(log, _), record| {
             record.times.newest_ms
@@ -86,7 +86,10 @@ impl Storage for MemoryStorage {
                     before_ms
                 }
         });
-        expired.map(|(_, record)| get_positions(&record)).collect()
+        Discarded {
+            expired: expired.map(|(_, record)| get_positions(&record)).collect(),
+            ..Discarded::default()
+        }
     }
 
     fn store_state(&mut self, name: &str, value: Vec<u8>) {

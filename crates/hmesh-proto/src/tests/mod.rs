@@ -25,16 +25,6 @@ const TIMELY_MS: i64 = 5000;
 /// Time for the periodic signature check, a change of lazy peer and a graft.
 const REPAIR_MS: i64 = 60_000;
 
-/// Returns a new evidence log of `origin` that holds `event_ids`.
-fn sign_events(origin: &Credentials, key: &Key, event_ids: std::ops::Range<u32>) -> Piece {
-    let log = build_log_id(origin, Stream::Evidence, event_ids.start.into());
-    sign_piece(
-        origin,
-        log,
-        encode_contributions(&build_contributions(key, event_ids)),
-    )
-}
-
 /// Returns a new verdict log of `origin` that holds `verdict`.
 fn sign_verdict_log(origin: &Credentials, epoch: u64, verdict: &[u8]) -> Piece {
     let mut entries = Entries::default();

@@ -1,0 +1,480 @@
+//! Turns fuzzer input into well-formed messages. Names are mostly real and signatures mostly valid,
+//! so that a message gets past the first checks; numbers favour the limits of their types.
+
+use arbitrary::{Arbitrary, Unstructured};
+use hmesh_correlate::{Contribution, Fact, Key};
+use hmesh_identity::{Identity, NodeId, SiteId};
+
+use crate::encoding::encode_versioned;
+use crate::harness::*;
+use crate::log::{ChunkId, Piece, Proof, is_valid_time};
+use crate::ring::Settlement;
+use crate::wire::*;
+use crate::{Coverage, Entries, LineKey, LogId, Position, RequestId, SiteConfig, Stream};
+
+pub struct Generator<'a> {
+    pub input: Unstructured<'a>,
+    pub fleet: Fleet,
+    pub sender: HostIndex,
+}
+
+impl<'a> Generator<'a> {
+    /// Advances time, restarts a host, or sends one message.
+    pub fn run_step(&mut self) {
+        let host = self.generate_host();
+        match self.generate_value::<u8>() {
+            0..32 => {
+                let duration_ms = self.choose_value(&[5, 5, 50, 50, 400, 400, 2500, 20_000]);
+                self.fleet.run_for(duration_ms);
+                self.fleet.get_mesh(host).get_metrics();
+                self.fleet.get_mesh(host).get_fleet();
+            }
+            32 => self.fleet.restart_host(host),
+            _ => {
+                let endpoints = self.fleet.network.find_endpoints(self.sender, host);
+                if let Ok(endpoint) = self.input.choose(&endpoints) {
+                    let payload = self.generate_payload();
+                    self.fleet.send_payload(*endpoint, payload);
+                }
+            }
+        }
+    }
+
+    fn generate_value<T: Arbitrary<'a> + Default>(&mut self) -> T {
+        self.input.arbitrary().unwrap_or_default()
+    }
+
+    fn choose_value<T: Copy>(&mut self, values: &[T]) -> T {
+        *self.input.choose(values).unwrap()
+    }
+
+    /// Returns true for one input in eight.
+    fn is_unusual(&mut self) -> bool {
+        self.generate_value::<u8>() >= 224
+    }
+
+    fn generate_list<T>(&mut self, mut generate_item: impl FnMut(&mut Self) -> T) -> Vec<T> {
+        (0..self.choose_value(&[1, 0, 2, 3]))
+            .map(|_| generate_item(self))
+            .collect()
+    }
+
+    fn generate_number(&mut self) -> u64 {
+        match self.generate_value::<u8>() {
+            byte @ 0..128 => (byte % 4).into(),
+            128..224 => self.generate_value::<u8>().into(),
+            _ => self.choose_value(&[
+                63,
+                64,
+                1 << 32,
+                (1 << 48) - 1,
+                (1 << 54) - 1,
+                1 << 63,
+                u64::MAX,
+            ]),
+        }
+    }
+
+    fn generate_time(&mut self) -> i64 {
+        if self.is_unusual() {
+            self.choose_value(&[0, -1, i64::MIN, i64::MAX, -(1 << 47), (1 << 47) - 1])
+        } else {
+            START_MS
+                + i64::from(self.generate_value::<i8>()) * self.choose_value(&[1, 1, 1, 3_600_000])
+        }
+    }
+
+    fn generate_host(&mut self) -> HostIndex {
+        self.input.choose_index(self.fleet.hosts.len()).unwrap()
+    }
+
+    fn generate_identity(&mut self) -> Identity {
+        let host = if self.generate_value() {
+            self.generate_host()
+        } else {
+            self.sender
+        };
+        self.fleet.get_identity(host).clone()
+    }
+
+    fn generate_site(&mut self) -> SiteId {
+        if self.is_unusual() {
+            SiteId(self.generate_number() as u32)
+        } else {
+            self.generate_identity().site
+        }
+    }
+
+    fn generate_node(&mut self) -> NodeId {
+        if self.is_unusual() {
+            NodeId(self.generate_number())
+        } else {
+            self.generate_identity().node
+        }
+    }
+
+    fn generate_log(&mut self) -> LogId {
+        let held: Vec<LogId> = self
+            .fleet
+            .get_mesh(self.sender)
+            .logs
+            .held
+            .iter_logs()
+            .collect();
+        if !held.is_empty() && self.generate_value() {
+            return self.choose_value(&held);
+        }
+        let (stream, epoch) = (
+            self.choose_value(&Stream::ALL),
+            self.generate_number() % LogId::EPOCH_LIMIT,
+        );
+        let mut log = build_log_id(&self.fleet.hosts[self.sender].credentials, stream, epoch);
+        if self.is_unusual() {
+            (log.site, log.origin) = (self.generate_site(), self.generate_node());
+        }
+        log
+    }
+
+    fn generate_position(&mut self) -> Position {
+        Position {
+            log: self.generate_log(),
+            sequence: self.generate_number(),
+        }
+    }
+
+    fn generate_chunk(&mut self) -> ChunkId {
+        ChunkId {
+            log: self.generate_log(),
+            index: self.generate_number(),
+        }
+    }
+
+    fn generate_coverage(&mut self) -> Coverage {
+        let ranges = self.generate_list(|this| {
+            (
+                this.generate_log(),
+                this.generate_number()..this.generate_number(),
+            )
+        });
+        ranges.into_iter().collect()
+    }
+
+    fn generate_key(&mut self) -> Key {
+        let mut key = build_key(SMALL_RULE, self.choose_value(&["forged", "honest"]));
+        if self.is_unusual() {
+            key.entity = self.generate_list(Self::generate_value).into();
+        }
+        key
+    }
+
+    fn generate_contribution(&mut self) -> Contribution {
+        let mut contribution =
+            build_contributions(&self.generate_key(), [self.generate_number() as u32]).remove(0);
+        contribution.time_ms = Some(self.generate_time())
+            .filter(|time_ms| is_valid_time(*time_ms))
+            .unwrap_or(START_MS);
+        if self.is_unusual() {
+            contribution.value = self.generate_list(Self::generate_value).into();
+        }
+        contribution
+    }
+
+    fn generate_fact(&mut self) -> Fact {
+        let mut position = self.generate_position();
+        position.log.stream = Stream::Evidence;
+        position.sequence %= 1 << 54;
+        Fact {
+            contribution: self.generate_contribution(),
+            source: position.into(),
+        }
+    }
+
+    fn generate_piece(&mut self, log: LogId) -> Piece {
+        let mut entries = Entries::default();
+        match log.stream {
+            Stream::Verdict | Stream::Notice => entries.push(&self.generate_verdict()),
+            Stream::Settlement => entries.push(&encode_versioned(&Settlement {
+                retained_from_ms: self.generate_time(),
+                settled: self.generate_coverage(),
+            })),
+            _ => entries = encode_contributions(&self.generate_list(Self::generate_contribution)),
+        }
+        let mut piece = sign_piece(&self.fleet.hosts[self.sender].credentials, log, entries);
+        while self.is_unusual() {
+            match self.generate_value::<u8>() % 5 {
+                0 => piece.offset = self.generate_number() as u8,
+                1 => piece.chunk.index = self.generate_number() % ChunkId::INDEX_LIMIT,
+                2 => piece.head = None,
+                3 => piece.certificate = Some(self.generate_identity().certificate),
+                _ => piece
+                    .head
+                    .iter_mut()
+                    .for_each(|head| head.entry_count = self.generate_number() as u8),
+            }
+        }
+        piece
+    }
+
+    fn generate_proof(&mut self) -> Proof {
+        let positions = self.generate_list(Self::generate_position);
+        let mut proof = self.fleet.get_mesh(self.sender).logs.build_proof(positions);
+        let pieces = self.generate_list(|this| {
+            let log = LogId {
+                stream: Stream::Evidence,
+                ..this.generate_log()
+            };
+            let contributions =
+                build_contributions(&this.generate_key(), [this.generate_number() as u32]);
+            sign_piece(
+                &this.fleet.hosts[this.sender].credentials,
+                log,
+                encode_contributions(&contributions),
+            )
+        });
+        proof.merge(build_proof(&pieces));
+        if let Some(chunk) = proof.chunks.first_mut().filter(|_| self.is_unusual()) {
+            match self.generate_value::<u8>() % 4 {
+                0 => chunk.selection = self.generate_number(),
+                1 => chunk.chunk.index = self.generate_number(),
+                2 => chunk.certificate_index = self.generate_number() as usize,
+                _ => chunk.head.entry_count = self.generate_number() as u8,
+            }
+        }
+        proof
+    }
+
+    fn generate_verdict(&mut self) -> Vec<u8> {
+        let mut body = build_verdict(&self.generate_key(), self.generate_proof());
+        while self.is_unusual() {
+            match self.generate_value::<u8>() % 6 {
+                0 => body.time_ms = self.generate_time(),
+                1 => body.oldest_ms = self.generate_time(),
+                2 => body.detected_ms = self.generate_time(),
+                3 => body.fact_count = self.generate_number(),
+                4 => body.score = self.generate_value(),
+                _ => {
+                    body.sites = self
+                        .generate_list(Self::generate_site)
+                        .into_iter()
+                        .collect()
+                }
+            }
+        }
+        body.sign(&self.fleet.hosts[self.sender].credentials)
+    }
+
+    fn generate_partitions(&mut self) -> Vec<u16> {
+        if self.is_unusual() {
+            self.generate_value()
+        } else {
+            (0..hmesh_correlate::PARTITION_COUNT).collect()
+        }
+    }
+
+    fn generate_selector(&mut self) -> Selector {
+        let horizon_ms = if self.is_unusual() {
+            self.generate_time()
+        } else {
+            3_600_000
+        };
+        Selector {
+            partitions: self.generate_partitions(),
+            horizons_ms: vec![(self.generate_key().rule, horizon_ms)],
+            reach_ms: self.generate_time()..self.generate_time(),
+        }
+    }
+
+    fn generate_sync_message(&mut self, priority: Priority) -> SyncMessage {
+        use Purpose::*;
+        match self.generate_value::<u8>() % 5 {
+            0 => SyncMessage::Subscribe {
+                purpose: self.choose_value(&[Tree, Mirror, Handoff, Uplink, Verdicts, Control]),
+                covered: self.generate_coverage(),
+            },
+            1 => SyncMessage::Unsubscribe,
+            2 => SyncMessage::CaughtUp {
+                priority,
+                is_ready: self.generate_value(),
+            },
+            3 => SyncMessage::Resend {
+                chunk: self.generate_chunk(),
+                offset: self.generate_number() as u8,
+            },
+            _ => SyncMessage::RequestHeads {
+                chunks: self.generate_list(Self::generate_chunk),
+            },
+        }
+    }
+
+    fn generate_site_message(&mut self) -> SiteMessage {
+        match self.generate_value::<u8>() % 5 {
+            0 => SiteMessage::Suspect {
+                suspect: self.generate_node(),
+                accuser: self.generate_node(),
+            },
+            1 => SiteMessage::RequestMembers {
+                known: self.generate_list(Self::generate_node),
+            },
+            2 => SiteMessage::Members(self.generate_list(|this| {
+                (
+                    this.generate_identity().certificate,
+                    this.generate_address(),
+                )
+            })),
+            3 => SiteMessage::RequestSummary,
+            _ => SiteMessage::Summary(self.generate_coverage()),
+        }
+    }
+
+    fn generate_address(&mut self) -> std::net::SocketAddr {
+        get_address(self.generate_number() as usize)
+    }
+
+    fn generate_feed_request(&mut self, id: u64) -> FeedRequest {
+        match self.generate_value::<u8>() % 5 {
+            0 => FeedRequest::Subscribe(self.generate_selector()),
+            1 => FeedRequest::Unsubscribe,
+            2 => FeedRequest::Load {
+                id,
+                selector: self.generate_selector(),
+            },
+            3 => FeedRequest::Resume {
+                id,
+                covered: self.generate_coverage(),
+            },
+            _ => FeedRequest::Checkpoint { id },
+        }
+    }
+
+    fn generate_feed_reply(&mut self, id: u64, priority: Priority) -> FeedReply {
+        match self.generate_value::<u8>() % 4 {
+            0 => FeedReply::Loaded { id },
+            1 => FeedReply::Checkpoint(Checkpoint {
+                id,
+                changed: self.generate_coverage(),
+                is_first: self.generate_value(),
+                is_complete: self.generate_value(),
+            }),
+            2 => FeedReply::Unsettled {
+                oldest_ms: self.generate_time(),
+            },
+            _ => FeedReply::Verdict(priority, self.generate_verdict().into()),
+        }
+    }
+
+    fn generate_presence(&mut self) -> Presence {
+        Presence {
+            members_alive: self.generate_number() as usize,
+            members_enrolled: self.generate_number() as usize,
+            minority: self
+                .is_unusual()
+                .then(|| self.generate_list(Self::generate_node)),
+            rule_version: self.generate_number(),
+            backlog_entries: self.generate_number(),
+        }
+    }
+
+    fn generate_proof_query(&mut self) -> ProofQuery {
+        if self.generate_value() {
+            return ProofQuery::Positions(self.generate_list(Self::generate_position));
+        }
+        ProofQuery::Key {
+            key: self.generate_key(),
+            times_ms: self.generate_time()..self.generate_time(),
+            limit: self.generate_number() as usize,
+        }
+    }
+
+    fn generate_payload(&mut self) -> Payload {
+        let priority = self.choose_value(&[Priority::Live, Priority::Backlog]);
+        let (site, id) = (self.generate_site(), self.generate_number());
+        Payload::Message(match self.generate_value::<u8>() % 32 {
+            0 => Message::Heartbeat {
+                received_bytes: [id, self.generate_number()],
+            },
+            1 => Message::Digests {
+                control: id,
+                sites: self.generate_number(),
+            },
+            2 => Message::Sites(self.generate_list(|this| {
+                SiteConfig {
+                    name: this
+                        .choose_value(&["port-a", "vessel", "office", "unknown", ""])
+                        .to_owned(),
+                    uplink: this.generate_identity().uplink,
+                    seeds: this.generate_list(Self::generate_address),
+                }
+            })),
+            3 => Message::Delegates {
+                delegates: self.generate_list(|this| {
+                    (
+                        this.generate_node(),
+                        this.generate_value::<bool>()
+                            .then(|| this.generate_address()),
+                    )
+                }),
+                contacts: self.generate_list(Self::generate_address),
+            },
+            4 => Message::Presence {
+                site,
+                presence: self.generate_presence(),
+                age_ms: id as u32,
+            },
+            5 => Message::MirrorSilent(self.generate_node()),
+            6 => Message::Site(self.generate_site_message()),
+            7..10 => Message::Sync(site, self.generate_sync_message(priority)),
+            10..12 => Message::FeedRequest(site, self.generate_feed_request(id)),
+            12..14 => Message::FeedReply(site, self.generate_feed_reply(id, priority)),
+            14 => Message::RequestProof {
+                id,
+                site,
+                query: self.generate_proof_query(),
+            },
+            15 => Message::Proof {
+                id,
+                priority,
+                proof: self.generate_proof(),
+            },
+            16 => Message::Notice {
+                site,
+                verdict: self.generate_verdict().into(),
+            },
+            17 => Message::RequestSettlement {
+                id,
+                site,
+                proposed: self.generate_coverage(),
+                oldest_ms: self.generate_time(),
+            },
+            18 => Message::ConfirmSettlement {
+                id,
+                site,
+                partitions: self.generate_partitions(),
+            },
+            19 => {
+                let keys = self.generate_list(|this| LineKey {
+                    time_ms: this.generate_time(),
+                    fingerprint: 0,
+                });
+                let (node, hop_limit) = (self.generate_node(), self.generate_value());
+                Message::RequestLines(
+                    RequestId(id),
+                    LinesQuery {
+                        site,
+                        node,
+                        keys,
+                        hop_limit,
+                    },
+                )
+            }
+            20 => Message::Lines(RequestId(id), None),
+            21..24 => return Payload::Facts(priority, self.generate_list(Self::generate_fact)),
+            _ => {
+                let logs = self.generate_list(Self::generate_log).into_iter();
+                return Payload::Pieces(
+                    priority,
+                    logs.map(|log| self.generate_piece(log)).collect(),
+                );
+            }
+        })
+    }
+}
