@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use hmesh_identity::Identity;
+use hmesh_identity::{Identity, NodeId};
 
 use crate::api::{ConnectionId, MAX_MESSAGE_BYTES, NetworkCommand, Scope};
 use crate::wire::{Decoder, Encoder, Message, Priority};
@@ -111,6 +111,8 @@ pub struct Link {
     pub summary_cursor: u64,
     /// Doubles the linger. Set on tree links outside the site's core.
     pub is_peripheral: bool,
+    /// The peer's last `Delegates`.
+    pub delegates: Vec<(NodeId, SocketAddr)>,
     required_ms: i64,
     sent_ms: i64,
     heartbeat_ms: i64,
@@ -137,6 +139,7 @@ impl Link {
             sites_digest: 0,
             summary_cursor: 0,
             is_peripheral: false,
+            delegates: Vec::new(),
             required_ms: clock_ms,
             sent_ms: clock_ms,
             heartbeat_ms: clock_ms,

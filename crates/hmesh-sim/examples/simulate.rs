@@ -4,7 +4,9 @@ use std::panic::catch_unwind;
 use std::process::ExitCode;
 
 use clap::{Parser, ValueEnum};
-use hmesh_sim::scenarios::{generate_churn, generate_random, generate_vessel_outage};
+use hmesh_sim::scenarios::{
+    generate_churn, generate_extended, generate_large, generate_random, generate_vessel_outage,
+};
 use hmesh_sim::{Report, Scenario, TIMELY_MS, Violation, run_scenario, summarize_latencies};
 use rayon::prelude::*;
 
@@ -14,6 +16,10 @@ const HOUR_MS: i64 = 3_600_000;
 enum ScenarioName {
     /// A few minutes of random faults in a random fleet
     Random,
+    /// The same for up to 21 minutes
+    Extended,
+    /// The same in sites of up to 90 nodes
+    Large,
     /// A vessel is cut off while all its nodes restart and a third lose their disks
     VesselOutage,
     /// 5% of the nodes stop each hour
@@ -46,6 +52,8 @@ impl Arguments {
     fn generate_scenario(&self, seed: u64) -> Scenario {
         match self.scenario {
             ScenarioName::Random => generate_random(seed),
+            ScenarioName::Extended => generate_extended(seed),
+            ScenarioName::Large => generate_large(seed),
             ScenarioName::VesselOutage => {
                 generate_vessel_outage(seed, self.hours.unwrap_or(14 * 24) * HOUR_MS)
             }
@@ -70,10 +78,16 @@ fn run_catching_panics(scenario: &Scenario) -> Report {
 /// Removes ever smaller blocks of actions while the same promise stays broken.
 fn shrink_scenario(scenario: &mut Scenario) {
     let find_broken_promise = |scenario: &Scenario| {
-        run_catching_panics(scenario)
+        let report = run_catching_panics(scenario);
+        let is_late = report
+            .latencies
+            .iter()
+            .any(|sample| sample.latency_ms > TIMELY_MS);
+        report
             .violations
             .first()
             .map(|violation| violation.promise)
+            .or(is_late.then_some("P2"))
     };
     let Some(promise) = find_broken_promise(scenario) else {
         return;

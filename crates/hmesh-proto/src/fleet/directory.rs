@@ -276,7 +276,7 @@ impl Mesh {
         delegates: Vec<(NodeId, Option<SocketAddr>)>,
         contacts: Vec<SocketAddr>,
     ) {
-        let Some(link) = self.links.get(connection) else {
+        let Some(link) = self.links.get_mut(connection) else {
             return;
         };
         let peer = link.peer.as_ref().filter(|peer| is_shore_node(peer));
@@ -287,7 +287,24 @@ impl Mesh {
         site.delegates = delegates
             .map(|(node, address)| (node, address.unwrap_or(link.address)))
             .collect();
+        link.delegates = site.delegates.clone();
         site.add_contacts(contacts);
         self.request_reconciliation();
+    }
+
+    /// Takes the delegates of `site` from a remaining link after one has failed. The failed peer may
+    /// have announced its own side of a network partition, and the others announce only changes.
+    pub(crate) fn restore_delegates(&mut self, site: SiteId) {
+        let connections = self
+            .links
+            .find_links(|link, peer| peer.site == site && !link.delegates.is_empty());
+        let links = connections
+            .into_iter()
+            .filter_map(|connection| self.links.get(connection));
+        if let Some(link) = links.max_by_key(|link| link.heard_ms)
+            && let Some(site) = self.directory.sites.get_mut(&site)
+        {
+            site.delegates = link.delegates.clone();
+        }
     }
 }

@@ -205,6 +205,7 @@ impl Mesh {
             }
             if let Some(peer) = &link.peer {
                 self.report_silent_mirror(connection, peer.node);
+                self.restore_delegates(peer.site);
             }
         }
         self.subscriptions

@@ -74,11 +74,11 @@ impl Run<'_> {
             .filter(move |served| positions.insert(served.position))
     }
 
-    /// Returns the decider, and the earliest true time at which its clock showed `detected_at`.
+    /// Returns the decider, and the last true time at which its clock showed `detected_at`.
     fn find_decision(&self, served: &ServedAlert) -> Option<(HostIndex, i64)> {
         let decider = self.topology.find_host(&served.alert.detected_by)?;
         let timeline = &self.history.timeline;
-        timeline.0.iter().find_map(|period| {
+        timeline.0.iter().rev().find_map(|period| {
             let offset_ms = period.hosts[decider].clock_offset_ms;
             let time_ms = served.alert.detected_at.0 - EPOCH_MS - offset_ms;
             let end_ms = timeline.find_end_ms(period.start_ms, |later| {

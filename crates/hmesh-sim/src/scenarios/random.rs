@@ -1,4 +1,4 @@
-//! A few minutes of random faults in a small random fleet.
+//! Random faults in a random fleet of up to 5 shore sites and 3 vessels.
 
 use hmesh_store::StoreOptions;
 use rand::{Rng, SeedableRng};
@@ -9,13 +9,29 @@ use super::traffic::{add_attacks, add_burst};
 use super::{SECOND_MS, choose_one};
 use crate::{Action, CutDirection, Fault, HostFault, Scenario, Target, Topology};
 
-/// Returns the scenario of `seed`: up to 5 shore sites and 3 vessels of 1 to 12 nodes.
+const SITE_SIZES: [usize; 13] = [1, 1, 1, 2, 2, 2, 3, 3, 3, 4, 5, 6, 12];
+
+/// Returns 40 to 160 s of faults in sites of 1 to 12 nodes.
 pub fn generate_random(seed: u64) -> Scenario {
+    generate_scenario(seed, &SITE_SIZES, 1)
+}
+
+/// Returns up to 21 minutes of faults, so that they interleave with settlements and cache evictions.
+pub fn generate_extended(seed: u64) -> Scenario {
+    generate_scenario(seed, &SITE_SIZES[..10], 8)
+}
+
+/// Returns faults in sites of up to 90 nodes, whose broadcast trees have up to four levels.
+pub fn generate_large(seed: u64) -> Scenario {
+    generate_scenario(seed, &[3, 12, 12, 20, 20, 30, 90], 1)
+}
+
+fn generate_scenario(seed: u64, site_sizes: &[usize], time_scale: i64) -> Scenario {
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
     let shore_site_count = choose_one(rng, &[0, 1, 1, 2, 2, 3, 3, 4, 5]);
     let vessel_count = choose_one(rng, &[0, 1, 1, 2, 2, 3]).max(usize::from(shore_site_count == 0));
     let sizes: Vec<usize> = (0..shore_site_count + vessel_count)
-        .map(|_| choose_one(rng, &[1, 1, 1, 2, 2, 2, 3, 3, 3, 4, 5, 6, 12]))
+        .map(|_| choose_one(rng, site_sizes))
         .collect();
     let mut scenario = Scenario::new(
         seed,
@@ -27,8 +43,8 @@ pub fn generate_random(seed: u64) -> Scenario {
         min_segment_bytes: flush_bytes,
     };
 
-    let end_ms = rng.random_range(40..160) * SECOND_MS;
-    add_attacks(&mut scenario, rng, 25, 0..end_ms);
+    let end_ms = rng.random_range(40..160) * SECOND_MS * time_scale;
+    add_attacks(&mut scenario, rng, 15 + 10 * time_scale as usize, 0..end_ms);
     for entity_count in [1, 300] {
         if rng.random_bool(0.3) {
             let start_ms = rng.random_range(0..end_ms - 20 * SECOND_MS);
@@ -42,7 +58,8 @@ pub fn generate_random(seed: u64) -> Scenario {
         .push((rng.random_range(0..end_ms / 2), Action::BackUpDisks));
     for _ in 0..choose_one(rng, &[1, 2, 4, 8, 16]) {
         let start_ms = rng.random_range(0..end_ms);
-        let max_duration_ms = choose_one(rng, &[2, 15, 60, 120]) * SECOND_MS;
+        let max_duration_ms =
+            choose_one(rng, &[2, 15, 60 * time_scale, 120 * time_scale]) * SECOND_MS;
         for fault in draw_faults(rng, &scenario.topology) {
             scenario.add_fault(
                 start_ms,
@@ -88,6 +105,7 @@ fn add_flapping_uplink(scenario: &mut Scenario, rng: &mut impl Rng, end_ms: i64)
         .get_site_hosts(scenario.topology.get_sites().end - 1);
     let max_interval_ms = choose_one(rng, &[2, 10]) * SECOND_MS;
     let mut time_ms = rng.random_range(0..end_ms);
+    let end_ms = end_ms.min(time_ms + 200 * SECOND_MS);
     while time_ms < end_ms {
         let duration_ms = rng.random_range(100..max_interval_ms);
         scenario.add_fault(

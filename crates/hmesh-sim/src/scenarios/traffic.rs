@@ -71,6 +71,7 @@ pub fn add_attacks(
     attack_count: usize,
     send_times: Range<i64>,
 ) {
+    let longest_ms = ((send_times.end - send_times.start) * 3 / 8).max(60 * SECOND_MS);
     for _ in 0..attack_count {
         let topology = &scenario.topology;
         let node = rng.random_range(topology.get_nodes());
@@ -88,7 +89,7 @@ pub fn add_attacks(
         let start_ms = rng.random_range(send_times.clone());
         let end_ms = send_times
             .end
-            .min(start_ms + choose_one(rng, &[10, SECOND_MS, 5 * SECOND_MS, 60 * SECOND_MS]));
+            .min(start_ms + choose_one(rng, &[10, SECOND_MS, 5 * SECOND_MS, longest_ms]));
         add_attack(scenario, rng, nodes, start_ms..end_ms, time_shift_ms);
     }
 }
