@@ -87,11 +87,12 @@ pub struct Endpoint {
 }
 
 impl Endpoint {
-    /// Creates the endpoint of the address `config.listen`.
+    /// Creates the endpoint of the address `config.listen`. `seed` must be random outside tests.
     pub fn new(
         now: Instant,
         config: &NetworkConfig,
         credentials: &Credentials,
+        seed: [u8; 32],
     ) -> Result<Self, TransportError> {
         let (client_tls, server_tls) =
             build_tls_configs(credentials).expect("verified credentials are valid for TLS");
@@ -112,7 +113,7 @@ impl Endpoint {
                 Arc::new(build_endpoint_config(credentials)),
                 Some(server_configs[0].clone()),
                 false,
-                None,
+                Some(seed),
             ),
             client_config: ClientConfig::new(Arc::new(client_tls)),
             server_configs,

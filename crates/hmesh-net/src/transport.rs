@@ -37,7 +37,7 @@ pub struct Transport {
 impl Transport {
     /// Opens the socket. Must be called inside a tokio runtime.
     pub fn bind(config: &NetworkConfig, credentials: &Credentials) -> Result<Self, TransportError> {
-        let endpoint = Endpoint::new(Instant::now(), config, credentials)?;
+        let endpoint = Endpoint::new(Instant::now(), config, credentials, rand::random())?;
         Self::open_socket(endpoint, config.listen).map_err(|cause| TransportError::Bind {
             address: config.listen,
             cause,

@@ -83,7 +83,8 @@ impl VirtualNetwork {
                     NetworkConfig::default()
                 }
             };
-            let endpoint = Endpoint::new(now, &config, &issue_credentials(index)).unwrap();
+            let endpoint =
+                Endpoint::new(now, &config, &issue_credentials(index), [index as u8; 32]).unwrap();
             Host {
                 config,
                 endpoint,
@@ -101,8 +102,13 @@ impl VirtualNetwork {
     }
 
     pub fn restart_host(&mut self, host: usize, credentials: &Credentials) {
-        self.hosts[host].endpoint =
-            Endpoint::new(self.now, &self.hosts[host].config, credentials).unwrap();
+        self.hosts[host].endpoint = Endpoint::new(
+            self.now,
+            &self.hosts[host].config,
+            credentials,
+            self.random.random(),
+        )
+        .unwrap();
     }
 
     pub fn dial_host(&mut self, source: usize, destination: usize) {
