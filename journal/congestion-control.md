@@ -15,35 +15,35 @@ scenarios and seeds; the tests use another seed.
 
 | link, kbit/s | sender | goodput % | live p50 ms | p99 ms | max ms | up kbit/s | down kbit/s |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| 512 | NewReno | 22–28 | 594–676 | 1540–2019 | 1916–3078 | 120–151 | 1.5–1.9 |
-| 512 | Cubic | 25–33 | 563–614 | 1234–1724 | 1743–2841 | 137–177 | 1.7–2.2 |
-| 512 | Bbr | 92–93 | 1222–1229 | 2580–2825 | 2866–4423 | 507–508 | 6.2–6.2 |
-| 512 | Paced | 88–88 | 386–396 | 1075–1125 | 1288–1884 | 480–481 | 6.1–6.1 |
-| 512 | Paced, capped at 95% | 88–88 | 367–368 | 862–1110 | 1127–1245 | 482–482 | 6.1–6.1 |
-| 64 | NewReno | 84–91 | 1493–1744 | 3400–4136 | 4252–5378 | 58–63 | 0.8–0.8 |
-| 64 | Cubic | 89–93 | 1582–1807 | 2681–3932 | 4175–5225 | 61–64 | 0.8–0.8 |
-| 64 | Bbr | 87–90 | 2354–2668 | 7087–8376 | 8357–11284 | 120–168 | 1.2–1.6 |
-| 64 | Paced | 90–90 | 540–547 | 1528–1778 | 1858–3207 | 62–63 | 1.0–1.0 |
-| 64 | Paced, capped at 95% | 86–86 | 493–495 | 1163–1416 | 1573–2039 | 60–60 | 1.0–1.0 |
-| 512, no backlog | Paced | 3–3 | 358–358 | 840–1090 | 1091–1821 | 20–20 | 0.9–1.0 |
+| 512 | NewReno | 22–29 | 604–670 | 1584–2197 | 2414–3767 | 120–158 | 1.5–2.0 |
+| 512 | Cubic | 25–32 | 525–639 | 1205–1554 | 1735–1962 | 138–176 | 1.7–2.2 |
+| 512 | Bbr | 92–93 | 1217–1226 | 2363–2819 | 2848–3526 | 507–508 | 6.2–6.2 |
+| 512 | Paced | 88–88 | 392–401 | 1059–1156 | 1286–1347 | 479–480 | 6.1–6.1 |
+| 512 | Paced, capped at 95% | 88–88 | 367–368 | 857–870 | 1118–1245 | 482–482 | 6.1–6.1 |
+| 64 | NewReno | 85–90 | 1480–1635 | 2706–4065 | 3954–5189 | 58–62 | 0.8–0.8 |
+| 64 | Cubic | 88–93 | 1503–1785 | 3349–3875 | 4725–5613 | 60–65 | 0.8–0.8 |
+| 64 | Bbr | 86–90 | 2364–2553 | 7090–7854 | 8340–8517 | 115–166 | 1.1–1.6 |
+| 64 | Paced | 90–90 | 537–546 | 1543–1805 | 1887–3207 | 62–63 | 1.0–1.0 |
+| 64 | Paced, capped at 95% | 86–87 | 493–496 | 1309–1461 | 1582–2598 | 60–60 | 1.0–1.0 |
+| 512, no backlog | Paced | 3–3 | 358–358 | 840–1090 | 1090–1821 | 20–20 | 0.9–1.0 |
 | 512, no backlog, duplicates | Paced | 3–3 | 358–358 | 358–367 | 395–404 | 36–36 | 0.6–0.6 |
-| 512, first 30 s | Paced | 79–81 | 372–399 | 932–1105 | 977–1245 | 442–446 | 5.8–5.9 |
-| 512, cut for 8 s in 30 | Paced | 83–84 | 393–400 | 1351–1765 | 1916–2197 | 347–350 | 4.3–4.3 |
-| 512, no loss, beside a CUBIC upload | Paced | 9–12 | 1959–2043 | 3893–4434 | 5057–5188 | 50–69 | 0.9–1.1 |
-| 512, 5% loss | Paced | 83–84 | 375–377 | 1246–1688 | 1960–2846 | 474–476 | 6.6–6.7 |
-| 512, 100 ms jitter each way | Paced | 85–87 | 447–452 | 1149–1315 | 1375–1836 | 466–475 | 5.2–5.3 |
-| 512, half taken at times | Paced | 83–87 | 383–427 | 1265–1487 | 1516–2987 | 365–381 | 4.7–4.9 |
-| 64, no backlog | Paced | 25–25 | 420–420 | 776–1246 | 1247–2246 | 20–20 | 0.9–1.0 |
-| 64, no backlog, duplicates | Paced | 25–25 | 420–420 | 420–490 | 723–793 | 36–36 | 0.6–0.6 |
-| 64, first 30 s | Paced | 86–88 | 550–569 | 1707–2707 | 1858–3207 | 63–63 | 1.3–1.3 |
-| 64, cut for 8 s in 30 | Paced | 61–78 | 591–662 | 5134–6152 | 5569–6592 | 37–46 | 0.6–0.7 |
-| 64, no loss, beside a CUBIC upload | Paced | 40–42 | 1907–2003 | 5238–6293 | 7470–8032 | 29–31 | 0.8–0.8 |
-| 64, 5% loss | Paced | 82–84 | 546–552 | 1815–2375 | 2591–3207 | 60–61 | 1.0–1.1 |
-| 64, 100 ms jitter each way | Paced | 87–89 | 598–615 | 1898–3811 | 2394–5314 | 60–62 | 1.0–1.1 |
-| 64, half taken at times | Paced | 75–82 | 555–575 | 2049–2948 | 3450–4325 | 42–46 | 0.8–0.9 |
-| 32, 700 ms | Paced | 86–88 | 739–776 | 6461–7599 | 7398–8773 | 31–32 | 0.8–0.8 |
-| 4000, 700 ms | Paced | 86–86 | 363–373 | 843–1076 | 1140–1826 | 3648–3671 | 50.4–50.9 |
-| 10000, 60 ms | Paced | 91–91 | 33–33 | 41–94 | 105–143 | 9676–9695 | 122.4–122.5 |
+| 512, first 30 s | Paced | 79–80 | 379–409 | 1060–1116 | 1188–1288 | 443–447 | 5.8–5.9 |
+| 512, cut for 8 s in 30 | Paced | 83–84 | 385–399 | 1347–1650 | 1954–2197 | 347–351 | 4.2–4.3 |
+| 512, no loss, beside a CUBIC upload | Paced | 8–12 | 1982–2070 | 3360–4728 | 4860–5270 | 44–64 | 0.8–1.0 |
+| 512, 5% loss | Paced | 83–84 | 376–378 | 1207–1697 | 1387–2626 | 473–476 | 6.6–6.7 |
+| 512, 100 ms jitter each way | Paced | 86–87 | 447–452 | 1101–1317 | 1424–2349 | 472–475 | 5.2–5.3 |
+| 512, half taken at times | Paced | 83–87 | 392–425 | 1287–1365 | 1591–2866 | 365–380 | 4.7–4.9 |
+| 64, no backlog | Paced | 25–25 | 420–420 | 746–1246 | 1247–2246 | 20–20 | 0.9–1.0 |
+| 64, no backlog, duplicates | Paced | 25–25 | 420–420 | 489–490 | 723–793 | 36–36 | 0.6–0.6 |
+| 64, first 30 s | Paced | 86–88 | 556–568 | 1707–2707 | 1887–3207 | 63–64 | 1.3–1.3 |
+| 64, cut for 8 s in 30 | Paced | 59–78 | 588–795 | 5281–6357 | 5649–7584 | 37–47 | 0.6–0.7 |
+| 64, no loss, beside a CUBIC upload | Paced | 41–42 | 1920–2008 | 5236–8044 | 7205–10904 | 30–31 | 0.8–0.8 |
+| 64, 5% loss | Paced | 77–83 | 541–553 | 1802–2305 | 2520–3207 | 56–61 | 1.0–1.1 |
+| 64, 100 ms jitter each way | Paced | 87–89 | 599–615 | 1877–3311 | 2375–5311 | 61–62 | 1.0–1.1 |
+| 64, half taken at times | Paced | 73–80 | 561–595 | 1870–2684 | 2616–3513 | 41–45 | 0.8–0.9 |
+| 32, 700 ms | Paced | 87–88 | 742–780 | 6461–7599 | 7398–8740 | 32–32 | 0.7–0.8 |
+| 4000, 700 ms | Paced | 86–86 | 364–374 | 873–1075 | 1227–1263 | 3657–3682 | 50.6–51.1 |
+| 10000, 60 ms | Paced | 91–91 | 33–33 | 41–97 | 98–143 | 9671–9700 | 122.2–122.7 |
 
 ## Choice
 
@@ -61,7 +61,7 @@ rows) improves the p99 by at most 0.4 s, so it stays optional.
 | reset the bandwidth at a long queue (512 kbit/s, half taken at times) | p99 4.9–7.4 s | 1.5–1.6 s |
 | a PING after live data, so that a gap is reported at once (512 kbit/s, no backlog) | p99 1,068–1,318 ms, 18 kbit/s | 840–1,090 ms, 20 kbit/s |
 | base RTT over 12 rounds instead of 32 (512 kbit/s, beside CUBIC) | goodput 6% | 12–14% |
-| flight limit of 1.25 instead of 1.5 bandwidth-delay products (64 kbit/s, cuts) | goodput 61–70% | 76–78%; 61–78% in the final version |
+| flight limit of 1.25 instead of 1.5 bandwidth-delay products (64 kbit/s, cuts) | goodput 61–70% | 76–78%; 59–78% in the final version |
 
 The first two rows come from one revision, which also acknowledged every fourth packet instead of every tenth.
 
@@ -73,6 +73,9 @@ The first two rows come from one revision, which also acknowledged every fourth 
 - Some seeds had a 9 s outlier that looked like start-up overshoot. A trace showed a lost last handshake flight: the
   shore discards all data until it is repeated, three round trips later. A vessel now sends that flight twice, which
   lowered the worst delay at 64 kbit/s with jitter from 8.7 to 5.3 s.
+- A burst of loss could end start-up for good. At 40 ms and 10% loss, 1,000 transfers took 3 s in the median, but 57 s
+  at p99 and 114 s at worst. Resuming start-up after any 14 uncongested rounds gave 5 s and 20 s, but raised the live p99
+  at 64 kbit/s to 2.4 s. It now resumes only if no queue was seen since the loss: 5 s at p99, and still 111 s at worst.
 
 ## Trade-offs left
 

@@ -31,6 +31,8 @@ const PROBE_GAIN: f64 = 1.2;
 const CRUISE_GAIN: f64 = 0.98;
 const DRAIN_GAIN: f64 = 0.8;
 const ROUNDS_PER_PROBE: usize = 6;
+/// If two probes after heavy loss meet no limit, that loss was a burst, and start-up resumes.
+const ROUNDS_BEFORE_STARTUP: usize = 2 * ROUNDS_PER_PROBE + 2;
 /// Longer than `ROUNDS_PER_PROBE`, so that the filter always holds a probe's result.
 const BANDWIDTH_FILTER_ROUNDS: usize = 8;
 const RTT_FILTER_ROUNDS: usize = 12;
@@ -56,7 +58,7 @@ impl ControllerFactory for PacedFactory {
             sample_count: 0,
             min_rtts_seconds: [f64::INFINITY; RTT_FILTER_ROUNDS],
             round_count: 0,
-            is_starting: true,
+            uncongested_round_count: Some(ROUNDS_BEFORE_STARTUP),
             pacing_rate: INITIAL_BANDWIDTH * STARTUP_GAIN,
             flight_limit_bytes: 2 * UNACKNOWLEDGED_BYTES,
             in_flight_bytes: 0,
@@ -103,8 +105,8 @@ struct PacedController {
     sample_count: usize,
     min_rtts_seconds: [f64; RTT_FILTER_ROUNDS],
     round_count: usize,
-    /// True until a queue or heavy loss shows that the link is full.
-    is_starting: bool,
+    /// Saturated rounds since the last heavy loss; `None` once a queue has confirmed the bandwidth.
+    uncongested_round_count: Option<usize>,
     pacing_rate: f64,
     flight_limit_bytes: u64,
     in_flight_bytes: u64,
@@ -164,14 +166,18 @@ impl PacedController {
             self.delivery_rates[self.sample_count % BANDWIDTH_FILTER_ROUNDS] = delivery_rate;
             self.sample_count += 1;
         }
-        if self.was_saturated && (has_queue || has_heavy_loss) {
-            self.is_starting = false;
+        if self.was_saturated {
+            self.uncongested_round_count = match (has_queue, has_heavy_loss) {
+                (true, _) => None,
+                (false, true) => Some(0),
+                (false, false) => self.uncongested_round_count.map(|count| count + 1),
+            };
         }
         self.was_saturated = round.reached_flight_limit
             || round.sent_bytes as f64 >= SATURATED_SHARE * self.pacing_rate * round_seconds;
 
         let bandwidth = self.get_bandwidth();
-        let gain = if self.is_starting {
+        let gain = if self.uncongested_round_count >= Some(ROUNDS_BEFORE_STARTUP) {
             STARTUP_GAIN
         } else if self.round_count.is_multiple_of(ROUNDS_PER_PROBE) {
             PROBE_GAIN
