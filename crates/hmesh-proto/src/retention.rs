@@ -25,6 +25,16 @@ impl Mesh {
         }
     }
 
+    /// Returns an upper bound of the time that does not rely on this process's wall clock, which
+    /// may have been wrong from the start. Without peers' evidence, it is trusted after a day.
+    fn get_corroborated_time_ms(&self) -> i64 {
+        match self.newest_peer_event_ms {
+            Some(time_ms) => time_ms + self.clock_ms,
+            None if self.clock_ms < CLOCK_MARGIN_MS => 0,
+            None => i64::MAX,
+        }
+    }
+
     pub(crate) fn expire_data(&mut self) {
         let horizon_ms = self
             .rules
@@ -37,7 +47,10 @@ impl Mesh {
         let now_ms = self
             .unix_ms
             .min(self.clock.estimate_unix_ms() + CLOCK_MARGIN_MS);
-        let expiry_ms = now_ms - self.config.get_retention_ms() - horizon_ms - CLOCK_MARGIN_MS;
+        let expiry_ms = now_ms.min(self.get_corroborated_time_ms())
+            - self.config.get_retention_ms()
+            - horizon_ms
+            - CLOCK_MARGIN_MS;
         let mut evidence_expiry_ms = expiry_ms;
         if self.get_used_mib() * 100 >= self.config.disk_budget_mib.saturating_mul(PRESSURE_PERCENT)
         {

@@ -100,6 +100,11 @@ impl Mesh {
 
     pub(crate) fn index_fact(&mut self, fact: Fact) {
         self.counters.merged_contributions += 1;
+        if fact.source.node != self.identity.node.0 {
+            self.newest_peer_event_ms = self
+                .newest_peer_event_ms
+                .max(Some(fact.contribution.time_ms));
+        }
         if let Some(holding) = self.holdings.get_mut(&SiteId(fact.source.site)) {
             if let Some(ledger) = &mut holding.ledger {
                 ledger.record_entry(fact.source.into(), fact.contribution.time_ms);

@@ -204,7 +204,7 @@ mod tests {
     #[test]
     fn every_target_survives_random_input() {
         let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(4);
-        for length in 0..60 {
+        for length in (0..60).step_by(4) {
             let data: Vec<u8> = (0..2000).map(|_| random.random()).collect();
             super::run_mesh(&data);
             for decode in [

@@ -33,6 +33,8 @@ pub struct Host {
     pub credentials: Credentials,
     pub storage: MemoryStorage,
     pub filters: Vec<Filter>,
+    /// The error of the wall clock.
+    pub clock_offset_ms: i64,
     /// The latest outcome of each verdict.
     pub outcomes: BTreeMap<Position, VerdictOutcome>,
     pub answered_lines: BTreeMap<RequestId, Option<Vec<Option<String>>>>,
@@ -64,6 +66,7 @@ impl Fleet {
                 credentials,
                 storage: MemoryStorage::default(),
                 filters: Vec::new(),
+                clock_offset_ms: 0,
                 outcomes: BTreeMap::new(),
                 answered_lines: BTreeMap::new(),
                 mesh: None,
@@ -114,8 +117,15 @@ impl Fleet {
             Box::new(self.hosts[host].storage.clone()),
             Coverage::default(),
             blake3::hash(&encode(&(host, self.now.monotonic_ms))).into(),
-            self.now,
+            self.read_clock(host),
         ));
+    }
+
+    fn read_clock(&self, host: HostIndex) -> Now {
+        Now {
+            unix_ms: self.now.unix_ms + self.hosts[host].clock_offset_ms,
+            ..self.now
+        }
     }
 
     pub fn get_identity(&self, host: HostIndex) -> &Identity {
@@ -132,7 +142,7 @@ impl Fleet {
         host: HostIndex,
         input: impl FnOnce(&mut Mesh, Now) -> T,
     ) -> T {
-        let now = self.now;
+        let now = self.read_clock(host);
         let result = input(self.get_mesh(host), now);
         while let Some(output) = self.get_mesh(host).poll_output(now) {
             match output {

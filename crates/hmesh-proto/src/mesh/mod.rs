@@ -82,6 +82,8 @@ pub struct Mesh {
     pub(crate) clock: Clock,
     pub(crate) clock_ms: i64,
     pub(crate) unix_ms: i64,
+    /// The highest event time received from another origin since the start.
+    pub(crate) newest_peer_event_ms: Option<i64>,
     pub(crate) last_id: u64,
     pub(crate) outputs: VecDeque<Output>,
     pub(crate) counters: Counters,
@@ -152,6 +154,7 @@ impl Mesh {
             clock: Clock::new(now),
             clock_ms: 0,
             unix_ms: now.unix_ms,
+            newest_peer_event_ms: None,
             last_id: 0,
             outputs: VecDeque::new(),
             counters: Counters::default(),

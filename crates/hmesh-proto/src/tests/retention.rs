@@ -78,8 +78,15 @@ fn evidence_and_verdicts_expire_after_the_retention_period_and_rule_packs_never(
     fleet.submit_events(0, &key, 0..2);
     fleet.submit_events(1, &key, 2..3);
     fleet.run_for(TIMELY_MS);
-    for (downtime_ms, expected_counts) in [(21 * DAY_MS, [3, 1, 1]), (2 * DAY_MS, [0, 0, 1])] {
+    // Each round adds two current events, which corroborate the clocks.
+    for (downtime_ms, expected_score, expected_counts) in
+        [(21 * DAY_MS, 3.0, [5, 1, 1]), (2 * DAY_MS, 0.0, [4, 0, 1])]
+    {
         restart_fleet_after(&mut fleet, downtime_ms);
+        let mut current = build_contributions(&key, [0]);
+        current[0].time_ms = fleet.now.unix_ms;
+        (0..2).for_each(|host| fleet.submit_contributions(host, current.clone()));
+        fleet.run_for(2 * REPAIR_MS);
         for host in 0..2 {
             let streams = [Stream::Evidence, Stream::Verdict, Stream::Control];
             assert_eq!(
@@ -87,9 +94,25 @@ fn evidence_and_verdicts_expire_after_the_retention_period_and_rule_packs_never(
                 expected_counts
             );
             let score = fleet.get_mesh(host).get_score(&key, START_MS + 2).unwrap();
-            assert_eq!(score.score, expected_counts[0] as f64);
+            assert_eq!(score.score, expected_score);
         }
     }
+}
+
+#[test]
+fn a_gateway_that_starts_with_its_clock_a_year_ahead_keeps_and_forwards_evidence() {
+    let mut fleet = Fleet::start(&[("port", 1), ("vessel", 2)]);
+    let (gateway, key) = (1, build_key(SMALL_RULE, "target"));
+    fleet.submit_events(2, &key, 0..1);
+    fleet.run_for(TIMELY_MS);
+    fleet.hosts[gateway].clock_offset_ms = 365 * DAY_MS;
+    fleet.restart_host(gateway);
+    for (host, event_id) in [(2, 1), (0, 2)] {
+        fleet.run_for(3 * REPAIR_MS);
+        fleet.submit_events(host, &key, event_id..event_id + 1);
+    }
+    fleet.expect_alert(&key, TIMELY_MS);
+    assert_eq!(count_stored_entries(&fleet, gateway, Stream::Evidence), 2);
 }
 
 #[test]

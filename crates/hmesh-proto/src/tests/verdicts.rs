@@ -153,7 +153,20 @@ fn the_console_completes_a_large_verdict_from_every_site_involved() {
             (alert.score, alert.evidence_count),
             (event_count as f64, event_count as u64)
         );
+        // An echo after the decision must not undo the two-source test.
+        fleet.submit_events(FORGER, &key, 0..event_count as u32);
         fleet.expect_alert(&key, 15_000);
+        let outcomes = fleet.hosts[fleet.console].outcomes.values();
+        for outcome in outcomes.filter(|outcome| outcome.is_final()) {
+            let VerdictOutcome::Accepted { alert, proof } = outcome else {
+                panic!("{outcome:?}")
+            };
+            assert_eq!(alert.evidence.len() as f64, alert.threshold);
+            assert_eq!(
+                verify_proof(AUTHORITY.trust_root(), proof, Some(&RULES)).as_ref(),
+                Ok(alert)
+            );
+        }
     }
 }
 

@@ -6,12 +6,12 @@
 
 use std::collections::BTreeSet;
 
-use hmesh_correlate::Fact;
 use hmesh_identity::SiteId;
 
 use super::prover::MAX_PAGE_FACTS;
 use super::{CheckedVerdict, Verdict};
-use crate::log::{Position, Proof};
+use crate::encoding::encode_into;
+use crate::log::{Position, Proof, ProvenFact};
 use crate::mesh::Mesh;
 use crate::wire::{Message, ProofQuery, Purpose};
 
@@ -20,6 +20,8 @@ const PAGE_FACTS: usize = 256;
 const PAGE_TIMEOUT_MS: i64 = 10_000;
 const CONCURRENT_JOBS: usize = 4;
 const MAX_JOB_FACTS: usize = 2_000_000;
+/// With more facts than this, the alert and its exported proof keep only the sample.
+const MAX_EXPORTED_FACTS: usize = 2048;
 /// Longer than a gateway defers a head by default.
 const FIRST_ATTEMPT_MS: i64 = 10_000;
 /// The last of these attempts comes after about two weeks.
@@ -29,7 +31,9 @@ struct Job {
     position: Position,
     attempt: u32,
     verdict: CheckedVerdict,
-    facts: Vec<Fact>,
+    facts: Vec<ProvenFact>,
+    /// The proof of `facts`, while they are few enough to export.
+    pages: Option<Proof>,
     /// The sites still to fetch; the last is in progress.
     sites: Vec<SiteId>,
     page_end_ms: i64,
@@ -90,6 +94,7 @@ impl Mesh {
                 position,
                 attempt,
                 facts: Vec::new(),
+                pages: Some(Proof::default()),
                 sites,
                 page_end_ms: verdict.body.time_ms + 1,
                 page_limit: PAGE_FACTS,
@@ -106,18 +111,7 @@ impl Mesh {
         job.sites.retain(|site| !find_holders(*site).is_empty());
         let body = &job.verdict.body;
         let Some(&site) = job.sites.last().filter(|_| job.facts.len() < MAX_JOB_FACTS) else {
-            job.verdict.is_complete = body.is_supported_by(&job.facts);
-            return match self
-                .logs
-                .read_entry(job.position)
-                .filter(|_| job.verdict.is_complete)
-            {
-                Some(bytes) => self.emit_alert(job.position, &job.verdict, bytes),
-                None => {
-                    self.completions
-                        .schedule_attempt(job.position, job.attempt + 1, self.clock_ms)
-                }
-            };
+            return self.conclude_job(job);
         };
         let holders = find_holders(site);
         let connection = holders[job.attempt as usize % holders.len()];
@@ -136,6 +130,22 @@ impl Mesh {
         self.links
             .send(connection, Message::RequestProof { id, site, query });
         self.completions.jobs.push(job);
+    }
+
+    fn conclude_job(&mut self, mut job: Job) {
+        let sample_count = job.verdict.facts.len();
+        job.verdict.add_facts(job.facts);
+        let bytes = self.logs.read_entry(job.position);
+        let Some(mut bytes) = bytes.filter(|_| job.verdict.is_complete) else {
+            return self
+                .completions
+                .schedule_attempt(job.position, job.attempt + 1, self.clock_ms);
+        };
+        match job.pages {
+            Some(pages) => encode_into(&pages, &mut bytes),
+            None => job.verdict.facts.truncate(sample_count),
+        }
+        self.emit_alert(job.position, &job.verdict, bytes);
     }
 
     pub(crate) fn handle_page(&mut self, id: u64, proof: &Proof) {
@@ -163,13 +173,18 @@ impl Mesh {
                 job.page_limit = PAGE_FACTS;
             }
         }
+        job.pages
+            .take_if(|_| job.facts.len() + page.len() > MAX_EXPORTED_FACTS);
+        if let Some(pages) = job.pages.as_mut().filter(|_| !page.is_empty()) {
+            pages.merge(proof.clone());
+        }
         let valid = page.into_iter().filter(|proven| {
             !self
                 .logs
                 .trust
                 .is_revoked_at(&proven.origin, proven.fact.source.into())
         });
-        job.facts.extend(valid.map(|proven| proven.fact));
+        job.facts.extend(valid);
         self.continue_job(job);
     }
 }

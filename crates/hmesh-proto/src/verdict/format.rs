@@ -8,7 +8,7 @@ use hmesh_identity::{Certificate, Credentials, Identity, Role, Signature, SiteId
 use serde::{Deserialize, Serialize};
 
 use crate::alert::{Alert, Timestamp};
-use crate::encoding::{decode_versioned, encode, encode_versioned};
+use crate::encoding::{decode, decode_versioned, encode, encode_versioned};
 use crate::log::{Proof, ProvenFact, is_valid_time};
 use crate::trust::Trust;
 
@@ -142,6 +142,27 @@ impl Verdict {
 }
 
 impl CheckedVerdict {
+    /// Extends a sample. One copy of each contribution is kept, so that copies which the decider
+    /// had not received cannot undo the two-source test.
+    pub fn add_facts(&mut self, facts: Vec<ProvenFact>) {
+        let body = &self.body;
+        let times_ms = body.time_ms.saturating_sub(body.rule.horizon_ms()) + 1..=body.time_ms;
+        let mut known = BTreeSet::new();
+        self.facts.extend(facts);
+        self.facts.retain(|proven| {
+            let contribution = &proven.fact.contribution;
+            contribution.key == body.key
+                && times_ms.contains(&contribution.time_ms)
+                && known.insert(contribution.clone())
+        });
+        let facts: Vec<Fact> = self
+            .facts
+            .iter()
+            .map(|proven| proven.fact.clone())
+            .collect();
+        self.is_complete = body.is_supported_by(&facts);
+    }
+
     pub fn build_alert(&self, is_rule_known: bool) -> Alert {
         let body = &self.body;
         let facts = self
@@ -180,7 +201,7 @@ impl CheckedVerdict {
             detected_at: Timestamp(body.detected_ms),
             detected_by: self.decider.name.clone(),
             detected_in: self.decider.site_name.clone(),
-            evidence_count: body.fact_count,
+            evidence_count: body.fact_count.max(witness.facts.len() as u64),
             verified: unverified_reason.is_none(),
             unverified_reason,
             ..Alert::from_witness(&body.rule, &body.key, &witness, &get_names)
@@ -188,14 +209,22 @@ impl CheckedVerdict {
     }
 }
 
-/// Checks an exported proof offline and returns its alert. With `rules`, the alert is verified
+/// Checks an exported proof offline and returns its alert. The proof is a verdict, followed by the
+/// proof of the remaining evidence if the verdict carries a sample. With `rules`, the alert is verified
 /// only if its rule is one of them; without, the rule inside the proof is taken as given.
 pub fn verify_proof(
     root: &TrustRoot,
     proof: &[u8],
     rules: Option<&RuleSet>,
 ) -> Result<Alert, VerdictError> {
-    let verdict = Verdict::check(proof, &mut Trust::new(root.clone()))?;
+    let (_, remainder) =
+        postcard::take_from_bytes::<(u8, Verdict)>(proof).map_err(|_| VerdictError::Malformed)?;
+    let mut trust = Trust::new(root.clone());
+    let mut verdict = Verdict::check(&proof[..proof.len() - remainder.len()], &mut trust)?;
+    if !remainder.is_empty() {
+        let pages: Proof = decode(remainder).ok_or(VerdictError::Malformed)?;
+        verdict.add_facts(pages.verify(&mut trust).ok_or(VerdictError::FalseProof)?);
+    }
     let digest = verdict.body.rule.get_digest();
     Ok(verdict.build_alert(
         rules.is_none_or(|rules| rules.rules().iter().any(|rule| rule.get_digest() == digest)),
