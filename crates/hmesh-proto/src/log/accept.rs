@@ -167,11 +167,7 @@ impl LogStore {
     /// Stops asking for the entries that start a chunk, if their origin signed their times.
     fn refuse_expired(&mut self, piece: &Piece) -> Refusal {
         let id = piece.chunk;
-        let mut chunk = Chunk {
-            entries: piece.entries.clone(),
-            head: piece.head,
-            ..Chunk::from_record(None)
-        };
+        let mut chunk = Chunk::from_piece(piece);
         let origin = self.get_origin(id.log);
         if !origin.is_some_and(|origin| chunk.verify_head(id, &origin.public_key)) {
             return Refusal::FalseSignature;

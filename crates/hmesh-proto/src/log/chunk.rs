@@ -63,6 +63,17 @@ impl Chunk {
         }
     }
 
+    /// Returns a well-formed piece that starts at offset 0 as an unchecked chunk without times.
+    pub fn from_piece(piece: &Piece) -> Chunk {
+        let mut chunk = Chunk::from_record(None);
+        piece
+            .entries
+            .iter()
+            .for_each(|entry| chunk.push_entry(entry, 0));
+        chunk.head = piece.head;
+        chunk
+    }
+
     pub fn get_signed_count(&self) -> u8 {
         self.head.map_or(0, |head| head.entry_count)
     }
