@@ -22,6 +22,9 @@ const SILENCE_MS: i64 = 10_000;
 /// The deadline for late alerts after the last fault has ended.
 const COMPLETENESS_MS: i64 = 30_000;
 
+/// An alert that arrives later than this after the last acknowledgement counts as missed.
+const FOLLOW_TIMEOUT_MS: i64 = 180_000;
+
 /// The counters of one process at one time.
 struct Reading {
     process: Process,
@@ -64,8 +67,13 @@ pub(super) fn sample_resources(cluster: &Cluster, plan: &Plan) -> Vec<Sample> {
     let members = cluster.get_local_members();
     let interval_s = (plan.options.duration_s / 10).clamp(1, 10);
     let take_readings = |offset_s: i64| {
-        sleep_until(plan.start_ms + offset_s * 1_000);
-        map_parallel(&members, |member| read_counters(cluster, member))
+        let round_ms = plan.start_ms + offset_s * 1_000;
+        sleep_until(round_ms);
+        // Overloaded nodes must not make a round outlast its interval, or the load would not end.
+        let deadline_ms = round_ms + interval_s * 1_000;
+        map_parallel(&members, |member| {
+            (get_unix_ms() < deadline_ms).then(|| read_counters(cluster, member))?
+        })
     };
     let mut samples = Vec::new();
     let mut previous = take_readings(0);
@@ -149,10 +157,9 @@ pub(super) fn follow_alerts(
         .unwrap_or(0);
     let mut read_times_ms = HashMap::new();
     let mut after = 0;
-    while drained_ms
-        .get()
-        .is_none_or(|drained_ms| get_unix_ms() < end_ms.max(drained_ms + SILENCE_MS))
-    {
+    while drained_ms.get().is_none_or(|drained_ms| {
+        get_unix_ms() < end_ms.clamp(drained_ms + SILENCE_MS, drained_ms + FOLLOW_TIMEOUT_MS)
+    }) {
         let Ok(page) = client.get_alert_page(after, 1) else {
             std::thread::sleep(CONSOLE_RETRY_INTERVAL);
             continue;
