@@ -5,7 +5,8 @@ use std::process::ExitCode;
 
 use clap::{Parser, ValueEnum};
 use hmesh_sim::scenarios::{
-    generate_churn, generate_extended, generate_large, generate_random, generate_vessel_outage,
+    generate_churn, generate_extended, generate_large, generate_loaded, generate_random,
+    generate_vessel_outage,
 };
 use hmesh_sim::{Report, Scenario, TIMELY_MS, Violation, run_scenario, summarize_latencies};
 use rayon::prelude::*;
@@ -20,6 +21,8 @@ enum ScenarioName {
     Extended,
     /// The same in sites of up to 90 nodes
     Large,
+    /// The same under about 10,000 events
+    Loaded,
     /// A vessel is cut off while all its nodes restart and a third lose their disks
     VesselOutage,
     /// 5% of the nodes stop each hour
@@ -54,6 +57,7 @@ impl Arguments {
             ScenarioName::Random => generate_random(seed),
             ScenarioName::Extended => generate_extended(seed),
             ScenarioName::Large => generate_large(seed),
+            ScenarioName::Loaded => generate_loaded(seed),
             ScenarioName::VesselOutage => {
                 generate_vessel_outage(seed, self.hours.unwrap_or(14 * 24) * HOUR_MS)
             }

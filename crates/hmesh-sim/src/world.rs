@@ -17,6 +17,9 @@ use crate::{Action, Event, HostFault, HostIndex, Scenario, Topology};
 /// A query that is the first to read a corrupt index is refused. A client repeats it after this.
 const QUERY_RETRY_MS: i64 = 8000;
 
+/// Half a chunk, so that every full chunk is sampled.
+const QUERY_STRIDE: usize = 32;
+
 enum WorldEvent {
     Boot(HostIndex),
     /// These hold an index in `Scenario::actions`.
@@ -101,13 +104,20 @@ impl<'a> World<'a> {
         }
     }
 
-    /// Asks every node for the score of one key of each request that its site received.
+    /// Asks every node for the scores of a sample of each request that its site received.
     fn query_all_scores(&mut self) {
         for index in 0..self.history.submissions.len() {
             let submission = &self.history.submissions[index];
-            let event = submission.events[submission.events.len() - 1];
+            let events: Vec<_> = submission
+                .events
+                .iter()
+                .step_by(QUERY_STRIDE)
+                .copied()
+                .collect();
             for peer in self.scenario.topology.get_peers(submission.host) {
-                self.query_score(peer, event);
+                events
+                    .iter()
+                    .for_each(|&event| self.query_score(peer, event));
             }
         }
     }

@@ -6,7 +6,7 @@ mod random;
 mod traffic;
 
 pub use long::{generate_churn, generate_vessel_outage};
-pub use random::{generate_extended, generate_large, generate_random};
+pub use random::{generate_extended, generate_large, generate_loaded, generate_random};
 
 const SECOND_MS: i64 = 1000;
 const MINUTE_MS: i64 = 60 * SECOND_MS;

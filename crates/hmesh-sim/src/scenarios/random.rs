@@ -26,6 +26,24 @@ pub fn generate_large(seed: u64) -> Scenario {
     generate_scenario(seed, &[3, 12, 12, 20, 20, 30, 90], 1)
 }
 
+/// Returns faults under about 10,000 events, so that they interrupt the transfer of backlogs.
+pub fn generate_loaded(seed: u64) -> Scenario {
+    let mut scenario = generate_scenario(seed, &SITE_SIZES[..10], 1);
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed.rotate_left(32) + 1);
+    let last_ms = scenario
+        .actions
+        .iter()
+        .map(|action| action.0)
+        .max()
+        .unwrap_or(0);
+    for entity_count in [100, 10_000, 10_000].repeat(20) {
+        let start_ms = rng.random_range(0..=(last_ms - 20 * SECOND_MS).max(0));
+        add_burst(&mut scenario, rng, start_ms, entity_count);
+    }
+    add_flapping_uplink(&mut scenario, rng, last_ms + 1);
+    scenario
+}
+
 fn generate_scenario(seed: u64, site_sizes: &[usize], time_scale: i64) -> Scenario {
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
     let shore_site_count = choose_one(rng, &[0, 1, 1, 2, 2, 3, 3, 4, 5]);
