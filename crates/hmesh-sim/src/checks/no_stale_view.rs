@@ -1,8 +1,9 @@
 //! P3: 30 s after a cut, a minority side counts no evidence from the other side. A vessel never
 //! counts another site's evidence.
 
+use std::collections::BTreeSet;
+
 use super::Run;
-use crate::timeline::Period;
 use crate::{HostIndex, Topology};
 
 const NOTICE_MS: i64 = 30_000;
@@ -13,61 +14,60 @@ pub fn find_violations(run: &Run) -> Vec<String> {
         let Some((decider, decided_ms)) = run.find_decision(served) else {
             continue;
         };
-        // Every host that the decider reaches must have had the time to notice the cut.
-        let decision_period = &run.history.timeline.get_periods_from(decided_ms)[0];
-        let side: Vec<_> = run
-            .topology
-            .get_nodes()
-            .filter(|&host| decision_period.is_same_side(decider, host))
-            .collect();
+        let side = find_presumed_side(run, decider, decided_ms);
         for source in served
             .alert
             .sources
             .iter()
             .filter_map(|name| run.topology.find_host(name))
         {
-            let is_foreign = run.topology.is_on_vessel(decider)
-                && !run.topology.get_peers(decider).contains(&source);
-            let masked_until_ms =
-                run.history
-                    .timeline
-                    .find_end_ms(decided_ms - NOTICE_MS, |period| {
-                        period.hosts[decider].is_healthy
-                            && side
-                                .iter()
-                                .all(|&host| must_mask(run.topology, period, host, source, decider))
-                    });
-            if is_foreign || masked_until_ms > decided_ms {
-                violations.push(format!("host {decider} counted evidence of unreachable host {source} for {:?} at {decided_ms} ms", served.alert.entity));
+            if !may_count(run.topology, &side, decider, source) {
+                let entity = &served.alert.entity;
+                violations.push(format!("host {decider} counted unreachable host {source} for {entity:?} at {decided_ms} ms"));
             }
         }
     }
     violations
 }
 
-/// Whether `decider` would have to mask `source` if it were on the side of `host`.
-fn must_mask(
-    topology: &Topology,
-    period: &Period,
-    host: HostIndex,
-    source: HostIndex,
-    decider: HostIndex,
-) -> bool {
-    let count_on_side = |site| {
-        topology
-            .get_site_hosts(site)
-            .filter(|&other| period.is_same_side(host, other))
-            .count()
-    };
-    let source_peers = topology.get_peers(source);
-    let has_site_majority = 2 * count_on_side(topology.get_site(source)) > source_peers.len();
-    let shore_sites = topology.get_shore_sites();
-    let has_shore_majority = 2 * shore_sites
+/// Returns the nodes that the decider's side reached in the last 30 s. Cuts overlap, and each may
+/// go unnoticed for that long, by the decider and by the nodes that relay to it.
+fn find_presumed_side(run: &Run, decider: HostIndex, decided_ms: i64) -> BTreeSet<HostIndex> {
+    let (timeline, nodes) = (&run.history.timeline, run.topology.get_nodes());
+    let decision_period = &timeline.get_periods_from(decided_ms)[0];
+    let side: Vec<_> = nodes
         .clone()
-        .filter(|&site| count_on_side(site) > 0)
-        .count()
-        > shore_sites.len();
-    !(period.is_same_side(host, source)
-        || has_site_majority
-        || (has_shore_majority && !source_peers.contains(&decider)))
+        .filter(|&node| decision_period.is_same_side(decider, node))
+        .collect();
+    let periods = timeline
+        .get_periods_from(decided_ms - NOTICE_MS)
+        .iter()
+        .take_while(|period| period.start_ms <= decided_ms);
+    let is_presumed = |&node: &HostIndex| {
+        periods.clone().any(|period| {
+            !period.hosts[decider].is_healthy
+                || side.iter().any(|&member| period.is_same_side(member, node))
+        })
+    };
+    nodes.filter(is_presumed).collect()
+}
+
+fn may_count(
+    topology: &Topology,
+    side: &BTreeSet<HostIndex>,
+    decider: HostIndex,
+    source: HostIndex,
+) -> bool {
+    let source_peers = topology.get_peers(source);
+    let is_reported =
+        side.contains(&source) || 2 * side.range(source_peers.clone()).count() > source_peers.len();
+    if source_peers.contains(&decider) {
+        return is_reported;
+    }
+    let shore_sites = topology.get_shore_sites();
+    let present_sites = shore_sites
+        .clone()
+        .filter(|&site| side.range(topology.get_site_hosts(site)).next().is_some());
+    !topology.is_on_vessel(decider)
+        && (is_reported || 2 * present_sites.count() > shore_sites.len())
 }
