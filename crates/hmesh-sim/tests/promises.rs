@@ -110,3 +110,17 @@ fn the_halves_of_an_attack_meet_after_a_cut_although_one_source_lost_its_disk() 
     scenario.add_fault(36_000, 1000, Fault::Host(Target::Host(2), crash));
     assert_eq!(run_without_violations(&scenario).episode_count, 1);
 }
+
+#[test]
+fn an_alert_that_only_a_vessel_still_holds_reaches_the_console() {
+    let mut scenario = Scenario::new(0, Topology::new(&[1], &[1]));
+    scenario.add_fault(
+        15_000,
+        30_000,
+        Fault::Cut([scenario.topology.get_console()].into(), CutDirection::Both),
+    );
+    add_episode(&mut scenario, [0, 0, 0, 1, 1].map(|node| (20_000, node)));
+    let crash = HostFault::Crash(Crash::Kill, Some(DiskReplacement::Empty));
+    scenario.add_fault(30_000, 1000, Fault::Host(Target::Host(0), crash));
+    assert_eq!(run_without_violations(&scenario).episode_count, 1);
+}

@@ -35,11 +35,11 @@ impl Purpose {
             }
             (Purpose::Tree | Purpose::Mirror, _) => true,
             (Purpose::Handoff, _) => !to_dialler,
+            // A vessel may hold the last copy of an alert that was decided ashore.
+            (Purpose::Uplink, Stream::Notice) => true,
             // Settlements never travel ashore: if the shore lost them, it also lost the evidence,
             // and must evaluate that again.
-            (Purpose::Uplink, _) => {
-                to_dialler == matches!(stream, Stream::Notice | Stream::Settlement)
-            }
+            (Purpose::Uplink, _) => to_dialler == (stream == Stream::Settlement),
             (Purpose::Verdicts, _) => to_dialler && stream.is_verdict(),
         }
     }
