@@ -125,6 +125,14 @@ fn a_revocation_keeps_earlier_evidence_and_refuses_later_evidence_from_any_relay
     assert_eq!(fleet.count_drops(0, "record_revoked"), 1);
     fleet.restart_host(0);
     fleet.expect_no_alert(&later, REPAIR_MS);
+    assert_eq!(
+        fleet
+            .get_mesh(0)
+            .get_score(&later, START_MS + 12)
+            .unwrap()
+            .score,
+        2.0
+    );
 
     fleet.submit_events(0, &earlier, 10..12);
     fleet.expect_alert(&earlier, TIMELY_MS);

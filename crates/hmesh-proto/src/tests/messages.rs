@@ -1,7 +1,7 @@
 //! Malformed and unauthorized messages.
 
 use super::*;
-use crate::Coverage;
+use crate::log::{ChunkId, Coverage};
 use crate::wire::{FeedRequest, ProofQuery, Purpose, Selector, SiteMessage, SyncMessage};
 
 #[test]
@@ -72,4 +72,29 @@ fn a_bad_message_is_counted_and_costs_only_its_connection() {
         fleet.expect_alert(&key, 30_000);
         assert_eq!(fleet.count_drops(port, expected_reason), 1, "{bytes:?}");
     }
+}
+
+#[test]
+fn a_request_for_a_chunk_beyond_the_index_limit_is_ignored() {
+    let mut fleet = Fleet::start(&[("port", 2)]);
+    let key = build_key(SMALL_RULE, "target");
+    let log = build_log_id(&fleet.get_credentials(0), Stream::Evidence, 0);
+    let chunk = ChunkId {
+        log,
+        index: u64::MAX,
+    };
+    for request in [
+        SyncMessage::Resend {
+            chunk,
+            offset: u8::MAX,
+        },
+        SyncMessage::RequestHeads {
+            chunks: vec![chunk],
+        },
+    ] {
+        fleet.inject_payload(1, 0, Payload::Message(Message::Sync(log.site, request)));
+    }
+    fleet.submit_events(0, &key, 0..2);
+    fleet.submit_events(1, &key, 2..3);
+    fleet.expect_alert(&key, TIMELY_MS);
 }
