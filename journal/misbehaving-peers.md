@@ -1,0 +1,52 @@
+# Misbehaving peers
+
+**Problem.** One compromised node must not get a false verdict verified, nor cancel an episode that a
+decider has seen. The simulator cannot test that: it sees messages only as bytes. So
+`crates/hmesh-proto/src/harness` runs a few real meshes on virtual time inside the crate, and lets a test
+alter or insert decoded pieces, facts and messages. The tests were written from a reading of the code,
+before any fix. None found a verified false alert. They found these ways to lose or invent one.
+
+| what one peer could do | cause | fix, and its cost |
+| --- | --- | --- |
+| As first decider, stay silent and echo the evidence | Standbys evaluated only after their wait, when the echo had undone the two-source test | Every node finds its witness at once and proves it in turn. One evaluation per node and episode |
+| Date entries as expired | They were marked as covered without a signature check | The head is checked first |
+| Remove heads inside a site | Unsigned entries were held and counted in scores | They are refused; only a gateway defers heads |
+| Alter entries in a small site, or as gateway | A truncated chunk was never requested again: summaries list only changes | Every server is asked again, and each choice of a lazy peer starts with a whole summary |
+| Feed several facts for one position | Proofs were tracked by position, so one proof stood for all, and an honest owner signed an unverifiable verdict | They are tracked by fact |
+| Forge the facts outside a sample | A decider checked only the sample | It checks up to 512 facts, then cuts the proof down. More proof traffic ashore, and more head requests to vessels |
+| Feed a valid verdict and never log it | Owners stopped evaluating | A server's own verdict about other sites' evidence cancels nothing. Some duplicate verdicts |
+| Send a verdict only as a notice | Notices did not reach the console | They do |
+| Withhold verdicts from the console | It subscribed to one holder per site | It subscribes to two. Twice the verdict traffic to the console |
+| Misstate a sample's sites or times, or echo its evidence later | The console could never verify it | Retries search all sites, and one copy of each contribution is kept |
+
+A simulator seed that these changes shifted showed one more fault: a node that *started* with its clock a
+year ahead deleted its logs and, as gateway, forwarded nothing. Expiry is now bounded by the newest event
+time received from a peer. A process that receives none trusts its clock after a day.
+
+**Tried and dropped.** Checking a large witness against the local logs covered site decisions only: the
+same node then decided the forged episode as a ring owner, from its own feed.
+
+**What one compromised node can still do.**
+
+- Raise an *unverified* alert, with a false sample or by feeding a witness of over 512 facts. In the second
+  case the owner stops evaluating that episode, so the alert stays unverified even if it later becomes true.
+- Be the second source of another node's evidence, by inventing an event or by citing its own copy of one.
+- Hide an episode by delivering copies of all its evidence, signed or forged, *before* a decider sees the
+  crossing. Two tests of forged copies failed for this reason and were removed.
+- As a gateway, withhold the vessel's traffic until it stops.
+- Announce sites that do not exist, and, ashore, log a false settlement. These two are from reading, not tested.
+
+**Can the tests fail?** Six checks were removed, one at a time: head signatures, a log's origin, probe tags,
+the confirmation of a sample, the revocation filter and the chunk index limit. The last two went unnoticed,
+so each got a test. All six are caught now.
+
+**Fuzzing**, with overflow checks, one core each on a busy machine, found no failure. `run_mesh` starts a fleet
+for every input and sends up to 200 messages, so its search is shallow.
+
+| target | seconds | inputs |
+| --- | --- | --- |
+| `decode_message` | 120 | 17,378,708 |
+| `decode_probe` | 120 | 1,490,917 |
+| `decode_verdict` | 120 | 782,717 |
+| `decode_control` | 120 | 507,691 |
+| `run_mesh` | 240 | 3,848 |
