@@ -34,6 +34,7 @@ mod storage;
 mod sync;
 #[cfg(test)]
 mod tests;
+mod token_bucket;
 mod tree;
 mod trust;
 mod verdict;

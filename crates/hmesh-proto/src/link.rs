@@ -10,10 +10,22 @@ use std::sync::Arc;
 use hmesh_identity::{Identity, NodeId};
 
 use crate::api::{ConnectionId, MAX_MESSAGE_BYTES, NetworkCommand, Scope};
+use crate::membership::MAX_SLACK_MS;
+use crate::token_bucket::{Rate, TokenBucket};
 use crate::wire::{Decoder, Encoder, Message, Priority};
 
 /// Several times the links of a delegate in a fleet of 55 sites.
 pub const MAX_LINKS: usize = 2048;
+/// A handshake costs as much CPU as a hundred messages. The burst covers a new delegate's links.
+const SHORE_DIAL_RATE: Rate = Rate {
+    interval_ms: 100,
+    burst: 128,
+};
+const SEARCH_DIAL_RATE: Rate = Rate {
+    interval_ms: 100,
+    burst: 64,
+};
+const RECENT_DIAL_MS: i64 = 350;
 const UNUSED_TIMEOUT_MS: i64 = 4000;
 /// A receiver acknowledges at once after this many bytes.
 const ACKNOWLEDGEMENT_BYTES: u64 = 24 << 10;
@@ -44,7 +56,7 @@ struct Profile {
 impl Distance {
     fn get_profile(self) -> Profile {
         let terrestrial = Profile {
-            dial_timeout_ms: 1500,
+            dial_timeout_ms: 3000,
             backoff_ms: 300,
             active_ms: (240, 900),
             standby_ms: (4000, 15_000),
@@ -55,8 +67,8 @@ impl Distance {
         match self {
             Distance::Site => terrestrial,
             Distance::Shore => Profile {
-                dial_timeout_ms: 2500,
                 backoff_ms: 2000,
+                standby_ms: (1500, 5000),
                 linger_ms: 150,
                 ..terrestrial
             },
@@ -119,6 +131,7 @@ pub struct Link {
     received_data_ms: i64,
     unacknowledged_bytes: u64,
     handshake_ms: i64,
+    peer_slack_ms: i64,
     /// Since when a reply or an acknowledgement has been due.
     awaiting_ms: Option<i64>,
     paced_until_ms: i64,
@@ -146,6 +159,7 @@ impl Link {
             received_data_ms: clock_ms,
             unacknowledged_bytes: 0,
             handshake_ms: 0,
+            peer_slack_ms: 0,
             awaiting_ms: None,
             paced_until_ms: clock_ms,
             flush_ms: None,
@@ -202,11 +216,15 @@ pub fn is_dialled(connection: ConnectionId) -> bool {
 pub struct Links {
     pub commands: VecDeque<NetworkCommand>,
     pub clock_ms: i64,
+    /// Added to every timeout while this node sees delay.
+    pub slack_ms: i64,
     pub oversized_count: u64,
     links: BTreeMap<ConnectionId, Link>,
     dialled: BTreeMap<SocketAddr, ConnectionId>,
     backoff_until_ms: BTreeMap<SocketAddr, i64>,
     last_id: u64,
+    shore_dials: TokenBucket,
+    search_dials: TokenBucket,
     next_flush_ms: Option<i64>,
 }
 
@@ -257,6 +275,15 @@ impl Links {
             .collect()
     }
 
+    /// Whether a dial to `address` is young enough to be waited for before another is tried.
+    pub fn is_dial_recent(&self, address: SocketAddr) -> bool {
+        let link = self
+            .dialled
+            .get(&address)
+            .and_then(|connection| self.links.get(connection));
+        link.is_some_and(|link| self.clock_ms - link.opened_ms < RECENT_DIAL_MS + self.slack_ms)
+    }
+
     /// Whether `address` failed recently and has not answered since.
     pub fn is_backed_off(&self, address: SocketAddr) -> bool {
         self.backoff_until_ms
@@ -294,11 +321,20 @@ impl Links {
         address: SocketAddr,
         distance: Distance,
     ) -> Option<ConnectionId> {
-        if self.is_backed_off(address) {
+        let needs_token = distance == Distance::Shore && !self.dialled.contains_key(&address);
+        if self.is_backed_off(address)
+            || needs_token && !self.shore_dials.take_token(SHORE_DIAL_RATE, self.clock_ms)
+        {
             return None;
         }
         Some(self.dial_link(address, distance))
             .filter(|connection| self.get_peer(*connection).is_some())
+    }
+
+    /// Whether one more dial may be spent on looking for a shore site that does not answer.
+    pub fn take_search_token(&mut self) -> bool {
+        self.search_dials
+            .take_token(SEARCH_DIAL_RATE, self.clock_ms)
     }
 
     pub fn keep_link(&mut self, connection: ConnectionId) {
@@ -327,6 +363,10 @@ impl Links {
         link.heard_ms = self.clock_ms;
         link.required_ms = self.clock_ms;
         link.handshake_ms = self.clock_ms - link.opened_ms;
+        if distance != Distance::Satellite {
+            // Until its first heartbeat, a slow handshake is the only sign of an overloaded peer.
+            link.peer_slack_ms = 2 * link.handshake_ms;
+        }
         self.backoff_until_ms.remove(&link.address);
         for message in std::mem::take(&mut link.queued) {
             self.send(connection, message);
@@ -387,7 +427,12 @@ impl Links {
         };
         link.heard_ms = self.clock_ms;
         let mut has_window_opened = false;
-        if let Message::Heartbeat { received_bytes } = message {
+        if let Message::Heartbeat {
+            received_bytes,
+            slack_ms,
+        } = message
+        {
+            link.peer_slack_ms = i64::from(*slack_ms).min(MAX_SLACK_MS);
             has_window_opened =
                 !link.has_window(Priority::Live) || !link.has_window(Priority::Backlog);
             for (flow, received) in link.flows.iter_mut().zip(received_bytes) {
@@ -417,7 +462,13 @@ impl Links {
         link.unacknowledged_bytes = 0;
         link.heartbeat_ms = self.clock_ms;
         let received_bytes = link.flows.each_ref().map(|flow| flow.received_bytes);
-        self.send(connection, Message::Heartbeat { received_bytes });
+        self.send(
+            connection,
+            Message::Heartbeat {
+                received_bytes,
+                slack_ms: self.slack_ms as u16,
+            },
+        );
     }
 
     /// Sends due heartbeats. `is_serving` says whether the peer subscribes to anything.
@@ -468,11 +519,9 @@ impl Links {
             .iter()
             .filter(|(connection, _)| **connection != LOOPBACK)
         {
-            let has_failed = link.is_silent(
-                *connection,
-                watched_ms.get(connection).copied(),
-                self.clock_ms,
-            );
+            let judged_ms = self.clock_ms - self.slack_ms.max(link.peer_slack_ms);
+            let has_failed =
+                link.is_silent(*connection, watched_ms.get(connection).copied(), judged_ms);
             let is_unused =
                 link.peer.is_some() && self.clock_ms - link.required_ms > UNUSED_TIMEOUT_MS;
             if has_failed || (is_dialled(*connection) && is_unused) {

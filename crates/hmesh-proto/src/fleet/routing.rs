@@ -7,6 +7,7 @@
 use std::net::SocketAddr;
 
 use hmesh_identity::{NodeId, Role, SiteId};
+use rand::seq::IteratorRandom;
 
 use super::is_shore_node;
 use crate::api::ConnectionId;
@@ -18,7 +19,9 @@ use crate::wire::Purpose;
 /// A site is no longer live this long after a link to it failed, unless something is heard.
 const DOUBT_TIMEOUT_MS: i64 = 900;
 /// The extra time for the first contact.
-const FIRST_CONTACT_MS: i64 = 600;
+const FIRST_CONTACT_MS: i64 = 800;
+const LIKELY_SEEDS: usize = 8;
+const SPLIT_SEARCH_DIALS: usize = 8;
 const SEARCH_INTERVAL_MS: i64 = 400;
 /// After this long, a search slows down to [`SLOW_SEARCH_INTERVAL_MS`].
 const FAST_SEARCH_MS: i64 = 6000;
@@ -96,21 +99,22 @@ impl Mesh {
         self.shares_directory(connection).then_some(connection)
     }
 
-    /// Returns a link to the first reachable peer, and dials up to two better ones.
+    /// Returns a link to the first reachable peer, and dials the best one
+    /// that is not known to be slow or down.
     fn choose_link(&mut self, peers: Vec<Peer>) -> Option<ConnectionId> {
         let mut dial_count = 0;
         for peer in peers {
             let is_linked = peer
                 .1
                 .is_none_or(|address| self.links.find_dialled(address).is_some());
-            if is_linked || dial_count < 2 {
-                dial_count += usize::from(
-                    peer.1
-                        .is_some_and(|address| !self.links.is_backed_off(address)),
-                );
+            if is_linked || dial_count == 0 {
                 if let Some(connection) = self.require_peer_link(peer) {
                     return Some(connection);
                 }
+                dial_count += usize::from(
+                    peer.1
+                        .is_some_and(|address| self.links.is_dial_recent(address)),
+                );
             }
         }
         None
@@ -141,11 +145,15 @@ impl Mesh {
         let is_needed =
             self.identity.role == Role::Console || self.is_delegate() || self.holdings.len() > 1;
         self.live_shore_sites.clear();
-        for id in self.directory.list_shore_sites() {
+        // The site that has waited longest gets the next search dial.
+        let mut sites = self.directory.list_shore_sites();
+        sites.sort_by_key(|id| self.directory.sites[id].next_search_ms);
+        for id in sites {
             if self.is_own_site(id) || self.contact_site(id, is_needed) {
                 self.live_shore_sites.push(id);
             }
         }
+        self.live_shore_sites.sort();
     }
 
     /// Returns whether the site is live.
@@ -170,40 +178,36 @@ impl Mesh {
             site.search_cursor = 0;
             return true;
         };
-        if self.clock_ms >= site.next_search_ms {
-            let is_fast = self.clock_ms - doubted_ms < FAST_SEARCH_MS;
-            site.next_search_ms = self.clock_ms
-                + if is_fast {
-                    SEARCH_INTERVAL_MS
-                } else {
-                    SLOW_SEARCH_INTERVAL_MS
-                };
+        let doubt_ms = self.clock_ms - doubted_ms - self.links.slack_ms;
+        if self.clock_ms >= site.next_search_ms && self.links.take_search_token() {
+            // The former delegates and the configured seeds are the likeliest to answer.
+            let delegates = site.delegates.iter().map(|(_, address)| address);
+            let likely = delegates
+                .chain(site.config.seeds.iter().take(LIKELY_SEEDS))
+                .choose(&mut self.random)
+                .copied();
             // If this site is split, the other may be too, and any one of its nodes may be the
             // only one in reach.
             let is_split =
                 view.order.len() * 2 <= view.enrolled_count || self.identity.role == Role::Console;
-            let dial_count = if is_split && doubted_ms < self.clock_ms {
-                12
-            } else {
-                1 + usize::from(is_fast)
-            };
-            let mut addresses: Vec<_> = (0..dial_count)
+            let extra_count =
+                usize::from(doubt_ms > 0) * if is_split { SPLIT_SEARCH_DIALS } else { 1 };
+            let extra = (0..extra_count).take_while(|_| self.links.take_search_token());
+            let addresses: Vec<_> = extra
                 .filter_map(|_| site.take_search_address())
+                .chain(likely)
                 .collect();
-            // The former delegates and the configured seeds are the likeliest to return.
-            let likely: Vec<_> = site
-                .delegates
-                .iter()
-                .map(|(_, address)| address)
-                .chain(site.config.seeds.iter().take(3))
-                .collect();
-            addresses
-                .extend(rand::seq::IndexedRandom::choose(&likely[..], &mut self.random).copied());
             for address in addresses {
                 self.links.dial_link(address, Distance::Shore);
             }
+            site.next_search_ms = self.clock_ms
+                + if doubt_ms < FAST_SEARCH_MS {
+                    SEARCH_INTERVAL_MS
+                } else {
+                    SLOW_SEARCH_INTERVAL_MS
+                };
         }
-        self.clock_ms - doubted_ms < DOUBT_TIMEOUT_MS
+        doubt_ms < DOUBT_TIMEOUT_MS
     }
 
     /// Subscribes a console to the verdicts of every site at two holders, so that neither can

@@ -152,7 +152,8 @@ impl Chunk {
     }
 
     pub fn build_piece(&self, id: ChunkId, offset: u8) -> Piece {
-        let offset = offset.min(self.entry_count);
+        // On the wire, an offset past the last entry would name the next chunk.
+        let offset = offset.min(self.entry_count).min(CHUNK_ENTRIES as u8 - 1);
         let entries = Entries::from_bytes(self.get_bytes_from(offset).to_vec());
         Piece {
             chunk: id,

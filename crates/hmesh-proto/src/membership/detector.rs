@@ -18,7 +18,6 @@ const PING_INTERVAL_MS: i64 = 120;
 const CONFIRMATION_PINGS: u8 = 3;
 /// Pings of a periodic probe, which has no such evidence.
 const PERIODIC_PINGS: u8 = 7;
-const MAX_HEALTH_PENALTY: u8 = 8;
 const INDIRECT_PROBE_COUNT: usize = 3;
 /// Unresponsive members pinged per interval.
 const RETRY_COUNT: usize = 2;
@@ -76,16 +75,22 @@ impl Membership {
         let member = &self.members[&sender];
         let ping = ProbeKind::Ping {
             nonce: member.nonce,
+            sent_ms: self.clock_ms,
             is_ready: self.is_ready,
         };
         match kind {
             ProbeKind::Hello => self.send_probe(address, &key, true, ping),
-            ProbeKind::Ping { nonce, is_ready } => {
+            ProbeKind::Ping {
+                nonce,
+                sent_ms,
+                is_ready,
+            } => {
                 let is_news = !member.is_responsive()
                     || member.is_ready != is_ready
                     || member.address != address;
                 let ack = ProbeKind::Ack {
                     nonce,
+                    sent_ms,
                     is_ready: self.is_ready,
                     advertised: self.advertised,
                 };
@@ -102,9 +107,12 @@ impl Membership {
             }
             ProbeKind::Ack {
                 nonce,
+                sent_ms,
                 is_ready,
                 advertised,
             } if nonce == member.nonce => {
+                self.awareness
+                    .record_delay(self.clock_ms.saturating_sub(sent_ms).max(0));
                 self.handle_ack(sender, address, is_ready, advertised);
             }
             ProbeKind::Ack { .. } => {}
@@ -120,10 +128,15 @@ impl Membership {
                 if let Some(member) =
                     member.filter(|member| member.nonce == nonce && !member.is_responsive())
                 {
-                    self.is_view_stale |= member.health == Health::Dead;
-                    member.health = Health::Suspect {
-                        since_ms: self.clock_ms,
-                    };
+                    if std::mem::replace(
+                        &mut member.health,
+                        Health::Suspect {
+                            since_ms: self.clock_ms,
+                        },
+                    ) == Health::Dead
+                    {
+                        self.invalidate_view_lazily();
+                    }
                 }
             }
         }
@@ -142,7 +155,7 @@ impl Membership {
         };
         let former_health = std::mem::replace(&mut member.health, Health::Responsive);
         self.is_roster_changed |= member.address != address;
-        self.is_view_stale |= former_health != Health::Responsive || member.is_ready != is_ready;
+        let is_view_changed = former_health != Health::Responsive || member.is_ready != is_ready;
         member.address = address;
         member.advertised = advertised;
         member.is_ready = is_ready;
@@ -159,9 +172,8 @@ impl Membership {
                 },
             );
         }
-        if matches!(former_health, Health::Suspect { since_ms } if self.clock_ms - since_ms < PROBE_INTERVAL_MS)
-        {
-            self.raise_health_penalty();
+        if is_view_changed {
+            self.invalidate_view_lazily();
         }
         if former_health != Health::Responsive {
             let is_worth_retrying = |member: &Member| {
@@ -171,11 +183,6 @@ impl Membership {
                 self.ping_member(other);
             }
         }
-    }
-
-    /// Lengthens checks after a sign that this node itself is slow.
-    pub fn raise_health_penalty(&mut self) {
-        self.health_penalty = (self.health_penalty + 1).min(MAX_HEALTH_PENALTY);
     }
 
     fn select_members(&self, predicate: impl Fn(&Member) -> bool) -> Vec<NodeId> {
@@ -240,6 +247,7 @@ impl Membership {
             member.pinged_ms = self.clock_ms;
             let ping = ProbeKind::Ping {
                 nonce: member.nonce,
+                sent_ms: self.clock_ms,
                 is_ready: self.is_ready,
             };
             self.send_to_member(node, ping);
@@ -265,12 +273,13 @@ impl Membership {
         else {
             return;
         };
-        let remaining_pings = ping_count - 1 + self.health_penalty;
+        let remaining_pings = ping_count - 1;
         if let Some(check) = &mut member.check {
             check.remaining_pings = check.remaining_pings.min(remaining_pings);
             return;
         }
         member.check = Some(Check {
+            pinged_ms: self.clock_ms,
             next_ping_ms: self.clock_ms + PING_INTERVAL_MS,
             remaining_pings,
             is_announced,
@@ -307,7 +316,7 @@ impl Membership {
         };
         member.check = None;
         self.checked.remove(&node);
-        self.is_view_stale = true;
+        self.invalidate_view(0);
         self.suspicion_count += 1;
         self.accusations.extend(is_announced.then_some(node));
         self.ping_member(node);
@@ -338,18 +347,22 @@ impl Membership {
             let Some(check) = check.filter(|check| check.next_ping_ms <= self.clock_ms) else {
                 continue;
             };
-            if check.remaining_pings == 0 {
+            if check.remaining_pings == 0
+                && self.clock_ms - check.pinged_ms < self.awareness.get_slack_ms()
+            {
+                check.next_ping_ms = self.clock_ms + 2 * PING_INTERVAL_MS;
+            } else if check.remaining_pings == 0 {
                 let is_announced = check.is_announced;
                 self.suspect_member(node, is_announced);
             } else {
                 check.remaining_pings -= 1;
+                check.pinged_ms = self.clock_ms;
                 check.next_ping_ms = self.clock_ms + PING_INTERVAL_MS;
                 self.ping_member(node);
             }
         }
         if self.clock_ms >= self.next_probe_ms {
             self.next_probe_ms = self.clock_ms + PROBE_INTERVAL_MS;
-            self.health_penalty = self.health_penalty.saturating_sub(1);
             self.expire_suspicions();
             self.probe_members();
         }
@@ -362,7 +375,7 @@ impl Membership {
                     if self.clock_ms - since_ms > member.get_suspicion_timeout_ms() =>
                 {
                     member.health = Health::Dead;
-                    self.is_view_stale = true;
+                    self.view_due_ms = self.clock_ms;
                 }
                 Health::Suspect { .. } => {}
                 _ => member
@@ -379,6 +392,9 @@ impl Membership {
         }
         if let Some(node) = self.probe_queue.pop() {
             self.start_check(node, PERIODIC_PINGS, true);
+        } else {
+            // With nobody to probe, no round trip would ever displace an old stall.
+            self.awareness.record_delay(0);
         }
         // A member that is catching up is asked again, in case its announcement was lost.
         let mut retried =

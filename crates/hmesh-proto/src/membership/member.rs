@@ -24,6 +24,7 @@ pub enum Health {
 
 /// Pings that are repeated until the member answers or the attempts run out.
 pub struct Check {
+    pub pinged_ms: i64,
     pub next_ping_ms: i64,
     pub remaining_pings: u8,
     /// Whether a failure is announced to the site.

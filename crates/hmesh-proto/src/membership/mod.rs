@@ -10,6 +10,7 @@
 //!   former state. A network partition or a heal is therefore mapped in two or three rounds.
 //! - The dead are pinged for ever.
 
+mod awareness;
 mod detector;
 mod member;
 pub mod probe;
@@ -22,6 +23,7 @@ use hmesh_identity::{Certificate, Credentials, Identity, NodeId, Role};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
+pub use self::awareness::MAX_SLACK_MS;
 use self::member::{Health, Member};
 use crate::config::MeshConfig;
 use crate::placement::{TREE_FANOUT, compute_role_key, count_delegates, rank_nodes};
@@ -30,6 +32,9 @@ use crate::trust::Trust;
 /// Four times the largest supported site.
 const MAX_MEMBERS: usize = 2000;
 const FANOUT: usize = 16;
+/// A failure changes the view at once, but arrivals are collected for this long. Otherwise a start
+/// or a heal would pass through many views, each with its own tree and delegates.
+const JOIN_DELAY_MS: i64 = 700;
 
 /// The membership as the roles use it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -48,7 +53,9 @@ impl View {
     }
 
     pub fn get_delegates(&self) -> &[NodeId] {
-        &self.order[..count_delegates(self.enrolled_count).min(self.ready_count)]
+        // The enrolled count keeps the number steady under churn; a fragment needs fewer.
+        &self.order
+            [..count_delegates(self.enrolled_count.min(2 * self.order.len())).min(self.ready_count)]
     }
 
     /// Returns the top of the tree, which includes the delegates. These nodes receive every head
@@ -77,6 +84,7 @@ impl View {
 
 pub struct Membership {
     pub view: View,
+    pub awareness: awareness::Awareness,
     /// Datagrams to send.
     pub datagrams: Vec<(SocketAddr, Vec<u8>)>,
     /// Members whose silence this node must announce.
@@ -93,10 +101,9 @@ pub struct Membership {
     /// The rest of the current round of probes, in random order.
     probe_queue: Vec<NodeId>,
     next_probe_ms: i64,
-    /// Lifeguard's local health multiplier: 0 when healthy, higher after stalls and false suspicions.
-    health_penalty: u8,
     is_ready: bool,
-    is_view_stale: bool,
+    /// When `view` must next be recomputed.
+    view_due_ms: i64,
     clock_ms: i64,
     random: ChaCha8Rng,
 }
@@ -128,9 +135,9 @@ impl Membership {
             checked: BTreeSet::new(),
             probe_queue: Vec::new(),
             next_probe_ms: 0,
-            health_penalty: 0,
+            awareness: Default::default(),
             is_ready: false,
-            is_view_stale: true,
+            view_due_ms: 0,
             clock_ms: 0,
             random,
         }
@@ -147,7 +154,7 @@ impl Membership {
     /// Makes this node eligible for roles, and tells every member.
     pub fn announce_ready(&mut self) {
         self.is_ready = true;
-        self.is_view_stale = true;
+        self.invalidate_view_lazily();
         self.ping_all();
     }
 
@@ -217,7 +224,7 @@ impl Membership {
             .or_insert_with(|| Member::new(identity.name.clone(), address, self.random.random()));
         member.authentication = Some((identity, key));
         self.is_roster_changed = true;
-        self.is_view_stale = true;
+        self.invalidate_view_lazily();
     }
 
     /// Removes `node` from the enrolled members for good.
@@ -242,18 +249,27 @@ impl Membership {
             .retain(|node, member| !predicate(*node, member));
         self.checked.retain(|node| self.members.contains_key(node));
         self.is_roster_changed = true;
-        self.is_view_stale = true;
+        self.invalidate_view(0);
+    }
+
+    fn invalidate_view(&mut self, delay_ms: i64) {
+        self.view_due_ms = self.view_due_ms.min(self.clock_ms + delay_ms);
+    }
+
+    fn invalidate_view_lazily(&mut self) {
+        self.invalidate_view(JOIN_DELAY_MS + self.awareness.get_slack_ms() / 2);
     }
 
     pub fn is_view_stale(&self) -> bool {
-        self.is_view_stale
+        self.view_due_ms <= self.clock_ms
     }
 
     /// Recomputes `view` if a member's state has changed.
     pub fn refresh_view(&mut self) {
-        if !std::mem::take(&mut self.is_view_stale) {
+        if !self.is_view_stale() {
             return;
         }
+        self.view_due_ms = i64::MAX;
         let own_node = self.credentials.identity().node;
         let responsive = self
             .members

@@ -17,11 +17,13 @@ pub enum ProbeKind {
     Hello,
     Ping {
         nonce: u64,
+        sent_ms: i64,
         is_ready: bool,
     },
     /// Only an `Ack` changes a member's state: its nonce shows that it is no replay.
     Ack {
         nonce: u64,
+        sent_ms: i64,
         is_ready: bool,
         advertised: Option<SocketAddr>,
     },

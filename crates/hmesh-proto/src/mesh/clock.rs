@@ -28,13 +28,14 @@ impl Clock {
         self.monotonic_ms - self.start.monotonic_ms - self.stalled_ms
     }
 
-    /// Advances to `now`, given that a call was due by `deadline_ms`. Returns whether it stalled.
-    pub fn advance(&mut self, now: Now, deadline_ms: i64) -> bool {
+    /// Advances to `now`, given that a call was due by `deadline_ms`. Returns the
+    /// length of the stall, if there was one.
+    pub fn advance(&mut self, now: Now, deadline_ms: i64) -> Option<i64> {
         let limit_ms = deadline_ms.max(self.get_time_ms()) + STALL_TOLERANCE_MS;
         self.monotonic_ms = self.monotonic_ms.max(now.monotonic_ms);
         let stall_ms = (self.get_time_ms() - limit_ms).max(0);
         self.stalled_ms += stall_ms;
-        stall_ms > 0
+        (stall_ms > 0).then_some(stall_ms + STALL_TOLERANCE_MS)
     }
 
     pub fn convert_to_monotonic(&self, time_ms: i64) -> i64 {

@@ -69,6 +69,7 @@ impl Mesh {
             ("ready", "1 once the node has caught up", self.get_status().ready.into()),
             ("members_alive", "Members of the site that are not dead", view.alive.len() as u64),
             ("members_enrolled", "Enrolled members of the site", view.enrolled_count as u64),
+            ("timeout_slack_milliseconds", "Time added to failure timeouts because of overload", self.links.slack_ms as u64),
             ("links", "Open connections and dials", self.links.len() as u64),
             ("candidates", "Episodes that wait for a decision or are masked", self.decider.count_candidates() as u64),
             ("owned_partitions", "Ring partitions that this node owns", self.count_owned_partitions() as u64),

@@ -37,7 +37,7 @@ use crate::wire::Priority;
 const RECONCILE_INTERVAL_MS: i64 = 120;
 const RECONCILE_DEADLINE_MS: i64 = 250;
 /// The shortest interval between passes, which bounds their cost during a burst of changes.
-const RECONCILE_SPACING_MS: i64 = 10;
+const RECONCILE_SPACING_MS: i64 = 25;
 /// The longest time for which a forged entry can stay provisional without a decision using it.
 const VERIFY_INTERVAL_MS: i64 = 20_000;
 /// The work that a restart repeats.
@@ -221,16 +221,17 @@ impl Mesh {
 
     /// Every input starts with this.
     pub(crate) fn advance_clock(&mut self, now: Now) {
-        if self
+        if let Some(stall_ms) = self
             .clock
             .advance(now, self.timers.reconciled_ms + RECONCILE_DEADLINE_MS)
         {
             self.counters.stalls += 1;
-            self.membership.raise_health_penalty();
+            self.membership.awareness.record_delay(stall_ms);
         }
         self.clock_ms = self.clock.get_time_ms();
         self.unix_ms = now.unix_ms;
         self.links.clock_ms = self.clock_ms;
+        self.links.slack_ms = self.membership.awareness.get_slack_ms();
         self.membership.set_clock(self.clock_ms);
         self.has_new_input = true;
     }

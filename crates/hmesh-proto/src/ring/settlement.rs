@@ -19,11 +19,11 @@ use crate::wire::Message;
 
 /// Each round costs one handshake with every delegate of the fleet.
 const PROPOSAL_INTERVAL_MS: i64 = 300_000;
-/// Three checkpoint intervals and the drain time.
-const ROUND_TIMEOUT_MS: i64 = 120_000;
+/// The dials, three checkpoint intervals and the drain time.
+const ROUND_TIMEOUT_MS: i64 = 150_000;
 /// The time that an owner gives its candidates to be decided before it confirms.
 const DRAIN_MS: i64 = 8000;
-const DIALS_PER_PASS: usize = 8;
+const DIALS_PER_PASS: usize = 2;
 const MAX_CONFIRMATIONS: usize = 2048;
 /// Keeps a settlement entry under the entry size limit.
 const RANGES_PER_ENTRY: usize = 1500;

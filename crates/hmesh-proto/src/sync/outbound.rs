@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 
 use crate::fleet::PresenceCursor;
 use crate::log::{Appended, CHUNK_ENTRIES, ChunkId, Coverage, LogId, LogStore, Position};
+use crate::token_bucket::{Rate, TokenBucket};
 use crate::wire::{Priority, Purpose};
 
 /// Live chunks beyond this many join the backlog, which is stored as ranges.
@@ -15,8 +16,10 @@ const MAX_LIVE_CHUNKS: usize = 2048;
 const MAX_LIVE_VERDICTS: u64 = 4;
 /// A gateway sends the heads of significant contributions at once, up to 8 a second on average
 /// (4 kbit/s) in bursts of 64.
-const EAGER_HEAD_INTERVAL_MS: i64 = 125;
-const EAGER_HEAD_BURST: i64 = 64;
+const EAGER_HEAD_RATE: Rate = Rate {
+    interval_ms: 125,
+    burst: 64,
+};
 
 /// A chunk that is to be sent from `offset` to its end.
 #[derive(Clone, Copy)]
@@ -42,7 +45,7 @@ pub struct Outbound {
     head_queue: VecDeque<(i64, ChunkId)>,
     backlog: Coverage,
     last_backlog_log: Option<LogId>,
-    eager_heads_paced_ms: i64,
+    eager_heads: TokenBucket,
 }
 
 impl Outbound {
@@ -86,7 +89,7 @@ impl Outbound {
             live: BTreeMap::new(),
             backlog: missing,
             last_backlog_log: None,
-            eager_heads_paced_ms: 0,
+            eager_heads: TokenBucket::default(),
         };
         for chunk in recent_chunks {
             outbound.queue_head(chunk);
@@ -189,16 +192,10 @@ impl Outbound {
 
     /// Queues a deferred head; over a satellite, only if the budget for eager heads allows.
     pub fn queue_eager_head(&mut self, chunk: ChunkId, clock_ms: i64) {
-        let cost_ms = if self.is_satellite_upload() {
-            EAGER_HEAD_INTERVAL_MS
-        } else {
-            0
-        };
-        let paced_ms = self.eager_heads_paced_ms.max(clock_ms) + cost_ms;
         if self.is_head_deferred(chunk)
-            && paced_ms - clock_ms <= EAGER_HEAD_BURST * EAGER_HEAD_INTERVAL_MS
+            && (!self.is_satellite_upload()
+                || self.eager_heads.take_token(EAGER_HEAD_RATE, clock_ms))
         {
-            self.eager_heads_paced_ms = paced_ms;
             self.queue_head(chunk);
         }
     }

@@ -164,6 +164,8 @@ pub enum Message {
     /// Proves liveness, and acknowledges the bytes received on each [`Priority`].
     Heartbeat {
         received_bytes: [u64; 2],
+        /// The sender is overloaded, and asks for this much more time before it counts as silent.
+        slack_ms: u16,
     },
     /// Pieces, in the encoding of `Encoder`.
     Pieces(Priority, ByteBuf),
