@@ -390,6 +390,7 @@ impl<'a> Generator<'a> {
         let (site, id) = (self.generate_site(), self.generate_number());
         Payload::Message(match self.generate_value::<u8>() % 32 {
             0 => Message::Heartbeat {
+                slack_ms: 0,
                 received_bytes: [id, self.generate_number()],
             },
             1 => Message::Digests {

@@ -127,16 +127,14 @@ impl Membership {
                 let member = self.members.get_mut(&target);
                 if let Some(member) =
                     member.filter(|member| member.nonce == nonce && !member.is_responsive())
-                {
-                    if std::mem::replace(
+                    && std::mem::replace(
                         &mut member.health,
                         Health::Suspect {
                             since_ms: self.clock_ms,
                         },
                     ) == Health::Dead
-                    {
-                        self.invalidate_view_lazily();
-                    }
+                {
+                    self.invalidate_view_lazily();
                 }
             }
         }

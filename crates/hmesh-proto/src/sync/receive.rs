@@ -5,6 +5,7 @@ use crate::api::ConnectionId;
 use crate::link::{Urgency, is_dialled};
 use crate::log::{Appended, ChunkId, Piece, Refusal, Stream, get_contribution_time};
 use crate::mesh::Mesh;
+use crate::placement::TREE_FANOUT;
 use crate::ring::Settlement;
 use crate::verdict::Verdict;
 use crate::wire::{Message, Priority, SyncMessage};
@@ -50,7 +51,7 @@ impl Mesh {
                 return;
             };
             match link.flows[priority as usize].decoder.take_piece(&mut batch) {
-                Some(piece) => self.handle_piece(connection, priority, &piece),
+                Some(piece) => self.handle_piece(connection, priority, piece),
                 None => return self.reject_link(connection, "message_malformed"),
             }
             if self.logs.is_cache_full() {
@@ -60,7 +61,7 @@ impl Mesh {
         }
     }
 
-    fn handle_piece(&mut self, connection: ConnectionId, priority: Priority, piece: &Piece) {
+    fn handle_piece(&mut self, connection: ConnectionId, priority: Priority, mut piece: Piece) {
         let log = piece.chunk.log;
         let key = (log.site, connection);
         let inbound = self.subscriptions.inbound.get(&key);
@@ -71,17 +72,19 @@ impl Mesh {
         }) {
             return self.count_drop("record_unsolicited");
         }
-        // Only a gateway defers heads, and only toward the shore.
-        let end = u64::from(piece.offset) + piece.entries.count();
-        if self.is_own_site(log.site)
-            && piece
-                .head
-                .is_none_or(|head| u64::from(head.entry_count) < end)
-        {
-            return self.count_drop("record_unsigned");
+        // Inside a site, heads are deferred only downward, and only beyond the core.
+        let may_lack_head = !self.is_own_site(log.site)
+            || is_dialled(connection) && self.membership.view.enrolled_count > 1 + TREE_FANOUT;
+        let signed_count = piece
+            .head
+            .and_then(|head| head.entry_count.checked_sub(piece.offset));
+        match signed_count {
+            _ if may_lack_head => {}
+            Some(signed_count) => piece.entries.truncate(signed_count.into()),
+            None => return self.count_drop("record_unsigned"),
         }
         let unix_ms = self.unix_ms;
-        match self.logs.accept_piece(piece, |stream, entry| {
+        match self.logs.accept_piece(&piece, |stream, entry| {
             get_retention_time(stream, entry, unix_ms)
         }) {
             Ok(change) if change.offsets.is_empty() && !change.has_new_head => {

@@ -9,6 +9,7 @@ fn a_bad_message_is_counted_and_costs_only_its_connection() {
     let (port, vessel) = (0, 1);
     let site = hmesh_identity::SiteId::from_name("port");
     let heartbeat = Message::Heartbeat {
+        slack_ms: 0,
         received_bytes: [0; 2],
     }
     .encode();

@@ -47,8 +47,14 @@ fn replayed_and_forged_probes_keep_no_dead_node_alive() {
         }
         fleet.run_for(300);
         for datagram in list_probes(fleet, OBSERVER, FORGER) {
-            if let ProbeKind::Ping { nonce, is_ready } = Probe::decode(&datagram).unwrap().kind {
+            if let ProbeKind::Ping {
+                nonce,
+                sent_ms,
+                is_ready,
+            } = Probe::decode(&datagram).unwrap().kind
+            {
                 let kind = ProbeKind::Ack {
+                    sent_ms,
                     nonce,
                     is_ready,
                     advertised: None,
@@ -86,6 +92,7 @@ fn only_a_node_of_this_site_and_fleet_can_enrol_by_probe() {
             sender: sender.identity().node,
             certificate: Some(sender.identity().certificate.clone()),
             kind: ProbeKind::Ping {
+                sent_ms: 0,
                 nonce: 1,
                 is_ready: true,
             },
