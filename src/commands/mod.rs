@@ -51,6 +51,8 @@ pub enum Command {
     Send(send::Arguments),
     /// Measure the CPU cost and latency of ingest on one node
     BenchIngest(hmesh_cluster::IngestOptions),
+    /// Measure the traffic and latency of one vessel's satellite link
+    BenchUplink(hmesh_cluster::load::UplinkOptions),
     /// Print each event of a log file as one line of JSON with ECS fields
     Parse(parse::Arguments),
     /// Check, test and export Sigma rules
@@ -77,6 +79,7 @@ impl Command {
             Self::Node(arguments) => node::run(arguments),
             Self::Send(arguments) => send::run(arguments),
             Self::BenchIngest(options) => hmesh_cluster::run_ingest_benchmark(&options),
+            Self::BenchUplink(options) => hmesh_cluster::load::run_uplink_benchmark(&options),
             Self::Parse(arguments) => parse::run(arguments),
             Self::Rules(command) => command.run(),
         }

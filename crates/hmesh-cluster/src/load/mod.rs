@@ -21,6 +21,7 @@ mod run;
 mod sender;
 #[cfg(test)]
 mod tests;
+mod uplink;
 
 pub use check::check_records;
 pub use options::LoadOptions;
@@ -30,6 +31,7 @@ pub(crate) use report::Distribution;
 pub use report::Report;
 pub use rules::build_rule_sources;
 pub use run::run_load;
+pub use uplink::{UplinkOptions, run_uplink_benchmark};
 
 /// A node counts as connected from this long after its start, resume or heal.
 pub const RECONNECT_MS: i64 = 10_000;

@@ -113,8 +113,8 @@ pub struct Report {
 }
 
 impl Report {
-    /// Fails on any error, any missed, false or duplicate alert, or a p99 latency over 5 s.
-    pub fn ensure_passed(&self) -> anyhow::Result<()> {
+    /// Fails on any error, and on any missed, false or duplicate alert.
+    pub(super) fn ensure_correct(&self) -> anyhow::Result<()> {
         for (kind, failures) in self.list_failures() {
             ensure!(
                 failures.is_empty(),
@@ -122,6 +122,12 @@ impl Report {
                 failures.len()
             );
         }
+        Ok(())
+    }
+
+    /// Fails on any error, any missed, false or duplicate alert, or a p99 latency over 5 s.
+    pub fn ensure_passed(&self) -> anyhow::Result<()> {
+        self.ensure_correct()?;
         let p99_ms = self
             .detection_ms
             .get(TIMELY_CLASS)
