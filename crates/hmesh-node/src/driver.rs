@@ -211,7 +211,10 @@ impl Driver {
                 return self.transport.shut_down();
             };
             let deadline = shared.clock.origin + Duration::from_millis(deadline_ms as u64);
-            if timer.deadline() != deadline {
+            if deadline <= Instant::now() {
+                // A timer would round up to its next tick.
+                shared.has_outputs.notify_one();
+            } else if timer.deadline() != deadline {
                 timer.as_mut().reset(deadline);
             }
             // A mesh with deferred work, or a busy socket, must not starve the request handlers.

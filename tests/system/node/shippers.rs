@@ -7,7 +7,7 @@ use hmesh_cluster::wait_until;
 use hmesh_node::config::InputKind;
 
 use super::{
-    ADDRESS, ChildGuard, NODE, build_listener, format_failure, format_failure_at, send_request,
+    ChildGuard, NODE, build_listener, format_failure, format_failure_at, send_request,
     start_single_node,
 };
 use crate::harness::{Fleet, RECOVERY_TIMEOUT, expect_success};
@@ -35,8 +35,10 @@ fn rsyslog_sends_again_after_a_kill_and_the_scores_are_exact() {
     fleet.restart_node(|config| config.inputs = vec![build_listener(InputKind::Relp)]);
     let relp_address = fleet.get_input_address(InputKind::Relp);
     let format_address = |index| format!("198.51.100.{}", index % ADDRESS_COUNT);
-    let format_line =
-        |index| format_failure(1024 + index).replace(ADDRESS, &format_address(index)) + "\n";
+    let format_line = |index| {
+        let address = format_address(index);
+        format!("Failed password for ops from {address} port {index} ssh2\n")
+    };
     let directory = fleet.cluster.get_directory().join("rsyslog");
     fs::create_dir(&directory).unwrap();
     fs::write(
@@ -52,7 +54,7 @@ fn rsyslog_sends_again_after_a_kill_and_the_scores_are_exact() {
     let config = format!(
         r#"global(workDirectory="{0}")
         module(load="imfile")
-        input(type="imfile" file="{0}/auth.log" tag="sshd" needParse="on")
+        input(type="imfile" file="{0}/auth.log" tag="sshd[812]:")
         {1}"#,
         directory.display(),
         find_example("omrelp").replace(r#"port="2514""#, &settings),
