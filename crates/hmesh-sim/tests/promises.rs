@@ -1,6 +1,8 @@
 //! The quick, fixed subset of the simulations. The `simulate` example runs the rest.
 
-use hmesh_sim::scenarios::{generate_churn, generate_random, generate_vessel_outage};
+use hmesh_sim::scenarios::{
+    generate_churn, generate_loaded, generate_random, generate_vessel_outage,
+};
 use hmesh_sim::{
     Action, Crash, CutDirection, DiskReplacement, Event, Fault, HostFault, HostIndex, Report,
     RuleKind, Scenario, TIMELY_MS, Target, Topology, run_scenario, summarize_latencies,
@@ -123,4 +125,28 @@ fn an_alert_that_only_a_vessel_still_holds_reaches_the_console() {
     let crash = HostFault::Crash(Crash::Kill, Some(DiskReplacement::Empty));
     scenario.add_fault(30_000, 1000, Fault::Host(Target::Host(0), crash));
     assert_eq!(run_without_violations(&scenario).episode_count, 1);
+}
+
+#[test]
+fn a_minority_does_not_count_what_it_received_before_the_cut() {
+    let mut scenario = Scenario::new(0, Topology::new(&[3], &[]));
+    scenario.add_fault(15_000, 60_000, Fault::Cut([0].into(), CutDirection::Both));
+    add_episode(
+        &mut scenario,
+        [
+            (12_000, 1),
+            (12_000, 1),
+            (12_000, 2),
+            (12_000, 2),
+            (46_000, 0),
+        ],
+    );
+    assert_eq!(run_without_violations(&scenario).episode_count, 1);
+}
+
+#[test]
+fn interrupted_backlogs_leave_no_gap() {
+    (0..24)
+        .into_par_iter()
+        .for_each(|seed| drop(run_without_violations(&generate_loaded(seed))));
 }
