@@ -23,6 +23,10 @@ A simulator seed that these changes shifted showed one more fault: a node that *
 year ahead deleted its logs and, as gateway, forwarded nothing. Expiry is now bounded by the newest event
 time received from a peer. A process that receives none trusts its clock after a day.
 
+A test of a 60-day outage showed that verdicts expired before any console had them. A holder that serves a
+console now logs the delivered positions, at most hourly, and only those expire. The cost: in a fleet that
+never runs a console, verdicts and settlement entries are kept for ever.
+
 **Tried and dropped.** Checking a large witness against the local logs covered site decisions only: the
 same node then decided the forged episode as a ring owner, from its own feed.
 

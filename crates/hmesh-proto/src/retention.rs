@@ -70,7 +70,10 @@ impl Mesh {
                 .min(oldest_ms + needed_ms.saturating_sub(oldest_ms) / 8)
                 .max(expiry_ms);
         }
-        self.logs.expire_chunks(expiry_ms, evidence_expiry_ms);
+        self.update_deliveries();
+        let undelivered_ms = self.find_oldest_undelivered();
+        self.logs
+            .expire_chunks(expiry_ms, evidence_expiry_ms, undelivered_ms);
         for holding in self.holdings.values_mut() {
             holding.engine.expire(evidence_expiry_ms);
         }

@@ -130,6 +130,7 @@ impl LogStore {
             return Err(Refusal::Gap(old_count));
         }
         if old_count == 0
+            && !stream.is_verdict()
             && piece
                 .entries
                 .iter()

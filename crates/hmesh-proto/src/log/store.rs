@@ -468,21 +468,23 @@ impl LogStore {
         self.held.remove(log, 0..u64::MAX);
     }
 
-    /// Returns the start of the retention period. Older chunks are neither sent nor accepted.
+    /// Returns the start of the retention period. Of older chunks, only verdicts travel.
     pub fn get_retention_start_ms(&self) -> i64 {
         self.expiry_ms
     }
 
     /// Deletes chunks older than `expiry_ms` and evidence older than `evidence_expiry_ms`, and
-    /// forgets the chunks that storage found damaged.
-    pub fn expire_chunks(&mut self, expiry_ms: i64, evidence_expiry_ms: i64) {
+    /// forgets the chunks that storage found damaged. Verdicts from `undelivered_ms` on are kept.
+    pub fn expire_chunks(&mut self, expiry_ms: i64, evidence_expiry_ms: i64, undelivered_ms: i64) {
         self.evidence_expiry_ms = evidence_expiry_ms;
         self.expiry_ms = expiry_ms;
         self.store_pending(|_| true);
         let Discarded {
             expired,
             damaged: mut lost,
-        } = self.storage.expire(expiry_ms, evidence_expiry_ms);
+        } = self
+            .storage
+            .expire(expiry_ms.min(undelivered_ms), evidence_expiry_ms);
         self.expired.extend(expired.iter());
         lost.extend(expired.iter());
         self.held.subtract(&lost);

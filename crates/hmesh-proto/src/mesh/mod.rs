@@ -29,7 +29,7 @@ use crate::storage::Storage;
 use crate::sync::{SubscriptionKey, Subscriptions};
 use crate::tree::Tree;
 use crate::trust::Trust;
-use crate::verdict::{Completions, Decider, DeferredProof, Level, VerdictTable};
+use crate::verdict::{Completions, Decider, DeferredProof, Deliveries, Level, VerdictTable};
 use crate::wire::Priority;
 
 /// Roles are reconciled at any wake-up this long after the last pass, and at the latest after
@@ -109,6 +109,7 @@ pub struct Mesh {
     pub(crate) verdicts: VerdictTable,
     pub(crate) deferred_proofs: Vec<DeferredProof>,
     pub(crate) completions: Completions,
+    pub(crate) deliveries: Deliveries,
     pub(crate) pending_lines: BTreeMap<RequestId, PendingLines>,
 
     timers: Timers,
@@ -174,6 +175,7 @@ impl Mesh {
             verdicts: VerdictTable::default(),
             deferred_proofs: Vec::new(),
             completions: Completions::default(),
+            deliveries: Deliveries::default(),
             pending_lines: BTreeMap::new(),
             timers,
             has_new_input: true,

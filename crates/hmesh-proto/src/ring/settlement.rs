@@ -240,8 +240,12 @@ impl Mesh {
         });
         let Some(proposal) = completed else { return };
         self.counters.settlements += 1;
+        self.append_settlement(site, &proposal.proposed);
+    }
+
+    pub(crate) fn append_settlement(&mut self, site: SiteId, settled: &Coverage) {
         let retained_from_ms = self.unix_ms + EXTRA_RETENTION_MS;
-        let ranges: Vec<_> = proposal.proposed.iter().collect();
+        let ranges: Vec<_> = settled.iter().collect();
         let entries = ranges.chunks(RANGES_PER_ENTRY).map(|ranges| {
             encode_versioned(&Settlement {
                 retained_from_ms,

@@ -15,8 +15,9 @@ fn take_piece(outbound: &mut Outbound, priority: Priority, logs: &mut LogStore) 
         let (id, pending) = outbound.pop_chunk(priority)?;
         let expiry_ms = logs.get_retention_start_ms();
         let piece = logs.read_chunk(id, |chunk| {
-            (chunk.entry_count > 0 && chunk.times.newest_ms >= expiry_ms)
-                .then(|| chunk.build_piece(id, pending.offset))
+            (chunk.entry_count > 0
+                && (chunk.times.newest_ms >= expiry_ms || id.log.stream.is_verdict()))
+            .then(|| chunk.build_piece(id, pending.offset))
         });
         let Some(mut piece) = piece else { continue };
         if piece.head.is_some() && outbound.unknown_logs[priority as usize].remove(&id.log) {

@@ -35,6 +35,14 @@ fn restart_fleet_after(fleet: &mut Fleet, downtime_ms: i64) {
     fleet.run_for(2 * REPAIR_MS);
 }
 
+/// Submits one current event to every node, and waits for expiry to run.
+fn corroborate_clocks(fleet: &mut Fleet) {
+    let mut current = build_contributions(&build_key(SMALL_RULE, "current"), [0]);
+    current[0].time_ms = fleet.now.unix_ms;
+    (0..fleet.console).for_each(|host| fleet.submit_contributions(host, current.clone()));
+    fleet.run_for(2 * REPAIR_MS);
+}
+
 fn wait_for_settlement(fleet: &mut Fleet, host: HostIndex) {
     fleet.run_until(SETTLEMENT_MS, |fleet| {
         count_stored_entries(fleet, host, Stream::Settlement) > 0
@@ -83,10 +91,7 @@ fn evidence_and_verdicts_expire_after_the_retention_period_and_rule_packs_never(
         [(21 * DAY_MS, 3.0, [5, 1, 1]), (2 * DAY_MS, 0.0, [4, 0, 1])]
     {
         restart_fleet_after(&mut fleet, downtime_ms);
-        let mut current = build_contributions(&key, [0]);
-        current[0].time_ms = fleet.now.unix_ms;
-        (0..2).for_each(|host| fleet.submit_contributions(host, current.clone()));
-        fleet.run_for(2 * REPAIR_MS);
+        corroborate_clocks(&mut fleet);
         for host in 0..2 {
             let streams = [Stream::Evidence, Stream::Verdict, Stream::Control];
             assert_eq!(
@@ -113,6 +118,23 @@ fn a_gateway_that_starts_with_its_clock_a_year_ahead_keeps_and_forwards_evidence
     }
     fleet.expect_alert(&key, TIMELY_MS);
     assert_eq!(count_stored_entries(&fleet, gateway, Stream::Evidence), 2);
+}
+
+#[test]
+fn a_verdict_reaches_the_console_after_an_outage_longer_than_the_retention_period() {
+    let mut fleet = Fleet::start(&[("port", 1), ("vessel", 2)]);
+    let key = build_key(SMALL_RULE, "target");
+    fleet.network.isolated = [1, 2].into();
+    fleet.submit_events(1, &key, 0..2);
+    fleet.submit_events(2, &key, 2..3);
+    fleet.run_until(TIMELY_MS, |fleet| fleet.has_verified_alert(1, &key));
+    restart_fleet_after(&mut fleet, 60 * DAY_MS);
+    corroborate_clocks(&mut fleet);
+    assert_eq!(count_stored_entries(&fleet, 1, Stream::Evidence), 2);
+    fleet.network.isolated.clear();
+    fleet.expect_alert(&key, 30_000);
+    fleet.run_for(5 * REPAIR_MS);
+    assert!((0..3).all(|host| count_stored_entries(&fleet, host, Stream::Verdict) == 0));
 }
 
 #[test]

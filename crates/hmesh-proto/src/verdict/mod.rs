@@ -2,6 +2,7 @@
 
 mod completion;
 mod decider;
+mod delivery;
 mod format;
 mod prover;
 mod report;
@@ -9,6 +10,7 @@ mod table;
 
 pub use self::completion::Completions;
 pub use self::decider::{Decider, Level};
+pub use self::delivery::Deliveries;
 pub use self::format::{CheckedVerdict, Verdict, VerdictBody, VerdictError, verify_proof};
 pub use self::prover::{DeferredProof, MAX_PROVEN_FACTS};
 pub use self::table::VerdictTable;
