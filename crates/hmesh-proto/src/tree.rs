@@ -18,8 +18,8 @@ use crate::sync::get_site_keys;
 use crate::wire::{Message, Purpose, SiteMessage};
 
 const SUMMARY_INTERVAL_MS: i64 = 2000;
-/// Longer than the tree's latency; a shorter timeout causes constant grafts.
-const PULL_TIMEOUT_MS: i64 = 1200;
+/// Longer than the tree needs to replace a dead node; a shorter timeout causes constant grafts.
+const PULL_TIMEOUT_MS: i64 = 1700;
 const HEAD_DEFERRAL_MS: i64 = 4000;
 const GRAFT_MS: i64 = 6000;
 const LAZY_PEER_MS: i64 = 20_000;
@@ -282,7 +282,7 @@ impl Mesh {
                     .as_mut()
                     .filter(|peer| peer.connection == Some(connection));
                 if let Some(peer) = peer.filter(|_| !summary.is_empty()) {
-                    let pull_ms = self.clock_ms + PULL_TIMEOUT_MS;
+                    let pull_ms = self.clock_ms + PULL_TIMEOUT_MS + self.links.slack_ms;
                     peer.missing
                         .get_or_insert((Coverage::default(), pull_ms))
                         .0

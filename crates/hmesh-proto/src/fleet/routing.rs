@@ -7,6 +7,7 @@
 use std::net::SocketAddr;
 
 use hmesh_identity::{NodeId, Role, SiteId};
+use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use super::is_shore_node;
@@ -99,25 +100,39 @@ impl Mesh {
         self.shares_directory(connection).then_some(connection)
     }
 
-    /// Returns a link to the first reachable peer, and dials the best one
-    /// that is not known to be slow or down.
+    /// Returns an established link to the best of `peers` that has one. Without any, it dials them
+    /// in order, each after the one before has proved slow or down.
     fn choose_link(&mut self, peers: Vec<Peer>) -> Option<ConnectionId> {
-        let mut dial_count = 0;
-        for peer in peers {
-            let is_linked = peer
+        let is_linked = |(_, address): &&Peer| {
+            address.is_none_or(|address| self.links.find_dialled(address).is_some())
+        };
+        let linked: Vec<Peer> = peers.iter().filter(is_linked).copied().collect();
+        if let Some(connection) = linked
+            .into_iter()
+            .find_map(|peer| self.require_peer_link(peer))
+        {
+            return Some(connection);
+        }
+        for peer in peers.into_iter().take(REPLICA_COUNT) {
+            self.require_peer_link(peer);
+            if peer
                 .1
-                .is_none_or(|address| self.links.find_dialled(address).is_some());
-            if is_linked || dial_count == 0 {
-                if let Some(connection) = self.require_peer_link(peer) {
-                    return Some(connection);
-                }
-                dial_count += usize::from(
-                    peer.1
-                        .is_some_and(|address| self.links.is_dial_recent(address)),
-                );
+                .is_some_and(|address| self.links.is_dial_recent(address))
+            {
+                break;
             }
         }
         None
+    }
+
+    /// Whether the peer on `connection` is one that [`Mesh::require_holder`] chooses from.
+    pub(crate) fn is_current_holder(&self, site: SiteId, connection: ConnectionId) -> bool {
+        let peer = self.links.get_peer(connection);
+        peer.is_some_and(|peer| {
+            self.rank_holders(site)
+                .iter()
+                .any(|(node, _)| *node == peer.node)
+        })
     }
 
     /// Returns a link to a node that holds the logs of `site`. Each asker ranks the holders
@@ -158,7 +173,14 @@ impl Mesh {
 
     /// Returns whether the site is live.
     fn contact_site(&mut self, id: SiteId, is_needed: bool) -> bool {
+        // A site that has been silent for long is left to the search, which is cheaper.
+        let doubted_ms = self
+            .directory
+            .sites
+            .get(&id)
+            .and_then(|site| site.doubted_ms);
         let is_linked = is_needed
+            && doubted_ms.is_none_or(|since_ms| self.clock_ms - since_ms < FAST_SEARCH_MS)
             && self
                 .choose_link(self.rank_delegates(id, self.identity.node.0))
                 .is_some();
@@ -190,8 +212,12 @@ impl Mesh {
             // only one in reach.
             let is_split =
                 view.order.len() * 2 <= view.enrolled_count || self.identity.role == Role::Console;
-            let extra_count =
-                usize::from(doubt_ms > 0) * if is_split { SPLIT_SEARCH_DIALS } else { 1 };
+            let extra_count = usize::from(doubt_ms > 0)
+                * if is_split {
+                    SPLIT_SEARCH_DIALS
+                } else {
+                    usize::from(doubt_ms < FAST_SEARCH_MS || self.random.random_ratio(1, 4))
+                };
             let extra = (0..extra_count).take_while(|_| self.links.take_search_token());
             let addresses: Vec<_> = extra
                 .filter_map(|_| site.take_search_address())

@@ -126,6 +126,7 @@ impl LogStore {
         let expiry_ms = self.get_retention_start_ms();
         let chunk = self.open_chunk(id);
         let old_count = chunk.entry_count;
+        let former_signed_count = chunk.get_signed_count();
         if piece.offset > old_count {
             return Err(Refusal::Gap(old_count));
         }
@@ -161,6 +162,7 @@ impl LogStore {
             chunk: id,
             offsets,
             has_new_head: new_head.is_some(),
+            former_signed_count,
             is_new_log,
         })
     }

@@ -31,6 +31,8 @@ pub struct Appended {
     /// The new entries. Empty if only the head is new.
     pub offsets: Range<u8>,
     pub has_new_head: bool,
+    /// The number of entries that a head covered before this change.
+    pub former_signed_count: u8,
     pub is_new_log: bool,
 }
 
@@ -222,6 +224,7 @@ impl LogStore {
             chunk: id,
             offsets,
             has_new_head: true,
+            former_signed_count: end.get_offset(),
             is_new_log,
         }
     }

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use hmesh_identity::SiteId;
+use rand::Rng;
 
 use crate::api::ConnectionId;
 use crate::link::Links;
@@ -18,12 +19,16 @@ use crate::wire::{Checkpoint, FeedReply, FeedRequest, Message, Priority, Selecto
 const CHECKPOINT_INTERVAL_MS: i64 = 30_000;
 /// With more loads than this waiting for a server, everything is loaded again instead.
 const MAX_LOADS: usize = 64;
+/// A feed leaves a server that is no longer a holder at two reviews in a row.
+const SERVER_REVIEW_MS: std::ops::Range<i64> = 5000..25_000;
 
 #[derive(Default)]
 pub struct Feed {
     pub connection: Option<ConnectionId>,
     pub subscribed_ms: i64,
     pub oldest_unsettled_ms: Option<i64>,
+    review_ms: i64,
+    is_server_outdated: bool,
     covered: Option<Coverage>,
     loads: BTreeMap<u64, Selector>,
     /// The last request sent, until the server has finished it.
@@ -82,6 +87,7 @@ impl Feed {
     ) {
         requester.send_request(self.connection, FeedRequest::Unsubscribe);
         self.connection = connection;
+        self.is_server_outdated = false;
         self.subscribed_ms = requester.links.clock_ms;
         self.requested_checkpoint = None;
         self.received_checkpoint = None;
@@ -162,6 +168,25 @@ impl Feed {
 }
 
 impl Mesh {
+    /// Keeps a feed on its server while that answers. A former holder stays synchronized for as
+    /// long as it serves a feed, so leaving it can wait until its successor has caught up, and the
+    /// owners leave at different times.
+    pub(super) fn choose_server(&mut self, site: SiteId, feed: &mut Feed) -> Option<ConnectionId> {
+        let Some(current) = feed.connection else {
+            return self.require_holder(site);
+        };
+        self.links.keep_link(current);
+        if self.clock_ms < feed.review_ms {
+            return Some(current);
+        }
+        let is_outdated = !self.is_current_holder(site, current);
+        if std::mem::replace(&mut feed.is_server_outdated, is_outdated) && is_outdated {
+            return self.require_holder(site).or(Some(current));
+        }
+        feed.review_ms = self.clock_ms + self.random.random_range(SERVER_REVIEW_MS);
+        Some(current)
+    }
+
     pub(crate) fn get_feed_link(&self, site: SiteId) -> Option<ConnectionId> {
         self.owner.as_ref()?.feeds.get(&site)?.connection
     }

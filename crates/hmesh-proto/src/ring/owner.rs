@@ -285,7 +285,7 @@ impl Mesh {
         let live = owner.build_live_selector();
 
         for site in self.directory.list_sites() {
-            let connection = self.require_holder(site);
+            let connection = self.choose_server(site, owner.feeds.entry(site).or_default());
             let has_new_server =
                 owner.feeds.get(&site).and_then(|feed| feed.connection) != connection;
             let full_loads = has_new_server.then(|| owner.build_full_loads());

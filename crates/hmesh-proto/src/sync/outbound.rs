@@ -102,6 +102,11 @@ impl Outbound {
         self.purpose == Purpose::Uplink && !self.to_dialler
     }
 
+    /// Whether the peer refuses entries that no head covers: heads are not deferred up the tree.
+    pub fn needs_heads(&self) -> bool {
+        self.purpose == Purpose::Tree && !self.to_dialler
+    }
+
     pub fn count_backlog_entries(&self) -> u64 {
         // Only the last chunk of a log can be open; earlier ones are full.
         let chunks = self.live.iter().zip(self.live.keys().skip(1));
@@ -144,11 +149,12 @@ impl Outbound {
                         due_ms
                     });
             }
-            self.queue_live(
-                change.chunk,
-                change.offsets.start,
-                change.has_new_head && !is_deferred,
-            );
+            let offset = if self.needs_heads() {
+                change.former_signed_count
+            } else {
+                change.offsets.start
+            };
+            self.queue_live(change.chunk, offset, change.has_new_head && !is_deferred);
         } else {
             self.backlog
                 .insert(log, change.chunk.get_range(change.offsets.clone()));

@@ -27,6 +27,13 @@ fn take_piece(outbound: &mut Outbound, priority: Priority, logs: &mut LogStore) 
         } else if !pending.with_head {
             piece.head = None;
         }
+        if outbound.needs_heads()
+            && piece
+                .head
+                .is_none_or(|head| head.entry_count < piece.offset)
+        {
+            continue;
+        }
         return Some(piece);
     }
 }
