@@ -299,9 +299,11 @@ impl Network {
         let Some(endpoint) = self.endpoints.get_mut(&id) else {
             return;
         };
-        endpoint.state = State::Closed;
-        self.endpoint_ids
-            .remove(&(endpoint.host, endpoint.connection));
+        // After a restart, the identifier of an endpoint that is closed already may be in use again.
+        if std::mem::replace(&mut endpoint.state, State::Closed) != State::Closed {
+            self.endpoint_ids
+                .remove(&(endpoint.host, endpoint.connection));
+        }
         let deadline_ms =
             self.now_ms + self.paths.get_round_trip_ms(endpoint.host, endpoint.peer) / 2;
         endpoint
