@@ -26,6 +26,8 @@ const SEARCH_DIAL_RATE: Rate = Rate {
     burst: 64,
 };
 const RECENT_DIAL_MS: i64 = 350;
+const STREAM_TIMEOUT_MS: i64 = 10_000;
+const SLOWEST_BYTES_PER_MS: i64 = 8;
 const UNUSED_TIMEOUT_MS: i64 = 4000;
 /// A receiver acknowledges at once after this many bytes.
 const ACKNOWLEDGEMENT_BYTES: u64 = 24 << 10;
@@ -134,6 +136,8 @@ pub struct Link {
     peer_slack_ms: i64,
     /// Since when a reply or an acknowledgement has been due.
     awaiting_ms: Option<i64>,
+    /// When live data was last acknowledged, or first sent after all earlier data had been.
+    progress_ms: i64,
     paced_until_ms: i64,
     flush_ms: Option<i64>,
     queued: Vec<Message>,
@@ -161,6 +165,7 @@ impl Link {
             handshake_ms: 0,
             peer_slack_ms: 0,
             awaiting_ms: None,
+            progress_ms: clock_ms,
             paced_until_ms: clock_ms,
             flush_ms: None,
             queued: Vec::new(),
@@ -189,6 +194,14 @@ impl Link {
         let profile = self.distance.get_profile();
         if self.peer.is_none() {
             return clock_ms - self.opened_ms > profile.dial_timeout_ms;
+        }
+        // Heartbeats can pass while a stream is stuck, for example on a path that drops large packets.
+        let pending_bytes = self.count_bytes_in_flight(Priority::Live) as i64;
+        if pending_bytes > 0
+            && clock_ms - self.progress_ms
+                > STREAM_TIMEOUT_MS + pending_bytes / SLOWEST_BYTES_PER_MS
+        {
+            return true;
         }
         let Some(watched_ms) = watched_ms else {
             return clock_ms - self.heard_ms > profile.standby_ms.1;
@@ -402,6 +415,9 @@ impl Links {
             return;
         }
         if let Some(priority) = message.get_priority() {
+            if link.count_bytes_in_flight(Priority::Live) == 0 {
+                link.progress_ms = self.clock_ms;
+            }
             link.flows[priority as usize].sent_bytes += payload.len() as u64;
         }
         if matches!(message, Message::Pieces(..) | Message::Sync(..)) {
@@ -435,6 +451,11 @@ impl Links {
             link.peer_slack_ms = i64::from(*slack_ms).min(MAX_SLACK_MS);
             has_window_opened =
                 !link.has_window(Priority::Live) || !link.has_window(Priority::Backlog);
+            if received_bytes[Priority::Live as usize]
+                > link.flows[Priority::Live as usize].acknowledged_bytes
+            {
+                link.progress_ms = self.clock_ms;
+            }
             for (flow, received) in link.flows.iter_mut().zip(received_bytes) {
                 flow.acknowledged_bytes =
                     (*received).clamp(flow.acknowledged_bytes, flow.sent_bytes);

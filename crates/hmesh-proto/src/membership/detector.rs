@@ -283,6 +283,8 @@ impl Membership {
             is_announced,
         });
         self.checked.insert(node);
+        self.next_check_ms
+            .get_or_insert(self.clock_ms + PING_INTERVAL_MS);
         self.ping_member(node);
     }
 
@@ -330,13 +332,10 @@ impl Membership {
 
     /// Returns the time of the next ping of a check. Periodic probes need no timer of their own.
     pub fn poll_timeout(&self) -> Option<i64> {
-        self.checked
-            .iter()
-            .filter_map(|node| Some(self.members.get(node)?.check.as_ref()?.next_ping_ms))
-            .min()
+        self.next_check_ms
     }
 
-    pub fn handle_timeout(&mut self) {
+    fn advance_checks(&mut self) {
         for node in self.checked.clone() {
             let check = self
                 .members
@@ -358,6 +357,21 @@ impl Membership {
                 check.next_ping_ms = self.clock_ms + PING_INTERVAL_MS;
                 self.ping_member(node);
             }
+        }
+        self.next_check_ms = self
+            .checked
+            .iter()
+            .filter_map(|node| Some(self.members.get(node)?.check.as_ref()?.next_ping_ms))
+            .min();
+    }
+
+    pub fn handle_timeout(&mut self) {
+        if self.checked.is_empty()
+            || self
+                .next_check_ms
+                .is_some_and(|due_ms| due_ms <= self.clock_ms)
+        {
+            self.advance_checks();
         }
         if self.clock_ms >= self.next_probe_ms {
             self.next_probe_ms = self.clock_ms + PROBE_INTERVAL_MS;

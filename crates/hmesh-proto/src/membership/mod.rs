@@ -98,6 +98,7 @@ pub struct Membership {
     retired: BTreeSet<NodeId>,
     /// The members that have a check in progress.
     checked: BTreeSet<NodeId>,
+    next_check_ms: Option<i64>,
     /// The rest of the current round of probes, in random order.
     probe_queue: Vec<NodeId>,
     next_probe_ms: i64,
@@ -133,6 +134,7 @@ impl Membership {
             members,
             retired: BTreeSet::new(),
             checked: BTreeSet::new(),
+            next_check_ms: None,
             probe_queue: Vec::new(),
             next_probe_ms: 0,
             awareness: Default::default(),

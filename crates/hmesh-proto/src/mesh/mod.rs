@@ -38,7 +38,8 @@ const RECONCILE_INTERVAL_MS: i64 = 120;
 const RECONCILE_DEADLINE_MS: i64 = 250;
 /// The shortest interval between passes, which bounds their cost during a burst of changes.
 const RECONCILE_SPACING_MS: i64 = 25;
-/// The longest time for which a forged entry can stay provisional without a decision using it.
+/// The longest time for which a forged entry can stay provisional in a site's core without a
+/// decision using it. Other nodes check at each checkpoint.
 const VERIFY_INTERVAL_MS: i64 = 20_000;
 /// The work that a restart repeats.
 const CHECKPOINT_INTERVAL_MS: i64 = 60_000;
@@ -385,7 +386,12 @@ impl Mesh {
             &mut self.timers.verify_ms,
             self.clock_ms,
             VERIFY_INTERVAL_MS,
-        ) {
+        ) && self
+            .membership
+            .view
+            .get_core()
+            .contains(&self.identity.node)
+        {
             self.logs.verify_pending();
         }
         if take_timer(&mut self.timers.cache_ms, self.clock_ms, 1000) {
