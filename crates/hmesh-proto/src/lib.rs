@@ -12,6 +12,7 @@ mod alert;
 mod api;
 mod config;
 mod control;
+mod delivery_window;
 mod durability;
 pub mod encoding;
 mod fleet;

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use hmesh_identity::{Identity, NodeId};
 
 use crate::api::{ConnectionId, MAX_MESSAGE_BYTES, NetworkCommand, Scope};
+use crate::delivery_window::DeliveryWindow;
 use crate::membership::MAX_SLACK_MS;
 use crate::token_bucket::{Rate, TokenBucket};
 use crate::wire::{Decoder, Encoder, Message, Priority};
@@ -31,6 +32,9 @@ const SLOWEST_BYTES_PER_MS: i64 = 8;
 const UNUSED_TIMEOUT_MS: i64 = 4000;
 /// A receiver acknowledges at once after this many bytes.
 const ACKNOWLEDGEMENT_BYTES: u64 = 24 << 10;
+/// A gateway keeps the live data of one round trip and this much more in flight, which covers the
+/// interval between acknowledgements.
+const LIVE_QUEUE_MS: i64 = 800;
 const MAX_QUEUED_MESSAGES: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -127,6 +131,10 @@ pub struct Link {
     pub is_peripheral: bool,
     /// The peer's last `Delegates`.
     pub delegates: Vec<(NodeId, SocketAddr)>,
+    /// A gateway's `OfferDigests`, until its `Subscribe` is answered.
+    pub offered_digests: Option<Vec<[u8; 8]>>,
+    /// Set on the links that a vessel dials.
+    live_window: Option<DeliveryWindow>,
     required_ms: i64,
     sent_ms: i64,
     heartbeat_ms: i64,
@@ -157,7 +165,7 @@ impl Link {
             summary_cursor: 0,
             is_peripheral: false,
             delegates: Vec::new(),
-            required_ms: clock_ms,
+offered_digests: None, live_window: None, required_ms: clock_ms,
             sent_ms: clock_ms,
             heartbeat_ms: clock_ms,
             received_data_ms: clock_ms,
@@ -178,7 +186,9 @@ impl Link {
     }
 
     pub fn has_window(&self, priority: Priority) -> bool {
-        self.count_bytes_in_flight(priority) < self.distance.get_profile().window_bytes
+let byte_count = self.count_bytes_in_flight(priority);
+let live_window = self.live_window.as_ref().filter(|_| priority == Priority::Live);
+byte_count < self.distance.get_profile().window_bytes && live_window.is_none_or(|window| byte_count < window.get_window_bytes())
     }
 
     /// Returns the size at which a batch is sent as one message.
@@ -373,6 +383,7 @@ impl Links {
         };
         link.peer = Some(peer);
         link.distance = distance;
+link.live_window = (distance == Distance::Satellite && is_dialled(connection)).then(DeliveryWindow::default);
         link.heard_ms = self.clock_ms;
         link.required_ms = self.clock_ms;
         link.handshake_ms = self.clock_ms - link.opened_ms;
@@ -460,6 +471,10 @@ impl Links {
                 flow.acknowledged_bytes =
                     (*received).clamp(flow.acknowledged_bytes, flow.sent_bytes);
             }
+if let Some(window) = &mut link.live_window {
+let total_bytes = link.flows.iter().map(|flow| flow.acknowledged_bytes).sum();
+window.record_acknowledgement(total_bytes, self.clock_ms, link.handshake_ms + LIVE_QUEUE_MS);
+}
         }
         link.awaiting_ms =
             (link.count_bytes_in_flight(Priority::Live) > 0).then_some(self.clock_ms);

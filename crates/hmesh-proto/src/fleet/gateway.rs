@@ -5,13 +5,15 @@
 //! links. Heartbeats over the satellite are too rare for a quick failover, so each end's failure
 //! is detected by its neighbours: the gateway's by the tree, and a mirror's by the other mirrors.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
+use hmesh_correlate::Key;
 use hmesh_identity::{NodeId, SiteId};
 
 use crate::api::ConnectionId;
 use crate::link::{Distance, Link};
+use crate::log::Coverage;
 use crate::mesh::Mesh;
 use crate::placement::{REPLICA_COUNT, get_mirror_subject, rank_replicas};
 use crate::wire::{Message, Purpose};
@@ -25,16 +27,48 @@ const FAST_SEARCH_MS: i64 = 4000;
 const SEARCH_INTERVAL_MS: i64 = 400;
 /// One handshake takes half a second of a 64 kbit/s link.
 const SLOW_SEARCH_INTERVAL_MS: i64 = 1000;
+/// While a vessel starts, each node that becomes ready may rank first for a moment. It dials only
+/// once it has been ready this long, or all live members are ready.
+const STARTING_RANK_MS: i64 = 1500;
+/// A key is hot once its contributions in one period add up to this many thresholds.
+const HOT_KEY_SHARE: f64 = 2.0;
+const HOT_KEY_PERIOD_MS: i64 = 60_000;
+const MAX_TRACKED_KEYS: usize = 16_384;
 
 #[derive(Default)]
 pub struct Gateway {
     pub uplink: Option<ConnectionId>,
+    /// The positions that the last `OfferDigests` described.
+    pub offered: Coverage,
+    /// When this node was last not ready.
+    starting_ms: i64,
+    /// The shares of their thresholds that keys have received in this period, by key hash.
+    key_shares: BTreeMap<u64, f64>,
+    key_period_end_ms: i64,
     /// When this node last had an uplink or needed none.
     satisfied_ms: i64,
     next_search_ms: i64,
     search_cursor: usize,
+    /// The dials of the search that have not completed.
+    search_dials: BTreeSet<ConnectionId>,
     /// Consecutive failures and the time of the last, by shore site.
     failures: BTreeMap<SiteId, (u32, i64)>,
+}
+
+impl Gateway {
+    /// Returns whether a contribution with `share` of its threshold is urgent. On a gateway, those
+    /// of hot keys are not, so that they cannot delay quiet keys on the uplink.
+    pub fn admit_urgent_share(&mut self, key: &Key, share: f64, clock_ms: i64) -> bool {
+        if self.uplink.is_none() {
+            return true;
+        }
+        if clock_ms >= self.key_period_end_ms || self.key_shares.len() >= MAX_TRACKED_KEYS {
+            self.key_period_end_ms = clock_ms + HOT_KEY_PERIOD_MS;
+            self.key_shares.clear();
+        }
+        let total_share = self.key_shares.entry(key.get_hash()).or_default();
+        std::mem::replace(total_share, *total_share + share) < HOT_KEY_SHARE
+    }
 }
 
 impl Mesh {
@@ -75,7 +109,10 @@ impl Mesh {
     }
 
     pub(crate) fn reconcile_gateway(&mut self) {
-        let rank = if self.membership.is_ready() {
+if !self.membership.is_ready() { self.gateway.starting_ms = self.clock_ms; }
+let view = &self.membership.view;
+let is_rank_stable = view.ready_count == view.order.len() || self.clock_ms - self.gateway.starting_ms > STARTING_RANK_MS;
+        let rank = if self.membership.is_ready() && is_rank_stable {
             self.get_role_index()
         } else {
             usize::MAX
@@ -97,6 +134,7 @@ impl Mesh {
             }
             for address in self.select_mirror_addresses(REPLICA_COUNT - rank) {
                 mirrors.extend(self.links.require_link(address, Distance::Satellite));
+self.gateway.search_dials.retain(|dial| self.links.get(*dial).is_some_and(|link| link.address != address));
             }
         }
         let current = self
@@ -128,11 +166,22 @@ impl Mesh {
                 .outbound
                 .contains_key(&(self.identity.site, connection));
         }
+// Once the shore answers, further handshakes would only delay the subscription.
+let is_answering = uplink.and_then(|connection| self.links.get(connection)).is_some_and(|link| self.clock_ms - link.heard_ms < FALLBACK_MS);
+self.gateway.search_dials.retain(|dial| self.links.get(*dial).is_some_and(|link| link.peer.is_none()));
+if is_answering { for dial in std::mem::take(&mut self.gateway.search_dials) { self.close_link(dial, false); } }
         if is_satisfied {
             self.gateway.satisfied_ms = self.clock_ms;
-        } else if uplink.is_none() || outage_ms > FALLBACK_MS / 2 {
+        } else if !is_answering && (uplink.is_none() || outage_ms > FALLBACK_MS / 2) {
             self.search_shore(outage_ms);
         }
+    }
+
+    /// Returns when a gateway last heard the mirror that it uploads to.
+    pub(crate) fn get_uplink_heard_ms(&self) -> Option<i64> {
+        let connection = self.gateway.uplink?;
+        self.subscriptions.outbound.get(&(self.identity.site, connection))?;
+        Some(self.links.get(connection)?.heard_ms)
     }
 
     /// Dials the next address, going round the shore sites.
@@ -153,7 +202,7 @@ impl Mesh {
             .sites
             .get_mut(&sites[self.gateway.search_cursor % sites.len()]);
         if let Some(address) = site.and_then(|site| site.take_search_address()) {
-            self.links.dial_link(address, Distance::Satellite);
+let dial = self.links.dial_link(address, Distance::Satellite); self.gateway.search_dials.insert(dial);
         }
     }
 

@@ -286,7 +286,7 @@ impl<'a> Generator<'a> {
 
     fn generate_sync_message(&mut self, priority: Priority) -> SyncMessage {
         use Purpose::*;
-        match self.generate_value::<u8>() % 5 {
+        match self.generate_value::<u8>() % 7 {
             0 => SyncMessage::Subscribe {
                 purpose: self.choose_value(&[Tree, Mirror, Handoff, Uplink, Verdicts, Control]),
                 covered: self.generate_coverage(),
@@ -300,6 +300,8 @@ impl<'a> Generator<'a> {
                 chunk: self.generate_chunk(),
                 offset: self.generate_number() as u8,
             },
+4 => SyncMessage::OfferDigests(self.generate_list(Self::generate_value)),
+5 => SyncMessage::SubscribeByDigests { offer_digest: self.generate_number(), is_equal: self.generate_list(Self::generate_value), covered: self.generate_coverage() },
             _ => SyncMessage::RequestHeads {
                 chunks: self.generate_list(Self::generate_chunk),
             },

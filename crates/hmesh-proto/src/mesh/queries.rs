@@ -135,7 +135,7 @@ impl Mesh {
             .filter(|(id, _)| self.reports_site(**id));
         let mut reports: Vec<SiteReport> = sites
             .map(|(id, site)| {
-                let (presence, time_ms) = self.get_presence(*id).unzip();
+                let (presence, time_ms) = self.get_contact(*id);
                 let rule_version = presence
                     .as_ref()
                     .map(|presence| format_version(presence.rule_version));

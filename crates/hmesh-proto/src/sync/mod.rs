@@ -5,6 +5,7 @@
 //! coalesce by themselves. A subscriber's coverage is what its own store holds; no server ever
 //! vouches for a range, so none can hide a gap.
 
+mod digests;
 mod outbound;
 mod receive;
 mod send;
@@ -120,10 +121,13 @@ impl Mesh {
         self.subscriptions
             .inbound
             .insert((site, connection), inbound);
-        self.links.send(
-            connection,
-            Message::Sync(site, SyncMessage::Subscribe { purpose, covered }),
-        );
+let mut answer = None;
+if purpose == Purpose::Uplink {
+ if !is_dialled(connection) { answer = self.build_digest_answer((site, connection), &covered); }
+ else if let Some(offer) = self.build_digest_offer((site, connection)) { self.links.send(connection, Message::Sync(site, offer)); }
+}
+let message = answer.unwrap_or(SyncMessage::Subscribe { purpose, covered });
+self.links.send(connection, Message::Sync(site, message));
     }
 
     pub(crate) fn end_subscription(&mut self, key: SubscriptionKey) {
@@ -221,6 +225,8 @@ impl Mesh {
                     self.links.schedule_flush(connection, Urgency::Immediate);
                 }
             }
+SyncMessage::OfferDigests(digests) => self.handle_digest_offer(key, digests),
+SyncMessage::SubscribeByDigests { offer_digest, is_equal, covered } => self.handle_digest_answer(key, offer_digest, &is_equal, covered),
             SyncMessage::RequestHeads { chunks } => self.handle_head_request(key, chunks),
         }
     }

@@ -39,6 +39,8 @@ pub struct Outbound {
     pub is_caught_up: [bool; 2],
     to_dialler: bool,
     live: BTreeMap<ChunkId, PendingChunk>,
+    /// The chunks of `live` that precede its other evidence on an uplink.
+    urgent: BTreeSet<ChunkId>,
     /// The due time of each deferred head.
     deferred_heads_ms: FxHashMap<ChunkId, i64>,
     /// The same in order of time, including heads that have been sent since.
@@ -87,6 +89,7 @@ impl Outbound {
             is_caught_up: [false; 2],
             to_dialler,
             live: BTreeMap::new(),
+urgent: BTreeSet::new(),
             backlog: missing,
             last_backlog_log: None,
             eager_heads: TokenBucket::default(),
@@ -192,6 +195,19 @@ impl Outbound {
         }
     }
 
+    /// On an uplink, sends what is pending of `chunk` ahead of other evidence.
+    pub fn prioritize_chunk(&mut self, chunk: ChunkId) {
+        if !self.is_satellite_upload() || self.urgent.len() >= MAX_LIVE_CHUNKS {
+            return;
+        }
+        let range = chunk.get_range(0..CHUNK_ENTRIES as u8);
+        let is_in_backlog = self.backlog.intersect(chunk.log, range).next().is_some();
+        if is_in_backlog || self.live.contains_key(&chunk) {
+            self.queue_live(chunk, CHUNK_ENTRIES as u8, is_in_backlog);
+            self.urgent.insert(chunk);
+        }
+    }
+
     pub fn is_head_deferred(&self, chunk: ChunkId) -> bool {
         self.deferred_heads_ms.contains_key(&chunk)
     }
@@ -235,7 +251,10 @@ impl Outbound {
     /// and within a stream takes the newest chunk of each log in turn.
     pub fn pop_chunk(&mut self, priority: Priority) -> Option<(ChunkId, PendingChunk)> {
         if priority == Priority::Live {
-            return self.live.pop_first();
+let first = *self.live.keys().next()?;
+let chunk = self.urgent.first().copied().filter(|_| first.log.stream.is_evidence()).unwrap_or(first);
+self.urgent.remove(&chunk);
+return self.live.remove_entry(&chunk);
         }
         let first = self.backlog.iter_logs().next()?;
         let next = self.last_backlog_log.and_then(|last| {

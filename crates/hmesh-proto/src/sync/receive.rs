@@ -143,7 +143,7 @@ impl Mesh {
                 if stream == Stream::Evidence
                     && priority == Priority::Live
                     && rule.is_some_and(|rule| {
-                        rule.get_significance(&fact.contribution) >= SIGNIFICANT_SHARE
+                        let share = rule.get_significance(&fact.contribution); share >= SIGNIFICANT_SHARE && self.gateway.admit_urgent_share(&fact.contribution.key, share, self.clock_ms)
                     })
                 {
                     urgency = Urgency::Significant;

@@ -9,6 +9,7 @@ mod messages;
 mod probes;
 mod relays;
 mod retention;
+mod uplink;
 mod verdicts;
 mod vessels;
 

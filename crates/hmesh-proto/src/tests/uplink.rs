@@ -1,0 +1,77 @@
+//! A vessel's uplink across a cut.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use super::*;
+use crate::encoding::encode;
+use crate::log::Coverage;
+
+const VESSEL: std::ops::Range<HostIndex> = 1..4;
+
+fn start_fleet() -> Fleet {
+    Fleet::start(&[("port", 1), ("vessel", 3)])
+}
+
+#[test]
+fn every_vessel_node_reports_the_state_of_the_uplink() {
+    let mut fleet = start_fleet();
+    for is_connected in [true, false, true] {
+        fleet.network.isolated = VESSEL.filter(|_| !is_connected).collect();
+        fleet.run_for(25_000);
+        for host in VESSEL {
+            let report = &fleet.get_mesh(host).get_fleet()[0];
+            assert_eq!((report.connected, report.members_alive), (is_connected, 3));
+        }
+    }
+}
+
+fn append_evidence(fleet: &mut Fleet, epochs: std::ops::Range<u64>, entry_count: u32) {
+    let origin = fleet.hosts[VESSEL.start].credentials.clone();
+    for epoch in epochs {
+        let key = build_key(SMALL_RULE, &epoch.to_string());
+        let entries = encode_contributions(&build_contributions(&key, 0..entry_count));
+        let log = build_log_id(&origin, Stream::Evidence, crate::encoding::compute_digest(&epoch) >> 3);
+        let piece = sign_piece(&origin, log, entries);
+        fleet.apply_input(VESSEL.start, |mesh, _| {
+            let change = mesh.logs.accept_piece(&piece, |_, _| START_MS).ok().unwrap();
+            mesh.handle_change(&change, None, Priority::Backlog);
+        });
+    }
+}
+
+fn select_evidence(fleet: &mut Fleet, host: HostIndex) -> Coverage {
+    let site = fleet.get_identity(VESSEL.start).site;
+    fleet.get_mesh(host).logs.select_signed(site, |log| log.stream.is_evidence())
+}
+
+#[test]
+fn a_reconnection_names_few_of_many_logs_and_loses_nothing() {
+    let mut fleet = start_fleet();
+    append_evidence(&mut fleet, 0..2500, 1);
+    fleet.run_for(15_000);
+    fleet.network.isolated = VESSEL.collect();
+    fleet.run_for(40_000);
+    append_evidence(&mut fleet, 2410..2510, 2);
+
+    let byte_count = Arc::new(AtomicUsize::new(0));
+    for sender in 0..VESSEL.end {
+        let byte_count = byte_count.clone();
+        fleet.hosts[sender].filters.push(Box::new(move |recipient, payload| {
+            if let Payload::Message(message @ Message::Sync(..)) = payload && VESSEL.contains(&sender) != VESSEL.contains(&recipient) {
+                byte_count.fetch_add(message.encode().len(), Ordering::Relaxed);
+            }
+            true
+        }));
+    }
+    fleet.network.isolated.clear();
+    let duplicate_count = fleet.get_mesh(0).counters.duplicate_records;
+    fleet.run_for(20_000);
+
+    let held = select_evidence(&mut fleet, 0);
+    assert_eq!(held.count_entries(), 2410 + 100 * 2);
+    assert_eq!(fleet.get_mesh(0).counters.duplicate_records, duplicate_count);
+    let (sent_bytes, coverage_bytes) = (byte_count.load(Ordering::Relaxed), encode(&held).len());
+    println!("{sent_bytes} bytes for a coverage of {coverage_bytes}");
+    assert!(sent_bytes * 3 < coverage_bytes);
+}
