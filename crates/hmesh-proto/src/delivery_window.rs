@@ -9,25 +9,37 @@ use std::collections::VecDeque;
 const MIN_WINDOW_BYTES: u64 = 12 << 10;
 /// Bounds the memory that a peer's heartbeats can occupy.
 const MAX_SAMPLES: usize = 64;
+/// Acknowledgements pause while a lost packet is repaired, which must not shrink the window.
+const PEAK_LIFETIME_MS: i64 = 5000;
 
-/// The total of acknowledged bytes at each recent acknowledgement.
 #[derive(Default)]
-pub struct DeliveryWindow(VecDeque<(i64, u64)>);
+pub struct DeliveryWindow {
+    /// The time of each recent acknowledgement, and the total of acknowledged bytes.
+    samples: VecDeque<(i64, u64)>,
+    peak_bytes: u64,
+    peak_ms: i64,
+}
 
 impl DeliveryWindow {
     pub fn record_acknowledgement(&mut self, total_bytes: u64, clock_ms: i64, period_ms: i64) {
-        self.0.push_back((clock_ms, total_bytes));
-        while self.0.len() > MAX_SAMPLES
-            || self.0.get(1).is_some_and(|(time_ms, _)| clock_ms - time_ms >= period_ms)
+        let samples = &mut self.samples;
+        samples.push_back((clock_ms, total_bytes));
+        while samples.len() > MAX_SAMPLES
+            || samples
+                .get(1)
+                .is_some_and(|(time_ms, _)| clock_ms - time_ms >= period_ms)
         {
-            self.0.pop_front();
+            samples.pop_front();
+        }
+        let delivered_bytes = total_bytes - samples[0].1;
+        if delivered_bytes >= self.peak_bytes || clock_ms - self.peak_ms > PEAK_LIFETIME_MS {
+            (self.peak_bytes, self.peak_ms) = (delivered_bytes, clock_ms);
         }
     }
 
-    /// Returns the bytes acknowledged in the last period.
+    /// Returns the most bytes that were recently acknowledged within one period.
     pub fn get_window_bytes(&self) -> u64 {
-        let ends = self.0.front().zip(self.0.back());
-        ends.map_or(0, |(first, last)| last.1 - first.1).max(MIN_WINDOW_BYTES)
+        self.peak_bytes.max(MIN_WINDOW_BYTES)
     }
 }
 
@@ -43,6 +55,8 @@ mod tests {
         }
         assert_eq!(window.get_window_bytes(), 100_000);
         window.record_acknowledgement(450_100, 11_000, 2000);
+        assert_eq!(window.get_window_bytes(), 100_000);
+        window.record_acknowledgement(450_200, 15_000, 2000);
         assert_eq!(window.get_window_bytes(), MIN_WINDOW_BYTES);
     }
 }

@@ -165,7 +165,9 @@ impl Link {
             summary_cursor: 0,
             is_peripheral: false,
             delegates: Vec::new(),
-offered_digests: None, live_window: None, required_ms: clock_ms,
+            offered_digests: None,
+            live_window: None,
+            required_ms: clock_ms,
             sent_ms: clock_ms,
             heartbeat_ms: clock_ms,
             received_data_ms: clock_ms,
@@ -186,9 +188,13 @@ offered_digests: None, live_window: None, required_ms: clock_ms,
     }
 
     pub fn has_window(&self, priority: Priority) -> bool {
-let byte_count = self.count_bytes_in_flight(priority);
-let live_window = self.live_window.as_ref().filter(|_| priority == Priority::Live);
-byte_count < self.distance.get_profile().window_bytes && live_window.is_none_or(|window| byte_count < window.get_window_bytes())
+        let byte_count = self.count_bytes_in_flight(priority);
+        let live_window = self
+            .live_window
+            .as_ref()
+            .filter(|_| priority == Priority::Live);
+        byte_count < self.distance.get_profile().window_bytes
+            && live_window.is_none_or(|window| byte_count < window.get_window_bytes())
     }
 
     /// Returns the size at which a batch is sent as one message.
@@ -383,7 +389,8 @@ impl Links {
         };
         link.peer = Some(peer);
         link.distance = distance;
-link.live_window = (distance == Distance::Satellite && is_dialled(connection)).then(DeliveryWindow::default);
+        link.live_window = (distance == Distance::Satellite && is_dialled(connection))
+            .then(DeliveryWindow::default);
         link.heard_ms = self.clock_ms;
         link.required_ms = self.clock_ms;
         link.handshake_ms = self.clock_ms - link.opened_ms;
@@ -471,10 +478,14 @@ link.live_window = (distance == Distance::Satellite && is_dialled(connection)).t
                 flow.acknowledged_bytes =
                     (*received).clamp(flow.acknowledged_bytes, flow.sent_bytes);
             }
-if let Some(window) = &mut link.live_window {
-let total_bytes = link.flows.iter().map(|flow| flow.acknowledged_bytes).sum();
-window.record_acknowledgement(total_bytes, self.clock_ms, link.handshake_ms + LIVE_QUEUE_MS);
-}
+            if let Some(window) = &mut link.live_window {
+                let total_bytes = link.flows.iter().map(|flow| flow.acknowledged_bytes).sum();
+                window.record_acknowledgement(
+                    total_bytes,
+                    self.clock_ms,
+                    link.handshake_ms + LIVE_QUEUE_MS,
+                );
+            }
         }
         link.awaiting_ms =
             (link.count_bytes_in_flight(Priority::Live) > 0).then_some(self.clock_ms);

@@ -5,7 +5,7 @@
 //! links. Heartbeats over the satellite are too rare for a quick failover, so each end's failure
 //! is detected by its neighbours: the gateway's by the tree, and a mirror's by the other mirrors.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
 use hmesh_correlate::Key;
@@ -13,7 +13,7 @@ use hmesh_identity::{NodeId, SiteId};
 
 use crate::api::ConnectionId;
 use crate::link::{Distance, Link};
-use crate::log::Coverage;
+use crate::log::{ChunkId, Coverage};
 use crate::mesh::Mesh;
 use crate::placement::{REPLICA_COUNT, get_mirror_subject, rank_replicas};
 use crate::wire::{Message, Purpose};
@@ -33,6 +33,8 @@ const STARTING_RANK_MS: i64 = 1500;
 /// A key is hot once its contributions in one period add up to this many thresholds.
 const HOT_KEY_SHARE: f64 = 2.0;
 const HOT_KEY_PERIOD_MS: i64 = 60_000;
+/// Sending this many chunks takes at most 4 s at 64 kbit/s.
+const MAX_URGENT_CHUNKS: usize = 32;
 const MAX_TRACKED_KEYS: usize = 16_384;
 
 #[derive(Default)]
@@ -40,6 +42,9 @@ pub struct Gateway {
     pub uplink: Option<ConnectionId>,
     /// The positions that the last `OfferDigests` described.
     pub offered: Coverage,
+    /// The latest chunks with an urgent contribution. A new uplink sends what the mirror lacks of
+    /// them first.
+    pub urgent_chunks: VecDeque<ChunkId>,
     /// When this node was last not ready.
     starting_ms: i64,
     /// The shares of their thresholds that keys have received in this period, by key hash.
@@ -56,6 +61,13 @@ pub struct Gateway {
 }
 
 impl Gateway {
+    pub fn record_urgent_chunk(&mut self, chunk: ChunkId) {
+        if !self.urgent_chunks.contains(&chunk) {
+            self.urgent_chunks.push_front(chunk);
+            self.urgent_chunks.truncate(MAX_URGENT_CHUNKS);
+        }
+    }
+
     /// Returns whether a contribution with `share` of its threshold is urgent. On a gateway, those
     /// of hot keys are not, so that they cannot delay quiet keys on the uplink.
     pub fn admit_urgent_share(&mut self, key: &Key, share: f64, clock_ms: i64) -> bool {
@@ -109,9 +121,12 @@ impl Mesh {
     }
 
     pub(crate) fn reconcile_gateway(&mut self) {
-if !self.membership.is_ready() { self.gateway.starting_ms = self.clock_ms; }
-let view = &self.membership.view;
-let is_rank_stable = view.ready_count == view.order.len() || self.clock_ms - self.gateway.starting_ms > STARTING_RANK_MS;
+        if !self.membership.is_ready() {
+            self.gateway.starting_ms = self.clock_ms;
+        }
+        let view = &self.membership.view;
+        let is_rank_stable = view.ready_count == view.order.len()
+            || self.clock_ms - self.gateway.starting_ms > STARTING_RANK_MS;
         let rank = if self.membership.is_ready() && is_rank_stable {
             self.get_role_index()
         } else {
@@ -134,7 +149,11 @@ let is_rank_stable = view.ready_count == view.order.len() || self.clock_ms - sel
             }
             for address in self.select_mirror_addresses(REPLICA_COUNT - rank) {
                 mirrors.extend(self.links.require_link(address, Distance::Satellite));
-self.gateway.search_dials.retain(|dial| self.links.get(*dial).is_some_and(|link| link.address != address));
+                self.gateway.search_dials.retain(|dial| {
+                    self.links
+                        .get(*dial)
+                        .is_some_and(|link| link.address != address)
+                });
             }
         }
         let current = self
@@ -166,10 +185,20 @@ self.gateway.search_dials.retain(|dial| self.links.get(*dial).is_some_and(|link|
                 .outbound
                 .contains_key(&(self.identity.site, connection));
         }
-// Once the shore answers, further handshakes would only delay the subscription.
-let is_answering = uplink.and_then(|connection| self.links.get(connection)).is_some_and(|link| self.clock_ms - link.heard_ms < FALLBACK_MS);
-self.gateway.search_dials.retain(|dial| self.links.get(*dial).is_some_and(|link| link.peer.is_none()));
-if is_answering { for dial in std::mem::take(&mut self.gateway.search_dials) { self.close_link(dial, false); } }
+        // Once the shore answers, further handshakes would only delay the subscription.
+        let is_answering = uplink
+            .and_then(|connection| self.links.get(connection))
+            .is_some_and(|link| self.clock_ms - link.heard_ms < FALLBACK_MS);
+        self.gateway.search_dials.retain(|dial| {
+            self.links
+                .get(*dial)
+                .is_some_and(|link| link.peer.is_none())
+        });
+        if is_answering {
+            for dial in std::mem::take(&mut self.gateway.search_dials) {
+                self.close_link(dial, false);
+            }
+        }
         if is_satisfied {
             self.gateway.satisfied_ms = self.clock_ms;
         } else if !is_answering && (uplink.is_none() || outage_ms > FALLBACK_MS / 2) {
@@ -180,7 +209,9 @@ if is_answering { for dial in std::mem::take(&mut self.gateway.search_dials) { s
     /// Returns when a gateway last heard the mirror that it uploads to.
     pub(crate) fn get_uplink_heard_ms(&self) -> Option<i64> {
         let connection = self.gateway.uplink?;
-        self.subscriptions.outbound.get(&(self.identity.site, connection))?;
+        self.subscriptions
+            .outbound
+            .get(&(self.identity.site, connection))?;
         Some(self.links.get(connection)?.heard_ms)
     }
 
@@ -202,7 +233,8 @@ if is_answering { for dial in std::mem::take(&mut self.gateway.search_dials) { s
             .sites
             .get_mut(&sites[self.gateway.search_cursor % sites.len()]);
         if let Some(address) = site.and_then(|site| site.take_search_address()) {
-let dial = self.links.dial_link(address, Distance::Satellite); self.gateway.search_dials.insert(dial);
+            let dial = self.links.dial_link(address, Distance::Satellite);
+            self.gateway.search_dials.insert(dial);
         }
     }
 

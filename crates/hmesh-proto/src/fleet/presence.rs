@@ -67,7 +67,7 @@ impl Mesh {
     /// Returns the latest report of `site` and its time.
     pub(crate) fn get_presence(&self, site: SiteId) -> Option<(Presence, i64)> {
         if !self.is_own_site(site) {
-return self.get_received_presence(site);
+            return self.get_received_presence(site);
         }
         let view = &self.membership.view;
         let presence = Presence {
@@ -80,42 +80,60 @@ return self.get_received_presence(site);
         Some((presence, self.clock_ms))
     }
 
-fn get_received_presence(&self, site: SiteId) -> Option<(Presence, i64)> {
-let (presence, time_ms, _) = self.directory.sites.get(&site)?.presence.clone()?;
-Some((presence, time_ms))
-}
+    fn get_received_presence(&self, site: SiteId) -> Option<(Presence, i64)> {
+        let (presence, time_ms, _) = self.directory.sites.get(&site)?.presence.clone()?;
+        Some((presence, time_ms))
+    }
 
-/// On a vessel, returns its gateway's report, dated when the gateway last heard the shore.
-fn get_uplink_presence(&self) -> Option<(Presence, i64)> {
-self.get_received_presence(self.identity.site)
-}
+    /// On a vessel, returns its gateway's report, dated when the gateway last heard the shore.
+    fn get_uplink_presence(&self) -> Option<(Presence, i64)> {
+        self.get_received_presence(self.identity.site)
+    }
 
-/// Returns the report of `site` for display, and the time of the last contact: with the site, or on a
-/// vessel with the shore.
-pub(crate) fn get_contact(&self, site: SiteId) -> (Option<Presence>, Option<i64>) {
-let (mut presence, time_ms) = self.get_presence(site).unzip();
-if !is_vessel_node(&self.identity) { return (presence, time_ms); }
-let (uplink, heard_ms) = self.get_uplink_presence().unzip();
-if let Some((presence, uplink)) = presence.as_mut().zip(uplink) { presence.backlog_entries = uplink.backlog_entries; }
-(presence, heard_ms)
-}
+    /// Returns the report of `site` for display, and the time of the last contact: with the site, or on a
+    /// vessel with the shore.
+    pub(crate) fn get_contact(&self, site: SiteId) -> (Option<Presence>, Option<i64>) {
+        let (mut presence, time_ms) = self.get_presence(site).unzip();
+        if !is_vessel_node(&self.identity) {
+            return (presence, time_ms);
+        }
+        let (uplink, heard_ms) = self.get_uplink_presence().unzip();
+        if let Some((presence, uplink)) = presence.as_mut().zip(uplink) {
+            presence.backlog_entries = uplink.backlog_entries;
+        }
+        (presence, heard_ms)
+    }
 
-/// Spreads the gateway's report over the vessel's tree, so that every node can show the uplink.
-pub(crate) fn send_uplink_presence(&mut self) {
-let site = self.identity.site;
-if let Some(heard_ms) = self.get_uplink_heard_ms() && let Some((presence, _)) = self.get_presence(site) && let Some(entry) = self.directory.sites.get_mut(&site) {
-entry.presence = Some((presence, heard_ms, LOOPBACK));
-}
-let Some((presence, time_ms)) = self.get_uplink_presence() else { return };
-let age_ms = u32::try_from(self.clock_ms - time_ms).unwrap_or(u32::MAX);
-// The gateway is the root, so reports travel only toward children. The constant digest limits
-// them to the refresh interval.
-for ((_, connection), outbound) in self.subscriptions.outbound.range_mut(get_site_keys(site)) {
-if !is_dialled(*connection) && outbound.presence.advance(time_ms, 0) {
-self.links.send(*connection, Message::Presence { site, presence: presence.clone(), age_ms });
-}
-}
-}
+    /// Spreads the gateway's report over the vessel's tree, so that every node can show the uplink.
+    pub(crate) fn send_uplink_presence(&mut self) {
+        let site = self.identity.site;
+        if let Some(heard_ms) = self.get_uplink_heard_ms()
+            && let Some((presence, _)) = self.get_presence(site)
+            && let Some(entry) = self.directory.sites.get_mut(&site)
+        {
+            entry.presence = Some((presence, heard_ms, LOOPBACK));
+        }
+        let Some((presence, time_ms)) = self.get_uplink_presence() else {
+            return;
+        };
+        let age_ms = u32::try_from(self.clock_ms - time_ms).unwrap_or(u32::MAX);
+        // The gateway is the root, so reports travel only toward children. The constant digest limits
+        // them to the refresh interval.
+        for ((_, connection), outbound) in
+            self.subscriptions.outbound.range_mut(get_site_keys(site))
+        {
+            if !is_dialled(*connection) && outbound.presence.advance(time_ms, 0) {
+                self.links.send(
+                    *connection,
+                    Message::Presence {
+                        site,
+                        presence: presence.clone(),
+                        age_ms,
+                    },
+                );
+            }
+        }
+    }
 
     pub(crate) fn is_presence_fresh(&self, time_ms: i64) -> bool {
         self.clock_ms - time_ms < STALE_MS

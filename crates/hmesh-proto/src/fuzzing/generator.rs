@@ -300,8 +300,12 @@ impl<'a> Generator<'a> {
                 chunk: self.generate_chunk(),
                 offset: self.generate_number() as u8,
             },
-4 => SyncMessage::OfferDigests(self.generate_list(Self::generate_value)),
-5 => SyncMessage::SubscribeByDigests { offer_digest: self.generate_number(), is_equal: self.generate_list(Self::generate_value), covered: self.generate_coverage() },
+            4 => SyncMessage::OfferDigests(self.generate_list(Self::generate_value)),
+            5 => SyncMessage::SubscribeByDigests {
+                offer_digest: self.generate_number(),
+                is_equal: self.generate_list(Self::generate_value),
+                covered: self.generate_coverage(),
+            },
             _ => SyncMessage::RequestHeads {
                 chunks: self.generate_list(Self::generate_chunk),
             },

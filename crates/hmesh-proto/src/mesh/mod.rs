@@ -349,7 +349,7 @@ impl Mesh {
         self.announce_changes();
         if is_vessel_node(&self.identity) {
             self.reconcile_gateway();
-self.send_uplink_presence();
+            self.send_uplink_presence();
         } else {
             self.reconcile_shore_links();
         }

@@ -121,13 +121,16 @@ impl Mesh {
         self.subscriptions
             .inbound
             .insert((site, connection), inbound);
-let mut answer = None;
-if purpose == Purpose::Uplink {
- if !is_dialled(connection) { answer = self.build_digest_answer((site, connection), &covered); }
- else if let Some(offer) = self.build_digest_offer((site, connection)) { self.links.send(connection, Message::Sync(site, offer)); }
-}
-let message = answer.unwrap_or(SyncMessage::Subscribe { purpose, covered });
-self.links.send(connection, Message::Sync(site, message));
+        let mut answer = None;
+        if purpose == Purpose::Uplink {
+            if !is_dialled(connection) {
+                answer = self.build_digest_answer((site, connection), &covered);
+            } else if let Some(offer) = self.build_digest_offer((site, connection)) {
+                self.links.send(connection, Message::Sync(site, offer));
+            }
+        }
+        let message = answer.unwrap_or(SyncMessage::Subscribe { purpose, covered });
+        self.links.send(connection, Message::Sync(site, message));
     }
 
     pub(crate) fn end_subscription(&mut self, key: SubscriptionKey) {
@@ -190,6 +193,9 @@ self.links.send(connection, Message::Sync(site, message));
                     Outbound::new(purpose, !is_dialled(connection), site, &covered, &self.logs);
                 if outbound.is_satellite_upload() {
                     outbound.head_deferral_ms = self.config.uplink_signature_interval_ms.into();
+                    for chunk in &self.gateway.urgent_chunks {
+                        outbound.prioritize_chunk(*chunk);
+                    }
                 }
                 self.subscriptions.outbound.insert(key, outbound);
                 self.links.schedule_flush(connection, Urgency::Immediate);
@@ -222,11 +228,18 @@ self.links.send(connection, Message::Sync(site, message));
                     && let Some(outbound) = self.subscriptions.outbound.get_mut(&key)
                 {
                     outbound.queue_resend(chunk, offset);
+                    if self.gateway.urgent_chunks.contains(&chunk) {
+                        outbound.prioritize_chunk(chunk);
+                    }
                     self.links.schedule_flush(connection, Urgency::Immediate);
                 }
             }
-SyncMessage::OfferDigests(digests) => self.handle_digest_offer(key, digests),
-SyncMessage::SubscribeByDigests { offer_digest, is_equal, covered } => self.handle_digest_answer(key, offer_digest, &is_equal, covered),
+            SyncMessage::OfferDigests(digests) => self.handle_digest_offer(key, digests),
+            SyncMessage::SubscribeByDigests {
+                offer_digest,
+                is_equal,
+                covered,
+            } => self.handle_digest_answer(key, offer_digest, &is_equal, covered),
             SyncMessage::RequestHeads { chunks } => self.handle_head_request(key, chunks),
         }
     }

@@ -89,7 +89,7 @@ impl Outbound {
             is_caught_up: [false; 2],
             to_dialler,
             live: BTreeMap::new(),
-urgent: BTreeSet::new(),
+            urgent: BTreeSet::new(),
             backlog: missing,
             last_backlog_log: None,
             eager_heads: TokenBucket::default(),
@@ -251,10 +251,15 @@ urgent: BTreeSet::new(),
     /// and within a stream takes the newest chunk of each log in turn.
     pub fn pop_chunk(&mut self, priority: Priority) -> Option<(ChunkId, PendingChunk)> {
         if priority == Priority::Live {
-let first = *self.live.keys().next()?;
-let chunk = self.urgent.first().copied().filter(|_| first.log.stream.is_evidence()).unwrap_or(first);
-self.urgent.remove(&chunk);
-return self.live.remove_entry(&chunk);
+            let first = *self.live.keys().next()?;
+            let chunk = self
+                .urgent
+                .first()
+                .copied()
+                .filter(|_| first.log.stream.is_evidence())
+                .unwrap_or(first);
+            self.urgent.remove(&chunk);
+            return self.live.remove_entry(&chunk);
         }
         let first = self.backlog.iter_logs().next()?;
         let next = self.last_backlog_log.and_then(|last| {

@@ -143,7 +143,13 @@ impl Mesh {
                 if stream == Stream::Evidence
                     && priority == Priority::Live
                     && rule.is_some_and(|rule| {
-                        let share = rule.get_significance(&fact.contribution); share >= SIGNIFICANT_SHARE && self.gateway.admit_urgent_share(&fact.contribution.key, share, self.clock_ms)
+                        let share = rule.get_significance(&fact.contribution);
+                        share >= SIGNIFICANT_SHARE
+                            && self.gateway.admit_urgent_share(
+                                &fact.contribution.key,
+                                share,
+                                self.clock_ms,
+                            )
                     })
                 {
                     urgency = Urgency::Significant;
@@ -158,6 +164,9 @@ impl Mesh {
                     urgency,
                 );
                 self.index_fact(fact);
+            }
+            if urgency == Urgency::Significant && crate::fleet::is_vessel_node(&self.identity) {
+                self.gateway.record_urgent_chunk(change.chunk);
             }
             if change.offsets.is_empty() && !self.is_own_site(change.chunk.log.site) {
                 // A head that arrives alone may be one that another mirror waits for.

@@ -54,7 +54,9 @@ impl Mesh {
         {
             if Some(*connection) != source && outbound.queue_change(change, priority, self.clock_ms)
             {
-if urgency != Urgency::Routine && priority == Priority::Live { outbound.prioritize_chunk(change.chunk); }
+                if urgency != Urgency::Routine && priority == Priority::Live {
+                    outbound.prioritize_chunk(change.chunk);
+                }
                 if urgency == Urgency::Significant {
                     outbound.queue_eager_head(change.chunk, self.clock_ms);
                 }
@@ -163,7 +165,12 @@ if urgency != Urgency::Routine && priority == Priority::Live { outbound.prioriti
         if outbound.is_satellite_upload() {
             // A head that is no longer deferred may be stuck behind a lost packet of the same
             // stream, so sending it again would gain nothing.
-for chunk in chunks { if outbound.is_head_deferred(chunk) { outbound.queue_head(chunk); } outbound.prioritize_chunk(chunk); }
+            for chunk in chunks {
+                if outbound.is_head_deferred(chunk) {
+                    outbound.queue_head(chunk);
+                }
+                outbound.prioritize_chunk(chunk);
+            }
             self.links.schedule_flush(key.1, Urgency::Immediate);
         } else if outbound.purpose == Purpose::Mirror {
             self.send_head_request(key.0, Purpose::Uplink, &chunks);

@@ -31,10 +31,18 @@ fn append_evidence(fleet: &mut Fleet, epochs: std::ops::Range<u64>, entry_count:
     for epoch in epochs {
         let key = build_key(SMALL_RULE, &epoch.to_string());
         let entries = encode_contributions(&build_contributions(&key, 0..entry_count));
-        let log = build_log_id(&origin, Stream::Evidence, crate::encoding::compute_digest(&epoch) >> 3);
+        let log = build_log_id(
+            &origin,
+            Stream::Evidence,
+            crate::encoding::compute_digest(&epoch) >> 3,
+        );
         let piece = sign_piece(&origin, log, entries);
         fleet.apply_input(VESSEL.start, |mesh, _| {
-            let change = mesh.logs.accept_piece(&piece, |_, _| START_MS).ok().unwrap();
+            let change = mesh
+                .logs
+                .accept_piece(&piece, |_, _| START_MS)
+                .ok()
+                .unwrap();
             mesh.handle_change(&change, None, Priority::Backlog);
         });
     }
@@ -42,7 +50,10 @@ fn append_evidence(fleet: &mut Fleet, epochs: std::ops::Range<u64>, entry_count:
 
 fn select_evidence(fleet: &mut Fleet, host: HostIndex) -> Coverage {
     let site = fleet.get_identity(VESSEL.start).site;
-    fleet.get_mesh(host).logs.select_signed(site, |log| log.stream.is_evidence())
+    fleet
+        .get_mesh(host)
+        .logs
+        .select_signed(site, |log| log.stream.is_evidence())
 }
 
 #[test]
@@ -57,12 +68,16 @@ fn a_reconnection_names_few_of_many_logs_and_loses_nothing() {
     let byte_count = Arc::new(AtomicUsize::new(0));
     for sender in 0..VESSEL.end {
         let byte_count = byte_count.clone();
-        fleet.hosts[sender].filters.push(Box::new(move |recipient, payload| {
-            if let Payload::Message(message @ Message::Sync(..)) = payload && VESSEL.contains(&sender) != VESSEL.contains(&recipient) {
-                byte_count.fetch_add(message.encode().len(), Ordering::Relaxed);
-            }
-            true
-        }));
+        fleet.hosts[sender]
+            .filters
+            .push(Box::new(move |recipient, payload| {
+                if let Payload::Message(message @ Message::Sync(..)) = payload
+                    && VESSEL.contains(&sender) != VESSEL.contains(&recipient)
+                {
+                    byte_count.fetch_add(message.encode().len(), Ordering::Relaxed);
+                }
+                true
+            }));
     }
     fleet.network.isolated.clear();
     let duplicate_count = fleet.get_mesh(0).counters.duplicate_records;
@@ -70,7 +85,10 @@ fn a_reconnection_names_few_of_many_logs_and_loses_nothing() {
 
     let held = select_evidence(&mut fleet, 0);
     assert_eq!(held.count_entries(), 2410 + 100 * 2);
-    assert_eq!(fleet.get_mesh(0).counters.duplicate_records, duplicate_count);
+    assert_eq!(
+        fleet.get_mesh(0).counters.duplicate_records,
+        duplicate_count
+    );
     let (sent_bytes, coverage_bytes) = (byte_count.load(Ordering::Relaxed), encode(&held).len());
     println!("{sent_bytes} bytes for a coverage of {coverage_bytes}");
     assert!(sent_bytes * 3 < coverage_bytes);

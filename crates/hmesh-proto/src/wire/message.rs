@@ -76,7 +76,11 @@ pub enum SyncMessage {
     /// Precedes a gateway's `Subscribe`: the digest of what it holds in each bucket of logs.
     OfferDigests(Vec<[u8; 8]>),
     /// A mirror's `Subscribe`, in which `covered` omits the buckets that equal the offer's.
-    SubscribeByDigests { offer_digest: u64, is_equal: Vec<bool>, covered: Coverage },
+    SubscribeByDigests {
+        offer_digest: u64,
+        is_equal: Vec<bool>,
+        covered: Coverage,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

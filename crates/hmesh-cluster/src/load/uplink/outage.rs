@@ -15,6 +15,8 @@ use crate::{Alert, Cluster, get_unix_ms, sleep_until, wait_until};
 const ATTACK_COUNT: f64 = 100.0;
 /// Long enough for every connection over the satellite to time out.
 const MIN_CUT_MS: i64 = 40_000;
+/// Fewer waiting entries are live ones between two messages.
+const MIN_BACKLOG_ENTRIES: f64 = 256.0;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Sends every node the matching events of the last `outage_s` seconds.
@@ -73,7 +75,9 @@ pub(super) fn ingest_backlog(
 /// `samples` start at the heal.
 pub(super) fn print_drain(samples: &[Sample], alerts: &[Alert], link_kbit_s: u32) {
     let heal_ms = samples[0].time_ms;
-    let mut draining = samples.iter().filter(|sample| sample.backlog_entries > 0.0);
+    let mut draining = samples
+        .iter()
+        .filter(|sample| sample.backlog_entries > MIN_BACKLOG_ENTRIES);
     if let (Some(first), Some(last)) = (draining.next(), draining.next_back()) {
         let up_bytes = last.up_bytes - first.up_bytes;
         let entry_count = first.backlog_entries - last.backlog_entries;
