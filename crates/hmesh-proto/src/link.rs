@@ -33,8 +33,8 @@ const UNUSED_TIMEOUT_MS: i64 = 4000;
 /// A receiver acknowledges at once after this many bytes.
 const ACKNOWLEDGEMENT_BYTES: u64 = 24 << 10;
 /// A gateway keeps the live data of one round trip and this much more in flight, which covers the
-/// interval between acknowledgements.
-const LIVE_QUEUE_MS: i64 = 800;
+/// interval between acknowledgements and lets the window grow (journal/uplink.md).
+const LIVE_QUEUE_MS: i64 = 1500;
 const MAX_QUEUED_MESSAGES: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
