@@ -65,11 +65,10 @@ impl Mesh {
             ("stalls", "Times that this process was not scheduled in time", counts.stalls),
             ("storage_corrupt_records", "Damaged records found on this disk", storage.corrupt_record_count),
         ]);
-        let gauges = build_metrics(&[
+        let mut gauges = build_metrics(&[
             ("ready", "1 once the node has caught up", self.get_status().ready.into()),
             ("members_alive", "Members of the site that are not dead", view.alive.len() as u64),
             ("members_enrolled", "Enrolled members of the site", view.enrolled_count as u64),
-            ("timeout_slack_milliseconds", "Time added to failure timeouts because of overload", self.links.slack_ms as u64),
             ("links", "Open connections and dials", self.links.len() as u64),
             ("candidates", "Episodes that wait for a decision or are masked", self.decider.count_candidates() as u64),
             ("owned_partitions", "Ring partitions that this node owns", self.count_owned_partitions() as u64),
@@ -80,6 +79,7 @@ impl Mesh {
             ("storage_budget_bytes", "The disk budget", self.config.disk_budget_mib.saturating_mul(1 << 20)),
             ("storage_failing", "1 while the disk refuses writes", self.durability.failure.is_some().into()),
         ]);
+        gauges.push(Metric { name: "timeout_slack_seconds", help: "Time added to failure timeouts because of overload", value: self.links.slack_ms as f64 / 1000.0 });
         let mut drops = counts.drops.clone();
         drops.extend(Some(("message_oversized", self.links.oversized_count)).filter(|(_, count)| *count > 0));
         Metrics { counters, gauges, drops }
