@@ -131,7 +131,9 @@ fn parse_rfc3164<'a>(text: &'a str, has_priority: bool, record: &Record<'a>) -> 
 /// Returns whether `word` can be a host name or an address.
 #[inline]
 pub(crate) fn is_host_name(word: &str) -> bool {
-    word.as_bytes().last().is_some_and(|byte| *byte != b':')
+    word.as_bytes()
+        .last()
+        .is_some_and(|byte| *byte != b':' || word.ends_with("::"))
         && split_before_any(word, b"[=|%\"{,").1.is_empty()
 }
 

@@ -233,7 +233,12 @@ impl Cursor<'_> {
         let year = self
             .read_number::<4>()
             .filter(|year| (1970..2100).contains(year))?;
-        matches!(self.0.first(), None | Some(b' ' | b']' | b':')).then_some(year)
+        match self.0 {
+            // The host field of RFC 3164 can be an IPv6 address such as `2001:db8::1`.
+            [b':', next, ..] if next.is_ascii_hexdigit() || *next == b':' => None,
+            [] | [b' ' | b']' | b':', ..] => Some(year),
+            _ => None,
+        }
     }
 
     /// Reads an optional fraction of a second, truncated to milliseconds.

@@ -53,6 +53,16 @@ fn every_header_variant_gives_the_same_login() {
 }
 
 #[test]
+fn an_ipv6_address_in_the_host_field_is_not_a_year() {
+    for address in ["2001:db8::1", "2001:db8::", "2001::1"] {
+        assert_fields(
+            &FAILED_LOGIN.replace("crane-7", address),
+            json!({"@timestamp": "2027-01-08T09:59:00.000Z", "host.name": address, "user.name": "ops"}),
+        );
+    }
+}
+
+#[test]
 fn a_failed_login_that_writes_many_lines_is_one_failure() {
     let messages = [
         "Invalid user guest from 203.0.113.9 port 4022",
