@@ -320,6 +320,11 @@ impl AlertStore {
 impl Shared {
     fn open(path: &Path, options: StoreOptions) -> Result<Self, StoreError> {
         let mut writer = database::open_connection(path, options.cache_kib)?;
+        // SQLite recovers a commit that a killed process wrote but did not sync. A checkpoint syncs
+        // the WAL first, so it has that effect even if it then fails on a full disk.
+        if let Err(error) = writer.pragma_update(None, "wal_checkpoint", "PASSIVE") {
+            tracing::warn!(%error, ?path, "cannot checkpoint the alert store");
+        }
         Ok(Self {
             path: path.to_owned(),
             options,
