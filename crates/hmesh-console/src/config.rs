@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::output::OutputConfig;
 
 /// The configuration file of `hmesh console`. Relative paths start at the file's directory.
-#[derive(Clone, Default, Deserialize, Serialize)]
+#[derive(Clone, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 pub struct ConsoleConfig {
     /// Holds the verdict logs and the alert store. Created if it is missing.
@@ -35,15 +35,6 @@ pub struct ConsoleConfig {
 }
 
 impl ConsoleConfig {
-    /// Returns a configuration in which every optional setting has its default.
-    pub fn new(data_directory: PathBuf, credentials_directory: PathBuf) -> Self {
-        Self {
-            data_directory,
-            credentials_directory,
-            ..Self::default()
-        }
-    }
-
     /// Reads the file at `path` and resolves the relative paths in it.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
         let mut config: Self = read_toml(path)?;

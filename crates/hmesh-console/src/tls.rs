@@ -2,27 +2,15 @@
 
 use std::path::Path;
 
-use anyhow::Context;
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
 
 /// Returns settings that trust the certificates in `ca_file`, or else the system's roots.
 pub fn build_client_config(ca_file: Option<&Path>) -> anyhow::Result<ClientConfig> {
     let mut roots = RootCertStore::empty();
-    if let Some(path) = ca_file {
-        let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
-            .and_then(Iterator::collect)
-            .with_context(|| format!("cannot read {}", path.display()))?;
-        roots.add_parsable_certificates(certificates);
-        anyhow::ensure!(
-            !roots.is_empty(),
-            "{} holds no PEM certificate",
-            path.display()
-        );
-    } else {
-        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-    }
+    roots.add_parsable_certificates(match ca_file {
+        Some(path) => hmesh_node::read_certificates(path)?,
+        None => rustls_native_certs::load_native_certs().certs,
+    });
     #[expect(deprecated, reason = "ring is the workspace's only TLS provider")]
     let provider = rustls::crypto::ring::default_provider();
     Ok(ClientConfig::builder_with_provider(provider.into())

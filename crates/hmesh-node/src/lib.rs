@@ -15,6 +15,7 @@ mod service;
 
 pub use driver::MeshHandle;
 pub use input::framing;
+pub use listener::read_certificates;
 pub use metrics::MetricsWriter;
 pub use node::run_node;
 pub use process::run_process;

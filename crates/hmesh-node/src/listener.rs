@@ -146,7 +146,8 @@ fn build_acceptor(config: &TlsConfig) -> anyhow::Result<TlsAcceptor> {
     Ok(Arc::new(server_config).into())
 }
 
-fn read_certificates(path: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>> {
+/// Reads the PEM file at `path`, which must hold at least one certificate.
+pub fn read_certificates(path: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>> {
     let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
         .and_then(Iterator::collect)
         .with_context(|| format!("cannot read {}", path.display()))?;
