@@ -19,11 +19,11 @@ const SIGNATURE_BYTES: u64 = 1024;
 const HEADER_REPLAY_BYTES: u64 = 8 << 10;
 /// Equal lines have equal timestamps, so this must cover about one second of a log.
 const RECENT_REPLAY_BYTES: u64 = 1 << 20;
-/// A last line without a newline is taken as complete once the file has not grown for this long.
+/// A last line without a newline is taken as complete after this time, unless the file has a writer.
 const FINAL_LINE_DELAY: Duration = Duration::from_secs(2);
-/// The same, if the file's length is a multiple of [`WRITER_BUFFER_BYTES`]: a buffered writer
-/// stops there in the middle of a line.
-const BUFFERED_LINE_DELAY: Duration = Duration::from_secs(3600);
+/// The same for a file with a writer, which may have stalled in the middle of an entity's value.
+const STALLED_WRITER_DELAY: Duration = Duration::from_secs(3600);
+/// A buffered writer leaves a file at a multiple of this length.
 const WRITER_BUFFER_BYTES: u64 = 4096;
 
 /// Receives the lines of one file.
@@ -84,6 +84,10 @@ pub struct FileReader<S> {
     file: File,
     sink: S,
     length: u64,
+    /// Whether the file has grown beyond the first content that this reader found.
+    has_grown: bool,
+    /// Whether the wait for the newline of the present unterminated line was logged.
+    is_wait_logged: bool,
     /// Whether the present unterminated line was tried, and gave no evidence.
     is_final_line_tried: bool,
 }
@@ -120,14 +124,33 @@ impl<S: LineSink> FileReader<S> {
             file,
             sink,
             length: metadata.len(),
+            has_grown: false,
+            is_wait_logged: false,
             is_final_line_tried: false,
         })
+    }
+
+    /// Returns whether the unterminated last `line` counts as complete, and logs a long wait once.
+    fn check_final_line_delay(&mut self, line: &[u8], now: Instant) -> bool {
+        let has_writer = self.has_grown || self.length.is_multiple_of(WRITER_BUFFER_BYTES);
+        // Truncated JSON gives no evidence, so it is read again when it grows.
+        let needs_newline = has_writer && !line.starts_with(b"{");
+        let idle_time = now.duration_since(self.changed_at);
+        if needs_newline && (FINAL_LINE_DELAY..STALLED_WRITER_DELAY).contains(&idle_time) {
+            if !std::mem::replace(&mut self.is_wait_logged, true) {
+                let path = self.checkpoint.path.display();
+                tracing::info!(%path, "waiting for the newline of the last line");
+            }
+            return false;
+        }
+        idle_time >= FINAL_LINE_DELAY
     }
 
     /// Ingests the next block. `is_closing` states that the file will not grow any more.
     pub fn read_block(&mut self, now: Instant, is_closing: bool) -> io::Result<Progress> {
         let (offset, length) = (self.checkpoint.offset, self.file.metadata()?.len());
         if length != self.length {
+            (self.has_grown, self.is_wait_logged) = (self.length > 0, false);
             (self.length, self.changed_at, self.is_final_line_tried) = (length, now, false);
         }
         if length < offset {
@@ -149,14 +172,9 @@ impl<S: LineSink> FileReader<S> {
         let whole_length = get_whole_lines_length(block).max(skipped_length);
         let is_final_line = whole_length == 0 && end == length;
         if is_final_line {
-            let delay = if length.is_multiple_of(WRITER_BUFFER_BYTES) {
-                BUFFERED_LINE_DELAY
-            } else {
-                FINAL_LINE_DELAY
-            };
             if block.is_empty()
                 || self.is_final_line_tried
-                || (now < self.changed_at + delay && !is_closing)
+                || !(is_closing || self.check_final_line_delay(block, now))
             {
                 return Ok(Progress::AtEnd);
             }

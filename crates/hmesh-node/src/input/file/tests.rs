@@ -126,25 +126,28 @@ fn a_restart_resumes_in_a_file_that_was_rotated_meanwhile() {
 #[test]
 fn a_final_line_without_a_newline_gives_its_evidence_once() {
     let mut fixture = Fixture::new();
-    fixture.append_text("a.log", "tw");
+    fixture.append_text("b.log", "tw");
     assert_eq!(fixture.poll_after(1), "");
     assert_eq!(fixture.poll_after(3), "tw");
     assert_eq!(fixture.poll_after(3), "");
-    fixture.append_text("a.log", "o!");
+    fixture.append_text("b.log", "o!");
     assert_eq!(fixture.poll_after(1), "");
-    assert_eq!(fixture.poll_after(3), "two!");
-    fixture.append_text("a.log", " rest\nthree\n");
+    assert_eq!(fixture.poll_after(3600), "two!");
+    fixture.append_text("b.log", " rest\nthree\n");
     assert_eq!(fixture.poll_after(1), "three\n");
+    fixture.append_text("b.log", "{!}");
+    assert_eq!(fixture.poll_after(1) + &fixture.poll_after(3), "{!}");
 }
 
 #[test]
-fn a_line_that_a_buffered_writer_cut_is_not_taken_as_complete() {
-    let mut fixture = Fixture::new();
-    let start = "!".repeat(4092);
-    fixture.append_text("a.log", &start);
-    assert_eq!(fixture.poll_after(1) + &fixture.poll_after(600), "");
-    fixture.append_text("a.log", "end\n");
-    assert_eq!(fixture.poll_after(1), format!("{start}end\n"));
+fn a_line_that_a_stalled_or_buffered_writer_cut_is_not_taken_as_complete() {
+    for (name, start) in [("a.log", "!".into()), ("b.log", "!".repeat(4096))] {
+        let mut fixture = Fixture::new();
+        fixture.append_text(name, &start);
+        assert_eq!(fixture.poll_after(1) + &fixture.poll_after(600), "");
+        fixture.append_text(name, "end\n");
+        assert_eq!(fixture.poll_after(1), format!("{start}end\n"));
+    }
 }
 
 #[test]
