@@ -265,3 +265,27 @@ fn the_console_fetches_original_lines_from_a_restarted_origin() {
         assert!(reply.contains(&Value::from(line).to_string()), "{reply}");
     }
 }
+
+#[test]
+fn only_a_connection_with_an_authorized_request_stays_open() {
+    let fleet = start_single_node();
+    let open_connection = |text: &str| {
+        let mut connection = TcpStream::connect(fleet.get_http_address()).unwrap();
+        connection
+            .set_read_timeout(Some(2 * RECOVERY_TIMEOUT))
+            .unwrap();
+        connection.write_all(text.as_bytes()).unwrap();
+        connection
+    };
+    let count_replies = |connection: TcpStream| {
+        let text = std::io::read_to_string(connection).unwrap();
+        text.matches("HTTP/1.1 200").count()
+    };
+    let token = fleet.cluster.get_token();
+    let head = format!("GET /v1/status HTTP/1.1\r\nAuthorization: Bearer {token}\r\n");
+    let mut authorized = open_connection(&format!("{head}\r\n"));
+    let others = ["", "GET /hea", "GET /healthz HTTP/1.1\r\n\r\n"].map(open_connection);
+    assert_eq!(others.map(count_replies), [0, 0, 1]);
+    write!(authorized, "{head}Connection: close\r\n\r\n").unwrap();
+    assert_eq!(count_replies(authorized), 2);
+}

@@ -3,8 +3,11 @@
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Context;
+use axum::Extension;
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::Next;
@@ -72,9 +75,20 @@ impl Tokens {
     }
 }
 
+/// A request extension that records whether any request of the connection was authorized.
+#[derive(Clone, Default)]
+pub struct ConnectionAuthorization(Arc<AtomicBool>);
+
+impl ConnectionAuthorization {
+    pub fn is_granted(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
 /// Middleware. A safe method needs [`Permission::Read`], and any other `write_permission`.
 pub async fn authorize_request(
     State((tokens, write_permission)): State<(Tokens, Permission)>,
+    Extension(authorization): Extension<ConnectionAuthorization>,
     request: Request,
     next: Next,
 ) -> Response {
@@ -84,7 +98,10 @@ pub async fn authorize_request(
         write_permission
     };
     match tokens.check_permission(request.headers(), permission) {
-        Ok(()) => next.run(request).await,
+        Ok(()) => {
+            authorization.0.store(true, Ordering::Relaxed);
+            next.run(request).await
+        }
         Err(error) => {
             discard_request(request).await;
             error.into_response()

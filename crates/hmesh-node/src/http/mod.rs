@@ -12,11 +12,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use hyper::Request;
+use hyper::body::Incoming;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio_util::sync::CancellationToken;
 
-use self::auth::Tokens;
+use self::auth::{ConnectionAuthorization, Tokens};
 pub use self::routes::{Api, MetricsSource};
 use crate::config::HttpConfig;
 use crate::ingest::Ingestor;
@@ -25,6 +28,9 @@ use crate::listener::{Connection, Listener};
 /// Longer than the idle timeout of common clients, so that the client closes first and no request
 /// races with a close.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(900);
+/// A connection without an authorized request accepts no more requests after this time, and is
+/// closed after twice this time, so that clients without a token cannot retain connection slots.
+const AUTHORIZATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds the request head, and the memory of a connection.
 const MAX_READ_BUFFER_BYTES: usize = 128 << 10;
 
@@ -68,18 +74,33 @@ impl Server {
 }
 
 async fn serve_connection(connection: Connection, router: Router, shutdown: CancellationToken) {
+    let authorization = ConnectionAuthorization::default();
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(|mut request: Request<Incoming>| {
+        request.extensions_mut().insert(authorization.clone());
+        router.call(request)
+    });
+    let wait_for_authorization_timeout = async || {
+        tokio::time::sleep(AUTHORIZATION_TIMEOUT).await;
+        if authorization.is_granted() {
+            std::future::pending().await
+        }
+    };
     let connection = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)
         .max_buf_size(MAX_READ_BUFFER_BYTES)
-        .serve_connection(TokioIo::new(connection), TowerToHyperService::new(router));
+        .serve_connection(TokioIo::new(connection), service);
     let mut connection = pin!(connection);
-    if shutdown
-        .run_until_cancelled(connection.as_mut())
-        .await
-        .is_none()
-    {
-        connection.as_mut().graceful_shutdown();
-        _ = connection.await;
+    tokio::select! {
+        biased;
+        _ = connection.as_mut() => return,
+        () = shutdown.cancelled() => {}
+        () = wait_for_authorization_timeout() => {}
+    }
+    connection.as_mut().graceful_shutdown();
+    tokio::select! {
+        _ = connection => {}
+        () = wait_for_authorization_timeout() => {}
     }
 }
