@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader};
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 use std::sync::mpsc;
 
 use axum::http::HeaderMap;
@@ -10,7 +10,8 @@ use hmesh_cluster::{sum_metric, wait_until};
 use serde_json::Value;
 
 use crate::harness::{
-    EXECUTABLE, Fleet, RECOVERY_TIMEOUT, RULES_DIRECTORY, expect_failure, expect_success,
+    ChildGuard, EXECUTABLE, Fleet, RECOVERY_TIMEOUT, RULES_DIRECTORY, expect_failure,
+    expect_success,
 };
 
 const NODES: [&str; 2] = ["port-01-001", "port-01-002"];
@@ -21,27 +22,6 @@ fn raise_alert(fleet: &Fleet, address: &str) -> String {
     fleet
         .wait_for_alert("console", address, RECOVERY_TIMEOUT)
         .id
-}
-
-fn build_console_command(fleet: &Fleet, arguments: &str) -> Command {
-    let url = fleet
-        .cluster
-        .get_layout()
-        .get_url(fleet.find_member("console"));
-    let mut command = Command::new(EXECUTABLE);
-    command
-        .args(arguments.split(' '))
-        .env("HMESH_URL", url)
-        .env("HMESH_TOKEN", fleet.cluster.get_token());
-    command
-}
-
-struct ChildGuard(Child);
-
-impl Drop for ChildGuard {
-    fn drop(&mut self) {
-        let _ = self.0.kill().and_then(|()| self.0.wait());
-    }
 }
 
 #[test]
@@ -90,7 +70,12 @@ fn a_webhook_receiver_that_is_down_while_the_console_restarts_gets_every_alert()
 fn alerts_and_status_read_from_a_console_and_follow_survives_its_wipe() {
     let fleet = Fleet::start(&[("port", 1, 2)]);
     let first_id = raise_alert(&fleet, "203.0.113.1");
-    let run_command = |arguments| build_console_command(&fleet, arguments).output().unwrap();
+    let run_command = |arguments| {
+        fleet
+            .build_api_command("console", arguments)
+            .output()
+            .unwrap()
+    };
     let alert: Value = expect_success(run_command("alerts --json"))
         .parse()
         .unwrap();
@@ -105,7 +90,8 @@ fn alerts_and_status_read_from_a_console_and_follow_survives_its_wipe() {
         expect_success(run_command("status")).contains("port-01  terrestrial  connected  2/2")
     }));
 
-    let follower = build_console_command(&fleet, "alerts --follow")
+    let follower = fleet
+        .build_api_command("console", "alerts --follow")
         .stdout(Stdio::piped())
         .spawn();
     let mut follower = ChildGuard(follower.unwrap());

@@ -1,7 +1,7 @@
 //! A temporary cluster that tests drive through the command line and the HTTP API.
 
 use std::cell::Cell;
-use std::process::{Command, Output};
+use std::process::{Child, Command, Output};
 use std::time::Duration;
 
 use hmesh_cluster::load::RECONNECT_MS;
@@ -46,6 +46,21 @@ pub fn expect_failure(output: Output, expected: &str) {
     );
 }
 
+/// Reads [`RULES_DIRECTORY`].
+pub fn read_test_rules() -> Vec<RuleSource> {
+    hmesh_rules::read_rule_directory(RULES_DIRECTORY.as_ref()).unwrap()
+}
+
+/// A child process that is killed when the test ends.
+pub struct ChildGuard(pub Child);
+
+impl Drop for ChildGuard {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}
+
 /// A cluster that is killed and deleted when it is dropped.
 pub struct Fleet {
     pub cluster: ScopedCluster,
@@ -56,23 +71,36 @@ pub struct Fleet {
 impl Fleet {
     /// Starts sites given as `(name, site count, nodes per site)` with [`RULES_DIRECTORY`].
     pub fn start(sizes: &[(&str, u16, usize)]) -> Self {
-        Self::start_with_rules(
-            sizes,
-            &hmesh_rules::read_rule_directory(RULES_DIRECTORY.as_ref()).unwrap(),
-        )
+        Self::start_with_rules(sizes, &read_test_rules())
     }
 
     pub fn start_with_rules(sizes: &[(&str, u16, usize)], rules: &[RuleSource]) -> Self {
-        let topology = Topology::from_sizes(sizes).unwrap();
-        let cluster = ScopedCluster::create(None, &topology, rules, EXECUTABLE.into()).unwrap();
-        let fleet = Self {
-            cluster,
-            connected_ms: Cell::new(0),
-            next_event_id: Cell::new(0),
-        };
+        let fleet = Self::create(sizes, rules);
         fleet.cluster.start_all().unwrap();
         fleet.connected_ms.set(get_unix_ms() + RECONNECT_MS);
         fleet
+    }
+
+    /// Writes the keys and configuration files, and starts no process.
+    pub fn create(sizes: &[(&str, u16, usize)], rules: &[RuleSource]) -> Self {
+        let topology = Topology::from_sizes(sizes).unwrap();
+        Self {
+            cluster: ScopedCluster::create(None, &topology, rules, EXECUTABLE.into()).unwrap(),
+            connected_ms: Cell::new(0),
+            next_event_id: Cell::new(0),
+        }
+    }
+
+    /// Builds `hmesh ARGUMENTS`, which runs in the cluster's directory and calls the API of `name`.
+    pub fn build_api_command(&self, name: &str, arguments: &str) -> Command {
+        let url = self.cluster.get_layout().get_url(self.find_member(name));
+        let mut command = Command::new(EXECUTABLE);
+        command
+            .args(arguments.split(' '))
+            .current_dir(self.cluster.get_directory())
+            .env("HMESH_URL", url)
+            .env("HMESH_TOKEN", self.cluster.get_token());
+        command
     }
 
     /// Runs `hmesh COMMAND --dir DIR`, with `command` split at spaces.

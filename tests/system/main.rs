@@ -14,3 +14,4 @@ mod network_partitions;
 mod node;
 mod role_failures;
 mod rules_commands;
+mod stored_data;

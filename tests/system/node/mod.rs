@@ -16,7 +16,7 @@ use reqwest::Method;
 use reqwest::blocking::RequestBuilder;
 use serde_json::Value;
 
-use crate::harness::{Fleet, RECOVERY_TIMEOUT};
+use crate::harness::{ChildGuard, Fleet, RECOVERY_TIMEOUT};
 
 const NODE: &str = "port-01-001";
 const ADDRESS: &str = "203.0.113.9";
@@ -119,15 +119,5 @@ impl Fleet {
             self.get_score(NODE, ADDRESS) >= expected as f64
         });
         assert_eq!(self.get_score(NODE, ADDRESS), expected as f64);
-    }
-}
-
-/// A child process that is killed when the test ends.
-struct ChildGuard(std::process::Child);
-
-impl Drop for ChildGuard {
-    fn drop(&mut self) {
-        _ = self.0.kill();
-        _ = self.0.wait();
     }
 }

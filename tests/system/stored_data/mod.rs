@@ -1,0 +1,158 @@
+//! Every release must open the data directories that earlier releases wrote.
+//!
+//! A fixture holds the data directories of [`NODE`] and the console after a SIGKILL, and a
+//! [`Recording`] of what they answered before it. A released fixture is never rewritten.
+
+mod recorder;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use hmesh_cluster::{sum_metric, wait_until};
+use hmesh_identity::{Authority, NEVER_EXPIRES_MS, Role, Uplink};
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use crate::harness::{Fleet, RECOVERY_TIMEOUT, expect_success, read_test_rules};
+
+const DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/system/stored_data");
+const RECORDING_FILE: &str = "recording.json";
+const NODE: &str = "port-01-001";
+/// The second source of the alerts. Its data directory is not part of a fixture.
+const PEER: &str = "port-01-002";
+/// Has nine failed logins, one fewer than the threshold.
+const PENDING_ADDRESS: &str = "192.0.2.9";
+
+#[derive(Deserialize, Serialize)]
+struct Recording {
+    /// The time of all events.
+    event_time: Timestamp,
+    /// Some of the lines that [`NODE`] acknowledged.
+    lines: Vec<String>,
+    /// JSON replies by server name and request path.
+    replies: BTreeMap<String, BTreeMap<String, Value>>,
+}
+
+/// Returns a stopped fleet whose retention period reaches back to `event_time`. Its keys derive from
+/// fixed seeds, so that a fixture needs no key files.
+fn create_fleet(event_time: Timestamp) -> Fleet {
+    let fleet = Fleet::create(&[("port", 1, 2)], &read_test_rules());
+    let authority = Authority::from_seed([0; 32], "fixture");
+    for (name, site, role, seed) in [
+        (NODE, "port-01", Role::Node, [1; 32]),
+        (PEER, "port-01", Role::Node, [2; 32]),
+        ("console", "console", Role::Console, [3; 32]),
+        ("operator", "operator", Role::Operator, [4; 32]),
+    ] {
+        let uplink = Uplink::Terrestrial;
+        let credentials =
+            authority.issue_credentials(name, site, role, uplink, seed, NEVER_EXPIRES_MS);
+        let directory = fleet.cluster.get_directory().join("keys").join(name);
+        hmesh_net::write_credentials(&directory, &credentials).unwrap();
+    }
+    let age_days = Timestamp::now().duration_since(event_time).as_hours() / 24;
+    for member in fleet.cluster.get_local_members() {
+        let path = fleet.cluster.get_config_path(member);
+        let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+        config["mesh"]["retention_days"] = (age_days + 2).into();
+        fs::write(path, config.to_string()).unwrap();
+    }
+    fleet
+}
+
+fn copy_directory(source: &Path, destination: &Path) {
+    fs::create_dir_all(destination.parent().unwrap()).unwrap();
+    let output = Command::new("cp")
+        .arg("-R")
+        .args([source, destination])
+        .output();
+    expect_success(output.unwrap());
+}
+
+/// Returns whether `actual` equals `expected`, apart from fields that a later release added.
+fn is_superset(actual: &Value, expected: &Value) -> bool {
+    match (actual, expected) {
+        (_, Value::Object(fields)) => fields
+            .iter()
+            .all(|(name, value)| is_superset(&actual[name], value)),
+        (Value::Array(actual), Value::Array(expected)) => {
+            actual.len() == expected.len()
+                && std::iter::zip(actual, expected).all(|(left, right)| is_superset(left, right))
+        }
+        _ => actual == expected,
+    }
+}
+
+#[track_caller]
+fn wait_for_reply(fleet: &Fleet, name: &str, path: &str, expected: &Value) {
+    let mut reply = Ok(Value::Null);
+    let has_matched = wait_until(RECOVERY_TIMEOUT, || {
+        reply = fleet.get_client(name).get_json(path);
+        reply
+            .as_ref()
+            .is_ok_and(|reply| is_superset(reply, expected))
+    });
+    assert!(
+        has_matched,
+        "{name} {path}: expected {expected}, got {reply:?}"
+    );
+}
+
+fn check_fixture(fixture_directory: &Path) {
+    let json = fs::read(fixture_directory.join(RECORDING_FILE)).unwrap();
+    let recording: Recording = serde_json::from_slice(&json).unwrap();
+    let fleet = create_fleet(recording.event_time);
+    let check_replies = |name: &str| {
+        for (path, expected) in &recording.replies[name] {
+            wait_for_reply(&fleet, name, path, expected);
+        }
+        let metrics = fleet.get_client(name).get_text("/metrics").unwrap();
+        for metric in [
+            "hmesh_storage_corrupt_records_total",
+            "hmesh_signature_failures_total",
+            "hmesh_alerts_quarantined_total",
+        ] {
+            assert!(metrics.contains(metric), "{name} lacks {metric}");
+            assert_eq!(sum_metric(&metrics, metric, ""), 0.0, "{name} {metric}");
+        }
+    };
+
+    // Only a node with an empty disk is reachable, so nothing can replace data that is not read.
+    fleet.run_action("partition console");
+    fleet.run_action(&format!("start {PEER}"));
+    for name in [NODE, "console"] {
+        let data_directory = fleet.cluster.get_data_directory(fleet.find_member(name));
+        copy_directory(&fixture_directory.join(name), &data_directory);
+        fleet.run_action(&format!("start {name}"));
+        check_replies(name);
+    }
+
+    // Repeated lines keep their identity, and the peer accepts the stored logs.
+    fleet
+        .get_client(NODE)
+        .post_events(&recording.lines)
+        .unwrap();
+    check_replies(PEER);
+    check_replies(NODE);
+
+    // Stored evidence and new evidence prove an alert together.
+    fleet.run_action("heal");
+    let time_ms = recording.event_time.as_millisecond();
+    fleet.send_failures_at(PEER, PENDING_ADDRESS, 1, time_ms);
+    let alert = fleet.wait_for_alert("console", PENDING_ADDRESS, RECOVERY_TIMEOUT);
+    let expected = serde_json::json!({"sequence": 3, "score": 10.0, "verified": true});
+    wait_for_reply(
+        &fleet,
+        "console",
+        &format!("/v1/alerts/{}", alert.id),
+        &expected,
+    );
+}
+
+#[test]
+fn data_directories_of_format_version_1_open_without_loss() {
+    check_fixture(&Path::new(DIRECTORY).join("v1"));
+}
