@@ -170,11 +170,6 @@ impl Cluster {
         MeshConfig {
             peers: peers.collect(),
             sites: sites.collect(),
-            distribution: match std::env::var("HMESH_DISTRIBUTION").as_deref() {
-                Ok("owners") => hmesh_proto::Distribution::Owners,
-                Ok("holders") => hmesh_proto::Distribution::Holders,
-                _ => hmesh_proto::Distribution::Broadcast,
-            },
             ..MeshConfig::default()
         }
     }

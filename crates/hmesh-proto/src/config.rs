@@ -28,21 +28,6 @@ pub struct SiteConfig {
     pub seeds: Vec<SocketAddr>,
 }
 
-/// Which nodes of a site receive a contribution. All nodes of a site need the same value.
-///
-/// The alternatives to `Broadcast` save disk on most nodes, but make `/v1/score` wrong on them.
-/// Use them only to repeat the measurements of journal/broadcast-or-owners.md.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Distribution {
-    /// Every node.
-    Broadcast,
-    /// The three owners of its key, and the nodes that hold logs for the uplink and the feeds.
-    Owners,
-    /// Only the nodes that hold logs for the uplink and the feeds.
-    Holders,
-}
-
 /// Settings of one node or console.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -62,8 +47,6 @@ pub struct MeshConfig {
     /// The longest time for which a gateway defers a 64-byte signature over the satellite.
     /// With 0, every record carries one.
     pub uplink_signature_interval_ms: u32,
-    /// Which nodes of the site receive a contribution.
-    pub distribution: Distribution,
 }
 
 impl Default for MeshConfig {
@@ -73,7 +56,6 @@ impl Default for MeshConfig {
             peers: Vec::new(),
             sites: Vec::new(),
             retention_days: 21,
-            distribution: Distribution::Broadcast,
             disk_budget_mib: 64 * 1024,
             uplink_signature_interval_ms: 8000,
         }

@@ -30,7 +30,6 @@ mod origin;
 mod placement;
 mod retention;
 mod ring;
-mod site_owners;
 mod status;
 mod storage;
 mod sync;

@@ -75,7 +75,7 @@ impl Mesh {
         if let Some((parent, linked_ms)) = self.tree.parent {
             if let Some(connection) = self.require_member_link(parent) {
                 self.tree.parent = Some((parent, self.clock_ms));
-                self.require_subscription((site, connection), self.get_tree_purpose());
+                self.require_subscription((site, connection), Purpose::Tree);
                 let is_leaf = self.subscriptions.outbound.len() == 1;
                 if let Some(link) = self.links.get_mut(connection) {
                     link.is_peripheral = is_leaf;
@@ -107,7 +107,7 @@ impl Mesh {
             .outbound
             .range_mut(get_site_keys(self.identity.site))
         {
-            if outbound.purpose.is_tree()
+            if outbound.purpose == Purpose::Tree
                 && !is_dialled(key.1)
                 && let Some(link) = self.links.get_mut(key.1)
             {
@@ -128,7 +128,7 @@ impl Mesh {
         let site = self.identity.site;
         let mut tree_links = (self.subscriptions.inbound.range(get_site_keys(site)))
             .map(|(_, inbound)| inbound)
-            .filter(|inbound| inbound.purpose.is_tree());
+            .filter(|inbound| inbound.purpose == Purpose::Tree);
         let is_cold_start = self.membership.view.ready_count == 0
             && self.clock_ms >= DISCOVERY_MS
             && self.clock_ms - self.tree.backlog_received_ms >= 500
@@ -198,9 +198,9 @@ impl Mesh {
                 let key = (self.identity.site, connection);
                 // In a site of two, the lazy peer is the parent; only a new exchange repairs.
                 if peer.grafted_until_ms == self.clock_ms + GRAFT_MS {
-                    self.start_subscription(key, self.get_tree_purpose());
+                    self.start_subscription(key, Purpose::Tree);
                 }
-                self.require_subscription(key, self.get_tree_purpose());
+                self.require_subscription(key, Purpose::Tree);
             }
             if self.clock_ms >= peer.next_summary_ms && self.membership.is_ready() {
                 peer.next_summary_ms = self.clock_ms + SUMMARY_INTERVAL_MS;
@@ -221,7 +221,10 @@ impl Mesh {
         if !self.membership.handle_accusation(suspect, accuser) {
             return;
         }
-        for connection in self.list_tree_links() {
+        for connection in self
+            .subscriptions
+            .find_inbound(self.identity.site, Purpose::Tree)
+        {
             if Some(connection) != source {
                 self.links.send(
                     connection,
@@ -271,17 +274,7 @@ impl Mesh {
                         .send(connection, Message::Site(SiteMessage::Summary(summary)));
                 }
             }
-            SiteMessage::SuspiciousEpisode(episode) => {
-                if self.broadcast_suspicious_episode(&episode, Some(connection)) {
-                    self.add_candidate(crate::verdict::Level::Site, episode);
-                }
-            }
-            SiteMessage::Summary(summary) => {
-                let purpose = self.get_tree_purpose();
-                let mut summary: Coverage = summary
-                    .iter()
-                    .filter(|(log, _)| purpose.carries_stream(log.stream, true))
-                    .collect();
+            SiteMessage::Summary(mut summary) => {
                 self.logs.retain_missing(&mut summary);
                 let peer = self
                     .tree

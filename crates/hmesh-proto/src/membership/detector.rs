@@ -116,11 +116,6 @@ impl Membership {
                 self.handle_ack(sender, address, is_ready, advertised);
             }
             ProbeKind::Ack { .. } => {}
-            ProbeKind::Facts(facts) => self.received_facts.extend(
-                facts
-                    .into_iter()
-                    .filter(|fact| fact.source.node == sender.0),
-            ),
             ProbeKind::IndirectPing { nonce, target } => {
                 if let Some(member) = self.members.get_mut(&target) {
                     member.relay_requests.truncate(FANOUT);
@@ -235,7 +230,7 @@ impl Membership {
         ));
     }
 
-    pub fn send_to_member(&mut self, node: NodeId, kind: ProbeKind) {
+    fn send_to_member(&mut self, node: NodeId, kind: ProbeKind) {
         let Some(member) = self.members.get(&node) else {
             return;
         };

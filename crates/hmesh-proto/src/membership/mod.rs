@@ -89,8 +89,6 @@ pub struct Membership {
     pub datagrams: Vec<(SocketAddr, Vec<u8>)>,
     /// Members whose silence this node must announce.
     pub accusations: Vec<NodeId>,
-    /// Facts that their origins sent to this node as an owner.
-    pub received_facts: Vec<hmesh_correlate::Fact>,
     /// Whether the result of [`Membership::list_members`] has changed.
     pub is_roster_changed: bool,
     pub suspicion_count: u64,
@@ -127,7 +125,6 @@ impl Membership {
             view: View::default(),
             datagrams: Vec::new(),
             accusations: Vec::new(),
-            received_facts: Vec::new(),
             is_roster_changed: false,
             suspicion_count: 0,
             advertised: config

@@ -36,8 +36,6 @@ pub enum ProbeKind {
         nonce: u64,
         target: NodeId,
     },
-    /// Facts of the sender, for keys that the receiver owns.
-    Facts(Vec<hmesh_correlate::Fact>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -97,7 +97,6 @@ pub struct Mesh {
     pub(crate) subscriptions: Subscriptions,
     pub(crate) membership: Membership,
     pub(crate) tree: Tree,
-    pub(crate) site_owners: crate::site_owners::SiteOwners,
 
     pub(crate) directory: Directory,
     pub(crate) live_shore_sites: Vec<SiteId>,
@@ -166,7 +165,6 @@ impl Mesh {
             links: Links::default(),
             subscriptions: Subscriptions::default(),
             tree: Tree::default(),
-            site_owners: Default::default(),
             directory: Directory::default(),
             live_shore_sites: Vec::new(),
             gateway: Gateway::default(),
@@ -306,7 +304,6 @@ impl Mesh {
     /// Runs once after each batch of inputs.
     fn run_roles(&mut self) {
         self.membership.handle_timeout();
-        self.index_routed_facts();
         for suspect in std::mem::take(&mut self.membership.accusations) {
             self.broadcast_suspicion(suspect, self.identity.node, None);
         }
@@ -358,7 +355,6 @@ impl Mesh {
         }
         if self.identity.role == Role::Node {
             self.reconcile_holdings();
-            self.reconcile_site_owners();
             self.reconcile_owner();
             self.reconcile_settlements();
             self.report_unsettled_times();

@@ -35,7 +35,6 @@ impl Purpose {
                 self == Purpose::Control && stream == Stream::Control
             }
             (Purpose::Tree | Purpose::Mirror, _) => true,
-            (Purpose::UpwardTree, _) => !(to_dialler && stream.is_evidence()),
             (Purpose::Handoff, _) => !to_dialler,
             // A vessel may hold the last copy of an alert that was decided ashore.
             (Purpose::Uplink, Stream::Notice) => true,
@@ -44,10 +43,6 @@ impl Purpose {
             (Purpose::Uplink, _) => to_dialler == (stream == Stream::Settlement),
             (Purpose::Verdicts, _) => to_dialler && stream.is_verdict(),
         }
-    }
-
-    pub fn is_tree(self) -> bool {
-        matches!(self, Purpose::Tree | Purpose::UpwardTree)
     }
 
     fn is_mutual(self) -> bool {
@@ -172,7 +167,7 @@ impl Mesh {
                 && inbound.is_some_and(|inbound| inbound.purpose == purpose);
         }
         let is_peer_eligible = match purpose {
-            Purpose::Tree | Purpose::UpwardTree => {
+            Purpose::Tree => {
                 peer.role == Role::Node && peer.site == site && self.identity.site == site
             }
             Purpose::Uplink => {

@@ -163,7 +163,6 @@ impl Mesh {
                     },
                     urgency,
                 );
-                self.route_fact(&fact, urgency);
                 self.index_fact(fact);
             }
             if urgency == Urgency::Significant && crate::fleet::is_vessel_node(&self.identity) {

@@ -121,8 +121,7 @@ impl Mesh {
     }
 
     fn compute_site_wait_ms(&self, episode: &Episode) -> i64 {
-        let mut deciders = self.membership.view.rank_deciders(episode.key.get_hash());
-        deciders.retain(|node| self.is_log_holder(*node));
+        let deciders = self.membership.view.rank_deciders(episode.key.get_hash());
         let rank = deciders
             .iter()
             .take_while(|node| **node != self.identity.node)
@@ -132,9 +131,6 @@ impl Mesh {
     }
 
     pub(crate) fn add_candidate(&mut self, level: Level, episode: Episode) {
-        if level == Level::Site && !self.is_site_evaluator(&episode) {
-            return;
-        }
         let key = (level, episode);
         let is_scheduled = |candidate: &Candidate| {
             candidate.due_ms.is_some() && (level == Level::Site || candidate.proving.is_some())
@@ -257,10 +253,6 @@ impl Mesh {
             }
             // A site has hundreds of standbys, so each keeps its witness and proves it only in turn.
             Finding::Found(witness) if *level == Level::Site => {
-                self.broadcast_suspicious_episode(episode, None);
-                if !self.is_log_holder(self.identity.node) {
-                    return;
-                }
                 candidate.proving = Some(Proving::new(rule, witness, 0, self.clock_ms));
                 Some(self.clock_ms + self.compute_site_wait_ms(episode))
             }

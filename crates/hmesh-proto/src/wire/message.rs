@@ -36,8 +36,6 @@ pub enum Purpose {
     Verdicts,
     /// One transfer of the control logs.
     Control,
-    /// A tree link that carries no evidence toward the dialling end.
-    UpwardTree,
 }
 
 /// A site's report on itself.
@@ -100,8 +98,6 @@ pub enum SiteMessage {
     RequestSummary,
     /// The logs that changed since the last summary on this connection.
     Summary(Coverage),
-    /// An owner has found a witness of this episode.
-    SuspiciousEpisode(hmesh_correlate::Episode),
 }
 
 /// From a ring owner to a holder of a site's logs.
