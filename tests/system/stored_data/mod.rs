@@ -9,9 +9,12 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::sync::Arc;
 
 use hmesh_cluster::{sum_metric, wait_until};
 use hmesh_identity::{Authority, NEVER_EXPIRES_MS, Role, Uplink};
+use hmesh_proto::{CHUNK_ENTRIES, Record, Storage};
+use hmesh_store::{DiskFileSystem, Store};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -32,6 +35,8 @@ struct Recording {
     event_time: Timestamp,
     /// Some of the lines that [`NODE`] acknowledged.
     lines: Vec<String>,
+    /// The number of entries in all logs, by server name.
+    entry_counts: BTreeMap<String, u64>,
     /// JSON replies by server name and request path.
     replies: BTreeMap<String, BTreeMap<String, Value>>,
 }
@@ -70,6 +75,27 @@ fn copy_directory(source: &Path, destination: &Path) {
         .args([source, destination])
         .output();
     expect_success(output.unwrap());
+}
+
+fn read_chunks(store: &mut Store) -> Vec<Record> {
+    let mut records = Vec::new();
+    for (log, sequences) in store.load_coverage().iter() {
+        for sequence in sequences.step_by(CHUNK_ENTRIES as usize) {
+            records.push(store.read_chunk(log, sequence / CHUNK_ENTRIES).unwrap());
+        }
+    }
+    records
+}
+
+/// Reads every log entry from a copy of `data_directory`.
+fn count_entries(data_directory: &Path) -> u64 {
+    let copy = tempfile::tempdir().unwrap();
+    let mesh_directory = copy.path().join("mesh");
+    copy_directory(&data_directory.join("mesh"), &mesh_directory);
+    let file_system = Arc::new(DiskFileSystem::open(&mesh_directory).unwrap());
+    let mut store = Store::open(file_system, Default::default(), |_, _| ()).unwrap();
+    let records = read_chunks(&mut store);
+    records.iter().map(|record| record.entries.count()).sum()
 }
 
 /// Returns whether `actual` equals `expected`, apart from fields that a later release added.
@@ -126,6 +152,7 @@ fn check_fixture(fixture_directory: &Path) {
     for name in [NODE, "console"] {
         let data_directory = fleet.cluster.get_data_directory(fleet.find_member(name));
         copy_directory(&fixture_directory.join(name), &data_directory);
+        assert_eq!(count_entries(&data_directory), recording.entry_counts[name]);
         fleet.run_action(&format!("start {name}"));
         check_replies(name);
     }

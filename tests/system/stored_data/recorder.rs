@@ -7,14 +7,14 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use hmesh_cluster::wait_until;
-use hmesh_proto::{CHUNK_ENTRIES, Storage, SyncToken};
+use hmesh_proto::{Storage, SyncToken};
 use hmesh_store::{DiskFileSystem, Store, StoreOptions};
 use jiff::Timestamp;
 use serde_json::{Value, json};
 
 use super::{
     DIRECTORY, NODE, PEER, PENDING_ADDRESS, RECORDING_FILE, Recording, check_fixture,
-    copy_directory, create_fleet, wait_for_reply,
+    copy_directory, count_entries, create_fleet, read_chunks, wait_for_reply,
 };
 use crate::harness::{Fleet, RECOVERY_TIMEOUT, expect_success};
 
@@ -31,15 +31,12 @@ fn flush_to_segments(mesh_directory: &Path) {
     let (sender, results) = mpsc::channel();
     let on_synced = move |_, result| _ = sender.send(result);
     let mut store = Store::open(file_system, options, on_synced).unwrap();
-    for (log, sequences) in store.load_coverage().iter() {
-        for sequence in sequences.step_by(CHUNK_ENTRIES as usize) {
-            let record = store.read_chunk(log, sequence / CHUNK_ENTRIES).unwrap();
-            store.append(record);
-            // The first sync follows the flush, and the second records it in the manifest.
-            for token in [0, 1] {
-                store.begin_sync(SyncToken(token));
-                results.recv().unwrap().unwrap();
-            }
+    for record in read_chunks(&mut store) {
+        store.append(record);
+        // The first sync follows the flush, and the second records it in the manifest.
+        for token in [0, 1] {
+            store.begin_sync(SyncToken(token));
+            results.recv().unwrap().unwrap();
         }
     }
 }
@@ -148,12 +145,15 @@ fn record_fixture() {
 
     let output_directory = Path::new(env!("CARGO_TARGET_TMPDIR")).join("stored_data");
     _ = fs::remove_dir_all(&output_directory);
+    let mut entry_counts = BTreeMap::new();
     for name in [NODE, "console"] {
+        entry_counts.insert(name.into(), count_entries(&get_data_directory(name)));
         copy_directory(&get_data_directory(name), &output_directory.join(name));
     }
     let json = serde_json::to_string_pretty(&Recording {
         event_time,
         lines,
+        entry_counts,
         replies,
     });
     fs::write(output_directory.join(RECORDING_FILE), json.unwrap()).unwrap();
