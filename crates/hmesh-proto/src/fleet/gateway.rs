@@ -23,6 +23,9 @@ const MAX_SITE_FAILURES: u32 = 2;
 const SITE_BACKOFF_MS: i64 = 60_000;
 /// Without an uplink for this long, any shore node will do until a mirror answers.
 const FALLBACK_MS: i64 = 2000;
+/// A working uplink is kept this long even if a better mirror answers, because each change repeats
+/// the entries that are unsigned or in flight.
+const MIN_UPLINK_LIFETIME_MS: i64 = 60_000;
 const FAST_SEARCH_MS: i64 = 4000;
 const SEARCH_INTERVAL_MS: i64 = 400;
 /// One handshake takes half a second of a 64 kbit/s link.
@@ -168,11 +171,19 @@ impl Mesh {
             .into_iter()
             .max_by_key(get_heard_ms)
             .filter(|_| outage_ms > FALLBACK_MS);
-        let uplink = (current.filter(|connection| mirrors.contains(connection)))
-            .or(mirrors.into_iter().rev().max_by_key(get_heard_ms))
-            .or(current)
-            .or(fallback)
-            .filter(|_| rank == 0);
+        let is_recent = |connection: &ConnectionId| {
+            self.subscriptions
+                .inbound
+                .get(&(self.identity.site, *connection))
+                .is_some_and(|inbound| self.clock_ms - inbound.started_ms < MIN_UPLINK_LIFETIME_MS)
+                && self.get_uplink_heard_ms().is_some()
+        };
+        let uplink = (current
+            .filter(|connection| mirrors.contains(connection) || is_recent(connection)))
+        .or(mirrors.into_iter().rev().max_by_key(get_heard_ms))
+        .or(current)
+        .or(fallback)
+        .filter(|_| rank == 0);
         if let Some(replaced) = current.filter(|_| current != uplink) {
             self.end_subscription((self.identity.site, replaced));
         }

@@ -20,6 +20,8 @@ use crate::{Cluster, ScopedCluster, Topology, get_unix_ms};
 
 const VESSEL_SITE: usize = 0;
 const VESSEL_EVENTS_PER_S: f64 = 50.0 * 333.0;
+/// How long after the load a probe may still wait in a backlog.
+const PROBE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(120);
 const FAULT_INTERVAL_MS: i64 = 30_000;
 const FAULT_DURATION_MS: i64 = 8_000;
 
@@ -128,9 +130,17 @@ pub fn run_uplink_benchmark(options: &UplinkOptions) -> anyhow::Result<()> {
         )
     });
     let (mut record, outages_ms) = (record?, outages_ms?);
-    let alerts = cluster
-        .get_client(cluster.get_layout().get_console_index())
-        .list_alerts()?;
+    let console = cluster.get_client(cluster.get_layout().get_console_index());
+    crate::wait_until(PROBE_TIMEOUT, || {
+        console
+            .list_alerts()
+            .iter()
+            .flatten()
+            .filter(|alert| alert.rule == PROBE_RULE)
+            .count()
+            >= probes.len()
+    });
+    let alerts = console.list_alerts()?;
     let plan = build_plan()?;
     drop(cluster);
 
@@ -140,7 +150,7 @@ pub fn run_uplink_benchmark(options: &UplinkOptions) -> anyhow::Result<()> {
         Scenario::Outage => print_drain(&samples, &alerts, options.kbit_s),
         _ => {}
     }
-    check_probes(&probes, &record.alerts, &outages_ms)?;
+    check_probes(&probes, &alerts, &outages_ms)?;
     record
         .alerts
         .retain(|observed| observed.alert.rule != PROBE_RULE);

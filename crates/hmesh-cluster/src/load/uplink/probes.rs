@@ -9,9 +9,8 @@ use super::{VESSEL_SITE, find_gateway};
 use crate::load::Distribution;
 use crate::load::events::{Signal, render_head, render_tail};
 use crate::load::faults::is_disturbed;
-use crate::load::record::ObservedAlert;
 use crate::load::report::DETECTION_LIMIT_MS;
-use crate::{Cluster, get_unix_ms, sleep_until};
+use crate::{Alert, Cluster, get_unix_ms, sleep_until};
 
 pub(super) const PROBE_RULE: &str = "covered_tracks";
 
@@ -69,7 +68,7 @@ pub(super) fn send_probes(cluster: &Cluster, period_ms: &Range<i64>, rate: i64) 
 /// Prints the detection latency of the probes, and fails unless each has an alert.
 pub(super) fn check_probes(
     probes: &[Probe],
-    alerts: &[ObservedAlert],
+    alerts: &[Alert],
     outages_ms: &[Range<i64>],
 ) -> anyhow::Result<()> {
     let (mut connected_ms, mut recovered_ms) = (Vec::new(), Vec::new());
@@ -79,20 +78,22 @@ pub(super) fn check_probes(
             .as_ref()
             .map_err(|error| anyhow::anyhow!("probe {}: {error:#}", probe.entity))?;
         let entity = probe.entity.to_string();
-        let Some(observed) = alerts.iter().find(|observed| {
-            observed.alert.rule == PROBE_RULE && observed.alert.format_entity() == entity
-        }) else {
+        let Some(alert) = alerts
+            .iter()
+            .find(|alert| alert.rule == PROBE_RULE && alert.format_entity() == entity)
+        else {
             continue;
         };
-        let interval_ms = sent_ms..observed.read_ms.min(sent_ms + DETECTION_LIMIT_MS);
+        let received_ms = alert.received_at.as_millisecond();
+        let interval_ms = sent_ms..received_ms.min(sent_ms + DETECTION_LIMIT_MS);
         match outages_ms
             .iter()
             .rfind(|outage_ms| is_disturbed(&interval_ms, outage_ms))
         {
             Some(outage_ms) => {
-                recovered_ms.push((observed.read_ms - sent_ms.max(outage_ms.end)).max(0) as f64)
+                recovered_ms.push((received_ms - sent_ms.max(outage_ms.end)).max(0) as f64)
             }
-            None => connected_ms.push((observed.read_ms - sent_ms) as f64),
+            None => connected_ms.push((received_ms - sent_ms) as f64),
         }
     }
     let missed_count = probes.len() - connected_ms.len() - recovered_ms.len();
