@@ -112,12 +112,12 @@ impl Paths {
         self.rng.random_bool(probability)
     }
 
-    /// Returns the delay of a packet that is retransmitted until it arrives. QUIC backs off only
-    /// while nothing is acknowledged, which is the case in a cut but not under random loss.
+    /// Returns the delay of a packet that is retransmitted until it arrives.
     pub fn draw_reliable_delay_ms(&mut self, from: HostIndex, to: HostIndex) -> i64 {
-        let mut delay_ms = self.draw_delay_ms(from, to);
+        let (mut delay_ms, mut retry_count) = (self.draw_delay_ms(from, to), 0);
         while self.draw_loss(from, to) {
-            delay_ms += self.get_retransmission_timeout_ms(from, to, 0);
+            delay_ms += self.get_retransmission_timeout_ms(from, to, retry_count);
+            retry_count += 1;
         }
         delay_ms
     }
