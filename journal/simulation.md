@@ -1,0 +1,72 @@
+# Deterministic simulation
+
+## Problem
+
+The promises must hold under combinations of faults that real clusters produce too rarely to test,
+and a failure must be repeatable. `docs/simulator.md` describes the model. All figures here are simulated.
+
+## Runs
+
+| scenario | commit | seeds failed | virtual hours | episodes |
+| --- | --- | --- | --- | --- |
+| `random` | af6ab19 | 1 of 10,000 (seed 15, below) | 365 | 140,147 |
+| `random` | after 7af2b70 | 0 of the first 500 | 19 | 7,045 |
+| `loaded` | af6ab19 | 0 of 300 | 13 | 22,589 |
+| `extended` | af6ab19 | 0 of 300 | 72 | 15,332 |
+| `large` | e1a027c | 0 of 60 | 2 | 1,022 |
+| `vessel-outage` | b7f7cda | 0 of 1 | 336 | 481 |
+| `churn` | b7f7cda | 0 of 1 | 24 | 1,352 |
+
+The 10,000 seeds take 79 minutes of CPU time, the outage 14 and the churn 8. Latencies over
+the 10,000 seeds:
+
+| class | samples | median | p99 | maximum |
+| --- | --- | --- | --- | --- |
+| in a site | 46,245 | 22 ms | 1,009 ms | 8,860 ms |
+| ashore | 9,501 | 80 ms | 268 ms | 1,136 ms |
+| over a satellite | 21,573 | 378 ms | 1,385 ms | 8,317 ms |
+| within 10 s of a fault | 33,341 | 33 ms | 1,342 ms | 8,860 ms |
+
+21 of the 77,319 episodes took over 5 s.
+
+## Bugs found in the mesh
+
+| seeds | fault | fix |
+| --- | --- | --- |
+| 69 of the first 100 | A node that caught up with a parent that was not ready yet never became ready. | The parent repeats `CaughtUp` when it becomes ready. |
+| 638, 833, 2301, 2431 | After disk losses ashore, only a vessel held an alert, as a notice. Notices flowed only toward vessels. | They flow both ways, and to the console. |
+| 1583 | An isolated node's last list of delegates replaced its site's true list, and hid the site from the console for as long as the cut lasted. | When a link fails, the list comes from a remaining link. |
+| 15 | Six losses of one packet stalled an uplink's live stream for 62 s while its heartbeats arrived. | Commit 7af2b70 replaces a link whose live stream makes no progress. The seed passes since, but other changes also altered its run. |
+
+Not fixed: after a one-way cut, a server that hears nothing still sends heartbeats, so its subscriber
+stays with it until the server's standby timeout. That is my diagnosis of a 13 s latency in seed 985.
+
+For seed 15 I first removed the retransmission backoff from the model (d901d64). That hid a stall
+that the mesh should survive, so the next commit restored it.
+
+## Bugs found in the simulator
+
+| seeds | fault | change |
+| --- | --- | --- |
+| 339, 473, 483, 574 | The final score query was the first to read a corrupt index, and was rightly refused. | Scores are also queried 8 s earlier. The final query is as strict as before. |
+| 493, `extended` 230 | The P3 check counted 30 s from the first of several overlapping cuts. | Each cut may go unnoticed for 30 s. |
+| 1170, 1268 | After a clock jumped back, `detected_at` was mapped to the earlier of two true times. | It takes the last one before the alert. |
+| 1272 | Closing an old endpoint again unregistered a connection that reused its id after a restart. | Only the first close unregisters. |
+
+## Planted bugs
+
+Each was planted alone at commit 4f68326, and run on seeds 0–199.
+
+| bug | how | seeds failed | promises broken (seeds) |
+| --- | --- | --- | --- |
+| no fsync | `begin_sync` syncs no file | 35 | P4 (35), P6 (8), P5 (2) |
+| no deduplication | the evaluator counts each copy of an event | 198 | P4 (198), P1 (184), P6 (103), P2 (32), P8 (10) |
+| no handoff | a new owner does not load its partitions | 20 | P6 |
+| one source suffices | `find_sole_source` finds none | 186 | P1 |
+| a checkpoint across a gap | a subscriber claims each log from 0 to its highest position | 0 of `random`, 13 of `loaded` | P6 (11), P4 (4) |
+| no masking | all evidence is visible | 1 | P3 |
+| slow failure detection | terrestrial links time out after 90 s | 1 | P8 |
+
+In `random`, nearly every log fits one chunk, so no transfer can leave a gap. Only `loaded` detects
+that bug, and `cargo test` therefore runs 24 of its seeds. The last two bugs are rarely detected by
+random seeds; `cargo test` has a scripted scenario for each of P3 and P8.
