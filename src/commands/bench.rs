@@ -25,7 +25,7 @@ pub struct Arguments {
 
 impl Arguments {
     /// Runs the scenario, and fails if its check does.
-    pub fn run(self) -> anyhow::Result<()> {
+    pub fn run(mut self) -> anyhow::Result<()> {
         self.options.validate()?;
         let topology = Topology::resolve(&self.topology)?;
         let start = Instant::now();
@@ -42,6 +42,7 @@ impl Arguments {
             topology.count_nodes(),
             start.elapsed()
         );
+        self.options.discover_roles(&cluster)?;
         let plan = Plan::new(
             self.options,
             cluster.get_layout().clone(),

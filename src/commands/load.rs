@@ -91,7 +91,7 @@ impl Arguments {
 }
 
 impl RunArguments {
-    fn run(self) -> anyhow::Result<()> {
+    fn run(mut self) -> anyhow::Result<()> {
         let cluster = Cluster::open(&self.dir)?;
         let is_whole = cluster.get_layout().machines.len() == 1;
         ensure!(
@@ -106,6 +106,7 @@ impl RunArguments {
                 .open(path);
             opened.with_context(|| format!("cannot write {}", path.display()))?;
         }
+        self.options.discover_roles(&cluster)?;
         let start_ms = self
             .start_at
             .map_or(get_unix_ms() + START_DELAY_MS, |start_s| {

@@ -1,6 +1,7 @@
 //! The episodes that a history requires, and the alerts that it permits.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use crate::evidence::{
     find_common_nodes, group_acknowledged_copies, group_copies, select_interval,
@@ -161,6 +162,32 @@ impl<E: Ord + Clone> Oracle<E> {
         let evidence = select_interval(deliveries, time_ms - rule.timespan_ms, time_ms);
         let events: Vec<_> = group_copies(evidence).map(|copies| &copies[0]).collect();
         rule.compute_score(&events, time_ms)
+    }
+
+    /// Returns the scores at `time_ms` that may be computed from the evidence of the nodes for which
+    /// `is_included` holds. Unacknowledged copies and those of a flooded node are optional.
+    pub fn get_score_range(
+        &self,
+        rule: usize,
+        entity: &E,
+        time_ms: i64,
+        is_included: impl Fn(u32) -> bool,
+    ) -> RangeInclusive<f64> {
+        let mut deliveries = self.get_deliveries(rule, entity).to_vec();
+        deliveries.retain(|copy| is_included(copy.node));
+        let rule = &self.history.rules[rule];
+        let mut flooded_nodes: BTreeSet<u32> = deliveries.iter().map(|copy| copy.node).collect();
+        flooded_nodes.retain(|&node| is_flooded(rule, &deliveries, node));
+        let is_required = |copy: &&Delivery| {
+            copy.acknowledged_ms.is_some() && !flooded_nodes.contains(&copy.node)
+        };
+        let evidence = select_interval(&deliveries, time_ms - rule.timespan_ms, time_ms);
+        let required: Vec<_> = group_copies(evidence)
+            .filter_map(|copies| copies.iter().find(is_required))
+            .collect();
+        let sent: Vec<_> = group_copies(evidence).map(|copies| &copies[0]).collect();
+        rule.compute_lowest_score(&required, time_ms) * (1.0 - ROUNDING_ERROR)
+            ..=rule.compute_score(&sent, time_ms) * (1.0 + ROUNDING_ERROR)
     }
 
     /// Checks that the history permits `alert`.

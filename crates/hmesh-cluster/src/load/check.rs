@@ -7,9 +7,12 @@ use hmesh_oracle::{Delivery, Episode, History, Oracle, RequiredEpisode};
 
 use super::events::FIRST_SCANNER_ENTITY;
 use super::latency::{LatencySamples, Outages};
+use super::monitor::COMPLETENESS_MS;
+use super::options::Scenario;
 use super::plan::Plan;
+use super::promises::check_promises;
 use super::record::{Record, SenderRecord, update_checksum};
-use super::report::{Correctness, Distribution, Ingest, Report};
+use super::report::{Correctness, DETECTION_LIMIT_MS, Distribution, Ingest, Report};
 use super::resources::summarize_resources;
 use super::rules::{CORRELATIONS, Correlation, find_listing};
 use crate::Alert;
@@ -55,7 +58,22 @@ pub fn check_records(records: Vec<Record>) -> anyhow::Result<Report> {
     let mut latencies = LatencySamples::default();
     for episode in &required {
         match alerts.get(&episode.episode) {
-            Some(observed) => latencies.add_episode(&outages, episode, observed),
+            Some(observed) => {
+                let delay_ms = latencies.add_episode(&outages, episode, observed);
+                let describe_delay = || {
+                    format!(
+                        "{delay_ms} ms, decided by {} at +{} ms: {}",
+                        observed.alert.detected_by,
+                        observed.alert.detected_at.as_millisecond() - plan.start_ms,
+                        describe_episode(&plan, episode)
+                    )
+                };
+                if delay_ms > COMPLETENESS_MS {
+                    correctness.overdue_alerts.push(describe_delay());
+                } else if delay_ms > DETECTION_LIMIT_MS {
+                    correctness.slow_alerts.push(describe_delay());
+                }
+            }
             None => correctness
                 .missed_episodes
                 .push(describe_episode(&plan, episode)),
@@ -74,8 +92,13 @@ pub fn check_records(records: Vec<Record>) -> anyhow::Result<Report> {
     let faults = record.faults.iter().map(|fault| {
         (
             format!(
-                "{:?} {}",
-                fault.kind, plan.layout.members[fault.member].name
+                "{:?} {}{}",
+                fault.kind,
+                plan.layout.members[fault.member].name,
+                fault
+                    .role
+                    .map(|role| format!(" ({role:?})"))
+                    .unwrap_or_default()
             ),
             &fault.period_ms,
         )
@@ -86,7 +109,7 @@ pub fn check_records(records: Vec<Record>) -> anyhow::Result<Report> {
             .iter()
             .map(|period_ms| ("Cut".to_owned(), period_ms)),
     );
-    Ok(Report {
+    let mut report = Report {
         node_count: plan.layout.get_nodes().len(),
         site_count: plan.layout.sites.len(),
         machine_count: plan.layout.machines.len(),
@@ -107,7 +130,12 @@ pub fn check_records(records: Vec<Record>) -> anyhow::Result<Report> {
         resources: summarize_resources(&plan, &record),
         errors: record.errors.clone(),
         options: plan.options.clone(),
-    })
+        promises: Vec::new(),
+    };
+    if plan.options.scenario == Scenario::Promises {
+        report.promises = check_promises(&plan, &record, &oracle, &report);
+    }
+    Ok(report)
 }
 
 /// Generates every matching event again, and pairs it with its recorded acknowledgement.
@@ -250,9 +278,9 @@ fn describe_episode(plan: &Plan, required: &RequiredEpisode<u32>) -> String {
         )
     });
     format!(
-        "{} {} (u{bits:08x}), completed at +{} ms by {} nodes: {}",
+        "{} {}, completed at +{} ms by {} nodes: {}",
         CORRELATIONS[required.episode.rule].name,
-        std::net::Ipv4Addr::from_bits(bits),
+        CORRELATIONS[required.episode.rule].format_entity(bits),
         required.completed_ms - plan.start_ms,
         required.sources.len(),
         Vec::from_iter(sources).join(", ")

@@ -8,10 +8,11 @@ use serde::{Deserialize, Serialize};
 
 use super::RECONNECT_MS;
 use super::options::{LoadOptions, Scenario};
+use super::roles::{Role, fetch_roles, plan_role_faults};
 use crate::time::sleep_until;
 use crate::{Cluster, Layout, get_unix_ms};
 
-const DOWNTIME_MS: Range<i64> = 3_000..30_000;
+pub(super) const DOWNTIME_MS: Range<i64> = 3_000..30_000;
 /// The time that a returned node gets to replicate its evidence before it can fail again.
 const RECOVERY_MS: i64 = 30_000;
 
@@ -21,6 +22,8 @@ pub(super) enum FaultKind {
     Pause,
     /// A kill, and a start with an empty disk.
     Wipe,
+    /// A network partition between one process and all others.
+    Isolate,
 }
 
 /// The outage of one process.
@@ -28,6 +31,8 @@ pub(super) enum FaultKind {
 pub(super) struct Fault {
     pub(super) member: usize,
     pub(super) kind: FaultKind,
+    /// The role that the fault is aimed at. In a record, only if the member still held it.
+    pub(super) role: Option<Role>,
     pub(super) period_ms: Range<i64>,
 }
 
@@ -97,6 +102,32 @@ fn choose_third(layout: &Layout, random: &mut impl Rng) -> Vec<bool> {
     is_cut_off
 }
 
+/// Whether `period_ms` is within the recovery time of `outage_ms`, before or after it.
+fn is_near(period_ms: &Range<i64>, outage_ms: &Range<i64>) -> bool {
+    is_disturbed(
+        &(period_ms.start - RECOVERY_MS..period_ms.end + RECOVERY_MS),
+        outage_ms,
+    )
+}
+
+/// Whether `node` has none of `faults` near `period_ms`.
+pub(super) fn is_free(faults: &[Fault], node: usize, period_ms: &Range<i64>) -> bool {
+    !faults
+        .iter()
+        .any(|other| other.member == node && is_near(period_ms, &other.period_ms))
+}
+
+/// Evidence is only promised to survive the loss of a disk after contact with its site.
+pub(super) fn may_lack_contact(
+    layout: &Layout,
+    cut: Option<&Cut>,
+    node: usize,
+    period_ms: &Range<i64>,
+) -> bool {
+    layout.get_site(node).node_count < 4
+        || cut.is_some_and(|cut| cut.is_cut_off[node] && is_near(period_ms, &cut.period_ms))
+}
+
 pub(super) fn plan_faults(
     options: &LoadOptions,
     layout: &Layout,
@@ -106,13 +137,26 @@ pub(super) fn plan_faults(
 ) -> Vec<Fault> {
     let duration_ms = options.get_duration_ms();
     let mut faults: Vec<Fault> = Vec::new();
-    if options.scenario == Scenario::All {
-        let crash_ms = start_ms + duration_ms / 2;
+    // Each with its start as a percentage of the duration, and its downtime.
+    let console_faults: &[_] = match options.scenario {
+        Scenario::All => &[(FaultKind::Kill, 50, DOWNTIME_MS.start)],
+        Scenario::Promises => &[
+            (FaultKind::Kill, 50, duration_ms / 20),
+            (FaultKind::Wipe, 90, duration_ms / 100),
+        ],
+        _ => &[],
+    };
+    for &(kind, start_percent, downtime_ms) in console_faults {
+        let crash_ms = start_ms + duration_ms * start_percent / 100;
         faults.push(Fault {
             member: layout.get_console_index(),
-            kind: FaultKind::Kill,
-            period_ms: crash_ms..crash_ms + DOWNTIME_MS.start,
+            kind,
+            role: None,
+            period_ms: crash_ms..crash_ms + downtime_ms,
         });
+    }
+    if options.scenario == Scenario::Promises {
+        plan_role_faults(options, layout, start_ms, cut, &mut faults, random);
     }
     if !options.includes(Scenario::Churn) {
         return faults;
@@ -124,29 +168,23 @@ pub(super) fn plan_faults(
         let begin_ms = start_ms + random.random_range(0..duration_ms);
         let period_ms =
             begin_ms..(begin_ms + random.random_range(DOWNTIME_MS)).min(start_ms + duration_ms);
-        let padded_ms = period_ms.start - RECOVERY_MS..period_ms.end + RECOVERY_MS;
-        let is_free = |&node: &usize| {
-            !faults
-                .iter()
-                .any(|other| other.member == node && is_disturbed(&padded_ms, &other.period_ms))
-        };
         nodes.shuffle(random);
-        let Some(member) = nodes.iter().copied().find(is_free) else {
+        let Some(member) = nodes
+            .iter()
+            .copied()
+            .find(|&node| is_free(&faults, node, &period_ms))
+        else {
             continue;
         };
-        // Evidence is only promised to survive the loss of a disk after contact with its site.
-        let may_lack_contact = layout.get_site(member).node_count < 4
-            || cut.is_some_and(|cut| {
-                cut.is_cut_off[member] && is_disturbed(&padded_ms, &cut.period_ms)
-            });
         let kind = match random.random_range(0..5) {
             0 => FaultKind::Pause,
-            1 if !may_lack_contact => FaultKind::Wipe,
+            1 if !may_lack_contact(layout, cut, member, &period_ms) => FaultKind::Wipe,
             _ => FaultKind::Kill,
         };
         faults.push(Fault {
             member,
             kind,
+            role: None,
             period_ms,
         });
     }
@@ -157,20 +195,31 @@ impl Fault {
     /// Causes and ends the fault on schedule, and returns it with its actual period.
     pub(super) fn execute(&self, cluster: &Cluster) -> anyhow::Result<Self> {
         let members = &[self.member];
+        let role = self.role.filter(|role| {
+            sleep_until(self.period_ms.start);
+            fetch_roles(cluster, self.member).is_ok_and(|roles| roles.contains(role))
+        });
         let begin = || {
             cluster.require_process(self.member)?;
             match self.kind {
                 FaultKind::Kill => cluster.kill(members),
                 FaultKind::Pause => cluster.pause(members),
                 FaultKind::Wipe => cluster.kill(members).and_then(|()| cluster.wipe(members)),
+                FaultKind::Isolate => {
+                    let mut sides = vec![0; cluster.get_layout().members.len()];
+                    sides[self.member] = 1;
+                    cluster.set_partition(&sides)
+                }
             }
         };
         let end = || match self.kind {
             FaultKind::Pause => cluster.resume(members),
+            FaultKind::Isolate => cluster.set_partition(&[]),
             FaultKind::Kill | FaultKind::Wipe => cluster.start(members),
         };
         Ok(Self {
             period_ms: execute_outage(&self.period_ms, begin, end)?,
+            role,
             ..*self
         })
     }

@@ -93,12 +93,13 @@ pub(super) struct LatencySamples {
 }
 
 impl LatencySamples {
+    /// Returns the alert's delay since the episode was complete and its participants were back.
     pub(super) fn add_episode(
         &mut self,
         outages: &Outages,
         required: &RequiredEpisode<u32>,
         observed: &ObservedAlert,
-    ) {
+    ) -> i64 {
         let layout = &outages.plan.layout;
         let completed_ms = required.completed_ms;
         // A fault that begins after the deadline does not excuse a slow alert.
@@ -121,12 +122,9 @@ impl LatencySamples {
             .clone()
             .filter_map(|(member, interval_ms)| outages.find_outage_end(member, &interval_ms));
         if outage_ends.count() == 0 {
-            return self.add_timely_episode(
-                outages,
-                required,
-                &sites,
-                observed.read_ms - completed_ms,
-            );
+            let latency_ms = observed.read_ms - completed_ms;
+            self.add_timely_episode(outages, required, &sites, latency_ms);
+            return latency_ms;
         }
 
         // The deadline for completeness runs from the return of the last participant.
@@ -134,16 +132,23 @@ impl LatencySamples {
             outages.find_outage_end(member, &(interval_ms.start..observed.read_ms.max(end_ms)))
         });
         let recovered_ms = outage_ends.fold(completed_ms, i64::max);
-        self.add_sample("recovered", observed.read_ms - recovered_ms);
+        let delay_ms = observed.read_ms - recovered_ms;
+        self.add_sample("recovered", delay_ms);
+        let detected_ms = observed.alert.detected_at.as_millisecond();
+        if sources
+            .clone()
+            .all(|(node, interval_ms)| outages.find_outage_end(node, &interval_ms).is_none())
+        {
+            self.add_sample("console_down_decision", detected_ms - completed_ms);
+        }
         let Some(cut_ms) = outages
             .record
             .cut_ms
             .as_ref()
             .filter(|cut_ms| cut_ms.end == recovered_ms)
         else {
-            return;
+            return delay_ms;
         };
-        let detected_ms = observed.alert.detected_at.as_millisecond();
         if observed.read_ms >= cut_ms.end {
             self.late_alerts
                 .push((observed.read_ms - cut_ms.end, detected_ms < cut_ms.end));
@@ -154,6 +159,7 @@ impl LatencySamples {
         if sites.len() == 1 && sources.clone().all(is_only_cut_off) {
             self.add_sample("cut_off_decision", detected_ms - completed_ms);
         }
+        delay_ms
     }
 
     fn add_timely_episode(
@@ -182,6 +188,9 @@ impl LatencySamples {
         };
         self.add_sample(&format!("{class}{suffix}"), latency_ms);
         self.add_sample(TIMELY_CLASS, latency_ms);
+        if outages.is_after_fault(completed_ms) {
+            self.add_sample("all_after_fault", latency_ms);
+        }
         if let Some(start_ms) = plan
             .get_scanner_start_ms()
             .filter(|_| required.episode.entity >= FIRST_PLANTED_ENTITY)

@@ -1,26 +1,26 @@
 //! Observation of a cluster under load: resource usage, alerts and membership.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::ensure;
 
-use super::faults::is_disturbed;
+use super::faults::{FaultKind, is_disturbed};
 use super::plan::Plan;
 use super::record::{ObservedAlert, Sample};
 use crate::parallel::map_parallel;
 use crate::time::sleep_until;
 use crate::{Cluster, Process, get_unix_ms, sum_metric};
 
-const POLL_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const POLL_TIMEOUT: Duration = Duration::from_secs(2);
 const MEMBERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MEMBERSHIP_TIMEOUT_MS: i64 = 120_000;
 const CONSOLE_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// After the load, the console is followed until it has listed nothing new for this long.
 const SILENCE_MS: i64 = 10_000;
 /// The deadline for late alerts after the last fault has ended.
-const COMPLETENESS_MS: i64 = 30_000;
+pub(super) const COMPLETENESS_MS: i64 = 30_000;
 
 /// An alert that arrives later than this after the last acknowledgement counts as missed.
 const FOLLOW_TIMEOUT_MS: i64 = 180_000;
@@ -156,6 +156,8 @@ pub(super) fn follow_alerts(
         .max()
         .unwrap_or(0);
     let mut read_times_ms = HashMap::new();
+    let mut store_ids = Vec::new();
+    let mut served_positions = HashSet::new();
     let mut after = 0;
     while drained_ms.get().is_none_or(|drained_ms| {
         get_unix_ms() < end_ms.clamp(drained_ms + SILENCE_MS, drained_ms + FOLLOW_TIMEOUT_MS)
@@ -164,18 +166,24 @@ pub(super) fn follow_alerts(
             std::thread::sleep(CONSOLE_RETRY_INTERVAL);
             continue;
         };
+        if store_ids.last() != Some(&page.store_id) {
+            store_ids.push(page.store_id);
+            served_positions.clear();
+            after = 0;
+            continue;
+        }
         let now_ms = get_unix_ms();
         for alert in page.alerts {
             after = alert.sequence;
             end_ms = end_ms.max(now_ms + SILENCE_MS);
-            read_times_ms.insert((alert.sequence, alert.id), now_ms);
+            served_positions.insert((alert.sequence, alert.id.clone()));
+            read_times_ms.entry(alert.id).or_insert(now_ms);
         }
     }
     let mut alerts = Vec::new();
     for alert in client.list_alerts()? {
-        let read_ms = read_times_ms
-            .remove(&(alert.sequence, alert.id.clone()))
-            .unwrap_or_else(get_unix_ms);
+        served_positions.remove(&(alert.sequence, alert.id.clone()));
+        let read_ms = read_times_ms.remove(&alert.id).unwrap_or_else(get_unix_ms);
         if alert.event_time.as_millisecond() >= plan.start_ms {
             alerts.push(ObservedAlert { alert, read_ms });
         }
@@ -184,6 +192,13 @@ pub(super) fn follow_alerts(
         read_times_ms.is_empty(),
         "the console no longer lists {} alerts that it served",
         read_times_ms.len()
+    );
+    let wipes = plan.faults.iter().filter(|fault| {
+        fault.member == plan.layout.get_console_index() && fault.kind == FaultKind::Wipe
+    });
+    ensure!(
+        served_positions.is_empty() && store_ids.len() <= 1 + wipes.count(),
+        "the console renumbered its alerts without a wipe"
     );
     Ok(alerts)
 }

@@ -3,6 +3,9 @@
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 
+use super::roles::{Role, fetch_fleet_roles};
+use crate::Cluster;
+
 /// What happens on top of the background load and the planted attacks.
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -17,6 +20,8 @@ pub(super) enum Scenario {
     Churn,
     /// Scanner, heal and churn at once, and a crash of the console
     All,
+    /// As `all`, with faults aimed at role holders, and a check of each promise
+    Promises,
 }
 
 /// The parameters of a load. All machines of a cluster must use the same values.
@@ -57,6 +62,9 @@ pub struct LoadOptions {
     /// The seed of events and faults [default: the start time]
     #[arg(long)]
     pub(super) seed: Option<u64>,
+    /// The roles of each node before the load. Empty unless the scenario needs them.
+    #[arg(skip)]
+    pub(super) node_roles: Vec<Vec<Role>>,
 }
 
 impl LoadOptions {
@@ -90,8 +98,18 @@ impl LoadOptions {
         Ok(())
     }
 
+    /// Reads the roles of the nodes of `cluster`, if the scenario aims faults at them.
+    pub fn discover_roles(&mut self, cluster: &Cluster) -> anyhow::Result<()> {
+        if self.scenario == Scenario::Promises {
+            // Uplinks may be established only after the nodes are ready.
+            crate::time::sleep_until(crate::get_unix_ms() + super::RECONNECT_MS);
+            self.node_roles = fetch_fleet_roles(cluster)?;
+        }
+        Ok(())
+    }
+
     pub(super) fn includes(&self, scenario: Scenario) -> bool {
-        self.scenario == scenario || self.scenario == Scenario::All
+        self.scenario == scenario || matches!(self.scenario, Scenario::All | Scenario::Promises)
     }
 
     pub(super) fn get_duration_ms(&self) -> i64 {

@@ -1,5 +1,6 @@
 //! What one machine observed during a load, and its file format.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
 
@@ -8,12 +9,13 @@ use serde::{Deserialize, Serialize};
 
 use super::events::Event;
 use super::faults::Fault;
+use super::inspection::ObservedScore;
 use super::options::LoadOptions;
 use super::plan::Plan;
 use crate::{Alert, Layout};
 
 /// Starts a record file, and names its version. The rest is postcard, compressed with zstd.
-const FILE_HEADER: &[u8] = b"hmesh load record 1\n";
+const FILE_HEADER: &[u8] = b"hmesh load record 2\n";
 
 /// What happened to the batches of one node. They are sent and acknowledged in order.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -86,6 +88,9 @@ pub struct Record {
     /// When the last local node saw its whole site again after the heal.
     pub(super) membership_whole_ms: Option<i64>,
     pub(super) alerts: Vec<ObservedAlert>,
+    /// The id of each alert that a node served, with one such node.
+    pub(super) node_alerts: BTreeMap<String, usize>,
+    pub(super) scores: Vec<ObservedScore>,
     /// The CPU time of the load generator.
     pub(super) generator_cpu_ms: u64,
     /// Crashed processes, rejected events and other failures.
@@ -105,6 +110,8 @@ impl Record {
             cut_ms: None,
             membership_whole_ms: None,
             alerts: Vec::new(),
+            node_alerts: BTreeMap::new(),
+            scores: Vec::new(),
             generator_cpu_ms: 0,
             errors: Vec::new(),
         }

@@ -7,6 +7,7 @@ use anyhow::ensure;
 use serde::Serialize;
 
 use super::options::LoadOptions;
+use super::promises::PromiseCheck;
 use super::resources::Resources;
 
 /// The class of all episodes that must be timely.
@@ -83,6 +84,10 @@ pub(super) struct Correctness {
     pub(super) missed_episodes: Vec<String>,
     pub(super) false_alerts: Vec<String>,
     pub(super) duplicate_alerts: Vec<String>,
+    /// Alerts with a delay of 5 to 30 s, in any class.
+    pub(super) slow_alerts: Vec<String>,
+    /// Alerts with a longer delay.
+    pub(super) overdue_alerts: Vec<String>,
 }
 
 /// Times count from the heal.
@@ -109,6 +114,7 @@ pub struct Report {
     pub(super) detection_ms: BTreeMap<String, Distribution>,
     pub(super) heal: Option<Heal>,
     pub(super) correctness: Correctness,
+    pub(super) promises: Vec<PromiseCheck>,
     pub(super) errors: Vec<String>,
 }
 
@@ -139,13 +145,20 @@ impl Report {
         Ok(())
     }
 
-    fn list_failures(&self) -> [(&'static str, &[String]); 4] {
+    fn list_failures(&self) -> impl Iterator<Item = (String, &[String])> {
+        let promises = self
+            .promises
+            .iter()
+            .map(|check| (format!("{} violation", check.name), &*check.violations));
         [
             ("error", &self.errors),
             ("false alert", &self.correctness.false_alerts),
             ("duplicate alert", &self.correctness.duplicate_alerts),
             ("missed episode", &self.correctness.missed_episodes),
         ]
+        .into_iter()
+        .map(|(kind, failures)| (kind.to_owned(), failures.as_slice()))
+        .chain(promises)
     }
 
     fn write_table(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -237,6 +250,15 @@ impl fmt::Display for Report {
                 format_delay(heal.last_waiting_verdict_ms),
                 heal.late_alert_count,
                 format_delay(heal.last_late_alert_ms)
+            )?;
+        }
+        for check in &self.promises {
+            writeln!(
+                output,
+                "{:<38}{:>9} samples, {} violations",
+                check.name,
+                check.sample_count,
+                check.violations.len()
             )?;
         }
         for (kind, failures) in self.list_failures() {

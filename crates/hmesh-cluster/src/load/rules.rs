@@ -94,6 +94,14 @@ impl Correlation {
         self.timespan_hours * HOUR_MS / 4
     }
 
+    /// Returns the `group-by` value of the entity that is encoded as `bits`.
+    pub(super) fn format_entity(&self, bits: u32) -> String {
+        match self.group_by {
+            "user.name" => format!("u{bits:08x}"),
+            _ => std::net::Ipv4Addr::from_bits(bits).to_string(),
+        }
+    }
+
     pub(super) fn build_oracle_rule(&self) -> Rule {
         let kind = match self.kind {
             "risk_score" => Kind::RiskScore {

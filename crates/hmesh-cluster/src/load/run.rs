@@ -4,7 +4,9 @@ use std::sync::{Arc, OnceLock};
 
 use anyhow::ensure;
 
+use super::inspection::{collect_node_alerts, collect_scores};
 use super::monitor::{follow_alerts, sample_resources, wait_for_membership};
+use super::options::Scenario;
 use super::plan::Plan;
 use super::record::{Record, SenderRecord};
 use super::rules::build_rule_sources;
@@ -53,10 +55,13 @@ pub fn run_load(cluster: &Cluster, plan: Plan) -> anyhow::Result<Record> {
     let initial_cpu_ms = get_own_cpu_ms();
     let drained_ms = OnceLock::new();
 
+    let inspects_nodes = plan.options.scenario == Scenario::Promises;
     let mut results = Vec::new();
     std::thread::scope(|scope| {
         let samples = scope.spawn(|| sample_resources(cluster, plan));
         let alerts = console.map(|_| scope.spawn(|| follow_alerts(cluster, plan, &drained_ms)));
+        let node_alerts =
+            inspects_nodes.then(|| scope.spawn(|| collect_node_alerts(cluster, plan, &drained_ms)));
         let cut = plan
             .cut
             .as_ref()
@@ -86,7 +91,13 @@ pub fn run_load(cluster: &Cluster, plan: Plan) -> anyhow::Result<Record> {
         if let Some(alerts) = alerts.map(join_thread) {
             results.push(alerts.map(|alerts| record.alerts = alerts));
         }
+        if let Some(alerts) = node_alerts.map(join_thread) {
+            results.push(alerts.map(|alerts| record.node_alerts = alerts));
+        }
     });
+    if inspects_nodes {
+        results.push(collect_scores(cluster, plan).map(|scores| record.scores = scores));
+    }
     let crashes = cluster
         .get_local_members()
         .into_iter()

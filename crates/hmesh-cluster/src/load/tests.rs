@@ -7,8 +7,10 @@ use jiff::Timestamp;
 
 use super::check::replay_senders;
 use super::events::FIRST_PLANTED_ENTITY;
+use super::inspection::{ObservedScore, select_keys};
 use super::latency::Outages;
-use super::record::{ObservedAlert, SenderRecord, update_checksum};
+use super::record::{ObservedAlert, Sample, SenderRecord, update_checksum};
+use super::roles::{ROLES, Role};
 use super::rules::CORRELATIONS;
 use super::*;
 use crate::Alert;
@@ -19,8 +21,13 @@ const START_MS: i64 = 1_799_999_970_000;
 const DETECTION_MS: i64 = 400;
 
 fn build_plan(preset: &str, arguments: &str) -> Plan {
-    let options = LoadOptions::parse_from(format!("load {arguments} --seed 1").split(' '));
-    Plan::new(options, build_layout(preset, 1), START_MS).unwrap()
+    let mut options = LoadOptions::parse_from(format!("load {arguments} --seed 1").split(' '));
+    let layout = build_layout(preset, 1);
+    options.node_roles = layout
+        .get_nodes()
+        .map(|node| vec![ROLES[node % ROLES.len()]])
+        .collect();
+    Plan::new(options, layout, START_MS).unwrap()
 }
 
 /// Returns the record of a mesh that acknowledges in 2 ms and alerts in `DETECTION_MS`.
@@ -113,6 +120,118 @@ fn each_kind_of_wrong_record_fails() {
     });
     assert_failure("cannot regenerate", |record| record.options.seed = Some(2));
     assert_failure("machine 0 has 0 records", |record| record.machine = 1);
+}
+
+/// Adds what only the scenario `promises` records to a perfect record.
+fn build_promises_record(plan: &Plan) -> Record {
+    let mut record = build_perfect_record(plan);
+    let (oracle, _) = replay_senders(plan, &record, &Outages::new(plan, &record)).unwrap();
+    let is_in_site = |node: u32| plan.layout.get_site_index(node as usize) == 0;
+    for (rule, entity) in select_keys(plan, 0) {
+        let score = *oracle
+            .get_score_range(rule, &entity, plan.get_end_ms(), is_in_site)
+            .end();
+        record.scores.push(ObservedScore {
+            node: 0,
+            rule,
+            entity,
+            score,
+        });
+    }
+    record.faults = plan.faults.clone();
+    record.cut_ms = plan.cut.as_ref().map(|cut| cut.period_ms.clone());
+    record
+        .node_alerts
+        .insert(record.alerts[0].alert.id.clone(), 0);
+    record.samples.extend([0, 100].map(|offset_s| Sample {
+        member: 0,
+        offset_s,
+        elapsed_ms: 10_000,
+        resident_kib: 1,
+        increases: [100; 5],
+    }));
+    record
+}
+
+#[test]
+fn each_promise_check_fails_on_a_record_that_violates_it() {
+    let plan = build_plan("200", "promises --duration-s 120 --rate 10");
+    let perfect = build_promises_record(&plan);
+    check_records(vec![perfect.clone()])
+        .unwrap()
+        .ensure_passed()
+        .unwrap();
+    let assert_failures = |expected: &[&str], corrupt: &dyn Fn(&mut Record)| {
+        let mut record = perfect.clone();
+        corrupt(&mut record);
+        let checks = check_records(vec![record]).unwrap().promises;
+        let failed = checks.iter().filter(|check| !check.violations.is_empty());
+        assert_eq!(Vec::from_iter(failed.map(|check| check.name)), expected);
+    };
+    assert_failures(&["faults at role holders"], &|record| {
+        record
+            .faults
+            .retain(|fault| fault.role != Some(Role::Gateway))
+    });
+    assert_failures(
+        &[
+            "P2 detection",
+            "P2 detection after a fault",
+            "P9 detection during the scan",
+        ],
+        &|record| {
+            for observed in &mut record.alerts {
+                observed.read_ms += 5_000;
+            }
+        },
+    );
+    assert_failures(
+        &[
+            "P3 detection while cut off",
+            "P8 detection without the console",
+        ],
+        &|record| {
+            for observed in &mut record.alerts {
+                observed.alert.detected_at += std::time::Duration::from_secs(6);
+            }
+        },
+    );
+    assert_failures(&["P3 no unreachable source"], &|record| {
+        let (layout, cut) = (&plan.layout, plan.cut.as_ref().unwrap());
+        let decider = layout
+            .get_nodes()
+            .find(|&node| {
+                cut.is_cut_off[node]
+                    && !cut.is_cut_off[node + 1]
+                    && layout.members[node].site == layout.members[node + 1].site
+            })
+            .unwrap();
+        let alert = &mut record.alerts[0].alert;
+        alert.detected_by = layout.members[decider].name.clone();
+        alert.detected_at = Timestamp::from_millisecond(cut.period_ms.end - 1).unwrap();
+        alert.sources.push(layout.members[decider + 1].name.clone());
+    });
+    assert_failures(&["P4 acknowledgement"], &|record| {
+        for sender in &mut record.senders {
+            sender.latencies_ms.fill(251);
+        }
+    });
+    assert_failures(&["P4 exact scores"], &|record| {
+        record.scores[0].score *= 0.9
+    });
+    assert_failures(&["P4 exact scores"], &|record| {
+        record.scores[0].score *= 1.000_001
+    });
+    assert_failures(&["P4 exact scores"], &|record| record.scores.clear());
+    assert_failures(&["P5 node alerts at the console"], &|record| {
+        record.node_alerts.insert("lost".to_owned(), 0);
+    });
+    assert_failures(&["P6 deadline"], &|record| {
+        record.alerts[0].read_ms = plan.get_end_ms() + 31_000
+    });
+    assert_failures(&["P9 packet ratio"], &|record| {
+        record.samples[1].increases = [201; 5]
+    });
 }
 
 #[test]

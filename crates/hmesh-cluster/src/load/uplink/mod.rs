@@ -208,6 +208,7 @@ fn cause_faults(
             crate::sleep_until(start_ms);
             let member = find_gateway(cluster)?;
             Fault {
+                role: None,
                 member,
                 kind: FaultKind::Kill,
                 period_ms,
