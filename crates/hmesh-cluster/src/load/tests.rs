@@ -143,7 +143,7 @@ fn build_promises_record(plan: &Plan) -> Record {
     record
         .node_alerts
         .insert(record.alerts[0].alert.id.clone(), 0);
-    record.samples.extend([0, 100].map(|offset_s| Sample {
+    record.samples.extend([0, 20, 100].map(|offset_s| Sample {
         member: 0,
         offset_s,
         elapsed_ms: 10_000,
@@ -230,7 +230,7 @@ fn each_promise_check_fails_on_a_record_that_violates_it() {
         record.alerts[0].read_ms = plan.get_end_ms() + 31_000
     });
     assert_failures(&["P9 packet ratio"], &|record| {
-        record.samples[1].increases = [201; 5]
+        record.samples[2].increases = [201; 5]
     });
 }
 
