@@ -29,6 +29,13 @@ pub(super) struct ObservedScore {
     pub(super) score: f64,
 }
 
+/// The earliest decision of an episode that any node was seen to serve.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct NodeAlert {
+    pub(super) detected_ms: i64,
+    pub(super) node: usize,
+}
+
 #[derive(Deserialize)]
 struct ScoreReply {
     score: f64,
@@ -42,13 +49,12 @@ struct AlertCursor {
     alert_ids: BTreeSet<String>,
 }
 
-/// Polls every node until `drained_ms` is set. Returns the id of each alert of this load that
-/// was served, with the first node seen to serve it.
+/// Polls every node until `drained_ms` is set. Returns the alerts of this load by id.
 pub(super) fn collect_node_alerts(
     cluster: &Cluster,
     plan: &Plan,
     drained_ms: &OnceLock<i64>,
-) -> anyhow::Result<BTreeMap<String, usize>> {
+) -> anyhow::Result<BTreeMap<String, NodeAlert>> {
     let nodes = Vec::from_iter(plan.layout.get_nodes());
     let mut cursors = vec![AlertCursor::default(); nodes.len()];
     let mut served = BTreeMap::new();
@@ -79,7 +85,12 @@ pub(super) fn collect_node_alerts(
                 );
                 cursor.after = alert.sequence;
                 if alert.event_time.as_millisecond() >= plan.start_ms {
-                    served.entry(alert.id).or_insert(node);
+                    let current = NodeAlert {
+                        detected_ms: alert.detected_at.as_millisecond(),
+                        node,
+                    };
+                    let earliest = served.entry(alert.id).or_insert(current);
+                    *earliest = current.min(*earliest);
                 }
             }
         }

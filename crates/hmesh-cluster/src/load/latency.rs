@@ -134,7 +134,10 @@ impl LatencySamples {
         let recovered_ms = outage_ends.fold(completed_ms, i64::max);
         let delay_ms = observed.read_ms - recovered_ms;
         self.add_sample("recovered", delay_ms);
-        let detected_ms = observed.alert.detected_at.as_millisecond();
+        // The console keeps the first verdict that it receives, which need not be the earliest.
+        let listed_ms = observed.alert.detected_at.as_millisecond();
+        let node_alert = outages.record.node_alerts.get(&observed.alert.id);
+        let detected_ms = node_alert.map_or(listed_ms, |alert| alert.detected_ms.min(listed_ms));
         if sources
             .clone()
             .all(|(node, interval_ms)| outages.find_outage_end(node, &interval_ms).is_none())

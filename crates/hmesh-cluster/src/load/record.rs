@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::events::Event;
 use super::faults::Fault;
-use super::inspection::ObservedScore;
+use super::inspection::{NodeAlert, ObservedScore};
 use super::options::LoadOptions;
 use super::plan::Plan;
 use crate::{Alert, Layout};
@@ -88,8 +88,8 @@ pub struct Record {
     /// When the last local node saw its whole site again after the heal.
     pub(super) membership_whole_ms: Option<i64>,
     pub(super) alerts: Vec<ObservedAlert>,
-    /// The id of each alert that a node served, with one such node.
-    pub(super) node_alerts: BTreeMap<String, usize>,
+    /// The alerts that nodes served, by id.
+    pub(super) node_alerts: BTreeMap<String, NodeAlert>,
     pub(super) scores: Vec<ObservedScore>,
     /// The CPU time of the load generator.
     pub(super) generator_cpu_ms: u64,

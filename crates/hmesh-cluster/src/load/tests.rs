@@ -7,7 +7,7 @@ use jiff::Timestamp;
 
 use super::check::replay_senders;
 use super::events::FIRST_PLANTED_ENTITY;
-use super::inspection::{ObservedScore, select_keys};
+use super::inspection::{NodeAlert, ObservedScore, select_keys};
 use super::latency::Outages;
 use super::record::{ObservedAlert, Sample, SenderRecord, update_checksum};
 use super::roles::{ROLES, Role};
@@ -18,6 +18,10 @@ use crate::layout::tests::build_layout;
 
 /// Thirty seconds before a window boundary.
 const START_MS: i64 = 1_799_999_970_000;
+const NODE_ALERT: NodeAlert = NodeAlert {
+    detected_ms: START_MS,
+    node: 0,
+};
 const DETECTION_MS: i64 = 400;
 
 fn build_plan(preset: &str, arguments: &str) -> Plan {
@@ -142,7 +146,7 @@ fn build_promises_record(plan: &Plan) -> Record {
     record.cut_ms = plan.cut.as_ref().map(|cut| cut.period_ms.clone());
     record
         .node_alerts
-        .insert(record.alerts[0].alert.id.clone(), 0);
+        .insert(record.alerts[0].alert.id.clone(), NODE_ALERT);
     record.samples.extend([0, 20, 100].map(|offset_s| Sample {
         member: 0,
         offset_s,
@@ -224,7 +228,7 @@ fn each_promise_check_fails_on_a_record_that_violates_it() {
     });
     assert_failures(&["P4 exact scores"], &|record| record.scores.clear());
     assert_failures(&["P5 node alerts at the console"], &|record| {
-        record.node_alerts.insert("lost".to_owned(), 0);
+        record.node_alerts.insert("lost".to_owned(), NODE_ALERT);
     });
     assert_failures(&["P6 deadline"], &|record| {
         record.alerts[0].read_ms = plan.get_end_ms() + 31_000
