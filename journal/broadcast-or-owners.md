@@ -41,6 +41,7 @@ compare designs. The binary was the prototype on `b7f7cda`, before its rebase.
 | 50 | steady 1% | owners | 1.27 / 3.77 | 20 / 21 | 0.36 / 0.73 | 21 / 168 | 132 (112) |  | 15 | 332 |
 | 50 | steady 1% | owners | 1.13 / 3.44 | 20 / 20 | 0.34 / 0.71 | 19 / 168 | 122 (115) |  | 16 | 333 |
 | 50 | steady 1% | owners | 1.23 / 3.43 | 20 / 21 | 0.35 / 0.66 | 21 / 164 | 215 (115) |  | 143 | 332 |
+| 50 | steady 1% | owners | 0.96 / 2.71 | 20 / 21 | 0.39 / 0.76 | 20 / 171 | 2172 (113) |  | 5414 | 277 |
 | 50 | steady 1% | holders | 0.97 / 3.33 | 20 / 20 | 0.33 / 0.71 | 10 / 137 | 121 (115) |  | 10 | 332 |
 | 50 | steady 10% | broadcast | 2.00 / 5.13 | 23 / 25 | 2.57 / 3.41 | 13 / 390 | 209 (115) |  | 21 | 333 |
 | 50 | steady 10% | broadcast | 2.07 / 4.93 | 23 / 24 | 2.69 / 3.11 | 14 / 380 | 197 (115) |  | 34 | 333 |
@@ -58,14 +59,18 @@ compare designs. The binary was the prototype on `b7f7cda`, before its rebase.
 | 333 | steady 1% | broadcast | 1.87 / 4.91 | 25 / 28 | 2.03 / 2.28 | 18 / 602 | 3228 (111) |  | 6925 | 283 |
 | 333 | steady 1% | owners | 1.25 / 4.30 | 22 / 28 | 1.11 / 2.44 | 20 / 606 | 4211 (111) |  | 6134 | 283 |
 | 333 | steady 1% | holders | 1.03 / 4.07 | 21 / 28 | 0.94 / 2.20 | 11 / 529 | 2314 (111) |  | 5602 | 296 |
+| 333 | steady 10% | broadcast | 4.58 / 10.57 | 29 / 50 | 17.08 / 23.47 | 105 / 1956 | 10279 (126) |  | 26580 | 184 |
+| 333 | steady 10% | owners | 2.05 / 9.47 | 23 / 55 | 1.84 / 24.78 | 123 / 1598 | 9425 (126) |  | 15091 | 195 |
 | 333 | churn 1% | broadcast | 2.10 / 5.99 | 23 / 26 | 2.54 / 2.85 | 64 / 791 | 263 (89) | 263 (89) | 109 | 327 |
 | 333 | churn 1% | owners | 1.49 / 5.86 | 21 / 26 | 0.54 / 2.80 | 70 / 824 | 301 (89) | 301 (89) | 58 | 325 |
 | 333 | heal 1% | broadcast | 1.95 / 5.39 | 22 / 42 | 6.37 / 6.99 | 126 / 910 | 9014 (42) | 985 (10) | 3645 | 289 |
 | 333 | heal 1% | owners | 1.34 / 4.27 | 21 / 32 | 1.06 / 4.69 | 115 / 572 | 5142 (42) | 1542 (10) | 1839 | 313 |
 
-These 30 runs required 3405 episodes: 0 missed, 1 false and 0 duplicate alerts.
+These 33 runs required 3770 episodes: 0 missed, 4 false and 0 duplicate alerts.
 Running all three designs at once at 333 nodes and 10% overloaded the machine, and none of them
 finished within 170 s.
+The false alert came from owners at 333 nodes under churn; its cause was not investigated. Both 333-node
+`heal` runs, on a saturated machine, exceeded the 5 s limit.
 
 ## Simulated, 333 nodes
 
@@ -111,7 +116,7 @@ Broadcast stays, because it alone keeps the contract. It is not the cheapest.
 - Both alternatives save much disk on the median node, some CPU and a few MB of memory. The holders save little,
   and any node can become a holder, so every node must still be sized for the whole site.
 - Owners lose batching. A node's contributions have different destinations, so its packets follow its
-  event rate (83 a second against 13, at 50 nodes and 10%), which cancelled the CPU gain there. On a tree, timers bound packets.
+  event rate (83 a second against 13, at 50 nodes and 10%), which cancelled the CPU gain in the unsaturated run. On a tree, timers bound packets.
 - The wrong guess was that owners are the cheap design. Holders already have every contribution, and
   owners only add to their cost. If disk on ordinary nodes becomes the limit, start from `holders`, and add
   forwarded score queries and a bounded catch-up for a minority side.
