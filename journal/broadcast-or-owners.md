@@ -68,9 +68,11 @@ compare designs. The binary was the prototype on `b7f7cda`, before its rebase.
 
 These 33 runs required 3770 episodes: 0 missed, 4 false and 0 duplicate alerts.
 Running all three designs at once at 333 nodes and 10% overloaded the machine, and none of them
-finished within 170 s.
-The false alert came from owners at 333 nodes under churn; its cause was not investigated. Both 333-node
-`heal` runs, on a saturated machine, exceeded the 5 s limit.
+finished within 170 s. The table has the second attempt, with two designs.
+At 333 nodes, the saturated `heal` and 10% runs exceeded the 5 s limit in both designs.
+
+All 4 false alerts came from owners at 333 nodes (1 under churn, 3 at 10%), and 4 of them broke the
+two-source rule. The likely cause, not confirmed, is a new holder that decides before it has caught up.
 
 ## Simulated, 333 nodes
 
@@ -107,6 +109,7 @@ In 40 seeds of the simulator's `random` scenario, broadcast failed none, and eac
 | P2 on a minority side | Held in the simulator, with minutes of history. A side without a holder must first move its origins' logs to new holders, so by design the delay grows with the history, and 5 s cannot be promised. Long histories were not measured. |
 | P3 | No violation: masking is unchanged. Its exception is lost by design: a majority that is cut off from all holders lacks most of what the minority reported earlier. |
 | P4, any two disks | Kept by design, with as few as three copies in place of one on every node. The simulator checks P4 through scores, so it could not confirm this. The console listed 538 episodes with broadcast, 535 with holders and 534 with owners. |
+| P1 | Broken by the owner prototype: see the false alerts above. |
 | P6 | Owners missed one required episode (seed 27). The cause was not investigated. |
 
 ## Choice
