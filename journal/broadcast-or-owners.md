@@ -45,6 +45,7 @@ compare designs. The binary was the prototype on `b7f7cda`, before its rebase.
 | 50 | steady 1% | holders | 0.97 / 3.33 | 20 / 20 | 0.33 / 0.71 | 10 / 137 | 121 (115) |  | 10 | 332 |
 | 50 | steady 10% | broadcast | 2.00 / 5.13 | 23 / 25 | 2.57 / 3.41 | 13 / 390 | 209 (115) |  | 21 | 333 |
 | 50 | steady 10% | broadcast | 2.07 / 4.93 | 23 / 24 | 2.69 / 3.11 | 14 / 380 | 197 (115) |  | 34 | 333 |
+| 50 | steady 10% | broadcast | 2.30 / 5.47 | 23 / 25 | 2.65 / 3.35 | 13 / 377 | 184 (113) |  | 6 | 332 |
 | 50 | steady 10% | owners | 2.13 / 5.10 | 20 / 24 | 0.43 / 3.14 | 83 / 362 | 172 (115) |  | 51 | 333 |
 | 50 | steady 10% | owners | 1.60 / 3.80 | 20 / 25 | 0.48 / 3.45 | 94 / 279 | 617 (115) |  | 1050 | 331 |
 | 50 | steady 10% | holders | 1.33 / 4.63 | 20 / 26 | 0.40 / 3.40 | 11 / 183 | 157 (115) |  | 6 | 333 |
@@ -66,7 +67,7 @@ compare designs. The binary was the prototype on `b7f7cda`, before its rebase.
 | 333 | heal 1% | broadcast | 1.95 / 5.39 | 22 / 42 | 6.37 / 6.99 | 126 / 910 | 9014 (42) | 985 (10) | 3645 | 289 |
 | 333 | heal 1% | owners | 1.34 / 4.27 | 21 / 32 | 1.06 / 4.69 | 115 / 572 | 5142 (42) | 1542 (10) | 1839 | 313 |
 
-These 33 runs required 3770 episodes: 0 missed, 4 false and 0 duplicate alerts.
+These 34 runs required 3883 episodes: 0 missed, 4 false and 0 duplicate alerts.
 Running all three designs at once at 333 nodes and 10% overloaded the machine, and none of them
 finished within 170 s. The table has the second attempt, with two designs.
 At 333 nodes, the saturated `heal` and 10% runs exceeded the 5 s limit in both designs.
