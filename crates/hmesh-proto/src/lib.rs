@@ -12,7 +12,6 @@ mod alert;
 mod api;
 mod config;
 mod control;
-mod delivery_window;
 mod durability;
 pub mod encoding;
 mod fleet;

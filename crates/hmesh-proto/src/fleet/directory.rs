@@ -194,14 +194,15 @@ impl Mesh {
             .iter()
             .map(|node| (*node, get_address(node)))
             .collect();
-        let contact_count = if with_contacts && distance == Distance::Shore {
-            MAX_CONTACTS
-        } else {
-            0
+        let contact_count = match distance {
+            _ if !with_contacts => 0,
+            Distance::Shore => MAX_CONTACTS,
+            _ => GOSSIPED_CONTACTS,
         };
         let contacts = view
             .order
             .iter()
+            .rev()
             .filter_map(get_address)
             .take(contact_count)
             .collect();

@@ -27,7 +27,7 @@ const FALLBACK_MS: i64 = 2000;
 /// the entries that are unsigned or in flight.
 const MIN_UPLINK_LIFETIME_MS: i64 = 60_000;
 const FAST_SEARCH_MS: i64 = 4000;
-const SEARCH_INTERVAL_MS: i64 = 400;
+const SEARCH_INTERVAL_MS: i64 = 200;
 /// One handshake takes half a second of a 64 kbit/s link.
 const SLOW_SEARCH_INTERVAL_MS: i64 = 1000;
 /// While a vessel starts, each node that becomes ready may rank first for a moment. It dials only
@@ -55,6 +55,9 @@ pub struct Gateway {
     key_period_end_ms: i64,
     /// When this node last had an uplink or needed none.
     satisfied_ms: i64,
+    reconciled_ms: i64,
+    /// The last pass before an uplink failed.
+    failed_ms: Option<i64>,
     next_search_ms: i64,
     search_cursor: usize,
     /// The dials of the search that have not completed.
@@ -123,6 +126,24 @@ impl Mesh {
             .collect()
     }
 
+    /// Keeps a link to an ordinary node of the uplink's site. If all mirrors fail together, that
+    /// node announces their successors, and can carry the uplink meanwhile.
+    fn require_monitor_link(&mut self, uplink: ConnectionId) -> Option<ConnectionId> {
+        let site = self
+            .directory
+            .sites
+            .get(&self.links.get_peer(uplink)?.site)?;
+        let is_usable = |address: &SocketAddr| {
+            !self.links.is_backed_off(*address)
+                && site
+                    .delegates
+                    .iter()
+                    .all(|(_, delegate)| delegate != address)
+        };
+        let address = site.config.seeds.iter().copied().find(is_usable)?;
+        self.links.require_link(address, Distance::Satellite)
+    }
+
     pub(crate) fn reconcile_gateway(&mut self) {
         if !self.membership.is_ready() {
             self.gateway.starting_ms = self.clock_ms;
@@ -163,14 +184,15 @@ impl Mesh {
             .gateway
             .uplink
             .filter(|connection| self.links.get(*connection).is_some());
+        if current != self.gateway.uplink {
+            self.gateway.failed_ms = Some(self.gateway.reconciled_ms);
+        }
+        self.gateway.reconciled_ms = self.clock_ms;
         let outage_ms = self.clock_ms - self.gateway.satisfied_ms;
-        // After a failure, the link heard most recently is the likeliest to work.
+        // What broke the uplink may have broken the warm links too, so a link that has been heard
+        // since comes first, even if its peer is no mirror.
         let get_heard_ms =
             |connection: &ConnectionId| self.links.get(*connection).map(|link| link.heard_ms);
-        let fallback = shore_links
-            .into_iter()
-            .max_by_key(get_heard_ms)
-            .filter(|_| outage_ms > FALLBACK_MS);
         let is_recent = |connection: &ConnectionId| {
             self.subscriptions
                 .inbound
@@ -178,12 +200,21 @@ impl Mesh {
                 .is_some_and(|inbound| self.clock_ms - inbound.started_ms < MIN_UPLINK_LIFETIME_MS)
                 && self.get_uplink_heard_ms().is_some()
         };
-        let uplink = (current
-            .filter(|connection| mirrors.contains(connection) || is_recent(connection)))
-        .or(mirrors.into_iter().rev().max_by_key(get_heard_ms))
-        .or(current)
-        .or(fallback)
-        .filter(|_| rank == 0);
+        let is_proven =
+            |connection: &ConnectionId| get_heard_ms(connection) >= self.gateway.failed_ms;
+        let may_fall_back = outage_ms > FALLBACK_MS || self.gateway.failed_ms.is_some();
+        let choices = [
+            current.filter(|connection| mirrors.contains(connection) || is_recent(connection)),
+            mirrors.into_iter().rev().max_by_key(get_heard_ms),
+            current,
+            shore_links
+                .into_iter()
+                .max_by_key(get_heard_ms)
+                .filter(|_| may_fall_back),
+        ];
+        let mut choices = choices.into_iter().flatten().filter(|_| rank == 0);
+        let proven = choices.clone().find(is_proven);
+        let uplink = proven.or(choices.next());
         if let Some(replaced) = current.filter(|_| current != uplink) {
             self.end_subscription((self.identity.site, replaced));
         }
@@ -191,13 +222,14 @@ impl Mesh {
         let mut is_satisfied = rank != 0;
         if let Some(connection) = uplink {
             self.require_subscription((self.identity.site, connection), Purpose::Uplink);
+            self.require_monitor_link(connection);
             is_satisfied = self
                 .subscriptions
                 .outbound
                 .contains_key(&(self.identity.site, connection));
         }
         // Once the shore answers, further handshakes would only delay the subscription.
-        let is_answering = uplink
+        let is_answering = proven
             .and_then(|connection| self.links.get(connection))
             .is_some_and(|link| self.clock_ms - link.heard_ms < FALLBACK_MS);
         self.gateway.search_dials.retain(|dial| {
@@ -212,7 +244,7 @@ impl Mesh {
         }
         if is_satisfied {
             self.gateway.satisfied_ms = self.clock_ms;
-        } else if !is_answering && (uplink.is_none() || outage_ms > FALLBACK_MS / 2) {
+        } else if !is_answering && (proven.is_none() || outage_ms > FALLBACK_MS / 2) {
             self.search_shore(outage_ms);
         }
     }

@@ -3,17 +3,21 @@
 //! Roles state on every pass which addresses they need ([`Links::require_link`]); a dialled link
 //! that nobody needs is closed. Only the dialling end starts subscriptions on a link.
 
+mod delivery_window;
+mod state;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use hmesh_identity::{Identity, NodeId};
+use hmesh_identity::Identity;
 
+use self::delivery_window::DeliveryWindow;
+pub use self::state::{Distance, Link, Urgency};
 use crate::api::{ConnectionId, MAX_MESSAGE_BYTES, NetworkCommand, Scope};
-use crate::delivery_window::DeliveryWindow;
 use crate::membership::MAX_SLACK_MS;
 use crate::token_bucket::{Rate, TokenBucket};
-use crate::wire::{Decoder, Encoder, Message, Priority};
+use crate::wire::{Message, Priority};
 
 /// Several times the links of a delegate in a fleet of 55 sites.
 pub const MAX_LINKS: usize = 2048;
@@ -27,8 +31,6 @@ const SEARCH_DIAL_RATE: Rate = Rate {
     burst: 64,
 };
 const RECENT_DIAL_MS: i64 = 350;
-const STREAM_TIMEOUT_MS: i64 = 10_000;
-const SLOWEST_BYTES_PER_MS: i64 = 8;
 const UNUSED_TIMEOUT_MS: i64 = 4000;
 /// A receiver acknowledges at once after this many bytes.
 const ACKNOWLEDGEMENT_BYTES: u64 = 24 << 10;
@@ -36,202 +38,6 @@ const ACKNOWLEDGEMENT_BYTES: u64 = 24 << 10;
 /// interval between acknowledgements and lets the window grow (journal/uplink.md).
 const LIVE_QUEUE_MS: i64 = 1500;
 const MAX_QUEUED_MESSAGES: usize = 64;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Distance {
-    Site,
-    Shore,
-    Satellite,
-}
-
-/// The timing and sizes of one kind of link.
-struct Profile {
-    dial_timeout_ms: i64,
-    /// How long a failed address is passed over.
-    backoff_ms: i64,
-    /// The heartbeat interval and silence timeout while the link carries a subscription.
-    active_ms: (i64, i64),
-    /// The same while it carries none.
-    standby_ms: (i64, i64),
-    /// The average interval between live messages; it bounds the packet rate under any load.
-    linger_ms: i64,
-    window_bytes: u64,
-    message_bytes: usize,
-}
-
-impl Distance {
-    fn get_profile(self) -> Profile {
-        let terrestrial = Profile {
-            dial_timeout_ms: 3000,
-            backoff_ms: 300,
-            active_ms: (240, 900),
-            standby_ms: (4000, 15_000),
-            linger_ms: 100,
-            window_bytes: 512 << 10,
-            message_bytes: 32 << 10,
-        };
-        match self {
-            Distance::Site => terrestrial,
-            Distance::Shore => Profile {
-                backoff_ms: 2000,
-                standby_ms: (1500, 5000),
-                linger_ms: 150,
-                ..terrestrial
-            },
-            // The window is five bandwidth-delay products at 512 kbit/s, so that the stall behind
-            // a lost packet does not idle the link.
-            Distance::Satellite => Profile {
-                dial_timeout_ms: 5000,
-                backoff_ms: 15_000,
-                active_ms: (1500, 5000),
-                standby_ms: (10_000, 35_000),
-                linger_ms: 200,
-                window_bytes: 256 << 10,
-                message_bytes: 4 << 10,
-            },
-        }
-    }
-}
-
-/// How far a message may run ahead of a link's pace. Later messages repay the advance, so urgency
-/// lowers latency without raising the average packet rate.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Urgency {
-    Routine = 0,
-    /// A contribution that is a large share of its threshold.
-    Significant = 4,
-    /// A verdict, or something that a peer waits for.
-    Immediate = 32,
-}
-
-/// One direction and priority of a link.
-#[derive(Default)]
-pub struct Flow {
-    pub encoder: Encoder,
-    pub decoder: Decoder,
-    sent_bytes: u64,
-    acknowledged_bytes: u64,
-    received_bytes: u64,
-}
-
-pub struct Link {
-    pub address: SocketAddr,
-    pub distance: Distance,
-    /// `None` until the handshake completes.
-    pub peer: Option<Arc<Identity>>,
-    pub opened_ms: i64,
-    pub heard_ms: i64,
-    pub flows: [Flow; 2],
-    /// The peer's last `Digests::control`, until a transfer is requested.
-    pub control_digest: Option<u64>,
-    /// The peer's last `Digests::sites`.
-    pub sites_digest: u64,
-    pub summary_cursor: u64,
-    /// Doubles the linger. Set on tree links outside the site's core.
-    pub is_peripheral: bool,
-    /// The peer's last `Delegates`.
-    pub delegates: Vec<(NodeId, SocketAddr)>,
-    /// A gateway's `OfferDigests`, until its `Subscribe` is answered.
-    pub offered_digests: Option<Vec<[u8; 8]>>,
-    /// Set on the links that a vessel dials.
-    live_window: Option<DeliveryWindow>,
-    required_ms: i64,
-    sent_ms: i64,
-    heartbeat_ms: i64,
-    received_data_ms: i64,
-    unacknowledged_bytes: u64,
-    handshake_ms: i64,
-    peer_slack_ms: i64,
-    /// Since when a reply or an acknowledgement has been due.
-    awaiting_ms: Option<i64>,
-    /// When live data was last acknowledged, or first sent after all earlier data had been.
-    progress_ms: i64,
-    paced_until_ms: i64,
-    flush_ms: Option<i64>,
-    queued: Vec<Message>,
-}
-
-impl Link {
-    fn new(address: SocketAddr, distance: Distance, clock_ms: i64) -> Link {
-        Link {
-            address,
-            distance,
-            peer: None,
-            opened_ms: clock_ms,
-            heard_ms: clock_ms,
-            flows: Default::default(),
-            control_digest: None,
-            sites_digest: 0,
-            summary_cursor: 0,
-            is_peripheral: false,
-            delegates: Vec::new(),
-            offered_digests: None,
-            live_window: None,
-            required_ms: clock_ms,
-            sent_ms: clock_ms,
-            heartbeat_ms: clock_ms,
-            received_data_ms: clock_ms,
-            unacknowledged_bytes: 0,
-            handshake_ms: 0,
-            peer_slack_ms: 0,
-            awaiting_ms: None,
-            progress_ms: clock_ms,
-            paced_until_ms: clock_ms,
-            flush_ms: None,
-            queued: Vec::new(),
-        }
-    }
-
-    pub fn count_bytes_in_flight(&self, priority: Priority) -> u64 {
-        let flow = &self.flows[priority as usize];
-        flow.sent_bytes - flow.acknowledged_bytes
-    }
-
-    pub fn has_window(&self, priority: Priority) -> bool {
-        let byte_count = self.count_bytes_in_flight(priority);
-        let live_window = self
-            .live_window
-            .as_ref()
-            .filter(|_| priority == Priority::Live);
-        byte_count < self.distance.get_profile().window_bytes
-            && live_window.is_none_or(|window| byte_count < window.get_window_bytes())
-    }
-
-    /// Returns the size at which a batch is sent as one message.
-    pub fn get_message_bytes(&self) -> usize {
-        self.distance.get_profile().message_bytes
-    }
-
-    fn get_linger_ms(&self) -> i64 {
-        self.distance.get_profile().linger_ms << u8::from(self.is_peripheral)
-    }
-
-    fn is_silent(&self, connection: ConnectionId, watched_ms: Option<i64>, clock_ms: i64) -> bool {
-        let profile = self.distance.get_profile();
-        if self.peer.is_none() {
-            return clock_ms - self.opened_ms > profile.dial_timeout_ms;
-        }
-        // Heartbeats can pass while a stream is stuck, for example on a path that drops large packets.
-        let pending_bytes = self.count_bytes_in_flight(Priority::Live) as i64;
-        if pending_bytes > 0
-            && clock_ms - self.progress_ms
-                > STREAM_TIMEOUT_MS + pending_bytes / SLOWEST_BYTES_PER_MS
-        {
-            return true;
-        }
-        let Some(watched_ms) = watched_ms else {
-            return clock_ms - self.heard_ms > profile.standby_ms.1;
-        };
-        // Satellite heartbeats are too rare for a quick failover, so a gateway also times the
-        // acknowledgement of its data.
-        let is_gateway = self.distance == Distance::Satellite && is_dialled(connection);
-        let is_reply_overdue = self
-            .awaiting_ms
-            .is_some_and(|since_ms| clock_ms - since_ms.max(watched_ms) > self.handshake_ms + 1400);
-        clock_ms - self.heard_ms.max(watched_ms + self.handshake_ms) > profile.active_ms.1
-            || (is_gateway && is_reply_overdue)
-    }
-}
 
 /// The link from a node to itself, on which an owner takes the feeds of the sites that it holds.
 pub const LOOPBACK: ConnectionId = ConnectionId(0);
