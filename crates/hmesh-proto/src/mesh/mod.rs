@@ -45,6 +45,8 @@ const VERIFY_INTERVAL_MS: i64 = 20_000;
 const CHECKPOINT_INTERVAL_MS: i64 = 60_000;
 /// Releasing costs one sufficient set per flooded key.
 const RELEASE_INTERVAL_MS: i64 = 600_000;
+/// Four slices of scanning take up to about 10 ms.
+const SCAN_SPACING_MS: i64 = 12;
 const MEMBERS_STATE: &str = "members";
 
 /// The next due times of the periodic tasks.
@@ -52,6 +54,7 @@ const MEMBERS_STATE: &str = "members";
 struct Timers {
     reconciled_ms: i64,
     is_reconciliation_requested: bool,
+    scan_ms: i64,
     cache_ms: i64,
     verify_ms: i64,
     checkpoint_ms: i64,
@@ -116,6 +119,7 @@ pub struct Mesh {
     timers: Timers,
     has_new_input: bool,
     has_bulk_work: bool,
+    has_scans: bool,
 }
 
 impl Mesh {
@@ -181,6 +185,7 @@ impl Mesh {
             timers,
             has_new_input: true,
             has_bulk_work: true,
+            has_scans: false,
         };
         mesh.recover_state(&reported);
         mesh
@@ -253,6 +258,7 @@ impl Mesh {
         };
         let deadlines = [
             (self.has_bulk_work || self.has_new_input).then_some(self.clock_ms),
+            self.has_scans.then_some(self.timers.scan_ms),
             self.links.get_next_flush_ms(),
             self.membership.poll_timeout(),
             self.durability.poll_timeout(),
@@ -331,7 +337,12 @@ impl Mesh {
         });
         self.collect_candidates();
         self.answer_proof_requests();
-        self.has_bulk_work |= (0..4).all(|_| self.run_feed_work());
+        // Loads yield to live traffic, the more so the more delay this node sees.
+        if self.clock_ms >= self.timers.scan_ms {
+            self.has_scans = (0..4).all(|_| self.run_feed_work());
+            self.timers.scan_ms = self.clock_ms
+                + i64::from(self.has_scans) * (SCAN_SPACING_MS + self.links.slack_ms / 20);
+        }
         self.flush_links();
         self.start_due_sync();
     }

@@ -214,6 +214,10 @@ impl Mesh {
             }
             self.counters.feed_facts[priority as usize] += 1;
         }
+        match priority {
+            Priority::Live => self.collect_candidates(),
+            Priority::Backlog => self.collect_backlog_candidates(),
+        }
     }
 
     pub(crate) fn handle_feed_reply(

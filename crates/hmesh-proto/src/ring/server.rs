@@ -9,7 +9,7 @@ use hmesh_identity::SiteId;
 use crate::api::ConnectionId;
 use crate::fleet::PresenceCursor;
 use crate::link::{Links, Urgency};
-use crate::log::{Coverage, Position};
+use crate::log::{Coverage, LogId, Position, Stream};
 use crate::mesh::Mesh;
 use crate::sync::{SubscriptionKey, get_site_keys};
 use crate::wire::{Checkpoint, FeedReply, FeedRequest, Message, Priority, Selector};
@@ -30,8 +30,11 @@ enum Scan {
         query: ScanQuery,
         cursor: ScanCursor,
     },
-    /// Sends the selected facts at these positions.
-    Logs(Coverage),
+    /// Sends the selected verdicts and then facts at these positions.
+    Logs {
+        verdicts: Vec<Position>,
+        missing: Coverage,
+    },
 }
 
 #[derive(Default)]
@@ -87,6 +90,10 @@ impl Selector {
     }
 }
 
+fn is_fed_log(log: LogId) -> bool {
+    log.stream.is_evidence() || log.stream == Stream::Verdict
+}
+
 fn send_facts(links: &mut Links, connection: ConnectionId, priority: Priority, facts: &[Fact]) {
     for facts in facts.chunks(FACTS_PER_MESSAGE) {
         let Some(link) = links.get_mut(connection) else {
@@ -129,9 +136,15 @@ impl Mesh {
                 feed.scans.push_back((id, Scan::Waiting(selector)))
             }
             FeedRequest::Resume { id, covered } => {
-                let mut missing = self.logs.select_held(site, |log| log.stream.is_evidence());
+                let mut missing = self.logs.select_held(site, is_fed_log);
                 missing.subtract(&covered);
-                feed.scans.push_back((id, Scan::Logs(missing)));
+                let mut verdicts = self.verdicts.select_positions(site, &feed.selector);
+                verdicts.retain(|position| missing.contains(*position));
+                let missing = missing
+                    .iter()
+                    .filter(|(log, _)| log.stream.is_evidence())
+                    .collect();
+                feed.scans.push_back((id, Scan::Logs { verdicts, missing }));
             }
             FeedRequest::Checkpoint { id } => {
                 feed.requested_checkpoint = Some(id);
@@ -296,7 +309,7 @@ impl Mesh {
                 };
                 Some(Vec::new())
             }
-            Scan::Index { verdicts, .. } if !verdicts.is_empty() => {
+            Scan::Index { verdicts, .. } | Scan::Logs { verdicts, .. } if !verdicts.is_empty() => {
                 let verdict = self.logs.read_entry(verdicts.pop()?)?;
                 self.links.send(
                     connection,
@@ -314,7 +327,7 @@ impl Mesh {
                 }
                 facts
             }
-            Scan::Logs(missing) => (!missing.is_empty()).then(|| {
+            Scan::Logs { missing, .. } => (!missing.is_empty()).then(|| {
                 let chunks = std::iter::from_fn(|| missing.pop_chunk()).take(CHUNKS_PER_SLICE);
                 let facts =
                     chunks.flat_map(|(chunk, offsets)| self.logs.read_facts(chunk, offsets));

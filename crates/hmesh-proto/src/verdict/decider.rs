@@ -25,6 +25,7 @@ const LAST_RANK_WAIT_MS: i64 = 2000;
 const SINGLE_SITE_WAIT_MS: i64 = 600;
 /// The wait before evidence that could not be proven is tried again.
 const UNPROVEN_RETRY_MS: i64 = 2000;
+const BACKLOG_WAIT_MS: i64 = 800;
 const DECISIONS_PER_SLICE: usize = 32;
 
 /// Which evidence a decision uses.
@@ -120,6 +121,17 @@ impl Mesh {
         }
     }
 
+    /// Collects the ring's candidates after old facts have arrived. Most of those episodes are
+    /// decided, and their verdicts are on the way from other sites.
+    pub(crate) fn collect_backlog_candidates(&mut self) {
+        while let Some(episode) = self
+            .get_engine(Level::Ring)
+            .and_then(Engine::poll_candidate)
+        {
+            self.schedule_candidate(Level::Ring, episode, BACKLOG_WAIT_MS + self.links.slack_ms);
+        }
+    }
+
     fn compute_site_wait_ms(&self, episode: &Episode) -> i64 {
         let deciders = self.membership.view.rank_deciders(episode.key.get_hash());
         let rank = deciders
@@ -131,9 +143,31 @@ impl Mesh {
     }
 
     pub(crate) fn add_candidate(&mut self, level: Level, episode: Episode) {
+        // Outside the core, the verdict nearly always arrives before an evaluation is needed.
+        let is_peripheral = level == Level::Site
+            && !self
+                .membership
+                .view
+                .get_core()
+                .contains(&self.identity.node);
+        self.schedule_candidate(
+            level,
+            episode,
+            if is_peripheral {
+                RANK_WAIT_MS + self.links.slack_ms
+            } else {
+                0
+            },
+        );
+    }
+
+    fn schedule_candidate(&mut self, level: Level, episode: Episode, wait_ms: i64) {
+        let due_ms = self.clock_ms + wait_ms;
         let key = (level, episode);
         let is_scheduled = |candidate: &Candidate| {
-            candidate.due_ms.is_some() && (level == Level::Site || candidate.proving.is_some())
+            candidate.due_ms.is_some_and(|scheduled_ms| {
+                scheduled_ms <= due_ms || level == Level::Site || candidate.proving.is_some()
+            })
         };
         if self.decider.candidates.get(&key).is_some_and(is_scheduled) {
             return;
@@ -143,8 +177,7 @@ impl Mesh {
             created_ms: self.clock_ms,
             ..Default::default()
         });
-        self.decider
-            .put_candidate(key, candidate, Some(self.clock_ms));
+        self.decider.put_candidate(key, candidate, Some(due_ms));
     }
 
     pub(super) fn finish_candidate(&mut self, level: Level, episode: &Episode) {

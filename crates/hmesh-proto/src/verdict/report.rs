@@ -183,6 +183,13 @@ impl Mesh {
     }
 
     fn report_verdict(&mut self, position: Position, bytes: Vec<u8>) {
+        // A console receives a verdict again as a notice from every vessel that it involves.
+        if self.identity.role == Role::Console
+            && !self.verdicts.record_report(&bytes)
+            && position.log.stream == Stream::Notice
+        {
+            return;
+        }
         let result = match Verdict::check(&bytes, &mut self.logs.trust) {
             Ok(_) if self.logs.is_discredited(position) => {
                 Err("the origin's key is revoked".to_owned())

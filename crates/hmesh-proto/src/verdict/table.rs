@@ -1,6 +1,6 @@
 //! The verdicts that a node knows of, by episode.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use hmesh_correlate::Episode;
@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 use crate::log::{Coverage, Position, Stream};
 use crate::wire::Selector;
 
+const MAX_REPORTED_HASHES: usize = 65_536;
 const MAX_FEED_VERDICTS: usize = 1024;
 
 type EpisodeId = [u8; 16];
@@ -28,12 +29,22 @@ pub struct VerdictTable {
     pub unreported: [Coverage; 2],
     /// Reported verdicts whose rule was unknown; they are reported again after a rule change.
     pub awaiting_rule: Coverage,
+    /// The hashes of recently reported verdicts.
+    reported_hashes: BTreeSet<[u8; 32]>,
     logged: BTreeMap<(u16, EpisodeId), Listing>,
     /// The latest verdicts from feeds that carry only a sample.
     from_feeds: VecDeque<(EpisodeId, Vec<u8>)>,
 }
 
 impl VerdictTable {
+    /// Records that `verdict` is being reported. Returns false if it recently was.
+    pub fn record_report(&mut self, verdict: &[u8]) -> bool {
+        if self.reported_hashes.len() >= MAX_REPORTED_HASHES {
+            self.reported_hashes.clear();
+        }
+        self.reported_hashes.insert(blake3::hash(verdict).into())
+    }
+
     pub fn insert_logged(&mut self, episode: &Episode, position: Position) {
         let listing = self
             .logged

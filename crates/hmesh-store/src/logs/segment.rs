@@ -77,7 +77,15 @@ impl Fragment {
     pub fn decompress(self) -> Option<Record> {
         let capacity =
             (self.uncompressed_bytes as usize).min(CHUNK_ENTRIES as usize * MAX_MESSAGE_BYTES);
-        let bytes = zstd::bulk::decompress(self.record.entries.as_bytes(), capacity).ok()?;
+        thread_local! {
+            /// Creating a context costs more than decompressing a chunk.
+            static DECOMPRESSOR: std::cell::RefCell<zstd::bulk::Decompressor<'static>> = Default::default();
+        }
+        let bytes = DECOMPRESSOR
+            .with_borrow_mut(|decompressor| {
+                decompressor.decompress(self.record.entries.as_bytes(), capacity)
+            })
+            .ok()?;
         Some(Record {
             entries: Entries::from_bytes(bytes),
             ..self.record
