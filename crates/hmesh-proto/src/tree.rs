@@ -43,6 +43,8 @@ pub struct Tree {
     /// The parent, and when the link to it was last established or first needed.
     parent: Option<(NodeId, i64)>,
     lazy_peer: Option<LazyPeer>,
+    /// Whether this run has ever caught up with a ready peer. A node that started alone has not.
+    pub has_synchronized: bool,
     /// When a backlog last arrived.
     pub backlog_received_ms: i64,
 }

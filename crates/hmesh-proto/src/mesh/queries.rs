@@ -38,7 +38,8 @@ impl Mesh {
     /// Returns the score of `key` at `at_ms` from this site's evidence, or `None` while the node
     /// catches up.
     pub fn get_score(&mut self, key: &Key, at_ms: i64) -> Option<SiteScore> {
-        if !self.membership.is_ready() || !self.is_indexed(self.identity.site) {
+        let is_rejoining = !self.tree.has_synchronized && self.membership.view.ready_count > 1;
+        if is_rejoining || !self.membership.is_ready() || !self.is_indexed(self.identity.site) {
             return None;
         }
         let score = self.evaluate_visible(Level::Site, |engine, is_visible| {

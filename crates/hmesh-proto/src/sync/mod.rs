@@ -217,6 +217,8 @@ impl Mesh {
                 };
                 inbound.caught_up[priority as usize] = true;
                 inbound.is_server_ready = is_ready;
+                self.tree.has_synchronized |=
+                    inbound.purpose == Purpose::Tree && is_ready && inbound.is_caught_up();
                 if inbound.purpose == Purpose::Control && inbound.is_caught_up() {
                     self.subscriptions.inbound.remove(&key);
                 }

@@ -57,6 +57,8 @@ impl DiskFileSystem {
     }
 
     fn open_and_lock(directory: &Path) -> io::Result<Self> {
+        let is_new = |path: &&Path| *path == directory || !path.exists();
+        let created_directories: Vec<&Path> = directory.ancestors().take_while(is_new).collect();
         fs::DirBuilder::new()
             .recursive(true)
             .mode(0o700)
@@ -71,10 +73,12 @@ impl DiskFileSystem {
             }
             TryLockError::Error(error) => error,
         })?;
-        // The directory's own entry must be durable too. A parent without read permission cannot
+        // The entries of new directories must be durable too. One without read permission cannot
         // be opened; such a directory was provisioned by an installer, not created just now.
-        if let Ok(parent) = File::open(directory.join("..")) {
-            parent.sync_all()?;
+        for created in &created_directories {
+            if let Ok(parent) = File::open(created.join("..")) {
+                parent.sync_all()?;
+            }
         }
         let directory_file = File::open(directory)?;
         let (jobs, receiver) = mpsc::channel();
