@@ -18,6 +18,7 @@ before any fix. None found a verified false alert. They found these ways to lose
 | Send a verdict only as a notice | Notices did not reach the console | They do |
 | Withhold verdicts from the console | It subscribed to one holder per site | It subscribes to two. Twice the verdict traffic to the console |
 | Misstate a sample's sites or times, or echo its evidence later | The console could never verify it | Retries search all sites, and one copy of each contribution is kept |
+| As tree relay, deliver forged copies of all the evidence first | Discarded entries were only masked, and a masked copy still made its origin the sole source | Discarded facts are retracted, which queues their windows, and restored if the log accepts them again. The alert waits for the periodic signature check |
 
 A simulator seed that these changes shifted showed one more fault: a node that *started* with its clock a
 year ahead deleted its logs and, as gateway, forwarded nothing. Expiry is now bounded by the newest event
@@ -35,8 +36,12 @@ same node then decided the forged episode as a ring owner, from its own feed.
 - Raise an *unverified* alert, with a false sample or by feeding a witness of over 512 facts. In the second
   case the owner stops evaluating that episode, so the alert stays unverified even if it later becomes true.
 - Be the second source of another node's evidence, by inventing an event or by citing its own copy of one.
-- Hide an episode by delivering copies of all its evidence, signed or forged, *before* a decider sees the
-  crossing. Two tests of forged copies failed for this reason and were removed.
+- Hide an episode by delivering signed copies of all its evidence *before* a decider sees the crossing.
+- As a feed server, hide a cross-site episode with forged copies: an open P7 violation. With three shore sites
+  and copies fed first at unused positions, no alert came in 60 s; that test is not in the suite. An owner
+  requests proofs only for a witness, so it never refutes the copies. A fix must request proofs of a sole
+  source's facts and exclude the unproven ones. Feeds also carry no retractions, so an owner keeps forged
+  copies that an honest server fed before discarding them (from reading, not tested).
 - As a gateway, withhold the vessel's traffic until it stops.
 - Announce sites that do not exist, and, ashore, log a false settlement. These two are from reading, not tested.
 

@@ -287,7 +287,14 @@ impl Engine {
         }
     }
 
-    /// Removes a forged copy for good: inserting it again has no effect.
+    /// Like [`insert`](Self::insert), but also reverses a [`retract`](Self::retract) of `fact`.
+    pub fn insert_or_restore(&mut self, fact: Fact) {
+        self.store.cancel_retraction(&fact);
+        self.insert(fact);
+    }
+
+    /// Removes `fact`, and queues the windows from its time to the rule's horizon as candidates.
+    /// A later [`insert`](Self::insert) of it has no effect.
     pub fn retract(&mut self, fact: &Fact) {
         let (key, time_ms) = (&fact.contribution.key, fact.contribution.time_ms);
         if !fact.contribution.is_within_limits() {

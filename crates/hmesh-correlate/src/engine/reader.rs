@@ -35,6 +35,15 @@ impl Store {
             .insert(identify_fact(fact), fact.contribution.key.rule);
     }
 
+    pub fn cancel_retraction(&mut self, fact: &Fact) {
+        let (time_ms, source) = (fact.contribution.time_ms, fact.source);
+        let ids = (time_ms, source, [0; 32])..=(time_ms, source, [u8::MAX; 32]);
+        // The range lookup avoids hashing every inserted fact.
+        if self.retractions.range(ids).next().is_some() {
+            self.retractions.remove(&identify_fact(fact));
+        }
+    }
+
     /// Like [`EvidenceIndex::read_page`], but `selection` may be empty.
     pub fn read_page(
         &mut self,

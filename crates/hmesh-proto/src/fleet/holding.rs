@@ -98,7 +98,19 @@ impl Mesh {
         }
     }
 
+    /// Retracts discarded provisional facts, which makes every window that they affect a candidate.
+    /// Masking them is not enough: a masked copy still takes part in the two-source test.
+    fn retract_discarded_facts(&mut self) {
+        for fact in std::mem::take(&mut self.logs.discarded_facts) {
+            if let Some(holding) = self.holdings.get_mut(&SiteId(fact.source.site)) {
+                holding.engine.retract(&fact);
+            }
+        }
+    }
+
     pub(crate) fn index_fact(&mut self, fact: Fact) {
+        // `fact` may be authentic and just discarded, so its retraction must precede its restoration.
+        self.retract_discarded_facts();
         self.counters.merged_contributions += 1;
         if fact.source.node != self.identity.node.0 {
             self.newest_peer_event_ms = self
@@ -109,7 +121,7 @@ impl Mesh {
             if let Some(ledger) = &mut holding.ledger {
                 ledger.record_entry(fact.source.into(), fact.contribution.time_ms);
             }
-            holding.engine.insert(fact);
+            holding.engine.insert_or_restore(fact);
         }
     }
 
@@ -123,11 +135,7 @@ impl Mesh {
 
     /// Does one slice of indexing and of each engine's deferred work. Returns whether more remains.
     pub(crate) fn run_index_work(&mut self) -> bool {
-        for fact in std::mem::take(&mut self.logs.forged_facts) {
-            if let Some(holding) = self.holdings.get_mut(&SiteId(fact.source.site)) {
-                holding.engine.retract(&fact);
-            }
-        }
+        self.retract_discarded_facts();
         let mut has_work = false;
         for (site, holding) in &mut self.holdings {
             if holding.engine.is_damaged() {
@@ -141,7 +149,7 @@ impl Mesh {
                 self.logs
                     .read_facts(chunk, offsets)
                     .into_iter()
-                    .for_each(|fact| holding.engine.insert(fact));
+                    .for_each(|fact| holding.engine.insert_or_restore(fact));
             }
             if holding.engine.has_work() {
                 holding.engine.run_work();
@@ -155,10 +163,11 @@ impl Mesh {
         has_work
     }
 
-    /// Commits each index with the positions that it has absorbed. Candidates must have been
-    /// collected since the last insertion.
+    /// Commits each index with the positions that it has absorbed.
     pub(crate) fn commit_indexes(&mut self) {
         self.logs.verify_pending();
+        self.retract_discarded_facts();
+        self.collect_candidates();
         for (site, holding) in self
             .holdings
             .iter_mut()

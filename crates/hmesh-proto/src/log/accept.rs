@@ -1,6 +1,5 @@
 //! Admission of pieces from peers into the log store.
 
-use super::store::decode_fact;
 use super::{Appended, CHUNK_ENTRIES, Chunk, ChunkId, ContributionView, LogStore, Piece, Stream};
 use crate::trust::may_write_log;
 
@@ -181,13 +180,8 @@ impl LogStore {
     }
 
     fn resolve_disputes(&mut self, id: ChunkId, offsets: std::ops::Range<u8>) {
-        for (position, entry) in self.read_entries(id, offsets) {
-            let forged = self
-                .disputed
-                .remove(&position)
-                .filter(|disputed| *disputed != entry);
-            self.forged_facts
-                .extend(forged.and_then(|forged| decode_fact(position, &forged)));
+        for offset in offsets {
+            self.disputed.remove(&id.get_position(offset));
         }
     }
 }

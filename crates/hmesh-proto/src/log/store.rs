@@ -41,8 +41,8 @@ pub struct LogStore {
     pub trust: Trust,
     /// Every held position, provisional ones included.
     pub held: Coverage,
-    /// Provisional facts whose position turned out to hold another entry.
-    pub forged_facts: Vec<Fact>,
+    /// Provisional facts that were discarded, and that the site index has yet to retract.
+    pub discarded_facts: Vec<Fact>,
     /// The chunks that were cut back, until peers have been asked for them again.
     pub truncated_chunks: BTreeSet<ChunkId>,
     pub signature_check_count: u64,
@@ -52,8 +52,8 @@ pub struct LogStore {
     pub(super) origins: FxHashMap<LogId, Arc<Identity>>,
     /// Positions refused as expired, which are not asked for again.
     pub(super) expired: Coverage,
-    /// Entries that were cut off after a failed check, until their position is filled again.
-    pub(super) disputed: BTreeMap<Position, Vec<u8>>,
+    /// Positions whose entries were discarded after a failed check, until they are filled again.
+    pub(super) disputed: BTreeSet<Position>,
     pub revoked: Coverage,
     pub(super) distrusted_logs: FxHashSet<LogId>,
     /// The cached chunks that may have signed entries which storage lacks.
@@ -72,7 +72,7 @@ impl LogStore {
             trust,
             expiry_ms: i64::MIN,
             evidence_expiry_ms: i64::MIN,
-            forged_facts: Vec::new(),
+            discarded_facts: Vec::new(),
             truncated_chunks: BTreeSet::new(),
             signature_check_count: 0,
             false_signature_count: 0,
@@ -80,7 +80,7 @@ impl LogStore {
             chunks: FxHashMap::default(),
             origins: FxHashMap::default(),
             expired: Coverage::default(),
-            disputed: BTreeMap::new(),
+            disputed: BTreeSet::new(),
             revoked: Coverage::default(),
             distrusted_logs: FxHashSet::default(),
             unstored: FxHashSet::default(),
@@ -256,7 +256,8 @@ impl LogStore {
         let discarded = kept_count..CHUNK_ENTRIES as u8;
         for (position, entry) in self.read_entries(id, discarded.clone()) {
             if self.held.contains(position) && self.disputed.len() < MAX_DISPUTED_ENTRIES {
-                self.disputed.insert(position, entry);
+                self.disputed.insert(position);
+                self.discarded_facts.extend(decode_fact(position, &entry));
             }
         }
         let chunk = self.open_chunk(id);
@@ -292,7 +293,7 @@ impl LogStore {
 
     /// Whether the entry at `position` is revoked, or failed its check and has not been replaced.
     pub fn is_discredited(&self, position: Position) -> bool {
-        self.disputed.contains_key(&position) || self.revoked.contains(position)
+        self.disputed.contains(&position) || self.revoked.contains(position)
     }
 
     /// Whether `position` is held but its head is still deferred.

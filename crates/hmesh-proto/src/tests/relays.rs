@@ -167,6 +167,39 @@ fn an_echo_by_a_silent_first_decider_cancels_no_crossing_that_a_standby_has_seen
 }
 
 #[test]
+fn an_episode_that_forged_copies_hide_is_found_when_they_are_discarded() {
+    let mut fleet = Fleet::start(&[("vessel", 4)]);
+    let [key, other_key] = ["target", "other"].map(|user| build_key(SMALL_RULE, user));
+    // These origins append nothing later, so no authentic entry replaces a forged one.
+    for origin in [RELAY, 3] {
+        fleet.submit_events(origin, &other_key, 0..1);
+    }
+    fleet.run_for(1000);
+    fleet.suppress_own_verdicts(RELAY);
+    let mut contributions = build_contributions(&other_key, 0..1);
+    contributions.extend(build_contributions(&key, 0..3));
+    for (recipient, origin) in [(1, 3), (2, 3), (3, RELAY)] {
+        let node = fleet.get_identity(origin).node;
+        let log = (fleet.get_mesh(RELAY).logs.held.iter_logs())
+            .find(|log| log.origin == node && log.stream == Stream::Evidence)
+            .unwrap();
+        let entries = encode_contributions(&contributions);
+        let mut piece = sign_piece(&fleet.get_credentials(RELAY), log, entries);
+        piece.head.as_mut().unwrap().signature.0[0] ^= 1;
+        fleet.inject_piece(RELAY, recipient, &piece);
+    }
+    fleet.run_for(10);
+    fleet.submit_events(1, &key, 0..2);
+    fleet.submit_events(2, &key, 2..3);
+    fleet.run_until(REPAIR_MS, |fleet| {
+        (1..4).all(|host| fleet.get_mesh(host).logs.false_signature_count > 0)
+    });
+    fleet.run_until(TIMELY_MS, |fleet| {
+        (1..4).all(|host| fleet.has_verified_alert(host, &key))
+    });
+}
+
+#[test]
 fn two_evidence_entries_at_one_position_count_as_one() {
     let mut fleet = Fleet::start(&[("port", 3)]);
     let key = build_key(SMALL_RULE, "target");
