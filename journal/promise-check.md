@@ -51,3 +51,7 @@ or lost. The scanner's packet ratio was 1.03 and 1.06 on sites of 2 to 4 nodes.
 | a side of the console, the vessel and one of two ports | 0.8 and 6.1 s |
 | 200 episodes at once | 0.7 s |
 | the same, straight after 200 alerts inside the vessel | 9.2 to 12.6 s |
+
+When all mirrors failed together, the gateway waited out each dead warm link before it searched. It now keeps a link
+to an ordinary shore node, and prefers any link that it has heard since the failure. The same scripts then gave 2.7 to
+3.3 s for all mirrors, at most 3.4 s for the sides without role holders, and 4.2 s as the worst of all 24 checks.

@@ -10,7 +10,7 @@ and a failure must be repeatable. `docs/simulator.md` describes the model. All f
 | scenario | commit | seeds failed | virtual hours | episodes |
 | --- | --- | --- | --- | --- |
 | `random` | af6ab19 | 1 of 10,000 (seed 15, below) | 365 | 140,147 |
-| `random` | after 7af2b70 | 0 of the first 500 | 19 | 7,045 |
+| `random` | 7c1aef3 | 0 of 10,002 (13 seeds had an alert over 5 s, the latest 10.4 s) | 365 | 140,163 |
 | `loaded` | af6ab19 | 0 of 300 | 13 | 22,589 |
 | `extended` | af6ab19 | 0 of 300 | 72 | 15,332 |
 | `large` | e1a027c | 0 of 60 | 2 | 1,022 |
@@ -18,7 +18,7 @@ and a failure must be repeatable. `docs/simulator.md` describes the model. All f
 | `churn` | b7f7cda | 0 of 1 | 24 | 1,352 |
 
 The 10,000 seeds take 79 minutes of CPU time, the outage 14 and the churn 8. Latencies over
-the 10,000 seeds:
+the 10,000 seeds on af6ab19:
 
 | class | samples | median | p99 | maximum |
 | --- | --- | --- | --- | --- |

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 
-/// Below Linux's ephemeral range, so no outgoing connection takes a stopped node's port.
+/// Below Linux's default ephemeral range.
 const PORT_RANGE: Range<u16> = 10_240..32_768;
 const BLOCK_PORT_COUNT: u16 = 16;
 
@@ -32,7 +32,13 @@ pub(crate) fn reserve_ports(
 
     let mut blocks: Vec<u16> = PORT_RANGE.step_by(BLOCK_PORT_COUNT.into()).collect();
     let start_port = preferred_port.unwrap_or_else(|| rand::random_range(PORT_RANGE));
-    blocks.sort_by_key(|&first_port| first_port < start_port);
+    // An outgoing connection could take a stopped node's port in the ephemeral range.
+    let ephemeral = read_ephemeral_range().unwrap_or_default();
+    blocks.sort_by_key(|&first_port| {
+        let is_ephemeral =
+            (first_port..first_port + BLOCK_PORT_COUNT).any(|port| ephemeral.contains(&port));
+        (is_ephemeral, first_port < start_port)
+    });
     let mut ports = Vec::new();
     for first_port in blocks {
         let block = first_port..first_port + BLOCK_PORT_COUNT;
@@ -68,6 +74,14 @@ fn create_registry() -> anyhow::Result<PathBuf> {
         path.display()
     );
     Ok(path)
+}
+
+fn read_ephemeral_range() -> Option<Range<u16>> {
+    let text = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").ok()?;
+    let mut bounds = text
+        .split_whitespace()
+        .map(|bound| bound.parse::<u16>().ok());
+    Some(bounds.next()??..bounds.next()??.saturating_add(1))
 }
 
 fn is_unused(port: u16) -> bool {
