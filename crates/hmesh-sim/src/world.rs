@@ -89,14 +89,15 @@ impl<'a> World<'a> {
     pub fn run(mut self) -> History {
         self.record_period(i64::MIN);
         let end_ms = self.scenario.compute_deadline_ms();
-        self.run_until(end_ms - QUERY_RETRY_MS);
-        self.query_all_scores();
         self.run_until(end_ms);
+        let alert_count = self.history.alerts.len();
+        let console = self.scenario.topology.get_console();
+        let console_alert_indexes = self.hosts[console].alert_indexes.clone();
         self.query_all_scores();
-        let console_alert_indexes = self
-            .hosts
-            .swap_remove(self.scenario.topology.get_console())
-            .alert_indexes;
+        self.run_until(end_ms + QUERY_RETRY_MS);
+        self.query_all_scores();
+        // A query can trigger a repair, so alerts served after `end_ms` do not count.
+        self.history.alerts.truncate(alert_count);
         History {
             end_ms,
             console_alert_indexes,

@@ -1,7 +1,8 @@
 //! P4: a healthy node acknowledges promptly, and what it acknowledged stays in the scores.
 //!
 //! During a run, a ready node's score must include what the node itself acknowledged. At the end,
-//! every node must be ready, and its score must include all surviving events of its site.
+//! it must include all surviving events of its site. A node may refuse the query at `end_ms`, but
+//! not the retry.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -52,7 +53,7 @@ pub fn find_violations(run: &Run) -> Vec<String> {
         let (lowest, highest) = compute_score_bounds(run, reply, indexes);
         let is_valid = match score {
             Some(score) => (lowest * (1.0 - 1e-6)..=highest * (1.0 + 1e-9)).contains(&score),
-            None => time_ms < run.history.end_ms,
+            None => time_ms <= run.history.end_ms,
         };
         if !is_valid {
             violations.push(format!("host {host} had score {score:?} at {time_ms} ms, expected {lowest} to {highest}, for {event:?}"));
@@ -81,7 +82,7 @@ fn compute_score_bounds(run: &Run, reply: &ScoreReply, indexes: &BTreeSet<usize>
                         && !run.history.is_disk_lost(host, submission.sent_ms, time_ms)
                 });
             let is_required =
-                is_on_own_disk || (time_ms == run.history.end_ms && run.survivals[index]);
+                is_on_own_disk || (time_ms >= run.history.end_ms && run.survivals[index]);
             copies.extend(
                 iter_copies(submission, is_required)
                     .filter(|copy| (copy.0.rule, copy.0.entity) == (event.rule, event.entity)),
