@@ -29,10 +29,11 @@ pub(super) struct ObservedScore {
     pub(super) score: f64,
 }
 
-/// The earliest decision of an episode that any node was seen to serve.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// One node's copy of an alert.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct NodeAlert {
-    pub(super) detected_ms: i64,
+    /// The `received_at` that `node` reported.
+    pub(super) received_ms: i64,
     pub(super) node: usize,
 }
 
@@ -54,10 +55,10 @@ pub(super) fn collect_node_alerts(
     cluster: &Cluster,
     plan: &Plan,
     drained_ms: &OnceLock<i64>,
-) -> anyhow::Result<BTreeMap<String, NodeAlert>> {
+) -> anyhow::Result<BTreeMap<String, Vec<NodeAlert>>> {
     let nodes = Vec::from_iter(plan.layout.get_nodes());
     let mut cursors = vec![AlertCursor::default(); nodes.len()];
-    let mut served = BTreeMap::new();
+    let mut served = BTreeMap::<_, Vec<_>>::new();
     while drained_ms.get().is_none() {
         std::thread::sleep(ALERT_POLL_INTERVAL);
         let pages = map_parallel(&nodes, |node| {
@@ -85,12 +86,10 @@ pub(super) fn collect_node_alerts(
                 );
                 cursor.after = alert.sequence;
                 if alert.event_time.as_millisecond() >= plan.start_ms {
-                    let current = NodeAlert {
-                        detected_ms: alert.detected_at.as_millisecond(),
+                    served.entry(alert.id).or_default().push(NodeAlert {
+                        received_ms: alert.received_at.as_millisecond(),
                         node,
-                    };
-                    let earliest = served.entry(alert.id).or_insert(current);
-                    *earliest = current.min(*earliest);
+                    });
                 }
             }
         }

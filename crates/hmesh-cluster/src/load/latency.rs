@@ -7,6 +7,8 @@ use hmesh_oracle::RequiredEpisode;
 
 use super::events::{FIRST_PLANTED_ENTITY, FIRST_SCANNER_ENTITY};
 use super::faults::{Fault, FaultKind, is_disturbed};
+use super::inspection::NodeAlert;
+use super::options::Scenario;
 use super::plan::Plan;
 use super::record::{ObservedAlert, Record};
 use super::report::{DETECTION_LIMIT_MS, Distribution, Heal, TIMELY_CLASS};
@@ -64,6 +66,33 @@ impl<'a> Outages<'a> {
             fault.kind == FaultKind::Wipe
                 && (fault.period_ms.start - REPLICATION_MS..fault.period_ms.end).contains(&time_ms)
         })
+    }
+
+    /// Returns when `observed` was first readable under P2: at the console, or on a node on the
+    /// side of `sources` (in their site, if they share one).
+    pub(super) fn find_readable_ms(&self, observed: &ObservedAlert, sources: &[usize]) -> i64 {
+        let layout = &self.plan.layout;
+        let sites = BTreeSet::from_iter(sources.iter().map(|&node| layout.get_site_index(node)));
+        let cut_ms = self.record.cut_ms.as_ref();
+        let is_across_cut = |alert: &NodeAlert| {
+            cut_ms.is_some_and(|cut_ms| cut_ms.contains(&alert.received_ms))
+                && sources
+                    .iter()
+                    .any(|&node| self.is_cut_off(node) != self.is_cut_off(alert.node))
+        };
+        self.iter_node_alerts(observed)
+            .filter(|alert| sites.len() > 1 || sites.contains(&layout.get_site_index(alert.node)))
+            .filter(|alert| !is_across_cut(alert))
+            .map(|alert| alert.received_ms)
+            .fold(observed.read_ms, i64::min)
+    }
+
+    fn iter_node_alerts(&self, observed: &ObservedAlert) -> impl Iterator<Item = &NodeAlert> {
+        self.record
+            .node_alerts
+            .get(&observed.alert.id)
+            .into_iter()
+            .flatten()
     }
 
     fn is_cut_off(&self, member: usize) -> bool {
@@ -134,15 +163,16 @@ impl LatencySamples {
         let recovered_ms = outage_ends.fold(completed_ms, i64::max);
         let delay_ms = observed.read_ms - recovered_ms;
         self.add_sample("recovered", delay_ms);
-        // The console keeps the first verdict that it receives, which need not be the earliest.
-        let listed_ms = observed.alert.detected_at.as_millisecond();
-        let node_alert = outages.record.node_alerts.get(&observed.alert.id);
-        let detected_ms = node_alert.map_or(listed_ms, |alert| alert.detected_ms.min(listed_ms));
-        if sources
-            .clone()
-            .all(|(node, interval_ms)| outages.find_outage_end(node, &interval_ms).is_none())
+        let source_nodes = Vec::from_iter(sources.clone().map(|(node, _)| node));
+        let readable_ms = outages.find_readable_ms(observed, &source_nodes);
+        // Other scenarios do not record `node_alerts`.
+        let has_node_alerts = outages.plan.options.scenario == Scenario::Promises;
+        if has_node_alerts
+            && sources
+                .clone()
+                .all(|(node, interval_ms)| outages.find_outage_end(node, &interval_ms).is_none())
         {
-            self.add_sample("console_down_decision", detected_ms - completed_ms);
+            self.add_sample("console_down_decision", readable_ms - completed_ms);
         }
         let Some(cut_ms) = outages
             .record
@@ -153,14 +183,19 @@ impl LatencySamples {
             return delay_ms;
         };
         if observed.read_ms >= cut_ms.end {
+            // The console keeps the first verdict that it receives, which need not be the earliest.
+            let was_waiting = observed.alert.detected_at.as_millisecond() < cut_ms.end
+                || outages
+                    .iter_node_alerts(observed)
+                    .any(|alert| alert.received_ms < cut_ms.end);
             self.late_alerts
-                .push((observed.read_ms - cut_ms.end, detected_ms < cut_ms.end));
+                .push((observed.read_ms - cut_ms.end, was_waiting));
         }
         let is_only_cut_off = |(node, interval_ms)| {
             outages.is_cut_off(node) && outages.find_fault_end(node, &interval_ms).is_none()
         };
-        if sites.len() == 1 && sources.clone().all(is_only_cut_off) {
-            self.add_sample("cut_off_decision", detected_ms - completed_ms);
+        if has_node_alerts && sites.len() == 1 && sources.clone().all(is_only_cut_off) {
+            self.add_sample("cut_off_decision", readable_ms - completed_ms);
         }
         delay_ms
     }

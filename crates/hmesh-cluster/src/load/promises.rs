@@ -62,7 +62,7 @@ pub(super) fn check_promises(
     let console_ids: BTreeSet<_> = alerts.clone().map(|alert| &alert.id).collect();
     let lost_alerts = (record.node_alerts.iter())
         .filter(|(id, _)| !console_ids.contains(id))
-        .map(|(id, alert)| format!("{} served {id}", plan.layout.members[alert.node].name));
+        .map(|(id, copies)| format!("{} served {id}", plan.layout.members[copies[0].node].name));
     let recovered = get_class("recovered");
     let packet_ratio = report.resources.scanner_packet_ratio;
     let hit_roles = Vec::from_iter(record.faults.iter().filter_map(|fault| fault.role));

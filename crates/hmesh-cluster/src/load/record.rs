@@ -15,7 +15,7 @@ use super::plan::Plan;
 use crate::{Alert, Layout};
 
 /// Starts a record file, and names its version. The rest is postcard, compressed with zstd.
-const FILE_HEADER: &[u8] = b"hmesh load record 2\n";
+const FILE_HEADER: &[u8] = b"hmesh load record 3\n";
 
 /// What happened to the batches of one node. They are sent and acknowledged in order.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -89,7 +89,7 @@ pub struct Record {
     pub(super) membership_whole_ms: Option<i64>,
     pub(super) alerts: Vec<ObservedAlert>,
     /// The alerts that nodes served, by id.
-    pub(super) node_alerts: BTreeMap<String, NodeAlert>,
+    pub(super) node_alerts: BTreeMap<String, Vec<NodeAlert>>,
     pub(super) scores: Vec<ObservedScore>,
     /// The CPU time of the load generator.
     pub(super) generator_cpu_ms: u64,

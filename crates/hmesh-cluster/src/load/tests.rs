@@ -19,7 +19,7 @@ use crate::layout::tests::build_layout;
 /// Thirty seconds before a window boundary.
 const START_MS: i64 = 1_799_999_970_000;
 const NODE_ALERT: NodeAlert = NodeAlert {
-    detected_ms: START_MS,
+    received_ms: START_MS,
     node: 0,
 };
 const DETECTION_MS: i64 = 400;
@@ -146,7 +146,7 @@ fn build_promises_record(plan: &Plan) -> Record {
     record.cut_ms = plan.cut.as_ref().map(|cut| cut.period_ms.clone());
     record
         .node_alerts
-        .insert(record.alerts[0].alert.id.clone(), NODE_ALERT);
+        .insert(record.alerts[0].alert.id.clone(), vec![NODE_ALERT]);
     record.samples.extend([0, 20, 100].map(|offset_s| Sample {
         member: 0,
         offset_s,
@@ -185,18 +185,29 @@ fn each_promise_check_fails_on_a_record_that_violates_it() {
         ],
         &|record| {
             for observed in &mut record.alerts {
+                let received_ms = observed.read_ms;
+                let copies = plan
+                    .layout
+                    .get_nodes()
+                    .map(|node| NodeAlert { received_ms, node });
+                record
+                    .node_alerts
+                    .insert(observed.alert.id.clone(), copies.collect());
                 observed.read_ms += 5_000;
             }
         },
     );
     assert_failures(
         &[
+            "P2 detection",
+            "P2 detection after a fault",
             "P3 detection while cut off",
             "P8 detection without the console",
+            "P9 detection during the scan",
         ],
         &|record| {
             for observed in &mut record.alerts {
-                observed.alert.detected_at += std::time::Duration::from_secs(6);
+                observed.read_ms += 5_000;
             }
         },
     );
@@ -228,7 +239,9 @@ fn each_promise_check_fails_on_a_record_that_violates_it() {
     });
     assert_failures(&["P4 exact scores"], &|record| record.scores.clear());
     assert_failures(&["P5 node alerts at the console"], &|record| {
-        record.node_alerts.insert("lost".to_owned(), NODE_ALERT);
+        record
+            .node_alerts
+            .insert("lost".to_owned(), vec![NODE_ALERT]);
     });
     assert_failures(&["P6 deadline"], &|record| {
         record.alerts[0].read_ms = plan.get_end_ms() + 31_000
@@ -236,6 +249,34 @@ fn each_promise_check_fails_on_a_record_that_violates_it() {
     assert_failures(&["P9 packet ratio"], &|record| {
         record.samples[2].increases = [201; 5]
     });
+}
+
+#[test]
+fn decision_latency_counts_only_nodes_on_the_side_of_the_sources() {
+    let mut plan = build_plan("200", "promises --duration-s 120 --rate 10");
+    let mut record = build_promises_record(&plan);
+    let (source, peer, unreachable_peer) = (0, 1, 2);
+    let other_site_node = plan.layout.get_site_nodes(1).start;
+    let cut = plan.cut.as_mut().unwrap();
+    cut.is_cut_off.fill(false);
+    cut.is_cut_off[unreachable_peer] = true;
+    let (received_ms, read_ms) = (cut.period_ms.start, cut.period_ms.end);
+    let observed = ObservedAlert {
+        read_ms,
+        ..record.alerts[0].clone()
+    };
+    for (sources, node, expected_ms) in [
+        ([source, peer], peer, received_ms),
+        ([source, peer], unreachable_peer, read_ms),
+        ([source, peer], other_site_node, read_ms),
+        ([source, other_site_node], peer, received_ms),
+        ([source, other_site_node], unreachable_peer, read_ms),
+    ] {
+        let copies = vec![NodeAlert { received_ms, node }];
+        record.node_alerts.insert(observed.alert.id.clone(), copies);
+        let readable_ms = Outages::new(&plan, &record).find_readable_ms(&observed, &sources);
+        assert_eq!(readable_ms, expected_ms, "sources {sources:?}, node {node}");
+    }
 }
 
 #[test]
