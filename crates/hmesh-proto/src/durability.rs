@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 
 use crate::api::{Now, Output, SubmissionId, SubmitError};
 use crate::encoding::{decode_versioned, encode_versioned};
-use crate::log::{Coverage, LogId, Position, Stream, get_chunk_range};
+use crate::log::{Coverage, LogId, Position, Stream};
 use crate::mesh::Mesh;
 use crate::storage::SyncToken;
 use crate::sync::get_retention_time;
@@ -19,9 +19,6 @@ use crate::wire::Priority;
 /// The delay before peers' entries are synced. P4 allows 5 s.
 pub const REPLICA_SYNC_MS: i64 = 2000;
 const RETRY_SYNC_MS: i64 = 500;
-/// A chunk of verdicts is useful only when it has arrived whole, so the writer moves on at a size
-/// that crosses a 64 kbit/s link in a few seconds.
-const MAX_OPEN_CHUNK_BYTES: usize = 24 << 10;
 
 /// What waits for one sync.
 #[derive(Default)]
@@ -88,14 +85,7 @@ impl Mesh {
                     }
                 });
             let change = self.logs.append_own(&self.credentials, end, &mut entries);
-            let byte_count = self
-                .logs
-                .read_chunk(change.chunk, |chunk| chunk.entries.as_bytes().len());
-            end.sequence = if byte_count > MAX_OPEN_CHUNK_BYTES && !stream.is_evidence() {
-                get_chunk_range(end.sequence).end
-            } else {
-                end.sequence + change.offsets.len() as u64
-            };
+            end.sequence += change.offsets.len() as u64;
             self.durability.log_ends.insert((site, stream), end);
             self.handle_change(&change, None, Priority::Live);
         }

@@ -44,9 +44,7 @@ pub use alert::*;
 pub use api::*;
 pub use config::*;
 pub use control::{ControlCommand, ControlError, sign_control};
-pub use log::{
-    CHUNK_ENTRIES, Coverage, Entries, FLEET_SCOPE, LogId, Position, Stream, get_chunk_range,
-};
+pub use log::{CHUNK_ENTRIES, Coverage, Entries, FLEET_SCOPE, LogId, Position, Stream};
 pub use mesh::Mesh;
 pub use status::*;
 pub use storage::*;

@@ -47,7 +47,7 @@ impl TimeSpan {
 pub struct Record {
     /// The log.
     pub log: LogId,
-    /// The sequence number of the first entry. Its chunk index is this over `CHUNK_ENTRIES`.
+    /// The sequence number of the first entry.
     pub first_sequence: u64,
     /// At least one entry: about 25 bytes for a contribution, up to 64 KiB for a verdict or a
     /// settlement, up to 6 MiB for a rule pack.
@@ -56,6 +56,18 @@ pub struct Record {
     pub signature: Signature,
     /// The times of the chunk's entries so far.
     pub times: TimeSpan,
+}
+
+impl Record {
+    /// Returns the index of the record's chunk.
+    pub fn get_chunk_index(&self) -> u64 {
+        self.log.get_chunk_index(self.first_sequence)
+    }
+
+    /// Whether the record begins with the first entry of its chunk.
+    pub fn starts_chunk(&self) -> bool {
+        self.first_sequence == self.log.get_chunk_range(self.first_sequence).start
+    }
 }
 
 /// Identifies one [`Storage::begin_sync`] call.

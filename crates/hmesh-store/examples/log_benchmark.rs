@@ -6,9 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use hmesh_identity::{Certificate, NodeId, Signature, SiteId};
-use hmesh_proto::{
-    CHUNK_ENTRIES, Entries, LogId, Record, Storage, Stream, SyncToken, TimeSpan, get_chunk_range,
-};
+use hmesh_proto::{CHUNK_ENTRIES, Entries, LogId, Record, Storage, Stream, SyncToken, TimeSpan};
 use hmesh_store::{DiskFileSystem, Store, StoreOptions};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -60,7 +58,8 @@ fn write_evidence(store: &mut Store, hours: i64, rng: &mut ChaCha8Rng, wait_for_
                 epoch: *epoch,
             };
             let (first_sequence, mut entries) = (*end, Entries::default());
-            *end = get_chunk_range(*end)
+            *end = log
+                .get_chunk_range(*end)
                 .end
                 .min(*end + 1 + u64::from(rng.random_bool(0.4)));
             (first_sequence..*end).for_each(|_| entries.push(&generate_entry(rng, time_ms)));

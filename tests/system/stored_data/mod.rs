@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use hmesh_cluster::{sum_metric, wait_until};
 use hmesh_identity::{Authority, NEVER_EXPIRES_MS, Role, Uplink};
-use hmesh_proto::{CHUNK_ENTRIES, Record, Storage};
+use hmesh_proto::{Record, Storage};
 use hmesh_store::{DiskFileSystem, Store};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -80,8 +80,12 @@ fn copy_directory(source: &Path, destination: &Path) {
 fn read_chunks(store: &mut Store) -> Vec<Record> {
     let mut records = Vec::new();
     for (log, sequences) in store.load_coverage().iter() {
-        for sequence in sequences.step_by(CHUNK_ENTRIES as usize) {
-            records.push(store.read_chunk(log, sequence / CHUNK_ENTRIES).unwrap());
+        for sequence in sequences.step_by(log.get_chunk_length().into()) {
+            records.push(
+                store
+                    .read_chunk(log, log.get_chunk_index(sequence))
+                    .unwrap(),
+            );
         }
     }
     records

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use hmesh_correlate::{EvidenceIndex, MemoryIndex};
 use hmesh_identity::Certificate;
 
-use crate::log::{CHUNK_ENTRIES, Coverage, LogId};
+use crate::log::{Coverage, LogId};
 use crate::storage::{Discarded, IndexName, Record, Storage, StorageStatus, SyncToken};
 
 #[derive(Default)]
@@ -54,8 +54,8 @@ impl Storage for MemoryStorage {
 
     fn append(&mut self, mut record: Record) {
         let chunks = &mut self.lock_content().chunks;
-        let key = (record.log, record.first_sequence / CHUNK_ENTRIES);
-        if !record.first_sequence.is_multiple_of(CHUNK_ENTRIES) {
+        let key = (record.log, record.get_chunk_index());
+        if !record.starts_chunk() {
             let mut prefix = chunks.remove(&key).expect("a continued chunk is stored");
             assert_eq!(get_positions(&prefix).1.end, record.first_sequence);
             prefix.entries.append(&record.entries);

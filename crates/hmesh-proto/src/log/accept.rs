@@ -1,11 +1,11 @@
 //! Admission of pieces from peers into the log store.
 
-use super::{Appended, CHUNK_ENTRIES, Chunk, ChunkId, ContributionView, LogStore, Piece, Stream};
+use super::{Appended, Chunk, ChunkId, ContributionView, LogStore, Piece, Stream};
 use crate::trust::may_write_log;
 
 /// The size limit of a rule pack entry.
 pub const MAX_CONTROL_BYTES: usize = 6 << 20;
-/// The size limit of any other entry; a full chunk of them fits one message.
+/// The size limit of any other entry.
 pub const MAX_ENTRY_BYTES: usize = 96 << 10;
 
 /// Why a piece was not accepted.
@@ -46,11 +46,13 @@ fn is_well_formed(piece: &Piece) -> bool {
         Stream::Evidence | Stream::Flood => {
             signed_count.is_none_or(|count| (1..=end).contains(&count))
         }
-        Stream::Control => signed_count == Some(1) && end == 1 && is_within(MAX_CONTROL_BYTES),
+        Stream::Control => signed_count == Some(end) && is_within(MAX_CONTROL_BYTES),
         Stream::Withheld => false,
         _ => signed_count == Some(end) && is_within(MAX_ENTRY_BYTES),
     };
-    fits_stream && (1..=CHUNK_ENTRIES).contains(&end) && piece.chunk.index < ChunkId::INDEX_LIMIT
+    fits_stream
+        && (1..=piece.chunk.log.get_chunk_length().into()).contains(&end)
+        && piece.chunk.index < ChunkId::INDEX_LIMIT
 }
 
 impl LogStore {
@@ -147,7 +149,8 @@ impl LogStore {
         chunk.head = new_head.or(chunk.head);
         let offsets = old_count..chunk.entry_count;
         let must_verify = is_new_log
-            || new_head.is_some() && (chunk.is_sealed() || is_distrusted || !stream.is_evidence());
+            || new_head.is_some()
+                && (chunk.is_sealed(id) || is_distrusted || !stream.is_evidence());
         if must_verify && !self.verify_chunk(id) {
             return Err(Refusal::FalseSignature);
         }

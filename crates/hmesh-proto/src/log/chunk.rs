@@ -83,8 +83,8 @@ impl Chunk {
     }
 
     /// Whether the chunk is full and has its last head.
-    pub fn is_sealed(&self) -> bool {
-        u64::from(self.get_signed_count()) == CHUNK_ENTRIES
+    pub fn is_sealed(&self, id: ChunkId) -> bool {
+        self.get_signed_count() == id.log.get_chunk_length()
     }
 
     pub fn push_entry(&mut self, entry: &[u8], time_ms: i64) {
@@ -153,7 +153,9 @@ impl Chunk {
 
     pub fn build_piece(&self, id: ChunkId, offset: u8) -> Piece {
         // On the wire, an offset past the last entry would name the next chunk.
-        let offset = offset.min(self.entry_count).min(CHUNK_ENTRIES as u8 - 1);
+        let offset = offset
+            .min(self.entry_count)
+            .min(id.log.get_chunk_length() - 1);
         let entries = Entries::from_bytes(self.get_bytes_from(offset).to_vec());
         Piece {
             chunk: id,

@@ -7,7 +7,7 @@ use hmesh_identity::{NodeId, SiteId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{ChunkId, LogId, Position, Stream, get_chunk_range};
+use super::{ChunkId, LogId, Position, Stream};
 
 type Bounds = SmallVec<[(u64, u64); 1]>;
 
@@ -149,6 +149,14 @@ impl Coverage {
         flatten_ranges(self.0.range(first..))
     }
 
+    /// Removes and returns the highest position of the first log.
+    pub(crate) fn pop_position(&mut self) -> Option<Position> {
+        let log = *self.0.keys().next()?;
+        let sequence = self.get_last_range(log)?.end - 1;
+        self.remove(log, sequence..sequence + 1);
+        Some(Position { log, sequence })
+    }
+
     /// Removes and returns the highest positions of the first log that lie in one chunk.
     pub(crate) fn pop_chunk(&mut self) -> Option<(ChunkId, Range<u8>)> {
         self.pop_chunk_of(*self.0.keys().next()?)
@@ -157,7 +165,7 @@ impl Coverage {
     /// Removes and returns the highest positions of `log` that lie in one chunk.
     pub(crate) fn pop_chunk_of(&mut self, log: LogId) -> Option<(ChunkId, Range<u8>)> {
         let range = self.get_last_range(log)?;
-        let sequence = range.start.max(get_chunk_range(range.end - 1).start);
+        let sequence = range.start.max(log.get_chunk_range(range.end - 1).start);
         self.remove(log, sequence..range.end);
         let first = Position { log, sequence };
         let offset = first.get_offset();

@@ -6,7 +6,7 @@ use hmesh_correlate::Source;
 use hmesh_identity::{NodeId, SiteId};
 use serde::{Deserialize, Serialize};
 
-/// Entries per chunk. A live stream starts at a chunk boundary, so larger chunks delay the first
+/// Entries per chunk of contributions. A live stream starts at a chunk boundary, so larger chunks delay the first
 /// live entry after an outage; smaller ones cost more signatures in a backlog.
 pub const CHUNK_ENTRIES: u64 = 64;
 
@@ -72,6 +72,32 @@ pub struct LogId {
 impl LogId {
     /// Epochs are below this, which leaves three bits for the stream in [`Source::log`].
     pub const EPOCH_LIMIT: u64 = 1 << 61;
+
+    /// Returns the number of entries in a full chunk. A receiver takes a chunk only in order, so
+    /// each large entry is a chunk of its own: a new verdict never waits for older ones.
+    pub fn get_chunk_length(self) -> u8 {
+        match self.stream {
+            Stream::Evidence | Stream::Flood | Stream::Withheld => CHUNK_ENTRIES as u8,
+            _ => 1,
+        }
+    }
+
+    /// Returns the index of the chunk that contains `sequence`.
+    pub fn get_chunk_index(self, sequence: u64) -> u64 {
+        sequence >> self.get_chunk_length().ilog2()
+    }
+
+    /// Returns the sequence numbers of the chunk at `index`.
+    pub fn get_chunk_sequences(self, index: u64) -> Range<u64> {
+        let length = u64::from(self.get_chunk_length());
+        let start = index.saturating_mul(length);
+        start..start.saturating_add(length)
+    }
+
+    /// Returns the sequence numbers of the chunk that contains `sequence`.
+    pub fn get_chunk_range(self, sequence: u64) -> Range<u64> {
+        self.get_chunk_sequences(self.get_chunk_index(sequence))
+    }
 }
 
 /// The position of one entry.
@@ -110,12 +136,6 @@ impl From<Source> for Position {
     }
 }
 
-/// Returns the sequence numbers of the chunk that contains `sequence`.
-pub fn get_chunk_range(sequence: u64) -> Range<u64> {
-    let start = sequence - sequence % CHUNK_ENTRIES;
-    start..start.saturating_add(CHUNK_ENTRIES)
-}
-
 /// The name of one chunk of a log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ChunkId {
@@ -131,8 +151,13 @@ impl ChunkId {
     pub fn get_position(self, offset: u8) -> Position {
         Position {
             log: self.log,
-            sequence: self.index * CHUNK_ENTRIES + u64::from(offset),
+            sequence: self.log.get_chunk_sequences(self.index).start + u64::from(offset),
         }
+    }
+
+    /// Returns the sequence numbers of the entries from `offset` to the end of a full chunk.
+    pub fn get_range_from(self, offset: u8) -> Range<u64> {
+        self.get_range(offset..self.log.get_chunk_length())
     }
 
     /// Returns the sequence numbers of the entries at `offsets`.
@@ -145,11 +170,11 @@ impl Position {
     pub(crate) fn get_chunk(self) -> ChunkId {
         ChunkId {
             log: self.log,
-            index: self.sequence / CHUNK_ENTRIES,
+            index: self.log.get_chunk_index(self.sequence),
         }
     }
 
     pub(crate) fn get_offset(self) -> u8 {
-        (self.sequence % CHUNK_ENTRIES) as u8
+        (self.sequence - self.log.get_chunk_range(self.sequence).start) as u8
     }
 }

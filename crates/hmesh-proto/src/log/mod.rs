@@ -19,7 +19,7 @@ pub use chunk::{Chunk, Piece};
 pub use contribution::{ContributionView, is_valid_time};
 pub use coverage::Coverage;
 pub use entries::Entries;
-pub use id::{CHUNK_ENTRIES, ChunkId, FLEET_SCOPE, LogId, Position, Stream, get_chunk_range};
+pub use id::{CHUNK_ENTRIES, ChunkId, FLEET_SCOPE, LogId, Position, Stream};
 pub use merkle::{Head, hash_leaf};
 pub use proof::{Proof, ProvenFact};
 pub use store::{Appended, LogStore};

@@ -14,7 +14,7 @@ use hmesh_identity::{Credentials, Identity, SiteId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::merkle::Head;
-use super::{CHUNK_ENTRIES, Chunk, ChunkId, ContributionView, Coverage, LogId, Position, Proof};
+use super::{Chunk, ChunkId, ContributionView, Coverage, LogId, Position, Proof};
 use crate::storage::{Discarded, Storage};
 use crate::trust::Trust;
 
@@ -108,7 +108,7 @@ impl LogStore {
             .flatten();
         let chunk = Chunk::from_record(record);
         self.held
-            .remove(id.log, id.get_range(chunk.entry_count..CHUNK_ENTRIES as u8));
+            .remove(id.log, id.get_range_from(chunk.entry_count));
         chunk
     }
 
@@ -208,7 +208,8 @@ impl LogStore {
         }
         let id = end.get_chunk();
         let chunk = self.open_chunk(id);
-        for (entry, time_ms) in entries.take(CHUNK_ENTRIES as usize - usize::from(end.get_offset()))
+        for (entry, time_ms) in
+            entries.take(usize::from(id.log.get_chunk_length() - end.get_offset()))
         {
             chunk.push_entry(&entry, time_ms);
         }
@@ -253,7 +254,7 @@ impl LogStore {
 
     pub(super) fn discard_provisional(&mut self, id: ChunkId) {
         let kept_count = self.open_chunk(id).get_verified_count();
-        let discarded = kept_count..CHUNK_ENTRIES as u8;
+        let discarded = kept_count..id.log.get_chunk_length();
         for (position, entry) in self.read_entries(id, discarded.clone()) {
             if self.held.contains(position) && self.disputed.len() < MAX_DISPUTED_ENTRIES {
                 self.disputed.insert(position);
@@ -278,15 +279,15 @@ impl LogStore {
 
     /// Checks every unchecked head.
     pub fn verify_pending(&mut self) {
-        for id in self.find_chunks(|chunk| chunk.head != chunk.verified_head) {
+        for id in self.find_chunks(|_, chunk| chunk.head != chunk.verified_head) {
             self.verify_chunk(id);
         }
     }
 
-    fn find_chunks(&self, predicate: impl Fn(&Chunk) -> bool) -> Vec<ChunkId> {
+    fn find_chunks(&self, predicate: impl Fn(ChunkId, &Chunk) -> bool) -> Vec<ChunkId> {
         self.chunks
             .iter()
-            .filter(|(_, chunk)| predicate(chunk))
+            .filter(|(id, chunk)| predicate(**id, chunk))
             .map(|(id, _)| *id)
             .collect()
     }
@@ -417,8 +418,8 @@ impl LogStore {
                 .filter(|chunk| !is_signed(chunk))
                 .count()
                 > MAX_CACHED_CHUNKS / 2;
-        let idle = self.find_chunks(|chunk| {
-            let is_open = !chunk.is_sealed() && chunk.entry_count > 0;
+        let idle = self.find_chunks(|id, chunk| {
+            let is_open = !chunk.is_sealed(id) && chunk.entry_count > 0;
             let lifetime_ms = if is_open {
                 OPEN_CACHE_MS
             } else {

@@ -6,14 +6,14 @@ use hmesh_identity::SiteId;
 use rustc_hash::FxHashMap;
 
 use crate::fleet::PresenceCursor;
-use crate::log::{Appended, CHUNK_ENTRIES, ChunkId, Coverage, LogId, LogStore, Position};
+use crate::log::{Appended, ChunkId, Coverage, LogId, LogStore, Position};
 use crate::token_bucket::{Rate, TokenBucket};
 use crate::wire::{Priority, Purpose};
 
 /// Live chunks beyond this many join the backlog, which is stored as ranges.
 const MAX_LIVE_CHUNKS: usize = 2048;
-/// More missing verdicts than this in one chunk are a backlog.
-const MAX_LIVE_VERDICTS: u64 = 4;
+/// More missing verdicts than this are a backlog.
+const MAX_LIVE_VERDICTS: u64 = 16;
 /// A gateway sends the heads of significant contributions at once, up to 8 a second on average
 /// (4 kbit/s) in bursts of 64.
 const EAGER_HEAD_RATE: Rate = Rate {
@@ -50,6 +50,25 @@ pub struct Outbound {
     eager_heads: TokenBucket,
 }
 
+/// Returns the chunks of `missing` that a new subscription sends on the live channel: the last of
+/// each active evidence log, and the verdicts if they are few.
+fn select_recent_chunks(missing: &Coverage, logs: &LogStore) -> Vec<ChunkId> {
+    let evidence_logs = missing.iter_logs().filter(|log| log.stream.is_evidence());
+    let mut chunks: Vec<ChunkId> = evidence_logs
+        .filter_map(|log| {
+            let sequence = missing.get_last_range(log)?.end - 1;
+            Some(Position { log, sequence }.get_chunk()).filter(|chunk| logs.is_cached(*chunk))
+        })
+        .collect();
+    let mut verdicts: Coverage = (missing.iter())
+        .filter(|(log, _)| log.stream.is_verdict())
+        .collect();
+    if verdicts.count_entries() <= MAX_LIVE_VERDICTS {
+        chunks.extend(std::iter::from_fn(|| verdicts.pop_chunk()).map(|(chunk, _)| chunk));
+    }
+    chunks
+}
+
 impl Outbound {
     pub fn new(
         purpose: Purpose,
@@ -65,20 +84,7 @@ impl Outbound {
             .iter_logs()
             .filter(|log| covered.get_last_range(*log).is_none())
             .collect();
-        let recent_chunks: Vec<ChunkId> = missing
-            .iter_logs()
-            .filter_map(|log| {
-                let range = missing.get_last_range(log)?;
-                let chunk = Position {
-                    log,
-                    sequence: range.end - 1,
-                }
-                .get_chunk();
-                let is_small =
-                    log.stream.is_evidence() || range.end - range.start <= MAX_LIVE_VERDICTS;
-                (is_small && purpose != Purpose::Control && logs.is_cached(chunk)).then_some(chunk)
-            })
-            .collect();
+        let recent_chunks = select_recent_chunks(&missing, logs);
         let mut outbound = Outbound {
             purpose,
             presence: PresenceCursor::default(),
@@ -116,7 +122,9 @@ impl Outbound {
         let full_chunks = chunks.filter(|((chunk, _), next)| chunk.log == next.log);
         self.backlog.count_entries()
             + full_chunks
-                .map(|((_, pending), _)| CHUNK_ENTRIES - u64::from(pending.offset))
+                .map(|((chunk, pending), _)| {
+                    u64::from(chunk.log.get_chunk_length() - pending.offset)
+                })
                 .sum::<u64>()
     }
 
@@ -142,7 +150,7 @@ impl Outbound {
         if is_live || change.offsets.is_empty() || self.live.contains_key(&change.chunk) {
             let is_deferred = self.head_deferral_ms > 0
                 && log.stream.is_evidence()
-                && u64::from(change.offsets.end) < CHUNK_ENTRIES;
+                && change.offsets.end < log.get_chunk_length();
             if change.has_new_head && is_deferred {
                 self.deferred_heads_ms
                     .entry(change.chunk)
@@ -168,7 +176,7 @@ impl Outbound {
     /// Queues a chunk on the live channel, with any part of it that waits in the backlog: a
     /// receiver takes a chunk only in order.
     fn queue_live(&mut self, chunk: ChunkId, mut offset: u8, with_head: bool) {
-        let range = chunk.get_range(0..CHUNK_ENTRIES as u8);
+        let range = chunk.get_range_from(0);
         let waiting = self.backlog.intersect(chunk.log, range.clone()).next();
         if let Some(waiting) = waiting {
             offset = offset.min((waiting.start - range.start) as u8);
@@ -191,7 +199,7 @@ impl Outbound {
             .purpose
             .carries_stream(chunk.log.stream, self.to_dialler)
         {
-            self.queue_live(chunk, CHUNK_ENTRIES as u8, true);
+            self.queue_live(chunk, chunk.log.get_chunk_length(), true);
         }
     }
 
@@ -200,10 +208,10 @@ impl Outbound {
         if !self.is_satellite_upload() || self.urgent.len() >= MAX_LIVE_CHUNKS {
             return;
         }
-        let range = chunk.get_range(0..CHUNK_ENTRIES as u8);
+        let range = chunk.get_range_from(0);
         let is_in_backlog = self.backlog.intersect(chunk.log, range).next().is_some();
         if is_in_backlog || self.live.contains_key(&chunk) {
-            self.queue_live(chunk, CHUNK_ENTRIES as u8, is_in_backlog);
+            self.queue_live(chunk, chunk.log.get_chunk_length(), is_in_backlog);
             self.urgent.insert(chunk);
         }
     }
@@ -227,7 +235,7 @@ impl Outbound {
             .purpose
             .carries_stream(chunk.log.stream, self.to_dialler)
         {
-            self.queue_live(chunk, offset.min(CHUNK_ENTRIES as u8), true);
+            self.queue_live(chunk, offset.min(chunk.log.get_chunk_length()), true);
             self.unknown_logs[Priority::Live as usize].extend((offset == 0).then_some(chunk.log));
         }
     }

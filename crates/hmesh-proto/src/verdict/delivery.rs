@@ -13,7 +13,7 @@ use crate::wire::{Priority, Purpose};
 /// Each record costs a vessel's downlink about 25 bytes per verdict log that has grown.
 const RECORD_INTERVAL_MS: i64 = 3_600_000;
 /// The limit on chunks read in one pass. Work that is left over only delays expiry.
-const CHUNKS_PER_PASS: usize = 128;
+const CHUNKS_PER_PASS: usize = 1024;
 
 #[derive(Default)]
 pub struct Deliveries {
@@ -85,9 +85,11 @@ impl Mesh {
         for site in self.holdings.keys() {
             undelivered.extend(self.select_undelivered(*site).iter());
         }
-        let oldest_ms = take_chunks(&mut undelivered)
+        if undelivered.count_entries() > CHUNKS_PER_PASS as u64 {
+            return 0;
+        }
+        take_chunks(&mut undelivered)
             .map(|(chunk, _)| self.logs.read_chunk(chunk, |chunk| chunk.times.newest_ms))
-            .fold(i64::MAX, i64::min);
-        if undelivered.is_empty() { oldest_ms } else { 0 }
+            .fold(i64::MAX, i64::min)
     }
 }

@@ -7,7 +7,7 @@ use hmesh_identity::{Role, SiteId};
 use super::{CheckedVerdict, Level, Verdict};
 use crate::alert::VerdictOutcome;
 use crate::api::Output;
-use crate::log::{MAX_ENTRY_BYTES, Position, Stream};
+use crate::log::{Coverage, MAX_ENTRY_BYTES, Position, Stream};
 use crate::mesh::Mesh;
 use crate::sync::SubscriptionKey;
 use crate::wire::Priority;
@@ -15,6 +15,8 @@ use crate::wire::Priority;
 /// The delay before a peer's verdict is synced and served. It batches the syncs that one verdict
 /// causes on every node of a site.
 const PEER_VERDICT_SYNC_MS: i64 = 150;
+/// Checking this many takes about 3 ms.
+const VERDICTS_PER_SLICE: usize = 16;
 
 impl Mesh {
     /// Whether this process lists the alerts in the logs of `site`.
@@ -158,28 +160,27 @@ impl Mesh {
                     }))
     }
 
-    /// Lists one chunk of stored verdicts, and reports one. Returns whether any remain.
+    /// Lists one slice of stored verdicts, and reports one. Returns whether any remain.
     pub(crate) fn run_verdict_work(&mut self) -> bool {
-        if let Some((chunk, offsets)) = self.verdicts.unlisted.pop_chunk() {
-            for (position, entry) in self.logs.read_entries(chunk, offsets) {
+        for _ in 0..VERDICTS_PER_SLICE {
+            let unlisted = self.verdicts.unlisted.pop_position();
+            let mut unreported = self.verdicts.unreported.iter_mut();
+            let unreported = unreported.find_map(Coverage::pop_position);
+            if unlisted.is_none() && unreported.is_none() {
+                return false;
+            }
+            if let Some(position) = unlisted
+                && let Some(entry) = self.logs.read_entry(position)
+            {
                 self.list_verdict(position, &entry);
             }
-        }
-        if let Some((chunk, offsets)) = self
-            .verdicts
-            .unreported
-            .iter_mut()
-            .find_map(|unreported| unreported.pop_chunk())
-        {
-            for (position, entry) in self.logs.read_entries(chunk, offsets) {
+            if let Some(position) = unreported
+                && let Some(entry) = self.logs.read_entry(position)
+            {
                 self.report_verdict(position, entry);
             }
         }
-        self.verdicts
-            .unreported
-            .iter()
-            .chain([&self.verdicts.unlisted])
-            .any(|pending| !pending.is_empty())
+        true
     }
 
     fn report_verdict(&mut self, position: Position, bytes: Vec<u8>) {

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use hmesh_identity::Certificate;
-use hmesh_proto::{CHUNK_ENTRIES, Coverage, LogId, Record};
+use hmesh_proto::{Coverage, LogId, Record};
 
 use super::frame::{FrameReader, check_version};
 use super::segment::{ChunkTable, Class, Location, SegmentFrame, Summary, TABLE_ITEM_BYTES};
@@ -128,14 +128,14 @@ impl Catalog {
             let extents = self.extents.entry(run.log).or_default();
             extents.reserve_exact(1);
             extents.push(Extent {
-                first_chunk: get_chunk_indexes(&run.sequences).start,
+                first_chunk: get_chunk_indexes(run.log, &run.sequences).start,
                 chunk_count: run.count_chunks(),
                 segment,
                 table_offset: table_offset as u32,
                 certificate_offset: run.certificate_offset,
             });
             table_offset += u64::from(run.count_chunks()) * TABLE_ITEM_BYTES;
-            coverage.remove(run.log, widen_to_chunks(&run.sequences));
+            coverage.remove(run.log, widen_to_chunks(run.log, &run.sequences));
             coverage.insert(run.log, run.sequences.clone());
         }
     }
@@ -161,7 +161,6 @@ impl Catalog {
                     let Record {
                         log,
                         first_sequence,
-                        times,
                         ..
                     } = fragment.record;
                     if fragment
@@ -172,10 +171,11 @@ impl Catalog {
                     } else if let Some(end) =
                         set_chunk_end(coverage, log, first_sequence, fragment.entry_count.into())
                     {
-                        tables
-                            .entry(log)
-                            .or_default()
-                            .insert_fragment(end - 1, times, offset);
+                        tables.entry(log).or_default().insert_fragment(
+                            &fragment.record,
+                            end,
+                            offset,
+                        );
                     }
                 }
                 Some(_) => {}
@@ -306,10 +306,7 @@ impl Catalog {
         while let Some(location) = next_location {
             let record = match self.read_frame(location)? {
                 Some(SegmentFrame::Fragment(fragment))
-                    if (
-                        fragment.record.log,
-                        fragment.record.first_sequence / CHUNK_ENTRIES,
-                    ) == id =>
+                    if (fragment.record.log, fragment.record.get_chunk_index()) == id =>
                 {
                     next_location = fragment.previous.filter(|&previous| previous < location);
                     fragment
@@ -319,7 +316,7 @@ impl Catalog {
                 _ => None,
             };
             match record {
-                Some(record) if record.first_sequence.is_multiple_of(CHUNK_ENTRIES) => {
+                Some(record) if record.starts_chunk() => {
                     return Ok(Some(record));
                 }
                 Some(record) => suffix = Some(record),
@@ -403,10 +400,7 @@ impl Catalog {
                             .previous
                             .is_some_and(|previous| self.damaged.contains(&previous)) =>
                     {
-                        affected.push((
-                            fragment.record.log,
-                            fragment.record.first_sequence / CHUNK_ENTRIES,
-                        ));
+                        affected.push((fragment.record.log, fragment.record.get_chunk_index()));
                     }
                     Some(_) => {}
                 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 
-use hmesh_proto::{Coverage, LogId, get_chunk_range};
+use hmesh_proto::{Coverage, LogId};
 
 use super::catalog::Segment;
 use super::segment::{Class, Run};
@@ -22,7 +22,12 @@ impl Store {
             .iter_records()
             .filter(|record| record.times.newest_ms < get_limit_ms(record.log.stream.into()));
         for (log, sequences) in expired
-            .map(|record| (record.log, get_chunk_range(record.first_sequence)))
+            .map(|record| {
+                (
+                    record.log,
+                    record.log.get_chunk_range(record.first_sequence),
+                )
+            })
             .collect::<Vec<_>>()
         {
             self.discard_chunks(log, sequences);
@@ -59,7 +64,7 @@ impl Store {
         if self.flush.is_none() {
             let needed = self.memtable.tombstones.iter().filter(|(log, sequences)| {
                 self.catalog
-                    .find_chunks(*log, get_chunk_indexes(sequences))
+                    .find_chunks(*log, get_chunk_indexes(*log, sequences))
                     .next()
                     .is_some()
             });
@@ -80,7 +85,7 @@ impl Store {
     fn delete_segment(&mut self, id: FileId, runs: &[Run], before_ms: i64) -> io::Result<()> {
         let mut expired: Coverage = runs
             .iter()
-            .map(|run| (run.log, widen_to_chunks(&run.sequences)))
+            .map(|run| (run.log, widen_to_chunks(run.log, &run.sequences)))
             .collect();
         for run in runs {
             for index in self.find_unexpired_candidates(id, run, before_ms) {
@@ -88,7 +93,7 @@ impl Store {
                     .try_read_chunk((run.log, index))?
                     .filter(|record| record.times.newest_ms >= before_ms)
                 {
-                    expired.remove(run.log, get_chunk_range(record.first_sequence));
+                    expired.remove(run.log, record.log.get_chunk_range(record.first_sequence));
                     self.insert_record(record);
                 }
             }
@@ -107,7 +112,7 @@ impl Store {
 
     /// Returns the chunks of `run` that are dated ahead, or were continued or replaced elsewhere.
     fn find_unexpired_candidates(&self, id: FileId, run: &Run, before_ms: i64) -> BTreeSet<u64> {
-        let indexes = get_chunk_indexes(&run.sequences);
+        let indexes = get_chunk_indexes(run.log, &run.sequences);
         if run.times.newest_ms >= before_ms {
             return indexes.collect();
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use hmesh_proto::{CHUNK_ENTRIES, Coverage, Record};
+use hmesh_proto::{Coverage, Record};
 
 use super::catalog::{Catalog, PREFIX};
 use super::frame::{FORMAT_VERSION, FrameWriter};
@@ -155,9 +155,10 @@ fn encode_records(
             writer.push_frame(&SegmentFrame::Certificate(log, certificate.clone()));
         }
         for record in log_records {
-            let previous = match record.first_sequence % CHUNK_ENTRIES {
-                0 => None,
-                _ => catalog.locate_chunk((log, record.first_sequence / CHUNK_ENTRIES))?,
+            let previous = if record.starts_chunk() {
+                None
+            } else {
+                catalog.locate_chunk((log, record.get_chunk_index()))?
             };
             writer.push_frame(&SegmentFrame::Fragment(Fragment::compress(
                 record,

@@ -5,7 +5,7 @@ use std::mem::take;
 use std::ops::Range;
 
 use hmesh_identity::Certificate;
-use hmesh_proto::{CHUNK_ENTRIES, Coverage, LogId, Record, get_chunk_range};
+use hmesh_proto::{Coverage, LogId, Record};
 
 use super::frame::FrameWriter;
 use super::wal::WalFrame;
@@ -68,7 +68,7 @@ impl Memtable {
             first_sequence,
             ..
         } = record;
-        let id = (log, first_sequence / CHUNK_ENTRIES);
+        let id = (log, record.get_chunk_index());
         self.revision += 1;
         self.oldest_evidence_ms = self
             .oldest_evidence_ms
@@ -88,7 +88,8 @@ impl Memtable {
             }
             chunk.unlogged_sequence = Some(first_sequence);
         } else {
-            self.tombstones.remove(log, get_chunk_range(first_sequence));
+            self.tombstones
+                .remove(log, log.get_chunk_range(first_sequence));
             let unlogged_sequence = Some(first_sequence);
             self.chunks.insert(
                 id,
@@ -120,7 +121,7 @@ impl Memtable {
 
     /// Removes `sequences` of `log`, which are whole chunks.
     pub fn remove_chunks(&mut self, log: LogId, sequences: Range<u64>) {
-        let indexes = get_chunk_indexes(&sequences);
+        let indexes = get_chunk_indexes(log, &sequences);
         self.chunks
             .extract_if((log, indexes.start)..(log, indexes.end), |_, _| true)
             .for_each(drop);
@@ -145,8 +146,8 @@ impl Memtable {
 
     /// Returns the chunks that are full, large, or unchanged since the last flush began.
     pub fn select_flushable(&self) -> impl Iterator<Item = (ChunkId, &Record)> {
-        let flushable = self.chunks.iter().filter(|(_, chunk)| {
-            chunk.end_sequence.is_multiple_of(CHUNK_ENTRIES)
+        let flushable = self.chunks.iter().filter(|((log, index), chunk)| {
+            chunk.end_sequence == log.get_chunk_sequences(*index).end
                 || chunk.record.entries.as_bytes().len() > MAX_CARRIED_BYTES
                 || chunk.revision <= self.flushed_revision
         });

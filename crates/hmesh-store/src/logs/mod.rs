@@ -26,7 +26,7 @@ mod wal;
 use std::io;
 use std::ops::Range;
 
-use hmesh_proto::{CHUNK_ENTRIES, Coverage, LogId, get_chunk_range};
+use hmesh_proto::{Coverage, LogId};
 pub use store::{Store, StoreOptions};
 
 use crate::FileSystem;
@@ -63,14 +63,14 @@ fn remove_obsolete_file(file_system: &dyn FileSystem, name: &str) {
 }
 
 /// Returns the indexes of the chunks that overlap `sequences`.
-fn get_chunk_indexes(sequences: &Range<u64>) -> Range<u64> {
-    sequences.start / CHUNK_ENTRIES..sequences.end.div_ceil(CHUNK_ENTRIES)
+fn get_chunk_indexes(log: LogId, sequences: &Range<u64>) -> Range<u64> {
+    log.get_chunk_index(sequences.start)..sequences.end.div_ceil(log.get_chunk_length().into())
 }
 
 /// Returns the sequence numbers of the chunks that overlap `sequences`.
-fn widen_to_chunks(sequences: &Range<u64>) -> Range<u64> {
-    let indexes = get_chunk_indexes(sequences);
-    indexes.start * CHUNK_ENTRIES..indexes.end.saturating_mul(CHUNK_ENTRIES)
+fn widen_to_chunks(log: LogId, sequences: &Range<u64>) -> Range<u64> {
+    let indexes = get_chunk_indexes(log, sequences);
+    log.get_chunk_sequences(indexes.start).start..log.get_chunk_sequences(indexes.end).start
 }
 
 /// Makes a chunk's prefix in `coverage` end after `entry_count` entries from `first_sequence`.
@@ -81,7 +81,7 @@ fn set_chunk_end(
     first_sequence: u64,
     entry_count: u64,
 ) -> Option<u64> {
-    let chunk = get_chunk_range(first_sequence);
+    let chunk = log.get_chunk_range(first_sequence);
     let end = first_sequence
         .checked_add(entry_count)
         .filter(|&end| entry_count > 0 && end <= chunk.end)?;

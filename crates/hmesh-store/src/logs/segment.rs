@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 
 use hmesh_identity::Certificate;
-use hmesh_proto::{CHUNK_ENTRIES, Entries, LogId, MAX_MESSAGE_BYTES, Record, Stream, TimeSpan};
+use hmesh_proto::{Entries, LogId, MAX_MESSAGE_BYTES, Record, Stream, TimeSpan};
 use serde::{Deserialize, Serialize};
 
 use super::frame::{FrameReader, FrameWriter, HEADER_BYTES};
@@ -75,8 +75,7 @@ impl Fragment {
     }
 
     pub fn decompress(self) -> Option<Record> {
-        let capacity =
-            (self.uncompressed_bytes as usize).min(CHUNK_ENTRIES as usize * MAX_MESSAGE_BYTES);
+        let capacity = (self.uncompressed_bytes as usize).min(MAX_MESSAGE_BYTES);
         thread_local! {
             /// Creating a context costs more than decompressing a chunk.
             static DECOMPRESSOR: std::cell::RefCell<zstd::bulk::Decompressor<'static>> = Default::default();
@@ -122,7 +121,7 @@ pub struct Run {
 
 impl Run {
     pub fn count_chunks(&self) -> u32 {
-        let indexes = get_chunk_indexes(&self.sequences);
+        let indexes = get_chunk_indexes(self.log, &self.sequences);
         indexes.end.saturating_sub(indexes.start) as u32
     }
 }
@@ -146,7 +145,9 @@ impl Summary {
             && let Some(SegmentFrame::Summary(summary)) = read_frame(summary_offset.into())?
             && summary.runs.iter().all(|run| {
                 !run.sequences.is_empty()
-                    && (run.sequences.end - run.sequences.start) / CHUNK_ENTRIES
+                    && run
+                        .log
+                        .get_chunk_index(run.sequences.end - run.sequences.start)
                         < length / TABLE_ITEM_BYTES
             })
         {
@@ -176,7 +177,8 @@ impl Summary {
 
 /// The last fragment of one chunk.
 struct Slot {
-    last_sequence: u64,
+    chunk_index: u64,
+    entry_count: u8,
     offset: u32,
 }
 
@@ -199,17 +201,19 @@ impl Default for LogTable {
 }
 
 impl LogTable {
-    pub fn insert_fragment(&mut self, last_sequence: u64, times: TimeSpan, offset: u32) {
-        self.times = self.times.merge(times);
+    /// Records the fragment at `offset`, whose `record` ends before `end_sequence`.
+    pub fn insert_fragment(&mut self, record: &Record, end_sequence: u64, offset: u32) {
+        self.times = self.times.merge(record.times);
+        let chunk_index = record.get_chunk_index();
         let slot = Slot {
-            last_sequence,
+            chunk_index,
+            entry_count: (end_sequence - record.log.get_chunk_sequences(chunk_index).start) as u8,
             offset,
         };
         match self
             .slots
-            .binary_search_by_key(&(last_sequence / CHUNK_ENTRIES), |slot| {
-                slot.last_sequence / CHUNK_ENTRIES
-            }) {
+            .binary_search_by_key(&chunk_index, |slot| slot.chunk_index)
+        {
             Ok(index) => self.slots[index] = slot,
             Err(index) => self.slots.insert(index, slot),
         }
@@ -219,11 +223,11 @@ impl LogTable {
     pub fn find_chunks(&self, chunk_indexes: Range<u64>) -> impl Iterator<Item = (u64, u32)> {
         let first = self
             .slots
-            .partition_point(|slot| slot.last_sequence / CHUNK_ENTRIES < chunk_indexes.start);
+            .partition_point(|slot| slot.chunk_index < chunk_indexes.start);
         let chunks = self
             .slots
             .range(first..)
-            .map(|slot| (slot.last_sequence / CHUNK_ENTRIES, slot.offset));
+            .map(|slot| (slot.chunk_index, slot.offset));
         chunks.take_while(move |chunk| chunk.0 < chunk_indexes.end)
     }
 }
@@ -245,8 +249,8 @@ impl ChunkTable {
         ) in &self.0
         {
             for slot in slots {
-                let sequences =
-                    hmesh_proto::get_chunk_range(slot.last_sequence).start..slot.last_sequence + 1;
+                let start = log.get_chunk_sequences(slot.chunk_index).start;
+                let sequences = start..start + u64::from(slot.entry_count);
                 match runs
                     .last_mut()
                     .filter(|run| run.log == log && run.sequences.end == sequences.start)

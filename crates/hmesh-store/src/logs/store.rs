@@ -8,8 +8,7 @@ use std::sync::{Arc, OnceLock};
 use hmesh_correlate::EvidenceIndex;
 use hmesh_identity::Certificate;
 use hmesh_proto::{
-    CHUNK_ENTRIES, Coverage, Discarded, IndexName, LogId, Record, Storage, StorageStatus,
-    SyncToken, get_chunk_range,
+    Coverage, Discarded, IndexName, LogId, Record, Storage, StorageStatus, SyncToken,
 };
 
 use super::catalog::{self, Catalog};
@@ -140,9 +139,9 @@ impl Store {
                 self.memtable.insert_certificate(log, certificate)
             }
             WalFrame::Record(record) => self.insert_record(record),
-            WalFrame::Removal(removed) => removed
-                .iter()
-                .for_each(|(log, sequences)| self.remove_chunks(log, widen_to_chunks(&sequences))),
+            WalFrame::Removal(removed) => removed.iter().for_each(|(log, sequences)| {
+                self.remove_chunks(log, widen_to_chunks(log, &sequences))
+            }),
             WalFrame::State { name, value } => self.memtable.insert_state(&name, value),
             WalFrame::Header { .. } | WalFrame::Manifest(_) | WalFrame::Synced => {}
         }
@@ -151,7 +150,7 @@ impl Store {
     /// Returns the end of the stored prefix of the chunk that contains `sequence`.
     fn get_stored_end(&self, log: LogId, sequence: u64) -> Option<u64> {
         self.coverage
-            .intersect(log, get_chunk_range(sequence))
+            .intersect(log, log.get_chunk_range(sequence))
             .next()
             .map(|prefix| prefix.end)
     }
@@ -163,10 +162,10 @@ impl Store {
             ..
         } = record;
         let entry_count = record.entries.count();
-        if first_sequence.is_multiple_of(CHUNK_ENTRIES) {
+        if record.starts_chunk() {
             self.discarded
                 .damaged
-                .remove(log, get_chunk_range(first_sequence));
+                .remove(log, log.get_chunk_range(first_sequence));
         } else if self.get_stored_end(log, first_sequence) < Some(first_sequence) {
             // The prefix was damaged, and `expire` has not reported that yet.
             self.discarded.damaged.insert(
@@ -194,7 +193,7 @@ impl Store {
         &mut self,
         id @ (log, index): ChunkId,
     ) -> io::Result<Option<Record>> {
-        let sequences = get_chunk_range(index.saturating_mul(CHUNK_ENTRIES));
+        let sequences = log.get_chunk_sequences(index);
         let Some(stored_end) = self.get_stored_end(log, sequences.start) else {
             return Ok(None);
         };
@@ -205,9 +204,7 @@ impl Store {
         {
             return Ok(suffix);
         }
-        let record = self
-            .catalog
-            .read_chunk((log, sequences.start / CHUNK_ENTRIES), suffix)?;
+        let record = self.catalog.read_chunk(id, suffix)?;
         let record = record.filter(|record| record.entries.count() == stored_end - sequences.start);
         if record.is_none() {
             self.discarded
@@ -309,10 +306,7 @@ impl Storage for Store {
     }
 
     fn remove_chunk(&mut self, log: LogId, chunk_index: u64) {
-        self.remove_chunks(
-            log,
-            get_chunk_range(chunk_index.saturating_mul(CHUNK_ENTRIES)),
-        );
+        self.remove_chunks(log, log.get_chunk_sequences(chunk_index));
     }
 
     fn remove_log(&mut self, log: LogId) {

@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
 
 use hmesh_identity::{Certificate, NodeId, Signature, SiteId};
-use hmesh_proto::{Entries, Record, Storage, Stream, SyncToken, TimeSpan};
+use hmesh_proto::{CHUNK_ENTRIES, Entries, Record, Storage, Stream, SyncToken, TimeSpan};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -55,7 +55,7 @@ impl Fixture {
         let coverage = self.store.load_coverage();
         let ids = coverage
             .iter()
-            .flat_map(|(log, range)| get_chunk_indexes(&range).map(move |index| (log, index)));
+            .flat_map(|(log, range)| get_chunk_indexes(log, &range).map(move |index| (log, index)));
         ids.filter_map(|id| Some((id, self.store.read_chunk(id.0, id.1)?)))
             .collect()
     }
@@ -91,7 +91,7 @@ fn create_record(log: LogId, sequences: Range<u64>, time_ms: i64) -> Record {
 }
 
 fn create_chunk(log: LogId, index: u64, time_ms: i64) -> Record {
-    create_record(log, get_chunk_range(index * CHUNK_ENTRIES), time_ms)
+    create_record(log, log.get_chunk_sequences(index), time_ms)
 }
 
 fn get_coverage(chunks: &Chunks) -> Coverage {
@@ -124,7 +124,7 @@ fn apply_random_change(
         create_log(rng.random_range(0..2), stream),
         rng.random_range(0..4),
     );
-    let chunk = get_chunk_range(index * CHUNK_ENTRIES);
+    let chunk = log.get_chunk_sequences(index);
     match rng.random_range(0..100) {
         0 => {
             store.remove_log(log);
@@ -140,7 +140,10 @@ fn apply_random_change(
             let is_expired = |record: &Record| {
                 record.times.newest_ms < before_ms
                     && discarded
-                        .intersect(record.log, get_chunk_range(record.first_sequence))
+                        .intersect(
+                            record.log,
+                            record.log.get_chunk_range(record.first_sequence),
+                        )
                         .next()
                         .is_some()
             };
@@ -159,7 +162,7 @@ fn apply_random_change(
             }
             let prefix = model.remove(&id).map(|record| record.entries);
             let mut entries = prefix
-                .filter(|prefix| choice > 15 && prefix.count() < CHUNK_ENTRIES)
+                .filter(|prefix| choice > 15 && prefix.count() < log.get_chunk_length().into())
                 .unwrap_or_default();
             let start = chunk.start + entries.count();
             let record = create_record(
