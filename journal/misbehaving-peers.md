@@ -31,17 +31,32 @@ never runs a console, verdicts and settlement entries are kept for ever.
 **Tried and dropped.** Checking a large witness against the local logs covered site decisions only: the
 same node then decided the forged episode as a ring owner, from its own feed.
 
+**Forged copies in a feed.** An owner requested proofs only for a witness. A server that fed forged copies of
+all the evidence first made one node the sole source, so there was no witness and no alert. Now the evaluation
+notes when the condition held on facts of several sites with a sole source, and the owner *audits* the copies
+(`verdict/audit.rs`). Five variants in `tests/copies.rs` had no alert in 25 s, and now have one. With authentic
+copies, the test allows one request per owner and site, and none to a vessel. These alternatives were rejected
+by reasoning, not built:
+
+| option | why not |
+| --- | --- |
+| Prove the copies at once | A vessel's heads are still deferred, so each honest copy would cost a satellite round trip. The audit waits 10 s |
+| Audit inside the candidate | A candidate that awaits proofs is not evaluated again, so a true second source would wait too |
+| Retract unproven copies | An authentic copy has no proof while its vessel is cut off, and would be lost to that owner |
+| Ignore only the audited copies | The server feeds new ones faster. All unproven copies of the failed site are ignored |
+| Never let a copy in another site cancel a source | P1 permits it, but every shipper that fails over between sites could raise alerts |
+
+Two details were needed. The engine skipped inserts from a known sole source, so a copy forged in that node's
+name was never audited; the shortcut now applies to evidence of one site only. And a settlement waits for the
+audits that began before it.
+
 **What one compromised node can still do.**
 
 - Raise an *unverified* alert, with a false sample or by feeding a witness of over 512 facts. In the second
   case the owner stops evaluating that episode, so the alert stays unverified even if it later becomes true.
 - Be the second source of another node's evidence, by inventing an event or by citing its own copy of one.
 - Hide an episode by delivering signed copies of all its evidence *before* a decider sees the crossing.
-- As a feed server, hide a cross-site episode with forged copies: an open P7 violation. With three shore sites
-  and copies fed first at unused positions, no alert came in 60 s; that test is not in the suite. An owner
-  requests proofs only for a witness, so it never refutes the copies. A fix must request proofs of a sole
-  source's facts and exclude the unproven ones. Feeds also carry no retractions, so an owner keeps forged
-  copies that an honest server fed before discarding them (from reading, not tested).
+- As a feed server, withhold a site's evidence from the owners that it serves.
 - As a gateway, withhold the vessel's traffic until it stops.
 - Announce sites that do not exist, and, ashore, log a false settlement. These two are from reading, not tested.
 

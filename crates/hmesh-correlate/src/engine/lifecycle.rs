@@ -89,6 +89,7 @@ impl Engine {
             waiting_candidates: Vec::new(),
             candidate_ranges: checkpoint.candidate_ranges,
             searches: Default::default(),
+            copied_episodes: Default::default(),
             reviews: BTreeMap::new(),
             work_count: 0,
             statistics: Default::default(),
@@ -252,6 +253,7 @@ impl Engine {
         self.waiting_candidates.clear();
         self.candidate_ranges.clear();
         self.searches.clear();
+        self.copied_episodes.clear();
         self.reviews.clear();
     }
 

@@ -4,6 +4,7 @@
 //! both is a candidate, which [`search`] evaluates exactly from the index when the caller asks.
 
 mod bounds;
+mod copies;
 mod lifecycle;
 mod partial;
 mod reader;
@@ -15,7 +16,7 @@ mod summary;
 mod watch;
 mod witness;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Range, RangeInclusive};
 
 use bounds::{Assessment, Bounds};
@@ -87,6 +88,7 @@ pub struct Engine {
     /// Time ranges of many windows, of which those with an event of the key are candidates.
     candidate_ranges: BTreeMap<Key, Range<i64>>,
     searches: VecDeque<Episode>,
+    copied_episodes: BTreeSet<Episode>,
     reviews: BTreeMap<RuleId, Review>,
     /// Rotates `run_work` through the kinds of work.
     work_count: usize,
@@ -246,7 +248,7 @@ impl Engine {
             return Some(());
         };
         let mut unread = select_key(&key, times.clone());
-        let mut windows = std::collections::BTreeSet::new();
+        let mut windows = BTreeSet::new();
         self.store
             .read_page(&mut unread, Direction::Ascending, 1, |_, fact| {
                 windows.insert(fact.contribution.time_ms.div_euclid(timespan_ms));

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::reader::KeyReader;
 use crate::Direction;
 use crate::counter::Precision;
-use crate::evaluator::{Evaluator, split_by_time};
+use crate::evaluator::{Entry, Evaluator, split_by_time};
 use crate::plan::{Plan, add_rounding_margin};
 
 /// Covers batching and transit, so that live inserts land after the snapshot.
@@ -55,6 +55,10 @@ struct Sweep {
     next_ms: i64,
     /// The highest score at any time in the window, once the sweep has entered it.
     peak_units: Option<u128>,
+    /// The site and the time of the last fact.
+    last_site: (u32, i64),
+    /// The newest time of a fact from another site than `last_site`.
+    other_site_ms: i64,
 }
 
 impl Sweep {
@@ -65,7 +69,20 @@ impl Sweep {
             origin_ms,
             next_ms: origin_ms,
             peak_units: None,
+            last_site: (0, i64::MIN),
+            other_site_ms: i64::MIN,
         })
+    }
+
+    /// Adds the `entries` of one millisecond, and returns whether the episode exists at that time.
+    fn add_entries(&mut self, plan: &Plan, entries: &[Entry]) -> bool {
+        for entry in entries {
+            if entry.source.site != self.last_site.0 {
+                self.other_site_ms = self.last_site.1;
+            }
+            self.last_site = (entry.source.site, entry.time_ms);
+        }
+        self.evaluator.add_entries(plan, entries)
     }
 
     fn enter_window(&mut self, plan: &Plan, window: &Range<i64>) -> u128 {
@@ -89,6 +106,8 @@ pub(super) struct Partial {
     invalidation_count: u32,
     /// `None` until the key turns out to have more than a page of history.
     lookback_shift: Option<u32>,
+    /// Whether the condition has held on facts of several sites that had a sole source.
+    is_copied: bool,
 }
 
 impl Partial {
@@ -97,6 +116,10 @@ impl Partial {
             self.earliest_insert_ms
                 .map_or(time_ms, |earliest_ms| earliest_ms.min(time_ms)),
         );
+    }
+
+    pub fn take_copied_flag(&mut self) -> bool {
+        std::mem::take(&mut self.is_copied)
     }
 
     /// Keeps the result of a background search for the next call of [`Self::search`].
@@ -143,15 +166,16 @@ impl Partial {
                 self.take_snapshot_if_due(&sweep, window.end);
                 if self.earliest_insert_ms.is_none() {
                     let peak_units = add_rounding_margin(sweep.enter_window(plan, window));
+                    let after_ms = window.start - plan.root().timespan_ms;
                     return Outcome::Absent(Shortfall {
                         units: if plan.is_additive() {
                             plan.root().required_units.saturating_sub(peak_units)
                         } else {
                             0
                         },
-                        sole_source: sweep
-                            .evaluator
-                            .find_sole_source(window.start - plan.root().timespan_ms),
+                        // With several sites, a fact of the sole source can still set `is_copied`.
+                        sole_source: (sweep.evaluator.find_sole_source(after_ms))
+                            .filter(|_| sweep.other_site_ms <= after_ms),
                     });
                 }
                 sweep = self.start_sweep(plan, window);
@@ -192,11 +216,11 @@ impl Partial {
                 self.take_snapshot_if_due(sweep, time_ms);
             }
             if time_ms < window.start {
-                sweep.evaluator.add_entries(plan, entries);
+                sweep.add_entries(plan, entries);
                 continue;
             }
             let peak_units = sweep.enter_window(plan, window);
-            if sweep.evaluator.add_entries(plan, entries) {
+            if sweep.add_entries(plan, entries) {
                 let mut support_times = Vec::new();
                 sweep.evaluator.append_support(plan, 0, &mut support_times);
                 return Some(Crossing {
@@ -205,6 +229,8 @@ impl Partial {
                     support_times,
                 });
             }
+            self.is_copied |= sweep.other_site_ms > time_ms - plan.root().timespan_ms
+                && sweep.evaluator.get_units() >= plan.root().required_units;
             sweep.peak_units = Some(peak_units.max(sweep.evaluator.get_units()));
             if !has_full_lookback {
                 break;

@@ -53,6 +53,7 @@ impl Engine {
             is_visible,
             self.limits.search_facts,
         );
+        self.enqueue_if_copied(episode, &mut partials);
         let is_absent = matches!(progress, Progress::Unproven(Outcome::Absent(_)));
         if cached_bytes > 0
             || !is_absent
@@ -143,6 +144,7 @@ impl Engine {
                 self.candidates.push_back(episode.clone());
             }
         }
+        self.enqueue_if_copied(&episode, &mut partials);
         self.store_partials(&episode, partials, cached_bytes);
         Some(())
     }
@@ -232,13 +234,13 @@ fn search_witness(
     }
 }
 
-fn prove_crossing(
+pub(super) fn prove_crossing(
     partial: &mut Partial,
     reader: &mut KeyReader<'_>,
     window: &Range<i64>,
     budget: u64,
 ) -> Result<Witness, Outcome> {
-    let read_limit = reader.store.read_count + budget;
+    let read_limit = reader.store.read_count.saturating_add(budget);
     loop {
         match partial.search(reader, window, read_limit) {
             Outcome::Found(crossing) => match build_witness(reader, crossing) {

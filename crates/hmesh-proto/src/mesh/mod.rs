@@ -29,7 +29,9 @@ use crate::storage::Storage;
 use crate::sync::{SubscriptionKey, Subscriptions};
 use crate::tree::Tree;
 use crate::trust::Trust;
-use crate::verdict::{Completions, Decider, DeferredProof, Deliveries, Level, VerdictTable};
+use crate::verdict::{
+    Audits, Completions, Decider, DeferredProof, Deliveries, Level, VerdictTable,
+};
 use crate::wire::Priority;
 
 /// Roles are reconciled at any wake-up this long after the last pass, and at the latest after
@@ -110,6 +112,7 @@ pub struct Mesh {
     pub(crate) owner: Option<Owner>,
 
     pub(crate) decider: Decider,
+    pub(crate) audits: Audits,
     pub(crate) verdicts: VerdictTable,
     pub(crate) deferred_proofs: Vec<DeferredProof>,
     pub(crate) completions: Completions,
@@ -177,6 +180,7 @@ impl Mesh {
             last_scanned_feed: None,
             owner: None,
             decider: Decider::default(),
+            audits: Audits::default(),
             verdicts: VerdictTable::default(),
             deferred_proofs: Vec::new(),
             completions: Completions::default(),
@@ -368,6 +372,7 @@ impl Mesh {
             self.reconcile_holdings();
             self.reconcile_owner();
             self.reconcile_settlements();
+            self.reconcile_audits();
             self.report_unsettled_times();
             self.send_presence();
             self.send_due_heads();

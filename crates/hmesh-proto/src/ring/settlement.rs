@@ -19,7 +19,7 @@ use crate::wire::Message;
 
 /// Each round costs one handshake with every delegate of the fleet.
 const PROPOSAL_INTERVAL_MS: i64 = 300_000;
-/// The dials, three checkpoint intervals and the drain time.
+/// The dials, three checkpoint intervals, and the drain time or an audit.
 const ROUND_TIMEOUT_MS: i64 = 150_000;
 /// The time that an owner gives its candidates to be decided before it confirms.
 const DRAIN_MS: i64 = 8000;
@@ -196,7 +196,9 @@ impl Mesh {
                 Stage::Draining {
                     since_ms,
                     partitions,
-                } if self.clock_ms - *since_ms >= DRAIN_MS => {
+                } if self.clock_ms - *since_ms >= DRAIN_MS
+                    && self.audits.is_finished_until(*since_ms) =>
+                {
                     for episode in self.decider.list_candidates(Level::Ring, *since_ms) {
                         partitions.remove(&episode.key.get_partition());
                     }

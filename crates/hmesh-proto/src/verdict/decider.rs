@@ -43,6 +43,8 @@ pub struct Candidate {
     /// Evidence whose proof could not be had in this round.
     pub unproven_sources: BTreeSet<Source>,
     pub unproven_sites: BTreeSet<SiteId>,
+    /// The sites whose unproven copies are ignored, because they failed an audit.
+    suspect_sites: BTreeSet<SiteId>,
     created_ms: i64,
     /// `None` while the episode exists only with masked evidence.
     due_ms: Option<i64>,
@@ -178,6 +180,21 @@ impl Mesh {
             ..Default::default()
         });
         self.decider.put_candidate(key, candidate, Some(due_ms));
+    }
+
+    /// Evaluates `episode` without the unproven copies from `suspect_sites`. For settlement, the
+    /// candidate is as old as the audit that began at `started_ms`.
+    pub(super) fn add_audited_candidate(
+        &mut self,
+        episode: Episode,
+        suspect_sites: BTreeSet<SiteId>,
+        started_ms: i64,
+    ) {
+        self.add_candidate(Level::Ring, episode.clone());
+        if let Some(candidate) = self.decider.candidates.get_mut(&(Level::Ring, episode)) {
+            candidate.suspect_sites = suspect_sites;
+            candidate.created_ms = candidate.created_ms.min(started_ms);
+        }
     }
 
     pub(super) fn finish_candidate(&mut self, level: Level, episode: &Episode) {
@@ -317,12 +334,23 @@ impl Mesh {
     }
 
     fn find_witness(&mut self, (level, episode): &CandidateKey, candidate: &Candidate) -> Finding {
+        let excluded = (!candidate.suspect_sites.is_empty())
+            .then(|| self.find_unproven_copies(episode, &candidate.suspect_sites));
         self.evaluate_visible(*level, |engine, is_visible| {
-            engine.find_witness(episode, &|source| {
+            let is_usable = |source: &Source| {
                 is_visible(source)
                     && !candidate.unproven_sources.contains(source)
                     && !candidate.unproven_sites.contains(&SiteId(source.site))
-            })
+            };
+            match (engine.find_witness(episode, &is_usable), &excluded) {
+                (finding @ Finding::Found(_), _) | (finding, None) => finding,
+                (finding, Some(excluded)) => {
+                    match engine.find_witness_without(episode, excluded, &is_usable) {
+                        Finding::Absent => finding,
+                        audited => audited,
+                    }
+                }
+            }
         })
         .unwrap_or(Finding::Absent)
     }

@@ -1,5 +1,6 @@
 //! Verdicts: deciding them, proving them, checking them and reporting them as alerts.
 
+mod audit;
 mod completion;
 mod decider;
 mod delivery;
@@ -8,6 +9,7 @@ mod prover;
 mod report;
 mod table;
 
+pub use self::audit::Audits;
 pub use self::completion::Completions;
 pub use self::decider::{Decider, Level};
 pub use self::delivery::Deliveries;

@@ -22,7 +22,7 @@ const MAX_PROOF_BYTES: usize = 12 << 10;
 const SAMPLE_NODES: usize = 4;
 /// A holder waits this long for deferred heads: two satellite round trips and a retransmission.
 const HEAD_WAIT_MS: i64 = 2600;
-const PROOF_TIMEOUT_MS: i64 = HEAD_WAIT_MS + 500;
+pub(super) const PROOF_TIMEOUT_MS: i64 = HEAD_WAIT_MS + 500;
 const MAX_DEFERRED_PROOFS: usize = 4096;
 
 /// Returns all `facts` if they are few; otherwise the oldest fact of a few nodes, whose
@@ -199,6 +199,8 @@ impl Mesh {
                     mesh.apply_proof(Level::Ring, proving, site, proof);
                 }
             });
+        } else {
+            self.handle_audit_proof(connection, id, &proof);
         }
     }
 

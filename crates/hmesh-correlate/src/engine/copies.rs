@@ -1,0 +1,88 @@
+//! Episodes that fail only the two-source test, because of copies of events in several sites.
+//!
+//! A copy is the only kind of fact that can make an episode absent. A caller whose facts are
+//! unauthenticated must therefore check the copies, and evaluate again without the false ones.
+
+use std::collections::BTreeSet;
+
+use super::Engine;
+use super::partial::Partial;
+use super::reader::KeyReader;
+use super::search::prove_crossing;
+use super::watch::Partials;
+use crate::evaluator::split_by_event;
+use crate::{Direction, Episode, Fact, Finding, Source};
+
+/// Bounds the queue of a caller that never calls [`Engine::poll_copied_episode`].
+const MAX_COPIED_EPISODES: usize = 1 << 16;
+
+impl Engine {
+    /// Returns an episode whose condition held in an evaluation, on facts of several sites, while
+    /// one node had a copy of every event.
+    pub fn poll_copied_episode(&mut self) -> Option<Episode> {
+        self.copied_episodes.pop_first()
+    }
+
+    /// Queues `episode` for [`Self::poll_copied_episode`] if the last search of `partials` says so.
+    pub(super) fn enqueue_if_copied(&mut self, episode: &Episode, partials: &mut Partials) {
+        let mut is_copied = partials.unmasked.take_copied_flag();
+        if let Some(masked) = &mut partials.masked {
+            is_copied |= masked.partial.take_copied_flag();
+        }
+        if is_copied && self.copied_episodes.len() < MAX_COPIED_EPISODES {
+            self.copied_episodes.insert(episode.clone());
+        }
+    }
+
+    /// Visits, oldest first, the facts of every event that several nodes hold and that takes part
+    /// in a two-source test of `episode`. It reads all of the evidence.
+    pub fn visit_copies(&mut self, episode: &Episode, mut visit: impl FnMut(Fact)) {
+        let Some(bounds) = self.find_bounds(episode) else {
+            return;
+        };
+        let (plan, window) = (bounds.rule.plan.clone(), episode.get_time_range());
+        let mut times = window.start + 1 - episode.timespan_ms..window.end;
+        let mut reader = KeyReader {
+            store: &mut self.store,
+            plan: &plan,
+            key: &episode.key,
+            is_visible: &mut |_| true,
+        };
+        while !times.is_empty() {
+            let page =
+                reader.read_entries(&mut times, Direction::Ascending, reader.store.page_size);
+            split_by_event(&page)
+                .filter(|event| (event.iter()).any(|copy| copy.source.node != event[0].source.node))
+                .flatten()
+                .for_each(|copy| visit(copy.to_fact(&plan, &episode.key)));
+        }
+    }
+
+    /// Like [`find_witness`](Self::find_witness), as if the facts at `excluded` were not stored.
+    /// It uses no cache and defers no reads.
+    pub fn find_witness_without(
+        &mut self,
+        episode: &Episode,
+        excluded: &BTreeSet<Source>,
+        is_visible: &dyn Fn(&Source) -> bool,
+    ) -> Finding {
+        let Some(bounds) = self.find_bounds(episode) else {
+            return Finding::Absent;
+        };
+        let (plan, window) = (bounds.rule.plan.clone(), episode.get_time_range());
+        let mut search_facts = |is_visible: &dyn Fn(&Source) -> bool| {
+            let mut reader = KeyReader {
+                store: &mut self.store,
+                plan: &plan,
+                key: &episode.key,
+                is_visible: &mut |source| !excluded.contains(source) && is_visible(source),
+            };
+            prove_crossing(&mut Partial::default(), &mut reader, &window, u64::MAX).ok()
+        };
+        match search_facts(is_visible) {
+            Some(witness) => Finding::Found(witness),
+            None if search_facts(&|_| true).is_some() => Finding::Masked,
+            None => Finding::Absent,
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Copies of events in several sites, which make one node the sole source at a ring owner.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::rc::Rc;
+
+use hmesh_correlate::Fact;
+use hmesh_identity::NodeId;
+
+use super::*;
+use crate::log::LogId;
+use crate::wire::SyncMessage;
+
+/// The only node of its site, so every owner takes that site's feed from it.
+const SERVER: HostIndex = 0;
+/// The wait for deferred heads, three proof timeouts and a decision.
+const AUDIT_MS: i64 = 25_000;
+
+fn start_fleet() -> (Fleet, Key) {
+    let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 1), ("port-c", 1)]);
+    fleet.suppress_own_verdicts(SERVER);
+    (fleet, build_key(SMALL_RULE, "target"))
+}
+
+/// Feeds both honest owners unsigned copies of `event_ids` in the name of `origin`.
+fn feed_forged_copies(fleet: &mut Fleet, key: &Key, origin: NodeId, event_ids: Range<u32>) {
+    let log = LogId {
+        origin,
+        ..build_log_id(&fleet.get_credentials(SERVER), Stream::Evidence, 1)
+    };
+    let build_fact = |contribution: Contribution| {
+        let sequence = contribution.fingerprint.into();
+        Fact {
+            contribution,
+            source: Position { log, sequence }.into(),
+        }
+    };
+    let contributions = build_contributions(key, event_ids);
+    let facts: Vec<Fact> = contributions.into_iter().map(build_fact).collect();
+    for owner in [1, 2] {
+        fleet.inject_payload(SERVER, owner, Payload::Facts(Priority::Live, facts.clone()));
+    }
+    fleet.run_for(100);
+}
+
+fn submit_episode(fleet: &mut Fleet, key: &Key) {
+    fleet.submit_events(1, key, 0..2);
+    fleet.submit_events(2, key, 2..3);
+}
+
+#[test]
+fn forged_copies_hide_no_episode() {
+    for claimed_origin in [SERVER, 1] {
+        let (mut fleet, key) = start_fleet();
+        let origin = fleet.get_identity(claimed_origin).node;
+        feed_forged_copies(&mut fleet, &key, origin, 0..3);
+        submit_episode(&mut fleet, &key);
+        fleet.expect_alert(&key, AUDIT_MS);
+    }
+}
+
+#[test]
+fn forged_copies_hide_no_episode_if_their_server_answers_no_proof_request() {
+    let (mut fleet, key) = start_fleet();
+    fleet.add_filter(SERVER, |_, payload| {
+        !matches!(payload, Payload::Message(Message::Proof { .. }))
+    });
+    feed_forged_copies(&mut fleet, &key, NodeId(1), 0..3);
+    submit_episode(&mut fleet, &key);
+    fleet.expect_alert(&key, AUDIT_MS);
+}
+
+#[test]
+fn a_stream_of_new_forged_copies_hides_no_episode() {
+    let (mut fleet, key) = start_fleet();
+    feed_forged_copies(&mut fleet, &key, NodeId(0), 0..3);
+    submit_episode(&mut fleet, &key);
+    for origin in 1..=AUDIT_MS as u64 / 100 {
+        feed_forged_copies(&mut fleet, &key, NodeId(origin), 0..3);
+    }
+    fleet.expect_alert(&key, 0);
+}
+
+#[test]
+fn forged_copies_behind_a_forged_second_source_hide_no_episode() {
+    let (mut fleet, key) = start_fleet();
+    for origin in 1..4 {
+        feed_forged_copies(&mut fleet, &key, NodeId(origin), 1..4);
+    }
+    feed_forged_copies(&mut fleet, &key, NodeId(4), 0..1);
+    fleet.submit_events(1, &key, 1..3);
+    fleet.submit_events(2, &key, 3..4);
+    fleet.expect_alert(&key, AUDIT_MS);
+}
+
+#[test]
+fn a_forged_copy_hides_no_episode_that_its_claimed_origin_completes_later() {
+    let (mut fleet, key) = start_fleet();
+    let origin = fleet.get_identity(1).node;
+    // The repetition raises the key's upper bound, so the owners evaluate below the threshold.
+    for _ in 0..3 {
+        feed_forged_copies(&mut fleet, &key, origin, 0..1);
+    }
+    fleet.submit_events(2, &key, 0..1);
+    fleet.expect_no_alert(&key, REPAIR_MS);
+    fleet.submit_events(1, &key, 1..3);
+    fleet.expect_alert(&key, AUDIT_MS);
+}
+
+#[test]
+fn authentic_copies_are_proven_once_without_an_alert_or_a_request_to_a_vessel() {
+    let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 1), ("port-c", 1), ("vessel-a", 1)]);
+    let (key, vessel) = (build_key(LARGE_RULE, "target"), 3);
+    let proof_request_count = Rc::new(Cell::new(0));
+    for host in 0..vessel {
+        let count = proof_request_count.clone();
+        fleet.add_filter(host, move |_, payload| {
+            if let Payload::Message(message) = payload {
+                assert!(!matches!(
+                    message,
+                    Message::Sync(_, SyncMessage::RequestHeads { .. })
+                ));
+                count.set(count.get() + u32::from(matches!(message, Message::RequestProof { .. })));
+            }
+            true
+        });
+    }
+    fleet.submit_events(vessel, &key, 0..480);
+    fleet.run_for(3000);
+    fleet.submit_events(0, &key, 479..480);
+    fleet.expect_no_alert(&key, AUDIT_MS);
+    // Three owners, each with at most one request for each of two sites.
+    assert!((1..=6).contains(&proof_request_count.take()));
+    fleet.expect_no_alert(&key, REPAIR_MS);
+    assert_eq!(proof_request_count.get(), 0);
+
+    fleet.submit_events(1, &key, 480..481);
+    fleet.run_until(TIMELY_MS, |fleet| {
+        !fleet.list_alerts(fleet.console, &key).is_empty()
+    });
+    // The verdict carries a sample, which the console verifies later.
+    fleet.expect_alert(&key, REPAIR_MS);
+}
