@@ -27,6 +27,7 @@ mod membership;
 mod mesh;
 mod origin;
 mod placement;
+mod repeat_filter;
 mod retention;
 mod ring;
 mod status;

@@ -12,7 +12,7 @@ impl Mesh {
     pub fn submit_contributions(
         &mut self,
         now: Now,
-        contributions: Vec<Contribution>,
+        mut contributions: Vec<Contribution>,
     ) -> Result<SubmissionId, SubmitError> {
         self.advance_clock(now);
         if let Some(failure) = &self.durability.failure {
@@ -28,6 +28,11 @@ impl Mesh {
             return Ok(submission);
         }
         self.counters.submitted_contributions += contributions.len() as u64;
+        // A repeat still waits for the next sync, which its first copy may need.
+        let storage = self.logs.storage.get_status();
+        self.repeat_filter
+            .record_damage(storage.corrupt_record_count);
+        contributions.retain(|contribution| self.repeat_filter.insert(contribution));
         let withheld = self.thin_contributions(contributions, Stream::Evidence);
         self.counters.withheld_contributions += withheld.len() as u64;
         self.append_contributions(Stream::Withheld, withheld);

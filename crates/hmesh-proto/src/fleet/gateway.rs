@@ -43,6 +43,9 @@ const MAX_TRACKED_KEYS: usize = 16_384;
 #[derive(Default)]
 pub struct Gateway {
     pub uplink: Option<ConnectionId>,
+    /// An uplink that has stalled. It continues where it stopped if it is heard again before
+    /// another mirror has answered.
+    suspended_uplink: Option<ConnectionId>,
     /// The positions that the last `OfferDigests` described.
     pub offered: Coverage,
     /// The latest chunks with an urgent contribution. A new uplink sends what the mirror lacks of
@@ -144,6 +147,45 @@ impl Mesh {
         self.links.require_link(address, Distance::Satellite)
     }
 
+    /// Suspends a stalled uplink or resumes a suspended one, and returns the uplink that works.
+    fn review_uplink(&mut self, is_gateway: bool) -> Option<ConnectionId> {
+        let site = self.identity.site;
+        let is_uploading = self.get_uplink_heard_ms().is_some();
+        let gateway = &mut self.gateway;
+        if let Some(replaced) = gateway
+            .suspended_uplink
+            .take_if(|_| is_uploading || !is_gateway)
+        {
+            self.close_link(replaced, true);
+        }
+        let gateway = &mut self.gateway;
+        if let Some(failed) = gateway
+            .uplink
+            .take_if(|uplink| !self.links.is_active(*uplink))
+        {
+            gateway.failed_ms = Some(gateway.reconciled_ms);
+            if is_uploading {
+                gateway.suspended_uplink = Some(failed);
+            } else {
+                self.end_subscription((site, failed));
+            }
+        }
+        let gateway = &mut self.gateway;
+        gateway
+            .suspended_uplink
+            .take_if(|uplink| self.links.get(*uplink).is_none());
+        if let Some(suspended) = gateway.suspended_uplink {
+            self.require_subscription((site, suspended), Purpose::Uplink);
+            if self.links.is_active(suspended) {
+                let resumed = self.gateway.suspended_uplink.take();
+                if let Some(unanswered) = std::mem::replace(&mut self.gateway.uplink, resumed) {
+                    self.end_subscription((site, unanswered));
+                }
+            }
+        }
+        self.gateway.uplink
+    }
+
     pub(crate) fn reconcile_gateway(&mut self) {
         if !self.membership.is_ready() {
             self.gateway.starting_ms = self.clock_ms;
@@ -180,13 +222,9 @@ impl Mesh {
                 });
             }
         }
-        let current = self
-            .gateway
-            .uplink
-            .filter(|connection| self.links.get(*connection).is_some());
-        if current != self.gateway.uplink {
-            self.gateway.failed_ms = Some(self.gateway.reconciled_ms);
-        }
+        mirrors.retain(|connection| self.links.is_active(*connection));
+        shore_links.retain(|connection| self.links.is_active(*connection));
+        let current = self.review_uplink(rank == 0);
         self.gateway.reconciled_ms = self.clock_ms;
         let outage_ms = self.clock_ms - self.gateway.satisfied_ms;
         // What broke the uplink may have broken the warm links too, so a link that has been heard

@@ -37,6 +37,10 @@ const ACKNOWLEDGEMENT_BYTES: u64 = 24 << 10;
 /// A gateway keeps the live data of one round trip and this much more in flight, which covers the
 /// interval between acknowledgements and lets the window grow (journal/uplink.md).
 const LIVE_QUEUE_MS: i64 = 1500;
+/// A silent satellite link stays open this long, because replacing all of a vessel's connections
+/// after a short cut takes about 15 s of the spare capacity of a 64 kbit/s link.
+const STALL_TIMEOUT_MS: i64 = 12_000;
+const STALLED_HEARTBEAT_MS: i64 = 500;
 const MAX_QUEUED_MESSAGES: usize = 64;
 
 /// The link from a node to itself, on which an owner takes the feeds of the sites that it holds.
@@ -93,6 +97,12 @@ impl Links {
 
     pub fn get_peer(&self, connection: ConnectionId) -> Option<&Arc<Identity>> {
         self.links.get(&connection)?.peer.as_ref()
+    }
+
+    /// Whether `connection` is open, and not a satellite link that has gone silent.
+    pub fn is_active(&self, connection: ConnectionId) -> bool {
+        self.get(connection)
+            .is_some_and(|link| link.stalled_ms.is_none())
     }
 
     pub fn len(&self) -> usize {
@@ -197,6 +207,9 @@ impl Links {
         link.distance = distance;
         link.live_window = (distance == Distance::Satellite && is_dialled(connection))
             .then(DeliveryWindow::default);
+        for flow in &mut link.flows {
+            flow.encoder.compresses_verdicts = distance == Distance::Satellite;
+        }
         link.heard_ms = self.clock_ms;
         link.required_ms = self.clock_ms;
         link.handshake_ms = self.clock_ms - link.opened_ms;
@@ -266,6 +279,10 @@ impl Links {
             return;
         };
         link.heard_ms = self.clock_ms;
+        let has_resumed = link.stalled_ms.take().is_some();
+        if has_resumed {
+            link.progress_ms = self.clock_ms;
+        }
         let mut has_window_opened = false;
         if let Message::Heartbeat {
             received_bytes,
@@ -300,7 +317,7 @@ impl Links {
             link.unacknowledged_bytes += byte_count as u64;
             link.received_data_ms = self.clock_ms;
         }
-        if link.unacknowledged_bytes >= ACKNOWLEDGEMENT_BYTES {
+        if has_resumed || link.unacknowledged_bytes >= ACKNOWLEDGEMENT_BYTES {
             self.send_heartbeat(connection);
         }
         if has_window_opened {
@@ -329,6 +346,10 @@ impl Links {
         let is_due = |connection: ConnectionId, link: &Link| {
             let profile = link.distance.get_profile();
             let is_mirror = link.distance == Distance::Satellite && !is_dialled(connection);
+            // A mirror that hears nothing stays silent, so that the gateway notices a one-way cut.
+            if link.stalled_ms.is_some() {
+                return !is_mirror && self.clock_ms - link.heartbeat_ms >= STALLED_HEARTBEAT_MS;
+            }
             let interval_ms = if is_mirror && self.clock_ms - link.received_data_ms < 3000 {
                 400
             } else if is_serving(connection) {
@@ -369,12 +390,19 @@ impl Links {
         let mut expired = Vec::new();
         for (connection, link) in self
             .links
-            .iter()
+            .iter_mut()
             .filter(|(connection, _)| **connection != LOOPBACK)
         {
             let judged_ms = self.clock_ms - self.slack_ms.max(link.peer_slack_ms);
-            let has_failed =
-                link.is_silent(*connection, watched_ms.get(connection).copied(), judged_ms);
+            let watched_ms = watched_ms.get(connection).copied();
+            let is_silent = link.is_silent(*connection, watched_ms, judged_ms);
+            if is_silent && watched_ms.is_some() && link.distance == Distance::Satellite {
+                link.stalled_ms.get_or_insert(self.clock_ms);
+            }
+            let has_failed = match link.stalled_ms {
+                Some(stalled_ms) => self.clock_ms - stalled_ms > STALL_TIMEOUT_MS,
+                None => is_silent || link.is_stream_blocked(judged_ms),
+            };
             let is_unused =
                 link.peer.is_some() && self.clock_ms - link.required_ms > UNUSED_TIMEOUT_MS;
             if has_failed || (is_dialled(*connection) && is_unused) {

@@ -111,6 +111,8 @@ pub struct Link {
     pub offered_digests: Option<Vec<[u8; 8]>>,
     /// Set on the links that a vessel dials.
     pub(super) live_window: Option<DeliveryWindow>,
+    /// Since when a satellite link has been silent. Roles treat it as failed until it is heard.
+    pub(super) stalled_ms: Option<i64>,
     pub(super) required_ms: i64,
     pub(super) sent_ms: i64,
     pub(super) heartbeat_ms: i64,
@@ -143,6 +145,7 @@ impl Link {
             delegates: Vec::new(),
             offered_digests: None,
             live_window: None,
+            stalled_ms: None,
             required_ms: clock_ms,
             sent_ms: clock_ms,
             heartbeat_ms: clock_ms,
@@ -182,6 +185,14 @@ impl Link {
         self.distance.get_profile().linger_ms << u8::from(self.is_peripheral)
     }
 
+    /// Heartbeats can pass while a stream does not, for example on a path that drops large packets.
+    pub(super) fn is_stream_blocked(&self, clock_ms: i64) -> bool {
+        let pending_bytes = self.count_bytes_in_flight(Priority::Live) as i64;
+        pending_bytes > 0
+            && clock_ms - self.progress_ms
+                > STREAM_TIMEOUT_MS + pending_bytes / SLOWEST_BYTES_PER_MS
+    }
+
     pub(super) fn is_silent(
         &self,
         connection: ConnectionId,
@@ -191,14 +202,6 @@ impl Link {
         let profile = self.distance.get_profile();
         if self.peer.is_none() {
             return clock_ms - self.opened_ms > profile.dial_timeout_ms;
-        }
-        // Heartbeats can pass while a stream is stuck, for example on a path that drops large packets.
-        let pending_bytes = self.count_bytes_in_flight(Priority::Live) as i64;
-        if pending_bytes > 0
-            && clock_ms - self.progress_ms
-                > STREAM_TIMEOUT_MS + pending_bytes / SLOWEST_BYTES_PER_MS
-        {
-            return true;
         }
         let Some(watched_ms) = watched_ms else {
             return clock_ms - self.heard_ms > profile.standby_ms.1;

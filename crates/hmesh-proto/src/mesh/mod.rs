@@ -24,6 +24,7 @@ use crate::lines::PendingLines;
 use crate::link::{LOOPBACK, Links};
 use crate::log::{Coverage, LogStore};
 use crate::membership::Membership;
+use crate::repeat_filter::RepeatFilter;
 use crate::ring::{Owner, ServedFeed};
 use crate::storage::Storage;
 use crate::sync::{SubscriptionKey, Subscriptions};
@@ -96,6 +97,7 @@ pub struct Mesh {
 
     pub(crate) logs: LogStore,
     pub(crate) durability: Durability,
+    pub(crate) repeat_filter: RepeatFilter,
     pub(crate) thinner: Thinner,
     pub(crate) control: Control,
     pub(crate) links: Links,
@@ -155,6 +157,7 @@ impl Mesh {
                 credentials.clone(),
                 ChaCha8Rng::from_rng(&mut random),
             ),
+            repeat_filter: RepeatFilter::new(random.random()),
             thinner: Thinner::new(rules.clone()),
             config,
             credentials,

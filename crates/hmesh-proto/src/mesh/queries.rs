@@ -99,10 +99,8 @@ impl Mesh {
             .filter(|(site, holding)| !self.is_own_site(**site) && !holding.is_idle(self.clock_ms))
             .map(|(site, _)| *site);
         let has_uplink = |site: &SiteId| {
-            !self
-                .subscriptions
-                .find_inbound(*site, Purpose::Uplink)
-                .is_empty()
+            let uplinks = self.subscriptions.find_inbound(*site, Purpose::Uplink);
+            uplinks.iter().any(|uplink| self.links.is_active(*uplink))
         };
         Roles {
             tree_root: is_first,

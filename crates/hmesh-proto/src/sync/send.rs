@@ -142,7 +142,8 @@ impl Mesh {
     }
 
     fn send_head_request(&mut self, site: SiteId, purpose: Purpose, chunks: &[ChunkId]) -> bool {
-        let connections = self.subscriptions.find_inbound(site, purpose);
+        let mut connections = self.subscriptions.find_inbound(site, purpose);
+        connections.retain(|connection| self.links.is_active(*connection));
         for connection in &connections {
             self.links.send(
                 *connection,

@@ -11,15 +11,17 @@ use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::compression::{Compressor, Decompressor};
 use crate::encoding::encode_into;
-use crate::log::{CHUNK_ENTRIES, ChunkId, ContributionView, Entries, LogId, Piece, Position};
+use crate::log::{ChunkId, ContributionView, Entries, LogId, Piece, Position};
 
 /// At this size a dictionary starts again.
 const MAX_DICTIONARY_SIZE: usize = 4096;
 const USUAL_ENTRY_BYTES: usize = 40;
 const HAS_HEAD: u64 = 1;
 const HAS_CERTIFICATE: u64 = 2;
-const FLAG_BITS: u32 = 2;
+const IS_COMPRESSED: u64 = 4;
+const FLAG_BITS: u32 = 3;
 
 /// The parts of a contribution that repeat.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -77,6 +79,9 @@ fn take_reference<'a, T: DeserializeOwned, State: Default>(
 
 #[derive(Default)]
 pub struct Encoder {
+    /// Set where bytes cost more than the compressor's memory.
+    pub compresses_verdicts: bool,
+    compressor: Option<Box<Compressor>>,
     /// The state is the sequence number after the last entry sent.
     logs: FxHashMap<LogId, (usize, u64)>,
     shapes: FxHashMap<Shape, (usize, ())>,
@@ -86,13 +91,22 @@ pub struct Encoder {
 impl Encoder {
     pub fn put_piece(&mut self, piece: &Piece, output: &mut Vec<u8>) {
         let entry_count = piece.entries.count();
+        let is_compressed = self.compresses_verdicts && piece.chunk.log.stream.is_verdict();
         let flags = piece.head.map_or(0, |_| HAS_HEAD)
-            | piece.certificate.as_ref().map_or(0, |_| HAS_CERTIFICATE);
+            | piece.certificate.as_ref().map_or(0, |_| HAS_CERTIFICATE)
+            | if is_compressed { IS_COMPRESSED } else { 0 };
         encode_into(&(entry_count << FLAG_BITS | flags), output);
         self.put_position(piece.chunk.get_position(piece.offset), entry_count, output);
         for entry in piece.entries.iter() {
             match ContributionView::decode(entry).filter(|_| piece.chunk.log.stream.is_evidence()) {
                 Some(contribution) => self.put_contribution(contribution, output),
+                None if is_compressed => {
+                    let compressed = self
+                        .compressor
+                        .get_or_insert_default()
+                        .compress_entry(entry);
+                    encode_into(serde_bytes::Bytes::new(&compressed), output)
+                }
                 None => encode_into(serde_bytes::Bytes::new(entry), output),
             }
         }
@@ -137,6 +151,7 @@ impl Encoder {
 /// After a method returns `None`, the dictionaries are undefined and the stream must be closed.
 #[derive(Default)]
 pub struct Decoder {
+    decompressor: Option<Decompressor>,
     logs: Vec<(LogId, u64)>,
     shapes: Vec<(Shape, ())>,
     time_ms: i64,
@@ -147,7 +162,7 @@ pub struct Decoder {
 impl Decoder {
     pub fn take_piece(&mut self, input: &mut &[u8]) -> Option<Piece> {
         let header: u64 = take_value(input)?;
-        let entry_count = Some(header >> FLAG_BITS).filter(|count| *count <= CHUNK_ENTRIES)?;
+        let entry_count = header >> FLAG_BITS;
         let first = self.take_position(entry_count, input)?;
         let mut entries =
             Entries::from_bytes(Vec::with_capacity(entry_count as usize * USUAL_ENTRY_BYTES));
@@ -158,7 +173,17 @@ impl Decoder {
                 entries.push(&entry);
             } else {
                 let length: usize = take_value(input)?;
-                entries.push(input.split_off(..length)?);
+                let bytes = input.split_off(..length)?;
+                if header & IS_COMPRESSED == 0 {
+                    entries.push(bytes);
+                } else {
+                    entries.push(
+                        &self
+                            .decompressor
+                            .get_or_insert_default()
+                            .decompress_entry(bytes)?,
+                    );
+                }
             }
         }
         self.entry = entry;
@@ -194,7 +219,10 @@ impl Decoder {
     fn take_position(&mut self, entry_count: u64, input: &mut &[u8]) -> Option<Position> {
         let (log, expected) = take_reference(&mut self.logs, input)?;
         let sequence = expected.checked_add_signed(take_value(input)?)?;
-        if sequence / CHUNK_ENTRIES >= ChunkId::INDEX_LIMIT || log.epoch >= LogId::EPOCH_LIMIT {
+        if entry_count > log.get_chunk_length().into()
+            || log.get_chunk_index(sequence) >= ChunkId::INDEX_LIMIT
+            || log.epoch >= LogId::EPOCH_LIMIT
+        {
             return None;
         }
         *expected = sequence + entry_count;

@@ -1,6 +1,7 @@
 //! What travels on a connection.
 
 mod codec;
+mod compression;
 mod message;
 
 pub use codec::{Decoder, Encoder};
