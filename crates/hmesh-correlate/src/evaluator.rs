@@ -6,7 +6,10 @@ use smallvec::SmallVec;
 
 use crate::counter::{Counter, Match, Precision};
 use crate::plan::{Plan, Stage, get_token};
-use crate::{CompactBytes, Contribution, Fact, Key, Source};
+use crate::{CompactBytes, Contribution, DIGEST_MATCHED_RULE, Fact, Key, Source};
+
+/// The [`Entry::leaf`] of a digest of withheld events.
+const DIGEST_LEAF: u32 = u32::MAX;
 
 /// A well-formed fact without its key. The order groups milliseconds, then events, then copies.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,7 +30,11 @@ impl Entry {
             ref value,
             ..
         } = fact.contribution;
-        let leaf = plan.find_leaf(&fact.contribution)? as u32;
+        let leaf = match plan.find_leaf(&fact.contribution) {
+            Some(leaf) => leaf as u32,
+            None if fact.contribution.is_digest() => DIGEST_LEAF,
+            None => return None,
+        };
         Some(Self {
             time_ms,
             fingerprint,
@@ -37,10 +44,15 @@ impl Entry {
         })
     }
 
+    pub fn is_digest(&self) -> bool {
+        self.leaf == DIGEST_LEAF
+    }
+
     pub fn to_fact(&self, plan: &Plan, key: &Key) -> Fact {
         let contribution = Contribution {
             key: key.clone(),
-            matched_rule: plan.leaves[self.leaf as usize].id,
+            matched_rule: (plan.leaves.get(self.leaf as usize))
+                .map_or(DIGEST_MATCHED_RULE, |leaf| leaf.id),
             time_ms: self.time_ms,
             fingerprint: self.fingerprint,
             value: self.value.clone(),
@@ -215,7 +227,7 @@ impl Group {
         };
         let mut matches = SmallVec::<[Match; 2]>::new();
         let mut nested_entries = SmallVec::<[Entry; 1]>::new();
-        for entry in entries {
+        for entry in entries.iter().filter(|entry| !entry.is_digest()) {
             match get_child_key(entry) {
                 None => matches.push(build_match(entry.fingerprint.into(), entry)),
                 Some(_) => nested_entries.push(entry.clone()),

@@ -17,6 +17,9 @@ pub const MAX_VALUE_BYTES: usize = 128;
 /// The event times that can count. Sums and differences of them cannot overflow.
 pub const VALID_TIMES_MS: Range<i64> = -(1 << 60)..1 << 60;
 
+/// The [`Contribution::matched_rule`] of a digest of withheld events. No detection rule has it.
+pub const DIGEST_MATCHED_RULE: u32 = u32::MAX;
+
 /// A byte string that needs no allocation up to 16 bytes.
 pub type CompactBytes = SmallVec<[u8; 16]>;
 
@@ -69,6 +72,13 @@ pub struct Contribution {
 }
 
 impl Contribution {
+    /// Returns whether this stands for events that thinning withheld, with their hash as its
+    /// fingerprint. It counts as an event in the two-source test, and adds nothing to a score.
+    #[inline]
+    pub fn is_digest(&self) -> bool {
+        self.matched_rule == DIGEST_MATCHED_RULE && self.is_within_limits()
+    }
+
     /// Returns whether the entity, the value and the time are within their limits. Other
     /// contributions are never stored or counted.
     #[inline]

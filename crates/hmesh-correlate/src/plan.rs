@@ -151,8 +151,9 @@ impl Plan {
         let mut plan = Self::default();
         plan.add_stage(correlation, &mut Vec::new())?;
         plan.leaves.sort_by_key(|leaf| leaf.id);
-        match plan.leaves.windows(2).find(|pair| pair[0].id == pair[1].id) {
-            Some(pair) => Err(PlanError::HashCollision(pair[0].detection_name.clone())),
+        let mut groups = plan.leaves.chunk_by(|left, right| left.id == right.id);
+        match groups.find(|leaves| leaves.len() > 1 || leaves[0].id == crate::DIGEST_MATCHED_RULE) {
+            Some(leaves) => Err(PlanError::HashCollision(leaves[0].detection_name.clone())),
             None => Ok(plan),
         }
     }

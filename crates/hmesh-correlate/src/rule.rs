@@ -152,6 +152,9 @@ impl Rule {
     /// Returns the name of the detection rule that `contribution` matched, and its weight: the
     /// `risk_score` weight, the summed value, or 1.
     pub fn describe_contribution(&self, contribution: &Contribution) -> (String, f64) {
+        if contribution.is_digest() {
+            return ("withheld events".to_owned(), 0.0);
+        }
         let plan = &*self.plan;
         let Some(leaf) = plan.find_leaf(contribution).map(|leaf| &plan.leaves[leaf]) else {
             return (

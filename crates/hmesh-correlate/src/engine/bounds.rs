@@ -102,14 +102,14 @@ impl Bounds {
     }
 
     /// Counts `contribution`, which the index does not hold yet. Returns the event times at which
-    /// it may complete an episode.
+    /// it may complete an episode. `leaf` is `None` for a digest, which has no weight.
     #[inline]
     pub fn add(
         &mut self,
         store: &mut Store,
         clock: u64,
         key_hash: u64,
-        leaf: usize,
+        leaf: Option<usize>,
         contribution: &Contribution,
     ) -> Option<RangeInclusive<i64>> {
         let (time_ms, horizon_ms) = (contribution.time_ms, self.rule.horizon_ms());
@@ -126,7 +126,9 @@ impl Bounds {
         };
         (previous.last_use, current.last_use, next.last_use) = (clock, clock, clock);
         current.newest_ms = current.newest_ms.max(time_ms);
-        if !matches!(current.state, State::Missing { .. }) {
+        if let Some(leaf) = leaf
+            && !matches!(current.state, State::Missing { .. })
+        {
             self.allocation_count += usize::from(current.summary.add(
                 &self.rule.plan,
                 &self.layout,

@@ -126,13 +126,18 @@ impl Engine {
             self.statistics.inserted_facts,
         );
         let bounds = self.bounds.get_mut(&key.rule)?;
-        let leaf = bounds.rule.plan.find_leaf(contribution)?;
+        let leaf = bounds.rule.plan.find_leaf(contribution);
+        if leaf.is_none() && !contribution.is_digest() {
+            return None;
+        }
         let times = bounds.add(&mut self.store, clock, key_hash, leaf, contribution);
         let has_allocated = bounds.allocation_count > bounds.list_usage().len() / 8;
         let (plan, timespan_ms) = (&bounds.rule.plan, bounds.rule.timespan_ms());
         let watches = self.watches.get_watches(key);
         if !watches.is_empty() {
-            let units = plan.get_units(&plan.leaves[leaf].path[0], &contribution.value);
+            let units = leaf.map_or(0, |leaf| {
+                plan.get_units(&plan.leaves[leaf].path[0], &contribution.value)
+            });
             for watch in select_windows(
                 watches,
                 &get_windows(time_ms..=time_ms + plan.root().horizon_ms - 1, timespan_ms),

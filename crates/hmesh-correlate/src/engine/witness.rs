@@ -33,6 +33,7 @@ pub(super) fn build_witness(reader: &mut KeyReader<'_>, crossing: Crossing) -> O
             MAX_COMPLETE_EVENTS.max(2 * times.len()),
         )
     });
+    let entries = remove_unneeded_digests(plan, time_ms, entries);
     // All known copies take part in the two-source test. Afterwards one copy of each is enough.
     let score = evaluate_entries(plan, time_ms, &entries)?;
     let mut cover = SourceCover::default();
@@ -54,6 +55,16 @@ pub(super) fn build_witness(reader: &mut KeyReader<'_>, crossing: Crossing) -> O
         score,
         facts,
     })
+}
+
+/// Returns `entries` without their digests, unless the proof needs one.
+fn remove_unneeded_digests(plan: &Plan, time_ms: i64, entries: Vec<Entry>) -> Vec<Entry> {
+    if !entries.iter().any(Entry::is_digest) {
+        return entries;
+    }
+    let mut events = entries.clone();
+    events.retain(|entry| !entry.is_digest());
+    evaluate_entries(plan, time_ms, &events).map_or(entries, |_| events)
 }
 
 /// Evaluates all the evidence at `time_ms`.

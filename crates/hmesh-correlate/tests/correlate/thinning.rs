@@ -76,6 +76,25 @@ fn find_episodes(rules: &Arc<RuleSet>, facts: &[&[Fact]]) -> BTreeSet<(Episode, 
         .collect()
 }
 
+/// Returns what nodes 10 and 11 publish of `acknowledged`, with random pauses and restarts.
+fn thin_facts(rules: &Arc<RuleSet>, acknowledged: &[Fact], random: &mut impl Rng) -> Vec<Fact> {
+    let mut origins = [10, 11].map(|node| Origin::new(rules, node));
+    for fact in acknowledged {
+        let origin = &mut origins[fact.source.node as usize - 10];
+        origin.offer_fact(fact);
+        match random.random_range(0..1500) {
+            0 => origin.restart(rules),
+            1 => origin.advance_clock(100_000),
+            2 => origin.advance_clock(1000),
+            _ => origin.advance_clock(10),
+        }
+    }
+    origins
+        .iter_mut()
+        .for_each(|origin| origin.advance_clock(2500));
+    origins.map(|origin| origin.published).concat()
+}
+
 #[test]
 fn thinning_never_changes_the_episodes_or_their_times() {
     let mut thinned_kinds = BTreeSet::new();
@@ -107,21 +126,7 @@ fn thinning_never_changes_the_episodes_or_their_times() {
             direction * event.time_ms + random.random_range(0..jitter_ms)
         });
         let acknowledged = extract_facts(&rules, &flood);
-        let mut origins = [10, 11].map(|node| Origin::new(&rules, node));
-        for fact in &acknowledged {
-            let origin = &mut origins[fact.source.node as usize - 10];
-            origin.offer_fact(fact);
-            match random.random_range(0..1500) {
-                0 => origin.restart(&rules),
-                1 => origin.advance_clock(100_000),
-                2 => origin.advance_clock(1000),
-                _ => origin.advance_clock(10),
-            }
-        }
-        origins
-            .iter_mut()
-            .for_each(|origin| origin.advance_clock(2500));
-        let published = origins.map(|origin| origin.published).concat();
+        let published = thin_facts(&rules, &acknowledged, &mut random);
         if 2 * published.len() < acknowledged.len() {
             thinned_kinds.insert(definition.kind);
         }
@@ -147,6 +152,113 @@ fn thinning_never_changes_the_episodes_or_their_times() {
         }
     }
     assert_eq!(thinned_kinds, KINDS[..5].iter().copied().collect());
+}
+
+/// Whether `acknowledged` permits an alert at `time_ms`. A copy may be a flooded node's second source.
+fn is_alert_permitted(rule: &Rule, key: &Key, time_ms: i64, acknowledged: &[Fact]) -> bool {
+    let times_ms = time_ms + 1 - rule.timespan_ms()..=time_ms;
+    let mut evidence = acknowledged.to_vec();
+    evidence.retain(|fact| {
+        fact.contribution.key == *key && times_ms.contains(&fact.contribution.time_ms)
+    });
+    let get_event = |fact: &Fact| (fact.contribution.time_ms, fact.contribution.fingerprint);
+    let events: BTreeSet<_> = evidence.iter().map(get_event).collect();
+    let nodes: BTreeSet<_> = evidence.iter().map(|fact| fact.source.node).collect();
+    if events.len() > 64 && nodes.len() > 1 {
+        for fact in &mut evidence {
+            fact.source.node = fact.contribution.fingerprint.into();
+        }
+    }
+    rule.evaluate_at(key, time_ms, &evidence).is_some()
+}
+
+#[test]
+fn thinning_a_flood_with_copies_loses_no_episode_and_adds_only_permitted_alerts() {
+    let mut episode_count = 0;
+    for (seed, mut random) in iterate_seeds(600) {
+        let definition = generate_definition(&mut random, "main", 0, false);
+        let rules = compile_definition(&definition);
+        let flood_ms = definition.timespan_ms * choose_one(&mut random, &[1, 3, 8]) / 4;
+        let event_count = choose_one(&mut random, &[70, 140, 600]);
+        let mut events = generate_events(&mut random, 0..event_count, flood_ms);
+        events.sort_by_key(|event| event.time_ms);
+        // Node 11 lacks one event, or has only the oldest and the newest ones.
+        let lacked_index = random.random_range(0..event_count);
+        let lacked_indexes = if random.random() {
+            lacked_index..lacked_index + 1
+        } else {
+            choose_one(&mut random, &[0, 64])..event_count - random.random_range(0..70)
+        };
+        for (index, event) in events.iter_mut().enumerate() {
+            let copy_count = if lacked_indexes.contains(&index) {
+                1
+            } else {
+                2
+            };
+            event.nodes = (10..10 + copy_count).collect();
+        }
+        let mut own_event = generate_events(&mut random, 2000..2001, 1).remove(0);
+        own_event.nodes = [11].into();
+        own_event.time_ms += match random.random() {
+            true => random.random_range(-definition.timespan_ms..flood_ms),
+            false => flood_ms + definition.timespan_ms - random.random_range(0..flood_ms / 4),
+        };
+        events.push(own_event);
+        events.iter_mut().for_each(|event| event.address = 1);
+        events.extend_from_within(..choose_one(&mut random, &[0, 0, 70]));
+        let jitter_ms = choose_one(&mut random, &[1, 1, 500, 1 << 30]);
+        events.sort_by_cached_key(|event| event.time_ms + random.random_range(0..jitter_ms));
+
+        let acknowledged = extract_facts(&rules, &events);
+        let found = find_episodes(&rules, &[&thin_facts(&rules, &acknowledged, &mut random)]);
+        for (expected, _) in find_episodes(&rules, &[&acknowledged]) {
+            episode_count += 1;
+            assert!(
+                found.iter().any(|(episode, _)| *episode == expected),
+                "seed {seed}: missed {expected:?}"
+            );
+        }
+        for (episode, time_ms) in found {
+            assert!(
+                is_alert_permitted(&rules.rules()[0], &episode.key, time_ms, &acknowledged),
+                "seed {seed}: false {episode:?}"
+            );
+        }
+    }
+    assert!(episode_count > 100, "only {episode_count} episodes");
+}
+
+#[test]
+fn a_withheld_event_is_a_source_if_another_node_has_every_published_one() {
+    let rules = compile_rule("type: event_count, rules: [a], timespan: 1m, condition: {gte: 10}");
+    let mut origin = flood_origin(&rules, 1000, 1, |_| {});
+    origin.advance_clock(2500);
+    let mut copies = origin.published.clone();
+    copies.retain(|fact| !fact.contribution.is_digest());
+    copies.iter_mut().for_each(|fact| fact.source.node = 2);
+    // Node 2's own event is evidence until just before, or just after, the first withheld event.
+    for (expiry_ms, expected_count) in [(64, 0), (65, 1)] {
+        let time_ms = START_MS + expiry_ms - 60_000;
+        let own = Origins::new(&rules).acknowledge_event(2, time_ms, r#""kind":"a""#);
+        let episodes = find_episodes(&rules, &[&origin.published, &copies, &own]);
+        assert_eq!(episodes.len(), expected_count);
+    }
+}
+
+#[test]
+fn the_same_flood_at_two_nodes_is_no_episode() {
+    let rules = compile_rule("type: event_count, rules: [a], timespan: 1m, condition: {gte: 10}");
+    let mut origins = Origins::new(&rules);
+    let published = [1, 2].map(|node| {
+        let mut origin = Origin::new(&rules, node);
+        for time_ms in START_MS..START_MS + 1000 {
+            origin.offer_fact(&origins.acknowledge_event(node, time_ms, r#""kind":"a""#)[0]);
+        }
+        origin.advance_clock(2500);
+        origin.published
+    });
+    assert!(published[0].len() < 200);
+    assert_eq!(find_episodes(&rules, &[&published.concat()]), [].into());
 }
 
 /// Offers `count` events, one every `interval_ms` of event time and of the clock.
@@ -202,12 +314,22 @@ fn the_first_64_events_are_always_published() {
 
 #[test]
 fn a_scanner_costs_three_sufficient_sets_a_window_at_any_rate() {
-    let rules = compile_rule(
-        "type: risk_score, rules: [a], weights: {a: 25}, half-life: 15m, timespan: 1h, condition: {gte: 100}",
-    );
-    for interval_ms in [1000, 100, 10] {
-        let mut origin = flood_origin(&rules, 3_600_000 / interval_ms, interval_ms, |_| {});
-        origin.advance_clock(2500);
-        assert_eq!(origin.published.len(), 4 + 3 * 65);
+    // A set has at least 64 events, and each of the two releases adds two digests.
+    for (correlation, expected_count) in [
+        (
+            "type: event_count, rules: [a], timespan: 1h, condition: {gte: 10}",
+            3 * 64 + 4,
+        ),
+        (
+            "type: risk_score, rules: [a], weights: {a: 25}, half-life: 15m, timespan: 1h, condition: {gte: 100}",
+            4 + 3 * 65 + 4,
+        ),
+    ] {
+        let rules = compile_rule(correlation);
+        for interval_ms in [1000, 100, 10] {
+            let mut origin = flood_origin(&rules, 3_600_000 / interval_ms, interval_ms, |_| {});
+            origin.advance_clock(2500);
+            assert_eq!(origin.published.len(), expected_count);
+        }
     }
 }

@@ -108,6 +108,21 @@ fn a_forged_copy_hides_no_episode_that_its_claimed_origin_completes_later() {
 }
 
 #[test]
+fn a_flood_sent_to_two_nodes_is_an_episode_only_if_each_lacks_an_event() {
+    for sites in [&[("port-a", 2)][..], &[("port-a", 1), ("vessel", 1)]] {
+        let mut fleet = Fleet::start(sites);
+        let [same, differing] = ["same", "differing"].map(|user| build_key(SMALL_RULE, user));
+        for host in 0..2 {
+            fleet.submit_events(host, &same, 0..1000);
+            let event_ids = (0..1000).filter(|event_id| *event_id != 500 + host as u32);
+            fleet.submit_contributions(host, build_contributions(&differing, event_ids));
+        }
+        fleet.expect_alert(&differing, TIMELY_MS);
+        fleet.expect_no_alert(&same, AUDIT_MS);
+    }
+}
+
+#[test]
 fn authentic_copies_are_proven_once_without_an_alert_or_a_request_to_a_vessel() {
     let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 1), ("port-c", 1), ("vessel-a", 1)]);
     let (key, vessel) = (build_key(LARGE_RULE, "target"), 3);

@@ -5,7 +5,10 @@
 //! sufficient set, which settles the condition until the window ends, and the newest one, which
 //! settles it for as long as any contribution of the window is evidence. All between are redundant,
 //! whatever other nodes hold. For `value_count` and `temporal`, the same goes for the first and the
-//! newest contribution of each value. journal/thinning.md has the full argument.
+//! newest contribution of each value. [`tail`] adds what the two-source test needs if other nodes
+//! hold copies. journal/thinning.md has the full argument.
+
+mod tail;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,6 +16,7 @@ use std::sync::Arc;
 use hmesh_rules::CorrelationKind as Kind;
 use smallvec::SmallVec;
 
+use self::tail::Tail;
 use crate::plan::{Plan, get_token};
 use crate::{Contribution, Episode, RuleSet};
 
@@ -24,12 +28,21 @@ const UNTRACKED_EVENT_COUNT: usize = 4;
 const MAX_SET_SIZE: usize = 4096;
 /// The limit of all sets together: about 10 MB.
 const MAX_TOTAL_SET_SIZE: usize = 1 << 15;
+/// The limit of windows that have withheld something: about 16 MB.
+const MAX_TAIL_COUNT: usize = 2048;
 const MAX_WINDOW_COUNT: usize = 1 << 15;
 /// A flood has paused after three of its longest recent gaps, within these limits. The upper one
 /// keeps the delay of an alert within its deadline.
 const PAUSE_LIMITS_MS: (i64, i64) = (700, 2500);
 /// A window is forgotten after one to two times this long without a contribution.
 const IDLE_TIMEOUT_MS: i64 = 30_000;
+
+/// An event's time and fingerprint.
+type EventId = (i64, u32);
+
+fn get_event_id(contribution: &Contribution) -> EventId {
+    (contribution.time_ms, contribution.fingerprint)
+}
 
 /// What to do with an acknowledged contribution.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,15 +62,18 @@ pub struct Thinner {
     /// The windows that hold withheld contributions.
     withholding: BTreeSet<Episode>,
     total_set_size: usize,
+    tail_count: usize,
     next_cleanup_ms: i64,
 }
 
 #[derive(Default)]
 struct Window {
-    /// The distinct events, up to one more than [`FLOOD_EVENT_COUNT`].
-    fingerprints: SmallVec<[u32; UNTRACKED_EVENT_COUNT]>,
+    /// The oldest [`FLOOD_EVENT_COUNT`] distinct events, sorted. They are never withheld.
+    oldest_events: SmallVec<[EventId; 1]>,
+    is_flooded: bool,
     follows_flood: bool,
     newest: Option<Box<NewestSet>>,
+    tail: Option<Box<Tail>>,
     last_offer_ms: i64,
     /// The longest recent time between offers.
     gap_ms: i64,
@@ -67,8 +83,20 @@ struct Window {
 }
 
 impl Window {
-    fn is_flooded(&self) -> bool {
-        self.fingerprints.len() > FLOOD_EVENT_COUNT
+    /// Records `event`, and returns whether it is one of the window's oldest.
+    fn record_event(&mut self, event: EventId) -> bool {
+        let Err(index) = self.oldest_events.binary_search(&event) else {
+            return true;
+        };
+        if let Some(&(last_ms, _)) = self.oldest_events.get(FLOOD_EVENT_COUNT - 1) {
+            self.is_flooded = true;
+            if last_ms <= event.0 {
+                return false;
+            }
+            self.oldest_events.pop();
+        }
+        self.oldest_events.insert(index, event);
+        true
     }
 
     fn get_set_size(&self) -> usize {
@@ -179,6 +207,7 @@ impl Thinner {
             windows: BTreeMap::new(),
             withholding: BTreeSet::new(),
             total_set_size: 0,
+            tail_count: 0,
             next_cleanup_ms: i64::MIN,
         }
     }
@@ -196,36 +225,40 @@ impl Thinner {
         let Some(window) = self.windows.get_mut(&episode) else {
             self.open_window(
                 episode,
-                contribution.fingerprint,
+                get_event_id(contribution),
                 next_refresh_time_ms,
                 now_ms,
             );
             return Admission::Publish;
         };
-        if !window.is_flooded() && !window.fingerprints.contains(&contribution.fingerprint) {
-            window.fingerprints.push(contribution.fingerprint);
-        }
+        let is_oldest = window.record_event(get_event_id(contribution));
         let gap_ms = now_ms
             .saturating_sub(window.last_offer_ms)
             .clamp(0, PAUSE_LIMITS_MS.1);
         window.gap_ms = gap_ms.max(window.gap_ms - gap_ms / 16);
         window.last_offer_ms = now_ms;
-        let is_flooded = window.is_flooded();
         if rule.plan.is_additive()
-            && window.fingerprints.len() > UNTRACKED_EVENT_COUNT
+            && window.oldest_events.len() > UNTRACKED_EVENT_COUNT
             && can_become_sufficient(&rule.plan)
         {
             let set_size = window.get_set_size();
             let may_grow = set_size < MAX_SET_SIZE && self.total_set_size < MAX_TOTAL_SET_SIZE;
+            let may_withhold =
+                !is_oldest && (window.tail.is_some() || self.tail_count < MAX_TAIL_COUNT);
             let is_withheld = window.newest.get_or_insert_default().admit(
                 &rule.plan,
                 leaf,
                 contribution,
-                is_flooded,
+                may_withhold,
                 may_grow,
             );
             self.total_set_size = self.total_set_size - set_size + window.get_set_size();
             if is_withheld {
+                self.tail_count += usize::from(window.tail.is_none());
+                window
+                    .tail
+                    .get_or_insert_default()
+                    .record_withheld(contribution);
                 if contribution.time_ms >= window.refresh_time_ms {
                     window.refresh_time_ms = next_refresh_time_ms;
                     window.is_release_due = true;
@@ -234,34 +267,27 @@ impl Thinner {
                 return Admission::Withhold;
             }
         }
-        if is_flooded || window.follows_flood {
+        if window.is_flooded || window.follows_flood {
             Admission::PublishFlood
         } else {
             Admission::Publish
         }
     }
 
-    fn open_window(
-        &mut self,
-        episode: Episode,
-        fingerprint: u32,
-        refresh_time_ms: i64,
-        now_ms: i64,
-    ) {
+    fn open_window(&mut self, episode: Episode, event: EventId, refresh_time_ms: i64, now_ms: i64) {
         let previous = self.windows.get_mut(&Episode {
             window: episode.window - 1,
             ..episode.clone()
         });
         let follows_flood = previous.is_some_and(|previous| {
             previous.is_release_due = true;
-            previous.is_flooded()
+            previous.is_flooded
         });
         if self.windows.len() < MAX_WINDOW_COUNT {
-            let fingerprints = SmallVec::from_slice(&[fingerprint]);
             self.windows.insert(
                 episode,
                 Window {
-                    fingerprints,
+                    oldest_events: SmallVec::from_slice(&[event]),
                     follows_flood,
                     last_offer_ms: now_ms,
                     refresh_time_ms,
@@ -282,9 +308,14 @@ impl Thinner {
             self.next_cleanup_ms = now_ms.saturating_add(IDLE_TIMEOUT_MS);
             self.windows.retain(|_, window| {
                 now_ms.saturating_sub(window.last_offer_ms) < IDLE_TIMEOUT_MS
-                    && (window.is_flooded() || !is_full)
+                    && (window.is_flooded || !is_full)
             });
             self.total_set_size = self.windows.values().map(Window::get_set_size).sum();
+            self.tail_count = self
+                .windows
+                .values()
+                .flat_map(|window| &window.tail)
+                .count();
         }
         released
     }
@@ -314,11 +345,14 @@ impl Thinner {
                 .newest
                 .iter_mut()
                 .flat_map(|set| set.members.values_mut());
-            released.extend(
-                members
-                    .filter_map(|member| member.withheld.take())
-                    .map(|contribution| *contribution),
-            );
+            let mut contributions: BTreeSet<Contribution> = members
+                .filter_map(|member| member.withheld.take())
+                .map(|contribution| *contribution)
+                .collect();
+            if let Some(tail) = &mut window.tail {
+                contributions.extend(tail.release_contributions(&episode.key));
+            }
+            released.extend(contributions);
             false
         });
         released
