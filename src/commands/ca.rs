@@ -4,8 +4,8 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::Context;
+use hmesh_credentials::Registry;
 use hmesh_identity::{Identity, PublicKey, Role, Subject, Uplink};
-use hmesh_net::Registry;
 use serde::de::{DeserializeOwned, IntoDeserializer};
 
 /// The subcommands of `hmesh ca`.

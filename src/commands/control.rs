@@ -5,8 +5,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use hmesh_console::ApiClient;
+use hmesh_credentials::{read_credentials, read_identity};
 use hmesh_identity::{Credentials, Role, TrustRoot};
-use hmesh_net::{read_credentials, read_identity};
 use hmesh_proto::{ControlCommand, Position, sign_control};
 use reqwest::Method;
 

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use hmesh_net::{KEY_FILE, generate_private_key, read_private_key, write_private_key};
+use hmesh_credentials::{KEY_FILE, generate_private_key, read_private_key, write_private_key};
 
 /// The arguments of `hmesh keygen`.
 #[derive(clap::Args)]

@@ -24,7 +24,7 @@ pub struct Arguments {
 
 /// Prints the alert and its evidence if the proof holds.
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let trust_root = hmesh_net::read_trust_root(&arguments.credentials_directory)?;
+    let trust_root = hmesh_credentials::read_trust_root(&arguments.credentials_directory)?;
     let rules = hmesh_node::load_rules(arguments.rules.as_deref())?;
     let path = arguments.file.display();
     let mut proof = Vec::new();

@@ -34,7 +34,7 @@ impl Workstation {
     }
 
     fn read_identity(&self, directory: &str) -> Identity {
-        hmesh_net::read_credentials(&self.0.path().join(directory))
+        hmesh_credentials::read_credentials(&self.0.path().join(directory))
             .unwrap()
             .identity()
             .clone()

@@ -74,7 +74,10 @@ impl Bundle {
                 rand::random(),
                 NEVER_EXPIRES_MS,
             );
-            hmesh_net::write_credentials(&directory.join(KEYS_DIRECTORY).join(name), &credentials)
+            hmesh_credentials::write_credentials(
+                &directory.join(KEYS_DIRECTORY).join(name),
+                &credentials,
+            )
         };
         let results = map_parallel(&Vec::from_iter(layout.get_nodes()), |node| {
             let site = layout.get_site(node);

@@ -1,4 +1,4 @@
-//! The mesh's network layer: key files, QUIC with mutual TLS on one UDP port, and link emulation.
+//! The mesh's network layer: QUIC with mutual TLS on one UDP port, and link emulation.
 //!
 //! [`Endpoint`] holds all the logic and does no I/O, so tests and benchmarks run it in virtual time.
 //! [`Transport`] connects it to a socket and a timer.
@@ -8,9 +8,7 @@ mod congestion;
 mod connection;
 mod emulation;
 mod endpoint;
-mod enrolment;
 mod framing;
-mod key_files;
 mod link;
 mod metrics;
 mod pacer;
@@ -21,8 +19,6 @@ mod transport;
 pub use config::{CongestionControl, NetworkConfig};
 pub use emulation::{EmulatedSite, LinkEmulation, LinkProfile};
 pub use endpoint::{Endpoint, TransportEvent};
-pub use enrolment::{EnrolmentError, Registry};
-pub use key_files::*;
 pub use link::Datagram;
 pub use metrics::{ScopeMetrics, TransportMetrics};
 pub use transport::Transport;

@@ -72,7 +72,7 @@ impl Service {
             signal(SignalKind::terminate())?,
             signal(SignalKind::interrupt())?,
         ];
-        let credentials = hmesh_net::read_credentials(&config.credentials_directory)?;
+        let credentials = hmesh_credentials::read_credentials(&config.credentials_directory)?;
         let identity = credentials.identity().clone();
         ensure!(
             identity.role == config.role,

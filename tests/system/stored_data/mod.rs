@@ -56,7 +56,7 @@ fn create_fleet(event_time: Timestamp) -> Fleet {
         let credentials =
             authority.issue_credentials(name, site, role, uplink, seed, NEVER_EXPIRES_MS);
         let directory = fleet.cluster.get_directory().join("keys").join(name);
-        hmesh_net::write_credentials(&directory, &credentials).unwrap();
+        hmesh_credentials::write_credentials(&directory, &credentials).unwrap();
     }
     let age_days = Timestamp::now().duration_since(event_time).as_hours() / 24;
     for member in fleet.cluster.get_local_members() {

@@ -2,7 +2,6 @@
 
 mod connections;
 mod emulation;
-mod key_files;
 mod satellite;
 mod sockets;
 mod uplink_scenario;

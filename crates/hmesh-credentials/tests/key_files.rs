@@ -1,18 +1,30 @@
+//! Reading and writing of credentials directories.
+
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 
-use hmesh_net::{
+use hmesh_credentials::{
     CERTIFICATE_FILE, KEY_FILE, TRUST_ROOT_FILE, generate_private_key, read_credentials,
     write_credentials, write_private_key,
 };
+use hmesh_identity::{Authority, Credentials, NEVER_EXPIRES_MS, Role, Uplink};
 
-use crate::virtual_network::{PORT, issue_credentials};
+fn issue_credentials() -> Credentials {
+    Authority::from_seed([9; 32], "fleet").issue_credentials(
+        "port-01-001",
+        "port-01",
+        Role::Node,
+        Uplink::Terrestrial,
+        [1; 32],
+        NEVER_EXPIRES_MS,
+    )
+}
 
 #[test]
 fn key_is_written_private_and_refused_once_it_is_not() {
     let parent = tempfile::tempdir().unwrap();
     let directory = parent.path().join("credentials");
-    write_credentials(&directory, &issue_credentials(PORT)).unwrap();
+    write_credentials(&directory, &issue_credentials()).unwrap();
     for (path, expected_mode) in [
         (directory.clone(), 0o700),
         (directory.join(KEY_FILE), 0o600),
@@ -34,7 +46,7 @@ fn key_is_written_private_and_refused_once_it_is_not() {
 #[test]
 fn files_saved_with_a_byte_order_mark_and_crlf_are_read() {
     let directory = tempfile::tempdir().unwrap();
-    let credentials = issue_credentials(PORT);
+    let credentials = issue_credentials();
     write_credentials(directory.path(), &credentials).unwrap();
     for path in
         [KEY_FILE, CERTIFICATE_FILE, TRUST_ROOT_FILE].map(|name| directory.path().join(name))
@@ -55,7 +67,7 @@ fn files_saved_with_a_byte_order_mark_and_crlf_are_read() {
 #[test]
 fn certificate_of_another_key_is_refused() {
     let directory = tempfile::tempdir().unwrap();
-    write_credentials(directory.path(), &issue_credentials(PORT)).unwrap();
+    write_credentials(directory.path(), &issue_credentials()).unwrap();
     write_private_key(directory.path(), &generate_private_key()).unwrap();
     assert!(
         read_credentials(directory.path())
