@@ -76,6 +76,13 @@ fn mistakes_are_refused_and_damage_nothing() {
     for (arguments, expected) in [
         ("ca create --fleet again", "never overwritten"),
         (
+            &format!(
+                "ca enrol --site aurora --name clone --public-key {} --output new",
+                expected_state.0.public_key
+            ),
+            "already enrolled as first",
+        ),
+        (
             "ca enrol --site aurora --name second --output first",
             "never overwritten",
         ),

@@ -29,6 +29,16 @@ pub enum EnrolmentError {
     /// Two nodes with one name would count as one source.
     #[error("{} exists: renew that certificate, or choose a new name", .0.display())]
     NameInUse(PathBuf),
+    /// The holder of one key with two names could be both sources of an alert.
+    #[error(
+        "the key is already enrolled as {name} of site {site_name}: create a new key on each host"
+    )]
+    KeyInUse {
+        /// The name in the key's certificate.
+        name: String,
+        /// The site in the key's certificate.
+        site_name: String,
+    },
     /// The nodes of a site must agree on its uplink.
     #[error("site {0:?} is already enrolled with the other uplink")]
     UplinkMismatch(String),
@@ -43,7 +53,7 @@ pub struct Registry {
 impl Registry {
     /// Creates a fleet's CA in `directory`.
     pub fn create_fleet(directory: &Path, fleet_name: &str) -> Result<Self, EnrolmentError> {
-        check_unused(directory)?;
+        check_directory_unused(directory)?;
         write_authority(
             directory,
             &Authority::create_fleet(generate_private_key(), fleet_name)?,
@@ -83,8 +93,10 @@ impl Registry {
         if subject.role == Role::Node {
             self.check_uplink(&subject.site_name, subject.uplink)?;
         }
-        if public_key.is_none() {
-            check_unused(output_directory)?;
+        if let Some(public_key) = public_key {
+            self.check_key_unused(public_key)?;
+        } else {
+            check_directory_unused(output_directory)?;
             write_private_key(output_directory, &new_key)?;
         }
         self.store_certificate(&certificate, &subject.name, output_directory)
@@ -131,7 +143,7 @@ impl Registry {
             self.authority
                 .delegate_site(site_name, uplink, generate_private_key(), expires_ms)?;
         self.check_uplink(site_name, uplink)?;
-        check_unused(output_directory)?;
+        check_directory_unused(output_directory)?;
         // The site authority must know which names are taken.
         for identity in self.list_site(&self.issued_directory.join(site_name))? {
             let site_directory = output_directory.join(ISSUED_DIRECTORY).join(site_name);
@@ -176,6 +188,17 @@ impl Registry {
             .collect()
     }
 
+    fn check_key_unused(&self, public_key: PublicKey) -> Result<(), EnrolmentError> {
+        let mut identities = self.list_identities()?.into_iter();
+        match identities.find(|identity| identity.public_key == public_key) {
+            Some(holder) => Err(EnrolmentError::KeyInUse {
+                name: holder.name,
+                site_name: holder.site_name,
+            }),
+            None => Ok(()),
+        }
+    }
+
     fn check_uplink(&self, site_name: &str, uplink: Uplink) -> Result<(), EnrolmentError> {
         match self.find_uplink(site_name)? {
             Some(enrolled) if enrolled != uplink => {
@@ -215,7 +238,7 @@ impl Registry {
     }
 }
 
-fn check_unused(directory: &Path) -> Result<(), EnrolmentError> {
+fn check_directory_unused(directory: &Path) -> Result<(), EnrolmentError> {
     if [KEY_FILE, CERTIFICATE_FILE]
         .iter()
         .any(|file_name| directory.join(file_name).exists())

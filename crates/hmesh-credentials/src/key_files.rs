@@ -44,16 +44,30 @@ fn access_file<T>(
     operation(&path).map_err(|cause| KeyFileError { path, cause })
 }
 
+/// Creates `directory` and its missing ancestors, and syncs the entry of each in its parent.
+fn create_directory(directory: &Path) -> io::Result<()> {
+    let directory = std::path::absolute(directory)?;
+    let missing: Vec<_> = directory
+        .ancestors()
+        .take_while(|path| !path.exists())
+        .collect();
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(&directory)?;
+    missing
+        .into_iter()
+        .filter_map(Path::parent)
+        .try_for_each(|parent| File::open(parent)?.sync_all())
+}
+
 fn write_file(
     directory: &Path,
     file_name: &str,
     text: Result<String, IdentityError>,
 ) -> Result<(), KeyFileError> {
     access_file(directory.join(file_name), |path| {
-        DirBuilder::new()
-            .recursive(true)
-            .mode(0o700)
-            .create(directory)?;
+        create_directory(directory)?;
         // A temporary file has mode 600.
         let mut file = tempfile::NamedTempFile::new_in(directory)?;
         if file.as_file().metadata()?.uid() == 0 {
