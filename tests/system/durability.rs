@@ -1,6 +1,9 @@
 //! Acknowledged evidence survives crashes and lost disks (P4), and so do alerts (P5).
 
+use std::net::Ipv4Addr;
 use std::thread::sleep;
+
+use hmesh_cluster::wait_until;
 
 use crate::harness::{DETECTION_TIMEOUT, Fleet, RECOVERY_TIMEOUT};
 
@@ -69,6 +72,38 @@ fn a_disk_restored_from_an_old_copy_loses_and_repeats_nothing() {
             .score,
         10.0
     );
+}
+
+#[test]
+fn a_corrupt_byte_in_the_last_acknowledged_record_is_reported_and_repaired() {
+    const ADDRESS: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 201);
+    let fleet = Fleet::start(&[("port", 1, 3)]);
+    fleet.wait_until_connected();
+    fleet.send_failures("port-01-001", &ADDRESS.to_string(), 4);
+    let is_replicated = || fleet.get_score("port-01-002", &ADDRESS.to_string()) == 4.0;
+    assert!(wait_until(DETECTION_TIMEOUT, is_replicated));
+    fleet.run_action("kill port-01-001");
+
+    let data_directory = fleet
+        .cluster
+        .get_data_directory(fleet.find_member("port-01-001"));
+    let entries = data_directory.join("mesh").read_dir().unwrap();
+    // The newest WAL has the greatest name.
+    let wal_path = entries.map(|entry| entry.unwrap().path()).max().unwrap();
+    let mut content = std::fs::read(&wal_path).unwrap();
+    let offset = content
+        .windows(4)
+        .rposition(|bytes| bytes == ADDRESS.octets());
+    content[offset.unwrap()] ^= 1;
+    std::fs::write(&wal_path, content).unwrap();
+
+    fleet.run_action("start port-01-001");
+    assert_eq!(fleet.get_score("port-01-001", &ADDRESS.to_string()), 4.0);
+    let metrics = fleet
+        .get_client("port-01-001")
+        .get_text("/metrics")
+        .unwrap();
+    assert!(metrics.contains("\nhmesh_storage_corrupt_records_total 1\n"));
 }
 
 #[test]

@@ -355,16 +355,27 @@ impl Storage for Store {
         let written = self
             .wal
             .write_batch(&mut self.memtable, || self.catalog.get_manifest());
-        let names: Vec<String> = written.iter().flatten().cloned().collect();
+        let names: Vec<String> = written
+            .iter()
+            .flatten()
+            .map(|marker| marker.file_name.clone())
+            .collect();
         let (error, on_synced) = (Arc::new(OnceLock::new()), self.on_synced.clone());
         self.pending_sync = Some(PendingSync {
             error: error.clone(),
             accepted_bytes: self.accepted_bytes,
         });
         let on_complete = move |synced: io::Result<()>| {
-            let result = written.and(synced);
+            let result = written.and_then(|marker| synced.map(|()| marker));
             error.get_or_init(|| result.as_ref().err().map(io::Error::kind));
-            on_synced(token, result.map_err(|error| error.to_string()));
+            on_synced(
+                token,
+                result.as_ref().map(|_| ()).map_err(io::Error::to_string),
+            );
+            // After `on_synced`, so that the acknowledgement does not wait for this write.
+            if let Ok(Some(marker)) = result {
+                marker.append_once();
+            }
         };
         self.catalog.file_system.sync(&names, Box::new(on_complete));
     }

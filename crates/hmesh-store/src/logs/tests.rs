@@ -295,8 +295,6 @@ fn any_corrupt_byte_loses_at_most_one_chunk_and_is_reported() {
     let mut fixture = create_populated_fixture();
     let expected = fixture.read_all_chunks();
     let (disk, snapshot) = (fixture.disk.clone(), fixture.disk.take_snapshot());
-    // Damage in the last batch of the WAL is indistinguishable from a torn write.
-    let last_id = (create_log(0, Stream::Evidence), 9);
     for name in disk.list_files("").unwrap() {
         for offset in 0..disk.get_length(&name).unwrap() {
             disk.restore_snapshot(&snapshot);
@@ -305,7 +303,7 @@ fn any_corrupt_byte_loses_at_most_one_chunk_and_is_reported() {
             let actual = fixture.read_all_chunks();
             assert!(actual.iter().all(|(id, record)| expected[id] == *record));
             assert!(actual.len() + 1 >= expected.len(), "{name} at {offset}");
-            if actual.len() < expected.len() && actual.contains_key(&last_id) {
+            if actual.len() < expected.len() {
                 assert_eq!(
                     fixture.store.get_status().corrupt_record_count,
                     1,
@@ -314,6 +312,24 @@ fn any_corrupt_byte_loses_at_most_one_chunk_and_is_reported() {
             }
         }
     }
+}
+
+#[test]
+fn a_disk_that_fills_during_a_sync_marker_loses_no_batch() {
+    let log = create_log(0, Stream::Evidence);
+    let mut reference = Fixture::open(Arc::default());
+    reference.append_synced(create_chunk(log, 0, 1));
+    let mut fixture = Fixture::open(Arc::default());
+    fixture
+        .disk
+        .set_capacity(Some(reference.disk.get_used_bytes() - 1));
+    fixture.append_synced(create_chunk(log, 0, 1));
+    fixture.disk.set_capacity(None);
+    fixture.append_synced(create_chunk(log, 1, 1));
+    fixture.disk.lose_power(UnsyncedWrites::Drop);
+    let mut fixture = Fixture::open(fixture.disk);
+    assert_eq!(fixture.read_all_chunks().len(), 2);
+    assert_eq!(fixture.store.get_status().corrupt_record_count, 0);
 }
 
 #[test]

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::mem::take;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 
 use hmesh_identity::Certificate;
 use hmesh_proto::{Coverage, LogId, Record};
@@ -37,7 +37,7 @@ pub enum WalFrame {
     },
     /// Ends the snapshot.
     Manifest(Manifest),
-    /// Starts a batch. All earlier bytes were durable, so damage in them is not a torn write.
+    /// Follows a successful sync. All earlier bytes were durable, so damage in them is not a torn write.
     Synced,
 }
 
@@ -79,6 +79,9 @@ fn read_wal(file_system: &dyn FileSystem, name: &str) -> io::Result<Recovered> {
             Some(frame) => recovered.frames.push(frame),
         }
     }
+    if let Some(offset) = damaged_offsets.first() {
+        tracing::warn!(file = name, offset, "ignoring a torn write");
+    }
     // A state value may describe earlier records, so it must not outlive them in a torn batch.
     let torn_frames = first_index_after_damage.min(recovered.frames.len())..;
     recovered
@@ -88,11 +91,55 @@ fn read_wal(file_system: &dyn FileSystem, name: &str) -> io::Result<Recovered> {
     Ok(recovered)
 }
 
+/// The [`WalFrame::Synced`] that follows a batch. It has no sync of its own: the next batch's sync
+/// or the kernel's write-back takes it to the disk.
+pub struct SyncMarker {
+    /// Weak, because the file system owns the callback that holds this marker.
+    file_system: Weak<dyn FileSystem>,
+    pub file_name: String,
+    bytes: Vec<u8>,
+    is_appended: OnceLock<bool>,
+}
+
+impl SyncMarker {
+    /// Appends the frame unless an earlier call tried to, and returns whether it is in the file.
+    /// The batch must be durable.
+    pub fn append_once(&self) -> bool {
+        *self.is_appended.get_or_init(|| {
+            self.file_system
+                .upgrade()
+                .is_some_and(|file_system| file_system.append(&self.file_name, &self.bytes).is_ok())
+        })
+    }
+}
+
 struct CurrentFile {
     name: String,
     length: u64,
     /// `None` until the snapshot is durable.
     snapshot_length: Option<u64>,
+    /// The marker of the batch that is being synced. `length` includes it.
+    marker: Option<Arc<SyncMarker>>,
+}
+
+impl CurrentFile {
+    fn append_batch(
+        &mut self,
+        file_system: &Arc<dyn FileSystem>,
+        batch: &FrameWriter,
+    ) -> io::Result<Arc<SyncMarker>> {
+        file_system.append(&self.name, &batch.bytes)?;
+        let mut writer = FrameWriter::new(batch.get_offset());
+        writer.push_frame(&WalFrame::Synced);
+        self.length = writer.get_offset();
+        let marker = SyncMarker {
+            file_system: Arc::downgrade(file_system),
+            file_name: self.name.clone(),
+            bytes: writer.bytes,
+            is_appended: OnceLock::new(),
+        };
+        Ok(self.marker.insert(Arc::new(marker)).clone())
+    }
 }
 
 pub struct Wal {
@@ -149,13 +196,13 @@ impl Wal {
         snapshot_length.map_or(0, |length| self.get_length().saturating_sub(2 * length))
     }
 
-    /// Writes the changes of `memtable`, and returns the name of the file to sync, if any.
+    /// Writes the changes of `memtable`, and returns their marker if there are any.
     /// `finish_sync` must be called before the next write, also after an error.
     pub fn write_batch(
         &mut self,
         memtable: &mut Memtable,
         get_manifest: impl FnOnce() -> Manifest,
-    ) -> io::Result<Option<String>> {
+    ) -> io::Result<Option<Arc<SyncMarker>>> {
         if take(&mut self.is_rotation_due) {
             self.obsolete_files
                 .extend(self.current.take().map(|file| file.name));
@@ -164,22 +211,18 @@ impl Wal {
             return self.write_snapshot(memtable, get_manifest()).map(Some);
         };
         let mut writer = FrameWriter::new(file.length);
-        writer.push_frame(&WalFrame::Synced);
-        let empty_length = writer.bytes.len();
         memtable.write_changes(&mut writer);
-        if writer.bytes.len() == empty_length {
+        if writer.bytes.is_empty() {
             return Ok(None);
         }
-        file.length = writer.get_offset();
-        self.file_system.append(&file.name, &writer.bytes)?;
-        Ok(Some(file.name.clone()))
+        file.append_batch(&self.file_system, &writer).map(Some)
     }
 
     fn write_snapshot(
         &mut self,
         memtable: &mut Memtable,
         manifest: Manifest,
-    ) -> io::Result<String> {
+    ) -> io::Result<Arc<SyncMarker>> {
         self.last_id += 1;
         let name = format_file_name(PREFIX, self.last_id);
         self.file_system.create_file(&name)?;
@@ -190,14 +233,14 @@ impl Wal {
         memtable.mark_all_unlogged();
         memtable.write_changes(&mut writer);
         writer.push_frame(&WalFrame::Manifest(manifest));
-        self.current = Some(CurrentFile {
-            name: name.clone(),
-            length: writer.get_offset(),
-            snapshot_length: None,
-        });
         self.superseded_files.append(&mut self.obsolete_files);
-        self.file_system.append(&name, &writer.bytes)?;
-        Ok(name)
+        let file = self.current.insert(CurrentFile {
+            name,
+            length: 0,
+            snapshot_length: None,
+            marker: None,
+        });
+        file.append_batch(&self.file_system, &writer)
     }
 
     /// Records whether the last `write_batch` became durable.
@@ -206,6 +249,10 @@ impl Wal {
             return;
         };
         if is_durable {
+            self.is_rotation_due |= file
+                .marker
+                .take()
+                .is_some_and(|marker| !marker.append_once());
             file.snapshot_length.get_or_insert(file.length);
             self.current = Some(file);
             for name in self.superseded_files.drain(..) {
