@@ -80,7 +80,8 @@ impl Incident {
     /// Returns an open incident that holds `alert` alone.
     pub(crate) fn from_alert(stored: &StoredAlert) -> Self {
         let alert = &stored.alert;
-        let collect = |values: &[String]| values.iter().take(MAX_LIST_LENGTH).cloned().collect();
+        let collect_list =
+            |values: &[String]| values.iter().take(MAX_LIST_LENGTH).cloned().collect();
         Self {
             id: stored.sequence,
             last_sequence: stored.sequence,
@@ -94,9 +95,9 @@ impl Incident {
             last_event_time: alert.event_time,
             received_at: stored.received_at,
             rules: BTreeSet::from([alert.rule.clone()]),
-            tags: collect(&alert.tags),
-            sites: collect(&stored.list_sites()),
-            sources: collect(&alert.sources),
+            tags: collect_list(&alert.tags),
+            sites: collect_list(&stored.list_sites()),
+            sources: collect_list(&alert.sources),
         }
     }
 

@@ -12,7 +12,7 @@ use crate::subject::{UNITS, validate_name};
 use crate::{NodeId, PublicKey, Role, Signature, SiteId, Subject, Uplink};
 
 /// Upper bound of [`Certificate::as_bytes`], above a chain with the longest names.
-pub const MAX_CERTIFICATE_BYTES: usize = 1536;
+const MAX_CERTIFICATE_BYTES: usize = 1536;
 
 const PEM_TAG: &str = "CERTIFICATE";
 

@@ -13,7 +13,7 @@ mod subject;
 mod tests;
 
 pub use authority::{Authority, NEVER_EXPIRES_MS};
-pub use certificate::{Certificate, Identity, MAX_CERTIFICATE_BYTES, TrustRoot};
+pub use certificate::{Certificate, Identity, TrustRoot};
 pub use credentials::Credentials;
 pub use key::{PrivateKey, PublicKey, Signature};
 pub use subject::{MAX_NAME_BYTES, NodeId, Role, SiteId, Subject, Uplink};

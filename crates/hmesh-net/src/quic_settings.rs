@@ -39,8 +39,9 @@ const CONNECTION_ID_BYTES: usize = 4;
 ///
 /// quinn delays an acknowledgement by at most 25 ms on a LAN, so each of the mesh's sparse messages would
 /// cost a timer wake-up and a second packet. The slower clock turns that constant into [`ACK_DELAY`], at
-/// the receiver and in the sender's probe timeout alike. Everything else in quinn is either a multiple
-/// of the measured round trip, or is set here.
+/// the receiver and in the sender's probe timeout alike. quinn's other constants stretch too: its timer
+/// granularity, the minimum delay before a gap of one packet counts as a loss, becomes 24 ms, and CUBIC's
+/// curve flattens, so its window mostly grows at the Reno-friendly rate. Timeouts are set here.
 #[derive(Clone, Copy)]
 pub(crate) struct QuicClock {
     pub(crate) origin: Instant,

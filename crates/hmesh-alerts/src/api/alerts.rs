@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, timeout_at};
 
 use super::{ApiError, ApiState, MAX_LIMIT, compute_deadline, resolve_limit};
-use crate::store::{StoredAlert, verdicts};
+use crate::store::{StoredAlert, quarantine, verdicts};
 
 const MAX_KEYS_PER_REQUEST: usize = 64;
 
@@ -122,8 +122,8 @@ pub async fn fetch_lines(
 pub async fn list_quarantine(State(state): State<ApiState>) -> Result<Json<Value>, ApiError> {
     let body = state.store.read(|connection| {
         Ok(json!({
-            "quarantined_count": verdicts::count_quarantined(connection)?,
-            "verdicts": verdicts::list_quarantined(connection, MAX_LIMIT)?,
+            "quarantined_count": quarantine::count_quarantined(connection)?,
+            "verdicts": quarantine::list_quarantined(connection, MAX_LIMIT)?,
         }))
     });
     Ok(Json(body.await?))

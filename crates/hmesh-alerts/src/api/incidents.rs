@@ -10,8 +10,8 @@ use serde_json::{Value, json};
 use super::{ApiError, ApiState, compute_deadline, resolve_limit};
 use crate::incident::{Incident, IncidentState, LEVELS, get_level_rank};
 use crate::store::incidents::{self, StateChange};
+use crate::store::quarantine;
 use crate::store::search::{self, IncidentFilter};
-use crate::store::verdicts;
 
 const DEFAULT_LIMIT: u32 = 50;
 /// Fits the longest domain name.
@@ -44,7 +44,7 @@ pub async fn list_incidents(
             "revision": revision,
             "incidents": search::list_incidents(connection, &filter, limit)?,
             "counts": search::get_facet_counts(connection)?,
-            "quarantined_count": verdicts::count_quarantined(connection)?,
+            "quarantined_count": quarantine::count_quarantined(connection)?,
         }))
     });
     Ok(Json(body.await?))

@@ -10,9 +10,12 @@
 //! A node defers commits until somebody reads, because its verdict log already holds the verdicts
 //! durably: after a crash the mesh reports again whatever the coverage lacks.
 
+mod coverage;
 mod database;
+mod error;
 pub(crate) mod incidents;
 mod outbox;
+pub(crate) mod quarantine;
 pub(crate) mod search;
 pub(crate) mod verdicts;
 
@@ -26,6 +29,7 @@ use parking_lot::Mutex;
 use rusqlite::{Connection, ErrorCode};
 use tokio::sync::watch;
 
+pub use self::error::StoreError;
 pub use self::outbox::{Outbox, OutboxEntry};
 use self::verdicts::PendingVerdict;
 pub use self::verdicts::StoredAlert;
@@ -36,36 +40,6 @@ const COMMIT_THRESHOLD: usize = 32;
 /// The most verdicts held in memory while the disk refuses commits.
 const MAX_PENDING_VERDICTS: usize = 100_000;
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-
-/// A failure of the alert store.
-#[derive(Debug, thiserror::Error)]
-pub enum StoreError {
-    /// The file cannot be used.
-    #[error("cannot open {}: {cause}", path.display())]
-    Open {
-        /// The database file.
-        path: PathBuf,
-        /// Why it cannot be used.
-        cause: Box<StoreError>,
-    },
-    /// A statement failed.
-    #[error(transparent)]
-    Database(#[from] rusqlite::Error),
-    /// A file operation failed.
-    #[error(transparent)]
-    Io(#[from] std::io::Error),
-    /// Another version of hmesh wrote the file.
-    #[error("schema version is {found}, but this build supports {supported}")]
-    SchemaVersion {
-        /// The version in the file.
-        found: i64,
-        /// The version of this build.
-        supported: i64,
-    },
-    /// Verdicts were dropped. They are not in the coverage, so a restart recovers them.
-    #[error("more than {MAX_PENDING_VERDICTS} verdicts wait for a commit to {FILE_NAME}")]
-    Overflow,
-}
 
 /// How a store trades resources against latency.
 #[derive(Clone, Copy, Debug)]
@@ -167,8 +141,8 @@ impl AlertStore {
     /// Reads the positions of the stored verdicts. It blocks, so call it at the start only.
     pub fn get_coverage(&self) -> Coverage {
         let writer = self.0.writer.lock();
-        verdicts::delete_inactive_coverage(&writer)
-            .and_then(|_| verdicts::load_coverage(&writer))
+        coverage::delete_inactive_coverage(&writer)
+            .and_then(|_| coverage::load_coverage(&writer))
             .inspect_err(
                 |error| tracing::warn!(%error, "no coverage; every verdict is checked again"),
             )
@@ -330,7 +304,7 @@ impl Shared {
             options,
             store_id: database::initialize_schema(&mut writer)?,
             alert_count: verdicts::get_last_sequence(&writer)?.into(),
-            quarantined_count: verdicts::count_quarantined(&writer)?.into(),
+            quarantined_count: quarantine::count_quarantined(&writer)?.into(),
             commit_failure_count: 0.into(),
             writer: Mutex::new(writer),
             idle_readers: Mutex::default(),
@@ -384,7 +358,7 @@ impl Shared {
             }
             Ok((
                 verdicts::get_last_sequence(transaction)?,
-                verdicts::count_quarantined(transaction)?,
+                quarantine::count_quarantined(transaction)?,
             ))
         })?;
         self.alert_count.store(alert_count, Ordering::Relaxed);

@@ -173,7 +173,7 @@ fn encode_facet(facet: &str, value: &str) -> String {
         .collect()
 }
 
-fn quote(text: &str) -> String {
+fn quote_phrase(text: &str) -> String {
     format!("\"{}\"", text.replace('"', "\"\""))
 }
 
@@ -185,11 +185,14 @@ fn build_word_clause(word: &str, facets: &FacetCounts) -> String {
         2 => format!(" {word}"),
         _ => word.to_owned(),
     };
-    let mut alternatives = vec![quote(&phrase), quote(&encode_facet("node", word))];
+    let mut alternatives = vec![
+        quote_phrase(&phrase),
+        quote_phrase(&encode_facet("node", word)),
+    ];
     for facet in ["rule", "site", "tag", "title"] {
         for value in facets.get(facet).into_iter().flat_map(BTreeMap::keys) {
             if format!(" {value} ").to_lowercase().contains(&phrase) {
-                alternatives.push(quote(&encode_facet(facet, value)));
+                alternatives.push(quote_phrase(&encode_facet(facet, value)));
             }
         }
     }
@@ -205,12 +208,12 @@ fn build_match_expression(search: &str, filter: &IncidentFilter, facets: &FacetC
         ("rule", filter.rule.as_deref()),
         ("site", filter.site.as_deref()),
     ] {
-        clauses.extend(value.map(|value| quote(&encode_facet(facet, value))));
+        clauses.extend(value.map(|value| quote_phrase(&encode_facet(facet, value))));
     }
     if let Some(lowest) = filter.level.as_deref() {
         let higher = LEVELS.into_iter().skip_while(|level| *level != lowest);
         let levels: Vec<String> = (std::iter::once(lowest).chain(higher.skip(1)))
-            .map(|level| quote(&encode_facet("level", level)))
+            .map(|level| quote_phrase(&encode_facet("level", level)))
             .collect();
         clauses.push(format!("({})", levels.join(" OR ")));
     }

@@ -1,18 +1,17 @@
-//! Turns checked verdicts into alerts, quarantine entries and coverage, and reads them back.
+//! Turns checked verdicts into alerts, and reads them back.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use hmesh_proto::{Alert, Coverage, LogId, Position, Timestamp, VerdictOutcome};
+use hmesh_proto::{Alert, Position, Timestamp, VerdictOutcome};
 use rusqlite::{Connection, OptionalExtension, Result, params};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
-use super::database::{Json, Postcard, get_json, get_postcard};
+use super::coverage;
+use super::database::{Json, Postcard, get_json};
 use super::incidents::merge_incident;
+use super::quarantine::quarantine_verdict;
 use crate::incident::Incident;
-
-/// The most quarantine entries kept. A compromised node can write any number.
-const MAX_QUARANTINE_ENTRIES: i64 = 10_000;
 
 /// An alert as the API serves it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -46,7 +45,6 @@ pub struct PendingVerdict {
 
 /// Stores the outcome of each verdict and adds the final ones to the coverage.
 pub fn store_verdicts(transaction: &Connection, verdicts: &[PendingVerdict]) -> Result<()> {
-    let mut final_positions = BTreeMap::<LogId, Vec<Position>>::new();
     let mut last_sequence = get_last_sequence(transaction)?;
     for verdict in verdicts {
         match &*verdict.outcome {
@@ -57,24 +55,9 @@ pub fn store_verdicts(transaction: &Connection, verdicts: &[PendingVerdict]) -> 
                 quarantine_verdict(transaction, verdict, origin, reason)?;
             }
         }
-        if verdict.outcome.is_final() {
-            let positions = final_positions.entry(verdict.position.log).or_default();
-            positions.push(verdict.position);
-        }
     }
-    for (log, positions) in final_positions {
-        let mut coverage: Coverage = transaction
-            .prepare_cached("SELECT ranges FROM coverage WHERE log = ?")?
-            .query_row([Postcard(log)], get_postcard)
-            .optional()?
-            .unwrap_or_default();
-        for position in positions {
-            coverage.insert_position(position);
-        }
-        transaction
-            .prepare_cached("REPLACE INTO coverage VALUES (?, ?, unixepoch())")?
-            .execute(params![Postcard(log), Postcard(coverage)])?;
-    }
+    let final_verdicts = verdicts.iter().filter(|verdict| verdict.outcome.is_final());
+    coverage::insert_positions(transaction, final_verdicts.map(|verdict| verdict.position))?;
     transaction
         .prepare_cached("UPDATE metadata SET last_sequence = ?")?
         .execute([last_sequence])?;
@@ -150,64 +133,6 @@ fn clamp_values(mut alert: Alert) -> Alert {
     alert
 }
 
-fn quarantine_verdict(
-    transaction: &Connection,
-    verdict: &PendingVerdict,
-    origin: &str,
-    reason: &str,
-) -> Result<()> {
-    let position = Postcard(verdict.position);
-    let entry =
-        serde_json::json!({"origin": origin, "reason": reason, "received_at": verdict.received_at});
-    transaction.execute(
-        "INSERT OR IGNORE INTO quarantine (position, document) VALUES (?, ?)",
-        params![position, Json(entry)],
-    )?;
-    transaction.execute(
-        "DELETE FROM quarantine WHERE id <= (SELECT max(id) FROM quarantine) - ?",
-        [MAX_QUARANTINE_ENTRIES],
-    )?;
-    let unverified = transaction
-        .query_row(
-            "SELECT document FROM alerts WHERE unverified_position = ?",
-            [position],
-            get_json::<StoredAlert>,
-        )
-        .optional()?;
-    if let Some(mut stored) = unverified {
-        stored.withdrawn = true;
-        stored.alert.unverified_reason = Some(reason.to_owned());
-        // The id becomes free, so a genuine verdict for the episode reaches followers as a new alert.
-        transaction.execute(
-            "UPDATE alerts SET id = NULL, unverified_position = NULL, document = ?
-             WHERE sequence = ?",
-            params![Json(&stored), stored.sequence],
-        )?;
-    }
-    Ok(())
-}
-
-/// Returns the positions of all verdicts whose final outcome is stored.
-pub fn load_coverage(connection: &Connection) -> Result<Coverage> {
-    let mut coverage = Coverage::default();
-    let mut select = connection.prepare("SELECT ranges FROM coverage")?;
-    for log_coverage in select.query_map([], get_postcard::<Coverage>)? {
-        for (log, range) in log_coverage?.iter() {
-            coverage.insert(log, range);
-        }
-    }
-    Ok(coverage)
-}
-
-/// Forgets the logs that have long been inactive; every restart of a node begins a new one. If the
-/// mesh still holds such a log, its verdicts are reported again and deduplicated.
-pub fn delete_inactive_coverage(connection: &Connection) -> Result<usize> {
-    connection.execute(
-        "DELETE FROM coverage WHERE updated_at < unixepoch('now', '-90 days')",
-        [],
-    )
-}
-
 /// Returns the highest sequence ever assigned.
 pub fn get_last_sequence(connection: &Connection) -> Result<i64> {
     connection
@@ -241,19 +166,4 @@ pub fn find_proof(connection: &Connection, id: &str) -> Result<Option<Vec<u8>>> 
             row.get(0)
         })
         .optional()
-}
-
-/// Returns the number of verdicts ever quarantined.
-pub fn count_quarantined(connection: &Connection) -> Result<i64> {
-    connection
-        .prepare_cached("SELECT ifnull(max(id), 0) FROM quarantine")?
-        .query_row([], |row| row.get(0))
-}
-
-/// Returns the JSON of the last `limit` quarantine entries, the newest first.
-pub fn list_quarantined(connection: &Connection, limit: u32) -> Result<Vec<Box<RawValue>>> {
-    connection
-        .prepare("SELECT document FROM quarantine ORDER BY id DESC LIMIT ?")?
-        .query_map([limit], get_json)?
-        .collect()
 }

@@ -9,7 +9,7 @@ use std::io;
 use hmesh_proto::encoding::{decode, encode};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{DiskIndex, report_corruption};
+use super::{DiskIndex, build_corruption_error};
 
 /// The version of the manifest and of its runs.
 const FORMAT_VERSION: u8 = 1;
@@ -39,7 +39,7 @@ impl DiskIndex {
             state.runs,
             state.codec,
             state.checkpoint,
-        ) = content.ok_or_else(report_corruption)?;
+        ) = content.ok_or_else(build_corruption_error)?;
         state.codec.expire(i64::MIN);
         state.durable_runs = state.runs.iter().map(|run| run.name.clone()).collect();
         state

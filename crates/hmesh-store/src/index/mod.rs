@@ -93,7 +93,7 @@ impl Files {
     }
 }
 
-fn report_corruption() -> io::Error {
+fn build_corruption_error() -> io::Error {
     io::Error::new(
         io::ErrorKind::InvalidData,
         "invalid checksum, encoding or format version",
@@ -262,7 +262,7 @@ impl DiskIndex {
         }
         memtable
             .read_facts(&page, &mut decoder)
-            .ok_or_else(report_corruption)
+            .ok_or_else(build_corruption_error)
     }
 }
 

@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::block::{BlockBuilder, FACTS_PER_BLOCK, Record, SortKey, iterate_groups};
 use super::codec::Decoder;
-use super::{Files, report_corruption};
+use super::{Files, build_corruption_error};
 use crate::FileSystem;
 
 const BLOCKS_PER_DIRECTORY: usize = 64;
@@ -123,7 +123,7 @@ impl Run {
         file_system.read_at(&self.name, handle.offset, &mut bytes)?;
         (xxh3_64(&bytes) as u32 == handle.checksum)
             .then_some(bytes)
-            .ok_or_else(report_corruption)
+            .ok_or_else(build_corruption_error)
     }
 
     fn read_directory(
@@ -148,7 +148,7 @@ impl Run {
                     self.root
                         .get(index)
                         .map(Handle::decode)
-                        .ok_or_else(report_corruption)?,
+                        .ok_or_else(build_corruption_error)?,
                 )?,
             ),
         };
@@ -160,7 +160,7 @@ impl Run {
         directory
             .get(block % BLOCKS_PER_DIRECTORY)
             .map(Handle::decode)
-            .ok_or_else(report_corruption)
+            .ok_or_else(build_corruption_error)
     }
 
     /// Returns the first key and the content of the block with the index `block`.
@@ -261,7 +261,7 @@ impl Run {
                 {
                     decoder
                         .visit_body(position.time_ms, body)
-                        .ok_or_else(report_corruption)?;
+                        .ok_or_else(build_corruption_error)?;
                 }
             }
         }

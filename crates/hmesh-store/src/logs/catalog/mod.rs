@@ -2,6 +2,8 @@
 //!
 //! Memory holds 24 bytes per run of a sealed segment, not per chunk. A lookup reads one table item.
 
+mod scrub;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
@@ -17,8 +19,6 @@ use super::{ChunkId, FileId, format_file_name, get_chunk_indexes, set_chunk_end,
 use crate::FileSystem;
 
 pub const PREFIX: &str = "segment-";
-/// At one call a minute, this verifies 30 GB in 21 days.
-const SCRUB_BYTES: u64 = 1 << 20;
 
 pub struct Segment {
     pub name: String,
@@ -361,89 +361,6 @@ impl Catalog {
             tracing::error!(file, offset = location.offset, "corrupt record");
             self.corrupt_frame_count += 1;
         }
-    }
-
-    /// Verifies the next `SCRUB_BYTES` of the segments, and returns the chunks that damage affects.
-    pub fn scrub_segments(&mut self) -> io::Result<Vec<ChunkId>> {
-        let file_system = self.file_system.clone();
-        let (mut affected, mut verified_bytes) = (Vec::new(), 0);
-        while let Some((
-            &segment,
-            Segment {
-                name, data_length, ..
-            },
-        )) = self.segments.range(self.scrub_cursor.segment..).next()
-        {
-            let start = if segment == self.scrub_cursor.segment {
-                self.scrub_cursor.offset
-            } else {
-                0
-            };
-            let name = name.clone();
-            let mut reader = FrameReader::new(&*file_system, &name, start.into()..*data_length);
-            self.scrub_cursor = Location {
-                segment: segment + 1,
-                offset: 0,
-            };
-            while let Some((range, frame)) = reader.scan_frame()? {
-                let location = Location {
-                    segment,
-                    offset: range.start as u32,
-                };
-                match frame {
-                    None => {
-                        self.report_damage(location);
-                        affected.extend(self.find_chunks_at(segment, &range)?);
-                    }
-                    Some(SegmentFrame::Fragment(fragment))
-                        if fragment
-                            .previous
-                            .is_some_and(|previous| self.damaged.contains(&previous)) =>
-                    {
-                        affected.push((fragment.record.log, fragment.record.get_chunk_index()));
-                    }
-                    Some(_) => {}
-                }
-                verified_bytes += range.end - range.start;
-                if verified_bytes >= SCRUB_BYTES {
-                    self.scrub_cursor = Location {
-                        segment,
-                        offset: range.end as u32,
-                    };
-                    return Ok(affected);
-                }
-            }
-        }
-        self.scrub_cursor = Location::default();
-        Ok(affected)
-    }
-
-    /// Returns the chunks whose last fragment in `segment` starts within `offsets`.
-    fn find_chunks_at(&self, segment: FileId, offsets: &Range<u64>) -> io::Result<Vec<ChunkId>> {
-        let mut chunks = Vec::new();
-        let mut add_chunk =
-            |id, offset: u32| chunks.extend(offsets.contains(&offset.into()).then_some(id));
-        for (&log, table) in self
-            .unsealed
-            .get(&segment)
-            .into_iter()
-            .flat_map(|table| &table.0)
-        {
-            table
-                .find_chunks(0..u64::MAX)
-                .for_each(|(index, offset)| add_chunk((log, index), offset));
-        }
-        for (&log, extents) in &self.extents {
-            for extent in extents.iter().filter(|extent| extent.segment == segment) {
-                for (index, location) in extent
-                    .get_chunk_indexes()
-                    .zip(self.read_table(extent, extent.get_chunk_indexes())?)
-                {
-                    add_chunk((log, index), location.offset);
-                }
-            }
-        }
-        Ok(chunks)
     }
 }
 

@@ -1,0 +1,35 @@
+//! Errors of the alert store.
+
+use std::path::PathBuf;
+
+use super::{FILE_NAME, MAX_PENDING_VERDICTS};
+
+/// A failure of the alert store.
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    /// The file cannot be used.
+    #[error("cannot open {}: {cause}", path.display())]
+    Open {
+        /// The database file.
+        path: PathBuf,
+        /// Why it cannot be used.
+        cause: Box<StoreError>,
+    },
+    /// A statement failed.
+    #[error(transparent)]
+    Database(#[from] rusqlite::Error),
+    /// A file operation failed.
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    /// Another version of hmesh wrote the file.
+    #[error("schema version is {found}, but this build supports {supported}")]
+    SchemaVersion {
+        /// The version in the file.
+        found: i64,
+        /// The version of this build.
+        supported: i64,
+    },
+    /// Verdicts were dropped. They are not in the coverage, so a restart recovers them.
+    #[error("more than {MAX_PENDING_VERDICTS} verdicts wait for a commit to {FILE_NAME}")]
+    Overflow,
+}
