@@ -2,6 +2,8 @@
 
 use std::path::PathBuf;
 
+use rusqlite::ErrorCode;
+
 use super::{FILE_NAME, MAX_PENDING_VERDICTS};
 
 /// A failure of the alert store.
@@ -32,4 +34,17 @@ pub enum StoreError {
     /// Verdicts were dropped. They are not in the coverage, so a restart recovers them.
     #[error("more than {MAX_PENDING_VERDICTS} verdicts wait for a commit to {FILE_NAME}")]
     Overflow,
+}
+
+impl StoreError {
+    /// Whether the database file is damaged, so that a retry cannot succeed.
+    pub(super) fn is_corruption(&self) -> bool {
+        let Self::Database(error) = self else {
+            return false;
+        };
+        matches!(
+            error.sqlite_error_code(),
+            Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase)
+        )
+    }
 }

@@ -10,6 +10,7 @@
 //! A node defers commits until somebody reads, because its verdict log already holds the verdicts
 //! durably: after a crash the mesh reports again whatever the coverage lacks.
 
+mod corruption;
 mod coverage;
 mod database;
 mod error;
@@ -26,7 +27,7 @@ use std::time::Duration;
 
 use hmesh_proto::{Coverage, Metric, Metrics, Position, Timestamp, VerdictOutcome};
 use parking_lot::Mutex;
-use rusqlite::{Connection, ErrorCode};
+use rusqlite::Connection;
 use tokio::sync::watch;
 
 pub use self::error::StoreError;
@@ -109,16 +110,10 @@ impl AlertStore {
         let path = data_directory.join(FILE_NAME);
         let open_or_replace = || {
             std::fs::create_dir_all(data_directory)?;
+            corruption::rename_if_marked(&path)?;
             match Shared::open(&path, options) {
-                Err(StoreError::Database(error))
-                    if matches!(
-                        error.sqlite_error_code(),
-                        Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase)
-                    ) =>
-                {
-                    let new_path = path.with_added_extension(format!("corrupt-{}", read_clock().0));
-                    tracing::error!(%error, ?new_path, "renaming the corrupt alert store");
-                    std::fs::rename(&path, new_path)?;
+                Err(error) if error.is_corruption() => {
+                    corruption::rename_database(&path)?;
                     Shared::open(&path, options)
                 }
                 result => result,
@@ -177,6 +172,9 @@ impl AlertStore {
                 let full_batch = store.wait_for_verdicts(&mut revision, COMMIT_THRESHOLD);
                 let _ = tokio::time::timeout(store.0.options.commit_delay, full_batch).await;
                 if let Err(error) = store.flush().await {
+                    if error.is_corruption() && corruption::mark_database(&store.0.path).is_ok() {
+                        return error;
+                    }
                     tracing::error!(%error, path = ?store.0.path, "cannot commit alerts; retrying");
                     tokio::time::sleep(RETRY_INTERVAL).await;
                 }

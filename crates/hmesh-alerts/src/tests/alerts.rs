@@ -225,3 +225,32 @@ fn a_corrupt_file_is_renamed_and_a_newer_schema_is_refused() {
         "{message}"
     );
 }
+
+#[tokio::test]
+async fn a_corrupt_page_that_blocks_commits_stops_the_writer_and_the_next_start_replaces_the_file()
+{
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("alerts.sqlite");
+    let open_store = || AlertStore::open(directory.path(), StoreOptions::for_console()).unwrap();
+    let first_store_id = open_store().store_id().to_owned();
+    let sql = "SELECT (rootpage - 1) * page_size FROM sqlite_schema, pragma_page_size WHERE name = 'alerts'";
+    let page_offset: u32 = rusqlite::Connection::open(&path)
+        .and_then(|connection| connection.query_row(sql, [], |row| row.get(0)))
+        .unwrap();
+    let mut content = std::fs::read(&path).unwrap();
+    content[page_offset as usize] ^= 0xff;
+    std::fs::write(&path, content).unwrap();
+
+    let store = open_store();
+    assert_eq!(store.store_id(), first_store_id);
+    submit_alert(&store, 0, build_alert("a", 1));
+    let error = tokio::time::timeout(Duration::from_secs(30), store.run_writer()).await;
+    assert!(error.unwrap().to_string().contains("malformed"));
+    drop(store);
+
+    let server = TestServer::start(directory.path(), StoreOptions::for_console()).await;
+    assert_ne!(server.store.store_id(), first_store_id);
+    submit_alert(&server.store, 0, build_alert("a", 1));
+    assert_eq!(server.list_field("alerts", "", "sequence").await, [1]);
+    assert_eq!(open_store().store_id(), server.store.store_id());
+}
