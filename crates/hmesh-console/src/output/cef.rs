@@ -6,8 +6,12 @@ use hmesh_alerts::{StoredAlert, get_level_rank};
 
 /// CEF severities, indexed by level rank.
 const SEVERITIES: [u8; 5] = [1, 3, 5, 8, 10];
-const MAX_HEADER_CHARACTERS: usize = 512;
-const MAX_VALUE_CHARACTERS: usize = 1023;
+/// The limits count encoded bytes, and keep a message below the 8,096 bytes after which rsyslog
+/// takes the remainder for a new message.
+const MAX_HEADER_BYTES: usize = 512;
+const MAX_VALUE_BYTES: usize = 1023;
+/// CEF's limit for `destinationDnsDomain`.
+const MAX_DOMAIN_BYTES: usize = 255;
 
 /// Returns one line without control characters.
 pub fn format_cef(stored: &StoredAlert) -> String {
@@ -21,7 +25,15 @@ pub fn format_cef(stored: &StoredAlert) -> String {
         ("dvchost", alert.detected_by.clone()),
     ];
     for (field, value) in &alert.entity {
-        fields.extend(find_standard_key(field, value).map(|key| (key, value.clone())));
+        let Some(key) = find_standard_key(field, value) else {
+            continue;
+        };
+        match key {
+            "c6a2" => fields.push(("c6a2Label", field.clone())),
+            "c6a3" => fields.push(("c6a3Label", field.clone())),
+            _ => {}
+        }
+        fields.push((key, value.clone()));
     }
     let entity: Vec<_> = alert
         .entity
@@ -45,7 +57,7 @@ pub fn format_cef(stored: &StoredAlert) -> String {
     }
     let extension: Vec<_> = fields
         .iter()
-        .map(|(key, value)| format!("{key}={}", escape_value(value)))
+        .map(|(key, value)| format_extension(key, value))
         .collect();
     format!(
         "CEF:0|hmesh|hmesh|{}|{}|{}|{}|{}",
@@ -71,24 +83,31 @@ fn find_standard_key(field: &str, value: &str) -> Option<&'static str> {
 }
 
 fn escape_header(text: &str) -> String {
-    let mut escaped = String::new();
-    for character in text.chars().take(MAX_HEADER_CHARACTERS) {
-        match character {
-            '\\' | '|' => escaped.extend(['\\', character]),
-            _ => escaped.push(replace_control(character)),
-        }
-    }
-    escaped
+    escape_text(text, &[('\\', '\\'), ('|', '|')], MAX_HEADER_BYTES)
 }
 
-fn escape_value(text: &str) -> String {
+fn format_extension(key: &str, value: &str) -> String {
+    let max_bytes = match key {
+        "destinationDnsDomain" => MAX_DOMAIN_BYTES,
+        _ => MAX_VALUE_BYTES,
+    };
+    let escapes = [('\\', '\\'), ('=', '='), ('\n', 'n'), ('\r', 'r')];
+    format!("{key}={}", escape_text(value, &escapes, max_bytes))
+}
+
+/// Encodes the longest prefix of `text` that fits in `max_bytes`. Each of `escapes` is a character
+/// and what follows the backslash in its place.
+fn escape_text(text: &str, escapes: &[(char, char)], max_bytes: usize) -> String {
     let mut escaped = String::new();
-    for character in text.chars().take(MAX_VALUE_CHARACTERS) {
-        match character {
-            '\\' | '=' => escaped.extend(['\\', character]),
-            '\n' => escaped.push_str("\\n"),
-            '\r' => escaped.push_str("\\r"),
-            _ => escaped.push(replace_control(character)),
+    for character in text.chars() {
+        let previous_length = escaped.len();
+        match escapes.iter().find(|escape| escape.0 == character) {
+            Some(&(_, replacement)) => escaped.extend(['\\', replacement]),
+            None => escaped.push(replace_control(character)),
+        }
+        if escaped.len() > max_bytes {
+            escaped.truncate(previous_length);
+            break;
         }
     }
     escaped

@@ -1,12 +1,13 @@
 //! Sends alerts as CEF in RFC 5424 messages.
 //!
 //! Syslog has no acknowledgement, and a write to a connection whose peer has died succeeds. So each
-//! batch has its own connection, and counts as delivered only when the receiver answers our close
-//! with its own: a receiver that closes with unread data resets the connection instead.
+//! batch has its own connection, and counts as delivered only when the receiver acknowledges our close
+//! and sends its own: a receiver that closes with unread data resets the connection instead.
 
 use std::io::ErrorKind;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use hmesh_alerts::{OutboxEntry, StoredAlert, get_level_rank};
@@ -23,6 +24,7 @@ use crate::tls::build_client_config;
 const FACILITY: u8 = 4;
 /// From informational (6) to critical (2), indexed by level rank.
 const SEVERITIES: [u8; 5] = [6, 5, 4, 3, 2];
+const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 enum Transport {
     Udp,
@@ -92,15 +94,15 @@ impl SyslogSender {
         match &self.transport {
             Transport::Udp => self.send_datagrams(frames).await,
             Transport::Tcp => {
-                write_and_close(TcpStream::connect(&self.address).await?, frames).await
+                let mut stream = TcpStream::connect(&self.address).await?;
+                write_and_close(&mut stream, frames).await?;
+                wait_until_closed(&stream).await
             }
             Transport::Tls(connector, server_name) => {
-                let stream = TcpStream::connect(&self.address).await?;
-                write_and_close(
-                    connector.connect(server_name.clone(), stream).await?,
-                    frames,
-                )
-                .await
+                let mut stream = TcpStream::connect(&self.address).await?;
+                let tls_stream = connector.connect(server_name.clone(), &mut stream).await?;
+                write_and_close(tls_stream, frames).await?;
+                wait_until_closed(&stream).await
             }
         }
     }
@@ -136,4 +138,16 @@ async fn write_and_close(
         Err(error) if error.kind() != ErrorKind::UnexpectedEof => Err(error.into()),
         _ => Ok(()),
     }
+}
+
+/// Waits until the receiver has acknowledged or reset everything sent. Its FIN does not show that:
+/// a receiver that closes right after accepting sends the FIN before the batch reaches it.
+async fn wait_until_closed(stream: &TcpStream) -> anyhow::Result<()> {
+    // No readiness event follows the end of the stream, but a closed socket has no peer address.
+    while stream.peer_addr().is_ok() {
+        tokio::time::sleep(CLOSE_POLL_INTERVAL).await;
+    }
+    stream
+        .take_error()?
+        .map_or(Ok(()), |error| Err(error.into()))
 }

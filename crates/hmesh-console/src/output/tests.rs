@@ -3,7 +3,8 @@ use std::collections::BTreeSet;
 use axum::http::{HeaderMap, StatusCode};
 use hmesh_alerts::testing::{build_alert, submit_alert};
 use hmesh_alerts::{StoreOptions, StoredAlert};
-use tokio::io::AsyncReadExt;
+use hmesh_identity::MAX_NAME_BYTES;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, UdpSocket};
 use tokio::sync::mpsc;
 
@@ -144,6 +145,76 @@ async fn syslog_over_tcp_sends_again_what_the_receiver_did_not_read() {
     })
     .await;
     assert_syslog_message(text.strip_suffix('\n').unwrap());
+}
+
+#[tokio::test]
+async fn a_close_that_precedes_the_batch_is_no_confirmation() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(&directory);
+    for log_sequence in 0..BATCH_SIZE.into() {
+        submit_alert(
+            &store,
+            log_sequence,
+            build_alert(&log_sequence.to_string(), 1),
+        );
+    }
+    let socket = TcpSocket::new_v4().unwrap();
+    // A small window leaves the batch unacknowledged, as the round trip of a real network does.
+    socket.set_recv_buffer_size(1024).unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let listener = socket.listen(8).unwrap();
+    let config = build_config(format!("syslog+tcp://{}", listener.local_addr().unwrap()));
+    let output = Output::new(&config, &store, "console").unwrap();
+    run_until(&output, async {
+        let mut stream = listener.accept().await.unwrap().0;
+        stream.shutdown().await.unwrap();
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        assert_eq!(output.delivered_count.load(Relaxed), 0);
+        drop(stream);
+        wait_for_count(&output.failure_count, 1).await;
+    })
+    .await;
+    assert_eq!(
+        output.outbox.count_entries().await.unwrap(),
+        i64::from(BATCH_SIZE)
+    );
+}
+
+#[tokio::test]
+async fn the_longest_syslog_message_fits_the_default_limit_of_rsyslog() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(&directory);
+    let text = "\u{1f600}\\".repeat(2000);
+    let mut alert = build_alert("a", 1);
+    for field in ["user.name", "host.name", "dns.question.name"] {
+        alert.entity.insert(field.to_owned(), text.clone());
+    }
+    for field in ["source.ip", "destination.ip"] {
+        alert.entity.insert(field.to_owned(), ["ffff"; 8].join(":"));
+    }
+    for value in [
+        &mut alert.rule,
+        &mut alert.title,
+        &mut alert.sources[0],
+        &mut alert.evidence[0].site,
+    ] {
+        value.clone_from(&text);
+    }
+    (alert.score, alert.threshold) = (f64::MAX, f64::MAX);
+    alert.detected_by = "n".repeat(MAX_NAME_BYTES);
+    submit_alert(&store, 0, alert);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let config = build_config(format!("syslog+tcp://{}", listener.local_addr().unwrap()));
+    let output = Output::new(&config, &store, &"c".repeat(MAX_NAME_BYTES)).unwrap();
+    let mut message = String::new();
+    run_until(&output, async {
+        let mut stream = listener.accept().await.unwrap().0;
+        stream.read_to_string(&mut message).await.unwrap();
+    })
+    .await;
+    assert!(message.len() <= 8096, "{} bytes", message.len());
+    assert!(message.contains(" c6a2Label=source.ip c6a2=ffff:"));
+    assert!(message.ends_with(" cs4=true\n"));
 }
 
 #[tokio::test]
