@@ -25,6 +25,23 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "The disk of {{ $labels.instance }} is full, failing or over its budget." }
 
+      # Not increase(): damage that is found during the start precedes the first scrape.
+      - alert: HmeshDiskCorruptsData
+        expr: hmesh_storage_corrupt_records_total > 0
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} found {{ $value }} damaged records on its disk." }
+
+      - alert: HmeshAlertStoreFailing
+        expr: increase(hmesh_alerts_commit_failures_total[5m]) > 0
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} cannot store new alerts." }
+
+      - alert: HmeshOutputFailing
+        expr: hmesh_output_pending_alerts > 0 and increase(hmesh_output_failures_total[5m]) > 0
+        for: 10m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $value }} alerts at {{ $labels.instance }} have not reached an output." }
+
       - alert: HmeshOverloaded
         expr: increase(hmesh_drops_total{reason=~"over_capacity|udp_queue_full"}[5m]) > 0
         for: 10m
