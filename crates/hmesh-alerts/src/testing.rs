@@ -33,7 +33,8 @@ pub fn build_alert(user_name: &str, window_index: i64) -> Alert {
             time: Timestamp(start_ms + 1000 * i64::from(number)),
             weight: 1.0,
             fingerprint: number,
-            value: None,
+            verified: true,
+            ..AlertEvidence::default()
         })
         .collect();
     let id = xxhash_rust::xxh3::xxh3_128_with_seed(user_name.as_bytes(), window_index as u64);

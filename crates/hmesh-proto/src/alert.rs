@@ -58,6 +58,12 @@ pub struct AlertEvidence {
     pub value: Option<String>,
     /// With `time`, identifies the original line at `node`.
     pub fingerprint: u32,
+    /// Whether a valid signature of `node` covers the contribution, and no revocation voids it.
+    pub verified: bool,
+    /// The time from the event to its arrival at the decider if that exceeds a minute, and
+    /// otherwise 0. `None` if the decider does not know.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub late_by_seconds: Option<u32>,
 }
 
 /// One episode. The alert store adds `sequence` and `received_at`.
@@ -128,6 +134,7 @@ impl Alert {
                 weight,
                 value: rule.describe_counted_value(contribution),
                 fingerprint: contribution.fingerprint,
+                ..AlertEvidence::default()
             }
         };
         let mut evidence: Vec<AlertEvidence> = witness.facts.iter().map(describe_fact).collect();

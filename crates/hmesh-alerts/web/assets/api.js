@@ -3,7 +3,7 @@
 /**
  * @typedef {{start: string, end: string}} TimeWindow
  * @typedef {{node: string, site: string, rule: string, time: string, weight: number,
- *   value?: string}} Evidence
+ *   value?: string, verified: boolean, late_by_seconds?: number}} Evidence
  * @typedef {{sequence: number, id: string, rule: string, title: string, level: string,
  *   tags: string[], correlation_type: string, half_life_ms: number | null, window: TimeWindow,
  *   event_time: string, detected_at: string, received_at: string, detected_by: string,

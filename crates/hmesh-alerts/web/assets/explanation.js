@@ -78,17 +78,29 @@ export function renderScore(alert, plotWidth) {
   );
 }
 
+/** @param {number | undefined} lateBySeconds */
+function renderArrival(lateBySeconds) {
+  if (lateBySeconds === undefined) return createElement("span", { class: "muted" }, "Unknown");
+  if (lateBySeconds === 0) return "On time";
+  return createBadge("warning", `${formatDuration(lateBySeconds * 1000)} late`);
+}
+
 /**
  * @param {LogLine} logLine
  * @param {string} node
+ * @param {number} columnCount
  */
-function renderLogLine({ status, line }, node) {
+function renderLogLine({ status, line }, node, columnCount) {
   const content = {
     found: createElement("code", {}, escapeInvisible(line ?? "")),
     not_kept: createBadge("neutral", `${node} no longer holds this line`),
     unreachable: createBadge("warning", `${node} is unreachable`),
   }[status];
-  return createElement("tr", { class: "log-line" }, createElement("td", { colspan: 6 }, content));
+  return createElement(
+    "tr",
+    { class: "log-line" },
+    createElement("td", { colspan: columnCount }, content),
+  );
 }
 
 /**
@@ -114,9 +126,13 @@ export function renderEvidence(alert, logLines, fetchButton) {
   } else if (alert.evidence.some((item) => item.value)) {
     columns.Value = (item) => escapeInvisible(item.value ?? "");
   }
+  columns.Proof = (item) => (item.verified ? "Verified" : createBadge("danger", "Revoked"));
+  columns.Arrival = (item) => renderArrival(item.late_by_seconds);
   const rows = alert.evidence.flatMap((item, index) => [
     createRow(...Object.values(columns).map((renderCell) => renderCell(item))),
-    ...(logLines[index] ? [renderLogLine(logLines[index], item.node)] : []),
+    ...(logLines[index]
+      ? [renderLogLine(logLines[index], item.node, Object.keys(columns).length)]
+      : []),
   ]);
   const siteCount = new Set(alert.evidence.map((item) => item.site)).size;
   const isSample = alert.evidence.length < alert.evidence_count;

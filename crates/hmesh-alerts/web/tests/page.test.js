@@ -147,6 +147,8 @@ test("an alert arrives live, explains itself, exports its proof and is closed", 
     attack.map(([, nodeName]) => nodeName),
   );
   assert.equal(await page.getByText(/Arrived .* late/).count(), 0);
+  await page.getByRole("row", { name: /port-02-001 .* Verified 26(\.\d)? min late/ }).waitFor();
+  await page.getByRole("row", { name: /port-02-003 .* Verified On time/ }).waitFor();
   await saveScreenshot("console");
 
   await clickButton("Fetch log lines");

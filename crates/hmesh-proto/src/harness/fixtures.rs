@@ -153,5 +153,6 @@ pub fn build_verdict(key: &Key, proof: Proof) -> VerdictBody {
             .map(|proof| proof.chunk.log.site)
             .collect(),
         proof,
+        delays_seconds: Vec::new(),
     }
 }

@@ -7,7 +7,7 @@ use hmesh_identity::{Certificate, Identity};
 use serde::{Deserialize, Serialize};
 
 use super::merkle::{Hash, Head, collect_path, hash_leaf, rebuild_root};
-use super::{CHUNK_ENTRIES, Chunk, ChunkId, ContributionView, Entries};
+use super::{CHUNK_ENTRIES, Chunk, ChunkId, ContributionView, Entries, Position};
 use crate::trust::{Trust, may_write_log};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -31,6 +31,16 @@ pub struct Proof {
 pub struct ProvenFact {
     pub fact: Fact,
     pub origin: Arc<Identity>,
+    pub is_revoked: bool,
+}
+
+impl ChunkProof {
+    fn iter_entries(&self) -> impl Iterator<Item = (Position, &[u8])> {
+        (0..CHUNK_ENTRIES as u8)
+            .filter(|offset| self.selection >> offset & 1 == 1)
+            .map(|offset| self.chunk.get_position(offset))
+            .zip(self.entries.iter())
+    }
 }
 
 impl Proof {
@@ -87,7 +97,15 @@ impl Proof {
             })
     }
 
-    /// Returns the proven facts, or `None` if any part is false. Ignores revocations.
+    /// Iterates over the position and event time of each fact that [`Proof::verify`] returns.
+    pub fn iter_event_times(&self) -> impl Iterator<Item = (Position, i64)> {
+        let entries = self.chunks.iter().flat_map(ChunkProof::iter_entries);
+        entries.filter_map(|(position, entry)| {
+            Some((position, ContributionView::decode(entry)?.time_ms))
+        })
+    }
+
+    /// Returns the proven facts, revoked ones included, or `None` if any part is false.
     pub fn verify(&self, trust: &mut Trust) -> Option<Vec<ProvenFact>> {
         let mut facts = Vec::new();
         for proof in &self.chunks {
@@ -114,17 +132,16 @@ impl Proof {
             if has_surplus || !proof.head.verify(&origin.public_key, proof.chunk, root) {
                 return None;
             }
-            let offsets =
-                (0..proof.head.entry_count).filter(|offset| proof.selection >> offset & 1 == 1);
-            for (offset, entry) in offsets.zip(proof.entries.iter()) {
+            for (position, entry) in proof.iter_entries() {
                 let contribution = ContributionView::decode(entry)?.into();
                 let fact = Fact {
                     contribution,
-                    source: proof.chunk.get_position(offset).into(),
+                    source: position.into(),
                 };
                 facts.push(ProvenFact {
                     fact,
                     origin: origin.clone(),
+                    is_revoked: trust.is_revoked_at(&origin, position),
                 });
             }
         }

@@ -209,7 +209,12 @@ impl Mesh {
             };
             let is_requested = self.get_feed_link(SiteId(fact.source.site)) == Some(connection);
             match self.owner.as_mut().filter(|_| is_requested) {
-                Some(owner) => owner.engine.insert(fact),
+                Some(owner) => {
+                    self.decider
+                        .late_arrivals
+                        .record_arrival(&fact, priority, self.unix_ms);
+                    owner.engine.insert(fact);
+                }
                 None => self.count_drop("fact_unsolicited"),
             }
             self.counters.feed_facts[priority as usize] += 1;

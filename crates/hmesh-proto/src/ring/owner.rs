@@ -51,10 +51,15 @@ impl Owner {
             .map(|state| state.lost_ms.map_or(state.rank, |_| REPLICA_COUNT))
     }
 
-    pub(super) fn has_owned_since(&self, partition: u16, time_ms: i64) -> bool {
+    pub fn get_acquired_ms(&self, partition: u16) -> Option<i64> {
         self.partitions
             .get(&partition)
-            .is_some_and(|state| state.acquired_ms <= time_ms)
+            .map(|state| state.acquired_ms)
+    }
+
+    pub(super) fn has_owned_since(&self, partition: u16, time_ms: i64) -> bool {
+        self.get_acquired_ms(partition)
+            .is_some_and(|acquired_ms| acquired_ms <= time_ms)
     }
 
     pub fn list_connected_sites(&self) -> Vec<SiteId> {

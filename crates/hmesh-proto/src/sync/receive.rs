@@ -163,6 +163,11 @@ impl Mesh {
                     },
                     urgency,
                 );
+                if self.is_own_site(change.chunk.log.site) {
+                    self.decider
+                        .late_arrivals
+                        .record_arrival(&fact, priority, self.unix_ms);
+                }
                 self.index_fact(fact);
             }
             if urgency == Urgency::Significant && crate::fleet::is_vessel_node(&self.identity) {

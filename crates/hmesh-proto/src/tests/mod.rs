@@ -2,6 +2,7 @@
 //!
 //! A test of misbehaviour also shows that its honest variant raises the alert.
 
+mod arrivals;
 mod control;
 mod copies;
 mod feeds;

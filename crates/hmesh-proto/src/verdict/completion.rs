@@ -178,12 +178,7 @@ impl Mesh {
         if let Some(pages) = job.pages.as_mut().filter(|_| !page.is_empty()) {
             pages.merge(proof.clone());
         }
-        let valid = page.into_iter().filter(|proven| {
-            !self
-                .logs
-                .trust
-                .is_revoked_at(&proven.origin, proven.fact.source.into())
-        });
+        let valid = page.into_iter().filter(|proven| !proven.is_revoked);
         job.facts.extend(valid);
         self.continue_job(job);
     }

@@ -11,6 +11,7 @@ use hmesh_correlate::{Engine, Episode, Finding, Source};
 use hmesh_identity::SiteId;
 
 use super::VerdictBody;
+use super::arrivals::LateArrivals;
 use super::prover::{Proving, limit_proof_size};
 use crate::encoding::compute_digest;
 use crate::log::{MAX_ENTRY_BYTES, Stream};
@@ -55,6 +56,7 @@ pub struct Decider {
     candidates: BTreeMap<CandidateKey, Candidate>,
     queue: BTreeSet<(i64, CandidateKey)>,
     mask_digest: u64,
+    pub late_arrivals: LateArrivals,
 }
 
 impl Decider {
@@ -383,6 +385,7 @@ impl Mesh {
             .iter()
             .map(|fact| SiteId(fact.source.site))
             .collect();
+        let proof = limit_proof_size(proof);
         let verdict = VerdictBody {
             rule: (*rule).clone(),
             key: episode.key.clone(),
@@ -397,7 +400,8 @@ impl Mesh {
                 .min()
                 .unwrap_or(witness.time_ms),
             sites: sites.clone(),
-            proof: limit_proof_size(proof),
+            delays_seconds: self.list_delays(*level, episode.key.get_partition(), &proof),
+            proof,
         }
         .sign(&self.credentials);
         if verdict.len() > MAX_ENTRY_BYTES {

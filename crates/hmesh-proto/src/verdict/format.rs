@@ -1,6 +1,6 @@
 //! The signed verdict, which any holder of the fleet's CA certificate can check by itself.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hmesh_correlate::{Episode, Fact, Key, Rule, RuleSet, Source, Witness};
@@ -42,6 +42,8 @@ pub struct VerdictBody {
     pub oldest_ms: i64,
     pub sites: BTreeSet<SiteId>,
     pub proof: Proof,
+    /// The decider's [`crate::AlertEvidence::late_by_seconds`] of each fact in `proof`.
+    pub delays_seconds: Vec<Option<u32>>,
 }
 
 impl VerdictBody {
@@ -128,9 +130,7 @@ impl Verdict {
         if !(is_plausible && (is_complete || is_sample)) {
             return Err(VerdictError::Unsupported);
         }
-        let has_revoked_evidence = facts
-            .iter()
-            .any(|proven| trust.is_revoked_at(&proven.origin, proven.fact.source.into()));
+        let has_revoked_evidence = facts.iter().any(|proven| proven.is_revoked);
         Ok(CheckedVerdict {
             body,
             decider,
@@ -165,15 +165,14 @@ impl CheckedVerdict {
 
     pub fn build_alert(&self, is_rule_known: bool) -> Alert {
         let body = &self.body;
-        let facts = self
-            .facts
-            .iter()
-            .map(|proven| proven.fact.clone())
-            .filter(|fact| fact.contribution.key == body.key);
+        let mut facts: Vec<&ProvenFact> = self.facts.iter().collect();
+        facts.retain(|proven| proven.fact.contribution.key == body.key);
+        // This is the order of `Alert::evidence`.
+        facts.sort_by_key(|proven| proven.fact.contribution.time_ms);
         let witness = Witness {
             time_ms: body.time_ms,
             score: body.score,
-            facts: facts.collect(),
+            facts: facts.iter().map(|proven| proven.fact.clone()).collect(),
         };
         let get_names = |source: &Source| {
             let proven = self
@@ -197,7 +196,7 @@ impl CheckedVerdict {
         ]
         .into_iter()
         .find_map(|(applies, reason)| applies.then(|| reason.to_owned()));
-        Alert {
+        let mut alert = Alert {
             detected_at: Timestamp(body.detected_ms),
             detected_by: self.decider.name.clone(),
             detected_in: self.decider.site_name.clone(),
@@ -205,7 +204,16 @@ impl CheckedVerdict {
             verified: unverified_reason.is_none(),
             unverified_reason,
             ..Alert::from_witness(&body.rule, &body.key, &witness, &get_names)
+        };
+        let positions = body.proof.iter_event_times().map(|(position, _)| position);
+        let delays: BTreeMap<_, _> = positions.zip(&body.delays_seconds).collect();
+        for (item, proven) in alert.evidence.iter_mut().zip(facts) {
+            item.verified = !proven.is_revoked;
+            item.late_by_seconds = delays
+                .get(&proven.fact.source.into())
+                .and_then(|delay| **delay);
         }
+        alert
     }
 }
 

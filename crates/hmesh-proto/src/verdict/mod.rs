@@ -1,5 +1,6 @@
 //! Verdicts: deciding them, proving them, checking them and reporting them as alerts.
 
+mod arrivals;
 mod audit;
 mod completion;
 mod decider;

@@ -221,7 +221,7 @@ impl Mesh {
         };
         for proven in facts {
             let source = proven.fact.source;
-            if !self.logs.trust.is_revoked_at(&proven.origin, source.into()) {
+            if !proven.is_revoked {
                 proving.unproven.remove(&proven.fact);
             }
             for refuted in proving.unproven.iter().filter(|fact| fact.source == source) {
