@@ -4,6 +4,7 @@ use std::io::Write;
 
 use hmesh_alerts::FleetReport;
 use hmesh_console::ApiClient;
+use hmesh_identity::Uplink;
 use hmesh_proto::Status;
 use serde_json::{Map, Value};
 
@@ -51,7 +52,8 @@ fn print_report(status: Status, fleet: FleetReport) -> std::io::Result<()> {
     )?;
     for site in fleet.sites {
         let link = match site.connected {
-            _ if site.site == status.site => "this site",
+            // A vessel's own row describes its contact with the shore.
+            _ if site.site == status.site && site.uplink == Uplink::Terrestrial => "this site",
             true => "connected",
             false => "no news",
         };

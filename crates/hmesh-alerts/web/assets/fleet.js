@@ -46,7 +46,8 @@ export function renderFleet(fleet, ownSite) {
       createElement("strong", {}, value),
     ),
   );
-  const isNode = sites.some((site) => site.site === ownSite);
+  const ownReport = sites.find((site) => site.site === ownSite);
+  const isNode = ownReport !== undefined;
   const headings = [
     "Site",
     "Link",
@@ -67,10 +68,9 @@ export function renderFleet(fleet, ownSite) {
     createElement("section", { class: "card" }, createTable(headings, rows)),
   );
   getElement("site-count").textContent = isNode ? "" : `${connected.length}/${sites.length}`;
-  getElement("fleet-warning").textContent =
-    sites.length === 0
-      ? "This console knows no site. List one in [[mesh.sites]]."
-      : describeDisconnected(sites.filter((site) => !site.connected));
+  getElement("fleet-warning").textContent = isNode
+    ? describeUplinkOutage(ownReport)
+    : describeDisconnected(sites);
 }
 
 /**
@@ -81,8 +81,17 @@ function sumField(sites, field) {
   return formatNumber(sites.reduce((sum, site) => sum + site[field], 0));
 }
 
-/** @param {Site[]} sites */
-function describeDisconnected(sites) {
+/** @param {Site} ownReport On a vessel, its link and time describe the contact with the shore. */
+function describeUplinkOutage({ uplink, connected, last_heard_at: lastHeardAt }) {
+  if (connected || uplink !== "satellite") return "";
+  const since = lastHeardAt ? ` since ${formatShortTime(lastHeardAt)} UTC` : "";
+  return `No news from the shore${since}. Detection on board continues.`;
+}
+
+/** @param {Site[]} allSites */
+function describeDisconnected(allSites) {
+  if (allSites.length === 0) return "This console knows no site. List one in [[mesh.sites]].";
+  const sites = allSites.filter((site) => !site.connected);
   if (sites.length === 0) return "";
   const names = sites
     .slice(0, MAX_SITES_IN_WARNING)
@@ -106,22 +115,34 @@ function renderSite(site, isOwnSite, serverTime, commonVersion) {
     : createBadge("warning", "No news");
   const identity = [
     createElement("strong", {}, site.site),
-    isOwnSite ? createBadge("neutral", "This site") : link,
+    isOwnSite && site.uplink !== "satellite" ? createBadge("neutral", "This site") : link,
     site.uplink,
   ];
-  if (!site.last_heard_at) return createRow(...identity, "not yet", "–", "–", "–");
-  const ageMs = Math.max(Date.parse(serverTime) - Date.parse(site.last_heard_at), 0);
+  const lastHeard = formatLastHeard(site, serverTime);
+  if (!site.last_heard_at && !isOwnSite) return createRow(...identity, lastHeard, "–", "–", "–");
   const members = `${site.members_alive} / ${site.members_enrolled}`;
   const version = site.rule_version?.slice(0, 8) ?? "–";
   const row = createRow(
     ...identity,
-    site.connected && ageMs < 15_000 ? "just now" : `${formatDuration(ageMs - (ageMs % 1000))} ago`,
+    lastHeard,
     site.members_alive < site.members_enrolled ? createBadge("warning", members) : members,
     formatNumber(site.backlog_entries),
     site.rule_version && site.rule_version !== commonVersion
       ? createBadge("warning", `${version} differs`)
       : createElement("code", {}, version),
   );
-  row.classList.toggle("muted", !site.connected);
+  row.classList.toggle("muted", !site.connected && !isOwnSite);
   return row;
+}
+
+/**
+ * @param {Site} site
+ * @param {string} serverTime
+ */
+function formatLastHeard(site, serverTime) {
+  if (!site.last_heard_at) return "not yet";
+  const ageMs = Math.max(Date.parse(serverTime) - Date.parse(site.last_heard_at), 0);
+  return site.connected && ageMs < 15_000
+    ? "just now"
+    : `${formatDuration(ageMs - (ageMs % 1000))} ago`;
 }

@@ -105,6 +105,9 @@ test("a vessel that is cut off shows its own alerts, and the console says it has
   await sendGuesses("engine-room", ["vessel-02-001", "vessel-02-002"]);
   await crewPage.getByText("engine-room").waitFor();
   assert.ok(!crewPage.url().includes(cluster.manifest.token));
+  await crewPage.getByText("No news from the shore since").waitFor();
+  await crewPage.locator("nav a", { hasText: "Fleet" }).click();
+  await crewPage.getByRole("row", { name: "vessel-02 No news satellite" }).waitFor();
   await crewPage.close();
 
   await waitForText("No news from vessel-02");
