@@ -1,5 +1,8 @@
 //! Opens the SQLite file, and converts column values.
 
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use rusqlite::types::{Assign, Type};
@@ -10,6 +13,20 @@ use serde::de::DeserializeOwned;
 use super::StoreError;
 
 const SCHEMA_VERSION: i64 = 1;
+
+/// Creates an empty database with mode 600 unless `path` exists. SQLite would use 644, and gives the
+/// WAL the database's mode.
+pub fn create_private_file(path: &Path) -> io::Result<()> {
+    match File::options()
+        .write(true)
+        .create_new(true)
+        .mode(0o600)
+        .open(path)
+    {
+        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
+        _ => Ok(()),
+    }
+}
 
 /// Opens a connection whose commits are synced before any other connection sees them.
 pub fn open_connection(path: &Path, cache_kib: i64) -> Result<Connection> {

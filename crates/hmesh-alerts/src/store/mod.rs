@@ -291,6 +291,7 @@ impl AlertStore {
 
 impl Shared {
     fn open(path: &Path, options: StoreOptions) -> Result<Self, StoreError> {
+        database::create_private_file(path)?;
         let mut writer = database::open_connection(path, options.cache_kib)?;
         // SQLite recovers a commit that a killed process wrote but did not sync. A checkpoint syncs
         // the WAL first, so it has that effect even if it then fails on a full disk.

@@ -1,3 +1,4 @@
+use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
 use hmesh_proto::{Alert, AlertEvidence, Timestamp, VerdictOutcome};
@@ -253,4 +254,13 @@ async fn a_corrupt_page_that_blocks_commits_stops_the_writer_and_the_next_start_
     submit_alert(&server.store, 0, build_alert("a", 1));
     assert_eq!(server.list_field("alerts", "", "sequence").await, [1]);
     assert_eq!(open_store().store_id(), server.store.store_id());
+}
+
+#[tokio::test]
+async fn the_database_and_its_wal_are_private_to_their_owner() {
+    let (directory, _server) = TestServer::start_console().await;
+    for name in ["alerts.sqlite", "alerts.sqlite-wal"] {
+        let mode = directory.path().join(name).metadata().unwrap().mode();
+        assert_eq!(mode & 0o777, 0o600, "{name}");
+    }
 }
