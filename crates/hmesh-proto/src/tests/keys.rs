@@ -3,6 +3,7 @@
 use hmesh_identity::{Authority, Role};
 
 use super::*;
+use crate::verdict::Verdict;
 
 const FORGER: HostIndex = 2;
 
@@ -167,4 +168,21 @@ fn an_episode_is_decided_again_when_its_verdict_is_revoked() {
         fleet.list_alerts(fleet.console, &key)[0].detected_by,
         identity.name
     );
+}
+
+#[test]
+fn an_alert_marks_only_the_contributions_of_a_revoked_key() {
+    let mut fleet = Fleet::start(&[("port", 3)]);
+    let key = build_key(SMALL_RULE, "target");
+    let (honest, revoked) = (fleet.get_credentials(0), fleet.get_credentials(FORGER));
+    let proof = build_proof(&[
+        sign_events(&honest, &key, 1..3),
+        sign_events(&revoked, &key, 0..1),
+    ]);
+    let verdict = build_verdict(&key, proof).sign(&honest);
+    revoke_host(&mut fleet, FORGER);
+    let checked = Verdict::check(&verdict, &mut fleet.get_mesh(0).logs.trust).unwrap();
+    let alert = checked.build_alert(true);
+    let flags: Vec<_> = alert.evidence.iter().map(|item| item.verified).collect();
+    assert_eq!((alert.verified, flags), (false, vec![false, true, true]));
 }
