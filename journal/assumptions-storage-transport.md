@@ -67,11 +67,13 @@ Sources: the code of quinn-proto 0.11.19, quinn-udp 0.6.3 and rustls 0.23.49.
 ## CEF and syslog
 
 Sources: rsyslog's reference for `imtcp`; the field sizes in a Java CEF parser's validation annotations and in a vendor's
-copy of the dictionary; the size limits of RFCs 5424 to 5426 as quoted in a receiver's source. I could open only the
-first pages of ArcSight's specification, so the escaping rules were not compared with its text.
+copy of the dictionary. ArcSight's escaping rules and RFCs 5424 to 5426 and 6587 were available only as quoted in the
+sources and tests of receivers.
 
 | assumption | result |
 | --- | --- |
+| the header escapes pipes and backslashes, and the extension equals signs and backslashes | holds |
+| TLS needs octet counting, and TCP may end a message with LF | holds. rsyslog 8.2302 parsed a console's TCP messages as RFC 5424, one record each, with delimiters and a newline in a user name |
 | a message is one record at the receiver | **Fault.** Values were cut in characters, so they could exceed rsyslog's default of 8 KB, after which it takes the rest for a new message. Limits now count encoded bytes |
 | every value may have 1,023 characters | **Fault:** `destinationDnsDomain` has 255. `c6a2` and `c6a3` also lacked their labels |
 | an orderly close confirms a batch | **Fault.** A receiver that closes right after accepting sends its FIN before its reset. The sender now waits until TCP has acknowledged everything |
