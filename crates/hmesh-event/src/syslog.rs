@@ -47,7 +47,7 @@ fn parse_rfc5424<'a>(text: &'a str, has_priority: bool, record: &Record<'a>) -> 
     let (_message_id, text) = split_word(text);
     let message =
         skip_prefix(skip_structured_data(text).trim_ascii_start(), "\u{feff}").trim_ascii_start();
-    let program = if program == "-" { "" } else { program };
+    let [host, program] = [host, program].map(|value| if value == "-" { "" } else { value });
     Some(Header {
         time_ms,
         host,

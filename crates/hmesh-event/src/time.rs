@@ -43,7 +43,7 @@ impl TimeParser {
     /// Parses a whole value: a date and time, or Unix time in any common unit.
     pub fn parse_value(&self, text: &str, now_ms: i64) -> Option<i64> {
         match self.split_timestamp(text, now_ms) {
-            Some((time_ms, "")) => Some(time_ms),
+            Some((time_ms, rest)) if rest.is_empty() || is_zone_abbreviation(rest) => Some(time_ms),
             _ => parse_unix_time(text),
         }
     }
@@ -63,7 +63,8 @@ impl TimeParser {
         }
         let offset_minutes = cursor.try_read(Cursor::read_offset);
         let mut rest = &text[text.len() - cursor.0.len()..];
-        if offset_minutes.is_none() && year.is_some() {
+        // A host name, never an abbreviation, follows RFC 3164's form and ISO 8601's.
+        if offset_minutes.is_none() && year.is_some() && text.as_bytes()[10] != b'T' {
             rest = skip_zone_abbreviation(rest);
         }
         let civil = CivilMinute {
@@ -115,6 +116,13 @@ impl TimeParser {
             .filter_map(convert_in_year)
             .find(|time_ms| *time_ms <= latest_ms)
     }
+}
+
+/// Returns whether `text`, the end of a timestamp value, is a space and a name such as `MSK`.
+fn is_zone_abbreviation(text: &str) -> bool {
+    text.strip_prefix(' ').is_some_and(|name| {
+        matches!(name.len(), 3..=5) && name.bytes().all(|byte| byte.is_ascii_uppercase())
+    })
 }
 
 /// Skips an abbreviation such as `CET` or `IST`. These are ambiguous, so the input's zone applies.

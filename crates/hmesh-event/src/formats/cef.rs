@@ -83,7 +83,7 @@ fn add_unescaped<'a>(name: &'a str, value: &'a str, record: &mut Record<'a>) {
         let mut characters = value.chars().peekable();
         while let Some(character) = characters.next() {
             decoded.push(
-                match characters.next_if(|next| character == '\\' && "\\|=nr".contains(*next)) {
+                match characters.next_if(|next| character == '\\' && "\\|=%#nr".contains(*next)) {
                     Some('n') => '\n',
                     Some('r') => '\r',
                     escaped => escaped.unwrap_or(character),

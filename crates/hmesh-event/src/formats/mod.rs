@@ -24,7 +24,7 @@ use crate::{
     identity::Content,
     record::Record,
     syslog::{self, Header},
-    text::{skip_prefix, split_last},
+    text::{skip_prefix, split_before_any, split_last},
 };
 
 /// What parsing found out about a line, beyond its fields.
@@ -62,6 +62,9 @@ pub(crate) fn parse_text_line<'a>(line: &'a str, record: &mut Record<'a>) -> Cla
 #[inline]
 fn parse_syslog_message<'a>(header: &mut Header<'a>, record: &mut Record<'a>) -> bool {
     record.time_ms = header.time_ms;
+    if header.ambiguous_message.is_some() {
+        split_unmarked_tag(header);
+    }
     header.message = syslog::unwrap_repeated_message(header.message, record);
     let is_known = match header.ambiguous_message {
         Some(message) if parse_hostless_message(message, record).is_some() => {
@@ -82,32 +85,56 @@ fn parse_hostless_message<'a>(message: &'a str, record: &mut Record<'a>) -> Opti
     sshd::parse_untagged_message(message, record).or_else(|| dns::parse_bind(message, record))
 }
 
+/// Parses the message of one program.
+type MessageParser = for<'a> fn(&'a str, &mut Record<'a>) -> Option<()>;
+
+/// Returns the parser of the syslog tag `program`, which may be a path.
+#[inline]
+fn find_program_parser(program: &str) -> Option<MessageParser> {
+    Some(
+        match split_last(program, "/").map_or(program, |(_, name)| name) {
+            "sshd" | "sshd-session" | "sshd-auth" | "sshd.pam" | "sshd-session.pam"
+            | "sshd-auth.pam" => |message, record| {
+                sshd::parse_message(message, record);
+                Some(())
+            },
+            "sudo" | "sudo-rs" => |message, record| {
+                pam::parse_sudo(message, record);
+                Some(())
+            },
+            "kernel" | "ulogd" => packet_filter::parse_iptables,
+            "filterlog" => packet_filter::parse_filterlog,
+            "named" => dns::parse_bind,
+            "dnsmasq" | "pihole-FTL" => dns::parse_dnsmasq,
+            _ => return None,
+        },
+    )
+}
+
+/// RFC 3164 lets a space or a bare colon end the tag, and rsyslog writes the former when it relays
+/// RFC 5424 without a process id. Only a known program name tells such a tag from a first word.
+fn split_unmarked_tag(header: &mut Header<'_>) {
+    let (program, rest) = split_before_any(header.message, b" :");
+    if find_program_parser(program).is_some() {
+        header.program = program;
+        header.message = skip_prefix(rest, ":").trim_ascii_start();
+        header.ambiguous_message = None;
+    }
+}
+
 #[inline]
 fn parse_program_message<'a>(header: &mut Header<'a>, record: &mut Record<'a>) -> Option<()> {
     let message = header.message;
-    let program = split_last(header.program, "/").map_or(header.program, |(_, name)| name);
-    match program {
-        "sshd" | "sshd-session" | "sshd-auth" | "sshd.pam" | "sshd-session.pam"
-        | "sshd-auth.pam" => {
-            sshd::parse_message(message, record);
-            Some(())
-        }
-        "sudo" | "sudo-rs" => {
-            pam::parse_sudo(message, record);
-            Some(())
-        }
-        "kernel" | "ulogd" => packet_filter::parse_iptables(message, record),
-        "filterlog" => packet_filter::parse_filterlog(message, record),
-        "named" => dns::parse_bind(message, record),
-        "dnsmasq" | "pihole-FTL" => dns::parse_dnsmasq(message, record),
-        "" => parse_self_describing_message(header, record)
+    match find_program_parser(header.program) {
+        Some(parse_message) => parse_message(message, record),
+        None if header.program.is_empty() => parse_self_describing_message(header, record)
             .or_else(|| sshd::parse_untagged_message(message, record))
             .or_else(|| dns::parse_dnsmasq(message, record))
             .or_else(|| asa::parse_message(header, record))
             .or_else(|| packet_filter::parse_filterlog(message, record))
             // This is last because its prefix is free text.
             .or_else(|| packet_filter::parse_iptables(message, record)),
-        _ => parse_self_describing_message(header, record)
+        None => parse_self_describing_message(header, record)
             .or_else(|| asa::parse_message(header, record)),
     }
 }

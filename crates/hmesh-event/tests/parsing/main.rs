@@ -7,6 +7,7 @@ mod identity;
 mod json;
 mod lines;
 mod network;
+mod standards;
 mod time;
 
 use hmesh_event::{Event, Parser};

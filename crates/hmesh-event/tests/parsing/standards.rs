@@ -1,0 +1,73 @@
+//! The forms that RFC 3164, RFC 5424 and the CEF standard permit.
+
+use serde_json::json;
+
+use crate::assert_fields;
+
+const FAILURE: &str = "Failed password for ops from 203.0.113.9 port 4022 ssh2";
+
+#[test]
+fn a_space_or_a_bare_colon_ends_the_tag_of_a_known_program() {
+    for tag in ["sshd ", "sshd:", "sshd: ", "sshd[41] ", "sshd[41]:"] {
+        assert_fields(
+            &format!("<38>Jan  8 09:59:00 crane-7 {tag}{FAILURE}"),
+            json!({"host.name": "crane-7", "process.name": "sshd", "event.outcome": "failure", "message": FAILURE}),
+        );
+    }
+    assert_fields(
+        "<38>Jan  8 09:59:00 crane-7 hoist is idle",
+        json!({"process.name": null, "message": "hoist is idle"}),
+    );
+}
+
+#[test]
+fn structured_data_ends_at_its_last_unescaped_bracket() {
+    for data in ["-", "[a]", r#"[a@1 b="\"\] c" d="\\"][e f="[g\]"]"#] {
+        assert_fields(
+            &format!(
+                "<38>1 2027-01-08T02:59:00.000999-07:00 2001:db8::7 sshd worker ID1 {data} \u{feff}{FAILURE}"
+            ),
+            json!({"@timestamp": "2027-01-08T09:59:00.000Z", "host.name": "2001:db8::7", "message": FAILURE}),
+        );
+    }
+}
+
+#[test]
+fn a_nil_host_name_is_absent() {
+    assert_fields(
+        "<38>1 2027-01-08T09:59:00Z - - - - - CEF:0|v|p|1|7|name|3|dvchost=gate-2",
+        json!({"host.name": "gate-2", "process.name": null}),
+    );
+}
+
+#[test]
+fn every_cef_date_format_gives_the_time() {
+    for date in ["Jan 08", "Jan 08 2027"] {
+        for time in ["09:59:00", "09:59:00.000"] {
+            for zone in ["", " UTC", " GMT+00:00", " WET", " MSK"] {
+                assert_fields(
+                    &format!("CEF:0|v|p|1|7|name|3|rt={date} {time}{zone} src=203.0.113.9"),
+                    json!({"@timestamp": "2027-01-08T09:59:00.000Z"}),
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn cef_escapes_are_decoded() {
+    assert_fields(
+        r"CEF:1|v|p|1|id\=7\#1|50\% a\|b = c\\|3|msg=a|b \= c\\\nd act=log",
+        json!({"event.code": "id=7#1", "cef.name": r"50% a|b = c\", "msg": "a|b = c\\\nd"}),
+    );
+}
+
+#[test]
+fn an_upper_case_host_name_is_no_time_zone() {
+    for timestamp in ["Jan  8 09:59:00", "2027-01-08T09:59:00"] {
+        assert_fields(
+            &format!("{timestamp} PORT cron: text"),
+            json!({"host.name": "PORT"}),
+        );
+    }
+}
