@@ -89,3 +89,29 @@ fn test_counts_equal_lines_of_a_file_but_not_copies_in_another() {
         .is_empty()
     );
 }
+
+#[test]
+fn value_count_over_several_fields_counts_distinct_tuples() {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(
+        directory.path().join("rules.yml"),
+        "name: login\ndetection: {s: {user.name: '*'}, condition: s}\n---\nname: spray\n\
+         correlation: {type: value_count, rules: login, timespan: 1h,\n  \
+         condition: {field: [user.name, user.domain], gte: 3}}",
+    )
+    .unwrap();
+    let count_alerts = |last_user: Value| {
+        let users = [
+            json!({"name": "a", "domain": "x"}),
+            json!({"name": "b", "domain": "y"}),
+            last_user,
+        ];
+        let logs = users.map(|user| {
+            vec![json!({"@timestamp": "2009-02-13T23:31:30Z", "user": user}).to_string()]
+        });
+        run_rules_test(directory.path().to_str().unwrap(), &logs).len()
+    };
+    assert_eq!(count_alerts(json!({"name": "a", "domain": "y"})), 1);
+    assert_eq!(count_alerts(json!({"name": "A", "domain": "X."})), 0);
+    assert_eq!(count_alerts(json!({"name": "c"})), 0);
+}

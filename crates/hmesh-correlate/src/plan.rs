@@ -129,11 +129,11 @@ pub(crate) fn hash_meaning(correlation: &Correlation, seed: u64) -> u64 {
         name,
         kind,
         group_by,
-        counted_field,
+        counted_fields,
         ..
     } = correlation;
     xxh3_64_with_seed(
-        &serialize(&(name, kind.as_str(), group_by, counted_field)),
+        &serialize(&(name, kind.as_str(), group_by, counted_fields)),
         seed,
     )
 }
@@ -339,7 +339,13 @@ pub(crate) fn add_rounding_margin(units: u128) -> u128 {
 }
 
 fn compile_inputs(correlation: &Correlation, scale: i32) -> Result<Vec<Input>, PlanError> {
-    let counts_values = matches!(correlation.kind, Kind::ValueCount | Kind::ValueSum);
+    let counted_field_count = correlation.counted_fields.len();
+    let valid_counts = match correlation.kind {
+        Kind::ValueCount => 1..=MAX_GROUP_BY_FIELDS,
+        Kind::ValueSum => 1..=1,
+        _ => 0..=0,
+    };
+    require(valid_counts.contains(&counted_field_count), "counted field")?;
     let mut inputs = Vec::<Input>::new();
     let mut indexes = std::collections::BTreeMap::new();
     for (step, listed) in correlation.rules.iter().enumerate() {
@@ -348,7 +354,7 @@ fn compile_inputs(correlation: &Correlation, scale: i32) -> Result<Vec<Input>, P
             "group-by",
         )?;
         require(
-            listed.counted_field.is_some() == counts_values,
+            listed.counted_fields.len() == counted_field_count,
             "counted field",
         )?;
         let weight_units = Decimal::from_f64(listed.weight)
@@ -387,15 +393,16 @@ impl Leaf {
                 input,
             } = *ancestor;
             let below = &ancestors[depth + 1..];
-            let counted_token = listed.counted_field.as_ref().map(|name| {
-                let field = leaf.add_field(
-                    correlation.counted_field.as_deref().unwrap_or(""),
-                    name,
-                    below,
-                );
+            let names = correlation
+                .counted_fields
+                .iter()
+                .zip(&listed.counted_fields);
+            let fields =
+                Vec::from_iter(names.map(|(alias, name)| leaf.add_field(alias, name, below)));
+            let counted_token = fields.first().copied().map(|first_field| {
                 leaf.add_token(match correlation.kind {
-                    Kind::ValueSum => Token::Amount(field),
-                    _ => Token::Tuple(vec![field]),
+                    Kind::ValueSum => Token::Amount(first_field),
+                    _ => Token::Tuple(fields),
                 })
             });
             let mut group_token = None;

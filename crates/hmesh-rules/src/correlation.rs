@@ -12,7 +12,7 @@ use serde::{Deserialize, Deserializer, Serialize, de::Error as _};
 pub const MAX_NESTING_DEPTH: usize = 6;
 /// The most rules that one correlation may list, those of its nested correlations included.
 pub const MAX_LISTED_RULES: usize = 8192;
-/// The most `group-by` fields of one correlation.
+/// The most `group-by` fields of one correlation, and the most counted fields.
 pub const MAX_GROUP_BY_FIELDS: usize = 8;
 /// The longest `timespan` or `half-life`: 366 days.
 pub const MAX_TIMESPAN_MS: i64 = 366 * 86_400_000;
@@ -34,8 +34,9 @@ pub struct Correlation {
     pub rules: Vec<ListedRule>,
     /// The `group-by` names as written, which alerts print. May be empty.
     pub group_by: Vec<String>,
-    /// `condition.field` as written. Present exactly for `value_count` and `value_sum`.
-    pub counted_field: Option<String>,
+    /// `condition.field` as written: one name for `value_sum`, the names of the counted tuple for
+    /// `value_count`, and otherwise none.
+    pub counted_fields: Vec<String>,
     /// The length of the sliding window. Positive.
     pub timespan_ms: i64,
     /// Present and positive exactly for `risk_score`.
@@ -53,7 +54,7 @@ pub enum CorrelationKind {
     RiskScore,
     /// The number of events.
     EventCount,
-    /// The number of distinct values of the counted field.
+    /// The number of distinct value tuples of the counted fields.
     ValueCount,
     /// The sum of the counted field.
     ValueSum,
@@ -113,8 +114,8 @@ pub struct ListedRule {
     /// For each `group-by` name of the listing correlation, the field that supplies it, with
     /// aliases resolved. For a nested correlation, each `name` is an element of its `group_by`.
     pub group_by_fields: Vec<FieldName>,
-    /// The field that supplies the counted value, resolved like `group_by_fields`.
-    pub counted_field: Option<FieldName>,
+    /// The fields that supply the counted value, resolved like `group_by_fields`.
+    pub counted_fields: Vec<FieldName>,
     /// The definition, if the listed rule is a correlation.
     #[serde(deserialize_with = "deserialize_nested")]
     pub nested: Option<Box<Correlation>>,

@@ -99,7 +99,7 @@ pub(crate) fn check_correlation(
             let listed = &catalog.documents[catalog
                 .resolve_reference(&rule.name, document.section)
                 .ok()?];
-            let mut fields = rule.group_by_fields.iter().chain(&rule.counted_field);
+            let mut fields = rule.group_by_fields.iter().chain(&rule.counted_fields);
             let field = fields.find(|field| !is_known_field(listed, &field.name))?;
             Some(format!(
                 "through `{}`, {}",

@@ -43,6 +43,9 @@ pub(crate) enum Predicate {
     /// The value, or a part of it as a timestamp, compares with the bound as one of `orderings`.
     Compare {
         time_part: Option<TimePart>,
+        /// Whether the event's time in UTC stands in for a missing field. Raw log lines have a time
+        /// but no `@timestamp` field.
+        uses_event_time: bool,
         orderings: &'static [Ordering],
         bound_bits: u64,
     },

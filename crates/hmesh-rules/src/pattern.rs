@@ -51,7 +51,7 @@ impl Pattern {
         Self(text.chars().map(Token::Character).collect())
     }
 
-    /// Makes every `-` or `/` that starts a command-line option match all of `DASHES`.
+    /// Makes each of `DASHES` that starts a command-line option match all of them.
     pub fn apply_windash(&mut self) {
         let is_word = |token: Option<&Token>| {
             token
@@ -59,7 +59,7 @@ impl Pattern {
                 .is_some_and(|character| character.is_alphanumeric() || character == '_')
         };
         for index in 0..self.0.len() {
-            if matches!(self.0[index], Token::Character('-' | '/'))
+            if matches!(self.0[index], Token::Character(character) if DASHES.contains(&character))
                 && !is_word(self.0[..index].last())
                 && is_word(self.0.get(index + 1))
             {

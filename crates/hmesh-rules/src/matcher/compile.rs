@@ -212,7 +212,15 @@ impl<'a> Compiler<'a> {
             Operation::Literal { atom_index, .. } => return expected.then(|| vec![*atom_index]),
             Operation::Predicate { atom_index } => {
                 let predicate = &*self.matcher.atoms[*atom_index].predicate;
-                let needs_value = !matches!(predicate, Predicate::Null | Predicate::Exists);
+                let needs_value = !matches!(
+                    predicate,
+                    Predicate::Null
+                        | Predicate::Exists
+                        | Predicate::Compare {
+                            uses_event_time: true,
+                            ..
+                        }
+                );
                 return (expected && needs_value).then(|| vec![*atom_index]);
             }
             Operation::Not(operand) => return self.choose_triggers(operand, !expected),

@@ -227,15 +227,27 @@ impl<'a> Context<'a> {
             }
             Predicate::Compare {
                 time_part,
+                uses_event_time,
                 orderings,
                 bound_bits,
-            } => values
-                .filter_map(|value| match time_part {
-                    Some(time_part) => extract_time_part(value, *time_part),
-                    None => parse_number(value),
-                })
-                .filter_map(|number| number.partial_cmp(&f64::from_bits(*bound_bits)))
-                .any(|ordering| orderings.contains(&ordering)),
+            } => {
+                let compare_value = |value: &str| {
+                    let number = match time_part {
+                        Some(time_part) => extract_time_part(value, *time_part),
+                        None => parse_number(value),
+                    };
+                    number
+                        .and_then(|number| number.partial_cmp(&f64::from_bits(*bound_bits)))
+                        .is_some_and(|ordering| orderings.contains(&ordering))
+                };
+                let mut values = values.peekable();
+                match self.event.time_ms {
+                    Some(time_ms) if *uses_event_time && values.peek().is_none() => {
+                        compare_value(&(time_ms / 1000).to_string())
+                    }
+                    _ => values.any(compare_value),
+                }
+            }
             Predicate::FieldReference {
                 position, is_cased, ..
             } => values.take(MAX_REFERENCE_VALUES).any(|value| {

@@ -121,8 +121,8 @@ fn parse_definition(catalog: &Catalog, document: &Document) -> Result<Definition
     let threshold = (!is_temporal)
         .then(|| parse_threshold(section.require("condition")?))
         .transpose()?;
-    let counted_field = parse_counted_field(section, kind)?;
-    let group_by = parse_group_by(section)?;
+    let counted_fields = parse_counted_fields(section, kind)?;
+    let group_by = parse_field_names(section, "group-by")?;
     let timespan_ms = parse_duration(section, "timespan")?;
     let half_life_ms = (kind == CorrelationKind::RiskScore)
         .then(|| parse_duration(section, "half-life"))
@@ -148,7 +148,7 @@ fn parse_definition(catalog: &Catalog, document: &Document) -> Result<Definition
         kind,
         rules: Vec::new(),
         group_by,
-        counted_field,
+        counted_fields,
         timespan_ms,
         half_life_ms,
         condition,
@@ -211,16 +211,16 @@ fn parse_level(root: &Node) -> Result<String, LineError> {
     Ok(level)
 }
 
-fn parse_group_by(section: &Node) -> Result<Vec<String>, LineError> {
-    let mut names = section.get_text_list("group-by")?;
+fn parse_field_names(parent: &Node, key: &str) -> Result<Vec<String>, LineError> {
+    let mut names = parent.get_text_list(key)?;
     let mut seen = BTreeSet::new();
     names.retain(|name| seen.insert(name.clone()));
     if names.len() > MAX_GROUP_BY_FIELDS {
         let reason = format!(
-            "`group-by` has {} fields; the limit is {MAX_GROUP_BY_FIELDS}",
+            "`{key}` has {} fields; the limit is {MAX_GROUP_BY_FIELDS}",
             names.len()
         );
-        return Err(section.require("group-by")?.build_error(reason));
+        return Err(parent.require(key)?.build_error(reason));
     }
     Ok(names)
 }
@@ -275,29 +275,23 @@ fn parse_threshold(condition: &Node) -> Result<Condition, LineError> {
     }
 }
 
-fn parse_counted_field(section: &Node, kind: CorrelationKind) -> Result<Option<String>, LineError> {
-    if !matches!(
-        kind,
-        CorrelationKind::ValueCount | CorrelationKind::ValueSum
-    ) {
-        return match section
-            .get("condition")
-            .and_then(|condition| condition.get("field"))
-        {
-            Some(node) => {
-                Err(node.build_error("`field` applies only to `value_count` and `value_sum`"))
-            }
-            None => Ok(None),
-        };
-    }
-    let condition = section.require("condition")?;
-    match condition.get_list("field") {
-        [field] => Ok(Some(field.as_text("field")?.to_owned())),
-        _ => Err(condition.build_error(format!(
-            "`{}` needs exactly one `field` in `condition`",
-            kind.as_str()
-        ))),
-    }
+fn parse_counted_fields(section: &Node, kind: CorrelationKind) -> Result<Vec<String>, LineError> {
+    let Some(condition) = section.get("condition") else {
+        return Ok(Vec::new());
+    };
+    let names = parse_field_names(condition, "field")?;
+    let reason = match (kind, names.len()) {
+        (CorrelationKind::ValueCount, 0) => "`value_count` needs a `field` in `condition`",
+        (CorrelationKind::ValueSum, 0 | 2..) => {
+            "`value_sum` needs exactly one `field` in `condition`"
+        }
+        (CorrelationKind::ValueCount | CorrelationKind::ValueSum, _) | (_, 0) => return Ok(names),
+        _ => "`field` applies only to `value_count` and `value_sum`",
+    };
+    Err(condition
+        .get("field")
+        .unwrap_or(condition)
+        .build_error(reason))
 }
 
 /// Accepts a `condition` only if it restates that every listed rule has to match.
@@ -406,11 +400,11 @@ fn parse_listed_rules(
                 .iter()
                 .map(resolve_alias)
                 .collect::<Result<_, _>>()?,
-            counted_field: correlation
-                .counted_field
-                .as_ref()
+            counted_fields: correlation
+                .counted_fields
+                .iter()
                 .map(resolve_alias)
-                .transpose()?,
+                .collect::<Result<_, _>>()?,
             nested: None,
         })
     };

@@ -5,4 +5,5 @@ pub(crate) mod correlation;
 pub(crate) mod detection;
 pub(crate) mod document;
 mod modifiers;
+mod pcre;
 pub(crate) mod yaml;

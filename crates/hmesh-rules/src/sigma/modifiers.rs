@@ -5,7 +5,10 @@ use std::{cmp::Ordering, net::IpAddr};
 use base64::{Engine, engine::general_purpose::STANDARD as BASE64};
 use ipnet::IpNet;
 
-use super::yaml::{Node, Value};
+use super::{
+    pcre::translate_pattern,
+    yaml::{Node, Value},
+};
 use crate::{
     error::LineError,
     expression::{
@@ -209,6 +212,7 @@ impl<'a> Modifiers<'a> {
             ValueType::Exists => Ok(!build_atom(Predicate::Exists)),
             ValueType::Number => Ok(build_atom(Predicate::Compare {
                 time_part: self.time_part,
+                uses_event_time: self.time_part.is_some() && self.field == Some("@timestamp"),
                 orderings: self.orderings.unwrap_or(&[Ordering::Equal]),
                 bound_bits: get_number_bits(node.as_number(self.key)?),
             })),
@@ -274,7 +278,7 @@ impl<'a> Modifiers<'a> {
     }
 
     fn parse_regex(&self, text: &str) -> Result<Expression, String> {
-        let source = format!("{}{text}", self.regex_flags);
+        let source = format!("{}{}", self.regex_flags, translate_pattern(text));
         let regex = regex::Regex::new(&source).map_err(|error| {
             // The last line is the cause; the others draw the pattern.
             let message = error.to_string();

@@ -68,7 +68,7 @@ fn backslash_escapes_only_wildcards_and_itself() {
 
 #[test]
 fn windash_accepts_every_option_prefix() {
-    for option in ["-f", "/f"] {
+    for option in ["-f", "/f", "–f"] {
         let selection = format!("{{f|windash|contains: ' {option} a-b'}}");
         assert_values(
             &selection,
@@ -186,6 +186,41 @@ fn regular_expressions_are_cased_and_unanchored() {
         r#""tusk""#,
     );
     assert_values("{f|re|m|s: '^b.c$'}", r#""a\nb\nc""#, r#""ab\nc""#);
+}
+
+#[test]
+fn regular_expressions_are_read_as_pcre() {
+    for (pattern, matching_values, other_values) in [
+        (r"\<script\>", r#""a<script>""#, r#""a script b""#),
+        (r"\\<a", r#""\\<a""#, r#""<a""#),
+        (r"\${jndi:.{1,3}}", r#""${jndi:dns}""#, r#""${jndi:ldap}""#),
+        (r"{1a}\p{Lu}{2}", r#""{1a}AÉ""#, r#""{1a}Aé""#),
+        ("^[[a&&~~]+]", r#""[&~a]""#, r#""b]""#),
+        ("^[^][:digit:]{]{2}$", r#""ab""#, r#""a]", "a1", "a{""#),
+        (r"(\.sh$|[$]$)", r#""a.sh\n", "$""#, r#""a.sh\nb", "$a""#),
+    ] {
+        assert_values(
+            &format!("{{f|re: '{pattern}'}}"),
+            matching_values,
+            other_values,
+        );
+    }
+}
+
+#[test]
+fn time_parts_of_a_raw_line_come_from_its_time_in_utc() {
+    assert_matches(
+        &format_rule("rule", "{'@timestamp|hour': 3}"),
+        &[
+            "2027-01-08T05:10:00+02:00 crane-7 cron: text",
+            r#"{"@timestamp":"2027-01-08T03:10:00+02:00"}"#,
+        ],
+        &[
+            "2027-01-08T04:00:00Z crane-7 cron: text",
+            "no timestamp",
+            r#"{"@timestamp":"2027-01-08T05:10:00+02:00"}"#,
+        ],
+    );
 }
 
 #[test]

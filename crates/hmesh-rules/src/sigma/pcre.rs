@@ -1,0 +1,52 @@
+//! Translates Sigma's regular expressions, which are PCRE, to the syntax of the `regex` crate.
+
+/// Rewrites the constructs of `pattern` that the two syntaxes read differently.
+pub(crate) fn translate_pattern(pattern: &str) -> String {
+    let mut output = String::with_capacity(pattern.len());
+    let (mut rest, mut is_in_class) = (pattern, false);
+    while !rest.is_empty() {
+        let token;
+        (token, rest) = rest.split_at(get_token_length(rest, is_in_class));
+        output += match (token, is_in_class) {
+            // In the `regex` crate these are word boundaries.
+            (r"\<" | r"\>", _) => &token[1..],
+            // There they start a nested class or a set operation.
+            ("[", true) => r"\[",
+            ("&", true) => r"\&",
+            ("~", true) => r"\~",
+            // PCRE takes a brace that starts no quantifier literally.
+            ("{", false) => r"\{",
+            // PCRE's end anchor also matches before a final newline.
+            ("$", false) if rest.is_empty() || rest.starts_with(['|', ')']) => r"\n?$",
+            _ => token,
+        };
+        is_in_class = if is_in_class {
+            token != "]"
+        } else {
+            token.starts_with('[')
+        };
+    }
+    output
+}
+
+/// Returns the length of the escape, quantifier, start of a class, POSIX class or single character
+/// at the start of `text`, which is not empty.
+fn get_token_length(text: &str, is_in_class: bool) -> usize {
+    let find_end = |delimiter: &str| Some(text.find(delimiter)? + delimiter.len());
+    let is_quantifier = |length: &usize| {
+        text[1..length - 1]
+            .bytes()
+            .all(|byte| matches!(byte, b'0'..=b'9' | b',' | b' '))
+    };
+    let length = match (text.as_bytes(), is_in_class) {
+        ([b'\\', b'p' | b'P' | b'x' | b'u', b'{', ..], _) => find_end("}"),
+        ([b'\\', _, ..], _) => Some(2),
+        ([b'{', b'0'..=b'9', ..], false) => find_end("}").filter(is_quantifier),
+        ([b'[', b':', ..], true) => find_end(":]"),
+        // A `]` that is the first member does not end the class.
+        ([b'[', b'^', b']', ..], false) => Some(3),
+        ([b'[', b']', ..], false) => Some(2),
+        _ => None,
+    };
+    text.ceil_char_boundary(length.unwrap_or(1))
+}
