@@ -9,11 +9,9 @@ use bytes::Bytes;
 
 use super::IngestOptions;
 use super::node::{Node, SITE_NODE_COUNT};
-use super::workload::Workload;
+use super::workload::{USUAL_BATCH_SIZE, USUAL_EVENTS_PER_S, USUAL_RULE_COUNT, Workload};
 use crate::{load::Distribution, parallel::join_thread};
 
-const RULE_COUNT: usize = 20;
-const USUAL_EVENTS_PER_S: f64 = 333.0;
 /// Enough concurrent requests of 3 MB to exceed the node's default budget of 64 MiB.
 const CLIENT_THREAD_COUNT: usize = 64;
 /// Longer than SWIM takes to declare a silent node dead.
@@ -115,7 +113,7 @@ fn generate_bodies(workload: &mut Workload, body_count: usize, batch_size: usize
 }
 
 pub(super) fn measure_latency(options: &IngestOptions) -> anyhow::Result<()> {
-    let mut workload = Workload::new(options.seed, RULE_COUNT);
+    let mut workload = Workload::new(options.seed, USUAL_RULE_COUNT);
     let node = Node::start(options, &workload)?;
 
     // Only a matching event has to be synced.
@@ -144,17 +142,17 @@ pub(super) fn measure_latency(options: &IngestOptions) -> anyhow::Result<()> {
         &Distribution::new(sync_times_ms),
     );
 
-    let bodies = generate_bodies(&mut workload, 4100, 33);
+    let bodies = generate_bodies(&mut workload, 4100, USUAL_BATCH_SIZE);
     Schedule {
         bodies: &bodies,
-        batch_size: 33,
+        batch_size: USUAL_BATCH_SIZE,
         events_per_s: 20.0 * USUAL_EVENTS_PER_S,
     }
     .run("20 times the usual rate", &node, || Ok(()))
 }
 
 pub(super) fn measure_overload(options: &IngestOptions) -> anyhow::Result<()> {
-    let mut workload = Workload::new(options.seed, RULE_COUNT);
+    let mut workload = Workload::new(options.seed, USUAL_RULE_COUNT);
     let node = Node::start(options, &workload)?;
     let batch_size = 10_000;
     let bodies = generate_bodies(&mut workload, 200, batch_size);

@@ -4,6 +4,7 @@ mod latency;
 mod node;
 mod stages;
 mod throughput;
+mod usual_rate;
 mod workload;
 
 use std::path::PathBuf;
@@ -12,7 +13,7 @@ use std::path::PathBuf;
 #[derive(clap::Args)]
 pub struct IngestOptions {
     /// The parts to run
-    #[arg(value_enum, default_values = ["stages", "throughput", "latency", "overload"])]
+    #[arg(value_enum, default_values = ["stages", "throughput", "usual-rate", "latency", "overload"])]
     parts: Vec<Part>,
     /// An rsigma executable, to compare with `rsigma engine eval` on the same events
     #[arg(long)]
@@ -26,7 +27,7 @@ pub struct IngestOptions {
     /// The events in each run of the throughput part. They are held in memory, about 1 KB each
     #[arg(long, default_value_t = 500_000, value_parser = clap::value_parser!(u32).range(100_000..))]
     events: u32,
-    /// The runs of each input in the throughput part
+    /// The runs of each measurement in the throughput and usual-rate parts
     #[arg(long, default_value = "3")]
     runs: std::num::NonZeroUsize,
     /// Restricts the throughput part to the inputs whose label contains this text
@@ -41,6 +42,7 @@ pub struct IngestOptions {
 enum Part {
     Stages,
     Throughput,
+    UsualRate,
     Latency,
     Overload,
 }
@@ -52,6 +54,7 @@ pub fn run_ingest_benchmark(options: &IngestOptions) -> anyhow::Result<()> {
             .rule_counts
             .iter()
             .try_for_each(|&count| throughput::measure_inputs(options, count.into())),
+        Part::UsualRate => usual_rate::measure_usual_rate(options),
         Part::Stages => stages::measure_stages(options),
         Part::Latency => latency::measure_latency(options),
         Part::Overload => latency::measure_overload(options),

@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
@@ -66,6 +67,19 @@ impl Node {
             .context("the node has exited")
     }
 
+    /// Returns the CPU time of the live threads. [`Self::get_usage`] counts in steps of 10 ms.
+    pub(super) fn get_thread_cpu_time(&self) -> anyhow::Result<Duration> {
+        let pid = self
+            .cluster
+            .get_process(0)
+            .context("the node has exited")?
+            .pid;
+        procfs::process::Process::new(pid)?
+            .tasks()?
+            .map(|task| Ok(Duration::from_nanos(task?.schedstat()?.sum_exec_runtime)))
+            .sum()
+    }
+
     /// Returns the sum of a counter over all labels.
     pub(super) fn get_counter(&self, name: &str) -> anyhow::Result<usize> {
         Ok(sum_metric(&self.cluster.get_client(0).get_text("/metrics")?, name, "") as usize)
@@ -86,6 +100,17 @@ impl Node {
             "the node answered {status}: {text}"
         );
         Ok(status.is_success())
+    }
+
+    /// Posts `lines` in consecutive requests, none of which may be refused.
+    pub(super) fn post_batches(&self, lines: &[String], batch_size: usize) -> anyhow::Result<()> {
+        lines.chunks(batch_size).try_for_each(|batch| {
+            ensure!(
+                self.post_body(batch.join("\n").into())?,
+                "the node refused its only request"
+            );
+            Ok(())
+        })
     }
 
     pub(super) fn send_syslog(&self, lines: &[String]) -> anyhow::Result<()> {

@@ -24,16 +24,16 @@ type SendEvents = fn(&Node, &Events) -> anyhow::Result<()>;
 
 const INPUTS: [(&str, SendEvents); 7] = [
     ("JSON, HTTP, 1000 a request", |node, events| {
-        post_batches(node, &events.json_lines, 1000)
+        node.post_batches(&events.json_lines, 1000)
     }),
     ("JSON, HTTP, 128 a request", |node, events| {
-        post_batches(node, &events.json_lines, 128)
+        node.post_batches(&events.json_lines, 128)
     }),
     ("JSON, HTTP, 33 a request", |node, events| {
-        post_batches(node, &events.json_lines, 33)
+        node.post_batches(&events.json_lines, 33)
     }),
     ("syslog, HTTP, 1000 a request", |node, events| {
-        post_batches(node, &events.syslog_lines, 1000)
+        node.post_batches(&events.syslog_lines, 1000)
     }),
     ("syslog, RELP, 128 a window", |node, events| {
         node.send_relp(&events.syslog_lines)
@@ -92,16 +92,6 @@ pub(super) fn measure_inputs(options: &IngestOptions, rule_count: usize) -> anyh
         );
     }
     Ok(())
-}
-
-fn post_batches(node: &Node, lines: &[String], batch_size: usize) -> anyhow::Result<()> {
-    lines.chunks(batch_size).try_for_each(|batch| {
-        ensure!(
-            node.post_body(batch.join("\n").into())?,
-            "the node refused its only request"
-        );
-        Ok(())
-    })
 }
 
 /// Returns the CPU milliseconds of the node's whole process until it has stored `events`.

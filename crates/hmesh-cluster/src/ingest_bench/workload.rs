@@ -6,6 +6,9 @@ use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_distr::Zipf;
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+pub(super) const USUAL_RULE_COUNT: usize = 20;
+pub(super) const USUAL_EVENTS_PER_S: f64 = 333.0;
+pub(super) const USUAL_BATCH_SIZE: usize = 33;
 const MATCHING_SHARE: f64 = 0.01;
 const ENTITY_COUNT: f64 = 300_000.0;
 const RULE_KIND_COUNT: usize = 6;
