@@ -5,7 +5,7 @@ use std::cell::{OnceCell, RefCell};
 use bumpalo::Bump;
 
 use crate::{
-    Event, MAX_LINE_BYTES, ParseError, TimeZone,
+    Event, MAX_JSON_DEPTH, MAX_LINE_BYTES, ParseError, TimeZone,
     formats::{self, Classification, zeek},
     identity::{Content, OccurrenceCounter},
     json::LayoutCache,
@@ -104,6 +104,8 @@ impl Parser {
             }
         } else if line == "[" || line.starts_with("[{") {
             return Err(ParseError::JsonArray);
+        } else if line.as_bytes().starts_with(&[b'['; MAX_JSON_DEPTH + 1]) {
+            return Err(ParseError::TooDeep);
         } else if zeek::is_row(line) {
             return Err(ParseError::MissingZeekHeader);
         } else {

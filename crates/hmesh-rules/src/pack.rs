@@ -6,19 +6,15 @@ use hmesh_event::Event;
 
 use crate::{
     Correlation, MatchState, RuleError, RuleSource, diagnostics,
-    error::LineError,
     expression::Expression,
     matcher::Matcher,
     sigma::{
         correlation::load_correlations,
-        detection::parse_detection,
         document::{Catalog, Document, DocumentKind},
+        filter::{Detections, load_detections},
         yaml::parse_documents,
     },
 };
-
-/// The most comparisons in a pack, with a filter counted once for each rule that it applies to.
-const MAX_PACK_ATOMS: usize = 2_000_000;
 
 /// Detection rules, filters and correlations, compiled together.
 #[derive(Debug, Default)]
@@ -56,31 +52,22 @@ impl RulePack {
                     .err(),
             );
         }
-        let mut loader = DetectionLoader::default();
-        for (index, document) in catalog
-            .iter_kind(DocumentKind::Detection)
-            .chain(catalog.iter_kind(DocumentKind::Filter))
-        {
-            if let Err(error) = loader.load_document(&catalog, index) {
-                errors.push(document.locate_error(error));
-            }
-            if loader.atom_count > MAX_PACK_ATOMS {
-                return Err(errors);
-            }
-        }
+        let Some(detections) = load_detections(&catalog, &mut errors) else {
+            return Err(errors);
+        };
         let correlations = load_correlations(&catalog, &mut errors);
         if !errors.is_empty() {
             return Err(errors);
         }
-        Ok(Self::assemble(&catalog, loader, correlations))
+        Ok(Self::assemble(&catalog, detections, correlations))
     }
 
     fn assemble(
         catalog: &Catalog,
-        loader: DetectionLoader,
+        detections: Detections,
         correlations: BTreeMap<usize, Correlation>,
     ) -> Self {
-        let mut warnings = loader.warnings;
+        let mut warnings = detections.warnings;
         let (mut listed_names, mut locations) = (BTreeSet::new(), BTreeMap::new());
         for (&index, correlation) in &correlations {
             let document = &catalog.documents[index];
@@ -93,7 +80,7 @@ impl RulePack {
             listed_names.extend(correlation.rules.iter().map(|rule| rule.name.as_str()));
         }
         let (mut detection_names, mut expressions) = (Vec::new(), Vec::new());
-        for (index, conjuncts) in loader.conjuncts {
+        for (index, conjuncts) in detections.conjuncts {
             let document = &catalog.documents[index];
             let expression = Expression::all_of(conjuncts);
             let warning = diagnostics::check_detection(document, &expression);
@@ -154,69 +141,5 @@ impl RulePack {
     /// Returns the problems of rules that loaded, such as a rule that can never match.
     pub fn warnings(&self) -> &[RuleError] {
         &self.warnings
-    }
-}
-
-/// Parses detection rules, and then the filters that restrict them.
-#[derive(Default)]
-struct DetectionLoader {
-    /// By document index: the rule's own condition, followed by those of its filters.
-    conjuncts: BTreeMap<usize, Vec<Expression>>,
-    atom_count: usize,
-    warnings: Vec<RuleError>,
-}
-
-impl DetectionLoader {
-    fn load_document(&mut self, catalog: &Catalog, index: usize) -> Result<(), LineError> {
-        let document = &catalog.documents[index];
-        let expression = parse_detection(document)?;
-        let mut targets = vec![index];
-        if document.kind == DocumentKind::Filter {
-            targets = find_filter_targets(catalog, document)?;
-            let warning = match targets[..] {
-                [] => Some("this filter applies to no rule, because none has its `logsource`"),
-                _ => diagnostics::check_filter(&expression),
-            };
-            self.warnings
-                .extend(warning.map(|reason| document.build_error(reason)));
-        }
-        self.atom_count += expression.collect_atoms().len() * targets.len();
-        if self.atom_count > MAX_PACK_ATOMS {
-            return Err(document
-                .section
-                .build_error(format!("the pack has over {MAX_PACK_ATOMS} comparisons")));
-        }
-        for target in targets {
-            self.conjuncts
-                .entry(target)
-                .or_default()
-                .push(expression.clone());
-        }
-        Ok(())
-    }
-}
-
-/// Returns the rules that `filter` lists, or for `rules: any` all rules with its `logsource`.
-fn find_filter_targets(catalog: &Catalog, filter: &Document) -> Result<Vec<usize>, LineError> {
-    let rules = filter.section.require("rules")?;
-    if filter
-        .section
-        .get_text_list("rules")?
-        .iter()
-        .all(|reference| reference == "any")
-    {
-        let detections = catalog.iter_kind(DocumentKind::Detection);
-        return Ok(detections
-            .filter(|(_, rule)| filter.logsource.includes(&rule.logsource))
-            .map(|(index, _)| index)
-            .collect());
-    }
-    let targets = catalog.resolve_rule_list(filter.section)?;
-    let mut documents = targets.iter().map(|&index| &catalog.documents[index]);
-    match documents.find(|document| document.kind != DocumentKind::Detection) {
-        Some(Document { name, .. }) => Err(rules.build_error(format!(
-            "a filter applies to detection rules, but `{name}` is a correlation"
-        ))),
-        None => Ok(targets),
     }
 }

@@ -1,0 +1,183 @@
+//! An event under construction.
+
+mod ecs;
+
+use bumpalo::{
+    Bump,
+    collections::{String as ArenaString, Vec as ArenaVec},
+};
+
+pub(crate) use self::ecs::{DESTINATION, FirewallAction, SOURCE};
+use crate::{
+    Field, MAX_REPEAT_COUNT, ValueKind, entity::is_placeholder, json::LayoutCache,
+    text::split_digits, time::TimeParser,
+};
+
+pub(crate) struct Record<'a> {
+    pub arena: &'a Bump,
+    pub fields: ArenaVec<'a, Field<'a>>,
+    pub time_ms: Option<i64>,
+    pub repeat_count: u32,
+    /// The time from which a missing year is inferred.
+    pub now_ms: i64,
+    pub layouts: &'a LayoutCache,
+    time_parser: &'a TimeParser,
+}
+
+impl<'a> Record<'a> {
+    #[inline]
+    pub fn new(
+        arena: &'a Bump,
+        layouts: &'a LayoutCache,
+        time_parser: &'a TimeParser,
+        now_ms: i64,
+    ) -> Self {
+        let fields = ArenaVec::with_capacity_in(64, arena);
+        Self {
+            arena,
+            layouts,
+            fields,
+            time_ms: None,
+            repeat_count: 1,
+            now_ms,
+            time_parser,
+        }
+    }
+
+    /// Returns an empty record for a document that is embedded in this one.
+    pub fn create_nested(&self) -> Self {
+        Self::new(self.arena, self.layouts, self.time_parser, self.now_ms)
+    }
+
+    /// Returns `prefix.key`.
+    #[inline]
+    pub fn join_name(&self, prefix: &str, key: &str) -> &'a str {
+        let mut name = ArenaString::with_capacity_in(prefix.len() + 1 + key.len(), self.arena);
+        name.push_str(prefix);
+        name.push('.');
+        name.push_str(key);
+        name.into_bump_str()
+    }
+
+    pub fn to_lowercase(&self, text: &str) -> &'a str {
+        let copy = self.arena.alloc_str(text);
+        copy.make_ascii_lowercase();
+        copy
+    }
+
+    /// Returns the first value of the field `name`, or an empty string.
+    #[inline]
+    pub fn get(&self, name: &str) -> &'a str {
+        self.fields
+            .iter()
+            .find(|field| field.name == name)
+            .map_or("", |field| field.value)
+    }
+
+    /// Returns the value of the first of `names` that is no placeholder, or an empty string.
+    pub fn get_any(&self, names: &[&str]) -> &'a str {
+        names
+            .iter()
+            .map(|name| self.get(name))
+            .find(|value| !is_placeholder(value))
+            .unwrap_or("")
+    }
+
+    #[inline]
+    pub fn add_field(&mut self, name: &'a str, value: &'a str, kind: ValueKind) {
+        self.fields.push(Field {
+            name,
+            value,
+            kind,
+            array_path: 0,
+        });
+    }
+
+    /// Adds a string field, unless `value` is empty or `-`.
+    #[inline]
+    pub fn add_text(&mut self, name: &'a str, value: &'a str) {
+        if !matches!(value, "" | "-") {
+            self.add_field(name, value, ValueKind::String);
+        }
+    }
+
+    /// Adds a numeric field if `value` is an unsigned integer.
+    #[inline]
+    pub fn add_number(&mut self, name: &'a str, value: &'a str) {
+        if !value.is_empty() && value.bytes().all(|byte| byte.is_ascii_digit()) {
+            self.add_field(name, value, ValueKind::Number);
+        }
+    }
+
+    /// Copies the first value of each native field to an ECS name. Pairs are `(native, ecs)`.
+    pub fn copy_fields(&mut self, pairs: &[(&str, &'static str)]) {
+        for (native_name, name) in pairs {
+            match self.fields.iter().find(|field| field.name == *native_name) {
+                Some(&field) if !is_placeholder(field.value) => {
+                    self.add_field(name, field.value, field.kind)
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Removes each of the first `old_count` fields whose name a later field has too.
+    pub fn remove_overridden_fields(&mut self, old_count: usize) {
+        let (old, new) = self.fields.split_at(old_count);
+        let names = self
+            .arena
+            .alloc_slice_fill_iter(new.iter().map(|field| (field.name.len(), field.name)));
+        names.sort_unstable();
+        let mut fields = ArenaVec::with_capacity_in(self.fields.len(), self.arena);
+        fields.extend(old.iter().filter(|field| {
+            names
+                .binary_search(&(field.name.len(), field.name))
+                .is_err()
+        }));
+        fields.extend_from_slice_copy(new);
+        self.fields = fields;
+    }
+
+    /// Parses a timestamp at the start of `text`, and returns it with the remainder.
+    #[inline]
+    pub fn split_timestamp<'t>(&self, text: &'t str) -> Option<(i64, &'t str)> {
+        self.time_parser.split_timestamp(text, self.now_ms)
+    }
+
+    /// Sets the event's time if `value` is a timestamp, and returns whether it is.
+    #[inline]
+    pub fn set_time(&mut self, value: &str) -> bool {
+        let time_ms = self.time_parser.parse_value(value, self.now_ms);
+        self.time_ms = time_ms.or(self.time_ms);
+        time_ms.is_some()
+    }
+
+    /// Applies a timestamp from inside the message, which usually has no zone. It overrides the
+    /// header's, which may be the time of forwarding, unless the two differ by a zone offset: then
+    /// they are one instant, and the header is more likely to have stated its zone.
+    pub fn set_inner_time(&mut self, inner_ms: Option<i64>) {
+        const HALF_HOUR_MS: i64 = 1_800_000;
+        const TOLERANCE_MS: i64 = 2_000;
+        let is_zone_offset = self
+            .time_ms
+            .zip(inner_ms)
+            .is_some_and(|(header_ms, inner_ms)| {
+                let difference_ms = (header_ms - inner_ms).abs() + TOLERANCE_MS;
+                (1..=28).contains(&(difference_ms / HALF_HOUR_MS))
+                    && difference_ms % HALF_HOUR_MS <= 2 * TOLERANCE_MS
+            });
+        if !is_zone_offset {
+            self.time_ms = inner_ms.or(self.time_ms);
+        }
+    }
+
+    /// Multiplies the repeat count by the positive number at the start of `text`, if there is one.
+    pub fn multiply_repeat_count(&mut self, text: &str) {
+        if let Ok(factor @ 1..) = split_digits(text).0.parse::<u32>() {
+            self.repeat_count = self
+                .repeat_count
+                .saturating_mul(factor)
+                .min(MAX_REPEAT_COUNT);
+        }
+    }
+}
