@@ -9,6 +9,7 @@ mod control;
 mod demo;
 mod keygen;
 mod load;
+mod log_file;
 mod node;
 mod parse;
 mod rules;

@@ -1,18 +1,20 @@
 //! `hmesh parse`: shows the events that a node would see in a log file.
 
 use std::{
-    fs::File,
-    io::{self, BufReader, BufWriter, Read, Write},
+    io::{self, BufWriter, Write},
     path::PathBuf,
 };
 
 use anyhow::Context;
-use hmesh_event::{LineReader, Parser, ParserOptions, TimeZone};
+use hmesh_event::{Parser, ParserOptions, TimeZone};
+use indicatif::ProgressBar;
+
+use super::log_file::open_lines;
 
 /// The arguments of `hmesh parse`.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The log file, or - for standard input
+    /// The log file, or - for standard input. A name that ends in .gz is decompressed
     file: PathBuf,
     /// The IANA time zone of timestamps that state none
     #[arg(long, default_value = "UTC", value_parser = TimeZone::get)]
@@ -28,12 +30,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 fn print_events(Arguments { file, time_zone }: &Arguments) -> io::Result<()> {
-    let input: Box<dyn Read> = if file.as_os_str() == "-" {
-        Box::new(io::stdin())
-    } else {
-        Box::new(File::open(file)?)
-    };
-    let mut lines = LineReader::new(BufReader::new(input));
+    let mut lines = open_lines(file, &ProgressBar::hidden())?;
     let mut output = BufWriter::new(io::stdout().lock());
     let mut parser = Parser::new(ParserOptions {
         time_zone: time_zone.clone(),

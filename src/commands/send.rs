@@ -1,24 +1,22 @@
 //! `hmesh send`: replays log files to a node over HTTP.
 
-use std::fs::File;
-use std::io::{BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use hmesh_console::{ApiClient, StatusError};
-use hmesh_event::{LineReader, MAX_LINE_BYTES, ParseError, Parser, ParserOptions, TimeZone};
+use hmesh_event::{MAX_LINE_BYTES, ParseError, Parser, ParserOptions, TimeZone};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use jiff::{SignedDuration, Timestamp};
 use reqwest::{Method, StatusCode};
 use serde::Deserialize;
 
+use super::log_file::{RejectionLog, open_lines};
 use super::server::ServerArguments;
 
 const BATCH_BYTES: usize = 1 << 20;
 /// Bounds the `#` lines of a Zeek header, which every request repeats.
 const MAX_HEADER_BYTES: usize = 64 << 10;
-const MAX_PRINTED_REJECTIONS: u64 = 10;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -87,9 +85,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         let mut sender = Sender {
             client,
             query,
+            rejections: RejectionLog::new(&progress),
             progress,
             accepted_count: 0,
-            rejected_count: 0,
         };
         for path in &files {
             sender
@@ -100,10 +98,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         sender.progress.finish_and_clear();
         println!(
             "{} accepted, {} rejected",
-            sender.accepted_count, sender.rejected_count
+            sender.accepted_count, sender.rejections.count
         );
         ensure!(
-            sender.accepted_count > 0 || sender.rejected_count == 0,
+            sender.accepted_count > 0 || sender.rejections.count == 0,
             "every line was rejected"
         );
         Ok(())
@@ -112,17 +110,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 
 fn describe_read_error(path: &Path) -> String {
     format!("cannot read {}", path.display())
-}
-
-fn open_lines(
-    path: &Path,
-    progress: &ProgressBar,
-) -> std::io::Result<LineReader<impl BufRead + use<>>> {
-    let mut reader: Box<dyn Read> = Box::new(progress.wrap_read(File::open(path)?));
-    if path.extension().is_some_and(|extension| extension == "gz") {
-        reader = Box::new(flate2::read::MultiGzDecoder::new(reader));
-    }
-    Ok(LineReader::new(BufReader::with_capacity(256 << 10, reader)))
 }
 
 /// Returns the time from the newest event in `files` until now.
@@ -187,7 +174,7 @@ struct Sender<'a> {
     query: Vec<(&'static str, String)>,
     progress: ProgressBar,
     accepted_count: u64,
-    rejected_count: u64,
+    rejections: RejectionLog,
 }
 
 impl Sender<'_> {
@@ -197,7 +184,8 @@ impl Sender<'_> {
         while let Some((line_number, line)) = lines.read_line()? {
             // The reader has truncated such a line.
             if line.len() > MAX_LINE_BYTES + "\r\n".len() {
-                self.report_rejection(path, line_number, &ParseError::LineTooLong.to_string());
+                self.rejections
+                    .report_line(path, line_number, ParseError::LineTooLong);
                 continue;
             }
             batch.push_line(line_number, line);
@@ -237,10 +225,10 @@ impl Sender<'_> {
                 .line_numbers
                 .get(line.wrapping_sub(1))
                 .context("invalid line number in the reply")?;
-            self.report_rejection(path, *line_number, &reason);
+            self.rejections.report_line(path, *line_number, &reason);
         }
         self.accepted_count += reply.accepted;
-        self.rejected_count += reply.rejected_unlisted;
+        self.rejections.count += reply.rejected_unlisted;
         Ok(())
     }
 
@@ -251,15 +239,7 @@ impl Sender<'_> {
                 StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE
             ),
             // A server that has never answered is more likely a wrong URL than a restarting node.
-            None => self.accepted_count + self.rejected_count > 0,
-        }
-    }
-
-    fn report_rejection(&mut self, path: &Path, line_number: u64, reason: &str) {
-        self.rejected_count += 1;
-        if self.rejected_count <= MAX_PRINTED_REJECTIONS {
-            self.progress
-                .suspend(|| eprintln!("{}:{line_number}: {reason}", path.display()));
+            None => self.accepted_count + self.rejections.count > 0,
         }
     }
 }

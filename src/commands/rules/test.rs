@@ -2,20 +2,18 @@
 
 use std::{
     collections::BTreeSet,
-    fs::File,
-    io::{self, BufReader, BufWriter, Write},
+    io::{self, BufWriter, Write},
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use anyhow::Context;
 use hmesh_correlate::{Engine, Extractor, Fact, Finding, MemoryIndex, RuleSet, Source};
-use hmesh_event::{LineReader, Parser, ParserOptions, TimeZone};
+use hmesh_event::{Parser, ParserOptions, TimeZone};
 use hmesh_proto::{Alert, Timestamp};
 use indicatif::ProgressBar;
 
-/// Further rejected lines of a file are only counted.
-const MAX_REPORTED_REJECTIONS: u64 = 10;
+use crate::commands::log_file::{RejectionLog, open_lines};
 
 /// The arguments of `hmesh rules test`.
 #[derive(clap::Args)]
@@ -73,10 +71,8 @@ struct Replay {
 
 impl Replay {
     fn read_file(&mut self, path: &Path, node: u64) -> io::Result<()> {
-        let file = File::open(path)?;
-        let progress = ProgressBar::new(file.metadata()?.len());
-        let mut lines =
-            LineReader::new(BufReader::with_capacity(1 << 18, progress.wrap_read(file)));
+        let progress = ProgressBar::new(path.metadata()?.len());
+        let mut lines = open_lines(path, &progress)?;
         let mut parser = Parser::new(ParserOptions {
             time_zone: self.time_zone.clone(),
             count_equal_lines: true,
@@ -87,13 +83,7 @@ impl Replay {
             log: node,
             sequence: 0,
         };
-        let (mut event_count, mut rejection_count) = (0u64, 0);
-        let mut reject_line = |line_number: u64, reason: &dyn std::fmt::Display| {
-            rejection_count += 1;
-            if rejection_count <= MAX_REPORTED_REJECTIONS {
-                progress.suspend(|| eprintln!("{}:{line_number}: {reason}", path.display()));
-            }
-        };
+        let (mut event_count, mut rejections) = (0u64, RejectionLog::new(&progress));
         let mut contributions = Vec::new();
         while let Some((line_number, line)) = lines.read_line()? {
             match parser.parse_line(line, self.now_ms) {
@@ -103,9 +93,9 @@ impl Replay {
                         event_count += 1;
                         self.extractor.extract(&event, &mut contributions);
                     }
-                    Err(error) => reject_line(line_number, &error),
+                    Err(error) => rejections.report_line(path, line_number, error),
                 },
-                Err(error) => reject_line(line_number, &error),
+                Err(error) => rejections.report_line(path, line_number, error),
             }
             for contribution in contributions.drain(..) {
                 self.engine.insert(Fact {
@@ -117,9 +107,10 @@ impl Replay {
         }
         progress.finish_and_clear();
         eprintln!(
-            "{}: events: {event_count}, contributions: {}, rejected lines: {rejection_count}",
+            "{}: events: {event_count}, contributions: {}, rejected lines: {}",
             path.display(),
-            source.sequence
+            source.sequence,
+            rejections.count
         );
         Ok(())
     }
