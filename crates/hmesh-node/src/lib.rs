@@ -12,11 +12,12 @@ mod metrics;
 mod node;
 mod process;
 mod service;
+mod tls;
 
 pub use driver::MeshHandle;
 pub use input::framing;
-pub use listener::read_certificates;
 pub use metrics::MetricsWriter;
 pub use node::run_node;
 pub use process::run_process;
 pub use service::{Service, ServiceConfig, load_rules};
+pub use tls::read_certificates;

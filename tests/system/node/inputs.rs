@@ -5,6 +5,7 @@ use std::io::{Read, Write};
 use std::net::{TcpStream, UdpSocket};
 
 use hmesh_cluster::wait_until;
+use hmesh_event::MAX_LINE_BYTES;
 use hmesh_node::config::{InputConfig, InputKind};
 use jiff::Timestamp;
 
@@ -44,6 +45,28 @@ fn a_message_acknowledged_over_relp_survives_a_kill() {
     );
     fleet.restart_node(|_| {});
     fleet.wait_for_score(1);
+}
+
+#[test]
+fn an_oversized_relp_message_or_a_hint_blocks_no_later_message() {
+    let fleet = start_single_node();
+    fleet.restart_node(|config| config.inputs = vec![build_listener(InputKind::Relp)]);
+    let mut client = TcpStream::connect(fleet.get_input_address(InputKind::Relp)).unwrap();
+    let (oversized, failure) = ("x".repeat(MAX_LINE_BYTES + 1), format_failure(1));
+    write!(
+        client,
+        "1 open 14 relp_version=1\n2 syslog {} {oversized}\n0 idle 0\n3 syslog {} {failure}\n4 close 0\n",
+        oversized.len(),
+        failure.len()
+    )
+    .unwrap();
+    let responses = std::io::read_to_string(client).unwrap();
+    assert!(
+        responses.ends_with("\n2 rsp 6 200 OK\n3 rsp 6 200 OK\n4 rsp 0\n0 serverclose 0\n"),
+        "{responses}"
+    );
+    fleet.wait_for_score(1);
+    assert_eq!(fleet.get_metric("hmesh_drops_total", "line_too_long"), 1.0);
 }
 
 #[test]

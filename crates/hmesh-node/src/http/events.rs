@@ -11,7 +11,7 @@ use hmesh_alerts::ApiError;
 use hmesh_event::TimeZone;
 
 use super::body::{discard_request, read_body};
-use super::routes::Parameters;
+use super::parameters::Parameters;
 use crate::ingest::{Batch, EventStream, Ingestor, Protocol, Report};
 
 /// Replies 200 only after every contribution of the request is on disk.

@@ -3,6 +3,7 @@
 mod auth;
 mod body;
 mod events;
+mod parameters;
 mod routes;
 
 use std::net::SocketAddr;

@@ -1,25 +1,23 @@
 //! The route table, and the handlers that query the mesh.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::extract::rejection::BytesRejection;
-use axum::extract::{DefaultBodyLimit, FromRequestParts, Request, State};
+use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::header;
-use axum::http::request::Parts;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
 use hmesh_alerts::{AlertStore, ApiError};
-use hmesh_correlate::Key;
 use hmesh_proto::{MAX_MESSAGE_BYTES, Owners, Position, Roles, SiteScore, Status};
 use serde_json::{Value, json};
 use tokio_util::sync::CancellationToken;
 
 use super::auth::{Permission, Tokens, authorize_request};
 use super::events::post_events;
+use super::parameters::Parameters;
 use crate::driver::{MeshHandle, get_unix_ms};
 use crate::ingest::Ingestor;
 use crate::metrics::MetricsWriter;
@@ -84,50 +82,6 @@ async fn cancel_on_shutdown(
 ) -> Result<Response, ApiError> {
     let response = shutdown.run_until_cancelled(next.run(request)).await;
     response.ok_or_else(|| ApiError::unavailable("the process is stopping"))
-}
-
-/// The query string. A name may repeat, which axum's `Query` does not support.
-pub struct Parameters(Vec<(String, String)>);
-
-impl<S: Sync> FromRequestParts<S> for Parameters {
-    type Rejection = Infallible;
-
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Infallible> {
-        let query = parts.uri.query().unwrap_or_default();
-        Ok(Self(
-            form_urlencoded::parse(query.as_bytes())
-                .into_owned()
-                .collect(),
-        ))
-    }
-}
-
-impl Parameters {
-    fn get_all(&self, name: &'static str) -> impl Iterator<Item = &str> {
-        self.0
-            .iter()
-            .filter(move |pair| pair.0 == name)
-            .map(|pair| pair.1.as_str())
-    }
-
-    pub fn get_optional(&self, name: &'static str) -> Option<&str> {
-        self.get_all(name).next()
-    }
-
-    fn get_required(&self, name: &'static str) -> Result<&str, ApiError> {
-        self.get_optional(name)
-            .ok_or_else(|| ApiError::bad_request(format!("missing query parameter `{name}`")))
-    }
-
-    fn build_key(&self, mesh: &MeshHandle) -> Result<Key, ApiError> {
-        let name = self.get_required("rule")?;
-        let rules = mesh.get_rules();
-        let rule = rules.find_rule(name).ok_or_else(|| {
-            ApiError::not_found(format!("no alerting correlation rule is named {name:?}"))
-        })?;
-        let values: Vec<_> = self.get_all("value").collect();
-        rule.build_key(&values).map_err(ApiError::bad_request)
-    }
 }
 
 fn build_not_ready_error() -> ApiError {

@@ -3,83 +3,17 @@
 use std::time::{Duration, Instant};
 
 use hmesh_correlate::{Contribution, Extractor};
-use hmesh_event::{Event, MAX_JSON_DEPTH, ParseError, Parser, TimeError};
-use serde::Serialize;
+use hmesh_event::Parser;
 
-use super::Protocol;
 use super::batch::Batch;
 use super::lines::LineBuffer;
+use super::report::{Reason, Rejection, Report};
+use super::time_check::TimeCheck;
 
 /// A step ends at this many contributions, which the mesh merges in a few milliseconds.
 pub const SUBMISSION_CONTRIBUTIONS: usize = 2048;
 /// The clock is read once for this many bytes of input.
 const CLOCK_INTERVAL_BYTES: usize = 8 << 10;
-/// An event this far from the node's clock shows in the clock skew metric.
-const SKEW_THRESHOLD_MS: u64 = 300_000;
-/// During a replay every event is skewed, so only one in this many is sampled.
-const SKEW_SAMPLE_INTERVAL: u32 = 256;
-
-/// The reply to `POST /v1/events`.
-#[derive(Default, Serialize)]
-pub struct Report {
-    /// The number of accepted records.
-    pub accepted: u64,
-    /// The first rejected records: 1,024, and one more for each 64 bytes of the batch.
-    pub rejected: Vec<Rejection>,
-    /// The number of rejected records beyond those listed.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub rejected_unlisted: Option<u64>,
-    /// The number of contributions extracted.
-    #[serde(skip)]
-    pub contribution_count: u64,
-    /// Samples of host name and clock offset in milliseconds.
-    #[serde(skip)]
-    pub skews: Vec<(String, i64)>,
-}
-
-/// A record that yields no event.
-#[derive(Serialize)]
-pub struct Rejection {
-    /// The line or array element, from 1.
-    pub line: u64,
-    pub reason: Reason,
-}
-
-/// Why a record is rejected.
-#[derive(Debug, thiserror::Error)]
-pub enum Reason {
-    #[error(transparent)]
-    Parse(#[from] ParseError),
-    #[error(transparent)]
-    Time(#[from] TimeError),
-}
-
-impl Reason {
-    /// Whether the record is too long or too deeply nested.
-    pub fn is_limit(&self) -> bool {
-        matches!(
-            self,
-            Self::Parse(ParseError::LineTooLong | ParseError::TooDeep)
-        )
-    }
-
-    /// Returns the value of the metric label `reason`.
-    pub fn get_label(&self) -> &'static str {
-        match self {
-            Self::Parse(ParseError::LineTooLong) => "too_long",
-            Self::Parse(_) => "malformed",
-            Self::Time(TimeError::TooFarAhead(_)) => "too_far_ahead",
-            Self::Time(TimeError::TooOld(_)) => "too_old",
-            Self::Time(_) => "no_timestamp",
-        }
-    }
-}
-
-impl Serialize for Reason {
-    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_str(self)
-    }
-}
 
 /// The progress of one batch. It moves to a worker thread and back.
 pub struct Job {
@@ -93,52 +27,6 @@ pub struct Job {
     batch: Batch,
     time_check: TimeCheck,
     line_number: u64,
-}
-
-/// Fixes each event's time, and checks it against the clock.
-pub struct TimeCheck {
-    received_ms: i64,
-    retention_ms: i64,
-    shift_ms: i64,
-    uses_receipt_time: bool,
-    skewed_count: u32,
-}
-
-impl TimeCheck {
-    pub fn new(protocol: Protocol, received_ms: i64, retention_ms: i64, shift_ms: i64) -> Self {
-        let uses_receipt_time = matches!(protocol, Protocol::SyslogTcp | Protocol::SyslogUdp);
-        Self {
-            received_ms,
-            retention_ms,
-            shift_ms,
-            uses_receipt_time,
-            skewed_count: 0,
-        }
-    }
-
-    fn validate_event(
-        &mut self,
-        event: &mut Event<'_>,
-        skews: &mut Vec<(String, i64)>,
-    ) -> Result<(), TimeError> {
-        event.time_ms = event
-            .time_ms
-            .map(|time_ms| time_ms.saturating_add(self.shift_ms));
-        if self.uses_receipt_time {
-            event.time_ms.get_or_insert(self.received_ms);
-        }
-        let skew_ms = event.require_time()?.saturating_sub(self.received_ms);
-        if skew_ms.unsigned_abs() > SKEW_THRESHOLD_MS {
-            if self.skewed_count.is_multiple_of(SKEW_SAMPLE_INTERVAL) {
-                let host = event.get("host.name").unwrap_or("unknown");
-                skews.push((host.chars().take(64).collect(), skew_ms));
-            }
-            self.skewed_count += 1;
-        }
-        event
-            .validate_time(self.received_ms, self.retention_ms)
-            .map(drop)
-    }
 }
 
 impl Job {
@@ -166,33 +54,25 @@ impl Job {
             };
             self.line_number += 1;
             unclocked_bytes += record.len() + 1;
-            let result = match self.parser.parse_line(record, self.time_check.received_ms) {
-                Ok(None) => Ok(()),
-                Ok(Some(mut event)) => match self
-                    .time_check
-                    .validate_event(&mut event, &mut self.report.skews)
-                {
-                    Ok(()) => {
-                        let first_index = self.contributions.len();
-                        extractor.extract(&event, &mut self.contributions);
-                        if self.contributions.len() > first_index {
-                            self.report.contribution_count +=
-                                (self.contributions.len() - first_index) as u64;
-                            self.lines
-                                .push_line(event.line(), &self.contributions[first_index..]);
-                        }
-                        self.report.accepted += 1;
-                        Ok(())
-                    }
-                    // The parser reads a line that starts with `[` as text.
-                    Err(_) if record.starts_with(&[b'['; MAX_JSON_DEPTH + 1]) => {
-                        Err(ParseError::TooDeep.into())
-                    }
-                    Err(error) => Err(error.into()),
-                },
-                Err(error) => Err(error.into()),
+            let mut extract_record = || {
+                let Some(mut event) = self
+                    .parser
+                    .parse_line(record, self.time_check.received_ms)?
+                else {
+                    return Ok(());
+                };
+                self.time_check
+                    .validate_event(&mut event, &mut self.report.skews)?;
+                self.report.accepted += 1;
+                let first_index = self.contributions.len();
+                extractor.extract(&event, &mut self.contributions);
+                if let extracted @ [_, ..] = &self.contributions[first_index..] {
+                    self.report.contribution_count += extracted.len() as u64;
+                    self.lines.push_line(event.line(), extracted);
+                }
+                Ok(())
             };
-            if let Err(reason) = result {
+            if let Err(reason) = extract_record() {
                 self.reject_record(reason);
             }
             if unclocked_bytes >= CLOCK_INTERVAL_BYTES {

@@ -13,6 +13,29 @@ const SKEW_LIFETIME: Duration = Duration::from_secs(900);
 /// Each protocol logs at most one rejection in this interval.
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
+/// Why input was refused or lost.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum DropReason {
+    OverCapacity,
+    Disk,
+    UdpQueueFull,
+    FileUnreadable,
+    LineTooLong,
+    ConnectionError,
+    MatchedLinesWrite,
+}
+
+/// Every reason is exported from the start, so that Prometheus sees its first increase.
+const DROP_LABELS: [(DropReason, &str); 7] = [
+    (DropReason::OverCapacity, "over_capacity"),
+    (DropReason::Disk, "disk"),
+    (DropReason::UdpQueueFull, "udp_queue_full"),
+    (DropReason::FileUnreadable, "file_unreadable"),
+    (DropReason::LineTooLong, "line_too_long"),
+    (DropReason::ConnectionError, "connection_error"),
+    (DropReason::MatchedLinesWrite, "matched_lines_write"),
+];
+
 #[derive(Default)]
 struct ProtocolCounters {
     byte_count: u64,
@@ -26,20 +49,12 @@ struct ProtocolCounters {
 pub struct Statistics {
     protocols: BTreeMap<&'static str, ProtocolCounters>,
     skews: BTreeMap<String, (i64, Instant)>,
-    drops: BTreeMap<&'static str, u64>,
+    drops: BTreeMap<DropReason, u64>,
     durations: Histogram,
 }
 
 impl Statistics {
-    /// Starts `reasons` at 0, so that Prometheus sees their first increase.
-    pub fn new(reasons: &[&'static str]) -> Self {
-        Self {
-            drops: reasons.iter().map(|reason| (*reason, 0)).collect(),
-            ..Self::default()
-        }
-    }
-
-    pub fn count_drop(&mut self, reason: &'static str) {
+    pub fn count_drop(&mut self, reason: DropReason) {
         *self.drops.entry(reason).or_default() += 1;
     }
 
@@ -118,8 +133,8 @@ impl Statistics {
         for (host, (skew_ms, _)) in &self.skews {
             writer.write_sample(&[("host", host)], skew_ms / 1000);
         }
-        for (reason, count) in &self.drops {
-            writer.add_drops("ingest", reason, *count);
+        for (reason, label) in DROP_LABELS {
+            writer.add_drops("ingest", label, *self.drops.get(&reason).unwrap_or(&0));
         }
     }
 }

@@ -16,7 +16,7 @@ use tokio::io::AsyncReadExt;
 use tokio_util::sync::CancellationToken;
 
 use crate::config::{InputConfig, InputKind};
-use crate::ingest::{EventStream, Ingestor, Protocol};
+use crate::ingest::{DropReason, EventStream, Ingestor, Protocol};
 use crate::listener::{Connection, Listener};
 use crate::service::Service;
 
@@ -111,7 +111,7 @@ async fn serve_connection(input: Input, kind: InputKind, connection: Connection,
         _ => syslog::serve_stream(&input, connection).await,
     };
     if let Err(error) = result {
-        input.ingestor.count_drop("connection_error");
+        input.ingestor.count_drop(DropReason::ConnectionError);
         tracing::warn!(?kind, %peer, %error, "closed a connection");
     }
 }

@@ -6,57 +6,85 @@ use anyhow::bail;
 use bytes::Buf;
 use tokio::io::AsyncWriteExt;
 
-use super::framing::{RelpFrame, decode_relp_frame};
+use super::framing::{RelpError, RelpFrame, decode_relp_frame};
 use super::{BufferedConnection, Input};
-use crate::ingest::{BatchBuilder, Protocol};
+use crate::ingest::{BatchBuilder, DropReason, Ingestor, Protocol};
+
+/// The transaction number of a hint, which gets no response.
+const HINT_TRANSACTION: usize = 0;
+/// A rejected message gets this too: a client sends a message again until it does.
+const SUCCESS: &str = "200 OK";
 
 #[derive(Default)]
 struct Session {
     is_open: bool,
     is_closed: bool,
+    /// The transaction number and the unread length of an oversized frame.
+    skipped_frame: Option<(usize, usize)>,
     messages: BatchBuilder,
     responses: Vec<u8>,
 }
 
 impl Session {
+    fn push_response(&mut self, transaction: usize, data: &str) -> anyhow::Result<()> {
+        let separator = if data.is_empty() { "" } else { " " };
+        Ok(writeln!(
+            self.responses,
+            "{transaction} rsp {}{separator}{data}",
+            data.len()
+        )?)
+    }
+
     fn handle_frame(&mut self, frame: &RelpFrame<'_>) -> anyhow::Result<()> {
-        let offers;
-        let response = match frame.command {
+        match frame.command {
             b"open" => {
                 self.is_open = true;
                 // librelp offers version 0, although the specification starts at 1.
                 let version =
                     u8::from(memchr::memmem::find(frame.data, b"relp_version=0").is_none());
-                offers =
-                    format!("200 OK\nrelp_version={version}\nrelp_software=hmesh\ncommands=syslog");
-                &offers
+                let offers =
+                    format!("relp_version={version}\nrelp_software=hmesh\ncommands=syslog");
+                self.push_response(frame.transaction, &format!("{SUCCESS}\n{offers}"))
             }
-            // A rejected line gets 200 too, because sending it again could not change the result.
             b"syslog" if self.is_open => {
                 self.messages.push_record(frame.data);
-                "200 OK"
+                self.push_response(frame.transaction, SUCCESS)
             }
             b"close" => {
                 self.is_closed = true;
-                ""
+                self.push_response(frame.transaction, "")
             }
+            _ if frame.transaction == HINT_TRANSACTION => Ok(()),
             command => bail!("unexpected RELP command `{}`", command.escape_ascii()),
-        };
-        let separator = if response.is_empty() { "" } else { " " };
-        Ok(writeln!(
-            self.responses,
-            "{} rsp {}{separator}{response}",
-            frame.transaction,
-            response.len()
-        )?)
+        }
     }
 
-    fn handle_frames(&mut self, buffer: &mut impl Buf) -> anyhow::Result<()> {
-        while !self.is_closed
-            && let Some((frame, length)) = decode_relp_frame(buffer.chunk())?
-        {
-            self.handle_frame(&frame)?;
-            buffer.advance(length);
+    fn handle_frames(&mut self, buffer: &mut impl Buf, ingestor: &Ingestor) -> anyhow::Result<()> {
+        while !self.is_closed {
+            if let Some((transaction, unread_length)) = self.skipped_frame.take() {
+                let length = unread_length.min(buffer.remaining());
+                buffer.advance(length);
+                if length < unread_length {
+                    self.skipped_frame = Some((transaction, unread_length - length));
+                    break;
+                }
+                ingestor.count_drop(DropReason::LineTooLong);
+                self.push_response(transaction, SUCCESS)?;
+            }
+            match decode_relp_frame(buffer.chunk()) {
+                Ok(None) => break,
+                Ok(Some((frame, length))) => {
+                    self.handle_frame(&frame)?;
+                    buffer.advance(length);
+                }
+                Err(RelpError::TooLong {
+                    transaction,
+                    length,
+                }) if self.is_open => {
+                    self.skipped_frame = Some((transaction, length));
+                }
+                Err(error) => return Err(error.into()),
+            }
         }
         Ok(())
     }
@@ -76,7 +104,7 @@ pub async fn serve_session(input: &Input, mut client: BufferedConnection) -> any
         if !is_open? {
             return Ok(());
         }
-        let decoded = session.handle_frames(&mut client.buffer);
+        let decoded = session.handle_frames(&mut client.buffer, &input.ingestor);
         stream.ingest_batch(session.messages.take_batch()).await?;
         client.connection.write_all(&session.responses).await?;
         client.connection.flush().await?;

@@ -10,7 +10,7 @@ use tokio::sync::Notify;
 
 use super::framing::{SyslogDecoder, SyslogFrame, is_final_line};
 use super::{BufferedConnection, Input};
-use crate::ingest::{BatchBuilder, Protocol};
+use crate::ingest::{BatchBuilder, DropReason, Protocol};
 
 const MAX_DATAGRAM_BYTES: usize = 1 << 16;
 /// Bounds the datagrams that wait while the previous batch is synced, and the socket's buffer.
@@ -30,7 +30,7 @@ pub async fn serve_stream(input: &Input, mut client: BufferedConnection) -> anyh
         while let Some((frame, length)) = decoder.decode_frame(&client.buffer) {
             match frame {
                 SyslogFrame::Message(range) => messages.push_record(&client.buffer[range]),
-                SyslogFrame::TooLong => input.ingestor.count_drop("line_too_long"),
+                SyslogFrame::TooLong => input.ingestor.count_drop(DropReason::LineTooLong),
                 SyslogFrame::Skipped => {}
             }
             client.buffer.advance(length);
@@ -66,9 +66,9 @@ pub async fn serve_datagrams(input: Input, socket: UdpSocket) -> anyhow::Result<
         {
             let mut queue = queue.lock();
             match result {
-                Err(_) => input.ingestor.count_drop("connection_error"),
+                Err(_) => input.ingestor.count_drop(DropReason::ConnectionError),
                 Ok(_) if queue.get_byte_count() >= MAX_QUEUED_BYTES => {
-                    input.ingestor.count_drop("udp_queue_full")
+                    input.ingestor.count_drop(DropReason::UdpQueueFull)
                 }
                 Ok(length) => queue.push_record(&datagram[..length]),
             }

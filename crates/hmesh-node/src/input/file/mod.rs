@@ -20,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 use self::follower::Follower;
 use self::reader::{Checkpoint, LineSink};
 use super::Input;
-use crate::ingest::{Batch, EventStream, Protocol};
+use crate::ingest::{Batch, DropReason, EventStream, Protocol};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
@@ -76,7 +76,7 @@ fn run_follower(input: &Input, pattern: String, checkpoint_path: &Path) {
             std::thread::sleep(POLL_INTERVAL);
         }
         if !follower.failed_paths.is_empty() {
-            input.ingestor.count_drop("file_unreadable");
+            input.ingestor.count_drop(DropReason::FileUnreadable);
         }
         is_stopping = input.shutdown.is_cancelled();
         if is_stopping || saved_at.elapsed() >= CHECKPOINT_INTERVAL {

@@ -1,0 +1,144 @@
+//! The framing of syslog over TCP (RFC 6587) and TLS (RFC 5425).
+
+use std::ops::Range;
+
+use hmesh_event::MAX_LINE_BYTES;
+
+use super::{MAX_DIGITS, count_prefix, parse_digits};
+
+/// The result of one [`SyslogDecoder::decode_frame`] call.
+#[derive(Debug, PartialEq, Eq)]
+pub enum SyslogFrame {
+    /// This range of the input is a message.
+    Message(Range<usize>),
+    /// The start of a message over [`MAX_LINE_BYTES`], which is dropped.
+    TooLong,
+    /// More of that message.
+    Skipped,
+}
+
+/// Splits a syslog stream. A message that starts with `LENGTH <` or `LENGTH {` is octet-counted,
+/// and any other ends at a newline or a zero byte.
+#[derive(Default)]
+pub struct SyslogDecoder {
+    /// Bytes of the current line that are known to hold no delimiter.
+    searched_length: usize,
+    is_skipping_line: bool,
+    skip_length: usize,
+}
+
+impl SyslogDecoder {
+    /// Returns the first frame of `input` and the number of bytes to remove before the next call, or
+    /// `None` if more input is needed.
+    pub fn decode_frame(&mut self, input: &[u8]) -> Option<(SyslogFrame, usize)> {
+        if input.is_empty() {
+            return None;
+        }
+        if self.skip_length > 0 {
+            let length = self.skip_length.min(input.len());
+            self.skip_length -= length;
+            return Some((SyslogFrame::Skipped, length));
+        }
+        if !self.is_skipping_line
+            && let Some(message) = parse_octet_count(input)
+        {
+            self.searched_length = 0;
+            if message.len() > MAX_LINE_BYTES {
+                self.skip_length = message.len();
+                return Some((SyslogFrame::TooLong, message.start));
+            }
+            let end = message.end;
+            return (end <= input.len()).then_some((SyslogFrame::Message(message), end));
+        }
+        let searched_length = std::mem::take(&mut self.searched_length);
+        let end = memchr::memchr2(b'\n', 0, &input[searched_length..])
+            .map(|index| searched_length + index);
+        let frame = match end {
+            _ if self.is_skipping_line => SyslogFrame::Skipped,
+            _ if end.unwrap_or(input.len()) > MAX_LINE_BYTES => SyslogFrame::TooLong,
+            Some(end) => SyslogFrame::Message(0..end),
+            None => {
+                self.searched_length = input.len();
+                return None;
+            }
+        };
+        self.is_skipping_line = end.is_none();
+        Some((frame, end.map_or(input.len(), |end| end + 1)))
+    }
+}
+
+/// Returns whether `rest`, left over at the end of a syslog stream, is a line without its newline.
+pub fn is_final_line(rest: &[u8]) -> bool {
+    parse_octet_count(rest).is_none()
+}
+
+/// Returns the range of the message if `input` starts with an octet count.
+fn parse_octet_count(input: &[u8]) -> Option<Range<usize>> {
+    let (digits, rest) = input.split_at(count_prefix(input, MAX_DIGITS, u8::is_ascii_digit));
+    let start = digits.len() + 1;
+    matches!((digits, rest), ([b'1'..=b'9', ..], [b' ', b'<' | b'{', ..]))
+        .then(|| start..start + parse_digits(digits))
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    /// Feeds `input` in pieces of `read_size`. A dropped message is `None`.
+    fn decode_syslog(input: &[u8], read_size: usize) -> Vec<Option<Vec<u8>>> {
+        let (mut decoder, mut buffer, mut messages) =
+            (SyslogDecoder::default(), Vec::new(), Vec::new());
+        for piece in input.chunks(read_size) {
+            buffer.extend_from_slice(piece);
+            while let Some((frame, length)) = decoder.decode_frame(&buffer) {
+                match frame {
+                    SyslogFrame::Message(range) => messages.push(Some(buffer[range].to_vec())),
+                    SyslogFrame::TooLong => messages.push(None),
+                    SyslogFrame::Skipped => {}
+                }
+                buffer.drain(..length);
+            }
+        }
+        messages
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        #[test]
+        fn mixed_syslog_framings_decode_at_any_read_size(
+            messages in prop::collection::vec(prop_oneof![
+                ("<13>[a-z0-9 <\n]{0,20}", Just(true)),
+                ("(<13>|12 |1736330400\\.5\t)[a-z0-9 ]{1,20}", Just(false)),
+            ], 0..20),
+            read_size in 1..40usize,
+        ) {
+            let encode = |(text, is_counted): &(String, bool)| match is_counted {
+                true => format!("{} {text}", text.len()),
+                false => format!("{text}\n"),
+            };
+            let input: String = messages.iter().map(encode).collect();
+            let expected: Vec<_> = messages.into_iter().map(|(text, _)| Some(text.into_bytes())).collect();
+            prop_assert_eq!(decode_syslog(input.as_bytes(), read_size), expected);
+        }
+    }
+
+    #[test]
+    fn an_oversized_syslog_message_loses_no_other() {
+        let long = "<".repeat(MAX_LINE_BYTES + 1);
+        let input = format!("a\n{} {long}b\n{long}{long}\nc\n", long.len());
+        let expected = [
+            Some(b"a".into()),
+            None,
+            Some(b"b".into()),
+            None,
+            Some(b"c".into()),
+        ];
+        for read_size in [5, 70_000, input.len()] {
+            assert_eq!(decode_syslog(input.as_bytes(), read_size), expected);
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! The TLS settings of a listener, from PEM files.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Context;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::WebPkiClientVerifier;
+use tokio_rustls::TlsAcceptor;
+
+use crate::config::TlsConfig;
+
+pub fn build_acceptor(config: &TlsConfig) -> anyhow::Result<TlsAcceptor> {
+    #[expect(
+        deprecated,
+        reason = "the mesh uses ring, and a second provider would add a C build"
+    )]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let verifier = match &config.client_ca_file {
+        None => WebPkiClientVerifier::no_client_auth(),
+        Some(path) => {
+            let mut roots = rustls::RootCertStore::empty();
+            for certificate in read_certificates(path)? {
+                roots
+                    .add(certificate)
+                    .with_context(|| path.display().to_string())?;
+            }
+            WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone()).build()?
+        }
+    };
+    let key_path = config.key_file.display();
+    let key = PrivateKeyDer::from_pem_file(&config.key_file)
+        .with_context(|| format!("cannot read a private key from {key_path}"))?;
+    let server_config = rustls::ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_client_cert_verifier(verifier)
+        .with_single_cert(read_certificates(&config.certificate_file)?, key)
+        .with_context(|| {
+            format!(
+                "cannot use {key_path} with {}",
+                config.certificate_file.display()
+            )
+        })?;
+    Ok(Arc::new(server_config).into())
+}
+
+/// Reads the PEM file at `path`, which must hold at least one certificate.
+pub fn read_certificates(path: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>> {
+    let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
+        .and_then(Iterator::collect)
+        .with_context(|| format!("cannot read {}", path.display()))?;
+    anyhow::ensure!(
+        !certificates.is_empty(),
+        "{} holds no PEM certificate",
+        path.display()
+    );
+    Ok(certificates)
+}
