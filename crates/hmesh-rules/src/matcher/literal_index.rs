@@ -6,7 +6,7 @@ use aho_corasick::{AhoCorasick, AhoCorasickKind};
 use hmesh_event::parse_ip_address;
 use ipnet::IpNet;
 
-use super::HashMap;
+use super::{HashMap, gram_filter::GramFilter};
 use crate::{
     expression::{Literal, Position, get_number_bits, parse_number},
     pattern::fold_text,
@@ -23,6 +23,8 @@ pub(super) struct LiteralIndex {
     /// The distinct prefix lengths in `networks`, for IPv4 and for IPv6.
     prefix_lengths: [Vec<u8>; 2],
     automaton: Option<AhoCorasick>,
+    /// Precedes `automaton`.
+    filter: Option<GramFilter>,
     /// By pattern of `automaton`.
     substrings: Vec<(Position, Vec<usize>)>,
 }
@@ -52,6 +54,7 @@ impl LiteralIndex {
             }
         }
         if !patterns.is_empty() {
+            index.filter = GramFilter::build(&patterns);
             let pattern_bytes: usize = patterns.iter().map(|text| text.len()).sum();
             let kind = (pattern_bytes <= MAX_DFA_PATTERN_BYTES).then_some(AhoCorasickKind::DFA);
             let automaton = AhoCorasick::builder()
@@ -78,6 +81,10 @@ impl LiteralIndex {
             }
             // `is_match` has an unrolled loop, and most values contain no literal.
             if let Some(automaton) = &self.automaton
+                && self
+                    .filter
+                    .as_ref()
+                    .is_none_or(|filter| filter.may_match(text))
                 && automaton.is_match(text)
             {
                 for found in automaton.find_overlapping_iter(text) {

@@ -10,6 +10,7 @@
 
 mod compile;
 mod evaluate;
+mod gram_filter;
 mod literal_index;
 
 use std::sync::Arc;
