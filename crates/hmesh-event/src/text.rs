@@ -115,6 +115,23 @@ pub(crate) fn split_word(text: &str) -> (&str, &str) {
     (word, rest.trim_ascii_start())
 }
 
+/// Like `starts_with`, but without a call to `memcmp` for a `prefix` of 8 to 32 bytes.
+#[inline(always)]
+pub(crate) fn has_prefix(bytes: &[u8], prefix: &[u8]) -> bool {
+    #[inline(always)]
+    fn have_equal_ends<const N: usize>(left: &[u8], right: &[u8]) -> bool {
+        left.first_chunk::<N>() == right.first_chunk()
+            && left.last_chunk::<N>() == right.last_chunk()
+    }
+    bytes
+        .get(..prefix.len())
+        .is_some_and(|start| match prefix.len() {
+            8..16 => have_equal_ends::<8>(start, prefix),
+            16..=32 => have_equal_ends::<16>(start, prefix),
+            _ => start == prefix,
+        })
+}
+
 /// Removes `prefix` from `text` if it is there.
 #[inline(always)]
 pub(crate) fn skip_prefix<'a>(text: &'a str, prefix: &str) -> &'a str {
@@ -160,4 +177,23 @@ pub(crate) fn find_string_delimiter(bytes: &[u8], index: usize) -> usize {
     find_byte(bytes, index, select, |byte| {
         matches!(byte, b'"' | b'\\' | ..0x20)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_prefix_of_any_length_is_compared_at_every_index() {
+        let bytes = [b'a'; 40];
+        for length in 1..=bytes.len() {
+            assert!(has_prefix(&bytes, &bytes[..length]));
+            assert!(!has_prefix(&bytes[..length - 1], &bytes[..length]));
+            for index in 0..length {
+                let mut prefix = bytes;
+                prefix[index] = b'b';
+                assert!(!has_prefix(&bytes, &prefix[..length]));
+            }
+        }
+    }
 }

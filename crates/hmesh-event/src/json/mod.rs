@@ -10,8 +10,9 @@ pub(crate) use layout::LayoutCache;
 use layout::Link;
 
 use crate::{
-    Field, MAX_FIELD_NAME_BYTES, MAX_JSON_DEPTH, ParseError, ValueKind, record::Record,
-    text::find_string_delimiter,
+    Field, MAX_FIELD_NAME_BYTES, MAX_JSON_DEPTH, ParseError, ValueKind,
+    record::Record,
+    text::{find_string_delimiter, has_prefix},
 };
 
 /// Fills the empty `record` with the fields of the JSON object `text`, which starts with `{`.
@@ -82,7 +83,7 @@ impl<'a> Scanner<'a, '_> {
             let rest = &self.text.as_bytes()[index..];
             // A gap is complete only if no further structure follows it.
             let node = link.iter().find(|node| {
-                rest.starts_with(node.gap.as_bytes())
+                has_prefix(rest, node.gap.as_bytes())
                     && !matches!(rest.get(node.gap.len()), Some(b'{' | b'[' | b']' | b' '))
             })?;
             index += node.gap.len();
