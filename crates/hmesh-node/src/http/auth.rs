@@ -11,7 +11,7 @@ use axum::Extension;
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::Next;
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use hmesh_alerts::ApiError;
 
 use super::body::discard_request;
@@ -50,6 +50,21 @@ impl Tokens {
         })
     }
 
+    /// Returns `request` if its token has `permission`, and otherwise discards its body.
+    pub async fn admit_request(
+        &self,
+        request: Request,
+        permission: Permission,
+        authorization: &ConnectionAuthorization,
+    ) -> Result<Request, ApiError> {
+        if let Err(error) = self.check_permission(request.headers(), permission) {
+            discard_request(request).await;
+            return Err(error);
+        }
+        authorization.0.store(true, Ordering::Relaxed);
+        Ok(request)
+    }
+
     fn check_permission(
         &self,
         headers: &HeaderMap,
@@ -85,28 +100,22 @@ impl ConnectionAuthorization {
     }
 }
 
-/// Middleware. A safe method needs [`Permission::Read`], and any other `write_permission`.
+/// Middleware. A safe method needs [`Permission::Read`], and any other [`Permission::Admin`].
 pub async fn authorize_request(
-    State((tokens, write_permission)): State<(Tokens, Permission)>,
+    State(tokens): State<Tokens>,
     Extension(authorization): Extension<ConnectionAuthorization>,
     request: Request,
     next: Next,
-) -> Response {
+) -> Result<Response, ApiError> {
     let permission = if request.method().is_safe() {
         Permission::Read
     } else {
-        write_permission
+        Permission::Admin
     };
-    match tokens.check_permission(request.headers(), permission) {
-        Ok(()) => {
-            authorization.0.store(true, Ordering::Relaxed);
-            next.run(request).await
-        }
-        Err(error) => {
-            discard_request(request).await;
-            error.into_response()
-        }
-    }
+    let request = tokens
+        .admit_request(request, permission, &authorization)
+        .await?;
+    Ok(next.run(request).await)
 }
 
 fn get_bearer_token(headers: &HeaderMap) -> Option<&str> {

@@ -1,12 +1,13 @@
 //! Reads request bodies within the size limit and the node's memory budget.
 
+use std::cell::Cell;
 use std::io::Read;
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::Request;
 use axum::http::{StatusCode, header};
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use hmesh_alerts::ApiError;
 use http_body_util::BodyExt;
 
@@ -16,6 +17,14 @@ use crate::ingest::{Ingestor, MAX_BATCH_BYTES, Reservation};
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long the body of a refused request is read and discarded.
 const DISCARD_TIMEOUT: Duration = Duration::from_millis(500);
+
+const MAX_IDLE_BUFFER_BYTES: usize = 1 << 20;
+
+thread_local! {
+    /// Regains the memory of an earlier body once that is dropped. The allocator would return it to
+    /// the kernel, and every request would fault it in again.
+    static IDLE_BUFFER: Cell<BytesMut> = Cell::default();
+}
 
 /// Returns the decompressed body, and the share of the memory budget that it occupies.
 pub async fn read_body(
@@ -56,14 +65,18 @@ async fn collect_frames(
     declared_length: usize,
     reservation: &mut Reservation<'_>,
 ) -> Result<Bytes, ApiError> {
-    let mut buffer = Vec::new();
+    let mut buffer = BytesMut::new();
     loop {
         let Ok(frame) = tokio::time::timeout(READ_TIMEOUT, body.frame()).await else {
             let message = format!("no part of the body arrived for {READ_TIMEOUT:?}");
             return Err(ApiError::new(StatusCode::REQUEST_TIMEOUT, message));
         };
         let Some(frame) = frame else {
-            return Ok(buffer.into());
+            let bytes = buffer.split().freeze();
+            if bytes.len() + buffer.capacity() <= MAX_IDLE_BUFFER_BYTES {
+                IDLE_BUFFER.set(buffer);
+            }
+            return Ok(bytes);
         };
         let frame = frame
             .map_err(|error| ApiError::bad_request(format!("cannot read the body: {error}")))?;
@@ -72,6 +85,9 @@ async fn collect_frames(
             return Ok(data);
         }
         grow_reservation(reservation, buffer.len() + data.len())?;
+        if buffer.is_empty() {
+            buffer = IDLE_BUFFER.take();
+        }
         buffer.reserve(declared_length.saturating_sub(buffer.len()));
         buffer.extend_from_slice(&data);
     }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use axum::Json;
-use axum::extract::{Request, State};
-use axum::http::StatusCode;
+use axum::extract::Request;
+use axum::http::{Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use hmesh_alerts::ApiError;
 use hmesh_event::TimeZone;
@@ -15,19 +15,19 @@ use super::parameters::Parameters;
 use crate::ingest::{Batch, EventStream, Ingestor, Protocol, Report};
 
 /// Replies 200 only after every contribution of the request is on disk.
-pub async fn post_events(
-    State(ingestor): State<Arc<Ingestor>>,
-    parameters: Parameters,
-    request: Request,
-) -> Result<Response, ApiError> {
-    let mut stream = match open_stream(&ingestor, &parameters) {
+pub async fn post_events(ingestor: &Arc<Ingestor>, request: Request) -> Result<Response, ApiError> {
+    if request.method() != Method::POST {
+        discard_request(request).await;
+        return Ok((StatusCode::METHOD_NOT_ALLOWED, [(header::ALLOW, "POST")]).into_response());
+    }
+    let mut stream = match open_stream(ingestor, &Parameters::from_uri(request.uri())) {
         Ok(stream) => stream,
         Err(error) => {
             discard_request(request).await;
             return Err(ApiError::bad_request(format!("{error:#}")));
         }
     };
-    let (body, _reservation) = read_body(&ingestor, request).await?;
+    let (body, _reservation) = read_body(ingestor, request).await?;
     let report = stream
         .ingest_batch(Batch::from_request_body(body))
         .await

@@ -3,9 +3,11 @@
 mod auth;
 mod body;
 mod events;
+mod idle_timer;
 mod parameters;
 mod routes;
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::pin::pin;
@@ -13,14 +15,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
+use axum::response::{IntoResponse, Response};
 use hyper::Request;
 use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use tokio_util::sync::CancellationToken;
 
-use self::auth::{ConnectionAuthorization, Tokens};
+use self::auth::{ConnectionAuthorization, Permission, Tokens};
+use self::idle_timer::IdleTimer;
 pub use self::routes::{Api, MetricsSource};
 use crate::config::HttpConfig;
 use crate::ingest::Ingestor;
@@ -65,31 +70,70 @@ impl Server {
         ingestor: Option<Arc<Ingestor>>,
         shutdown: CancellationToken,
     ) {
-        let router = routes::build_router(api, ingestor, self.tokens, &shutdown);
+        let router = routes::build_router(api, ingestor.is_some(), self.tokens, &shutdown);
+        let handlers = Arc::new(Handlers {
+            router: TowerToHyperService::new(router),
+            tokens: self.tokens,
+            ingestor,
+        });
         self.listener
             .serve_connections(shutdown.clone(), |connection, _| {
-                serve_connection(connection, router, shutdown)
+                serve_connection(connection, handlers, shutdown)
             })
             .await;
     }
 }
 
-async fn serve_connection(connection: Connection, router: Router, shutdown: CancellationToken) {
-    let authorization = ConnectionAuthorization::default();
-    let router = TowerToHyperService::new(router);
-    let service = service_fn(|mut request: Request<Incoming>| {
+/// What all connections share.
+struct Handlers {
+    router: TowerToHyperService<Router>,
+    tokens: Tokens,
+    ingestor: Option<Arc<Ingestor>>,
+}
+
+impl Handlers {
+    /// Events bypass the router and its layers, because they are nearly all of a node's requests.
+    async fn handle_request(
+        &self,
+        mut request: Request<Incoming>,
+        authorization: &ConnectionAuthorization,
+    ) -> Result<Response, Infallible> {
+        if let Some(ingestor) = &self.ingestor
+            && request.uri().path() == "/v1/events"
+        {
+            let response = async {
+                let request = self
+                    .tokens
+                    .admit_request(request.map(Body::new), Permission::Ingest, authorization)
+                    .await?;
+                events::post_events(ingestor, request).await
+            };
+            return Ok(response.await.into_response());
+        }
         request.extensions_mut().insert(authorization.clone());
-        router.call(request)
+        self.router.call(request).await
+    }
+}
+
+async fn serve_connection(
+    connection: Connection,
+    handlers: Arc<Handlers>,
+    shutdown: CancellationToken,
+) {
+    let authorization = ConnectionAuthorization::default();
+    let idle_timer = IdleTimer::new(IDLE_TIMEOUT);
+    let service = service_fn(|request| {
+        idle_timer.suspend_during(handlers.handle_request(request, &authorization))
     });
-    let wait_for_authorization_timeout = async || {
+    let wait_for_timeout = async || {
         tokio::time::sleep(AUTHORIZATION_TIMEOUT).await;
         if authorization.is_granted() {
-            std::future::pending().await
+            idle_timer.wait_until_expired().await
         }
     };
     let connection = hyper::server::conn::http1::Builder::new()
-        .timer(TokioTimer::new())
-        .header_read_timeout(IDLE_TIMEOUT)
+        // Most responses are tiny, and copying them is cheaper than a vectored write.
+        .writev(false)
         .max_buf_size(MAX_READ_BUFFER_BYTES)
         .serve_connection(TokioIo::new(connection), service);
     let mut connection = pin!(connection);
@@ -97,11 +141,11 @@ async fn serve_connection(connection: Connection, router: Router, shutdown: Canc
         biased;
         _ = connection.as_mut() => return,
         () = shutdown.cancelled() => {}
-        () = wait_for_authorization_timeout() => {}
+        () = wait_for_timeout() => {}
     }
     connection.as_mut().graceful_shutdown();
     tokio::select! {
         _ = connection => {}
-        () = wait_for_authorization_timeout() => {}
+        () = wait_for_timeout() => {}
     }
 }

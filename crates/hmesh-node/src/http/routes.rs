@@ -15,11 +15,9 @@ use hmesh_proto::{MAX_MESSAGE_BYTES, Owners, Position, Roles, SiteScore, Status}
 use serde_json::{Value, json};
 use tokio_util::sync::CancellationToken;
 
-use super::auth::{Permission, Tokens, authorize_request};
-use super::events::post_events;
+use super::auth::{Tokens, authorize_request};
 use super::parameters::Parameters;
 use crate::driver::{MeshHandle, get_unix_ms};
-use crate::ingest::Ingestor;
 use crate::metrics::MetricsWriter;
 
 /// Adds a component's metrics to a scrape.
@@ -34,15 +32,13 @@ pub struct Api {
 
 type ApiState = State<Arc<Api>>;
 
-/// Returns all routes. Events and scores are served only with an `ingestor`.
+/// Returns all routes except `/v1/events`. `has_scores` is false for a console.
 pub fn build_router(
     api: Api,
-    ingestor: Option<Arc<Ingestor>>,
+    has_scores: bool,
     tokens: Tokens,
     shutdown: &CancellationToken,
 ) -> Router {
-    let require_permission =
-        |permission| from_fn_with_state((tokens, permission), authorize_request);
     let alert_routes = hmesh_alerts::build_router(api.alerts.clone(), Arc::new(api.mesh.clone()))
         .route_layer(from_fn_with_state(shutdown.clone(), cancel_on_shutdown));
     let mut router = Router::new()
@@ -55,19 +51,14 @@ pub fn build_router(
         )
         .route("/v1/control/positions", get(get_positions))
         .route("/metrics", get(get_metrics));
-    let mut event_routes = Router::new();
-    if let Some(ingestor) = ingestor {
+    if has_scores {
         router = router.route("/v1/score", get(get_score));
-        event_routes = event_routes
-            .route("/v1/events", post(post_events).with_state(ingestor))
-            .route_layer(require_permission(Permission::Ingest));
     }
     let api = Arc::new(api);
     router
         .with_state(api.clone())
         .merge(alert_routes)
-        .route_layer(require_permission(Permission::Admin))
-        .merge(event_routes)
+        .route_layer(from_fn_with_state(tokens, authorize_request))
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(get_readiness).with_state(api))
         .merge(hmesh_alerts::build_page_router())

@@ -1,7 +1,7 @@
 //! The path from a batch of records to durable contributions, shared by all inputs.
 //!
 //! A small batch is parsed on the caller's thread, because two thread wake-ups cost more than
-//! parsing it. Large batches, and small ones beyond a quarter of the event loop's time, go to worker
+//! parsing it. Large batches, and small ones beyond half of the event loop's time, go to worker
 //! threads, so that overload cannot delay the mesh's timers.
 
 mod batch;
@@ -39,12 +39,12 @@ use crate::metrics::MetricsWriter;
 /// The size limit of a request body, before and after decompression.
 pub const MAX_BATCH_BYTES: usize = 16 << 20;
 /// A larger batch always goes to a worker.
-const MAX_INLINE_BYTES: usize = 256 << 10;
+const MAX_INLINE_BYTES: usize = 1 << 20;
 const INLINE_STEP_TIME: Duration = Duration::from_millis(2);
 /// Inline parsing may take one part in this many of the event loop's time.
-const INLINE_TIME_DIVISOR: u32 = 4;
+const INLINE_TIME_DIVISOR: u32 = 2;
 /// The period over which that share is measured.
-const INLINE_BURST_TIME: Duration = Duration::from_millis(20);
+const INLINE_BURST_TIME: Duration = Duration::from_millis(10);
 /// After this time a worker lets the next batch in, so that a small one never waits for a large one.
 const WORKER_STEP_TIME: Duration = Duration::from_millis(10);
 /// Bounds what the mesh merges between two runs of its timers.

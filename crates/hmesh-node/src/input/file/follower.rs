@@ -107,7 +107,13 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
 
     fn open_matching_files(&mut self, now: Instant) -> Vec<(PathBuf, io::Error)> {
         let (mut matched_ids, mut failures) = (BTreeSet::new(), Vec::new());
-        for entry in glob::glob(&self.pattern).into_iter().flatten() {
+        // `glob` inspects each directory of the path twice, even if it has no wildcard.
+        let entries = if self.pattern.contains(['*', '?', '[']) {
+            Vec::from_iter(glob::glob(&self.pattern).into_iter().flatten())
+        } else {
+            vec![Ok(PathBuf::from(&self.pattern))]
+        };
+        for entry in entries {
             let path = match entry {
                 Ok(path) => path,
                 Err(error) => {
