@@ -132,6 +132,7 @@ async fn serve_connection(
         }
     };
     let connection = hyper::server::conn::http1::Builder::new()
+        .header_read_timeout(None)
         // Most responses are tiny, and copying them is cheaper than a vectored write.
         .writev(false)
         .max_buf_size(MAX_READ_BUFFER_BYTES)
