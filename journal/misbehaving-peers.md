@@ -50,6 +50,21 @@ Two details were needed. The engine skipped inserts from a known sole source, so
 name was never audited; the shortcut now applies to evidence of one site only. And a settlement waits for the
 audits that began before it.
 
+**Sites that do not exist.** Any peer could add a shore site to the directory, and so change the majority of P3.
+A site now spreads only with the certificate of one of its nodes. Certificates are large, so a peer requests
+those that it lacks, each crosses a link once, and vessels get only the shore's. A site stops counting by an
+operator's record. Inferring that from retired nodes was rejected: only a site's own nodes know its members.
+
+The tests for this found two faults that need no attacker:
+
+- A false site was expected to stall settlement, and did not. Each side of a cut becomes the mirror of the other
+  side's sites, and an empty mirror called its feed complete. So both sides settled their halves of an episode, and
+  after a restart and the heal no owner loaded them: a P6 violation. Now only a shore site's own nodes can complete
+  its feed. The cost is that nothing settles while any shore site is down. Letting the majority side settle would
+  not do: its mirror may be new, and lack evidence that was settled earlier.
+- A node that learned a site announced its new digest, and the peers answered with *their* sites, so the new one
+  did not spread over existing links. Requesting fixes that.
+
 **What one compromised node can still do.**
 
 - Raise an *unverified* alert, with a false sample or by feeding a witness of over 512 facts. In the second
@@ -58,7 +73,7 @@ audits that began before it.
 - Hide an episode by delivering signed copies of all its evidence *before* a decider sees the crossing.
 - As a feed server, withhold a site's evidence from the owners that it serves.
 - As a gateway, withhold the vessel's traffic until it stops.
-- Announce sites that do not exist, and, ashore, log a false settlement. These two are from reading, not tested.
+- Ashore, log a false settlement. This is from reading, not tested.
 
 **Can the tests fail?** Six checks were removed, one at a time: head signatures, a log's origin, probe tags,
 the confirmation of a sample, the revocation filter and the chunk index limit. The last two went unnoticed,

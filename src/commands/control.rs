@@ -66,19 +66,28 @@ fn check_operator(credentials: &Credentials, now_ms: i64) -> anyhow::Result<()> 
 pub struct RetireArguments {
     /// The node's certificate: issued/SITE/NAME.pem in the authority's directory
     certificate: PathBuf,
+    /// Retire the node's whole site. This cannot be undone
+    #[arg(long)]
+    whole_site: bool,
     #[command(flatten)]
     operator: OperatorArguments,
 }
 
-/// Removes a node from the enrolled members of its site.
-pub fn retire_node(
+/// Removes a node from the enrolled members of its site, or its site from the fleet.
+pub fn retire_node_or_site(
     RetireArguments {
         certificate,
+        whole_site,
         operator,
     }: RetireArguments,
 ) -> anyhow::Result<()> {
     operator.submit_command(async |trust_root, _| {
         let identity = read_identity(&certificate, trust_root)?;
+        if whole_site {
+            let summary = format!("Retired site {}", identity.site_name);
+            let site = identity.site;
+            return Ok((ControlCommand::RetireSite { site }, summary));
+        }
         let summary = format!("Retired {} of site {}", identity.name, identity.site_name);
         Ok((
             ControlCommand::Retire {

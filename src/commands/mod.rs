@@ -26,7 +26,7 @@ pub enum Command {
     Ca(ca::Command),
     /// Create a private key on the host that will use it, and print its public key
     Keygen(keygen::Arguments),
-    /// Stop counting a node as a member of its site
+    /// Stop counting a node as a member of its site, or a site as part of the fleet
     Retire(control::RetireArguments),
     /// Make the fleet refuse a key
     Revoke(control::RevokeArguments),
@@ -67,7 +67,7 @@ impl Command {
         match self {
             Self::Ca(command) => ca::run(command),
             Self::Keygen(arguments) => keygen::run(arguments),
-            Self::Retire(arguments) => control::retire_node(arguments),
+            Self::Retire(arguments) => control::retire_node_or_site(arguments),
             Self::Revoke(arguments) => control::revoke_key(arguments),
             Self::Alerts(arguments) => alerts::run(arguments),
             Self::Verify(arguments) => verify::run(arguments),

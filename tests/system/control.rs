@@ -39,9 +39,14 @@ fn only_an_unrevoked_operator_of_the_fleet_publishes_rules() {
     expect_success(run_signed("keys/operator", "rules publish builtin"));
     let summary = expect_success(run_signed(
         "keys/operator",
+        "retire DIR/keys/port-01-001/certificate.pem --whole-site",
+    ));
+    assert_eq!(summary.trim(), "Retired site port-01");
+    let summary = expect_success(run_signed(
+        "keys/operator",
         "revoke DIR/keys/operator/certificate.pem",
     ));
-    assert!(summary.contains("; 1 earlier"), "{summary}");
+    assert!(summary.contains("; 2 earlier"), "{summary}");
     expect_failure(
         run_signed("keys/operator", "rules publish builtin"),
         "not signed by a valid operator",

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hmesh_correlate::{Rule, RuleSet, RuleSource, Thinner};
-use hmesh_identity::{Credentials, NodeId, PublicKey};
+use hmesh_identity::{Credentials, NodeId, PublicKey, SiteId};
 use serde::{Deserialize, Serialize};
 
 use crate::api::{Now, Output, SubmissionId};
@@ -41,6 +41,11 @@ pub enum ControlCommand {
     Retire {
         /// The retired node.
         node: NodeId,
+    },
+    /// Stops dialling a site, counting it in the shore majority and awaiting it in settlements.
+    RetireSite {
+        /// The retired site. Its mirrors keep serving its logs.
+        site: SiteId,
     },
 }
 
@@ -223,6 +228,7 @@ impl Mesh {
                 retained,
             } => self.revoke_key(node, public_key, &retained),
             ControlCommand::Retire { node } => self.membership.retire_member(node),
+            ControlCommand::RetireSite { site } => self.directory.retire_site(site),
         }
     }
 

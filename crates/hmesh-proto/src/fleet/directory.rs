@@ -1,18 +1,22 @@
 //! The set of sites, which only grows and spreads over every link, and each shore site's delegates.
+//!
+//! A site is *certified* by the certificate of one of its nodes, even an expired or revoked one.
+//! Only certified sites spread and have logs. A site that is merely configured is dialled, and
+//! counts in this process's shore majority.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
-use hmesh_identity::{MAX_NAME_BYTES, NodeId, Role, SiteId, Uplink};
+use hmesh_identity::{Certificate, Identity, MAX_NAME_BYTES, NodeId, Role, SiteId, Uplink};
 
-use super::is_shore_node;
+use super::{is_shore_node, is_vessel_node};
 use crate::api::ConnectionId;
 use crate::config::SiteConfig;
 use crate::encoding::compute_digest;
 use crate::link::{Distance, LOOPBACK};
 use crate::log::FLEET_SCOPE;
 use crate::mesh::Mesh;
-use crate::wire::{Message, Presence};
+use crate::wire::{Message, Presence, SiteRecord};
 
 const MAX_SITES: usize = 1024;
 const MAX_CONTACTS: usize = 600;
@@ -23,6 +27,7 @@ const SITES_STATE: &str = "sites";
 pub struct Site {
     /// `seeds` are all known addresses, the configured ones first.
     pub config: SiteConfig,
+    certificate: Option<Certificate>,
     pub delegates: Vec<(NodeId, SocketAddr)>,
     /// Since when a link to the site has failed with nothing heard from the site afterwards.
     pub doubted_ms: Option<i64>,
@@ -61,6 +66,7 @@ impl Site {
 #[derive(Default)]
 pub struct Directory {
     pub sites: BTreeMap<SiteId, Site>,
+    retired: BTreeSet<SiteId>,
     /// The `Digests` last sent on every link.
     announced_digests: (u64, u64),
     announced_delegates: Vec<NodeId>,
@@ -77,6 +83,7 @@ impl Directory {
         let seeds = std::mem::take(&mut config.seeds);
         let site = self.sites.entry(id).or_insert(Site {
             config,
+            certificate: None,
             delegates: Vec::new(),
             doubted_ms: None,
             next_search_ms: 0,
@@ -88,56 +95,126 @@ impl Directory {
         }
     }
 
+    /// Adds the site of the node `member`, whose certificate overrides a configured uplink.
+    fn certify_site(&mut self, member: &Identity, seeds: Vec<SocketAddr>) {
+        self.add_site(SiteConfig {
+            name: member.site_name.clone(),
+            uplink: member.uplink,
+            seeds,
+        });
+        if let Some(site) = self.sites.get_mut(&member.site)
+            && site.certificate.is_none()
+        {
+            site.certificate = Some(member.certificate.clone());
+            site.config.uplink = member.uplink;
+        }
+    }
+
+    pub fn retire_site(&mut self, site: SiteId) {
+        self.retired.insert(site);
+    }
+
+    pub fn is_retired(&self, site: SiteId) -> bool {
+        self.retired.contains(&site)
+    }
+
+    fn is_certified(&self, site: SiteId) -> bool {
+        (self.sites.get(&site)).is_some_and(|site| site.certificate.is_some())
+    }
+
+    /// Whether `site` has a terrestrial uplink and is not retired.
+    pub fn is_shore_site(&self, site: SiteId) -> bool {
+        self.sites.contains_key(&site) && !self.is_vessel(site) && !self.is_retired(site)
+    }
+
     pub fn is_vessel(&self, site: SiteId) -> bool {
         self.sites
             .get(&site)
             .is_some_and(|site| site.config.uplink == Uplink::Satellite)
     }
 
+    /// Returns the certified sites, including the retired ones.
     pub fn list_sites(&self) -> Vec<SiteId> {
-        self.sites.keys().copied().collect()
-    }
-
-    pub fn list_shore_sites(&self) -> Vec<SiteId> {
-        self.sites
-            .iter()
-            .filter(|(_, site)| site.config.uplink == Uplink::Terrestrial)
+        (self.sites.iter())
+            .filter(|(_, site)| site.certificate.is_some())
             .map(|(id, _)| *id)
             .collect()
     }
 
-    fn export_sites(&self, contact_count: usize) -> Vec<SiteConfig> {
-        let export = |site: &Site| {
+    /// Returns the certified or configured shore sites that are not retired.
+    pub fn list_shore_sites(&self) -> Vec<SiteId> {
+        self.sites
+            .iter()
+            .filter(|(id, site)| {
+                site.config.uplink == Uplink::Terrestrial && !self.is_retired(**id)
+            })
+            .map(|(id, _)| *id)
+            .collect()
+    }
+
+    fn export_sites(&self, contact_count: usize) -> Vec<SiteRecord> {
+        let export = |(id, site): (&SiteId, &Site)| {
             let delegates = site.delegates.iter().map(|(_, address)| address);
-            let seeds = delegates
-                .chain(&site.config.seeds)
-                .take(contact_count)
-                .copied()
-                .collect();
-            SiteConfig {
-                name: site.config.name.clone(),
-                uplink: site.config.uplink,
-                seeds,
-            }
+            let contacts = delegates.chain(&site.config.seeds).take(contact_count);
+            Some(SiteRecord {
+                site: *id,
+                certificate: site.certificate.clone()?,
+                contacts: contacts.copied().collect(),
+            })
         };
-        self.sites.values().map(export).collect()
+        self.sites.iter().filter_map(export).collect()
     }
 }
 
 impl Mesh {
     pub(crate) fn load_directory(&mut self) {
-        let own_site = (self.identity.role == Role::Node).then(|| SiteConfig {
-            name: self.identity.site_name.clone(),
-            uplink: self.identity.uplink,
-            seeds: Vec::new(),
-        });
-        let stored: Vec<SiteConfig> = self.load_state(SITES_STATE);
-        for site in own_site
-            .into_iter()
-            .chain(self.config.sites.clone())
-            .chain(stored)
-        {
+        if self.identity.role == Role::Node {
+            self.directory.certify_site(&self.identity, Vec::new());
+        }
+        for site in self.config.sites.clone() {
             self.directory.add_site(site);
+        }
+        for record in self.load_state::<Vec<SiteRecord>>(SITES_STATE) {
+            self.accept_site(record);
+        }
+    }
+
+    /// Returns false if the site is new and `record` does not certify it.
+    fn accept_site(&mut self, record: SiteRecord) -> bool {
+        if self.directory.is_certified(record.site) {
+            return true;
+        }
+        let member = (self.logs.trust.verify_certificate(&record.certificate))
+            .filter(|member| member.role == Role::Node && member.site == record.site);
+        if let Some(member) = &member {
+            self.directory.certify_site(member, record.contacts);
+        }
+        member.is_some()
+    }
+
+    pub(crate) fn handle_sites(&mut self, connection: ConnectionId, records: Vec<SiteRecord>) {
+        if !records.into_iter().all(|record| self.accept_site(record)) {
+            self.reject_link(connection, "site_uncertified");
+        }
+        self.request_reconciliation();
+    }
+
+    pub(crate) fn handle_sites_request(&mut self, connection: ConnectionId, known: Vec<SiteId>) {
+        let Some(link) = self.links.get_mut(connection) else {
+            return;
+        };
+        let known: BTreeSet<&SiteId> = known.iter().chain(&link.sent_sites).collect();
+        // A vessel has no use for other vessels, whose certificates would load its downlink.
+        let is_for_vessel = link.peer.as_ref().is_some_and(|peer| is_vessel_node(peer));
+        let mut records = self.directory.export_sites(GOSSIPED_CONTACTS);
+        records.retain(|record| {
+            !(known.contains(&record.site)
+                || is_for_vessel && self.directory.is_vessel(record.site))
+        });
+        if !records.is_empty() {
+            link.sent_sites
+                .extend(records.iter().map(|record| record.site));
+            self.links.send(connection, Message::Sites(records));
         }
     }
 
@@ -163,11 +240,7 @@ impl Mesh {
         };
         if let Some(peer) = link.peer.as_ref().filter(|peer| peer.role == Role::Node) {
             let seeds = Vec::from_iter((link.distance != Distance::Site).then_some(link.address));
-            self.directory.add_site(SiteConfig {
-                name: peer.site_name.clone(),
-                uplink: peer.uplink,
-                seeds,
-            });
+            self.directory.certify_site(peer, seeds);
         }
         let (control, sites) = self.compute_digests();
         self.links
@@ -258,7 +331,9 @@ impl Mesh {
         if sites != self.compute_digests().1 {
             self.links.send(
                 connection,
-                Message::Sites(self.directory.export_sites(GOSSIPED_CONTACTS)),
+                Message::RequestSites {
+                    known: self.directory.list_sites(),
+                },
             );
         }
         self.request_reconciliation();

@@ -10,7 +10,7 @@ use crate::harness::*;
 use crate::log::{ChunkId, Piece, Proof, is_valid_time};
 use crate::ring::Settlement;
 use crate::wire::*;
-use crate::{Coverage, Entries, LineKey, LogId, Position, RequestId, SiteConfig, Stream};
+use crate::{Coverage, Entries, LineKey, LogId, Position, RequestId, Stream};
 
 pub struct Generator<'a> {
     pub input: Unstructured<'a>,
@@ -403,14 +403,13 @@ impl<'a> Generator<'a> {
                 control: id,
                 sites: self.generate_number(),
             },
-            2 => Message::Sites(self.generate_list(|this| {
-                SiteConfig {
-                    name: this
-                        .choose_value(&["port-a", "vessel", "office", "unknown", ""])
-                        .to_owned(),
-                    uplink: this.generate_identity().uplink,
-                    seeds: this.generate_list(Self::generate_address),
-                }
+            2 if self.generate_value() => Message::RequestSites {
+                known: self.generate_list(Self::generate_site),
+            },
+            2 => Message::Sites(self.generate_list(|this| SiteRecord {
+                site: this.generate_site(),
+                certificate: this.generate_identity().certificate,
+                contacts: this.generate_list(Self::generate_address),
             })),
             3 => Message::Delegates {
                 delegates: self.generate_list(|this| {

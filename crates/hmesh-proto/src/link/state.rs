@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use hmesh_identity::{Identity, NodeId};
+use hmesh_identity::{Identity, NodeId, SiteId};
 
 use super::delivery_window::DeliveryWindow;
 use super::is_dialled;
@@ -102,6 +102,8 @@ pub struct Link {
     pub control_digest: Option<u64>,
     /// The peer's last `Digests::sites`.
     pub sites_digest: u64,
+    /// The sites whose certificates have been sent, so that repeated requests cost nothing.
+    pub sent_sites: Vec<SiteId>,
     pub summary_cursor: u64,
     /// Doubles the linger. Set on tree links outside the site's core.
     pub is_peripheral: bool,
@@ -140,6 +142,7 @@ impl Link {
             flows: Default::default(),
             control_digest: None,
             sites_digest: 0,
+            sent_sites: Vec::new(),
             summary_cursor: 0,
             is_peripheral: false,
             delegates: Vec::new(),

@@ -105,12 +105,8 @@ impl Mesh {
             Message::Sync(site, message) => self.handle_sync_message((site, connection), message),
             Message::Site(message) => self.handle_site_message(connection, message),
             Message::Digests { control, sites } => self.handle_digests(connection, control, sites),
-            Message::Sites(sites) => {
-                sites
-                    .into_iter()
-                    .for_each(|site| self.directory.add_site(site));
-                self.request_reconciliation();
-            }
+            Message::RequestSites { known } => self.handle_sites_request(connection, known),
+            Message::Sites(records) => self.handle_sites(connection, records),
             Message::Delegates {
                 delegates,
                 contacts,

@@ -131,7 +131,7 @@ impl Mesh {
             .directory
             .sites
             .iter()
-            .filter(|(id, _)| self.reports_site(**id));
+            .filter(|(id, _)| self.reports_site(**id) && !self.directory.is_retired(**id));
         let mut reports: Vec<SiteReport> = sites
             .map(|(id, site)| {
                 let (presence, time_ms) = self.get_contact(*id);

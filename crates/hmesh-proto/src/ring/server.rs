@@ -234,11 +234,14 @@ impl Mesh {
                     });
                 let is_split =
                     *site == self.identity.site && self.membership.view.get_minority().is_some();
+                // Each side of a cut mirrors the other's shore sites, and must not settle without them.
+                let is_shore_mirror =
+                    *site != self.identity.site && self.directory.is_shore_site(*site);
                 let checkpoint = Checkpoint {
                     id,
                     changed,
                     is_first,
-                    is_complete: holding.is_synchronized && !is_split,
+                    is_complete: holding.is_synchronized && !is_split && !is_shore_mirror,
                 };
                 self.links.send(
                     connection,

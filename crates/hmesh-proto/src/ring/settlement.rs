@@ -1,6 +1,9 @@
 //! The settlement round: a site's first holder proposes its unsettled entries to every delegate,
 //! and logs them as settled when the confirmations cover all partitions. A round that fails costs
 //! nothing but a longer load at the next handoff.
+//!
+//! An owner confirms only with a complete feed from every shore site itself, so the two sides of a
+//! network partition never settle the two halves of an episode.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -185,6 +188,9 @@ impl Mesh {
                         .feeds
                         .values()
                         .all(|feed| feed.is_complete_since(*barrier))
+                        // A configured site has no feed until its certificate is known.
+                        && (self.directory.list_shore_sites().iter())
+                            .all(|site| owner.feeds.contains_key(site))
                         && !owner.engine.has_work() =>
                 {
                     let partitions = owner.list_partitions().collect();

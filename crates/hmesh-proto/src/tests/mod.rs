@@ -11,6 +11,7 @@ mod messages;
 mod probes;
 mod relays;
 mod retention;
+mod sites;
 mod uplink;
 mod verdicts;
 mod vessels;
@@ -27,6 +28,17 @@ use crate::{Alert, ControlCommand, ControlError, Entries, Stream, VerdictOutcome
 const TIMELY_MS: i64 = 5000;
 /// Time for the periodic signature check, a change of lazy peer and a graft.
 const REPAIR_MS: i64 = 60_000;
+const HOUR_MS: i64 = 3_600_000;
+const DAY_MS: i64 = 24 * HOUR_MS;
+/// The longest interval between proposals, and one round.
+const SETTLEMENT_MS: i64 = 660_000;
+
+fn restart_fleet_after(fleet: &mut Fleet, downtime_ms: i64) {
+    (0..=fleet.console).for_each(|host| fleet.stop_host(host));
+    fleet.run_for(downtime_ms);
+    (0..=fleet.console).for_each(|host| fleet.restart_host(host));
+    fleet.run_for(2 * REPAIR_MS);
+}
 
 /// Returns a new verdict log of `origin` that holds `verdict`.
 fn sign_verdict_log(origin: &Credentials, epoch: u64, verdict: &[u8]) -> Piece {

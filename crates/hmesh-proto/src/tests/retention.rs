@@ -3,11 +3,6 @@
 use super::*;
 use crate::SubmitError;
 
-const HOUR_MS: i64 = 3_600_000;
-const DAY_MS: i64 = 24 * HOUR_MS;
-/// The longest interval between proposals, and one round.
-const SETTLEMENT_MS: i64 = 660_000;
-
 /// Returns 128 contributions to different keys, `age_ms` older than the start: two full chunks.
 fn build_old_contributions(age_ms: i64) -> Vec<Contribution> {
     (0..128)
@@ -26,13 +21,6 @@ fn count_stored_entries(fleet: &Fleet, host: HostIndex, stream: Stream) -> u64 {
         .values()
         .filter(|record| record.log.stream == stream);
     records.map(|record| record.entries.count()).sum()
-}
-
-fn restart_fleet_after(fleet: &mut Fleet, downtime_ms: i64) {
-    (0..=fleet.console).for_each(|host| fleet.stop_host(host));
-    fleet.run_for(downtime_ms);
-    (0..=fleet.console).for_each(|host| fleet.restart_host(host));
-    fleet.run_for(2 * REPAIR_MS);
 }
 
 /// Submits one current event to every node, and waits for expiry to run.

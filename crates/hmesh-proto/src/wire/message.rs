@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::api::{Channel, LineKey, RequestId};
-use crate::config::SiteConfig;
 use crate::encoding::{decode_versioned, encode_versioned};
 use crate::log::{ChunkId, Coverage, Position, Proof};
 
@@ -47,6 +46,16 @@ pub struct Presence {
     pub minority: Option<Vec<NodeId>>,
     pub rule_version: u64,
     pub backlog_entries: u64,
+}
+
+/// The proof that a site exists, and some of its addresses.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SiteRecord {
+    /// Spares the receiver the verification if it knows the site.
+    pub site: SiteId,
+    /// The certificate of any node of `site`.
+    pub certificate: Certificate,
+    pub contacts: Vec<SocketAddr>,
 }
 
 /// The facts that a ring owner needs. A fact *reaches* its time plus its rule's horizon.
@@ -184,7 +193,11 @@ pub enum Message {
         control: u64,
         sites: u64,
     },
-    Sites(Vec<SiteConfig>),
+    /// Asks for the sites outside `known`.
+    RequestSites {
+        known: Vec<SiteId>,
+    },
+    Sites(Vec<SiteRecord>),
     /// The delegates of the sender's site, and other members to fall back on. The sender's own
     /// address is `None`: the receiver knows it better.
     Delegates {
