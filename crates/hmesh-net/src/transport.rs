@@ -21,7 +21,7 @@ const SOCKET_BUFFER_BYTES: usize = 2 << 20;
 /// Receive offload may join datagrams up to this size.
 const RECEIVE_BUFFER_BYTES: usize = 1 << 16;
 /// Bounds the work of one poll, so that inbound traffic cannot starve timers or the caller.
-const MAX_READS_PER_POLL: usize = 32;
+const MAX_READS_PER_POLL: usize = 256;
 
 /// The mesh's UDP port. It spawns no task, and does its I/O only inside [`Self::next_event`].
 pub struct Transport {

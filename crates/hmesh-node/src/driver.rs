@@ -23,7 +23,7 @@ use tokio::time::Instant;
 use crate::ingest::LineStore;
 
 /// Transport events that are handled before outputs and timers get a turn.
-const MAX_EVENTS_PER_TURN: usize = 64;
+const MAX_EVENTS_PER_TURN: usize = 256;
 /// The sleep when the mesh has no deadline.
 const MAX_SLEEP_MS: i64 = 3_600_000;
 

@@ -42,6 +42,8 @@ pub struct Holding {
     pub has_settlements: bool,
     /// Whether this node proposes the site's settlements.
     pub is_first_holder: bool,
+    /// When a backlog last added an entry.
+    pub backlog_merged_ms: i64,
     unindexed: Coverage,
     opened_ms: i64,
     needed_ms: i64,
@@ -83,6 +85,7 @@ impl Mesh {
             has_settlements: false,
             is_first_holder: false,
             opened_ms: self.clock_ms,
+            backlog_merged_ms: i64::MIN / 2,
             unindexed,
             needed_ms: i64::MIN / 2,
             handing_off_ms: self.clock_ms,
@@ -133,7 +136,7 @@ impl Mesh {
             && self.verdicts.unlisted.iter_site(site).next().is_none()
     }
 
-    /// Does one slice of indexing and of each engine's deferred work. Returns whether more remains.
+    /// Does one slice of each engine's deferred work. Returns whether more remains.
     pub(crate) fn run_index_work(&mut self) -> bool {
         self.retract_discarded_facts();
         let mut has_work = false;
@@ -143,6 +146,21 @@ impl Mesh {
                 holding.engine.clear();
                 holding.unindexed = self.logs.select_held(*site, |log| log.stream.is_evidence());
             }
+            if holding.engine.has_work() {
+                holding.engine.run_work();
+            }
+            has_work |= holding.engine.has_work();
+        }
+        has_work
+    }
+
+    /// Reads some stored chunks into an index or a ledger. Returns whether there were any.
+    pub(crate) fn run_rebuild_work(&mut self) -> bool {
+        // The node is not ready before its own site is indexed.
+        let mut holdings: Vec<_> = self.holdings.iter_mut().collect();
+        holdings.sort_by_key(|(site, _)| **site != self.identity.site);
+        holdings.into_iter().any(|(_, holding)| {
+            let is_indexing = !holding.unindexed.is_empty();
             for (chunk, offsets) in
                 std::iter::from_fn(|| holding.unindexed.pop_chunk()).take(INDEXED_CHUNKS_PER_SLICE)
             {
@@ -151,16 +169,10 @@ impl Mesh {
                     .into_iter()
                     .for_each(|fact| holding.engine.insert_or_restore(fact));
             }
-            if holding.engine.has_work() {
-                holding.engine.run_work();
-            }
-            let is_measuring = holding
-                .ledger
-                .as_mut()
-                .is_some_and(|ledger| ledger.measure_slice(&mut self.logs));
-            has_work |= is_measuring || holding.engine.has_work() || !holding.unindexed.is_empty();
-        }
-        has_work
+            is_indexing
+                || (holding.ledger.as_mut())
+                    .is_some_and(|ledger| ledger.measure_slice(&mut self.logs))
+        })
     }
 
     /// Commits each index with the positions that it has absorbed.

@@ -382,7 +382,8 @@ impl<'a> Generator<'a> {
 
     fn generate_proof_query(&mut self) -> ProofQuery {
         if self.generate_value() {
-            return ProofQuery::Positions(self.generate_list(Self::generate_position));
+            let build_query = self.choose_value(&[ProofQuery::Positions, ProofQuery::Witness]);
+            return build_query(self.generate_list(Self::generate_position));
         }
         ProofQuery::Key {
             key: self.generate_key(),

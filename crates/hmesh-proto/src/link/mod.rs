@@ -3,6 +3,7 @@
 //! Roles state on every pass which addresses they need ([`Links::require_link`]); a dialled link
 //! that nobody needs is closed. Only the dialling end starts subscriptions on a link.
 
+mod deferral;
 mod delivery_window;
 mod state;
 
@@ -61,6 +62,8 @@ pub struct Links {
     links: BTreeMap<ConnectionId, Link>,
     dialled: BTreeMap<SocketAddr, ConnectionId>,
     backoff_until_ms: BTreeMap<SocketAddr, i64>,
+    /// The links that have deferred messages, in the order of their turns.
+    deferring: VecDeque<ConnectionId>,
     last_id: u64,
     shore_dials: TokenBucket,
     search_dials: TokenBucket,
@@ -312,16 +315,31 @@ impl Links {
         }
         link.awaiting_ms =
             (link.count_bytes_in_flight(Priority::Live) > 0).then_some(self.clock_ms);
-        if let Some(priority) = message.get_priority() {
-            link.flows[priority as usize].received_bytes += byte_count as u64;
-            link.unacknowledged_bytes += byte_count as u64;
-            link.received_data_ms = self.clock_ms;
-        }
-        if has_resumed || link.unacknowledged_bytes >= ACKNOWLEDGEMENT_BYTES {
+        if has_resumed {
             self.send_heartbeat(connection);
+        }
+        if message.get_priority() == Some(Priority::Live) {
+            self.acknowledge_bytes(connection, Priority::Live, byte_count);
         }
         if has_window_opened {
             self.schedule_flush(connection, Urgency::Immediate);
+        }
+    }
+
+    fn acknowledge_bytes(
+        &mut self,
+        connection: ConnectionId,
+        priority: Priority,
+        byte_count: usize,
+    ) {
+        let Some(link) = self.links.get_mut(&connection) else {
+            return;
+        };
+        link.flows[priority as usize].received_bytes += byte_count as u64;
+        link.unacknowledged_bytes += byte_count as u64;
+        link.received_data_ms = self.clock_ms;
+        if link.unacknowledged_bytes >= ACKNOWLEDGEMENT_BYTES {
+            self.send_heartbeat(connection);
         }
     }
 

@@ -1,5 +1,6 @@
 //! The state and timing of one link.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -31,7 +32,8 @@ pub(super) struct Profile {
     pub(super) standby_ms: (i64, i64),
     /// The average interval between live messages; it bounds the packet rate under any load.
     pub(super) linger_ms: i64,
-    pub(super) window_bytes: u64,
+    /// By [`Priority`].
+    pub(super) window_bytes: [u64; 2],
     pub(super) message_bytes: usize,
 }
 
@@ -43,8 +45,8 @@ impl Distance {
             active_ms: (240, 900),
             standby_ms: (4000, 15_000),
             linger_ms: 100,
-            window_bytes: 512 << 10,
-            message_bytes: 32 << 10,
+            window_bytes: [512 << 10, 128 << 10],
+            message_bytes: 16 << 10,
         };
         match self {
             Distance::Site => terrestrial,
@@ -62,7 +64,7 @@ impl Distance {
                 active_ms: (1500, 5000),
                 standby_ms: (10_000, 35_000),
                 linger_ms: 200,
-                window_bytes: 256 << 10,
+                window_bytes: [256 << 10; 2],
                 message_bytes: 4 << 10,
             },
         }
@@ -129,6 +131,9 @@ pub struct Link {
     pub(super) paced_until_ms: i64,
     pub(super) flush_ms: Option<i64>,
     pub(super) queued: Vec<Message>,
+    /// Received backlog messages with their sizes.
+    pub(super) deferred: VecDeque<(Message, usize)>,
+    pub(super) deferred_bytes: usize,
 }
 
 impl Link {
@@ -161,6 +166,8 @@ impl Link {
             paced_until_ms: clock_ms,
             flush_ms: None,
             queued: Vec::new(),
+            deferred: VecDeque::new(),
+            deferred_bytes: 0,
         }
     }
 
@@ -175,7 +182,7 @@ impl Link {
             .live_window
             .as_ref()
             .filter(|_| priority == Priority::Live);
-        byte_count < self.distance.get_profile().window_bytes
+        byte_count < self.distance.get_profile().window_bytes[priority as usize]
             && live_window.is_none_or(|window| byte_count < window.get_window_bytes())
     }
 

@@ -98,6 +98,17 @@ impl Mesh {
         {
             site.doubted_ms = None;
         }
+        if message.get_priority() != Some(Priority::Backlog) {
+            self.route_message(connection, message);
+        } else if !self.links.defer_message(connection, message, payload.len()) {
+            self.reject_link(connection, "window_exceeded");
+        }
+    }
+
+    pub(super) fn route_message(&mut self, connection: ConnectionId, message: Message) {
+        let Some(peer) = self.links.get_peer(connection).cloned() else {
+            return;
+        };
         let is_ashore = is_shore_node(&peer) && is_shore_node(&self.identity);
         match message {
             Message::Heartbeat { .. } => {}

@@ -1,5 +1,6 @@
 //! The state of one process, and the order in which its roles run.
 
+mod bulk;
 mod clock;
 mod connections;
 mod metrics;
@@ -13,6 +14,7 @@ use hmesh_identity::{Credentials, Identity, Role, SiteId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use self::bulk::BulkPacer;
 use self::clock::Clock;
 use self::metrics::Counters;
 use crate::api::{NetworkCommand, Now, Output, RequestId, Scope};
@@ -48,8 +50,6 @@ const VERIFY_INTERVAL_MS: i64 = 20_000;
 const CHECKPOINT_INTERVAL_MS: i64 = 60_000;
 /// Releasing costs one sufficient set per flooded key.
 const RELEASE_INTERVAL_MS: i64 = 600_000;
-/// Four slices of scanning take up to about 10 ms.
-const SCAN_SPACING_MS: i64 = 12;
 const MEMBERS_STATE: &str = "members";
 
 /// The next due times of the periodic tasks.
@@ -57,7 +57,6 @@ const MEMBERS_STATE: &str = "members";
 struct Timers {
     reconciled_ms: i64,
     is_reconciliation_requested: bool,
-    scan_ms: i64,
     cache_ms: i64,
     verify_ms: i64,
     checkpoint_ms: i64,
@@ -123,8 +122,8 @@ pub struct Mesh {
 
     timers: Timers,
     has_new_input: bool,
-    has_bulk_work: bool,
-    has_scans: bool,
+    has_unfinished_work: bool,
+    bulk: BulkPacer,
 }
 
 impl Mesh {
@@ -191,8 +190,8 @@ impl Mesh {
             pending_lines: BTreeMap::new(),
             timers,
             has_new_input: true,
-            has_bulk_work: true,
-            has_scans: false,
+            has_unfinished_work: true,
+            bulk: BulkPacer::default(),
         };
         mesh.recover_state(&reported);
         mesh
@@ -245,6 +244,7 @@ impl Mesh {
         }
         self.clock_ms = self.clock.get_time_ms();
         self.unix_ms = now.unix_ms;
+        self.bulk.observe_time(self.clock_ms);
         self.links.clock_ms = self.clock_ms;
         self.links.slack_ms = self.membership.awareness.get_slack_ms();
         self.membership.set_clock(self.clock_ms);
@@ -264,8 +264,8 @@ impl Mesh {
             RECONCILE_DEADLINE_MS
         };
         let deadlines = [
-            (self.has_bulk_work || self.has_new_input).then_some(self.clock_ms),
-            self.has_scans.then_some(self.timers.scan_ms),
+            (self.has_unfinished_work || self.has_new_input).then_some(self.clock_ms),
+            self.bulk.poll_timeout(),
             self.links.get_next_flush_ms(),
             self.membership.poll_timeout(),
             self.durability.poll_timeout(),
@@ -303,7 +303,7 @@ impl Mesh {
                 }) => {
                     // Its consequences wait for the next timeout, so that the driver keeps its turn.
                     self.dispatch_message(LOOPBACK, &payload);
-                    self.has_bulk_work = true;
+                    self.has_unfinished_work = true;
                 }
                 Some(NetworkCommand::Close {
                     connection: LOOPBACK,
@@ -320,7 +320,8 @@ impl Mesh {
         for suspect in std::mem::take(&mut self.membership.accusations) {
             self.broadcast_suspicion(suspect, self.identity.node, None);
         }
-        self.has_bulk_work =
+        self.run_bulk_slice();
+        self.has_unfinished_work =
             self.run_index_work() | self.run_owner_work() | self.run_verdict_work();
         self.collect_candidates();
         self.timers.is_reconciliation_requested |= self.membership.is_view_stale();
@@ -338,18 +339,12 @@ impl Mesh {
             self.run_due_decisions();
         }
         // An evaluation that needs more than one slice continues as the engine's deferred work.
-        self.has_bulk_work |= [Level::Site, Level::Ring].into_iter().any(|level| {
+        self.has_unfinished_work |= [Level::Site, Level::Ring].into_iter().any(|level| {
             self.get_engine(level)
                 .is_some_and(|engine| engine.has_work())
         });
         self.collect_candidates();
         self.answer_proof_requests();
-        // Loads yield to live traffic, the more so the more delay this node sees.
-        if self.clock_ms >= self.timers.scan_ms {
-            self.has_scans = (0..4).all(|_| self.run_feed_work());
-            self.timers.scan_ms = self.clock_ms
-                + i64::from(self.has_scans) * (SCAN_SPACING_MS + self.links.slack_ms / 20);
-        }
         self.flush_links();
         self.start_due_sync();
     }

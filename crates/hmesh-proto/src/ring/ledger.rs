@@ -80,8 +80,9 @@ impl Ledger {
         }
     }
 
-    /// Reads the times of some unsettled entries. Returns whether more remain.
+    /// Reads the times of some unsettled entries. Returns whether there were any.
     pub fn measure_slice(&mut self, logs: &mut LogStore) -> bool {
+        let has_work = !self.unmeasured.is_empty();
         // The settlement of an expired entry may have expired too.
         let expiry_ms = logs.get_retention_start_ms();
         for (chunk, offsets) in
@@ -92,7 +93,7 @@ impl Ledger {
                 self.oldest_ms = self.oldest_ms.min(time_ms.unwrap_or(i64::MAX));
             });
         }
-        !self.unmeasured.is_empty()
+        has_work
     }
 
     /// Returns the lowest time of an unsettled entry (`i64::MAX` if there is none), or `None`

@@ -19,13 +19,19 @@ const MAX_QUEUED_FACTS: usize = 100_000;
 const MAX_QUEUED_LOADS: usize = 2048;
 const FACTS_PER_MESSAGE: usize = 2048;
 const CHUNKS_PER_SLICE: usize = 64;
+/// A resumed feed reads this many missing entries from the logs in any case.
+const MIN_INDEX_RESUME_ENTRIES: u64 = 4096;
+/// About the facts of a port that an owner's horizons select at the reference load.
+const MAX_LOG_RESUME_ENTRIES: u64 = 250_000;
+const VERDICTS_PER_SLICE: usize = 8;
 const UNSETTLED_RESOLUTION_MS: i64 = 60_000;
 
 enum Scan {
-    /// An index scan that has not started.
-    Waiting(Selector),
+    /// An index scan that has not started, and the positions that it omits.
+    Waiting(Selector, Coverage),
     /// Sends the verdicts of the selected partitions, then their facts from the index.
     Index {
+        covered: Coverage,
         verdicts: Vec<Position>,
         query: ScanQuery,
         cursor: ScanCursor,
@@ -132,12 +138,22 @@ impl Mesh {
             _ if feed.scans.len() >= MAX_QUEUED_LOADS => {
                 self.reject_link(connection, "feed_overflow")
             }
-            FeedRequest::Load { id, selector } => {
-                feed.scans.push_back((id, Scan::Waiting(selector)))
-            }
+            FeedRequest::Load { id, selector } => feed
+                .scans
+                .push_back((id, Scan::Waiting(selector, Coverage::default()))),
             FeedRequest::Resume { id, covered } => {
                 let mut missing = self.logs.select_held(site, is_fed_log);
+                let selected_count = missing.count_entries() / u64::from(PARTITION_COUNT)
+                    * feed.selector.partitions.len() as u64;
                 missing.subtract(&covered);
+                // The logs hold all partitions, and the index all times.
+                if missing.count_entries()
+                    > selected_count.clamp(MIN_INDEX_RESUME_ENTRIES, MAX_LOG_RESUME_ENTRIES)
+                {
+                    return feed
+                        .scans
+                        .push_back((id, Scan::Waiting(feed.selector.clone(), covered)));
+                }
                 let mut verdicts = self.verdicts.select_positions(site, &feed.selector);
                 verdicts.retain(|position| missing.contains(*position));
                 let missing = missing
@@ -303,9 +319,10 @@ impl Mesh {
         let feed = self.feeds.get_mut(&key)?;
         let (id, scan) = feed.scans.front_mut()?;
         let facts = match scan {
-            Scan::Waiting(selector) => {
+            Scan::Waiting(selector, covered) => {
                 let verdicts = self.verdicts.select_positions(site, selector);
                 *scan = Scan::Index {
+                    covered: std::mem::take(covered),
                     verdicts,
                     query: selector.build_query(),
                     cursor: ScanCursor::default(),
@@ -313,14 +330,21 @@ impl Mesh {
                 Some(Vec::new())
             }
             Scan::Index { verdicts, .. } | Scan::Logs { verdicts, .. } if !verdicts.is_empty() => {
-                let verdict = self.logs.read_entry(verdicts.pop()?)?;
-                self.links.send(
-                    connection,
-                    Message::FeedReply(site, FeedReply::Verdict(Priority::Backlog, verdict.into())),
-                );
+                for position in verdicts.drain(verdicts.len().saturating_sub(VERDICTS_PER_SLICE)..)
+                {
+                    if let Some(verdict) = self.logs.read_entry(position) {
+                        let reply = FeedReply::Verdict(Priority::Backlog, verdict.into());
+                        self.links.send(connection, Message::FeedReply(site, reply));
+                    }
+                }
                 Some(Vec::new())
             }
-            Scan::Index { query, cursor, .. } => {
+            Scan::Index {
+                covered,
+                query,
+                cursor,
+                ..
+            } => {
                 let engine = &mut self.holdings.get_mut(&site)?.engine;
                 let facts = engine.scan(query, cursor, FACTS_PER_MESSAGE);
                 if engine.is_damaged() {
@@ -328,7 +352,10 @@ impl Mesh {
                     *cursor = ScanCursor::default();
                     return None;
                 }
-                facts
+                facts.map(|mut facts| {
+                    facts.retain(|fact| !covered.contains(fact.source.into()));
+                    facts
+                })
             }
             Scan::Logs { missing, .. } => (!missing.is_empty()).then(|| {
                 let chunks = std::iter::from_fn(|| missing.pop_chunk()).take(CHUNKS_PER_SLICE);

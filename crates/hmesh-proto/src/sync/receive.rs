@@ -137,6 +137,11 @@ impl Mesh {
     ) {
         let stream = change.chunk.log.stream;
         let mut urgency = Urgency::Routine;
+        if priority == Priority::Backlog
+            && let Some(holding) = self.holdings.get_mut(&change.chunk.log.site)
+        {
+            holding.backlog_merged_ms = self.clock_ms;
+        }
         if stream.is_evidence() {
             for fact in self.logs.read_facts(change.chunk, change.offsets.clone()) {
                 let rule = self.rules.get_rule(fact.contribution.key.rule);

@@ -8,6 +8,7 @@ mod copies;
 mod feeds;
 mod keys;
 mod messages;
+mod partial_views;
 mod probes;
 mod relays;
 mod retention;

@@ -93,3 +93,34 @@ fn a_reconnection_names_few_of_many_logs_and_loses_nothing() {
     println!("{sent_bytes} bytes for a coverage of {coverage_bytes}");
     assert!(sent_bytes * 3 < coverage_bytes);
 }
+
+#[test]
+fn a_short_silence_of_the_mirror_keeps_the_uplink_and_repeats_nothing() {
+    let mut fleet = start_fleet();
+    let key = build_key(SMALL_RULE, "target");
+    let uplink = fleet.get_mesh(VESSEL.start).gateway.uplink;
+    assert!(uplink.is_some());
+    fleet.add_filter(0, |recipient, _| !VESSEL.contains(&recipient));
+    fleet.submit_events(2, &key, 0..1);
+    fleet.run_for(8000);
+    assert_eq!(fleet.get_mesh(VESSEL.start).gateway.uplink, None);
+
+    fleet.hosts[0].filters.clear();
+    fleet.run_for(3000);
+    assert_eq!(fleet.get_mesh(VESSEL.start).gateway.uplink, uplink);
+    fleet.submit_events(0, &key, 1..2);
+    fleet.submit_events(2, &key, 2..3);
+    fleet.expect_alert(&key, TIMELY_MS);
+    assert_eq!(fleet.get_mesh(0).counters.duplicate_records, 0);
+}
+
+#[test]
+fn replayed_events_do_not_cross_the_uplink_again() {
+    let mut fleet = start_fleet();
+    let key = build_key(LARGE_RULE, "target");
+    for event_ids in [0..10, 0..10, 5..12] {
+        fleet.submit_events(2, &key, event_ids);
+    }
+    fleet.run_for(15_000);
+    assert_eq!(select_evidence(&mut fleet, 0).count_entries(), 12);
+}

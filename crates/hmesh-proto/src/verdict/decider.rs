@@ -12,7 +12,7 @@ use hmesh_identity::SiteId;
 
 use super::VerdictBody;
 use super::arrivals::LateArrivals;
-use super::prover::{Proving, limit_proof_size};
+use super::prover::{MAX_PROVEN_FACTS, Proving, limit_proof_size};
 use crate::encoding::compute_digest;
 use crate::log::{MAX_ENTRY_BYTES, Stream};
 use crate::mesh::Mesh;
@@ -26,6 +26,7 @@ const LAST_RANK_WAIT_MS: i64 = 2000;
 const SINGLE_SITE_WAIT_MS: i64 = 600;
 /// The wait before evidence that could not be proven is tried again.
 const UNPROVEN_RETRY_MS: i64 = 2000;
+const SOLE_SOURCE_RETRY_MS: i64 = 300;
 const BACKLOG_WAIT_MS: i64 = 800;
 const DECISIONS_PER_SLICE: usize = 32;
 
@@ -302,6 +303,12 @@ impl Mesh {
                 candidate.unproven_sources.clear();
                 candidate.unproven_sites.clear();
                 may_succeed.then_some(self.clock_ms + UNPROVEN_RETRY_MS)
+            }
+            Finding::Found(witness)
+                if witness.facts.len() <= MAX_PROVEN_FACTS
+                    && self.may_have_sole_source(self.identity.site, &witness.facts) =>
+            {
+                Some(self.clock_ms + SOLE_SOURCE_RETRY_MS)
             }
             // A site has hundreds of standbys, so each keeps its witness and proves it only in turn.
             Finding::Found(witness) if *level == Level::Site => {

@@ -8,6 +8,7 @@ mod delivery;
 mod format;
 mod prover;
 mod report;
+mod sole_source;
 mod table;
 
 pub use self::audit::Audits;

@@ -140,16 +140,15 @@ impl Mesh {
             } else if let Some(connection) = self.get_feed_link(site)
                 && request.is_none_or(|(_, asked)| asked != connection)
             {
+                let query = if positions.len() == proving.witness.facts.len() {
+                    ProofQuery::Witness(positions)
+                } else {
+                    ProofQuery::Positions(positions)
+                };
                 let id = self.allocate_id();
                 proving.requests.insert(site, Some((id, connection)));
-                self.links.send(
-                    connection,
-                    Message::RequestProof {
-                        id,
-                        site,
-                        query: ProofQuery::Positions(positions),
-                    },
-                );
+                self.links
+                    .send(connection, Message::RequestProof { id, site, query });
             }
         }
     }
@@ -244,11 +243,18 @@ impl Mesh {
         site: SiteId,
         query: ProofQuery,
     ) {
+        let is_witness = matches!(query, ProofQuery::Witness(_));
         match query {
-            ProofQuery::Positions(positions)
+            ProofQuery::Positions(mut positions) | ProofQuery::Witness(mut positions)
                 if positions.len() <= MAX_PROVEN_FACTS
                     && self.deferred_proofs.len() < MAX_DEFERRED_PROOFS =>
             {
+                if is_witness {
+                    let facts = self.read_facts_at(&positions);
+                    if facts.len() == positions.len() && self.may_have_sole_source(site, &facts) {
+                        positions.clear();
+                    }
+                }
                 let unsigned = positions
                     .iter()
                     .filter(|position| self.logs.is_unsigned(**position));

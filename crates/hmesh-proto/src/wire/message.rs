@@ -166,6 +166,8 @@ pub enum ProofQuery {
         times_ms: Range<i64>,
         limit: usize,
     },
+    /// Like `Positions`, for all facts of a witness. The proof is empty while they may have one source.
+    Witness(Vec<Position>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
