@@ -13,11 +13,12 @@ use hmesh_proto::{Channel, ConnectionId, NetworkCommand, Scope};
 use rand::seq::IndexedRandom;
 use rustix::time::{ClockId, clock_gettime};
 
-const NODE_COUNT: usize = 40;
+const ENDPOINT_COUNT: usize = 40;
 const WARM_UP: Duration = Duration::from_secs(3);
 const MEASUREMENT: Duration = Duration::from_secs(15);
 
-static ADDRESSES: [OnceLock<SocketAddr>; NODE_COUNT] = [const { OnceLock::new() }; NODE_COUNT];
+static ADDRESSES: [OnceLock<SocketAddr>; ENDPOINT_COUNT] =
+    [const { OnceLock::new() }; ENDPOINT_COUNT];
 
 /// Returns the thread's CPU seconds, the packets sent and the messages received during `duration`.
 async fn exchange_messages(
@@ -76,7 +77,7 @@ async fn run_node(index: usize) -> [f64; 3] {
     for distance in [1, 2] {
         transport.execute(NetworkCommand::Dial {
             connection: ConnectionId(2 * distance as u64),
-            address: *ADDRESSES[(index + distance) % NODE_COUNT].wait(),
+            address: *ADDRESSES[(index + distance) % ENDPOINT_COUNT].wait(),
             scope: Scope::Site,
         });
     }
@@ -86,7 +87,7 @@ async fn run_node(index: usize) -> [f64; 3] {
 }
 
 fn main() {
-    let threads: Vec<_> = (0..NODE_COUNT)
+    let threads: Vec<_> = (0..ENDPOINT_COUNT)
         .map(|index| std::thread::spawn(move || run_node(index)))
         .collect();
     let results: Vec<_> = threads
@@ -95,7 +96,7 @@ fn main() {
         .collect();
     let [cpu_share, packet_rate, message_rate] = [0, 1, 2].map(|index| {
         results.iter().map(|result| result[index]).sum::<f64>()
-            / NODE_COUNT as f64
+            / ENDPOINT_COUNT as f64
             / MEASUREMENT.as_secs_f64()
     });
     println!(

@@ -12,7 +12,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-const NODE_COUNT: usize = 250;
+const ORIGIN_COUNT: usize = 250;
 const ENTRIES_PER_SECOND: u64 = 833;
 const SYNC_INTERVAL_MS: i64 = 2000;
 /// 12,000 logs in 21 days, at 600 records a second.
@@ -39,14 +39,14 @@ fn generate_entry(rng: &mut ChaCha8Rng, time_ms: i64) -> Vec<u8> {
 
 fn write_evidence(store: &mut Store, hours: i64, rng: &mut ChaCha8Rng, wait_for_sync: impl Fn()) {
     let start_ms = 1_800_000_000_000;
-    let mut epochs_and_ends = [(); NODE_COUNT].map(|()| (rng.random(), 0));
+    let mut epochs_and_ends = [(); ORIGIN_COUNT].map(|()| (rng.random(), 0));
     let (mut entry_count, mut record_count, mut busy) = (0, 0, Duration::ZERO);
     let initial_bytes = store.get_status().used_bytes;
     for elapsed_ms in (0..=hours * 3_600_000).step_by(SYNC_INTERVAL_MS as usize) {
         let mut records = Vec::new();
         while entry_count < elapsed_ms as u64 * ENTRIES_PER_SECOND / 1000 {
             let time_ms = start_ms + (entry_count * 1000 / ENTRIES_PER_SECOND) as i64;
-            let node = (rng.random::<f64>().powi(2) * NODE_COUNT as f64) as usize;
+            let node = (rng.random::<f64>().powi(2) * ORIGIN_COUNT as f64) as usize;
             let (epoch, end) = &mut epochs_and_ends[node];
             if rng.random_ratio(1, RECORDS_PER_RESTART) {
                 (*epoch, *end) = (rng.random(), 0);

@@ -251,15 +251,18 @@ impl Mesh {
             Purpose::Mirror
         };
         let is_source_live = self.live_shore_sites.contains(&site);
-        // Each pair of mirrors has one link, dialled by the lower-ranked one.
+        // Each pair of mirrors has one link, dialled by the lower-ranked one. Any other holder
+        // links to one mirror only, or they would all receive its backlog several times.
         let partners = if is_source_live {
             vec![self.require_holder(site)]
-        } else {
+        } else if let Some(rank) = rank {
             mirrors
                 .into_iter()
-                .take(rank.unwrap_or(usize::MAX))
+                .take(rank)
                 .map(|peer| self.require_peer_link(peer))
                 .collect()
+        } else {
+            vec![self.choose_link(mirrors)]
         };
         let mut is_handed_off = !partners.is_empty() && purpose == Purpose::Handoff;
         for partner in &partners {

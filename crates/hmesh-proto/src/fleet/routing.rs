@@ -102,7 +102,7 @@ impl Mesh {
 
     /// Returns an established link to the best of `peers` that has one. Without any, it dials them
     /// in order, each after the one before has proved slow or down.
-    fn choose_link(&mut self, peers: Vec<Peer>) -> Option<ConnectionId> {
+    pub(super) fn choose_link(&mut self, peers: Vec<Peer>) -> Option<ConnectionId> {
         let is_linked = |(_, address): &&Peer| {
             address.is_none_or(|address| self.links.find_dialled(address).is_some())
         };

@@ -24,6 +24,7 @@ const MIN_INDEX_RESUME_ENTRIES: u64 = 4096;
 /// About the facts of a port that an owner's horizons select at the reference load.
 const MAX_LOG_RESUME_ENTRIES: u64 = 250_000;
 const VERDICTS_PER_SLICE: usize = 8;
+const SCAN_PAUSE_MS: i64 = 3000;
 const UNSETTLED_RESOLUTION_MS: i64 = 60_000;
 
 enum Scan {
@@ -50,9 +51,18 @@ pub struct ServedFeed {
     /// New facts, by [`Priority`].
     queues: [Vec<Fact>; 2],
     scans: VecDeque<(u64, Scan)>,
+    /// When a scan last advanced.
+    scanned_ms: i64,
     checkpoint_cursor: u64,
     requested_checkpoint: Option<u64>,
     reported_unsettled_ms: Option<i64>,
+}
+
+impl ServedFeed {
+    /// Whether a scan is in progress. One whose owner has stopped reading does not count.
+    pub fn is_scan_recent(&self, clock_ms: i64) -> bool {
+        !self.scans.is_empty() && clock_ms - self.scanned_ms < SCAN_PAUSE_MS
+    }
 }
 
 impl Selector {
@@ -317,6 +327,7 @@ impl Mesh {
     fn advance_scan(&mut self, key: SubscriptionKey) -> Option<()> {
         let (site, connection) = key;
         let feed = self.feeds.get_mut(&key)?;
+        feed.scanned_ms = self.clock_ms;
         let (id, scan) = feed.scans.front_mut()?;
         let facts = match scan {
             Scan::Waiting(selector, covered) => {

@@ -9,6 +9,8 @@ use crate::log::{Appended, ChunkId, LogStore, Piece};
 use crate::mesh::Mesh;
 use crate::wire::{Message, Priority, Purpose, SyncMessage};
 
+const SCAN_POLL_MS: i64 = 250;
+
 /// Returns the next piece of `outbound`, or `None` when nothing is pending.
 fn take_piece(outbound: &mut Outbound, priority: Priority, logs: &mut LogStore) -> Option<Piece> {
     loop {
@@ -89,6 +91,18 @@ impl Mesh {
             return false;
         };
 
+        // A shore site's backlog only adds a replica, whereas late alerts wait for its scans.
+        let mut feeds = self.feeds.values();
+        if priority == Priority::Backlog
+            && matches!(outbound.purpose, Purpose::Mirror | Purpose::Handoff)
+            && outbound.has_pending(priority)
+            && !self.directory.is_vessel(site)
+            && feeds.any(|feed| feed.is_scan_recent(self.clock_ms))
+        {
+            self.links
+                .schedule_flush_at(connection, self.clock_ms + SCAN_POLL_MS);
+            return false;
+        }
         let mut has_sent = false;
         while let Some(link) = self
             .links
