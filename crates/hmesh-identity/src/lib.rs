@@ -5,6 +5,7 @@
 //! the holder's logs and opens its QUIC connections.
 
 mod authority;
+mod batch;
 mod certificate;
 mod credentials;
 mod key;
@@ -13,6 +14,7 @@ mod subject;
 mod tests;
 
 pub use authority::{Authority, NEVER_EXPIRES_MS};
+pub use batch::{SIGNATURES_PER_BATCH, SignedMessage, verify_batch};
 pub use certificate::{Certificate, Identity, TrustRoot};
 pub use credentials::Credentials;
 pub use key::{PrivateKey, PublicKey, Signature};

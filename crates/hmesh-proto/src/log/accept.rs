@@ -1,5 +1,7 @@
 //! Admission of pieces from peers into the log store.
 
+use hmesh_identity::SIGNATURES_PER_BATCH;
+
 use super::{Appended, Chunk, ChunkId, ContributionView, LogStore, Piece, Stream};
 use crate::trust::may_write_log;
 
@@ -65,6 +67,9 @@ impl LogStore {
     ) -> Result<Appended, Refusal> {
         if !is_well_formed(piece) {
             return Err(Refusal::Malformed);
+        }
+        if self.newly_sealed.len() >= SIGNATURES_PER_BATCH {
+            self.verify_sealed_chunks();
         }
         // The usual piece continues a cached chunk, whose log has been admitted already.
         if !self.trust.has_revocations()
@@ -148,11 +153,12 @@ impl LogStore {
             .filter(|head| head.entry_count > chunk.get_signed_count());
         chunk.head = new_head.or(chunk.head);
         let offsets = old_count..chunk.entry_count;
-        let must_verify = is_new_log
-            || new_head.is_some()
-                && (chunk.is_sealed(id) || is_distrusted || !stream.is_evidence());
-        if must_verify && !self.verify_chunk(id) {
-            return Err(Refusal::FalseSignature);
+        if is_new_log || new_head.is_some() && (is_distrusted || !stream.is_evidence()) {
+            if !self.verify_chunk(id) {
+                return Err(Refusal::FalseSignature);
+            }
+        } else if new_head.is_some() && chunk.is_sealed(id) {
+            self.newly_sealed.push(id);
         }
         if !offsets.is_empty() || new_head.is_some() {
             self.record_growth(id, offsets.clone());

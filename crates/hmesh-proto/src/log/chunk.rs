@@ -1,6 +1,6 @@
 //! One chunk in memory, and the pieces in which it travels.
 
-use hmesh_identity::{Certificate, PublicKey};
+use hmesh_identity::{Certificate, PublicKey, SignedMessage};
 
 use super::entries::split_entries;
 use super::merkle::{Hash, Head, compute_root, hash_leaf};
@@ -112,12 +112,18 @@ impl Chunk {
             .collect()
     }
 
+    /// Returns the signature to check for `head`.
+    pub fn build_signed_message(&self, id: ChunkId, key: PublicKey) -> Option<SignedMessage> {
+        let head = self.head?;
+        Some(head.to_signed_message(key, id, compute_root(&self.hash_leaves(head.entry_count))))
+    }
+
     /// Checks `head` unless it is checked already.
     pub fn verify_head(&mut self, id: ChunkId, key: &PublicKey) -> bool {
         let is_valid = self.head == self.verified_head
-            || self.head.is_some_and(|head| {
-                head.verify(key, id, compute_root(&self.hash_leaves(head.entry_count)))
-            });
+            || self
+                .build_signed_message(id, *key)
+                .is_some_and(|signed| signed.verify());
         if is_valid {
             self.verified_head = self.head;
         }

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use hmesh_identity::{Credentials, PublicKey, Signature};
+use hmesh_identity::{Credentials, PublicKey, Signature, SignedMessage};
 use serde::{Deserialize, Serialize};
 
 use super::ChunkId;
@@ -34,8 +34,13 @@ impl Head {
         }
     }
 
-    pub fn verify(&self, key: &PublicKey, chunk: ChunkId, root: Hash) -> bool {
-        key.verify(&encode_head(chunk, self.entry_count, root), &self.signature)
+    /// Returns the signature to check if this is the head of `chunk` with `root`.
+    pub fn to_signed_message(self, key: PublicKey, chunk: ChunkId, root: Hash) -> SignedMessage {
+        SignedMessage {
+            key,
+            message: encode_head(chunk, self.entry_count, root),
+            signature: self.signature,
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hmesh_correlate::Fact;
-use hmesh_identity::{Certificate, Identity};
+use hmesh_identity::{Certificate, Identity, SignedMessage, verify_batch};
 use serde::{Deserialize, Serialize};
 
 use super::merkle::{Hash, Head, collect_path, hash_leaf, rebuild_root};
@@ -107,6 +107,15 @@ impl Proof {
 
     /// Returns the proven facts, revoked ones included, or `None` if any part is false.
     pub fn verify(&self, trust: &mut Trust) -> Option<Vec<ProvenFact>> {
+        self.verify_in_batch(trust, Vec::new())
+    }
+
+    /// Like [`Proof::verify`], but the signatures in `batch` must be valid too.
+    pub fn verify_in_batch(
+        &self,
+        trust: &mut Trust,
+        mut batch: Vec<SignedMessage>,
+    ) -> Option<Vec<ProvenFact>> {
         let mut facts = Vec::new();
         for proof in &self.chunks {
             let origin =
@@ -129,9 +138,14 @@ impl Proof {
                 &mut path,
             )?;
             let has_surplus = leaves.next().is_some() || path.next().is_some();
-            if has_surplus || !proof.head.verify(&origin.public_key, proof.chunk, root) {
+            if has_surplus {
                 return None;
             }
+            batch.push(
+                proof
+                    .head
+                    .to_signed_message(origin.public_key, proof.chunk, root),
+            );
             for (position, entry) in proof.iter_entries() {
                 let contribution = ContributionView::decode(entry)?.into();
                 let fact = Fact {
@@ -145,6 +159,6 @@ impl Proof {
                 });
             }
         }
-        Some(facts)
+        verify_batch(&batch).then_some(facts)
     }
 }

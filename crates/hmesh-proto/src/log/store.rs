@@ -1,16 +1,16 @@
 //! The logs that this process holds: a cache of chunks over [`Storage`].
 //!
-//! Signatures of evidence are checked lazily: when a chunk is sealed, when it leaves the cache,
-//! when a proof is built from it, and on [`LogStore::verify_pending`]. A check that fails cuts the
-//! chunk back to its last verified head, which reopens the range for repair, and makes every later
-//! piece of that log subject to a check on arrival.
+//! Signatures of evidence are checked lazily, in batches: before a sealed chunk is stored, when a
+//! chunk leaves the cache, when a proof is built from it, and on [`LogStore::verify_pending`]. A
+//! check that fails cuts the chunk back to its last verified head, which reopens the range for
+//! repair, and makes every later piece of that log subject to a check on arrival.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use hmesh_correlate::Fact;
-use hmesh_identity::{Credentials, Identity, SiteId};
+use hmesh_identity::{Credentials, Identity, SIGNATURES_PER_BATCH, SiteId, verify_batch};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::merkle::Head;
@@ -56,6 +56,8 @@ pub struct LogStore {
     pub(super) disputed: BTreeSet<Position>,
     pub revoked: Coverage,
     pub(super) distrusted_logs: FxHashSet<LogId>,
+    /// The chunks that were sealed since the last batch of checks.
+    pub(super) newly_sealed: Vec<ChunkId>,
     /// The cached chunks that may have signed entries which storage lacks.
     unstored: FxHashSet<ChunkId>,
     expiry_ms: i64,
@@ -83,6 +85,7 @@ impl LogStore {
             disputed: BTreeSet::new(),
             revoked: Coverage::default(),
             distrusted_logs: FxHashSet::default(),
+            newly_sealed: Vec::new(),
             unstored: FxHashSet::default(),
             version: 1,
             log_versions: FxHashMap::default(),
@@ -252,6 +255,38 @@ impl LogStore {
         is_valid
     }
 
+    /// Has the effect of [`Self::verify_chunk`] on each of `ids`.
+    fn verify_chunks(&mut self, ids: impl IntoIterator<Item = ChunkId>) {
+        let is_unverified = |id: &ChunkId| {
+            let chunk = self.open_chunk(*id);
+            chunk.head != chunk.verified_head
+        };
+        let unverified: Vec<_> = ids.into_iter().filter(is_unverified).collect();
+        for batch in unverified.chunks(SIGNATURES_PER_BATCH) {
+            let build_message = |id: &ChunkId| {
+                let key = self.get_origin(id.log)?.public_key;
+                self.open_chunk(*id).build_signed_message(*id, key)
+            };
+            let messages: Option<Vec<_>> = batch.iter().map(build_message).collect();
+            let is_valid = messages.is_some_and(|messages| verify_batch(&messages));
+            for &id in batch {
+                if is_valid {
+                    let chunk = self.open_chunk(id);
+                    chunk.verified_head = chunk.head;
+                    self.signature_check_count += 1;
+                } else {
+                    self.verify_chunk(id);
+                }
+            }
+        }
+    }
+
+    pub(super) fn verify_sealed_chunks(&mut self) {
+        let mut ids = std::mem::take(&mut self.newly_sealed);
+        ids.retain(|id| self.is_cached(*id));
+        self.verify_chunks(ids);
+    }
+
     pub(super) fn discard_provisional(&mut self, id: ChunkId) {
         let kept_count = self.open_chunk(id).get_verified_count();
         let discarded = kept_count..id.log.get_chunk_length();
@@ -279,9 +314,7 @@ impl LogStore {
 
     /// Checks every unchecked head.
     pub fn verify_pending(&mut self) {
-        for id in self.find_chunks(|_, chunk| chunk.head != chunk.verified_head) {
-            self.verify_chunk(id);
-        }
+        self.verify_chunks(self.find_chunks(|_, chunk| chunk.head != chunk.verified_head));
     }
 
     fn find_chunks(&self, predicate: impl Fn(ChunkId, &Chunk) -> bool) -> Vec<ChunkId> {
@@ -313,8 +346,9 @@ impl LogStore {
             }
         }
         let mut proof = Proof::default();
+        self.verify_sealed_chunks();
+        self.verify_chunks(selections.keys().copied());
         for (id, selection) in selections {
-            self.verify_chunk(id);
             if let Some(origin) = self.get_origin(id.log) {
                 proof.add_entries(id, self.open_chunk(id), selection, &origin.certificate);
             }
@@ -390,6 +424,9 @@ impl LogStore {
 
     /// Passes the signed entries of the selected logs to storage. Returns whether none remain.
     pub fn store_pending(&mut self, is_selected: impl Fn(LogId) -> bool) -> bool {
+        if self.newly_sealed.iter().any(|id| is_selected(id.log)) {
+            self.verify_sealed_chunks();
+        }
         self.unstored.retain(|id| {
             let chunk = is_selected(id.log)
                 .then(|| self.chunks.get_mut(id))
@@ -427,8 +464,8 @@ impl LogStore {
             };
             clock_ms - chunk.used_ms > lifetime_ms || (is_full && is_signed(chunk)) || is_overrun
         });
+        self.verify_chunks(idle.iter().copied());
         for id in idle {
-            self.verify_chunk(id);
             let mut chunk = self
                 .chunks
                 .remove(&id)

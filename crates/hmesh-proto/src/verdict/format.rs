@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hmesh_correlate::{Episode, Fact, Key, Rule, RuleSet, Source, Witness};
-use hmesh_identity::{Certificate, Credentials, Identity, Role, Signature, SiteId, TrustRoot};
+use hmesh_identity::{
+    Certificate, Credentials, Identity, Role, Signature, SignedMessage, SiteId, TrustRoot,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::alert::{Alert, Timestamp};
@@ -103,14 +105,20 @@ impl Verdict {
         } = Verdict::decode(bytes).ok_or(VerdictError::Malformed)?;
         let decider = trust
             .verify_certificate(&certificate)
-            .filter(|decider| {
-                decider.role == Role::Node
-                    && decider
-                        .public_key
-                        .verify(&body.encode_for_signing(), &signature)
-            })
+            .filter(|decider| decider.role == Role::Node)
             .ok_or(VerdictError::FalseSignature)?;
-        let facts = body.proof.verify(trust).ok_or(VerdictError::FalseProof)?;
+        let build_message = || SignedMessage {
+            key: decider.public_key,
+            message: body.encode_for_signing(),
+            signature,
+        };
+        let Some(facts) = body.proof.verify_in_batch(trust, vec![build_message()]) else {
+            return Err(if build_message().verify() {
+                VerdictError::FalseProof
+            } else {
+                VerdictError::FalseSignature
+            });
+        };
         let plain_facts: Vec<Fact> = facts.iter().map(|proven| proven.fact.clone()).collect();
         let is_complete = body.is_supported_by(&plain_facts);
         let times_ms = body

@@ -1,0 +1,40 @@
+//! Heads that are checked in batches.
+
+use hmesh_identity::SIGNATURES_PER_BATCH;
+
+use super::*;
+use crate::log::{CHUNK_ENTRIES, ChunkId, Head, hash_leaf};
+
+#[test]
+fn a_false_sealed_chunk_is_neither_stored_nor_proven_and_costs_no_other_chunk() {
+    let chunk_count = SIGNATURES_PER_BATCH as u64 + 5;
+    // The first is in a full batch, and the second in the remainder.
+    for false_index in [3, chunk_count - 2] {
+        let mut fleet = Fleet::start(&[("port", 2)]);
+        let origin = fleet.get_credentials(1);
+        let log = build_log_id(&origin, Stream::Evidence, 1);
+        let key = build_key(LARGE_RULE, "target");
+        let entries = encode_contributions(&build_contributions(&key, 0..CHUNK_ENTRIES as u32));
+        let leaves: Vec<_> = entries.iter().map(hash_leaf).collect();
+        let chunks = (0..chunk_count).map(|index| ChunkId { log, index });
+        let logs = &mut fleet.get_mesh(0).logs;
+        for chunk in chunks.clone() {
+            let mut piece = Piece {
+                chunk,
+                head: Some(Head::sign(&origin, chunk, &leaves)),
+                ..sign_piece(&origin, log, entries.clone())
+            };
+            if chunk.index == false_index {
+                alter_contributions(&mut piece, |contribution| contribution.fingerprint ^= 1);
+            }
+            assert!(logs.accept_piece(&piece, |_, _| START_MS).is_ok());
+        }
+        logs.store_pending(|_| true);
+        assert_eq!(logs.false_signature_count, 1);
+        for chunk in chunks {
+            let is_stored = logs.storage.read_chunk(log, chunk.index).is_some();
+            let is_proven = !logs.build_proof([chunk.get_position(0)]).chunks.is_empty();
+            assert_eq!([is_stored, is_proven], [chunk.index != false_index; 2]);
+        }
+    }
+}
