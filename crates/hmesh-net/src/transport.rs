@@ -22,6 +22,30 @@ const SOCKET_BUFFER_BYTES: usize = 2 << 20;
 const RECEIVE_BUFFER_BYTES: usize = 1 << 16;
 /// Bounds the work of one poll, so that inbound traffic cannot starve timers or the caller.
 const MAX_READS_PER_POLL: usize = 256;
+/// The limit of one send with segmentation offload: the largest UDP payload over IPv4 and IPv6.
+const MAX_OFFLOAD_BYTES: usize = u16::MAX as usize - 48;
+
+/// Appends the following datagrams to `first` while one send with segmentation offload (GSO) can
+/// carry them: they have its addresses, and all but the last have its length. Returns the next one.
+fn append_segments(
+    first: &mut Datagram,
+    max_segment_count: usize,
+    mut poll_datagram: impl FnMut() -> Option<Datagram>,
+) -> Option<Datagram> {
+    let segment_bytes = first.payload.len();
+    let max_bytes = MAX_OFFLOAD_BYTES.min(max_segment_count * segment_bytes);
+    loop {
+        let next = poll_datagram()?;
+        if (next.remote, next.local_ip) != (first.remote, first.local_ip)
+            || !(1..=segment_bytes).contains(&next.payload.len())
+            || !first.payload.len().is_multiple_of(segment_bytes)
+            || first.payload.len() + next.payload.len() > max_bytes
+        {
+            return Some(next);
+        }
+        first.payload.extend_from_slice(&next.payload);
+    }
+}
 
 /// The mesh's UDP port. It spawns no task, and does its I/O only inside [`Self::next_event`].
 pub struct Transport {
@@ -95,7 +119,12 @@ impl Transport {
     pub fn flush(&mut self) {
         let now = Instant::now();
         self.endpoint.advance(now);
-        while let Some(datagram) = self.endpoint.poll_datagram(now) {
+        let mut next = self.endpoint.poll_datagram(now);
+        while let Some(mut datagram) = next {
+            let segment_bytes = datagram.payload.len();
+            next = append_segments(&mut datagram, self.socket_state.max_gso_segments(), || {
+                self.endpoint.poll_datagram(now)
+            });
             let destination = match datagram.remote.ip() {
                 IpAddr::V4(ip) if self.local_address.is_ipv6() => {
                     (ip.to_ipv6_mapped(), datagram.remote.port()).into()
@@ -106,7 +135,7 @@ impl Transport {
                 destination,
                 ecn: None,
                 contents: &datagram.payload,
-                segment_size: None,
+                segment_size: (datagram.payload.len() > segment_bytes).then_some(segment_bytes),
                 src_ip: datagram.local_ip,
             };
             // A full buffer or a missing route is a loss, which QUIC and the probes recover from.
@@ -179,5 +208,49 @@ impl Transport {
             }
         }
         context.waker().wake_by_ref();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn segmentation_restores_every_joined_datagram() {
+        let mut random = StdRng::seed_from_u64(1);
+        let mut expected = Vec::new();
+        for _ in 0..200 {
+            let remote = ([192, 0, 2, 1], random.random_range(1..3)).into();
+            let length = [0, 40, 600, 1200][random.random_range(0..4)];
+            expected.extend((0..random.random_range(1..80)).map(|byte| Datagram {
+                remote,
+                local_ip: None,
+                payload: vec![byte; length],
+            }));
+        }
+        for max_segment_count in [1, 64] {
+            let (mut queue, mut restored) = (expected.iter().cloned(), Vec::new());
+            let (mut next, mut largest_count) = (queue.next(), 0);
+            while let Some(mut joined) = next {
+                let segment_bytes = joined.payload.len();
+                next = append_segments(&mut joined, max_segment_count, || queue.next());
+                assert!(joined.payload.len() <= MAX_OFFLOAD_BYTES);
+                if segment_bytes == 0 {
+                    restored.push(joined);
+                    continue;
+                }
+                let segments = joined.payload.chunks(segment_bytes);
+                largest_count = largest_count.max(segments.len());
+                restored.extend(segments.map(|payload| Datagram {
+                    payload: payload.to_vec(),
+                    ..joined
+                }));
+            }
+            assert!(restored == expected);
+            assert_eq!(largest_count, max_segment_count);
+        }
     }
 }
