@@ -2,9 +2,39 @@
 
 use serde::{Deserialize, Serialize};
 
+/// Appends postcard's output to a vector.
+struct Appender<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appender<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        // Most varints are this short, and a constant length needs no call of `memcpy`.
+        match *bytes {
+            [byte] => self.0.push(byte),
+            [first, second] => self.0.extend([first, second]),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
+
 /// Appends the encoding of `value` to `buffer`.
+#[inline]
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
-    postcard::to_io(value, buffer).expect("protocol types encode into a Vec");
+    postcard::serialize_with_flavor(value, Appender(buffer))
+        .expect("protocol types encode into a Vec");
 }
 
 /// Returns the encoding of `value`.

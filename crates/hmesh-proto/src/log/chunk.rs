@@ -88,6 +88,9 @@ impl Chunk {
     }
 
     pub fn push_entry(&mut self, entry: &[u8], time_ms: i64) {
+        if self.entry_count == 0 {
+            self.entries = Entries::with_capacity(CHUNK_ENTRIES);
+        }
         self.entries.push(entry);
         self.entry_count += 1;
         self.byte_offsets[usize::from(self.entry_count)] = self.entries.as_bytes().len() as u32;

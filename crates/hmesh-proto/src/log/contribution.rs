@@ -25,6 +25,7 @@ pub fn is_valid_time(time_ms: i64) -> bool {
 }
 
 impl<'a> ContributionView<'a> {
+    #[inline]
     pub fn decode(entry: &'a [u8]) -> Option<Self> {
         let (rule, entry) = entry.split_first_chunk()?;
         let (matched_rule, entry) = entry.split_first_chunk()?;
@@ -49,15 +50,23 @@ impl<'a> ContributionView<'a> {
             && is_valid_time(self.time_ms)
     }
 
+    /// Returns the part of the encoding that precedes the value.
+    #[inline]
+    pub fn encode_fixed_fields(&self) -> [u8; 21] {
+        const { assert!(MAX_VALUE_BYTES <= u8::MAX as usize) };
+        let mut bytes = [0; _];
+        bytes[..4].copy_from_slice(&self.rule.0.to_le_bytes());
+        bytes[4..8].copy_from_slice(&self.matched_rule.to_le_bytes());
+        bytes[8..12].copy_from_slice(&self.fingerprint.to_le_bytes());
+        bytes[12..20].copy_from_slice(&self.time_ms.to_le_bytes());
+        bytes[20] = self.value.len() as u8;
+        bytes
+    }
+
     /// Replaces the content of `entry` with the encoding.
     pub fn encode(&self, entry: &mut Vec<u8>) {
-        const { assert!(MAX_VALUE_BYTES <= u8::MAX as usize) };
         entry.clear();
-        entry.extend_from_slice(&self.rule.0.to_le_bytes());
-        entry.extend_from_slice(&self.matched_rule.to_le_bytes());
-        entry.extend_from_slice(&self.fingerprint.to_le_bytes());
-        entry.extend_from_slice(&self.time_ms.to_le_bytes());
-        entry.push(self.value.len() as u8);
+        entry.extend(self.encode_fixed_fields());
         entry.extend_from_slice(self.value);
         entry.extend_from_slice(self.entity);
     }
@@ -77,6 +86,7 @@ impl<'a> From<&'a Contribution> for ContributionView<'a> {
 }
 
 impl From<ContributionView<'_>> for Contribution {
+    #[inline]
     fn from(view: ContributionView<'_>) -> Self {
         Contribution {
             key: Key {

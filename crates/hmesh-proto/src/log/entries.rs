@@ -2,11 +2,20 @@
 
 use serde::{Deserialize, Serialize};
 
+const USUAL_CONTRIBUTION_BYTES: usize = 36;
+
 /// A sequence of opaque entries, each prefixed with its length as a varint.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entries(#[serde(with = "serde_bytes")] Vec<u8>);
 
 impl Entries {
+    /// Returns an empty sequence with room for `contribution_count` contributions of the usual size.
+    pub(crate) fn with_capacity(contribution_count: u64) -> Self {
+        Entries(Vec::with_capacity(
+            contribution_count as usize * USUAL_CONTRIBUTION_BYTES,
+        ))
+    }
+
     /// Wraps the result of [`Entries::as_bytes`]. Iteration ends at the first malformed entry.
     pub fn from_bytes(bytes: Vec<u8>) -> Self {
         Entries(bytes)
@@ -19,7 +28,19 @@ impl Entries {
 
     /// Appends one entry.
     pub fn push(&mut self, entry: &[u8]) {
-        crate::encoding::encode_into(serde_bytes::Bytes::new(entry), &mut self.0);
+        self.push_parts([entry]);
+    }
+
+    /// Appends the concatenation of `parts` as one entry.
+    #[inline]
+    pub(crate) fn push_parts<const PART_COUNT: usize>(&mut self, parts: [&[u8]; PART_COUNT]) {
+        let length: usize = parts.iter().map(|part| part.len()).sum();
+        crate::encoding::encode_into(&length, &mut self.0);
+        for part in parts {
+            if !part.is_empty() {
+                self.0.extend_from_slice(part);
+            }
+        }
     }
 
     /// Appends all entries of `other`.
@@ -61,10 +82,14 @@ impl Entries {
 }
 
 /// Iterates over encoded entries, each with the bytes that follow it.
+#[inline]
 pub(super) fn split_entries(mut remainder: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
     std::iter::from_fn(move || {
         let entry;
-        (entry, remainder) = postcard::take_from_bytes(remainder).ok()?;
+        (entry, remainder) = match remainder {
+            [length @ ..0x80, rest @ ..] => rest.split_at_checked(usize::from(*length))?,
+            _ => postcard::take_from_bytes(remainder).ok()?,
+        };
         Some((entry, remainder))
     })
 }

@@ -4,9 +4,10 @@
 //! its index; an index one past the end introduces a new value. Sequence numbers and times are
 //! differences. A contribution to an IPv4 entity takes about 11 bytes.
 
+use std::collections::hash_map::Entry;
 use std::hash::Hash;
 
-use hmesh_correlate::{Fact, RuleId};
+use hmesh_correlate::{Fact, MAX_ENTITY_BYTES, RuleId};
 use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -17,7 +18,6 @@ use crate::log::{ChunkId, ContributionView, Entries, LogId, Piece, Position};
 
 /// At this size a dictionary starts again.
 const MAX_DICTIONARY_SIZE: usize = 4096;
-const USUAL_ENTRY_BYTES: usize = 40;
 const HAS_HEAD: u64 = 1;
 const HAS_CERTIFICATE: u64 = 2;
 const IS_COMPRESSED: u64 = 4;
@@ -34,6 +34,7 @@ struct Shape {
     entity_tail_length: usize,
 }
 
+#[inline]
 fn take_value<T: DeserializeOwned>(input: &mut &[u8]) -> Option<T> {
     let (value, remainder) = postcard::take_from_bytes(input).ok()?;
     *input = remainder;
@@ -41,27 +42,30 @@ fn take_value<T: DeserializeOwned>(input: &mut &[u8]) -> Option<T> {
 }
 
 /// Writes the reference to `value` and returns the state that the dictionary keeps for it.
+#[inline]
 fn put_reference<'a, T: Copy + Eq + Hash + Serialize, State: Default>(
     dictionary: &'a mut FxHashMap<T, (usize, State)>,
     value: T,
     output: &mut Vec<u8>,
 ) -> &'a mut State {
-    match dictionary.get(&value) {
-        Some((index, _)) => encode_into(index, output),
-        None => {
-            encode_into(&(dictionary.len(), value), output);
-            if dictionary.len() == MAX_DICTIONARY_SIZE {
-                dictionary.clear();
-            }
+    let end_index = dictionary.len();
+    if end_index == MAX_DICTIONARY_SIZE && !dictionary.contains_key(&value) {
+        dictionary.clear();
+    }
+    let new_index = dictionary.len();
+    match dictionary.entry(value) {
+        Entry::Occupied(entry) => {
+            encode_into(&entry.get().0, output);
+            &mut entry.into_mut().1
+        }
+        Entry::Vacant(entry) => {
+            encode_into(&(end_index, value), output);
+            &mut entry.insert((new_index, State::default())).1
         }
     }
-    let next_index = dictionary.len();
-    &mut dictionary
-        .entry(value)
-        .or_insert((next_index, State::default()))
-        .1
 }
 
+#[inline]
 fn take_reference<'a, T: DeserializeOwned, State: Default>(
     dictionary: &'a mut Vec<(T, State)>,
     input: &mut &[u8],
@@ -155,8 +159,8 @@ pub struct Decoder {
     logs: Vec<(LogId, u64)>,
     shapes: Vec<(Shape, ())>,
     time_ms: i64,
-    entity: Vec<u8>,
-    entry: Vec<u8>,
+    /// A reused buffer for the entry of one fact.
+    fact_entry: Entries,
 }
 
 impl Decoder {
@@ -164,13 +168,10 @@ impl Decoder {
         let header: u64 = take_value(input)?;
         let entry_count = header >> FLAG_BITS;
         let first = self.take_position(entry_count, input)?;
-        let mut entries =
-            Entries::from_bytes(Vec::with_capacity(entry_count as usize * USUAL_ENTRY_BYTES));
-        let mut entry = std::mem::take(&mut self.entry);
+        let mut entries = Entries::with_capacity(entry_count);
         for _ in 0..entry_count {
             if first.log.stream.is_evidence() {
-                self.take_contribution(input)?.encode(&mut entry);
-                entries.push(&entry);
+                self.take_contribution(input, &mut entries)?;
             } else {
                 let length: usize = take_value(input)?;
                 let bytes = input.split_off(..length)?;
@@ -186,7 +187,6 @@ impl Decoder {
                 }
             }
         }
-        self.entry = entry;
         let mut piece = Piece {
             chunk: first.get_chunk(),
             offset: first.get_offset(),
@@ -210,8 +210,13 @@ impl Decoder {
 
     pub fn take_fact(&mut self, input: &mut &[u8]) -> Option<Fact> {
         let source = self.take_position(1, input)?.into();
+        let mut entry = std::mem::take(&mut self.fact_entry);
+        entry.truncate(0);
+        self.take_contribution(input, &mut entry)?;
+        let contribution = ContributionView::decode(entry.iter().next()?)?.into();
+        self.fact_entry = entry;
         Some(Fact {
-            contribution: self.take_contribution(input)?.into(),
+            contribution,
             source,
         })
     }
@@ -232,27 +237,31 @@ impl Decoder {
         })
     }
 
-    fn take_contribution<'a, 'input: 'a>(
-        &'a mut self,
-        input: &mut &'input [u8],
-    ) -> Option<ContributionView<'a>> {
+    /// Appends the signed form of the next contribution to `entries`.
+    fn take_contribution(&mut self, input: &mut &[u8], entries: &mut Entries) -> Option<()> {
         let (shape, ()) = *take_reference(&mut self.shapes, input)?;
         self.time_ms = self.time_ms.wrapping_add(take_value(input)?);
         let fingerprint = u32::from_le_bytes(input.split_off(..4)?.try_into().ok()?);
         let value = input.split_off(..shape.value_length)?;
-        self.entity.clear();
-        self.entity.extend(shape.entity_tag);
-        self.entity
-            .extend_from_slice(input.split_off(..shape.entity_tail_length)?);
-        let contribution = ContributionView {
+        let entity_tail = input.split_off(..shape.entity_tail_length)?;
+        let prefix = ContributionView {
             rule: shape.rule,
             matched_rule: shape.matched_rule,
             fingerprint,
             time_ms: self.time_ms,
             value,
-            entity: &self.entity,
+            entity: shape.entity_tag.as_slice(),
         };
-        contribution.is_valid().then_some(contribution)
+        let is_valid =
+            prefix.is_valid() && prefix.entity.len() + entity_tail.len() <= MAX_ENTITY_BYTES;
+        is_valid.then(|| {
+            entries.push_parts([
+                &prefix.encode_fixed_fields(),
+                value,
+                prefix.entity,
+                entity_tail,
+            ])
+        })
     }
 }
 
