@@ -3,7 +3,7 @@
 use hmesh_identity::{Certificate, PublicKey, SignedMessage};
 
 use super::entries::split_entries;
-use super::merkle::{Hash, Head, compute_root, hash_leaf};
+use super::merkle::{Hash, Head, compute_root, hash_leaves};
 use super::{CHUNK_ENTRIES, ChunkId, Entries};
 use crate::storage::{Record, TimeSpan};
 
@@ -108,11 +108,7 @@ impl Chunk {
     }
 
     pub fn hash_leaves(&self, entry_count: u8) -> Vec<Hash> {
-        self.entries
-            .iter()
-            .take(entry_count.into())
-            .map(hash_leaf)
-            .collect()
+        hash_leaves(self.entries.iter().take(entry_count.into()))
     }
 
     /// Returns the signature to check for `head`.

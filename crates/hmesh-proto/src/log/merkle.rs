@@ -7,8 +7,10 @@ use std::ops::Range;
 
 use hmesh_identity::{Credentials, PublicKey, Signature, SignedMessage};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
-use super::ChunkId;
+use super::block_hash::{Block, hash_blocks};
+use super::{CHUNK_ENTRIES, ChunkId};
 use crate::encoding::encode;
 
 /// A BLAKE3 hash.
@@ -48,8 +50,29 @@ fn encode_head(chunk: ChunkId, entry_count: u8, root: Hash) -> Vec<u8> {
     encode(&("hmesh head 1", chunk, entry_count, root))
 }
 
+/// Writes the length and bytes of `entry` to a zeroed `block`; if they do not fit, 255 and its hash.
+fn encode_leaf(entry: &[u8], block: &mut Block) {
+    let [length, content @ ..] = block;
+    if let Some(content) = content.get_mut(..entry.len()) {
+        *length = entry.len() as u8;
+        content.copy_from_slice(entry);
+    } else {
+        *length = u8::MAX;
+        content[..size_of::<Hash>()].copy_from_slice(blake3::hash(entry).as_bytes());
+    }
+}
+
+pub fn hash_leaves<'a>(entries: impl IntoIterator<Item = &'a [u8]>) -> Vec<Hash> {
+    let mut blocks = SmallVec::<[Block; CHUNK_ENTRIES as usize]>::new();
+    for (index, entry) in entries.into_iter().enumerate() {
+        blocks.push([0; _]);
+        encode_leaf(entry, &mut blocks[index]);
+    }
+    hash_blocks(LEAF_KEY, &blocks)
+}
+
 pub fn hash_leaf(entry: &[u8]) -> Hash {
-    blake3::keyed_hash(LEAF_KEY, entry).into()
+    hash_leaves([entry])[0]
 }
 
 fn hash_branch(left: Hash, right: Hash) -> Hash {
@@ -71,9 +94,10 @@ pub fn compute_root(leaves: &[Hash]) -> Hash {
         [] => Hash::default(),
         [leaf] => *leaf,
         _ => {
-            let [left, right] =
-                split_range(0..leaves.len()).map(|half| compute_root(&leaves[half]));
-            hash_branch(left, right)
+            // Pairing each level, and carrying an odd hash upward, yields the shape of `split_range`.
+            let mut parents = hash_blocks(BRANCH_KEY, leaves.as_flattened().as_chunks().0);
+            parents.extend(leaves.as_chunks::<2>().1);
+            compute_root(&parents)
         }
     }
 }
@@ -112,6 +136,18 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
+
+    #[test]
+    fn padding_and_hashing_of_entries_cause_no_collision() {
+        let zeros = [0; 300];
+        let long_hash = blake3::hash(&zeros);
+        let entries = (0..=zeros.len()).map(|length| &zeros[..length]);
+        let leaves = hash_leaves(entries.chain([&long_hash.as_bytes()[..]]));
+        assert_eq!(
+            std::collections::BTreeSet::from_iter(&leaves).len(),
+            leaves.len()
+        );
+    }
 
     #[test]
     fn a_path_rebuilds_the_root_only_from_the_true_leaves() {

@@ -5,6 +5,7 @@
 //! holder can prove single entries to a node that does not hold the log.
 
 mod accept;
+mod block_hash;
 mod chunk;
 mod contribution;
 mod coverage;
