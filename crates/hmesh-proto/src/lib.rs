@@ -50,3 +50,4 @@ pub use mesh::Mesh;
 pub use status::*;
 pub use storage::*;
 pub use verdict::{VerdictError, verify_proof};
+pub use wire::{pack_contributions, unpack_contributions};

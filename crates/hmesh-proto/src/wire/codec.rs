@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::compression::{Compressor, Decompressor};
 use crate::encoding::encode_into;
-use crate::log::{ChunkId, ContributionView, Entries, LogId, Piece, Position};
+use crate::log::{CHUNK_ENTRIES, ChunkId, ContributionView, Entries, LogId, Piece, Position};
 
 /// At this size a dictionary starts again.
 const MAX_DICTIONARY_SIZE: usize = 4096;
@@ -263,6 +263,27 @@ impl Decoder {
             ])
         })
     }
+}
+
+/// Encodes `entries` with a dictionary of their own, unless one of them is no contribution. Segment
+/// files store the result, so a change of the encoding is a change of their format.
+pub fn pack_contributions(entries: &Entries) -> Option<Vec<u8>> {
+    let mut encoder = Encoder::default();
+    encoder.shapes.reserve(CHUNK_ENTRIES as usize);
+    let mut output = Vec::with_capacity(entries.as_bytes().len());
+    for entry in entries.iter() {
+        encoder.put_contribution(ContributionView::decode(entry)?, &mut output);
+    }
+    Some(output)
+}
+
+/// Reverses [`pack_contributions`]. Returns `None` if `input` is malformed.
+pub fn unpack_contributions(mut input: &[u8]) -> Option<Entries> {
+    let (mut decoder, mut entries) = (Decoder::default(), Entries::with_capacity(CHUNK_ENTRIES));
+    while !input.is_empty() {
+        decoder.take_contribution(&mut input, &mut entries)?;
+    }
+    Some(entries)
 }
 
 #[cfg(test)]

@@ -4,5 +4,5 @@ mod codec;
 mod compression;
 mod message;
 
-pub use codec::{Decoder, Encoder};
+pub use codec::{Decoder, Encoder, pack_contributions, unpack_contributions};
 pub use message::*;

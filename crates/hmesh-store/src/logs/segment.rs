@@ -5,7 +5,10 @@ use std::io;
 use std::ops::Range;
 
 use hmesh_identity::Certificate;
-use hmesh_proto::{Entries, LogId, MAX_MESSAGE_BYTES, Record, Stream, TimeSpan};
+use hmesh_proto::{
+    Entries, LogId, MAX_MESSAGE_BYTES, Record, Stream, TimeSpan, pack_contributions,
+    unpack_contributions,
+};
 use serde::{Deserialize, Serialize};
 
 use super::frame::{FrameReader, FrameWriter, HEADER_BYTES};
@@ -45,13 +48,22 @@ pub struct Location {
     pub offset: u32,
 }
 
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Compression {
+    /// See [`pack_contributions`]. It is several times faster than zstd, but leaves entities as they are.
+    Packed,
+    Zstd {
+        uncompressed_bytes: u32,
+    },
+}
+
 /// A whole chunk, or a part of a chunk that was flushed before it was full.
 #[derive(Serialize, Deserialize)]
 pub struct Fragment {
     /// Its `entries` are compressed.
     pub record: Record,
     pub entry_count: u8,
-    uncompressed_bytes: u32,
+    compression: Compression,
     /// The fragment that holds the preceding entries of the chunk.
     pub previous: Option<Location>,
 }
@@ -63,30 +75,44 @@ impl Fragment {
         compressor: &mut zstd::bulk::Compressor,
     ) -> io::Result<Self> {
         let bytes = record.entries.as_bytes();
+        let (compression, compressed) = match pack_contributions(&record.entries) {
+            Some(packed) if packed.len() <= bytes.len() * 3 / 4 => (Compression::Packed, packed),
+            _ => {
+                let uncompressed_bytes = bytes.len() as u32;
+                (
+                    Compression::Zstd { uncompressed_bytes },
+                    compressor.compress(bytes)?,
+                )
+            }
+        };
         Ok(Fragment {
             record: Record {
-                entries: Entries::from_bytes(compressor.compress(bytes)?),
+                entries: Entries::from_bytes(compressed),
                 ..*record
             },
             entry_count: record.entries.count() as u8,
-            uncompressed_bytes: bytes.len() as u32,
+            compression,
             previous,
         })
     }
 
     pub fn decompress(self) -> Option<Record> {
-        let capacity = (self.uncompressed_bytes as usize).min(MAX_MESSAGE_BYTES);
         thread_local! {
             /// Creating a context costs more than decompressing a chunk.
             static DECOMPRESSOR: std::cell::RefCell<zstd::bulk::Decompressor<'static>> = Default::default();
         }
-        let bytes = DECOMPRESSOR
-            .with_borrow_mut(|decompressor| {
-                decompressor.decompress(self.record.entries.as_bytes(), capacity)
-            })
-            .ok()?;
+        let compressed = self.record.entries.as_bytes();
+        let entries = match self.compression {
+            Compression::Packed => unpack_contributions(compressed)?,
+            Compression::Zstd { uncompressed_bytes } => {
+                let capacity = (uncompressed_bytes as usize).min(MAX_MESSAGE_BYTES);
+                let bytes = DECOMPRESSOR
+                    .with_borrow_mut(|decompressor| decompressor.decompress(compressed, capacity));
+                Entries::from_bytes(bytes.ok()?)
+            }
+        };
         Some(Record {
-            entries: Entries::from_bytes(bytes),
+            entries,
             ..self.record
         })
     }
@@ -285,5 +311,32 @@ impl ChunkTable {
         };
         writer.push_frame(&SegmentFrame::Summary(summary));
         writer.push_frame(&SegmentFrame::Trailer { summary_offset });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::tests::{create_chunk, create_log};
+    use super::*;
+
+    #[test]
+    fn contributions_are_packed_unless_their_entities_are_long() {
+        for (entity_bytes, expected_packed) in [(0, true), (5, true), (200, false)] {
+            let mut record = create_chunk(create_log(0, Stream::Evidence), 0, 1);
+            record.entries = Entries::default();
+            for time_ms in 0..64i64 {
+                let (hashes, value, entity) = ([9; 12], [1, 7], vec![3; entity_bytes]);
+                record
+                    .entries
+                    .push(&[&hashes[..], &time_ms.to_le_bytes(), &value, &entity].concat());
+            }
+            let fragment = Fragment::compress(&record, None, &mut Default::default()).unwrap();
+            assert_eq!(
+                matches!(fragment.compression, Compression::Packed),
+                expected_packed
+            );
+            assert!(fragment.record.entries.as_bytes().len() < 64 * 12);
+            assert_eq!(fragment.decompress(), Some(record));
+        }
     }
 }

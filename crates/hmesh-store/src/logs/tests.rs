@@ -61,7 +61,7 @@ impl Fixture {
     }
 }
 
-fn create_log(origin: u64, stream: Stream) -> LogId {
+pub(super) fn create_log(origin: u64, stream: Stream) -> LogId {
     LogId {
         site: SiteId(1),
         stream,
@@ -90,7 +90,7 @@ fn create_record(log: LogId, sequences: Range<u64>, time_ms: i64) -> Record {
     }
 }
 
-fn create_chunk(log: LogId, index: u64, time_ms: i64) -> Record {
+pub(super) fn create_chunk(log: LogId, index: u64, time_ms: i64) -> Record {
     create_record(log, log.get_chunk_sequences(index), time_ms)
 }
 
