@@ -73,7 +73,9 @@ The tests for this found two faults that need no attacker:
 - Hide an episode by delivering signed copies of all its evidence *before* a decider sees the crossing.
 - As a feed server, withhold a site's evidence from the owners that it serves.
 - As a gateway, withhold the vessel's traffic until it stops.
-- Ashore, log a false settlement. This is from reading, not tested.
+- Ashore, log a false settlement, which hides a late cross-site episode (`tests/retention.rs`). It used to outlast
+  the key's revocation; now revoked settlements are ignored, and the episode is found. Prevention is not built. It
+  needs two holders to log each settlement and two owners to confirm each partition, which doubles the rounds.
 
 **Can the tests fail?** Six checks were removed, one at a time: head signatures, a log's origin, probe tags,
 the confirmation of a sample, the revocation filter and the chunk index limit. The last two went unnoticed,

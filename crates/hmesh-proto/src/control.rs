@@ -287,6 +287,7 @@ impl Mesh {
             self.reset_owner();
         }
         self.logs.discredit_positions(&revoked);
+        self.reload_settlements();
     }
 
     /// Fetches control logs from one peer whose digest differs.

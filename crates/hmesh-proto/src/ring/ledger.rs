@@ -38,6 +38,7 @@ impl Ledger {
     fn load(site: SiteId, logs: &mut LogStore) -> Ledger {
         let mut settled = Coverage::default();
         let mut stored = logs.select_held(site, |log| log.stream == Stream::Settlement);
+        stored.subtract(&logs.revoked);
         while let Some((chunk, offsets)) = stored.pop_chunk() {
             logs.visit_entries(chunk, offsets, |_, entry| {
                 settled.extend(
@@ -111,6 +112,16 @@ impl Mesh {
                 .ledger
                 .get_or_insert_with(|| Ledger::load(site, &mut self.logs)),
         )
+    }
+
+    /// Reads the settlement logs again, without the entries that a revocation has voided.
+    pub(crate) fn reload_settlements(&mut self) {
+        self.deliveries = Default::default();
+        for (site, holding) in &mut self.holdings {
+            if let Some(ledger) = &mut holding.ledger {
+                *ledger = Ledger::load(*site, &mut self.logs);
+            }
+        }
     }
 
     pub(crate) fn handle_settlement_entry(&mut self, site: SiteId, entry: &[u8]) {

@@ -65,6 +65,34 @@ fn a_late_event_completes_an_episode_with_evidence_settled_days_ago() {
 }
 
 #[test]
+fn revoking_a_key_voids_its_false_settlement() {
+    let mut fleet = Fleet::start(&[("port-a", 3), ("port-b", 1)]);
+    let (key, compromised) = (build_key(SMALL_RULE, "target"), 2);
+    fleet.submit_events(3, &key, 0..2);
+    wait_for_settlement(&mut fleet, 3);
+    fleet.run_for(TIMELY_MS);
+    restart_fleet_after(&mut fleet, DAY_MS);
+    let site = fleet.get_identity(0).site;
+    let piece = sign_events(&fleet.get_credentials(0), &key, 2..3);
+    let settled = [(piece.chunk.log, 0..1)].into_iter().collect();
+    fleet.apply_input(compromised, |mesh, _| {
+        mesh.append_settlement(site, &settled)
+    });
+    fleet.run_for(TIMELY_MS);
+    fleet.inject_piece(compromised, 0, &piece);
+    fleet.expect_no_alert(&key, REPAIR_MS);
+
+    let identity = fleet.get_identity(compromised);
+    let command = ControlCommand::Revoke {
+        node: identity.node,
+        public_key: identity.public_key,
+        retained: Vec::new(),
+    };
+    fleet.submit_command(fleet.console, command).unwrap();
+    fleet.expect_alert(&key, 30_000);
+}
+
+#[test]
 fn evidence_and_verdicts_expire_after_the_retention_period_and_rule_packs_never() {
     let mut fleet = Fleet::start(&[("port", 2)]);
     let key = build_key(SMALL_RULE, "target");

@@ -44,6 +44,7 @@ impl Mesh {
             .filter(|(log, _)| log.stream == Stream::Settlement);
         let mut unread: Coverage = settlements.collect();
         unread.subtract(&self.deliveries.read_settlements);
+        unread.subtract(&self.logs.revoked);
         for (chunk, offsets) in take_chunks(&mut unread) {
             self.logs.visit_entries(chunk, offsets, |position, entry| {
                 self.deliveries.read_settlements.insert_position(position);
