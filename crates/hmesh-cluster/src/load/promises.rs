@@ -150,10 +150,12 @@ fn find_stale_source(plan: &Plan, record: &Record, alert: &Alert) -> Option<Stri
     let shore = (0..layout.sites.len()).filter(|&site| !layout.sites[site].is_vessel());
     let has_shore_majority = 2 * shore.clone().filter(has_majority).count() > shore.count();
     let may_count = |node: usize| {
-        if layout.get_site_index(node) == own_site {
-            is_reachable(&node) || has_majority(&own_site)
+        let site = layout.get_site_index(node);
+        let is_on_side = is_reachable(&node) || has_majority(&site);
+        if site == own_site {
+            is_on_side
         } else {
-            !layout.sites[own_site].is_vessel() && (is_reachable(&node) || has_shore_majority)
+            !layout.sites[own_site].is_vessel() && (is_on_side || has_shore_majority)
         }
     };
     let source = alert

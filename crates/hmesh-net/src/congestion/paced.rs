@@ -49,6 +49,9 @@ const LONG_QUEUE_SECONDS: f64 = 0.35;
 /// What the receiver may hold before it acknowledges.
 const UNACKNOWLEDGED_BYTES: u64 = SATELLITE_PACKETS_PER_ACK as u64 * PACKET_BYTES;
 
+/// quinn also reports packets that hold only an acknowledgement, which the peer need not answer.
+const MAX_ACK_ONLY_BYTES: u64 = 48;
+
 pub(crate) struct PacedFactory;
 
 impl ControllerFactory for PacedFactory {
@@ -192,14 +195,23 @@ impl PacedController {
         self.flight_limit_bytes = (self.pacing_rate.max(FLIGHT_GAIN * bandwidth) * base_rtt_seconds)
             as u64
             + UNACKNOWLEDGED_BYTES;
+        tracing::trace!(
+            bandwidth,
+            delivery_rate,
+            gain,
+            queue_seconds,
+            "round finished"
+        );
     }
 }
 
 impl Controller for PacedController {
     fn on_sent(&mut self, now: Instant, bytes: u64, _last_packet_number: u64) {
         self.last_sent_at = now;
-        self.unanswered_since.get_or_insert(now);
-        self.in_flight_bytes += bytes;
+        if bytes > MAX_ACK_ONLY_BYTES {
+            self.unanswered_since.get_or_insert(now);
+            self.in_flight_bytes += bytes;
+        }
         self.round.sent_bytes += bytes;
         self.round.reached_flight_limit |= self.in_flight_bytes > self.flight_limit_bytes;
     }

@@ -33,6 +33,9 @@ const SLOW_SEARCH_INTERVAL_MS: i64 = 1000;
 /// While a vessel starts, each node that becomes ready may rank first for a moment. It dials only
 /// once it has been ready this long, or all live members are ready.
 const STARTING_RANK_MS: i64 = 1500;
+/// A demoted gateway uploads this much longer than its successor needs to connect.
+const HANDOVER_OVERLAP_MS: i64 = 1000;
+const HANDOVER_TIMEOUT_MS: i64 = 15_000;
 /// A key is hot once its contributions in one period add up to this many thresholds.
 const HOT_KEY_SHARE: f64 = 2.0;
 const HOT_KEY_PERIOD_MS: i64 = 60_000;
@@ -51,6 +54,12 @@ pub struct Gateway {
     /// The latest chunks with an urgent contribution. A new uplink sends what the mirror lacks of
     /// them first.
     pub urgent_chunks: VecDeque<ChunkId>,
+    /// Whether this node is the gateway or one of the next two in rank.
+    is_eligible: bool,
+    /// Since when another node has ranked first while this one uploads.
+    demoted_ms: Option<i64>,
+    /// When that node first reported an uplink of its own.
+    pub relieved_ms: Option<i64>,
     /// When this node was last not ready.
     starting_ms: i64,
     /// The shares of their thresholds that keys have received in this period, by key hash.
@@ -77,10 +86,10 @@ impl Gateway {
         }
     }
 
-    /// Returns whether a contribution with `share` of its threshold is urgent. On a gateway, those
-    /// of hot keys are not, so that they cannot delay quiet keys on the uplink.
+    /// Returns whether a contribution with `share` of its threshold is urgent. On a gateway
+    /// and its successors, those of hot keys are not, so that they cannot delay quiet keys on the uplink.
     pub fn admit_urgent_share(&mut self, key: &Key, share: f64, clock_ms: i64) -> bool {
-        if self.uplink.is_none() {
+        if !self.is_eligible {
             return true;
         }
         if clock_ms >= self.key_period_end_ms || self.key_shares.len() >= MAX_TRACKED_KEYS {
@@ -147,6 +156,21 @@ impl Mesh {
         self.links.require_link(address, Distance::Satellite)
     }
 
+    /// Whether this node must go on uploading although its `rank` is no longer the first. A gateway
+    /// that returns after a failure has no warm connection, and needs seconds to take over.
+    fn is_handing_over(&mut self, rank: usize) -> bool {
+        let is_demoted = rank > 0 && self.get_uplink_heard_ms().is_some();
+        let gateway = &mut self.gateway;
+        if !is_demoted {
+            (gateway.demoted_ms, gateway.relieved_ms) = (None, None);
+            return false;
+        }
+        let demoted_ms = *gateway.demoted_ms.get_or_insert(self.clock_ms);
+        self.clock_ms - demoted_ms < HANDOVER_TIMEOUT_MS
+            && (gateway.relieved_ms)
+                .is_none_or(|relieved_ms| self.clock_ms - relieved_ms < HANDOVER_OVERLAP_MS)
+    }
+
     /// Suspends a stalled uplink or resumes a suspended one, and returns the uplink that works.
     fn review_uplink(&mut self, is_gateway: bool) -> Option<ConnectionId> {
         let site = self.identity.site;
@@ -163,6 +187,7 @@ impl Mesh {
             .uplink
             .take_if(|uplink| !self.links.is_active(*uplink))
         {
+            tracing::info!("the uplink has failed");
             gateway.failed_ms = Some(gateway.reconciled_ms);
             if is_uploading {
                 gateway.suspended_uplink = Some(failed);
@@ -198,6 +223,8 @@ impl Mesh {
         } else {
             usize::MAX
         };
+        self.gateway.is_eligible = rank < REPLICA_COUNT;
+        let rank = if self.is_handing_over(rank) { 0 } else { rank };
         let mut mirrors = Vec::new();
         let mut shore_links = Vec::new();
         if rank <= 1 {
@@ -255,6 +282,13 @@ impl Mesh {
         let uplink = proven.or(choices.next());
         if let Some(replaced) = current.filter(|_| current != uplink) {
             self.end_subscription((self.identity.site, replaced));
+        }
+        if current != uplink {
+            let mirror = uplink.and_then(|uplink| self.links.get_peer(uplink));
+            tracing::info!(
+                mirror = mirror.map(|mirror| &mirror.name),
+                "the uplink changes"
+            );
         }
         self.gateway.uplink = uplink;
         let mut is_satisfied = rank != 0;

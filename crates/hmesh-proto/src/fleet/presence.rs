@@ -117,12 +117,13 @@ impl Mesh {
             return;
         };
         let age_ms = u32::try_from(self.clock_ms - time_ms).unwrap_or(u32::MAX);
-        // The gateway is the root, so reports travel only toward children. The constant digest limits
-        // them to the refresh interval.
+        let is_uploading = self.get_uplink_heard_ms().is_some();
+        // The gateway is the root, so reports travel only toward children. The digest limits
+        // them to the refresh interval, except for the first of a new gateway.
         for ((_, connection), outbound) in
             self.subscriptions.outbound.range_mut(get_site_keys(site))
         {
-            if !is_dialled(*connection) && outbound.presence.advance(time_ms, 0) {
+            if !is_dialled(*connection) && outbound.presence.advance(time_ms, is_uploading.into()) {
                 self.links.send(
                     *connection,
                     Message::Presence {
@@ -196,6 +197,9 @@ impl Mesh {
             return;
         };
         let time_ms = self.clock_ms - i64::from(age_ms);
+        if i64::from(age_ms) < TRANSIT_MS {
+            self.gateway.relieved_ms.get_or_insert(self.clock_ms);
+        }
         let is_newer = site.presence.as_ref().is_none_or(|(known, known_ms, _)| {
             time_ms > known_ms + if *known == presence { TRANSIT_MS } else { 0 }
         });

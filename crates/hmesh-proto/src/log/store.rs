@@ -380,6 +380,24 @@ impl LogStore {
         coverage
     }
 
+    /// Iterates over the unsigned entries of `site` except the last of each chunk. A peer that sends
+    /// only that one sends the missing head with it.
+    pub fn iter_unsigned_prefixes(
+        &self,
+        site: SiteId,
+    ) -> impl Iterator<Item = (LogId, Range<u64>)> {
+        let chunks = self
+            .chunks
+            .iter()
+            .filter(move |(id, _)| id.log.site == site);
+        chunks.map(|(id, chunk)| {
+            (
+                id.log,
+                id.get_range(chunk.get_signed_count()..chunk.entry_count.saturating_sub(1)),
+            )
+        })
+    }
+
     /// Returns the positions of the selected logs of `site` that no peer needs to send.
     pub fn select_covered(&self, site: SiteId, is_selected: impl Fn(LogId) -> bool) -> Coverage {
         let mut coverage = self.select_signed(site, &is_selected);

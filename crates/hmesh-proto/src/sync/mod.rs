@@ -108,7 +108,7 @@ impl Mesh {
         (site, connection): SubscriptionKey,
         purpose: Purpose,
     ) {
-        let covered = self.logs.select_covered(site, |log| {
+        let mut covered = self.logs.select_covered(site, |log| {
             purpose.carries_stream(log.stream, is_dialled(connection))
         });
         let inbound = Inbound {
@@ -124,6 +124,7 @@ impl Mesh {
         let mut answer = None;
         if purpose == Purpose::Uplink {
             if !is_dialled(connection) {
+                covered.extend(self.logs.iter_unsigned_prefixes(site));
                 answer = self.build_digest_answer((site, connection), &covered);
             } else if let Some(offer) = self.build_digest_offer((site, connection)) {
                 self.links.send(connection, Message::Sync(site, offer));
