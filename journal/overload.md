@@ -35,3 +35,28 @@ The changes landed together, so I do not know the share of each.
 Slack delays real failover, and takes about 12 s to drain after an overload. It also kept alive a link whose stream
 was stuck behind retransmissions while its heartbeats passed (simulator seed 409). A link is now replaced when its
 live stream makes no progress for 10 s.
+
+## The heal after five minutes
+
+6,000 nodes failed a 300 s cut of 2,000 (afac2dc): p99 36 s, and 44 of 4,600 episodes were not listed at the end. A
+60 s cut had passed. 7c1aef3 removed repeated work (notices checked twice, owners deciding what was decided), but left the
+cause.
+
+The cause showed in a model that fits one machine: all 55 sites, with 3 nodes a vessel and 16 a port, each node at 17 times
+the matching rate. `hmesh bench all --rate 56 --match-percent 100 --batch-ms 200 --attack-rate 10 --duration-s 400 --cut-s
+300`. Each turn of the event loop read 32 datagrams, and then did a slice of every kind of deferred work, and handled each
+backlog message on arrival. So probes waited in the socket behind the backlog, delegates were suspected, and about 200
+nodes took the role of 45. Slack came too late, because the lightly loaded nodes that did the suspecting saw no delay.
+
+Now a backlog message waits in a queue, unacknowledged, and a turn reads 256 datagrams and does one slice. The pause after a
+slice is four times its excess over 8 ms of wall time, which measures contention at once and costs nothing on an idle host.
+The same commit cut the backlog window to 128 KiB, and resumes a long gap in a feed from the index instead of the logs.
+
+| one run each, same seed | 3c51a29 | b33a639 |
+| --- | --- | --- |
+| p99 of all episodes; of those in the minute after the heal | 47 s; 62 s | 1.2 s; 1.3 s |
+| last waiting verdict; last late alert | 28 s; 106 s | 8.7 s; 38 s |
+| most partitions owned (3,072 needed); most links | 16,053; 22,146 | 6,392; 8,321 |
+| suspicions in the worst 5 s | 1,104 | 31 |
+
+Both runs saturated their cores at the heal, but the first had 14, four of them shared with another run, and the second 18.
