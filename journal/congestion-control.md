@@ -18,32 +18,32 @@ scenarios and seeds; the tests use another seed.
 | 512 | NewReno | 22–29 | 604–670 | 1584–2197 | 2414–3767 | 120–158 | 1.5–2.0 |
 | 512 | Cubic | 25–32 | 525–639 | 1205–1554 | 1735–1962 | 138–176 | 1.7–2.2 |
 | 512 | Bbr | 92–93 | 1217–1226 | 2363–2819 | 2848–3526 | 507–508 | 6.2–6.2 |
-| 512 | Paced | 88–88 | 392–401 | 1059–1156 | 1286–1347 | 479–480 | 6.1–6.1 |
+| 512 | Paced | 88–89 | 419–430 | 1104–1183 | 1335–1491 | 484–485 | 6.1–6.2 |
 | 512 | Paced, capped at 95% | 88–88 | 367–368 | 857–870 | 1118–1245 | 482–482 | 6.1–6.1 |
-| 64 | NewReno | 85–90 | 1480–1635 | 2706–4065 | 3954–5189 | 58–62 | 0.8–0.8 |
+| 64 | NewReno | 85–90 | 1480–1635 | 2706–4064 | 3954–5190 | 58–62 | 0.8–0.8 |
 | 64 | Cubic | 88–93 | 1503–1785 | 3349–3875 | 4725–5613 | 60–65 | 0.8–0.8 |
 | 64 | Bbr | 86–90 | 2364–2553 | 7090–7854 | 8340–8517 | 115–166 | 1.1–1.6 |
-| 64 | Paced | 90–90 | 537–546 | 1543–1805 | 1887–3207 | 62–63 | 1.0–1.0 |
+| 64 | Paced | 88–89 | 610–614 | 1672–2071 | 2092–3207 | 61–62 | 1.0–1.0 |
 | 64 | Paced, capped at 95% | 86–87 | 493–496 | 1309–1461 | 1582–2598 | 60–60 | 1.0–1.0 |
 | 512, no backlog | Paced | 3–3 | 358–358 | 840–1090 | 1090–1821 | 20–20 | 0.9–1.0 |
 | 512, no backlog, duplicates | Paced | 3–3 | 358–358 | 358–367 | 395–404 | 36–36 | 0.6–0.6 |
-| 512, first 30 s | Paced | 79–80 | 379–409 | 1060–1116 | 1188–1288 | 443–447 | 5.8–5.9 |
-| 512, cut for 8 s in 30 | Paced | 83–84 | 385–399 | 1347–1650 | 1954–2197 | 347–351 | 4.2–4.3 |
-| 512, no loss, beside a CUBIC upload | Paced | 8–12 | 1982–2070 | 3360–4728 | 4860–5270 | 44–64 | 0.8–1.0 |
-| 512, 5% loss | Paced | 83–84 | 376–378 | 1207–1697 | 1387–2626 | 473–476 | 6.6–6.7 |
-| 512, 100 ms jitter each way | Paced | 86–87 | 447–452 | 1101–1317 | 1424–2349 | 472–475 | 5.2–5.3 |
-| 512, half taken at times | Paced | 83–87 | 392–425 | 1287–1365 | 1591–2866 | 365–380 | 4.7–4.9 |
+| 512, first 30 s | Paced | 79–81 | 376–395 | 1060–1172 | 1116–1422 | 446–452 | 5.8–6.0 |
+| 512, cut for 8 s in 30 | Paced | 84–85 | 446–450 | 1347–1761 | 2148–2874 | 352–354 | 4.3–4.3 |
+| 512, no loss, beside a CUBIC upload | Paced | 12–19 | 1817–2096 | 4175–4549 | 5112–5270 | 66–102 | 1.1–1.5 |
+| 512, 5% loss | Paced | 83–84 | 430–441 | 1395–1939 | 1752–3689 | 472–476 | 6.6–6.7 |
+| 512, 100 ms jitter each way | Paced | 86–87 | 451–454 | 1080–1297 | 1446–1534 | 469–475 | 5.2–5.3 |
+| 512, half taken at times | Paced | 88–89 | 442–464 | 1225–1420 | 1430–2110 | 382–388 | 4.9–5.0 |
 | 64, no backlog | Paced | 25–25 | 420–420 | 746–1246 | 1247–2246 | 20–20 | 0.9–1.0 |
 | 64, no backlog, duplicates | Paced | 25–25 | 420–420 | 489–490 | 723–793 | 36–36 | 0.6–0.6 |
-| 64, first 30 s | Paced | 86–88 | 556–568 | 1707–2707 | 1887–3207 | 63–64 | 1.3–1.3 |
-| 64, cut for 8 s in 30 | Paced | 59–78 | 588–795 | 5281–6357 | 5649–7584 | 37–47 | 0.6–0.7 |
-| 64, no loss, beside a CUBIC upload | Paced | 41–42 | 1920–2008 | 5236–8044 | 7205–10904 | 30–31 | 0.8–0.8 |
-| 64, 5% loss | Paced | 77–83 | 541–553 | 1802–2305 | 2520–3207 | 56–61 | 1.0–1.1 |
-| 64, 100 ms jitter each way | Paced | 87–89 | 599–615 | 1877–3311 | 2375–5311 | 61–62 | 1.0–1.1 |
-| 64, half taken at times | Paced | 73–80 | 561–595 | 1870–2684 | 2616–3513 | 41–45 | 0.8–0.9 |
-| 32, 700 ms | Paced | 87–88 | 742–780 | 6461–7599 | 7398–8740 | 32–32 | 0.7–0.8 |
-| 4000, 700 ms | Paced | 86–86 | 364–374 | 873–1075 | 1227–1263 | 3657–3682 | 50.6–51.1 |
-| 10000, 60 ms | Paced | 91–91 | 33–33 | 41–97 | 98–143 | 9671–9700 | 122.2–122.7 |
+| 64, first 30 s | Paced | 84–88 | 626–699 | 1707–2707 | 1887–3207 | 62–64 | 1.3–1.3 |
+| 64, cut for 8 s in 30 | Paced | 76–77 | 798–825 | 5306–5644 | 6026–6196 | 46–46 | 0.6–0.7 |
+| 64, no loss, beside a CUBIC upload | Paced | 41–43 | 1851–1959 | 5210–7537 | 5714–10537 | 30–32 | 0.8–0.8 |
+| 64, 5% loss | Paced | 82–84 | 652–712 | 2361–2761 | 3300–4153 | 60–61 | 1.1–1.1 |
+| 64, 100 ms jitter each way | Paced | 88–89 | 638–659 | 1888–3311 | 2394–5311 | 61–62 | 1.0–1.1 |
+| 64, half taken at times | Paced | 86–87 | 728–800 | 2406–3190 | 3501–4940 | 48–49 | 0.9–0.9 |
+| 32, 700 ms | Paced | 88–89 | 885–1000 | 6461–7599 | 7398–8740 | 32–32 | 0.8–0.8 |
+| 4000, 700 ms | Paced | 87–87 | 393–399 | 918–1170 | 1361–2026 | 3699–3722 | 51.6–52.0 |
+| 10000, 60 ms | Paced | 92–92 | 46–46 | 94–103 | 95–221 | 9741–9765 | 124.4–124.7 |
 
 ## Choice
 
@@ -51,7 +51,7 @@ scenarios and seeds; the tests use another seed.
 one. quinn's BBR fills both links and both queues, and at 64 kbit/s sends twice what the link carries. quinn's pacer
 cannot help any of them: it ignores the controller's rate, and its smallest burst is ten packets, or 1.5 s at 64 kbit/s.
 So the connection holds stream data back itself, and hands QUIC one packet at a time. Stating the rate (the capped
-rows) improves the p99 by at most 0.4 s, so it stays optional.
+rows) improves the p99 by at most 0.6 s, so it stays optional.
 
 ## What each part gains
 
@@ -75,13 +75,18 @@ The first two rows come from one revision, which also acknowledged every fourth 
   lowered the worst delay at 64 kbit/s with jitter from 8.7 to 5.3 s.
 - A burst of loss could end start-up for good. At 40 ms and 10% loss, 1,000 transfers took 3 s in the median, but 57 s
   at p99 and 114 s at worst. Resuming start-up after any 14 uncongested rounds gave 5 s and 20 s, but raised the live p99
-  at 64 kbit/s to 2.4 s. It now resumes only if no queue was seen since the loss: 5 s at p99, and still 111 s at worst.
+  at 64 kbit/s to 2.4 s. Resuming only if no queue was seen since the loss gave 5 s and 111 s.
+- That rule, with a probe of one round in six, failed on real processes. Handshakes of the gateway's other connections and
+  delayed acknowledgements look like a queue, which ended start-up at 11 kB/s on a 64 kB/s link. A trace showed the estimate
+  still there 30 s later, because a one-round probe is within the noise of the measured rate. A probe now lasts until it meets a
+  queue, and becomes a start-up after four rounds. That costs 0.2 s of live p99 at 64 kbit/s (1.5–1.8 s before), and raised
+  the goodput with half the link taken at times from 73–80% to 86–87%.
 
 ## Trade-offs left
 
 One lost packet costs a round trip, and at 1% loss that sets the p99. `duplicate_live_packets` removes it (360 instead of
 1,090 ms) for 16 kbit/s more. It is off because uplink bytes are metered.
 
-Beside an upload that keeps the queue full, the mesh yields: it gets a tenth of 512 kbit/s, and live messages wait in
+Beside an upload that keeps the queue full, the mesh yields: it gets a sixth of 512 kbit/s, and live messages wait in
 the other sender's queue. Only queue management on the vessel's router can prevent the wait. At 64 kbit/s and below, the
 initial rate of 128 kbit/s delays live messages during the first seconds of a backlog.

@@ -30,10 +30,11 @@ const PROBE_GAIN: f64 = 1.2;
 /// Just below 1, so that a tolerated queue drains and the base RTT stays true.
 const CRUISE_GAIN: f64 = 0.98;
 const DRAIN_GAIN: f64 = 0.8;
-const ROUNDS_PER_PROBE: usize = 6;
-/// If two probes after heavy loss meet no limit, that loss was a burst, and start-up resumes.
-const ROUNDS_BEFORE_STARTUP: usize = 2 * ROUNDS_PER_PROBE + 2;
-/// Longer than `ROUNDS_PER_PROBE`, so that the filter always holds a probe's result.
+/// A probe begins this many rounds after the last sign of congestion.
+const ROUNDS_BEFORE_PROBE: usize = 3;
+/// A probe that has met no limit by then shows that the sign was transient, and start-up resumes.
+const ROUNDS_BEFORE_STARTUP: usize = 7;
+/// Long enough that the filter always holds a probe's result.
 const BANDWIDTH_FILTER_ROUNDS: usize = 8;
 const RTT_FILTER_ROUNDS: usize = 12;
 /// The queueing delay that is tolerated, besides the transmission time of one packet.
@@ -61,7 +62,7 @@ impl ControllerFactory for PacedFactory {
             sample_count: 0,
             min_rtts_seconds: [f64::INFINITY; RTT_FILTER_ROUNDS],
             round_count: 0,
-            uncongested_round_count: Some(ROUNDS_BEFORE_STARTUP),
+            uncongested_round_count: ROUNDS_BEFORE_STARTUP,
             pacing_rate: INITIAL_BANDWIDTH * STARTUP_GAIN,
             flight_limit_bytes: 2 * UNACKNOWLEDGED_BYTES,
             in_flight_bytes: 0,
@@ -108,8 +109,8 @@ struct PacedController {
     sample_count: usize,
     min_rtts_seconds: [f64; RTT_FILTER_ROUNDS],
     round_count: usize,
-    /// Saturated rounds since the last heavy loss; `None` once a queue has confirmed the bandwidth.
-    uncongested_round_count: Option<usize>,
+    /// Saturated rounds since the last queue or heavy loss.
+    uncongested_round_count: usize,
     pacing_rate: f64,
     flight_limit_bytes: u64,
     in_flight_bytes: u64,
@@ -170,24 +171,22 @@ impl PacedController {
             self.sample_count += 1;
         }
         if self.was_saturated {
-            self.uncongested_round_count = match (has_queue, has_heavy_loss) {
-                (true, _) => None,
-                (false, true) => Some(0),
-                (false, false) => self.uncongested_round_count.map(|count| count + 1),
+            self.uncongested_round_count = if has_queue || has_heavy_loss {
+                0
+            } else {
+                self.uncongested_round_count + 1
             };
         }
         self.was_saturated = round.reached_flight_limit
             || round.sent_bytes as f64 >= SATURATED_SHARE * self.pacing_rate * round_seconds;
 
         let bandwidth = self.get_bandwidth();
-        let gain = if self.uncongested_round_count >= Some(ROUNDS_BEFORE_STARTUP) {
+        let gain = if self.uncongested_round_count >= ROUNDS_BEFORE_STARTUP {
             STARTUP_GAIN
-        } else if self.round_count.is_multiple_of(ROUNDS_PER_PROBE) {
+        } else if self.uncongested_round_count >= ROUNDS_BEFORE_PROBE {
             PROBE_GAIN
         } else if has_queue {
             DRAIN_GAIN
-        } else if bandwidth > previous_bandwidth * PROBE_GAIN.sqrt() {
-            PROBE_GAIN
         } else {
             CRUISE_GAIN
         };

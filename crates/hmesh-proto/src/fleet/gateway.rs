@@ -59,7 +59,7 @@ pub struct Gateway {
     /// Since when another node has ranked first while this one uploads.
     demoted_ms: Option<i64>,
     /// When that node first reported an uplink of its own.
-    pub relieved_ms: Option<i64>,
+    relieved_ms: Option<i64>,
     /// When this node was last not ready.
     starting_ms: i64,
     /// The shares of their thresholds that keys have received in this period, by key hash.
@@ -79,6 +79,17 @@ pub struct Gateway {
 }
 
 impl Gateway {
+    /// Records a report that the tree's root heard the shore at `heard_ms`. One from before the
+    /// demotion is this node's own.
+    pub fn record_successor(&mut self, heard_ms: i64) {
+        if self
+            .demoted_ms
+            .is_some_and(|demoted_ms| heard_ms > demoted_ms)
+        {
+            self.relieved_ms.get_or_insert(heard_ms);
+        }
+    }
+
     pub fn record_urgent_chunk(&mut self, chunk: ChunkId) {
         if !self.urgent_chunks.contains(&chunk) {
             self.urgent_chunks.push_front(chunk);

@@ -212,6 +212,7 @@ impl Mesh {
         for site in sites {
             if !self.is_own_site(site) {
                 self.reconcile_mirror(site);
+                self.reconcile_expected(site);
             } else if let Some(holding) = self.holdings.get_mut(&site) {
                 holding.needed_ms = self.clock_ms;
                 holding.is_synchronized = self.membership.is_ready();

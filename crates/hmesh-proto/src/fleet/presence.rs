@@ -197,9 +197,7 @@ impl Mesh {
             return;
         };
         let time_ms = self.clock_ms - i64::from(age_ms);
-        if i64::from(age_ms) < TRANSIT_MS {
-            self.gateway.relieved_ms.get_or_insert(self.clock_ms);
-        }
+        self.gateway.record_successor(time_ms);
         let is_newer = site.presence.as_ref().is_none_or(|(known, known_ms, _)| {
             time_ms > known_ms + if *known == presence { TRANSIT_MS } else { 0 }
         });

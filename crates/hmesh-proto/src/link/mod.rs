@@ -208,7 +208,7 @@ impl Links {
         };
         link.peer = Some(peer);
         link.distance = distance;
-        link.live_window = (distance == Distance::Satellite && is_dialled(connection))
+        link.delivery_window = (distance == Distance::Satellite && is_dialled(connection))
             .then(DeliveryWindow::default);
         for flow in &mut link.flows {
             flow.encoder.compresses_verdicts = distance == Distance::Satellite;
@@ -304,7 +304,7 @@ impl Links {
                 flow.acknowledged_bytes =
                     (*received).clamp(flow.acknowledged_bytes, flow.sent_bytes);
             }
-            if let Some(window) = &mut link.live_window {
+            if let Some(window) = &mut link.delivery_window {
                 let total_bytes = link.flows.iter().map(|flow| flow.acknowledged_bytes).sum();
                 window.record_acknowledgement(
                     total_bytes,

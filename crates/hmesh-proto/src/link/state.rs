@@ -114,7 +114,7 @@ pub struct Link {
     /// A gateway's `OfferDigests`, until its `Subscribe` is answered.
     pub offered_digests: Option<Vec<[u8; 8]>>,
     /// Set on the links that a vessel dials.
-    pub(super) live_window: Option<DeliveryWindow>,
+    pub(super) delivery_window: Option<DeliveryWindow>,
     /// Since when a satellite link has been silent. Roles treat it as failed until it is heard.
     pub(super) stalled_ms: Option<i64>,
     pub(super) required_ms: i64,
@@ -152,7 +152,7 @@ impl Link {
             is_peripheral: false,
             delegates: Vec::new(),
             offered_digests: None,
-            live_window: None,
+            delivery_window: None,
             stalled_ms: None,
             required_ms: clock_ms,
             sent_ms: clock_ms,
@@ -178,12 +178,11 @@ impl Link {
 
     pub fn has_window(&self, priority: Priority) -> bool {
         let byte_count = self.count_bytes_in_flight(priority);
-        let live_window = self
-            .live_window
-            .as_ref()
-            .filter(|_| priority == Priority::Live);
+        // Twice as much backlog keeps the link busy while a lost packet is repaired.
+        let factor = if priority == Priority::Live { 1 } else { 2 };
         byte_count < self.distance.get_profile().window_bytes[priority as usize]
-            && live_window.is_none_or(|window| byte_count < window.get_window_bytes())
+            && (self.delivery_window.as_ref())
+                .is_none_or(|window| byte_count < factor * window.get_window_bytes())
     }
 
     /// Returns the size at which a batch is sent as one message.

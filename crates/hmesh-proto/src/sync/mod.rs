@@ -6,6 +6,7 @@
 //! vouches for a range, so none can hide a gap.
 
 mod digests;
+mod expected;
 mod outbound;
 mod receive;
 mod send;
@@ -19,7 +20,7 @@ pub use self::outbound::Outbound;
 pub use self::receive::get_retention_time;
 use crate::api::ConnectionId;
 use crate::link::{Urgency, is_dialled};
-use crate::log::{ChunkId, FLEET_SCOPE, Stream};
+use crate::log::{ChunkId, Coverage, FLEET_SCOPE, Stream};
 use crate::mesh::Mesh;
 use crate::wire::{Message, Purpose, SyncMessage};
 
@@ -56,6 +57,9 @@ pub struct Inbound {
     pub started_ms: i64,
     /// Whether the server was ready when it finished.
     pub is_server_ready: bool,
+    /// What another mirror held at the subscription and is yet to send, if that is much. A gateway
+    /// is not asked for it.
+    expected: Option<Coverage>,
     required_ms: i64,
     caught_up: [bool; 2],
 }
@@ -78,6 +82,8 @@ pub fn get_site_keys(site: SiteId) -> RangeInclusive<SubscriptionKey> {
 pub struct Subscriptions {
     pub inbound: BTreeMap<SubscriptionKey, Inbound>,
     pub outbound: BTreeMap<SubscriptionKey, Outbound>,
+    /// For each vessel, the mirrors whose backlog its gateway was told to omit.
+    relied_on: BTreeMap<SiteId, Vec<ConnectionId>>,
     /// When each chunk was last asked for again.
     resends_ms: BTreeMap<(ChunkId, ConnectionId), i64>,
 }
@@ -115,6 +121,7 @@ impl Mesh {
             purpose,
             started_ms: self.clock_ms,
             is_server_ready: false,
+            expected: None,
             required_ms: self.clock_ms,
             caught_up: [false; 2],
         };
@@ -125,6 +132,7 @@ impl Mesh {
         if purpose == Purpose::Uplink {
             if !is_dialled(connection) {
                 covered.extend(self.logs.iter_unsigned_prefixes(site));
+                self.subscriptions.add_expected(site, &mut covered);
                 answer = self.build_digest_answer((site, connection), &covered);
             } else if let Some(offer) = self.build_digest_offer((site, connection)) {
                 self.links.send(connection, Message::Sync(site, offer));
@@ -207,6 +215,9 @@ impl Mesh {
                         self.start_subscription(key, purpose);
                     }
                 }
+                if purpose == Purpose::Mirror && self.directory.is_vessel(site) {
+                    self.expect_backlog(key, covered);
+                }
             }
             SyncMessage::Unsubscribe => {
                 self.subscriptions.inbound.remove(&key);
@@ -218,6 +229,9 @@ impl Mesh {
                 };
                 inbound.caught_up[priority as usize] = true;
                 inbound.is_server_ready = is_ready;
+                if inbound.is_caught_up() {
+                    inbound.expected = None;
+                }
                 self.tree.has_synchronized |=
                     inbound.purpose == Purpose::Tree && is_ready && inbound.is_caught_up();
                 if inbound.purpose == Purpose::Control && inbound.is_caught_up() {

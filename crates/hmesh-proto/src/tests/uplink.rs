@@ -124,3 +124,79 @@ fn replayed_events_do_not_cross_the_uplink_again() {
     fleet.run_for(15_000);
     assert_eq!(select_evidence(&mut fleet, 0).count_entries(), 12);
 }
+
+#[test]
+fn a_new_mirror_gets_the_history_from_the_shore_or_else_from_the_vessel() {
+    for is_shore_sending in [true, false] {
+        let mut fleet = Fleet::start(&[("port-a", 1), ("vessel", 3), ("port-b", 1)]);
+        let key = build_key(LARGE_RULE, "target");
+        let contributions = (0..20_000).flat_map(|index: u32| {
+            build_contributions(
+                &Key {
+                    entity: index.to_le_bytes()[..].into(),
+                    ..key
+                },
+                [index],
+            )
+        });
+        fleet.submit_contributions(2, contributions.collect());
+        fleet.run_for(REPAIR_MS);
+        let has_uplink = !fleet.get_mesh(0).get_roles().uplink_sites.is_empty();
+        let (old_mirror, new_mirror) = if has_uplink { (0, 4) } else { (4, 0) };
+
+        let uploaded_count = Arc::new(AtomicUsize::new(0));
+        let counter = uploaded_count.clone();
+        fleet.add_filter(VESSEL.start, move |recipient, payload| {
+            if let (Payload::Pieces(_, pieces), true) = (payload, recipient == new_mirror) {
+                let entries = pieces.iter().flat_map(|piece| piece.entries.iter());
+                counter.fetch_add(entries.count(), Ordering::Relaxed);
+            }
+            true
+        });
+        let delayed = Arc::new(std::sync::Mutex::new(Vec::new()));
+        let captured = delayed.clone();
+        fleet.add_filter(old_mirror, move |recipient, payload| {
+            let is_backlog = match payload {
+                Payload::Message(message) => message.get_priority() == Some(Priority::Backlog),
+                _ => matches!(payload, Payload::Pieces(Priority::Backlog, _)),
+            };
+            if is_backlog && recipient == new_mirror {
+                captured.lock().unwrap().push(payload.clone());
+            }
+            !is_backlog && !VESSEL.contains(&recipient)
+        });
+        fleet.hosts[new_mirror].storage = MemoryStorage::default();
+        fleet.restart_host(new_mirror);
+        fleet.run_until(REPAIR_MS, |_| !delayed.lock().unwrap().is_empty());
+        for mirror in [old_mirror, new_mirror] {
+            let node = fleet.get_identity(mirror).node;
+            fleet.apply_input(VESSEL.start, |mesh, _| mesh.handle_silent_mirror(node));
+        }
+        fleet.run_until(TIMELY_MS, |fleet| {
+            !fleet
+                .get_mesh(new_mirror)
+                .get_roles()
+                .uplink_sites
+                .is_empty()
+        });
+        fleet.run_for(1000);
+        if is_shore_sending {
+            fleet.hosts[old_mirror].filters.clear();
+            let payloads = std::mem::take(&mut *delayed.lock().unwrap());
+            payloads
+                .into_iter()
+                .for_each(|payload| fleet.inject_payload(old_mirror, new_mirror, payload));
+        }
+        fleet.run_for(REPAIR_MS);
+        assert_eq!(
+            select_evidence(&mut fleet, new_mirror).count_entries(),
+            20_000
+        );
+        let uploaded_count = uploaded_count.load(Ordering::Relaxed);
+        assert_eq!(
+            uploaded_count < 100,
+            is_shore_sending,
+            "{uploaded_count} entries were uploaded"
+        );
+    }
+}

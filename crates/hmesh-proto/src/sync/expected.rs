@@ -1,0 +1,69 @@
+//! Keeps a vessel from uploading its history to a new mirror, which gets it from the other mirrors.
+//!
+//! The new mirror adds their coverage to its own when it answers the gateway. It answers again when
+//! their transfers end, so whatever they failed to deliver still comes from the vessel.
+
+use hmesh_identity::SiteId;
+
+use super::{SubscriptionKey, Subscriptions, get_site_keys};
+use crate::api::ConnectionId;
+use crate::log::Coverage;
+use crate::mesh::Mesh;
+use crate::wire::Purpose;
+
+/// Fewer entries cost the uplink less than a second answer.
+const MIN_EXPECTED_ENTRIES: u64 = 1024;
+const TRANSFER_TIMEOUT_MS: i64 = 10_000;
+
+impl Subscriptions {
+    fn iter_expected(&self, site: SiteId) -> impl Iterator<Item = (ConnectionId, &Coverage)> {
+        let subscriptions = self.inbound.range(get_site_keys(site));
+        subscriptions.filter_map(|(key, inbound)| Some((key.1, inbound.expected.as_ref()?)))
+    }
+
+    fn list_expected_senders(&self, site: SiteId) -> Vec<ConnectionId> {
+        self.iter_expected(site)
+            .map(|(connection, _)| connection)
+            .collect()
+    }
+
+    /// Extends the answer to a gateway with what other mirrors are sending.
+    pub(super) fn add_expected(&self, site: SiteId, covered: &mut Coverage) {
+        for (_, expected) in self.iter_expected(site) {
+            covered.extend(expected.iter());
+        }
+    }
+}
+
+impl Mesh {
+    /// Records that the mirror of the subscription `key` holds `held`.
+    pub(super) fn expect_backlog(&mut self, key: SubscriptionKey, mut held: Coverage) {
+        self.logs.retain_missing(&mut held);
+        if let Some(inbound) = self.subscriptions.inbound.get_mut(&key) {
+            inbound.expected = Some(held).filter(|held| {
+                held.count_entries() >= MIN_EXPECTED_ENTRIES && !inbound.is_caught_up()
+            });
+        }
+    }
+
+    /// Answers the gateway of `site` again if a transfer has begun, ended or stopped making progress.
+    pub(crate) fn reconcile_expected(&mut self, site: SiteId) {
+        let merged_ms = self
+            .holdings
+            .get(&site)
+            .map_or(0, |holding| holding.backlog_merged_ms);
+        for (_, inbound) in self.subscriptions.inbound.range_mut(get_site_keys(site)) {
+            if self.clock_ms - merged_ms.max(inbound.started_ms) > TRANSFER_TIMEOUT_MS {
+                inbound.expected = None;
+            }
+        }
+        let senders = self.subscriptions.list_expected_senders(site);
+        let relied_on = self.subscriptions.relied_on.entry(site).or_default();
+        if *relied_on != senders {
+            *relied_on = senders;
+            for uplink in self.subscriptions.find_inbound(site, Purpose::Uplink) {
+                self.start_subscription((site, uplink), Purpose::Uplink);
+            }
+        }
+    }
+}
