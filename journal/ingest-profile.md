@@ -33,3 +33,61 @@ sequential client also gives group commit nothing to merge. Delaying the sync wo
 | parse bodies up to 1 MiB on the event loop, for up to half its time, to save the hand-off to a worker | 704, 820 and 909 thousand events per CPU second, against 735, 862 and 769 (alternating, busy machine). Within the noise, and it takes time from the mesh's timers; dropped |
 
 Not tried: syncing on the event loop. It saves two wake-ups, but a slow disk would then stop the heartbeats.
+
+## Second pass
+
+### The floor
+
+A C program that waits in `epoll_wait`, reads 10 KB and writes a reply, with no parsing and one thread. CPU µs a
+request, range of three or six runs:
+
+| | no sync | append and fdatasync in 28% of requests, as at 33 events | in 72%, as at 128 |
+| --- | --- | --- | --- |
+| back to back | 40–49 | 75–96 | 119–138 |
+| every 100 ms | 104–123 | 170–212 | |
+
+Three times rsigma allows 72 µs at 33 events, so that goal is below the floor on this machine. At 128 it allows
+279 µs, and the node takes about 440. Overwriting a preallocated file, instead of appending, gave 76–78 µs against 79–96.
+
+At the usual rate a node of a three-node site takes 0.94% of a core: 0.40 idle, 0.28 for ten requests a second without
+a match, and 0.26 for signing, syncing and broadcasting three of them. Parsing and matching are under a tenth of the
+samples. No function in user space reaches 1.5%, which suggests cold caches; the machine has no hardware counters to
+confirm it. A request without a match already took only three system calls, and woke no other thread.
+
+### Method
+
+Consecutive runs of one binary differed by up to 70%, which hid every gain. So one build had a temporary switch for each
+change, one cluster ran for each switch, and one client sent the same requests to all of them in shuffled slices of
+about 30 ms. That is how the earlier result on inline parsing turned out to be wrong. CPU µs a request, three runs:
+
+| change alone | 1,000 events | 33 events | |
+| --- | --- | --- | --- |
+| none | 1,250, 1,225, 1,269 | 160, 162, 185 | |
+| parse up to 1 MiB inline, for up to half the loop's time | 1,118, 988, 1,162 | 170, 159, 185 | kept |
+| reuse the body buffer, which glibc returned to the kernel after each request | 1,104, 1,126, 1,168 | 162, 159, 184 | kept |
+| test sampled n-grams before the substring automaton | 1,174, 1,124, 1,170 | 165, 162, 181 | kept |
+| compare JSON gaps without `memcmp` | 1,220, 1,137, 1,229 | 159, 153, 186 | kept |
+| `/v1/events` bypasses the router | 1,239, 1,065, 1,212 | 157, 157, 177 | kept |
+| the same, without hyper's header timer, vectored write and `Date` | 1,219, 1,164, 1,187 | 155, 150, 179 | kept, except that HTTP requires `Date`; the three were not measured apart |
+| the first five | 983, 936, 936 | 150, 148, 167 | |
+
+At the usual rate, in percent of a core: none 0.85, 0.84, 0.89; the bypass 0.83, 0.82, 0.85; with the three hyper
+settings 0.83, 0.77, 0.82. A file input without wildcards also makes 2 `statx` calls a poll instead of 9; that gain
+was within the noise.
+
+### Before and after
+
+Later, on a busier machine, with the same slices. The usual rate ran side by side.
+
+| | before | after | after, with fat LTO and one codegen unit |
+| --- | --- | --- | --- |
+| 1,000 events, µs | 1,592, 1,482, 1,590 | 1,284, 1,181, 1,446 | 1,201, 1,234, 1,264 |
+| 128 events, µs | 653, 548, 591 | 627, 523, 601 | 650, 466, 585 |
+| 33 events, µs | 250, 230, 244 | 227, 213, 216 | 207, 214, 220 |
+| usual rate, %, seed 92 | 1.03, 1.09, 0.97 | 0.93, 1.03, 0.94 | 0.89, 0.95, 0.85 |
+| usual rate, %, seed 91 | 0.99, 0.97, 1.13 | 0.87, 0.90, 1.06 | |
+
+Fat LTO saves 7% more at the usual rate. It is not enabled, because its build took 13.5 minutes on eight busy cores.
+
+Not tried: an HTTP parser of our own for events. It would repeat hyper's logic, and can save only part of the 170 µs by
+which a request without a match exceeds the floor.
