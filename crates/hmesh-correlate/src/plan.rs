@@ -113,6 +113,8 @@ pub(crate) struct Plan {
     pub stages: Vec<Stage>,
     /// Sorted by id.
     pub leaves: Vec<Leaf>,
+    /// The results of [`Plan::compute_share`] that do not depend on the value, by leaf id.
+    pub fixed_shares: rustc_hash::FxHashMap<u32, f64>,
 }
 
 /// A step on the way from the root to a leaf, during compilation.
@@ -151,6 +153,11 @@ impl Plan {
         let mut plan = Self::default();
         plan.add_stage(correlation, &mut Vec::new())?;
         plan.leaves.sort_by_key(|leaf| leaf.id);
+        let is_sum = |edge: &Edge| plan.stages[edge.stage].kind == Kind::ValueSum;
+        plan.fixed_shares = (plan.leaves.iter())
+            .filter(|leaf| !leaf.path.iter().any(is_sum))
+            .map(|leaf| (leaf.id, plan.compute_share(leaf, &[])))
+            .collect();
         let mut groups = plan.leaves.chunk_by(|left, right| left.id == right.id);
         match groups.find(|leaves| leaves.len() > 1 || leaves[0].id == crate::DIGEST_MATCHED_RULE) {
             Some(leaves) => Err(PlanError::HashCollision(leaves[0].detection_name.clone())),
@@ -186,6 +193,15 @@ impl Plan {
     #[inline]
     pub fn get_units(&self, edge: &Edge, value: &[u8]) -> u128 {
         self.stages[edge.stage].get_units(edge.input, get_token(value, edge.counted_token))
+    }
+
+    /// Returns the share of the threshold that a contribution with `value` to `leaf` supplies.
+    pub fn compute_share(&self, leaf: &Leaf, value: &[u8]) -> f64 {
+        let shares = leaf.path.iter().map(|edge| {
+            let required_units = self.stages[edge.stage].required_units.max(1);
+            self.get_units(edge, value).min(required_units) as f64 / required_units as f64
+        });
+        shares.product()
     }
 
     fn add_stage<'a>(

@@ -116,14 +116,12 @@ impl Rule {
     /// Returns the share of the threshold that `contribution` supplies, from 0 to 1.
     pub fn get_significance(&self, contribution: &Contribution) -> f64 {
         let plan = &*self.plan;
-        plan.find_leaf(contribution).map_or(0.0, |leaf| {
-            let shares = plan.leaves[leaf].path.iter().map(|edge| {
-                let required_units = plan.stages[edge.stage].required_units.max(1);
-                plan.get_units(edge, &contribution.value)
-                    .min(required_units) as f64
-                    / required_units as f64
-            });
-            shares.product()
+        let fixed = plan.fixed_shares.get(&contribution.matched_rule).copied();
+        fixed.unwrap_or_else(|| {
+            let leaf = plan.find_leaf(contribution);
+            leaf.map_or(0.0, |leaf| {
+                plan.compute_share(&plan.leaves[leaf], &contribution.value)
+            })
         })
     }
 

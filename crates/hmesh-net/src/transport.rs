@@ -21,7 +21,7 @@ const SOCKET_BUFFER_BYTES: usize = 2 << 20;
 /// Receive offload may join datagrams up to this size.
 const RECEIVE_BUFFER_BYTES: usize = 1 << 16;
 /// Bounds the work of one poll, so that inbound traffic cannot starve timers or the caller.
-const MAX_READS_PER_POLL: usize = 256;
+const MAX_DATAGRAMS_PER_POLL: usize = 256;
 /// The limit of one send with segmentation offload: the largest UDP payload over IPv4 and IPv6.
 const MAX_OFFLOAD_BYTES: usize = u16::MAX as usize - 48;
 
@@ -171,7 +171,9 @@ impl Transport {
     }
 
     fn receive_datagrams(&mut self, context: &mut Context<'_>) {
-        for _ in 0..MAX_READS_PER_POLL {
+        let mut datagram_count = 0;
+        while datagram_count < MAX_DATAGRAMS_PER_POLL {
+            datagram_count += 1;
             let Poll::Ready(Ok(mut readiness)) = self.socket.poll_read_ready(context) else {
                 return;
             };
@@ -191,6 +193,7 @@ impl Transport {
                             ..
                         },
                     ] = metadata;
+                    datagram_count += len.saturating_sub(1) / stride.max(1);
                     remote.set_ip(remote.ip().to_canonical());
                     for payload in self.receive_buffer[..len].chunks(stride.max(1)) {
                         self.endpoint.handle_datagram(

@@ -39,7 +39,8 @@ pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
 
 /// Returns the encoding of `value`.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    let mut buffer = Vec::new();
+    // Most values fit, which saves four reallocations.
+    let mut buffer = Vec::with_capacity(128);
     encode_into(value, &mut buffer);
     buffer
 }

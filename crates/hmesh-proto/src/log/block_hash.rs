@@ -18,10 +18,9 @@ const CHUNK_END: u8 = 2;
 const ROOT: u8 = 8;
 const KEYED_HASH: u8 = 16;
 
-/// Returns `blake3::keyed_hash(key, block)` for each of `blocks`.
-pub fn hash_blocks(key: &[u8; 32], blocks: &[Block]) -> Vec<Hash> {
+/// Writes `blake3::keyed_hash(key, block)` for each of `blocks` to the start of `hashes`.
+pub fn hash_blocks(key: &[u8; 32], blocks: &[Block], hashes: &mut [Hash]) {
     let inputs: SmallVec<[&Block; CHUNK_ENTRIES as usize]> = blocks.iter().collect();
-    let mut hashes = vec![Hash::default(); blocks.len()];
     Platform::detect().hash_many(
         &inputs,
         &words_from_le_bytes_32(key),
@@ -30,9 +29,8 @@ pub fn hash_blocks(key: &[u8; 32], blocks: &[Block]) -> Vec<Hash> {
         KEYED_HASH,
         CHUNK_START,
         CHUNK_END | ROOT,
-        hashes.as_flattened_mut(),
+        hashes[..blocks.len()].as_flattened_mut(),
     );
-    hashes
 }
 
 #[cfg(test)]
@@ -48,10 +46,9 @@ mod tests {
             .map(|block| blake3::keyed_hash(&key, block).into())
             .collect();
         for block_count in 0..=blocks.len() {
-            assert_eq!(
-                hash_blocks(&key, &blocks[..block_count]),
-                expected[..block_count]
-            );
+            let mut hashes = vec![Hash::default(); block_count];
+            hash_blocks(&key, &blocks[..block_count], &mut hashes);
+            assert_eq!(hashes, expected[..block_count]);
         }
     }
 }

@@ -32,6 +32,10 @@ impl TryFrom<Bounds> for Ranges {
 
 impl Ranges {
     fn insert(&mut self, range: Range<u64>) {
+        if let Some((_, end)) = self.0.last_mut().filter(|last| last.1 == range.start) {
+            *end = range.end;
+            return;
+        }
         let first = self.0.partition_point(|bounds| bounds.1 < range.start);
         let last = self.0.partition_point(|bounds| bounds.0 <= range.end);
         if first == last {

@@ -68,7 +68,9 @@ pub fn hash_leaves<'a>(entries: impl IntoIterator<Item = &'a [u8]>) -> Vec<Hash>
         blocks.push([0; _]);
         encode_leaf(entry, &mut blocks[index]);
     }
-    hash_blocks(LEAF_KEY, &blocks)
+    let mut leaves = vec![Hash::default(); blocks.len()];
+    hash_blocks(LEAF_KEY, &blocks, &mut leaves);
+    leaves
 }
 
 pub fn hash_leaf(entry: &[u8]) -> Hash {
@@ -88,16 +90,18 @@ fn is_any_selected(selection: u64, range: &Range<usize>) -> bool {
     range.clone().any(|index| selection >> index & 1 == 1)
 }
 
-/// Returns the root over `leaves`; the root of no leaves is all zeros.
+/// Returns the root over the `leaves` of one chunk; the root of no leaves is all zeros.
 pub fn compute_root(leaves: &[Hash]) -> Hash {
     match leaves {
         [] => Hash::default(),
         [leaf] => *leaf,
         _ => {
             // Pairing each level, and carrying an odd hash upward, yields the shape of `split_range`.
-            let mut parents = hash_blocks(BRANCH_KEY, leaves.as_flattened().as_chunks().0);
-            parents.extend(leaves.as_chunks::<2>().1);
-            compute_root(&parents)
+            let mut parents = [Hash::default(); CHUNK_ENTRIES as usize / 2];
+            let parents = &mut parents[..leaves.len().div_ceil(2)];
+            hash_blocks(BRANCH_KEY, leaves.as_flattened().as_chunks().0, parents);
+            parents[leaves.len() / 2..].copy_from_slice(leaves.as_chunks::<2>().1);
+            compute_root(parents)
         }
     }
 }

@@ -45,6 +45,8 @@ pub struct LogStore {
     pub discarded_facts: Vec<Fact>,
     /// The chunks that were cut back, until peers have been asked for them again.
     pub truncated_chunks: BTreeSet<ChunkId>,
+    /// An empty vector to reuse for [`Self::read_facts_into`].
+    pub fact_buffer: Vec<Fact>,
     pub signature_check_count: u64,
     pub false_signature_count: u64,
     pub(super) clock_ms: i64,
@@ -76,6 +78,7 @@ impl LogStore {
             evidence_expiry_ms: i64::MIN,
             discarded_facts: Vec::new(),
             truncated_chunks: BTreeSet::new(),
+            fact_buffer: Vec::new(),
             signature_check_count: 0,
             false_signature_count: 0,
             clock_ms: 0,
@@ -180,10 +183,16 @@ impl LogStore {
 
     pub fn read_facts(&mut self, id: ChunkId, offsets: Range<u8>) -> Vec<Fact> {
         let mut facts = Vec::with_capacity(offsets.len());
-        self.visit_entries(id, offsets, |position, entry| {
-            facts.extend(decode_fact(position, entry))
-        });
+        self.read_facts_into(id, offsets, &mut facts);
         facts
+    }
+
+    pub fn read_facts_into(&mut self, id: ChunkId, offsets: Range<u8>, facts: &mut Vec<Fact>) {
+        self.visit_entries(id, offsets, |position, entry| {
+            if let Some(fact) = decode_fact(position, entry) {
+                facts.push(fact);
+            }
+        });
     }
 
     /// Whether an origin may continue its log at `end`: the open chunk is still whole.
@@ -572,6 +581,7 @@ impl LogStore {
     }
 }
 
+#[inline]
 pub(super) fn decode_fact(position: Position, entry: &[u8]) -> Option<Fact> {
     Some(Fact {
         contribution: ContributionView::decode(entry)?.into(),

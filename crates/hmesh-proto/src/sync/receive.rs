@@ -143,7 +143,10 @@ impl Mesh {
             holding.backlog_merged_ms = self.clock_ms;
         }
         if stream.is_evidence() {
-            for fact in self.logs.read_facts(change.chunk, change.offsets.clone()) {
+            let mut facts = std::mem::take(&mut self.logs.fact_buffer);
+            self.logs
+                .read_facts_into(change.chunk, change.offsets.clone(), &mut facts);
+            for fact in facts.drain(..) {
                 let rule = self.rules.get_rule(fact.contribution.key.rule);
                 if stream == Stream::Evidence
                     && priority == Priority::Live
@@ -175,6 +178,7 @@ impl Mesh {
                 }
                 self.index_fact(fact);
             }
+            self.logs.fact_buffer = facts;
             if urgency == Urgency::Significant && crate::fleet::is_vessel_node(&self.identity) {
                 self.gateway.record_urgent_chunk(change.chunk);
             }

@@ -147,7 +147,9 @@ impl Encoder {
         encode_into(&contribution.time_ms.wrapping_sub(self.time_ms), output);
         self.time_ms = contribution.time_ms;
         output.extend_from_slice(&contribution.fingerprint.to_le_bytes());
-        output.extend_from_slice(contribution.value);
+        if !contribution.value.is_empty() {
+            output.extend_from_slice(contribution.value);
+        }
         output.extend_from_slice(entity_tail);
     }
 }
