@@ -7,7 +7,6 @@ use super::codec::{Codec, Decoder};
 use super::run::Extents;
 
 const BUCKET_BITS: u32 = 11;
-const CACHE_LINE_BYTES: usize = 64;
 const END_OF_CHAIN: u32 = u32::MAX;
 
 struct Entry {
@@ -110,8 +109,6 @@ impl Memtable {
         let bytes = &self.bytes;
         self.entries
             .sort_unstable_by_key(|entry| (entry.rule, entry.position));
-        // A sequential pass loads `bytes` into the cache far faster than the sorted order would.
-        std::hint::black_box(bytes.iter().step_by(CACHE_LINE_BYTES).max());
         let is_same_key = |left: &Entry, right: &Entry| {
             (left.rule, left.position) == (right.rule, right.position)
         };
