@@ -36,6 +36,7 @@ pub struct Durability {
     /// The error of the last sync, if it failed.
     pub failure: Option<String>,
     running: Option<(SyncToken, SyncBatch)>,
+    started_ms: i64,
     due_ms: Option<i64>,
     /// When peers' evidence must next be passed to storage.
     replicas_due_ms: i64,
@@ -130,6 +131,7 @@ impl Mesh {
             (!is_all_stored).then_some(self.durability.replicas_due_ms + REPLICA_SYNC_MS / 4);
         let token = SyncToken(self.allocate_id());
         self.durability.running = Some((token, std::mem::take(&mut self.durability.next_batch)));
+        self.durability.started_ms = self.clock_ms;
         self.logs.storage.begin_sync(token);
     }
 
@@ -143,6 +145,8 @@ impl Mesh {
         else {
             return;
         };
+        self.bulk
+            .observe_sync(self.clock_ms - self.durability.started_ms);
         for submission in batch.submissions {
             let result = result.clone().map_err(SubmitError::DiskFailure);
             self.outputs

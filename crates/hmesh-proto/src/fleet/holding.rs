@@ -5,6 +5,7 @@ use hmesh_identity::SiteId;
 use serde::{Deserialize, Serialize};
 
 use super::is_shore_node;
+use crate::api::ConnectionId;
 use crate::encoding::{decode_versioned, encode_versioned};
 use crate::link::is_dialled;
 use crate::log::Coverage;
@@ -44,6 +45,8 @@ pub struct Holding {
     pub is_first_holder: bool,
     /// When a backlog last added an entry.
     pub backlog_merged_ms: i64,
+    /// The link that brought the latest live evidence.
+    pub upstream: Option<ConnectionId>,
     unindexed: Coverage,
     opened_ms: i64,
     needed_ms: i64,
@@ -86,6 +89,7 @@ impl Mesh {
             is_first_holder: false,
             opened_ms: self.clock_ms,
             backlog_merged_ms: i64::MIN / 2,
+            upstream: None,
             unindexed,
             needed_ms: i64::MIN / 2,
             handing_off_ms: self.clock_ms,

@@ -307,6 +307,7 @@ impl<'a> Generator<'a> {
                 covered: self.generate_coverage(),
             },
             _ => SyncMessage::RequestHeads {
+                hop_count: self.generate_value(),
                 chunks: self.generate_list(Self::generate_chunk),
             },
         }

@@ -41,6 +41,8 @@ const LIVE_QUEUE_MS: i64 = 1500;
 /// A silent satellite link stays open this long, because replacing all of a vessel's connections
 /// after a short cut takes about 15 s of the spare capacity of a 64 kbit/s link.
 const STALL_TIMEOUT_MS: i64 = 12_000;
+/// A longer handshake was repeated, and so does not measure the round trip.
+const MAX_SATELLITE_HANDSHAKE_MS: i64 = 1200;
 const STALLED_HEARTBEAT_MS: i64 = 500;
 const MAX_QUEUED_MESSAGES: usize = 64;
 
@@ -219,6 +221,8 @@ impl Links {
         if distance != Distance::Satellite {
             // Until its first heartbeat, a slow handshake is the only sign of an overloaded peer.
             link.peer_slack_ms = 2 * link.handshake_ms;
+        } else {
+            link.handshake_ms = link.handshake_ms.min(MAX_SATELLITE_HANDSHAKE_MS);
         }
         self.backoff_until_ms.remove(&link.address);
         for message in std::mem::take(&mut link.queued) {

@@ -5,56 +5,141 @@
 //! that grow when the host takes long over a slice.
 
 use super::Mesh;
+use crate::log::Coverage;
 
 /// A slice on an idle core takes less than this.
 const SLICE_MS: i64 = 8;
-/// The pause for each further millisecond that a slice took.
-const PAUSE_FACTOR: i64 = 4;
-const MAX_PAUSE_MS: i64 = 400;
+/// A sync that takes this much more than twice the fastest one has waited for other work.
+const SYNC_TOLERANCE_MS: i64 = 20;
 /// About 1,300 contributions.
 const SLICE_BYTES: usize = 16 << 10;
 
-#[derive(Default)]
-pub struct BulkPacer {
-    /// The start of a slice whose end has not been observed yet.
-    started_ms: Option<i64>,
+/// Spaces the slices of one kind of work.
+struct Pacer {
+    /// The pause for each millisecond of delay.
+    pause_factor: i64,
+    max_pause_ms: i64,
+    /// The start of the running slice, or else the end of the last.
+    slice_ms: i64,
+    /// Whether the end of that slice has yet to be observed.
+    is_running: bool,
     paused_until_ms: i64,
     /// Whether a slice should be tried when the pause ends.
     is_pending: bool,
-    /// Rotates the slices through the kinds of work.
-    task_index: usize,
 }
 
-impl BulkPacer {
-    /// The first input after a slice tells how long that took, preemption included.
-    pub fn observe_time(&mut self, clock_ms: i64) {
-        if let Some(started_ms) = self.started_ms.take() {
-            let excess_ms = (clock_ms - started_ms - SLICE_MS).max(0);
-            self.paused_until_ms = clock_ms + (PAUSE_FACTOR * excess_ms).min(MAX_PAUSE_MS);
+impl Pacer {
+    fn new(pause_factor: i64, max_pause_ms: i64) -> Self {
+        Pacer {
+            pause_factor,
+            max_pause_ms,
+            slice_ms: 0,
+            is_running: false,
+            paused_until_ms: 0,
+            is_pending: false,
         }
     }
 
+    /// The first input after a slice tells how long that took, preemption included.
+    fn observe_time(&mut self, clock_ms: i64) {
+        if std::mem::take(&mut self.is_running) {
+            let delay_ms = clock_ms - self.slice_ms - SLICE_MS;
+            self.slice_ms = clock_ms;
+            self.extend_pause(delay_ms);
+        }
+    }
+
+    /// The pause counts from the last slice, so no series of delays stops the work.
+    fn extend_pause(&mut self, delay_ms: i64) {
+        let pause_ms = (self.pause_factor * delay_ms).clamp(0, self.max_pause_ms);
+        self.paused_until_ms = self.paused_until_ms.max(self.slice_ms + pause_ms);
+    }
+
+    fn is_due(&mut self, clock_ms: i64) -> bool {
+        self.is_pending = clock_ms < self.paused_until_ms;
+        !self.is_pending
+    }
+
+    fn record_slice(&mut self, clock_ms: i64) {
+        (self.slice_ms, self.is_running, self.is_pending) = (clock_ms, true, true);
+    }
+}
+
+pub struct BulkWork {
+    backlog: Pacer,
+    /// A heal ends in hundreds of verdicts, which every node of a site checks and stores. Outside
+    /// the core that can wait longer than the backlog, on which the late alerts depend.
+    reports: Pacer,
+    /// Rotates the backlog's slices through its tasks.
+    task_index: usize,
+    fastest_sync_ms: i64,
+    /// By how much the last sync was delayed.
+    sync_delay_ms: i64,
+}
+
+impl Default for BulkWork {
+    fn default() -> Self {
+        BulkWork {
+            backlog: Pacer::new(4, 400),
+            reports: Pacer::new(40, 1500),
+            task_index: 0,
+            fastest_sync_ms: i64::MAX,
+            sync_delay_ms: 0,
+        }
+    }
+}
+
+impl BulkWork {
+    pub fn observe_time(&mut self, clock_ms: i64) {
+        self.backlog.observe_time(clock_ms);
+        self.reports.observe_time(clock_ms);
+        self.reports.extend_pause(self.sync_delay_ms);
+    }
+
+    /// Records the duration of a sync, for which acknowledgements wait.
+    pub fn observe_sync(&mut self, duration_ms: i64) {
+        self.fastest_sync_ms = self.fastest_sync_ms.min(duration_ms);
+        self.sync_delay_ms = duration_ms - 2 * self.fastest_sync_ms - SYNC_TOLERANCE_MS;
+    }
+
     pub fn poll_timeout(&self) -> Option<i64> {
-        self.is_pending.then_some(self.paused_until_ms)
+        let pending = [&self.backlog, &self.reports]
+            .into_iter()
+            .filter(|pacer| pacer.is_pending);
+        pending.map(|pacer| pacer.paused_until_ms).min()
     }
 }
 
 impl Mesh {
-    /// Does one slice of one kind of work, unless a pause is in progress.
-    pub(super) fn run_bulk_slice(&mut self) {
-        const TASKS: [fn(&mut Mesh) -> bool; 3] = [
+    /// Does one slice of each kind of work that is not paused.
+    pub(super) fn run_bulk_slices(&mut self) {
+        const TASKS: [fn(&mut Mesh) -> bool; 4] = [
             Mesh::receive_backlog,
             Mesh::run_feed_work,
             Mesh::run_rebuild_work,
+            Mesh::list_stored_verdicts,
         ];
-        if self.clock_ms < self.bulk.paused_until_ms {
-            return;
+        if self.bulk.backlog.is_due(self.clock_ms)
+            && (0..TASKS.len()).any(|_| {
+                self.bulk.task_index = (self.bulk.task_index + 1) % TASKS.len();
+                TASKS[self.bulk.task_index](self)
+            })
+        {
+            self.bulk.backlog.record_slice(self.clock_ms);
         }
-        self.bulk.is_pending = (0..TASKS.len()).any(|_| {
-            self.bulk.task_index = (self.bulk.task_index + 1) % TASKS.len();
-            TASKS[self.bulk.task_index](self)
-        });
-        self.bulk.started_ms = self.bulk.is_pending.then_some(self.clock_ms);
+        if self.verdicts.unreported.iter().all(Coverage::is_empty) {
+            self.bulk.reports.is_pending = false;
+        } else if self
+            .membership
+            .view
+            .get_core()
+            .contains(&self.identity.node)
+        {
+            self.bulk.reports.is_pending = false;
+            self.has_unfinished_work |= self.report_verdicts();
+        } else if self.bulk.reports.is_due(self.clock_ms) && self.report_verdicts() {
+            self.bulk.reports.record_slice(self.clock_ms);
+        }
     }
 
     /// Handles some deferred messages. Returns whether there were any.
@@ -76,15 +161,25 @@ mod tests {
 
     #[test]
     fn the_pause_grows_with_the_duration_of_a_slice() {
-        for (duration_ms, pause_ms) in [(1, 0), (8, 0), (28, 80), (5000, MAX_PAUSE_MS)] {
-            let mut pacer = BulkPacer {
-                started_ms: Some(100),
-                is_pending: true,
-                ..Default::default()
-            };
-            pacer.observe_time(100 + duration_ms);
-            pacer.observe_time(101 + duration_ms);
-            assert_eq!(pacer.poll_timeout(), Some(100 + duration_ms + pause_ms));
+        for (duration_ms, pause_ms) in [(1, 0), (8, 0), (28, 80), (5000, 400)] {
+            let mut work = BulkWork::default();
+            work.backlog.record_slice(100);
+            work.observe_time(100 + duration_ms);
+            work.observe_time(101 + duration_ms);
+            assert_eq!(work.poll_timeout(), Some(100 + duration_ms + pause_ms));
+        }
+    }
+
+    #[test]
+    fn a_delayed_sync_pauses_reports_but_a_slow_disk_does_not() {
+        for (durations_ms, pause_ms) in [([80, 90], 0), ([2, 34], 400), ([2, 900], 1500)] {
+            let mut work = BulkWork::default();
+            durations_ms
+                .into_iter()
+                .for_each(|duration_ms| work.observe_sync(duration_ms));
+            work.reports.record_slice(100);
+            work.observe_time(101);
+            assert_eq!(work.poll_timeout(), Some(101 + pause_ms));
         }
     }
 }

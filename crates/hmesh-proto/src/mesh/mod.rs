@@ -14,7 +14,7 @@ use hmesh_identity::{Credentials, Identity, Role, SiteId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use self::bulk::BulkPacer;
+use self::bulk::BulkWork;
 use self::clock::Clock;
 use self::metrics::Counters;
 use crate::api::{NetworkCommand, Now, Output, RequestId, Scope};
@@ -123,7 +123,7 @@ pub struct Mesh {
     timers: Timers,
     has_new_input: bool,
     has_unfinished_work: bool,
-    bulk: BulkPacer,
+    pub(crate) bulk: BulkWork,
 }
 
 impl Mesh {
@@ -191,7 +191,7 @@ impl Mesh {
             timers,
             has_new_input: true,
             has_unfinished_work: true,
-            bulk: BulkPacer::default(),
+            bulk: BulkWork::default(),
         };
         mesh.recover_state(&reported);
         mesh
@@ -320,9 +320,8 @@ impl Mesh {
         for suspect in std::mem::take(&mut self.membership.accusations) {
             self.broadcast_suspicion(suspect, self.identity.node, None);
         }
-        self.run_bulk_slice();
-        self.has_unfinished_work =
-            self.run_index_work() | self.run_owner_work() | self.run_verdict_work();
+        self.has_unfinished_work = self.run_index_work() | self.run_owner_work();
+        self.run_bulk_slices();
         self.collect_candidates();
         self.timers.is_reconciliation_requested |= self.membership.is_view_stale();
         let spacing_ms = if self.timers.is_reconciliation_requested {

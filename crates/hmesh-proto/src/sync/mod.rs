@@ -257,7 +257,9 @@ impl Mesh {
                 is_equal,
                 covered,
             } => self.handle_digest_answer(key, offer_digest, &is_equal, covered),
-            SyncMessage::RequestHeads { chunks } => self.handle_head_request(key, chunks),
+            SyncMessage::RequestHeads { chunks, hop_count } => {
+                self.handle_head_request(key, chunks, hop_count)
+            }
         }
     }
 }

@@ -14,10 +14,10 @@ use crate::wire::{Priority, Purpose};
 const MAX_LIVE_CHUNKS: usize = 2048;
 /// More missing verdicts than this are a backlog.
 const MAX_LIVE_VERDICTS: u64 = 16;
-/// A gateway sends the heads of significant contributions at once, up to 8 a second on average
-/// (4 kbit/s) in bursts of 64.
+/// A gateway sends the heads of significant contributions at once, up to 12 a second on average
+/// (6 kbit/s) in bursts of 64.
 const EAGER_HEAD_RATE: Rate = Rate {
-    interval_ms: 125,
+    interval_ms: 83,
     burst: 64,
 };
 

@@ -137,10 +137,12 @@ impl Mesh {
     ) {
         let stream = change.chunk.log.stream;
         let mut urgency = Urgency::Routine;
-        if priority == Priority::Backlog
-            && let Some(holding) = self.holdings.get_mut(&change.chunk.log.site)
-        {
-            holding.backlog_merged_ms = self.clock_ms;
+        if let Some(holding) = self.holdings.get_mut(&change.chunk.log.site) {
+            match priority {
+                Priority::Backlog => holding.backlog_merged_ms = self.clock_ms,
+                Priority::Live if stream.is_evidence() => holding.upstream = source,
+                Priority::Live => {}
+            }
         }
         if stream.is_evidence() {
             let mut facts = std::mem::take(&mut self.logs.fact_buffer);

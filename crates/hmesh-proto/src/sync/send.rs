@@ -10,6 +10,8 @@ use crate::mesh::Mesh;
 use crate::wire::{Message, Priority, Purpose, SyncMessage};
 
 const SCAN_POLL_MS: i64 = 250;
+/// From a former mirror, through two mirrors and the holder of the uplink, to the gateway.
+const MAX_HEAD_REQUEST_HOPS: u8 = 4;
 
 /// Returns the next piece of `outbound`, or `None` when nothing is pending.
 fn take_piece(outbound: &mut Outbound, priority: Priority, logs: &mut LogStore) -> Option<Piece> {
@@ -147,32 +149,27 @@ impl Mesh {
         }
     }
 
-    /// Asks the gateway of `site` for deferred heads, through the other mirrors if its uplink ends
-    /// elsewhere.
-    pub(crate) fn request_heads(&mut self, site: SiteId, chunks: &[ChunkId]) {
-        if !self.send_head_request(site, Purpose::Uplink, chunks) {
-            self.send_head_request(site, Purpose::Mirror, chunks);
+    /// Asks the gateway of `site` for deferred heads, back along the path of its live evidence.
+    pub(crate) fn request_heads(&mut self, site: SiteId, chunks: Vec<ChunkId>, hop_count: u8) {
+        let upstream = self
+            .holdings
+            .get(&site)
+            .and_then(|holding| holding.upstream);
+        if let Some(connection) = upstream.filter(|_| hop_count < MAX_HEAD_REQUEST_HOPS) {
+            let request = SyncMessage::RequestHeads {
+                chunks,
+                hop_count: hop_count + 1,
+            };
+            self.links.send(connection, Message::Sync(site, request));
         }
     }
 
-    fn send_head_request(&mut self, site: SiteId, purpose: Purpose, chunks: &[ChunkId]) -> bool {
-        let mut connections = self.subscriptions.find_inbound(site, purpose);
-        connections.retain(|connection| self.links.is_active(*connection));
-        for connection in &connections {
-            self.links.send(
-                *connection,
-                Message::Sync(
-                    site,
-                    SyncMessage::RequestHeads {
-                        chunks: chunks.to_vec(),
-                    },
-                ),
-            );
-        }
-        !connections.is_empty()
-    }
-
-    pub(super) fn handle_head_request(&mut self, key: SubscriptionKey, mut chunks: Vec<ChunkId>) {
+    pub(super) fn handle_head_request(
+        &mut self,
+        key: SubscriptionKey,
+        mut chunks: Vec<ChunkId>,
+        hop_count: u8,
+    ) {
         let Some(outbound) = self.subscriptions.outbound.get_mut(&key) else {
             return;
         };
@@ -188,7 +185,7 @@ impl Mesh {
             }
             self.links.schedule_flush(key.1, Urgency::Immediate);
         } else if outbound.purpose == Purpose::Mirror {
-            self.send_head_request(key.0, Purpose::Uplink, &chunks);
+            self.request_heads(key.0, chunks, hop_count);
         }
     }
 }

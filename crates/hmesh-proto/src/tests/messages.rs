@@ -90,6 +90,7 @@ fn a_request_for_a_chunk_beyond_the_index_limit_is_ignored() {
             offset: u8::MAX,
         },
         SyncMessage::RequestHeads {
+            hop_count: 0,
             chunks: vec![chunk],
         },
     ] {

@@ -24,7 +24,7 @@ const RANK_WAIT_MS: i64 = 300;
 const LAST_RANK_WAIT_MS: i64 = 2000;
 /// The ring's extra wait when one site has all the evidence and normally decides by itself.
 const SINGLE_SITE_WAIT_MS: i64 = 600;
-/// The wait before evidence that could not be proven is tried again.
+/// The interval between the starts of attempts to prove the same evidence.
 const UNPROVEN_RETRY_MS: i64 = 2000;
 const SOLE_SOURCE_RETRY_MS: i64 = 300;
 const BACKLOG_WAIT_MS: i64 = 800;
@@ -48,6 +48,8 @@ pub struct Candidate {
     /// The sites whose unproven copies are ignored, because they failed an audit.
     suspect_sites: BTreeSet<SiteId>,
     created_ms: i64,
+    /// When the last attempt that failed began.
+    pub attempted_ms: i64,
     /// `None` while the episode exists only with masked evidence.
     due_ms: Option<i64>,
 }
@@ -302,7 +304,10 @@ impl Mesh {
                     || candidate.unproven_sites.iter().any(has_feed);
                 candidate.unproven_sources.clear();
                 candidate.unproven_sites.clear();
-                may_succeed.then_some(self.clock_ms + UNPROVEN_RETRY_MS)
+                may_succeed.then_some(
+                    self.clock_ms
+                        .max(candidate.attempted_ms + UNPROVEN_RETRY_MS),
+                )
             }
             Finding::Found(witness)
                 if witness.facts.len() <= MAX_PROVEN_FACTS

@@ -108,6 +108,7 @@ impl Proving {
 
     /// Excludes what could not be proven from the candidate's next witness.
     pub fn record_failure(self, candidate: &mut Candidate) {
+        candidate.attempted_ms = self.deadline_ms - PROOF_TIMEOUT_MS;
         let sources = self.unproven.into_iter().map(|fact| fact.source);
         candidate
             .unproven_sources
@@ -262,7 +263,7 @@ impl Mesh {
                 chunks.dedup();
                 if !chunks.is_empty() {
                     self.counters.head_requests += 1;
-                    self.request_heads(site, &chunks);
+                    self.request_heads(site, chunks, 0);
                 }
                 self.deferred_proofs.push(DeferredProof {
                     connection,

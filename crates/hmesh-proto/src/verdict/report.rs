@@ -16,7 +16,8 @@ use crate::wire::Priority;
 /// causes on every node of a site.
 const PEER_VERDICT_SYNC_MS: i64 = 150;
 /// Checking this many takes about 3 ms.
-const VERDICTS_PER_SLICE: usize = 16;
+const REPORTED_PER_SLICE: usize = 6;
+const LISTED_PER_SLICE: usize = 256;
 
 impl Mesh {
     /// Whether this process lists the alerts in the logs of `site`.
@@ -160,27 +161,33 @@ impl Mesh {
                     }))
     }
 
-    /// Lists one slice of stored verdicts, and reports one. Returns whether any remain.
-    pub(crate) fn run_verdict_work(&mut self) -> bool {
-        for _ in 0..VERDICTS_PER_SLICE {
-            let unlisted = self.verdicts.unlisted.pop_position();
-            let mut unreported = self.verdicts.unreported.iter_mut();
-            let unreported = unreported.find_map(Coverage::pop_position);
-            if unlisted.is_none() && unreported.is_none() {
-                return false;
-            }
-            if let Some(position) = unlisted
-                && let Some(entry) = self.logs.read_entry(position)
-            {
+    /// Lists one slice of stored verdicts. Returns whether there were any.
+    pub(crate) fn list_stored_verdicts(&mut self) -> bool {
+        let has_work = !self.verdicts.unlisted.is_empty();
+        for _ in 0..LISTED_PER_SLICE {
+            let Some(position) = self.verdicts.unlisted.pop_position() else {
+                break;
+            };
+            if let Some(entry) = self.logs.read_entry(position) {
                 self.list_verdict(position, &entry);
             }
-            if let Some(position) = unreported
-                && let Some(entry) = self.logs.read_entry(position)
-            {
-                self.report_verdict(position, entry);
+        }
+        has_work
+    }
+
+    /// Checks and reports one slice of synced verdicts. Returns whether there were any.
+    pub(crate) fn report_verdicts(&mut self) -> bool {
+        let unreported = &mut self.verdicts.unreported;
+        let positions: Vec<Position> =
+            std::iter::from_fn(|| unreported.iter_mut().find_map(Coverage::pop_position))
+                .take(REPORTED_PER_SLICE)
+                .collect();
+        for position in &positions {
+            if let Some(entry) = self.logs.read_entry(*position) {
+                self.report_verdict(*position, entry);
             }
         }
-        true
+        !positions.is_empty()
     }
 
     fn report_verdict(&mut self, position: Position, bytes: Vec<u8>) {

@@ -81,7 +81,7 @@ pub enum SyncMessage {
     /// Asks for a chunk from `offset` with its head and certificate.
     Resend { chunk: ChunkId, offset: u8 },
     /// Asks a gateway, through its mirror, for deferred heads.
-    RequestHeads { chunks: Vec<ChunkId> },
+    RequestHeads { chunks: Vec<ChunkId>, hop_count: u8 },
     /// Precedes a gateway's `Subscribe`: the digest of what it holds in each bucket of logs.
     OfferDigests(Vec<[u8; 8]>),
     /// A mirror's `Subscribe`, in which `covered` omits the buckets that equal the offer's.
