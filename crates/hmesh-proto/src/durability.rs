@@ -18,6 +18,8 @@ use crate::wire::Priority;
 
 /// The delay before peers' entries are synced. P4 allows 5 s.
 pub const REPLICA_SYNC_MS: i64 = 2000;
+/// The same for evidence on a node outside the core, which has nine or more replicas already.
+const PERIPHERAL_SYNC_MS: i64 = 10_000;
 const RETRY_SYNC_MS: i64 = 500;
 
 /// What waits for one sync.
@@ -38,8 +40,8 @@ pub struct Durability {
     running: Option<(SyncToken, SyncBatch)>,
     started_ms: i64,
     due_ms: Option<i64>,
-    /// When peers' evidence must next be passed to storage.
-    replicas_due_ms: i64,
+    /// When peers' evidence was last passed to storage.
+    replicas_stored_ms: i64,
     /// The ends of the logs that this node writes.
     log_ends: BTreeMap<(SiteId, Stream), Position>,
 }
@@ -119,16 +121,23 @@ impl Mesh {
         }
         // Peers' evidence is written on its own schedule: each write stores one head per origin.
         let own_node = self.identity.node;
-        let includes_replicas = self.clock_ms >= self.durability.replicas_due_ms;
+        let is_peripheral = !self.membership.view.get_core().contains(&own_node);
+        self.logs.peripheral_node = is_peripheral.then_some((self.identity.site, own_node));
+        let interval_ms = if is_peripheral {
+            PERIPHERAL_SYNC_MS
+        } else {
+            REPLICA_SYNC_MS
+        };
+        let includes_replicas = self.clock_ms >= self.durability.replicas_stored_ms + interval_ms;
         let is_all_stored = (self.logs).store_pending(|log| {
             includes_replicas || log.origin == own_node || !log.stream.is_evidence()
         });
         if includes_replicas {
-            self.durability.replicas_due_ms = self.clock_ms + REPLICA_SYNC_MS;
+            self.durability.replicas_stored_ms = self.clock_ms;
         }
         // The slack lets the next acknowledgement's sync serve both purposes.
-        self.durability.due_ms =
-            (!is_all_stored).then_some(self.durability.replicas_due_ms + REPLICA_SYNC_MS / 4);
+        self.durability.due_ms = (!is_all_stored)
+            .then_some(self.durability.replicas_stored_ms + interval_ms + REPLICA_SYNC_MS / 4);
         let token = SyncToken(self.allocate_id());
         self.durability.running = Some((token, std::mem::take(&mut self.durability.next_batch)));
         self.durability.started_ms = self.clock_ms;

@@ -121,6 +121,12 @@ pub trait Storage: Send {
     /// chunk's first sequence number and replaces the chunk. Chunks arrive in any order.
     fn append(&mut self, record: Record);
 
+    /// Like [`Storage::append`], for a record that peers can supply again. If it is a whole new
+    /// chunk, a crash may lose it even after a sync, which saves writing it twice.
+    fn append_replaceable(&mut self, record: Record) {
+        self.append(record);
+    }
+
     /// Returns the stored prefix of a chunk as one record, or `None` if it is missing or damaged.
     fn read_chunk(&mut self, log: LogId, chunk_index: u64) -> Option<Record>;
 

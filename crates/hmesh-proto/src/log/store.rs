@@ -10,12 +10,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use hmesh_correlate::Fact;
-use hmesh_identity::{Credentials, Identity, SIGNATURES_PER_BATCH, SiteId, verify_batch};
+use hmesh_identity::{Credentials, Identity, NodeId, SIGNATURES_PER_BATCH, SiteId, verify_batch};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::merkle::Head;
 use super::{Chunk, ChunkId, ContributionView, Coverage, LogId, Position, Proof};
-use crate::storage::{Discarded, Storage};
+use crate::storage::{Discarded, Record, Storage};
 use crate::trust::Trust;
 
 /// Twice the open chunks of a full site and several mirrors.
@@ -47,6 +47,8 @@ pub struct LogStore {
     pub truncated_chunks: BTreeSet<ChunkId>,
     /// An empty vector to reuse for [`Self::read_facts_into`].
     pub fact_buffer: Vec<Fact>,
+    /// This node and its site, while the site's core holds the replicas that durability relies on.
+    pub peripheral_node: Option<(SiteId, NodeId)>,
     pub signature_check_count: u64,
     pub false_signature_count: u64,
     pub(super) clock_ms: i64,
@@ -79,6 +81,7 @@ impl LogStore {
             discarded_facts: Vec::new(),
             truncated_chunks: BTreeSet::new(),
             fact_buffer: Vec::new(),
+            peripheral_node: None,
             signature_check_count: 0,
             false_signature_count: 0,
             clock_ms: 0,
@@ -459,7 +462,7 @@ impl LogStore {
                 .then(|| self.chunks.get_mut(id))
                 .flatten();
             if let Some(record) = chunk.and_then(|chunk| chunk.take_unstored(*id)) {
-                self.storage.append(record);
+                append_record(&mut *self.storage, self.peripheral_node, record);
             }
             !is_selected(id.log)
         });
@@ -502,7 +505,7 @@ impl LogStore {
                 id.get_range(chunk.get_signed_count()..chunk.entry_count),
             );
             if let Some(record) = chunk.take_unstored(id) {
-                self.storage.append(record);
+                append_record(&mut *self.storage, self.peripheral_node, record);
             }
         }
     }
@@ -582,6 +585,21 @@ impl LogStore {
 }
 
 #[inline]
+fn append_record(
+    storage: &mut dyn Storage,
+    peripheral_node: Option<(SiteId, NodeId)>,
+    record: Record,
+) {
+    let log = record.log;
+    if log.stream.is_evidence()
+        && peripheral_node.is_some_and(|(site, node)| log.site == site && log.origin != node)
+    {
+        storage.append_replaceable(record);
+    } else {
+        storage.append(record);
+    }
+}
+
 pub(super) fn decode_fact(position: Position, entry: &[u8]) -> Option<Fact> {
     Some(Fact {
         contribution: ContributionView::decode(entry)?.into(),

@@ -20,6 +20,8 @@ struct OpenChunk {
     end_sequence: u64,
     /// The first sequence number that is not in the WAL, if any.
     unlogged_sequence: Option<u64>,
+    /// Whether only a flush makes the chunk durable.
+    is_excluded_from_wal: bool,
     revision: u64,
 }
 
@@ -97,11 +99,19 @@ impl Memtable {
                     record,
                     end_sequence,
                     unlogged_sequence,
+                    is_excluded_from_wal: false,
                     revision: self.revision,
                 },
             );
         }
         self.unlogged_chunks.push(id);
+    }
+
+    /// Keeps a chunk out of the WAL if it is full, so that no logged record can continue it.
+    pub fn exclude_from_wal(&mut self, id @ (log, index): ChunkId) {
+        if let Some(chunk) = self.chunks.get_mut(&id) {
+            chunk.is_excluded_from_wal = chunk.end_sequence == log.get_chunk_sequences(index).end;
+        }
     }
 
     pub fn get_record(&self, id: ChunkId) -> Option<&Record> {
@@ -206,7 +216,10 @@ impl Memtable {
             let Some(chunk) = self.chunks.get_mut(&id) else {
                 continue;
             };
-            let Some(first_sequence) = chunk.unlogged_sequence.take() else {
+            let Some(first_sequence) = chunk
+                .unlogged_sequence
+                .take_if(|_| !chunk.is_excluded_from_wal)
+            else {
                 continue;
             };
             if let Some(open_log) = self

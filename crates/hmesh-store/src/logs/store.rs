@@ -298,6 +298,23 @@ impl Storage for Store {
         self.start_flush_if_due();
     }
 
+    fn append_replaceable(&mut self, record: Record) {
+        let id @ (log, index) = (record.log, record.get_chunk_index());
+        // A replacement must be logged, or a crash would restore what it replaced.
+        let is_new = [&self.coverage, &self.memtable.tombstones]
+            .iter()
+            .all(|known| {
+                known
+                    .intersect(log, log.get_chunk_sequences(index))
+                    .next()
+                    .is_none()
+            });
+        self.append(record);
+        if is_new {
+            self.memtable.exclude_from_wal(id);
+        }
+    }
+
     fn read_chunk(&mut self, log: LogId, chunk_index: u64) -> Option<Record> {
         let result = self.try_read_chunk((log, chunk_index));
         result

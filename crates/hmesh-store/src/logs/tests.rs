@@ -422,6 +422,31 @@ fn a_state_value_never_survives_a_crash_without_earlier_records() {
 }
 
 #[test]
+fn a_crash_loses_only_replaceable_chunks_that_are_whole_and_new() {
+    let log = create_log(0, Stream::Evidence);
+    for (earlier, record, survives) in [
+        (None, create_chunk(log, 0, 2), false),
+        (None, create_record(log, 0..5, 2), true),
+        (
+            Some(create_record(log, 0..5, 1)),
+            create_chunk(log, 0, 2),
+            true,
+        ),
+    ] {
+        let mut fixture = Fixture::open(Arc::default());
+        earlier
+            .into_iter()
+            .for_each(|earlier| fixture.append_synced(earlier));
+        fixture.store.append_replaceable(record.clone());
+        fixture.sync_store().unwrap();
+        assert_eq!(fixture.store.read_chunk(log, 0).as_ref(), Some(&record));
+        fixture.disk.lose_power(UnsyncedWrites::Tear { seed: 0 });
+        let recovered = Fixture::open(fixture.disk).store.read_chunk(log, 0);
+        assert_eq!(recovered, survives.then_some(record));
+    }
+}
+
+#[test]
 fn a_newer_format_version_is_refused() {
     let disk = Arc::new(MemoryFileSystem::default());
     let mut writer = frame::FrameWriter::new(0);
