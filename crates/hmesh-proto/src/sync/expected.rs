@@ -29,8 +29,12 @@ impl Subscriptions {
 
     /// Extends the answer to a gateway with what other mirrors are sending.
     pub(super) fn add_expected(&self, site: SiteId, covered: &mut Coverage) {
-        for (_, expected) in self.iter_expected(site) {
-            covered.extend(expected.iter());
+        // `reconcile_expected` notices the end of a transfer only if it has seen its start.
+        let senders = self.relied_on.get(&site);
+        for (sender, expected) in self.iter_expected(site) {
+            if senders.is_some_and(|senders| senders.contains(&sender)) {
+                covered.extend(expected.iter());
+            }
         }
     }
 }
@@ -64,6 +68,29 @@ impl Mesh {
             for uplink in self.subscriptions.find_inbound(site, Purpose::Uplink) {
                 self.start_subscription((site, uplink), Purpose::Uplink);
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::harness::{Fleet, build_log_id};
+    use crate::log::Stream;
+
+    #[test]
+    fn a_gateway_omits_a_transfer_only_once_its_end_would_be_noticed() {
+        let mut fleet = Fleet::start(&[("port", 1), ("vessel", 1)]);
+        let log = build_log_id(&fleet.hosts[1].credentials, Stream::Evidence, 1);
+        let mesh = fleet.get_mesh(0);
+        let key = (log.site, ConnectionId(1001));
+        mesh.start_subscription(key, Purpose::Mirror);
+        mesh.expect_backlog(key, [(log, 0..MIN_EXPECTED_ENTRIES)].into_iter().collect());
+        for expected_count in [0, MIN_EXPECTED_ENTRIES] {
+            let mut covered = Coverage::default();
+            mesh.subscriptions.add_expected(log.site, &mut covered);
+            assert_eq!(covered.count_entries(), expected_count);
+            mesh.reconcile_expected(log.site);
         }
     }
 }

@@ -22,7 +22,7 @@ use crate::api::ConnectionId;
 use crate::link::{Urgency, is_dialled};
 use crate::log::{ChunkId, Coverage, FLEET_SCOPE, Stream};
 use crate::mesh::Mesh;
-use crate::wire::{Message, Purpose, SyncMessage};
+use crate::wire::{Message, Priority, Purpose, SyncMessage};
 
 /// How long a subscription outlives its need, so that its replacement can start first.
 const LEASE_MS: i64 = 1500;
@@ -60,6 +60,8 @@ pub struct Inbound {
     /// What another mirror held at the subscription and is yet to send, if that is much. A gateway
     /// is not asked for it.
     expected: Option<Coverage>,
+    /// The unsigned entries that a gateway was told to omit, until its live channel has caught up.
+    omitted: Coverage,
     required_ms: i64,
     caught_up: [bool; 2],
 }
@@ -117,27 +119,31 @@ impl Mesh {
         let mut covered = self.logs.select_covered(site, |log| {
             purpose.carries_stream(log.stream, is_dialled(connection))
         });
-        let inbound = Inbound {
+        let mut inbound = Inbound {
             purpose,
             started_ms: self.clock_ms,
             is_server_ready: false,
             expected: None,
+            omitted: Coverage::default(),
             required_ms: self.clock_ms,
             caught_up: [false; 2],
         };
-        self.subscriptions
-            .inbound
-            .insert((site, connection), inbound);
         let mut answer = None;
         if purpose == Purpose::Uplink {
             if !is_dialled(connection) {
-                covered.extend(self.logs.iter_unsigned_prefixes(site));
+                inbound
+                    .omitted
+                    .extend(self.logs.iter_unsigned_prefixes(site));
+                covered.extend(inbound.omitted.iter());
                 self.subscriptions.add_expected(site, &mut covered);
                 answer = self.build_digest_answer((site, connection), &covered);
             } else if let Some(offer) = self.build_digest_offer((site, connection)) {
                 self.links.send(connection, Message::Sync(site, offer));
             }
         }
+        self.subscriptions
+            .inbound
+            .insert((site, connection), inbound);
         let message = answer.unwrap_or(SyncMessage::Subscribe { purpose, covered });
         self.links.send(connection, Message::Sync(site, message));
     }
@@ -234,8 +240,13 @@ impl Mesh {
                 }
                 self.tree.has_synchronized |=
                     inbound.purpose == Purpose::Tree && is_ready && inbound.is_caught_up();
+                let omitted =
+                    (priority == Priority::Live).then(|| std::mem::take(&mut inbound.omitted));
                 if inbound.purpose == Purpose::Control && inbound.is_caught_up() {
                     self.subscriptions.inbound.remove(&key);
+                }
+                if let Some(omitted) = omitted {
+                    self.request_missing_heads(key, omitted);
                 }
                 self.request_reconciliation();
             }

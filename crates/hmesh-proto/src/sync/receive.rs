@@ -3,7 +3,7 @@
 use super::{SubscriptionKey, get_site_keys};
 use crate::api::ConnectionId;
 use crate::link::{Urgency, is_dialled};
-use crate::log::{Appended, ChunkId, Piece, Refusal, Stream, get_contribution_time};
+use crate::log::{Appended, ChunkId, Coverage, Piece, Refusal, Stream, get_contribution_time};
 use crate::mesh::Mesh;
 use crate::placement::TREE_FANOUT;
 use crate::ring::Settlement;
@@ -111,6 +111,17 @@ impl Mesh {
                 .range(get_site_keys(chunk.log.site));
             for key in servers.map(|(key, _)| *key).collect::<Vec<_>>() {
                 self.request_resend(key, chunk, 0);
+            }
+        }
+    }
+
+    /// Asks for the chunks of `omitted` that still lack a head. A gateway whose copy of a chunk is
+    /// shorter than the mirror's has sent nothing of it.
+    pub(super) fn request_missing_heads(&mut self, key: SubscriptionKey, mut omitted: Coverage) {
+        while let Some((chunk, offsets)) = omitted.pop_chunk() {
+            let last = chunk.get_position(offsets.end - 1);
+            if self.logs.is_unsigned(last) || !self.logs.held.contains(last) {
+                self.request_resend(key, chunk, offsets.start);
             }
         }
     }

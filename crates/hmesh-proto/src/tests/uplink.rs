@@ -200,3 +200,34 @@ fn a_new_mirror_gets_the_history_from_the_shore_or_else_from_the_vessel() {
         );
     }
 }
+
+#[test]
+fn a_new_gateway_sends_the_head_of_a_chunk_that_is_longer_on_the_mirror() {
+    let mut fleet = start_fleet();
+    let key = build_key(LARGE_RULE, "target");
+    let gateway = VESSEL.start;
+    fleet.submit_events(gateway, &key, 0..1);
+    fleet.run_for(REPAIR_MS);
+    // These become durable in the vessel while the uplink still defers their head.
+    fleet.submit_events(gateway, &key, 1..5);
+    fleet.run_for(TIMELY_MS);
+    fleet.add_filter(gateway, |recipient, _| !VESSEL.contains(&recipient));
+    fleet.submit_events(gateway, &key, 5..7);
+    let site = fleet.get_identity(gateway).site;
+    fleet.run_until(TIMELY_MS, |fleet| {
+        let logs = &fleet.get_mesh(0).logs;
+        let held = logs.select_held(site, |log| log.stream.is_evidence());
+        held.count_entries() == 7
+    });
+    fleet.stop_host(gateway);
+    assert_eq!(select_evidence(&mut fleet, 0).count_entries(), 1);
+
+    fleet.run_for(15_000);
+    fleet.submit_events(0, &key, 100..575);
+    fleet.run_until(TIMELY_MS, |fleet| {
+        !fleet.list_alerts(fleet.console, &key).is_empty()
+    });
+    // The verdict carries a sample, which the console completes after 10 s.
+    fleet.expect_alert(&key, 15_000);
+    assert_eq!(select_evidence(&mut fleet, 0).count_entries(), 5);
+}
