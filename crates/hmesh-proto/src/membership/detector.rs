@@ -387,6 +387,9 @@ impl Membership {
                     if self.clock_ms - since_ms > member.get_suspicion_timeout_ms() =>
                 {
                     member.health = Health::Dead;
+                    // A relay answers an indirect ping whenever it next hears the member. By then
+                    // this node may no longer reach the relay.
+                    member.nonce = self.random.random();
                     self.view_due_ms = self.clock_ms;
                 }
                 Health::Suspect { .. } => {}

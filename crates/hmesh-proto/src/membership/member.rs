@@ -42,7 +42,7 @@ pub struct Member {
     pub is_ready: bool,
     pub heard_ms: i64,
     pub pinged_ms: i64,
-    /// The nonce of the pings since the last answer.
+    /// The nonce of the pings since the last answer, or since the member was declared dead.
     pub nonce: u64,
     pub check: Option<Check>,
     /// Recent accusers, with the time of each accusation.

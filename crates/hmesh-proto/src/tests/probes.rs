@@ -133,3 +133,31 @@ fn false_accusations_take_no_role_from_a_responsive_node() {
     fleet.stop_host(VICTIM);
     fleet.run_until(TIMELY_MS, |fleet| !has_roles(fleet));
 }
+
+#[test]
+fn a_late_answer_to_an_indirect_ping_revives_no_dead_member() {
+    let mut fleet = Fleet::start(&[("port", 3)]);
+    let relay = 2;
+    fleet.stop_host(VICTIM);
+    let mut answer = None;
+    fleet.run_until(TIMELY_MS, |fleet| {
+        for datagram in list_probes(fleet, OBSERVER, relay) {
+            if let ProbeKind::IndirectPing { nonce, target } =
+                Probe::decode(&datagram).unwrap().kind
+            {
+                answer = Some(ProbeKind::IndirectAck { nonce, target });
+            }
+        }
+        answer.is_some()
+    });
+    fleet.run_until(REPAIR_MS, |fleet| count_alive(fleet) == 2);
+    let probe = Probe {
+        sender: fleet.get_identity(relay).node,
+        certificate: None,
+        kind: answer.unwrap(),
+    };
+    let key = derive_probe_key(&fleet, &fleet.get_credentials(relay));
+    fleet.send_probe(relay, OBSERVER, probe.encode(&key));
+    fleet.run_for(2000);
+    assert_eq!(count_alive(&mut fleet), 2);
+}
