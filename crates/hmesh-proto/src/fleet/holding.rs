@@ -43,8 +43,8 @@ pub struct Holding {
     pub has_settlements: bool,
     /// Whether this node proposes the site's settlements.
     pub is_first_holder: bool,
-    /// When a backlog last added an entry.
-    pub backlog_merged_ms: i64,
+    /// When a backlog was last announced or added an entry.
+    pub backlog_active_ms: i64,
     /// The link that brought the latest live evidence.
     pub upstream: Option<ConnectionId>,
     unindexed: Coverage,
@@ -88,7 +88,7 @@ impl Mesh {
             has_settlements: false,
             is_first_holder: false,
             opened_ms: self.clock_ms,
-            backlog_merged_ms: i64::MIN / 2,
+            backlog_active_ms: i64::MIN / 2,
             upstream: None,
             unindexed,
             needed_ms: i64::MIN / 2,

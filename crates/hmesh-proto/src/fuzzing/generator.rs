@@ -286,7 +286,7 @@ impl<'a> Generator<'a> {
 
     fn generate_sync_message(&mut self, priority: Priority) -> SyncMessage {
         use Purpose::*;
-        match self.generate_value::<u8>() % 7 {
+        match self.generate_value::<u8>() % 8 {
             0 => SyncMessage::Subscribe {
                 purpose: self.choose_value(&[Tree, Mirror, Handoff, Uplink, Verdicts, Control]),
                 covered: self.generate_coverage(),
@@ -306,6 +306,7 @@ impl<'a> Generator<'a> {
                 is_equal: self.generate_list(Self::generate_value),
                 covered: self.generate_coverage(),
             },
+            6 => SyncMessage::BacklogFollows,
             _ => SyncMessage::RequestHeads {
                 hop_count: self.generate_value(),
                 chunks: self.generate_list(Self::generate_chunk),

@@ -52,12 +52,12 @@ impl Mesh {
 
     /// Answers the gateway of `site` again if a transfer has begun, ended or stopped making progress.
     pub(crate) fn reconcile_expected(&mut self, site: SiteId) {
-        let merged_ms = self
+        let active_ms = self
             .holdings
             .get(&site)
-            .map_or(0, |holding| holding.backlog_merged_ms);
+            .map_or(0, |holding| holding.backlog_active_ms);
         for (_, inbound) in self.subscriptions.inbound.range_mut(get_site_keys(site)) {
-            if self.clock_ms - merged_ms.max(inbound.started_ms) > TRANSFER_TIMEOUT_MS {
+            if self.clock_ms - active_ms.max(inbound.started_ms) > TRANSFER_TIMEOUT_MS {
                 inbound.expected = None;
             }
         }

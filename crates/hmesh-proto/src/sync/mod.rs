@@ -5,6 +5,7 @@
 //! coalesce by themselves. A subscriber's coverage is what its own store holds; no server ever
 //! vouches for a range, so none can hide a gap.
 
+mod announcement;
 mod digests;
 mod expected;
 mod outbound;
@@ -86,6 +87,8 @@ pub struct Subscriptions {
     pub outbound: BTreeMap<SubscriptionKey, Outbound>,
     /// For each vessel, the mirrors whose backlog its gateway was told to omit.
     relied_on: BTreeMap<SiteId, Vec<ConnectionId>>,
+    /// No backlog is announced before this time.
+    next_announcement_ms: i64,
     /// When each chunk was last asked for again.
     resends_ms: BTreeMap<(ChunkId, ConnectionId), i64>,
 }
@@ -223,8 +226,11 @@ impl Mesh {
                 }
                 if purpose == Purpose::Mirror && self.directory.is_vessel(site) {
                     self.expect_backlog(key, covered);
+                } else if purpose == Purpose::Tree {
+                    self.announce_missing_evidence(key, covered);
                 }
             }
+            SyncMessage::BacklogFollows => self.announce_backlog(key),
             SyncMessage::Unsubscribe => {
                 self.subscriptions.inbound.remove(&key);
                 self.subscriptions.outbound.remove(&key);

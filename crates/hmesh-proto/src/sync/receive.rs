@@ -150,7 +150,7 @@ impl Mesh {
         let mut urgency = Urgency::Routine;
         if let Some(holding) = self.holdings.get_mut(&change.chunk.log.site) {
             match priority {
-                Priority::Backlog => holding.backlog_merged_ms = self.clock_ms,
+                Priority::Backlog => holding.backlog_active_ms = self.clock_ms,
                 Priority::Live if stream.is_evidence() => holding.upstream = source,
                 Priority::Live => {}
             }

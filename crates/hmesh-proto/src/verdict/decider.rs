@@ -27,6 +27,9 @@ const SINGLE_SITE_WAIT_MS: i64 = 600;
 /// The interval between the starts of attempts to prove the same evidence.
 const UNPROVEN_RETRY_MS: i64 = 2000;
 const SOLE_SOURCE_RETRY_MS: i64 = 300;
+/// The longest wait for copies in the site's backlog: half the deadline of P6. A peer that feigns a
+/// backlog cannot delay an episode further.
+const COPY_TIMEOUT_MS: i64 = 15_000;
 const BACKLOG_WAIT_MS: i64 = 800;
 const DECISIONS_PER_SLICE: usize = 32;
 
@@ -48,6 +51,8 @@ pub struct Candidate {
     /// The sites whose unproven copies are ignored, because they failed an audit.
     suspect_sites: BTreeSet<SiteId>,
     created_ms: i64,
+    /// How long witnesses have waited for copies in the site's backlog.
+    copy_wait_ms: i64,
     /// When the last attempt that failed began.
     pub attempted_ms: i64,
     /// `None` while the episode exists only with masked evidence.
@@ -308,6 +313,16 @@ impl Mesh {
                     self.clock_ms
                         .max(candidate.attempted_ms + UNPROVEN_RETRY_MS),
                 )
+            }
+            Finding::Found(witness)
+                if candidate.copy_wait_ms < COPY_TIMEOUT_MS
+                    && self.may_backlog_hold_copies(&witness.facts) =>
+            {
+                // A heal leaves hundreds of candidates waiting, so their evaluations back off.
+                let wait_ms =
+                    (candidate.copy_wait_ms / 2).clamp(SOLE_SOURCE_RETRY_MS, UNPROVEN_RETRY_MS);
+                candidate.copy_wait_ms += wait_ms;
+                Some(self.clock_ms + wait_ms)
             }
             Finding::Found(witness)
                 if witness.facts.len() <= MAX_PROVEN_FACTS

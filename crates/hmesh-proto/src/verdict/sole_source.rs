@@ -15,6 +15,10 @@ use crate::sync::get_site_keys;
 
 /// A backlog that another holder relays may pause this long.
 const BACKLOG_PAUSE_MS: i64 = 3000;
+/// The same inside a site, without the slack for overload.
+const SITE_BACKLOG_PAUSE_MS: i64 = 1000;
+/// P1 lets a decider ignore a copy that is younger than this.
+const RECENT_COPY_MS: u64 = 5000;
 /// How far the event times in one log are usually out of order.
 const REORDERING_MS: i64 = 1000;
 /// The newest of this many entries dates the start of a chunk, since any one may be a late event.
@@ -25,11 +29,23 @@ impl Mesh {
     /// Whether one node of `site` has acknowledged all of `facts`, or the backlog in transit may yet
     /// show that.
     pub(super) fn may_have_sole_source(&mut self, site: SiteId, facts: &[Fact]) -> bool {
-        self.is_receiving_backlog(site) && self.has_recent_gap(site, facts)
+        self.is_receiving_backlog(site, BACKLOG_PAUSE_MS) && self.has_recent_gap(site, facts)
             || self.has_sole_source(site, facts)
     }
 
-    fn is_receiving_backlog(&self, site: SiteId) -> bool {
+    /// Whether the backlog of this node's site may hold a copy of each of `facts` that P1 forbids ignoring.
+    /// Those copies can be in any log, so no gap needs to show. A recent event rules them out.
+    pub(super) fn may_backlog_hold_copies(&self, facts: &[Fact]) -> bool {
+        let is_recent =
+            |fact: &Fact| fact.contribution.time_ms.abs_diff(self.unix_ms) < RECENT_COPY_MS;
+        !facts.iter().any(is_recent)
+            && self.is_receiving_backlog(
+                self.identity.site,
+                SITE_BACKLOG_PAUSE_MS + self.links.slack_ms,
+            )
+    }
+
+    fn is_receiving_backlog(&self, site: SiteId, pause_ms: i64) -> bool {
         let mut subscriptions = self.subscriptions.inbound.range(get_site_keys(site));
         subscriptions.any(|(key, inbound)| {
             !inbound.is_caught_up()
@@ -37,7 +53,7 @@ impl Mesh {
                     .purpose
                     .carries_stream(Stream::Evidence, is_dialled(key.1))
         }) || (self.holdings.get(&site))
-            .is_some_and(|holding| self.clock_ms - holding.backlog_merged_ms < BACKLOG_PAUSE_MS)
+            .is_some_and(|holding| self.clock_ms - holding.backlog_active_ms < pause_ms)
     }
 
     /// Whether a log of one of `facts` lacks entries from the period that they span.

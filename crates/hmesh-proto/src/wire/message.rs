@@ -90,6 +90,8 @@ pub enum SyncMessage {
         is_equal: Vec<bool>,
         covered: Coverage,
     },
+    /// The sender is about to relay a backlog, whose newest chunks follow on the live channel.
+    BacklogFollows,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -264,7 +266,8 @@ impl Message {
             | Message::Proof { priority, .. }
             | Message::Sync(_, SyncMessage::CaughtUp { priority, .. })
             | Message::FeedReply(_, FeedReply::Verdict(priority, _)) => Some(*priority),
-            Message::FeedReply(_, FeedReply::Checkpoint(_)) => Some(Priority::Live),
+            Message::FeedReply(_, FeedReply::Checkpoint(_))
+            | Message::Sync(_, SyncMessage::BacklogFollows) => Some(Priority::Live),
             Message::FeedReply(_, FeedReply::Loaded { .. }) => Some(Priority::Backlog),
             _ => None,
         }
