@@ -7,8 +7,8 @@ use hmesh_console::{ConsoleConfig, run_console};
 /// The arguments of `hmesh console`.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The console's TOML file
-    #[arg(long, value_name = "FILE")]
+    /// The configuration file
+    #[arg(long, value_name = "FILE", default_value = "/etc/hmesh/console.toml")]
     config: PathBuf,
 }
 

@@ -56,7 +56,7 @@ pub enum Command {
     BenchUplink(hmesh_cluster::load::UplinkOptions),
     /// Print each event of a log file as one line of JSON with ECS fields
     Parse(parse::Arguments),
-    /// Check, test and export Sigma rules
+    /// Check, test, publish and export Sigma rules
     #[command(subcommand)]
     Rules(rules::Command),
 }
