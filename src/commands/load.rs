@@ -121,6 +121,10 @@ impl RunArguments {
         }
         if is_whole {
             self.format.report_records(vec![record])?;
+        } else {
+            eprintln!(
+                "Wrote the record. Keep the nodes running until `load run` has ended on every machine."
+            );
         }
         Ok(())
     }
