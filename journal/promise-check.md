@@ -55,3 +55,32 @@ or lost. The scanner's packet ratio was 1.03 and 1.06 on sites of 2 to 4 nodes.
 When all mirrors failed together, the gateway waited out each dead warm link before it searched. It now keeps a link
 to an ordinary shore node, and prefers any link that it has heard since the failure. The same scripts then gave 2.7 to
 3.3 s for all mirrors, at most 3.4 s for the sides without role holders, and 4.2 s as the worst of all 24 checks.
+
+## Second check
+
+Three faults came from reading the code and one from the simulator. Each has a test in `crates/hmesh-proto`.
+
+| promise | fault | fix |
+| --- | --- | --- |
+| P1 | A healed node took copies for a second source if the originals lay later in their log, or in a log outside the witness. On 8 real nodes, 60 of 60 such decoys raised an alert. Neither checker saw it: both excuse a decider that was just cut off. | A witness without an event of the last 5 s waits for the site's backlog, for about 15 s at most, and backlogs are announced over the tree. Now 0 of 60. |
+| P6 | A gateway died after uploading more of a chunk than its vessel had. Its successor omitted the chunk, the mirror never got a head, and the episode was still missing after 10 virtual minutes. | The mirror asks again for omitted entries that stay unsigned. |
+| P6 | A transfer between mirrors that began and failed between two reconciliations could leave the gateway omitting its entries. Not seen in a run. | A mirror relies only on transfers that a reconciliation has recorded. |
+| P3 | Seed 731468 (journal/simulation.md). | |
+
+The first fix does not cover a witness with a recent event whose missing original is in an earlier epoch's log (not reproduced).
+
+Three 150 s runs of 22 nodes under kills, pauses, cuts and wipes, one before the fixes and two after, had 1,942
+episodes and 1,717 decoys, with no missed, false or duplicate alert.
+
+Then 200 nodes, 600 s, seed 80622417, product at `f9ec2eb`, 164 faults, on 10 cores of a shared host. 14 of 15 checks pass.
+
+| check | result |
+| --- | --- |
+| 2,390 required episodes; 77,514 scores | 0 missed, 0 false, 0 duplicate; none wrong |
+| detection p99: all, after a fault, in the minute after the heal | 2.4 s, 2.5 s, 3.5 s |
+| decision p99: cut off, without the console | 0.5 s, 1.3 s |
+| acknowledgement p99; scanner packet ratio | 9 ms; 1.23 |
+| deadline after recovery | **73 of 949 alerts took 32 to 44 s: P6 fails** |
+
+All 73 involve vessel-02. A mirror was isolated 12 s after the heal, three ring owners were killed at 24 s, and that
+vessel's tree root at 36 s. The check allows 30 s, with no time for the backlog.

@@ -16,6 +16,11 @@ and a failure must be repeatable. `docs/simulator.md` describes the model. All f
 | `large` | e1a027c | 0 of 60 | 2 | 1,022 |
 | `vessel-outage` | b7f7cda | 0 of 1 | 336 | 481 |
 | `churn` | b7f7cda | 0 of 1 | 24 | 1,352 |
+| `vessel-outage`, seed 71 | 587c0b4 | 0 of 1 | 336 | 492 |
+| `churn`, seed 71 | 587c0b4 | 0 of 1 | 24 | 1,338 |
+| `random` from 730000 | 587c0b4 | 1 of 2,000 (seed 731468, below) | 73 | 27,714 |
+| `random` from 730000 | f9ec2eb | 0 of 2,000 | 73 | 27,740 |
+| `large` from 750000 | f9ec2eb | 0 of 30 | 1 | 453 |
 
 The 10,000 seeds take 79 minutes of CPU time, the outage 14 and the churn 8. Latencies over
 the 10,000 seeds on af6ab19:
@@ -37,6 +42,10 @@ the 10,000 seeds on af6ab19:
 | 638, 833, 2301, 2431 | After disk losses ashore, only a vessel held an alert, as a notice. Notices flowed only toward vessels. | They flow both ways, and to the console. |
 | 1583 | An isolated node's last list of delegates replaced its site's true list, and hid the site from the console for as long as the cut lasted. | When a link fails, the list comes from a remaining link. |
 | 15 | Six losses of one packet stalled an uplink's live stream for 62 s while its heartbeats arrived. | Commit 7af2b70 replaces a link whose live stream makes no progress. The seed passes since, but other changes also altered its run. |
+| 731468 | When a one-way cut ended, relays answered indirect pings that were 70 s old. Four dead members revived, and a minority counted unreachable nodes. | A member's nonce changes when it is declared dead. |
+
+Not fixed: in `loaded` seed 740039, a ring owner with a full disk decided while the console was down. No other
+node served an alert, so it was unreadable for 11.8 s, until both faults ended.
 
 Not fixed: after a one-way cut, a server that hears nothing still sends heartbeats, so its subscriber
 stays with it until the server's standby timeout. That is my diagnosis of a 13 s latency in seed 985.
