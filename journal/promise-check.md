@@ -84,3 +84,7 @@ Then 200 nodes, 600 s, seed 80622417, product at `f9ec2eb`, 164 faults, on 10 co
 
 All 73 involve vessel-02. A mirror was isolated 12 s after the heal, three ring owners were killed at 24 s, and that
 vessel's tree root at 36 s. The check allows 30 s, with no time for the backlog.
+
+To see whether the new wait causes this, the builds before and after the fixes ran side by side for 400 s, once. The last late alert
+came 25.6 s and 27.4 s after the heal, and the median recovered alert took 1.2 s and 1.6 s. Both met P6. That plan has other
+faults, so the cause of the 44 s is not established.
