@@ -20,7 +20,8 @@ and a witness's log has a gap within the witness's period. The decider checks it
 crossing. A holder checks a witness that lies wholly in its site, and answers with an empty proof, which the owner already retries.
 
 Unneeded alerts fell from 60 to 9 of 4,250 in the 55-site model, and from 49 to 20 of 2,400 in the promise check. The rest
-include episodes whose evidence a wiped disk made optional. No run since has had a false alert.
+include episodes whose evidence a wiped disk made optional. No benchmark run since has had a false alert, but a
+review found a case that no gap reveals ([promise check](promise-check.md#second-check)).
 
 The first version counted only the positions that the holder had, so a witness padded with forged positions looked
 like one source. An existing P7 test caught it.

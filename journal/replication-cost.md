@@ -72,3 +72,10 @@ In the 250-node run: the index with its merges 8%, the bounds 4%, signatures 9%,
 storage 6%, and 28% outside the protocol (ingest, `fdatasync`, `epoll_wait` and the load generator). No single item gives
 the missing 14 points. Not sending every contribution to every node would; see
 [broadcast or owners](broadcast-or-owners.md).
+
+## The disk was the next limit
+
+With the changes above, 1,000 nodes at 10% finished but failed: p99 6.6 s, with no idle CPU and 15% I/O wait. Nodes outside the
+core now keep whole chunks of their peers' evidence out of the WAL, and write the rest every 10 s; the core's nine or more
+copies satisfy P4. Three runs of 4a796ec on another machine of the same kind passed with a p99 of 2.5, 4.0 and 3.1 s. That
+revision also paces the reporting of verdicts, so the gain is not this change's alone.

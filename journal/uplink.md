@@ -39,12 +39,36 @@ at 64 kbit/s, and it also hid the lag from the metric (16 entries, against 9,800
   That figure is therefore a lower bound. The benchmark stopped after 10 s without an alert; it now waits up to 120 s for
   the probes. In the next run, which also kept its uplink, all arrived, the last after 18 s.
 
+## Second round
+
+The promise check and `flapping` at 64 kbit/s still failed. The first four changes were timed together (50ec4e7 against
+3c51a29, side by side, one run each). Each row names the figure that its change should govern.
+
+| change | figure | before | after |
+| --- | --- | --- | --- |
+| one zstd stream across a link's verdicts | downlink at four alerts a second | 59 kbit/s | 25 kbit/s |
+| a silent link is suspended for 12 s, not closed | `flapping` at 64 kbit/s: p99 while connected; from the heal | 4.8 s; 46 s | 2.3 s; 7.4 s |
+| an origin drops its own recent repeats | busier vessel's uplink in the promise check (consecutive runs) | 231 kbit/s | 130 kbit/s |
+| one verdict a chunk: a new one had carried up to 24 kB of older ones, and split the coverage | not isolated | | |
+
+Traces of the gateway during the promise check then showed four more causes of 5 to 67 s delays. Each took one
+run to find, because the previous one hid it. I had blamed the backlog's size, but with the link in use it drains in about 20 s.
+
+| cause | fix |
+| --- | --- |
+| A returning gateway took over with no connection, and repeated all unsigned entries. | The demoted one uploads until relieved, and only heads are repeated. |
+| The congestion controller stayed at a sixth of the link ([congestion control](congestion-control.md)). | Probes last until they meet a queue. |
+| A new mirror answered with its empty coverage, so the vessel uploaded its whole history: days of it, in production. | The mirror also claims what the other mirrors are sending it. |
+| A request for heads went one hop between mirrors, and missed an uplink that ended at a former mirror. The owner then waited 2 s more. | It follows the live path back, and the retry counts from the attempt's start. |
+
+With seed 1799380161410, the p99 in the minute after the heal went from 8.4 s to 6.4, 6.0, 5.4 and 3.7 s over these
+revisions, and the slowest recovered alert from 68 s to 8.5 s.
+
 ## Left
 
-- The tail under overload (29 s) was not traced.
-- After 24 hours the last verdict took 57 s, and the drain cost 26 bytes an entry. One of ten nodes had decided 122 of
-  the 225 episodes, so the likely cause is duplicate verdicts: a day's events were ingested in five minutes, and standby deciders
-  acted before the first decider's verdict reached them.
+- The tail under overload (8.4 s) was not traced.
+- After 24 hours the last verdict takes 20 to 26 s. Duplicate verdicts are the likely cause: a day's events are ingested in
+  90 s, and standby deciders act before the first decider's verdict reaches them.
+- Every new connection measures the link from 64 kbit/s again, which costs about 3 s at each change of gateway or mirror.
 - Repeating unacknowledged packets only for urgent messages was not built. With the built-in rules nearly every contribution is
   urgent, so it would cost as much as `duplicate_live_packets`, and the p99 is 1.6 to 1.7 s without it.
-- An alert on the downlink repeats certificates and its rule, which a dictionary on the link could omit.

@@ -78,7 +78,11 @@ pub(super) fn print_drain(samples: &[Sample], alerts: &[Alert], link_kbit_s: u32
     let mut draining = samples
         .iter()
         .filter(|sample| sample.backlog_entries > MIN_BACKLOG_ENTRIES);
-    if let (Some(first), Some(last)) = (draining.next(), draining.next_back()) {
+    // The backlog grows for as long as the gateway itself is still receiving it.
+    let peak = draining
+        .clone()
+        .max_by(|left, right| left.backlog_entries.total_cmp(&right.backlog_entries));
+    if let (Some(first), Some(last)) = (peak, draining.next_back()) {
         let up_bytes = last.up_bytes - first.up_bytes;
         let entry_count = first.backlog_entries - last.backlog_entries;
         println!(
