@@ -136,6 +136,15 @@ impl Mesh {
         }
     }
 
+    /// The protocol's clock omits a stall, but reports age meanwhile, and peers rely on their ages.
+    pub(crate) fn age_presences(&mut self, stall_ms: i64) {
+        for site in self.directory.sites.values_mut() {
+            if let Some((_, time_ms, _)) = &mut site.presence {
+                *time_ms -= stall_ms;
+            }
+        }
+    }
+
     pub(crate) fn is_presence_fresh(&self, time_ms: i64) -> bool {
         self.clock_ms - time_ms < STALE_MS
     }
@@ -196,7 +205,8 @@ impl Mesh {
         let Some(site) = self.directory.sites.get_mut(&id).filter(|_| is_subscribed) else {
             return;
         };
-        let time_ms = self.clock_ms - i64::from(age_ms);
+        // The message may have waited in the socket while this process was paused.
+        let time_ms = self.clock_ms - i64::from(age_ms) - self.clock.get_recent_stall_ms();
         self.gateway.record_successor(time_ms);
         let is_newer = site.presence.as_ref().is_none_or(|(known, known_ms, _)| {
             time_ms > known_ms + if *known == presence { TRANSIT_MS } else { 0 }

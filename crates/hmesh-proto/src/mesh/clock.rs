@@ -12,6 +12,8 @@ pub struct Clock {
     start: Now,
     monotonic_ms: i64,
     stalled_ms: i64,
+    /// The protocol time and the length of the last stall.
+    last_stall_ms: (i64, i64),
 }
 
 impl Clock {
@@ -20,6 +22,7 @@ impl Clock {
             start,
             monotonic_ms: start.monotonic_ms,
             stalled_ms: 0,
+            last_stall_ms: (0, 0),
         }
     }
 
@@ -35,7 +38,20 @@ impl Clock {
         self.monotonic_ms = self.monotonic_ms.max(now.monotonic_ms);
         let stall_ms = (self.get_time_ms() - limit_ms).max(0);
         self.stalled_ms += stall_ms;
+        if stall_ms > 0 {
+            self.last_stall_ms = (self.get_time_ms(), stall_ms);
+        }
         (stall_ms > 0).then_some(stall_ms + STALL_TOLERANCE_MS)
+    }
+
+    /// Returns the length of a stall that has just ended, or 0.
+    pub fn get_recent_stall_ms(&self) -> i64 {
+        let (ended_ms, stall_ms) = self.last_stall_ms;
+        if self.get_time_ms() - ended_ms < STALL_TOLERANCE_MS {
+            stall_ms
+        } else {
+            0
+        }
     }
 
     pub fn convert_to_monotonic(&self, time_ms: i64) -> i64 {

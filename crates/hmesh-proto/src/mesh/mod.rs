@@ -240,6 +240,7 @@ impl Mesh {
             .advance(now, self.timers.reconciled_ms + RECONCILE_DEADLINE_MS)
         {
             self.counters.stalls += 1;
+            self.age_presences(stall_ms);
             self.membership.awareness.record_delay(stall_ms);
         }
         self.clock_ms = self.clock.get_time_ms();

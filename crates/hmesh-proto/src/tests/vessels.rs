@@ -81,3 +81,17 @@ fn a_notice_waits_for_a_vessel_that_is_cut_off() {
     fleet.network.isolated.clear();
     fleet.run_until(30_000, |fleet| fleet.has_verified_alert(7, &key));
 }
+
+#[test]
+fn a_report_ages_while_its_holder_is_paused() {
+    let mut fleet = start_fleet();
+    let site = fleet.get_identity(5).site;
+    for (pause_ms, is_fresh) in [(1000, true), (60_000, false)] {
+        let mut now = fleet.now;
+        now.monotonic_ms += pause_ms;
+        let mirror = fleet.get_mesh(0);
+        mirror.handle_timeout(now);
+        let (_, time_ms) = mirror.get_presence(site).unwrap();
+        assert_eq!(mirror.is_presence_fresh(time_ms), is_fresh);
+    }
+}
