@@ -16,3 +16,7 @@ acknowledgements and served alerts on a file system that the power loss did not 
 | alerts seen on nodes during the run | 944, all at the console afterwards |
 
 This is one run. The machines never tear a 4 KiB block; torn writes are covered by the simulator only.
+
+The test was repeated at b46f0ce, after nodes outside the core stopped logging whole chunks: four machines with one site of 50
+each, four power losses, three of them during cuts. No score was below its count for 69,448 acknowledged contributions, all 378
+episodes were listed once, and so were the 377 alerts seen on nodes.
