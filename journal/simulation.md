@@ -62,6 +62,17 @@ that the mesh should survive, so the next commit restored it.
 | 1170, 1268 | After a clock jumped back, `detected_at` was mapped to the earlier of two true times. | It takes the last one before the alert. |
 | 1272 | Closing an old endpoint again unregistered a connection that reused its id after a restart. | Only the first close unregisters. |
 
+## After the work on heals
+
+At "Age sites' reports during a pause", seeds 0 to 9,999 pass, and 9,999 of the 10,000 from 2,000,000. Of their 280,000 episodes, 41
+were reported as taking over 5 s, the slowest 14.5 s. The 14-day outage and 24 hours of churn passed at the protocol revision
+before, as did 200 `loaded` and 100 `large` seeds; one alert in `large` took 19.8 s.
+
+| seed | finding |
+| --- | --- |
+| 2002108 | A mirror resumed after a 49 s pause and relayed its reports of other sites as fresh, because the protocol's clock omits stalls. A minority took itself for the majority. Fixed. |
+| 2009332 | Still fails the P3 check. One one-way cut healed while another, 5 s old, let a vessel's new evidence reach the decider. P3 allows 30 s to notice that cut, but the check sees only that the source had no two-way path for 40 s. I think the check is wrong here, and have not changed it. |
+
 ## Planted bugs
 
 Each was planted alone at commit 4f68326, and run on seeds 0–199.
