@@ -88,3 +88,23 @@ vessel's tree root at 36 s. The check allows 30 s, with no time for the backlog.
 To see whether the new wait causes this, the builds before and after the fixes ran side by side for 400 s, once. The last late alert
 came 25.6 s and 27.4 s after the heal, and the median recovered alert took 1.2 s and 1.6 s. Both met P6. That plan has other
 faults, so the cause of the 44 s is not established.
+
+That seed was run once more with traces of the gateway, to find the cause. The vessel's backlog filled its link for 24 s, so the
+promise's deadline is about 54 s and the 44 s were within it. The last alert of the traced run took 28.7 s. The check keeps its 30 s.
+
+The first run's seed passed all 15 checks at 4a796ec: p99 2.4 s, and 8.5 s for the last recovered alert.
+
+## 1,000 nodes on one machine
+
+600 s, seed 1799390536230. Neither run had a missed, false or duplicate alert among about 2,440 episodes, or a wrong score.
+
+| | b46f0ce | with 41 sender threads instead of 4 |
+| --- | --- | --- |
+| detection p99; in the minute after the heal | 1.8 s; 1.3 s | 2.6 s; 13 s |
+| last late alert | 28.7 s | **33 s: P6 fails for 4 alerts** |
+| acknowledgement p99 | **2.1 s: P4 fails** | **2.0 s: P4 fails** |
+
+The host is about half busy before the heal, and saturated for about 20 s after it. I guessed that the load generator's
+few threads were starved. More threads changed nothing for acknowledgements, so that was reverted. The next steps are to time
+an acknowledgement's stages inside a node during the heal, and to slow the backlog of nodes outside the core when their syncs
+are delayed. 6,000 nodes on 75 machines, with a third of the nodes per core, keep a p99 of 15 ms.

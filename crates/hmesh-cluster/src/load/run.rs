@@ -16,8 +16,8 @@ use crate::{Cluster, Process, get_unix_ms};
 
 /// Events per second that one thread sends with ample headroom.
 const EVENTS_PER_THREAD: f64 = 400_000.0;
-/// A saturated host gives each thread an equal share, so a few busy senders would fall behind.
-const NODES_PER_THREAD: f64 = 25.0;
+/// Nodes whose requests one thread handles with ample headroom.
+const NODES_PER_THREAD: f64 = 400.0;
 
 /// Sends the events of the local nodes, causes their faults, and records what happens.
 pub fn run_load(cluster: &Cluster, plan: Plan) -> anyhow::Result<Record> {
