@@ -121,7 +121,7 @@ impl Mesh {
         }
         // Peers' evidence is written on its own schedule: each write stores one head per origin.
         let own_node = self.identity.node;
-        let is_peripheral = !self.membership.view.get_core().contains(&own_node);
+        let is_peripheral = !self.membership.is_in_core();
         self.logs.peripheral_node = is_peripheral.then_some((self.identity.site, own_node));
         let interval_ms = if is_peripheral {
             PERIPHERAL_SYNC_MS

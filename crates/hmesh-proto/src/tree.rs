@@ -103,7 +103,7 @@ impl Mesh {
     /// fails to. Heads are deferred once, on the hop that leaves the core.
     fn pace_children(&mut self) {
         let core = self.membership.view.get_core();
-        let is_in_core = core.contains(&self.identity.node);
+        let is_in_core = self.membership.is_in_core();
         for (key, outbound) in self
             .subscriptions
             .outbound

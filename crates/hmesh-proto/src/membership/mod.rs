@@ -153,6 +153,13 @@ impl Membership {
         self.is_ready
     }
 
+    /// Whether this node is in [`View::get_core`].
+    pub fn is_in_core(&self) -> bool {
+        self.view
+            .get_core()
+            .contains(&self.credentials.identity().node)
+    }
+
     /// Makes this node eligible for roles, and tells every member.
     pub fn announce_ready(&mut self) {
         self.is_ready = true;

@@ -129,12 +129,7 @@ impl Mesh {
         }
         if self.verdicts.unreported.iter().all(Coverage::is_empty) {
             self.bulk.reports.is_pending = false;
-        } else if self
-            .membership
-            .view
-            .get_core()
-            .contains(&self.identity.node)
-        {
+        } else if self.membership.is_in_core() {
             self.bulk.reports.is_pending = false;
             self.has_unfinished_work |= self.report_verdicts();
         } else if self.bulk.reports.is_due(self.clock_ms) && self.report_verdicts() {

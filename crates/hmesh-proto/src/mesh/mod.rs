@@ -401,11 +401,7 @@ impl Mesh {
             &mut self.timers.verify_ms,
             self.clock_ms,
             VERIFY_INTERVAL_MS,
-        ) && self
-            .membership
-            .view
-            .get_core()
-            .contains(&self.identity.node)
+        ) && self.membership.is_in_core()
         {
             self.logs.verify_pending();
         }

@@ -156,12 +156,7 @@ impl Mesh {
 
     pub(crate) fn add_candidate(&mut self, level: Level, episode: Episode) {
         // Outside the core, the verdict nearly always arrives before an evaluation is needed.
-        let is_peripheral = level == Level::Site
-            && !self
-                .membership
-                .view
-                .get_core()
-                .contains(&self.identity.node);
+        let is_peripheral = level == Level::Site && !self.membership.is_in_core();
         self.schedule_candidate(
             level,
             episode,
