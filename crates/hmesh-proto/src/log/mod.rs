@@ -13,6 +13,7 @@ mod entries;
 mod id;
 mod merkle;
 mod proof;
+mod selection;
 mod store;
 
 pub use accept::{MAX_CONTROL_BYTES, MAX_ENTRY_BYTES, Refusal, get_contribution_time};
