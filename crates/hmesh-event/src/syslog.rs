@@ -94,10 +94,14 @@ fn parse_rfc3164<'a>(text: &'a str, has_priority: bool, record: &Record<'a>) -> 
         message: text,
         ..Header::default()
     };
-    let mut has_second_timestamp = false;
+    let (mut has_second_priority, mut has_second_timestamp) = (false, false);
     loop {
         let (word, rest) = split_word(header.message);
         if is_facility_label(word) || (!word.is_empty() && word == header.host) {
+            header.message = rest;
+        } else if !has_second_priority && let Some((_, rest)) = split_priority(header.message) {
+            // A relay puts its own header before a message whose priority it finds invalid.
+            has_second_priority = true;
             header.message = rest;
         } else if header.host.is_empty() && is_host_name(word) {
             header.ambiguous_message = Some(header.message);
@@ -140,7 +144,7 @@ pub(crate) fn is_host_name(word: &str) -> bool {
 /// Recognises BusyBox's `auth.info` and FreeBSD's `<auth.info>` or `<4.6>`.
 #[inline]
 fn is_facility_label(word: &str) -> bool {
-    word.starts_with('<')
+    (word.starts_with('<') && word.find('>') == Some(word.trim_end_matches(':').len() - 1))
         || split_first(word, ".").is_some_and(|(facility, severity)| {
             matches!(
                 severity.trim_end_matches(':'),

@@ -41,6 +41,7 @@ pub(super) fn parse_message<'a>(header: &mut Header<'a>, record: &mut Record<'a>
     if header.host.is_empty() {
         header.host = record.get_any(&["dvchost", "dvc"]);
     }
+    record.multiply_repeat_count(record.get("cnt"));
     map_fields(record);
     Some(())
 }
@@ -95,9 +96,29 @@ fn add_unescaped<'a>(name: &'a str, value: &'a str, record: &mut Record<'a>) {
     record.add_text(name, value);
 }
 
+/// Returns the key that holds the address of `endpoint`. Version 0 limits `src` and `dst` to IPv4,
+/// so devices put an IPv6 address in a custom field, whose label names the endpoint.
+fn choose_address_key(
+    record: &Record<'_>,
+    endpoint: &str,
+    [key, ipv6_key, label_key]: [&'static str; 3],
+) -> &'static str {
+    if record.get(key).is_empty()
+        && record
+            .to_lowercase(record.get(label_key))
+            .starts_with(endpoint)
+    {
+        ipv6_key
+    } else {
+        key
+    }
+}
+
 /// CEF has no standard categories, so these come from the wording of the name, action and outcome.
 fn map_fields(record: &mut Record<'_>) {
-    record.copy_connection(["proto", "src", "spt", "dst", "dpt"]);
+    let source_key = choose_address_key(record, "source", ["src", "c6a2", "c6a2Label"]);
+    let destination_key = choose_address_key(record, "destination", ["dst", "c6a3", "c6a3Label"]);
+    record.copy_connection(["proto", source_key, "spt", destination_key, "dpt"]);
     record.copy_fields(&[
         ("request", "url.original"),
         ("requestMethod", "http.request.method"),

@@ -71,3 +71,55 @@ fn an_upper_case_host_name_is_no_time_zone() {
         );
     }
 }
+
+#[test]
+fn content_that_starts_with_an_angle_bracket_loses_no_word() {
+    for (content, expected) in [
+        ("<00>hoist is idle", "hoist is idle"),
+        ("<alarm id='7'>hoist</alarm>", "<alarm id='7'>hoist</alarm>"),
+        ("<alarm>hoist</alarm>", "<alarm>hoist</alarm>"),
+        ("<auth.info> hoist is idle", "hoist is idle"),
+    ] {
+        assert_fields(
+            &format!("<13>Jan  8 09:59:00 crane-7 {content}"),
+            json!({"host.name": "crane-7", "message": expected}),
+        );
+    }
+    assert_fields(
+        &format!("<13>Jan  8 09:59:00 crane-7 <038>sshd[41]: {FAILURE}"),
+        json!({"process.name": "sshd", "event.outcome": "failure"}),
+    );
+}
+
+#[test]
+fn an_aggregated_cef_line_stands_for_cnt_events() {
+    for (extension, expected) in [("cnt=7", 7), ("cnt=0", 1), ("cnt=-3", 1), ("", 1)] {
+        assert_fields(
+            &format!("CEF:0|v|p|1|7|Login failed|3|{extension}"),
+            json!({"event.count": expected}),
+        );
+    }
+}
+
+#[test]
+fn a_custom_ipv6_field_is_an_endpoint_only_if_its_label_says_so() {
+    for (extension, expected) in [
+        (
+            "c6a2Label=Source IPv6 Address c6a3Label=Destination IPv6 Address",
+            json!({"source.ip": "2001:db8::9", "destination.ip": "2001:db8::2"}),
+        ),
+        (
+            "c6a2Label=Next hop",
+            json!({"source.ip": null, "destination.ip": null}),
+        ),
+        (
+            "c6a2Label=Source IPv6 Address src=203.0.113.9",
+            json!({"source.ip": "203.0.113.9"}),
+        ),
+    ] {
+        assert_fields(
+            &format!("CEF:0|v|p|1|7|name|3|c6a2=2001:DB8::9 c6a3=2001:db8::2 {extension}"),
+            expected,
+        );
+    }
+}
