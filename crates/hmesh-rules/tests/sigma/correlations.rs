@@ -160,3 +160,18 @@ fn loading_and_deserialization_have_the_same_depth_limit() {
     too_deep.rules[0].nested = Some(Box::new(deepest.clone()));
     assert!(round_trip(&too_deep).is_err());
 }
+
+#[test]
+fn a_value_sum_rule_with_sigma_2_1_metadata_lists_a_rule_by_id() {
+    let id = "6f1c2a54-0b7e-4c1d-9a35-2d8e7b90c4f1";
+    let pack = compile_text(&format!(
+        "title: Upload\nid: {id}\ndetection: {{selection: [x], condition: selection}}\n---\n\
+         title: Large uploads\nstatus: test\ntaxonomy: sigma\ndate: 2027-01-08\nfalsepositives: [Backups]\n\
+         correlation: {{type: value_sum, rules: [{id}], group-by: [User], timespan: 90m, condition: {{field: Size, gt: 2.5}}}}"
+    ))
+    .unwrap();
+    let correlation = &pack.correlations()[0];
+    assert_eq!(correlation.rules[0].name, id);
+    assert_eq!(correlation.counted_fields, ["Size"]);
+    assert_eq!(correlation.timespan_ms, 5_400_000);
+}
