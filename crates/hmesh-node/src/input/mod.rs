@@ -46,6 +46,14 @@ struct BufferedConnection {
 }
 
 impl BufferedConnection {
+    fn new(connection: Connection) -> Self {
+        Self {
+            connection,
+            buffer: BytesMut::new(),
+            read_size: MIN_READ_BYTES,
+        }
+    }
+
     /// Appends to `buffer`. Returns false at the end of the stream.
     async fn fill_buffer(&mut self) -> std::io::Result<bool> {
         self.buffer.reserve(self.read_size);
@@ -101,11 +109,7 @@ pub fn start_input(
 }
 
 async fn serve_connection(input: Input, kind: InputKind, connection: Connection, peer: SocketAddr) {
-    let connection = BufferedConnection {
-        connection,
-        buffer: BytesMut::new(),
-        read_size: MIN_READ_BYTES,
-    };
+    let connection = BufferedConnection::new(connection);
     let result = match kind {
         InputKind::Relp => relp::serve_session(&input, connection).await,
         _ => syslog::serve_stream(&input, connection).await,

@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 use tokio::net::UdpSocket;
 use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
 
 use super::framing::{SyslogDecoder, SyslogFrame, is_final_line};
 use super::{BufferedConnection, Input};
@@ -20,13 +21,7 @@ const MAX_QUEUED_BYTES: usize = 4 << 20;
 pub async fn serve_stream(input: &Input, mut client: BufferedConnection) -> anyhow::Result<()> {
     let mut stream = input.open_stream(Protocol::SyslogTcp);
     let (mut decoder, mut messages) = (SyslogDecoder::default(), BatchBuilder::default());
-    loop {
-        // The read comes first, so that a shutdown still ingests what has arrived.
-        let is_open = tokio::select! {
-            biased;
-            is_open = client.fill_buffer() => is_open?,
-            () = input.shutdown.cancelled() => return Ok(()),
-        };
+    while let Some(is_open) = read_until_shutdown(&mut client, &input.shutdown).await? {
         while let Some((frame, length)) = decoder.decode_frame(&client.buffer) {
             match frame {
                 SyslogFrame::Message(range) => messages.push_record(&client.buffer[range]),
@@ -42,7 +37,25 @@ pub async fn serve_stream(input: &Input, mut client: BufferedConnection) -> anyh
         if !is_open {
             // RFC 5425 asks for a close_notify in return. The client may be gone already.
             _ = client.connection.shutdown().await;
-            return Ok(());
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether the stream continues after one read, or `None` once `shutdown` has closed it.
+async fn read_until_shutdown(
+    client: &mut BufferedConnection,
+    shutdown: &CancellationToken,
+) -> std::io::Result<Option<bool>> {
+    // The read comes first, so that a shutdown still ingests what has arrived.
+    tokio::select! {
+        biased;
+        is_open = client.fill_buffer() => is_open.map(Some),
+        () = shutdown.cancelled() => {
+            // RFC 5425 requires a close_notify from a receiver that closes first.
+            _ = client.connection.shutdown().await;
+            Ok(None)
         }
     }
 }
@@ -89,4 +102,31 @@ pub async fn serve_datagrams(input: Input, socket: UdpSocket) -> anyhow::Result<
         }
     };
     tokio::join!(receive_datagrams, ingest_queue).1
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::io::AsyncReadExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_shutdown_reads_what_has_arrived_and_then_closes_the_stream() {
+        let (mut sender, receiver) = tokio::io::duplex(64);
+        let mut client = BufferedConnection::new(Box::new(receiver));
+        let shutdown = CancellationToken::new();
+        sender.write_all(b"line\n").await.unwrap();
+        shutdown.cancel();
+        for expected in [Some(true), None] {
+            let result = read_until_shutdown(&mut client, &shutdown).await;
+            assert_eq!(result.unwrap(), expected);
+        }
+        // `client` is not dropped yet, so only an explicit close ends the sender's stream.
+        let mut reply = Vec::new();
+        let end = tokio::time::timeout(Duration::from_secs(5), sender.read_to_end(&mut reply));
+        assert_eq!(end.await.unwrap().unwrap(), 0);
+        assert_eq!(client.buffer, "line\n");
+    }
 }
