@@ -6,6 +6,8 @@ use hmesh_alerts::{StoredAlert, get_level_rank};
 
 /// CEF severities, indexed by level rank.
 const SEVERITIES: [u8; 5] = [1, 3, 5, 8, 10];
+/// Without this `type`, `cnt` would mean that the alert itself was repeated.
+const CORRELATION_EVENT_TYPE: &str = "2";
 /// The limits count encoded bytes, and keep a message below the 8,096 bytes after which rsyslog
 /// takes the remainder for a new message.
 const MAX_HEADER_BYTES: usize = 512;
@@ -21,6 +23,7 @@ pub fn format_cef(stored: &StoredAlert) -> String {
         ("rt", alert.event_time.0.to_string()),
         ("start", alert.window.start.0.to_string()),
         ("end", alert.window.end.0.to_string()),
+        ("type", CORRELATION_EVENT_TYPE.to_owned()),
         ("cnt", alert.evidence_count.to_string()),
         ("dvchost", alert.detected_by.clone()),
     ];

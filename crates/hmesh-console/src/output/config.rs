@@ -20,6 +20,10 @@ pub struct OutputConfig {
     pub headers: BTreeMap<String, String>,
     /// PEM certificates to trust instead of the system's roots.
     pub ca_file: Option<PathBuf>,
+    /// The PEM certificate chain that a `syslog+tls` output presents to its receiver.
+    pub certificate_file: Option<PathBuf>,
+    /// The PEM private key of `certificate_file`.
+    pub key_file: Option<PathBuf>,
 }
 
 /// A URL whose scheme names a supported protocol.

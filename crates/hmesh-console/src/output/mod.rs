@@ -81,7 +81,11 @@ impl Output {
         store: &AlertStore,
         host_name: &str,
     ) -> anyhow::Result<Arc<Self>> {
+        let has_client_identity = config.certificate_file.is_some() || config.key_file.is_some();
         let sender = match config.url.protocol {
+            protocol if has_client_identity && protocol != Protocol::SyslogTls => Err(
+                anyhow::anyhow!("certificate_file and key_file apply to syslog+tls only"),
+            ),
             Protocol::Webhook => WebhookSender::new(config).map(Sender::Webhook),
             _ => SyslogSender::new(config, host_name).map(Sender::Syslog),
         };

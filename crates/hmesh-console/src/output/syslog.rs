@@ -11,10 +11,13 @@ use std::time::Duration;
 
 use anyhow::Context;
 use hmesh_alerts::{OutboxEntry, StoredAlert, get_level_rank};
-use rustls::pki_types::ServerName;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{PrivateKeyDer, ServerName};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpStream, UdpSocket};
 use tokio_rustls::TlsConnector;
+use url::{Host, Url};
 
 use super::cef::format_cef;
 use super::{OutputConfig, Protocol, SEND_TIMEOUT};
@@ -42,14 +45,10 @@ impl SyslogSender {
     pub fn new(config: &OutputConfig, host_name: &str) -> anyhow::Result<Self> {
         anyhow::ensure!(config.headers.is_empty(), "headers apply to webhooks only");
         let url = &config.url.url;
-        let host = url
-            .host_str()
-            .unwrap_or_default()
-            .trim_matches(['[', ']'])
-            .to_owned();
+        let host = decode_host(url)?;
         let (transport, default_port) = match config.url.protocol {
             Protocol::SyslogTls => {
-                let tls_config = Arc::new(build_client_config(config.ca_file.as_deref())?);
+                let tls_config = Arc::new(build_tls_config(config)?);
                 (
                     Transport::Tls(tls_config.into(), host.clone().try_into()?),
                     6514,
@@ -81,6 +80,7 @@ impl SyslogSender {
     fn format_frame(&self, stored: &StoredAlert) -> String {
         let priority = FACILITY * 8 + SEVERITIES[get_level_rank(&stored.alert.level).unwrap_or(0)];
         let (time, host_name, cef) = (stored.received_at, &self.host_name, format_cef(stored));
+        // RFC 5424 asks for a byte order mark, but receivers look for `CEF:` at the first byte.
         let message = format!("<{priority}>1 {time} {host_name} hmesh - - - {cef}");
         match self.transport {
             Transport::Udp => message,
@@ -127,6 +127,34 @@ impl SyslogSender {
     }
 }
 
+/// Returns the address or the ASCII (IDNA) name of the host. `Url` only percent-encodes the host of
+/// a scheme that it does not know.
+fn decode_host(url: &Url) -> anyhow::Result<String> {
+    let text = url.host_str().unwrap_or_default();
+    let host = Host::parse(text).with_context(|| format!("invalid host {text:?}"))?;
+    Ok(match host {
+        Host::Ipv6(address) => address.to_string(),
+        host => host.to_string(),
+    })
+}
+
+fn build_tls_config(config: &OutputConfig) -> anyhow::Result<rustls::ClientConfig> {
+    let mut tls_config = build_client_config(config.ca_file.as_deref())?;
+    let (certificate_file, key_file) = match (&config.certificate_file, &config.key_file) {
+        (None, None) => return Ok(tls_config),
+        (Some(certificate_file), Some(key_file)) => (certificate_file, key_file),
+        _ => anyhow::bail!("certificate_file and key_file must be set together"),
+    };
+    let key_path = key_file.display();
+    let key = PrivateKeyDer::from_pem_file(key_file)
+        .with_context(|| format!("cannot read a private key from {key_path}"))?;
+    let certificates = hmesh_node::read_certificates(certificate_file)?;
+    let identity = CertifiedKey::from_der(certificates, key, tls_config.crypto_provider())
+        .with_context(|| format!("cannot use {key_path} with {}", certificate_file.display()))?;
+    tls_config.client_auth_cert_resolver = Arc::new(SingleCertAndKey::from(identity));
+    Ok(tls_config)
+}
+
 async fn write_and_close(
     mut stream: impl AsyncRead + AsyncWrite + Unpin,
     frames: Vec<String>,
@@ -150,4 +178,20 @@ async fn wait_until_closed(stream: &TcpStream) -> anyhow::Result<()> {
     stream
         .take_error()?
         .map_or(Ok(()), |error| Err(error.into()))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_host_is_decoded_to_an_address_or_an_ascii_name() {
+        for (host, expected) in [
+            ("bücher.example", "xn--bcher-kva.example"),
+            ("log_1.example", "log_1.example"),
+            ("192.0.2.1", "192.0.2.1"),
+            ("[2001:db8::1]", "2001:db8::1"),
+        ] {
+            let url = format!("syslog+tls://{host}:6514").parse().unwrap();
+            assert_eq!(super::decode_host(&url).unwrap(), expected);
+        }
+    }
 }

@@ -4,9 +4,11 @@ use axum::http::{HeaderMap, StatusCode};
 use hmesh_alerts::testing::{build_alert, submit_alert};
 use hmesh_alerts::{StoreOptions, StoredAlert};
 use hmesh_identity::MAX_NAME_BYTES;
+use rustls::server::WebPkiClientVerifier;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, UdpSocket};
 use tokio::sync::mpsc;
+use tokio_rustls::TlsAcceptor;
 
 use super::*;
 
@@ -18,6 +20,8 @@ fn build_config(url: String) -> OutputConfig {
         url: url.try_into().unwrap(),
         headers: Default::default(),
         ca_file: None,
+        certificate_file: None,
+        key_file: None,
     }
 }
 
@@ -122,7 +126,7 @@ fn assert_syslog_message(message: &str) {
     let user_name = r"a|b\\ src\=10.0.0.1\r\n<13>forged�";
     let expected = format!(
         "console hmesh - - - CEF:0|hmesh|hmesh|{}|login_count|Pipe\\|and\\\\�newline|8|\
-         externalId=0123 rt=3602000 start=3600000 end=7200000 cnt=2 dvchost=port-01-002 \
+         externalId=0123 rt=3602000 start=3600000 end=7200000 type=2 cnt=2 dvchost=port-01-002 \
          suser={user_name} cfp1Label=score cfp1=2 cfp2Label=threshold cfp2=2 \
          cs1Label=entity cs1=user.name:{user_name} cs2Label=sources cs2=port-01-001,vessel-01-001 \
          cs3Label=sites cs3=port-01,vessel-01 cs4Label=verified cs4=true",
@@ -232,27 +236,46 @@ async fn syslog_over_udp_sends_one_datagram_for_each_alert() {
     assert_syslog_message(str::from_utf8(&datagram).unwrap());
 }
 
+type TlsIdentity = rcgen::CertifiedKey<rcgen::KeyPair>;
+
+/// Returns an acceptor that requires the certificate of `client`, if there is one.
+fn build_acceptor(server: &TlsIdentity, client: Option<&TlsIdentity>) -> TlsAcceptor {
+    #[expect(deprecated, reason = "ring is the workspace's only TLS provider")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let verifier = client.map_or_else(WebPkiClientVerifier::no_client_auth, |client| {
+        let mut roots = rustls::RootCertStore::empty();
+        roots.add(client.cert.der().clone()).unwrap();
+        WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone())
+            .build()
+            .unwrap()
+    });
+    let server_config = rustls::ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_client_cert_verifier(verifier)
+        .with_single_cert(
+            vec![server.cert.der().clone()],
+            server.signing_key.serialize_der().try_into().unwrap(),
+        );
+    Arc::new(server_config.unwrap()).into()
+}
+
+async fn receive_tls_text(
+    listener: &TcpListener,
+    acceptor: &TlsAcceptor,
+) -> std::io::Result<String> {
+    let mut text = String::new();
+    let mut stream = acceptor.accept(listener.accept().await?.0).await?;
+    stream.read_to_string(&mut text).await.map(|_| text)
+}
+
 #[tokio::test]
 async fn syslog_over_tls_counts_octets_and_needs_a_trusted_certificate() {
     let directory = tempfile::tempdir().unwrap();
     let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
-    #[expect(deprecated, reason = "ring is the workspace's only TLS provider")]
-    let provider = rustls::crypto::ring::default_provider();
-    let server_config = rustls::ServerConfig::builder_with_provider(provider.into())
-        .with_safe_default_protocol_versions()
-        .unwrap()
-        .with_no_client_auth()
-        .with_single_cert(
-            vec![identity.cert.der().clone()],
-            identity.signing_key.serialize_der().try_into().unwrap(),
-        );
-    let acceptor = tokio_rustls::TlsAcceptor::from(Arc::new(server_config.unwrap()));
+    let acceptor = build_acceptor(&identity, None);
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let receive_text = async || {
-        let mut text = String::new();
-        let mut stream = acceptor.accept(listener.accept().await?.0).await?;
-        stream.read_to_string(&mut text).await.map(|_| text)
-    };
+    let receive_text = || receive_tls_text(&listener, &acceptor);
     let mut config = build_config(format!("syslog+tls://{}", listener.local_addr().unwrap()));
     assert!(
         run_until(&build_syslog_output(&directory, &config), receive_text())
@@ -268,4 +291,38 @@ async fn syslog_over_tls_counts_octets_and_needs_a_trusted_certificate() {
     let (length, message) = text.split_once(' ').unwrap();
     assert_eq!(length, message.len().to_string());
     assert_syslog_message(message);
+}
+
+#[tokio::test]
+async fn syslog_over_tls_presents_the_configured_client_certificate() {
+    let directory = tempfile::tempdir().unwrap();
+    let [server, client] = ["127.0.0.1", "console"]
+        .map(|name| rcgen::generate_simple_self_signed([name.to_owned()]).unwrap());
+    let acceptor = build_acceptor(&server, Some(&client));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let deliver_alert = async |config: &OutputConfig| {
+        let output = build_syslog_output(&directory, config);
+        run_until(&output, receive_tls_text(&listener, &acceptor)).await
+    };
+    let write_file = |name, pem: String| {
+        let path = directory.path().join(name);
+        std::fs::write(&path, pem).unwrap();
+        Some(path)
+    };
+    let mut config = build_config(format!("syslog+tls://{}", listener.local_addr().unwrap()));
+    config.ca_file = write_file("ca.pem", server.cert.pem());
+    assert!(deliver_alert(&config).await.is_err());
+
+    let get_error = |config: &OutputConfig| {
+        let result = Output::new(config, &open_store(&directory), "console");
+        format!("{:#}", result.err().unwrap())
+    };
+    config.certificate_file = write_file("client.pem", client.cert.pem());
+    assert!(get_error(&config).ends_with("must be set together"));
+    config.key_file = write_file("client.key", client.signing_key.serialize_pem());
+    let text = deliver_alert(&config).await.unwrap();
+    assert_syslog_message(text.split_once(' ').unwrap().1);
+
+    config.url = build_config(format!("syslog+tcp://{}", listener.local_addr().unwrap())).url;
+    assert!(get_error(&config).ends_with("apply to syslog+tls only"));
 }
