@@ -87,7 +87,7 @@ impl Decimal {
 }
 
 /// Returns the `f64` nearest to `units × 10^-scale`.
-pub(crate) fn convert_units(units: u128, scale: i32) -> f64 {
+pub(crate) fn convert_units_to_f64(units: u128, scale: i32) -> f64 {
     format!("{units}e{}", -scale)
         .parse()
         .expect("the text is a valid float literal")

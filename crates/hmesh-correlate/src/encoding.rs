@@ -21,6 +21,11 @@ enum EntityValue<'a> {
     Text(&'a str),
 }
 
+/// Returns the postcard encoding of `value`.
+pub(crate) fn serialize_value(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("serializing plain data to a vector cannot fail")
+}
+
 fn append_encoded(bytes: CompactBytes, value: &impl Serialize) -> CompactBytes {
     postcard::to_extend(value, bytes).expect("extending a vector cannot fail")
 }
@@ -85,6 +90,14 @@ pub(crate) fn append_token(value: CompactBytes, token: u128) -> CompactBytes {
 /// Returns the tokens of a contribution's value, up to the first malformed one.
 pub(crate) fn decode_tokens(value: &[u8]) -> impl Iterator<Item = u128> {
     decode_sequence(value)
+}
+
+/// Returns the token at `index`, or 0 if there is none.
+#[inline]
+pub(crate) fn get_token(value: &[u8], index: Option<usize>) -> u128 {
+    index
+        .and_then(|index| decode_tokens(value).nth(index))
+        .unwrap_or(0)
 }
 
 fn decode_sequence<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterator<Item = T> {

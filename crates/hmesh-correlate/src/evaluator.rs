@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use smallvec::SmallVec;
 
 use crate::counter::{Counter, Match, Precision};
-use crate::plan::{Plan, Stage, get_token};
+use crate::encoding::get_token;
+use crate::plan::{Plan, Stage};
 use crate::{CompactBytes, Contribution, DIGEST_MATCHED_RULE, Fact, Key, Source};
 
 /// The [`Entry::leaf`] of a digest of withheld events.

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use hmesh_rules::{Correlation, CorrelationKind};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
 
-use crate::decimal::convert_units;
-use crate::encoding::{decode_entity, describe_token, encode_entity};
+use crate::decimal::convert_units_to_f64;
+use crate::encoding::{decode_entity, describe_token, encode_entity, get_token, serialize_value};
 use crate::evaluator::{Entry, evaluate_entries};
 use crate::extractor::canonicalize_field;
-use crate::plan::{Plan, PlanError, get_token, hash_meaning, serialize};
+use crate::plan::{Plan, PlanError, hash_semantics};
 use crate::{Contribution, Episode, Fact, Key, RuleId};
 
 /// The number of values does not match the rule's `group-by`.
@@ -32,7 +32,7 @@ impl Rule {
     /// Compiles `definition`.
     pub fn new(definition: Correlation) -> Result<Self, PlanError> {
         Ok(Self {
-            id: RuleId(hash_meaning(&definition, 0) as u32),
+            id: RuleId(hash_semantics(&definition, 0) as u32),
             plan: Arc::new(Plan::compile(&definition)?),
             definition: Arc::new(definition),
         })
@@ -41,11 +41,6 @@ impl Rule {
     /// The hash of the name, type, `group-by` and counted field.
     pub fn id(&self) -> RuleId {
         self.id
-    }
-
-    /// The rule as it was loaded.
-    pub fn definition(&self) -> &Correlation {
-        &self.definition
     }
 
     /// The rule's `name`, else its `id`.
@@ -100,7 +95,7 @@ impl Rule {
 
     /// Returns a hash of the whole definition.
     pub fn get_digest(&self) -> [u8; 32] {
-        blake3::hash(&serialize(self)).into()
+        blake3::hash(&serialize_value(self)).into()
     }
 
     /// Returns the episode whose window contains `time_ms`.
@@ -116,11 +111,14 @@ impl Rule {
     /// Returns the share of the threshold that `contribution` supplies, from 0 to 1.
     pub fn get_significance(&self, contribution: &Contribution) -> f64 {
         let plan = &*self.plan;
-        let fixed = plan.fixed_shares.get(&contribution.matched_rule).copied();
+        let fixed = plan
+            .fixed_significances
+            .get(&contribution.matched_rule)
+            .copied();
         fixed.unwrap_or_else(|| {
             let leaf = plan.find_leaf(contribution);
             leaf.map_or(0.0, |leaf| {
-                plan.compute_share(&plan.leaves[leaf], &contribution.value)
+                plan.compute_significance(&plan.leaves[leaf], &contribution.value)
             })
         })
     }
@@ -164,7 +162,7 @@ impl Rule {
         let stage = &plan.stages[edge.stage];
         let weight = match stage.kind {
             CorrelationKind::ValueSum => {
-                convert_units(plan.get_units(edge, &contribution.value), stage.scale)
+                convert_units_to_f64(plan.get_units(edge, &contribution.value), stage.scale)
             }
             _ => stage.inputs[edge.input].weight,
         };

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use hmesh_rules::{RuleError, RulePack, RuleSource};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::plan::{PlanError, serialize};
+use crate::encoding::serialize_value;
+use crate::plan::PlanError;
 use crate::{Rule, RuleId};
 
 /// Why a rule set was refused: the file, line, rule and reason.
@@ -51,7 +52,7 @@ impl RuleSet {
             sources: sources.to_vec(),
             rules,
             rules_by_id,
-            version: xxh3_64(&serialize(&sources)),
+            version: xxh3_64(&serialize_value(&sources)),
         })
     }
 

@@ -25,11 +25,11 @@ impl DistinctCounter {
         time_ms: i64,
         matches: &[Match],
     ) -> u128 {
-        for found in matches {
+        for rule_match in matches {
             let value = if stage.kind == Kind::Temporal {
-                found.input as u128
+                rule_match.input as u128
             } else {
-                found.token
+                rule_match.token
             };
             if let Some(previous_ms) = self.newest_times.insert(value, time_ms) {
                 self.values_by_time.remove(&(previous_ms, value));

@@ -6,7 +6,7 @@ mod sum;
 
 use hmesh_rules::CorrelationKind as Kind;
 
-use crate::decimal::convert_units;
+use crate::decimal::convert_units_to_f64;
 use crate::plan::Stage;
 use distinct::DistinctCounter;
 use ordered::OrderedCounter;
@@ -77,7 +77,7 @@ impl Counter {
         };
         // This builds `2^-exponent` exactly, or zero if that is not a normal number.
         let factor = f64::from_bits(((1023 - exponent).max(0) as u64) << 52);
-        convert_units(units, stage.scale).min(f64::MAX) * factor
+        convert_units_to_f64(units, stage.scale).min(f64::MAX) * factor
     }
 
     /// Appends the times of matches that suffice for the condition, which holds at `time_ms`.

@@ -72,9 +72,9 @@ impl Matching {
         let events = matches.chunk_by(|left, right| left.event == right.event);
         let step_masks: SmallVec<_> = events
             .map(|event| {
-                event
-                    .iter()
-                    .fold(0, |mask, found| mask | stage.inputs[found.input].step_mask)
+                event.iter().fold(0, |mask, rule_match| {
+                    mask | stage.inputs[rule_match.input].step_mask
+                })
             })
             .collect();
         Self {

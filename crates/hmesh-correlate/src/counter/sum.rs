@@ -97,7 +97,7 @@ impl SumCounter {
                 let tokens = event
                     .iter()
                     .filter(|_| stage.kind == Kind::ValueSum)
-                    .map(|found| found.token);
+                    .map(|rule_match| rule_match.token);
                 self.add_term(
                     stage,
                     time_ms,
@@ -111,8 +111,8 @@ impl SumCounter {
         let (older_units, exponent) = self.decayed.get_value(half_life, time_ms);
         matches
             .iter()
-            .fold(halve_units(older_units, exponent), |score, found| {
-                let units = self.add_term(stage, time_ms, found.input as u128);
+            .fold(halve_units(older_units, exponent), |score, rule_match| {
+                let units = self.add_term(stage, time_ms, rule_match.input as u128);
                 self.decayed.add_term(half_life, time_ms, units);
                 score + units
             })

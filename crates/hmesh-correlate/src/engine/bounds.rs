@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use super::reader::Store;
 use super::summary::{Layout, Summary};
-use crate::plan::serialize;
+use crate::encoding::serialize_value;
 use crate::{Contribution, Direction, Extent, MAX_SPILLED_VALUES, Rule, Selection, VALID_TIMES_MS};
 
 /// Up to this many inserts into a period without a summary, evaluating their keys is cheaper.
@@ -107,24 +107,26 @@ impl Bounds {
     pub fn add(
         &mut self,
         store: &mut Store,
-        clock: u64,
+        insert_count: u64,
         key_hash: u64,
         leaf: Option<usize>,
         contribution: &Contribution,
     ) -> Option<RangeInclusive<i64>> {
         let (time_ms, horizon_ms) = (contribution.time_ms, self.rule.horizon_ms());
-        let number = time_ms.div_euclid(horizon_ms);
+        let period_index = time_ms.div_euclid(horizon_ms);
         let mut periods = self
             .periods
-            .range_mut(number - 1..=number + 1)
+            .range_mut(period_index - 1..=period_index + 1)
             .map(|(_, period)| period);
         let (Some(previous), Some(current), Some(next)) =
             (periods.next(), periods.next(), periods.next())
         else {
-            (number - 1..=number + 1).for_each(|number| self.create_period(store, number));
-            return self.add(store, clock, key_hash, leaf, contribution);
+            (period_index - 1..=period_index + 1)
+                .for_each(|period_index| self.create_period(store, period_index));
+            return self.add(store, insert_count, key_hash, leaf, contribution);
         };
-        (previous.last_use, current.last_use, next.last_use) = (clock, clock, clock);
+        (previous.last_use, current.last_use, next.last_use) =
+            (insert_count, insert_count, insert_count);
         current.newest_ms = current.newest_ms.max(time_ms);
         if let Some(leaf) = leaf
             && !matches!(current.state, State::Missing { .. })
@@ -144,7 +146,7 @@ impl Bounds {
         let first_ms = if may_hold_now {
             time_ms
         } else {
-            (number + 1) * horizon_ms
+            (period_index + 1) * horizon_ms
         };
         let last_ms = if may_hold_next {
             next.newest_ms.min(time_ms + horizon_ms - 1)
@@ -155,18 +157,20 @@ impl Bounds {
             .iter()
             .any(|period| matches!(period.state, State::Missing { .. }))
         {
-            (number - 1..=number + 1).for_each(|number| self.record_miss(store, number));
+            (period_index - 1..=period_index + 1)
+                .for_each(|period_index| self.record_miss(store, period_index));
         }
         (first_ms <= last_ms).then_some(first_ms..=last_ms)
     }
 
     /// Tells whether the key can have an episode in `window`.
-    pub fn assess(&self, key_hash: u64, window: &Range<i64>) -> Assessment {
+    pub fn assess_window(&self, key_hash: u64, window: &Range<i64>) -> Assessment {
         let horizon_ms = self.rule.horizon_ms();
-        let assess_period = |number: i64| {
-            let (Some(previous), Some(current)) =
-                (self.periods.get(&(number - 1)), self.periods.get(&number))
-            else {
+        let assess_period = |period_index: i64| {
+            let (Some(previous), Some(current)) = (
+                self.periods.get(&(period_index - 1)),
+                self.periods.get(&period_index),
+            ) else {
                 return Assessment::Possible;
             };
             let is_pending = |period: &Period| {
@@ -187,17 +191,17 @@ impl Bounds {
             .max(assess_period((window.end - 1).div_euclid(horizon_ms)))
     }
 
-    fn get_times(&self, number: i64) -> Range<i64> {
-        number * self.rule.horizon_ms()..(number + 1) * self.rule.horizon_ms()
+    fn get_period_times(&self, period_index: i64) -> Range<i64> {
+        period_index * self.rule.horizon_ms()..(period_index + 1) * self.rule.horizon_ms()
     }
 
-    fn create_period(&mut self, store: &mut Store, number: i64) {
-        let times = self.get_times(number);
-        self.periods.entry(number).or_insert_with(|| {
+    fn create_period(&mut self, store: &mut Store, period_index: i64) {
+        let times = self.get_period_times(period_index);
+        self.periods.entry(period_index).or_insert_with(|| {
             self.allocation_count += 1;
             let spilled = self
                 .spilled
-                .remove(&number)
+                .remove(&period_index)
                 .and_then(|id| store.index.take_spilled_value(id));
             if let Some(Ok((summary, newest_ms))) = spilled.as_deref().map(postcard::from_bytes) {
                 self.reload_count += 1;
@@ -228,9 +232,9 @@ impl Bounds {
         });
     }
 
-    fn record_miss(&mut self, store: &Store, number: i64) {
-        let times = self.get_times(number);
-        let Some(period) = self.periods.get_mut(&number) else {
+    fn record_miss(&mut self, store: &Store, period_index: i64) {
+        let times = self.get_period_times(period_index);
+        let Some(period) = self.periods.get_mut(&period_index) else {
             return;
         };
         let State::Missing { miss_count } = &mut period.state else {
@@ -245,7 +249,7 @@ impl Bounds {
                 period.state = State::Rebuilding {
                     unread: Selection::new(self.rule.id(), 0..=u64::MAX, times),
                 };
-                self.rebuilds.push((cost, number));
+                self.rebuilds.push((cost, period_index));
             }
         }
     }
@@ -257,10 +261,10 @@ impl Bounds {
 
     /// Reads some facts of the cheapest rebuild, and returns whether that finished it.
     pub fn continue_rebuild(&mut self, store: &mut Store) -> bool {
-        let Some((_, number)) = self.get_next_rebuild() else {
+        let Some((_, period_index)) = self.get_next_rebuild() else {
             return false;
         };
-        if let Some(Period { summary, state, .. }) = self.periods.get_mut(&number)
+        if let Some(Period { summary, state, .. }) = self.periods.get_mut(&period_index)
             && let State::Rebuilding { unread } = state
         {
             let (plan, unknown_previous) = (&*self.rule.plan, Summary::default());
@@ -292,7 +296,7 @@ impl Bounds {
             }
             *state = State::Complete;
         }
-        self.rebuilds.retain(|(_, other)| *other != number);
+        self.rebuilds.retain(|(_, other)| *other != period_index);
         true
     }
 
@@ -312,22 +316,22 @@ impl Bounds {
     /// Spills the periods whose last use is before `cutoff`.
     pub fn evict(&mut self, store: &mut Store, cutoff: u64) {
         let horizon_ms = self.rule.horizon_ms();
-        for (number, period) in self
+        for (period_index, period) in self
             .periods
             .extract_if(.., |_, period| period.last_use < cutoff)
         {
             if period.summary.get_heap_bytes() > 0 || period.state != State::Complete {
-                self.unsummarized.add_fact(number * horizon_ms);
+                self.unsummarized.add_fact(period_index * horizon_ms);
                 self.unsummarized.add_fact(period.newest_ms);
                 if period.state == State::Complete {
                     let id = store.index.spill_value(
                         period.newest_ms,
-                        &serialize(&(period.summary, period.newest_ms)),
+                        &serialize_value(&(period.summary, period.newest_ms)),
                     );
                     if self.spilled.len() >= MAX_SPILLED_VALUES {
                         self.spilled.pop_first();
                     }
-                    self.spilled.extend(id.map(|id| (number, id)));
+                    self.spilled.extend(id.map(|id| (period_index, id)));
                 }
             }
         }

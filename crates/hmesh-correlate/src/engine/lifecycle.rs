@@ -1,4 +1,4 @@
-//! Creating an engine, changing its rules, checkpoints, expiry and cache eviction.
+//! Creating an engine, changing its rules, checkpoints and expiry.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -8,22 +8,17 @@ use std::sync::Arc;
 use hmesh_event::MAX_FUTURE_MS;
 use serde::{Deserialize, Serialize};
 
+use super::backfill::{Backfill, BackfillScope};
 use super::bounds::Bounds;
 use super::partial::Shortfall;
 use super::reader::{Retractions, Store};
-use super::review::{Review, ReviewScope};
-use super::watch::{Status, Watch};
+use super::watch::Status;
 use super::{Engine, Limits};
-use crate::plan::serialize;
+use crate::encoding::serialize_value;
 use crate::{Episode, EvidenceIndex, Key, Rule, RuleId, RuleSet, VALID_TIMES_MS};
 
 const CHECKPOINT_VERSION: u8 = 1;
 const MAX_CHECKPOINT_SHORTFALLS: usize = 4096;
-/// A cache entry is unused after this many inserts without it: five minutes in a 250-node site.
-const MAX_IDLE_INSERTS: u64 = 250_000;
-/// This many recent reloads mean that old times are visited repeatedly, as when one log after another
-/// is inserted.
-const REVISIT_RELOAD_COUNT: usize = 8;
 
 /// What the engine stores in the index at a commit. It includes the unfinished work, because the
 /// caller does not insert the facts before its checkpoint again.
@@ -33,7 +28,7 @@ struct Checkpoint {
     caller_checkpoint: Vec<u8>,
     retractions: Retractions,
     rule_digests: BTreeMap<RuleId, [u8; 32]>,
-    reviews: BTreeMap<RuleId, ReviewScope>,
+    backfills: BTreeMap<RuleId, BackfillScope>,
     candidates: Vec<Episode>,
     /// These spare a restart the searches of the busiest undecided keys.
     shortfalls: Vec<(Episode, Shortfall)>,
@@ -44,26 +39,6 @@ fn read_checkpoint(index: &dyn EvidenceIndex) -> Option<Checkpoint> {
     postcard::from_bytes(&index.get_checkpoint()?)
         .ok()
         .filter(|checkpoint: &Checkpoint| checkpoint.version == CHECKPOINT_VERSION)
-}
-
-/// Returns the oldest last use to keep, given the last use and the size of each cache entry.
-fn find_eviction_cutoff(
-    mut usage: Vec<(u64, usize)>,
-    budget_bytes: usize,
-    idle_before: u64,
-) -> u64 {
-    usage.sort_unstable();
-    let mut total_bytes = 0;
-    let first_evicted = usage.iter().rfind(|(last_use, bytes)| {
-        total_bytes += bytes;
-        total_bytes
-            > if *last_use < idle_before {
-                budget_bytes / 16
-            } else {
-                budget_bytes
-            }
-    });
-    first_evicted.map_or(0, |(last_use, _)| last_use + 1)
 }
 
 impl Engine {
@@ -90,23 +65,23 @@ impl Engine {
             candidate_ranges: checkpoint.candidate_ranges,
             searches: Default::default(),
             copied_episodes: Default::default(),
-            reviews: BTreeMap::new(),
-            work_count: 0,
+            backfills: BTreeMap::new(),
+            task_index: 0,
             statistics: Default::default(),
         };
         for rule in rules.rules() {
             engine
                 .bounds
                 .insert(rule.id(), Bounds::new(rule.clone(), &engine.store));
-            engine.reviews.extend(
+            engine.backfills.extend(
                 checkpoint
-                    .reviews
+                    .backfills
                     .remove(&rule.id())
-                    .map(|scope| Review::new(rule, scope)),
+                    .map(|scope| (rule.id(), Backfill::new(rule, scope))),
             );
             let digest = checkpoint.rule_digests.get(&rule.id());
             if digest != Some(&rule.get_digest()) {
-                engine.start_review(rule, digest.is_some());
+                engine.start_backfill(rule, digest.is_some());
                 checkpoint
                     .shortfalls
                     .retain(|(episode, _)| episode.key.rule != rule.id());
@@ -128,7 +103,7 @@ impl Engine {
     /// are the recent ones of a changed rule.
     pub fn set_rules(&mut self, rules: Arc<RuleSet>) {
         let mut previous_bounds = std::mem::take(&mut self.bounds);
-        self.reviews.retain(|id, _| rules.get_rule(*id).is_some());
+        self.backfills.retain(|id, _| rules.get_rule(*id).is_some());
         self.bounds.extend(
             previous_bounds.extract_if(.., |id, bounds| rules.get_rule(*id) == Some(&bounds.rule)),
         );
@@ -143,7 +118,7 @@ impl Engine {
         });
         for rule in rules.rules() {
             if !self.bounds.contains_key(&rule.id()) {
-                self.start_review(rule, previous_bounds.contains_key(&rule.id()));
+                self.start_backfill(rule, previous_bounds.contains_key(&rule.id()));
                 self.bounds
                     .insert(rule.id(), Bounds::new(rule.clone(), &self.store));
             }
@@ -151,7 +126,7 @@ impl Engine {
         self.release_waiting_candidates();
     }
 
-    fn start_review(&mut self, rule: &Rule, was_known: bool) {
+    fn start_backfill(&mut self, rule: &Rule, was_known: bool) {
         let extent = self.store.index.get_extent(rule.id(), &VALID_TIMES_MS);
         if extent.fact_count == 0 {
             return;
@@ -159,21 +134,19 @@ impl Engine {
         // The engine has no clock, and the newest fact may be dated ahead.
         let recent_ms = extent.newest_ms - MAX_FUTURE_MS - rule.timespan_ms();
         let unfinished_ms = self
-            .reviews
+            .backfills
             .get(&rule.id())
-            .map_or(i64::MAX, |review| review.get_scope().times.start);
+            .map_or(i64::MAX, |backfill| backfill.get_scope().times.start);
         let start_ms = if was_known {
             recent_ms.min(unfinished_ms)
         } else {
             extent.oldest_ms
         };
-        self.reviews.extend([Review::new(
-            rule,
-            ReviewScope {
-                first_key_hash: 0,
-                times: start_ms..extent.newest_ms + 1,
-            },
-        )]);
+        let scope = BackfillScope {
+            first_key_hash: 0,
+            times: start_ms..extent.newest_ms + 1,
+        };
+        self.backfills.insert(rule.id(), Backfill::new(rule, scope));
     }
 
     /// Starts to make the facts inserted so far durable, together with `checkpoint`.
@@ -217,16 +190,16 @@ impl Engine {
                 .iter()
                 .map(|(id, bounds)| (*id, bounds.rule.get_digest()))
                 .collect(),
-            reviews: self
-                .reviews
+            backfills: self
+                .backfills
                 .iter()
-                .map(|(id, review)| (*id, review.get_scope()))
+                .map(|(id, backfill)| (*id, backfill.get_scope()))
                 .collect(),
             candidates,
             shortfalls,
             candidate_ranges: self.candidate_ranges.clone(),
         };
-        self.store.index.commit(serialize(&checkpoint));
+        self.store.index.commit(serialize_value(&checkpoint));
     }
 
     /// Returns a checkpoint such that the index holds every fact inserted before its commit.
@@ -254,7 +227,7 @@ impl Engine {
         self.candidate_ranges.clear();
         self.searches.clear();
         self.copied_episodes.clear();
-        self.reviews.clear();
+        self.backfills.clear();
     }
 
     /// Permits the index to drop facts older than `before_ms`.
@@ -267,61 +240,5 @@ impl Engine {
         self.store.retractions.retain(|&(time_ms, _, _), rule| {
             time_ms >= before_ms || index.get_extent(*rule, &(time_ms..time_ms + 1)).fact_count > 0
         });
-    }
-
-    pub(super) fn evict_bounds(&mut self) {
-        let clock = self.statistics.inserted_facts;
-        let cutoff = find_eviction_cutoff(
-            self.bounds.values().flat_map(Bounds::list_usage).collect(),
-            self.limits.bounds_bytes,
-            clock.saturating_sub(MAX_IDLE_INSERTS),
-        );
-        for bounds in self.bounds.values_mut() {
-            bounds.allocation_count = 0;
-            bounds.evict(&mut self.store, cutoff.min(clock));
-        }
-    }
-
-    #[inline]
-    pub(super) fn evict_watches_if_due(&mut self) {
-        if self.watches.allocated_bytes
-            > self.limits.watch_bytes.max(self.watches.retained_bytes) / 4
-        {
-            self.evict_watches();
-        }
-    }
-
-    fn evict_watches(&mut self) {
-        let idle_before = self
-            .statistics
-            .inserted_facts
-            .saturating_sub(MAX_IDLE_INSERTS);
-        let is_pending = |watch: &Watch| matches!(watch.status, Status::Queued | Status::Searching);
-        // Partials go first: the rest of a watch is small, and prevents most searches.
-        let partials = self
-            .watches
-            .iter()
-            .filter_map(|(_, watch)| watch.partials.as_ref());
-        let usage = partials.map(|partials| (partials.last_use, partials.get_memory_bytes()));
-        let cutoff = find_eviction_cutoff(usage.collect(), self.limits.watch_bytes / 4, 0);
-        self.watches.retain(|_, watch| {
-            if !is_pending(watch) {
-                watch
-                    .partials
-                    .take_if(|partials| partials.last_use < cutoff || watch.last_use < idle_before);
-            }
-            true
-        });
-        let is_revisiting = self
-            .bounds
-            .values()
-            .any(|bounds| bounds.reload_count >= REVISIT_RELOAD_COUNT);
-        let cutoff = find_eviction_cutoff(
-            self.watches.list_usage().collect(),
-            self.limits.watch_bytes / 4 * 3,
-            if is_revisiting { 0 } else { idle_before },
-        );
-        self.watches
-            .retain(|_, watch| watch.last_use >= cutoff || is_pending(watch));
     }
 }

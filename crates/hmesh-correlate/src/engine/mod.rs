@@ -3,12 +3,13 @@
 //! An insert passes two filters, [`bounds`] and [`watch`], which never hide an episode. What passes
 //! both is a candidate, which [`search`] evaluates exactly from the index when the caller asks.
 
+mod backfill;
 mod bounds;
 mod copies;
+mod eviction;
 mod lifecycle;
 mod partial;
 mod reader;
-mod review;
 mod scan;
 mod search;
 mod sketch;
@@ -19,9 +20,9 @@ mod witness;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Range, RangeInclusive};
 
+use backfill::Backfill;
 use bounds::{Assessment, Bounds};
 use reader::{Store, select_key};
-use review::Review;
 pub use scan::{ScanCursor, ScanQuery};
 use watch::{Status, Watch, WatchTable, select_windows};
 
@@ -89,9 +90,9 @@ pub struct Engine {
     candidate_ranges: BTreeMap<Key, Range<i64>>,
     searches: VecDeque<Episode>,
     copied_episodes: BTreeSet<Episode>,
-    reviews: BTreeMap<RuleId, Review>,
+    backfills: BTreeMap<RuleId, Backfill>,
     /// Rotates `run_work` through the kinds of work.
-    work_count: usize,
+    task_index: usize,
     statistics: Statistics,
 }
 
@@ -120,7 +121,7 @@ impl Engine {
     #[inline]
     fn update_filters(&mut self, key_hash: u64, fact: &Fact) -> Option<bool> {
         let contribution = &fact.contribution;
-        let (key, time_ms, clock) = (
+        let (key, time_ms, insert_count) = (
             &contribution.key,
             contribution.time_ms,
             self.statistics.inserted_facts,
@@ -130,7 +131,7 @@ impl Engine {
         if leaf.is_none() && !contribution.is_digest() {
             return None;
         }
-        let times = bounds.add(&mut self.store, clock, key_hash, leaf, contribution);
+        let times = bounds.add(&mut self.store, insert_count, key_hash, leaf, contribution);
         let has_allocated = bounds.allocation_count > bounds.list_usage().len() / 8;
         let (plan, timespan_ms) = (&bounds.rule.plan, bounds.rule.timespan_ms());
         let watches = self.watches.get_watches(key);
@@ -142,7 +143,7 @@ impl Engine {
                 watches,
                 &get_windows(time_ms..=time_ms + plan.root().horizon_ms - 1, timespan_ms),
             ) {
-                watch.last_use = clock;
+                watch.last_use = insert_count;
                 watch.record_insert(time_ms, units, fact.source.node);
             }
         }
@@ -226,7 +227,8 @@ impl Engine {
             let Some(bounds) = self.find_bounds(&episode) else {
                 continue;
             };
-            let assessment = bounds.assess(episode.key.get_hash(), &episode.get_time_range());
+            let assessment =
+                bounds.assess_window(episode.key.get_hash(), &episode.get_time_range());
             let can_wait = self.waiting_candidates.len() < MAX_WAITING_CANDIDATES;
             let watch = self.get_watch(&episode);
             match assessment {
@@ -327,7 +329,7 @@ impl Engine {
     /// Returns whether [`run_work`](Self::run_work) can make progress.
     pub fn has_work(&self) -> bool {
         !self.searches.is_empty()
-            || !self.reviews.is_empty()
+            || !self.backfills.is_empty()
             || self
                 .bounds
                 .values()
@@ -340,12 +342,12 @@ impl Engine {
         let tasks = [
             Self::continue_search,
             Self::continue_rebuild,
-            Self::continue_review,
+            Self::continue_backfill,
             Self::continue_index_work,
         ];
         for _ in tasks {
-            self.work_count = (self.work_count + 1) % tasks.len();
-            if tasks[self.work_count](self).is_some() {
+            self.task_index = (self.task_index + 1) % tasks.len();
+            if tasks[self.task_index](self).is_some() {
                 break;
             }
         }
@@ -370,13 +372,13 @@ impl Engine {
             .extend(std::mem::take(&mut self.waiting_candidates));
     }
 
-    fn continue_review(&mut self) -> Option<()> {
-        let (rule_id, mut review) = self.reviews.pop_first()?;
-        for episode in review.evaluate_page(&self.bounds.get(&rule_id)?.rule, &mut self.store) {
+    fn continue_backfill(&mut self) -> Option<()> {
+        let (rule_id, mut backfill) = self.backfills.pop_first()?;
+        for episode in backfill.evaluate_page(&self.bounds.get(&rule_id)?.rule, &mut self.store) {
             self.enqueue_candidate(episode);
         }
-        if !review.is_finished() {
-            self.reviews.insert(rule_id, review);
+        if !backfill.is_finished() {
+            self.backfills.insert(rule_id, backfill);
         }
         Some(())
     }

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use crate::encoding::serialize_value;
 use crate::evaluator::Entry;
-use crate::plan::{Plan, serialize};
+use crate::plan::Plan;
 use crate::{Direction, EvidenceIndex, Fact, Key, RuleId, Selection, Source};
 
 /// Names one fact by its time, its position in its log, and a hash of its content.
@@ -25,8 +26,18 @@ fn identify_fact(fact: &Fact) -> FactId {
     (
         fact.contribution.time_ms,
         fact.source,
-        blake3::hash(&serialize(&fact.contribution)).into(),
+        blake3::hash(&serialize_value(&fact.contribution)).into(),
     )
+}
+
+#[inline]
+fn is_retracted(retractions: &Retractions, fact: &Fact) -> bool {
+    let (time_ms, source) = (fact.contribution.time_ms, fact.source);
+    // The range lookup avoids hashing every fact.
+    !retractions.is_empty()
+        && retractions
+            .range((time_ms, source, [0; 32])..=(time_ms, source, [u8::MAX; 32]))
+            .any(|(retracted, _)| *retracted == identify_fact(fact))
 }
 
 impl Store {
@@ -36,10 +47,7 @@ impl Store {
     }
 
     pub fn cancel_retraction(&mut self, fact: &Fact) {
-        let (time_ms, source) = (fact.contribution.time_ms, fact.source);
-        let ids = (time_ms, source, [0; 32])..=(time_ms, source, [u8::MAX; 32]);
-        // The range lookup avoids hashing every inserted fact.
-        if self.retractions.range(ids).next().is_some() {
+        if is_retracted(&self.retractions, fact) {
             self.retractions.remove(&identify_fact(fact));
         }
     }
@@ -58,13 +66,7 @@ impl Store {
         self.index
             .read_page(selection, direction, page_size, &mut |key_hash, fact| {
                 self.read_count += 1;
-                let (time_ms, source) = (fact.contribution.time_ms, fact.source);
-                let is_retracted = !self.retractions.is_empty()
-                    && self
-                        .retractions
-                        .range((time_ms, source, [0; 32])..=(time_ms, source, [u8::MAX; 32]))
-                        .any(|(retracted, _)| *retracted == identify_fact(fact));
-                if !is_retracted {
+                if !is_retracted(&self.retractions, fact) {
                     visit(key_hash, fact);
                 }
             });

@@ -31,7 +31,6 @@ struct Channels {
 
 struct LeafLayout {
     channels: Channels,
-
     /// The steps of one contribution, unless they depend on its value.
     steps: u64,
 }

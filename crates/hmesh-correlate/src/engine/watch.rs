@@ -137,7 +137,7 @@ impl WatchTable {
         self.watches.get_mut(key).map_or(&mut [], |watches| watches)
     }
 
-    pub fn get_or_create(&mut self, key: &Key, window: i64, clock: u64) -> &mut Watch {
+    pub fn get_or_create(&mut self, key: &Key, window: i64, insert_count: u64) -> &mut Watch {
         let watches = self.watches.entry(key.clone()).or_default();
         let index = watches
             .binary_search_by_key(&window, |watch| watch.window)
@@ -153,7 +153,7 @@ impl WatchTable {
                 );
                 index
             });
-        watches[index].last_use = clock;
+        watches[index].last_use = insert_count;
         &mut watches[index]
     }
 

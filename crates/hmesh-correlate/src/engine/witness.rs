@@ -23,8 +23,8 @@ pub(super) fn build_witness(reader: &mut KeyReader<'_>, crossing: Crossing) -> O
     let entries = load_small_evidence(reader, time_ms).unwrap_or_else(|| {
         let times = expand_support(reader, crossing);
         let mut entries = Vec::with_capacity(times.len());
-        visit_near_times(reader, &times, 1, i64::MIN, |found, _| {
-            entries.extend_from_slice(found)
+        visit_near_times(reader, &times, 1, i64::MIN, |entries_at_time, _| {
+            entries.extend_from_slice(entries_at_time)
         });
         minimize_entries(
             plan,

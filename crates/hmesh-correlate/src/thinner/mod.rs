@@ -2,12 +2,13 @@
 //!
 //! Each window of a key is thinned on its own. A set of contributions is *sufficient* if it meets
 //! the condition alone for as long as its oldest member is evidence. The origin publishes the first
-//! sufficient set, which settles the condition until the window ends, and the newest one, which
-//! settles it for as long as any contribution of the window is evidence. All between are redundant,
+//! sufficient set, which satisfies the condition until the window ends, and the newest one, which
+//! satisfies it for as long as any contribution of the window is evidence. All between are redundant,
 //! whatever other nodes hold. For `value_count` and `temporal`, the same goes for the first and the
 //! newest contribution of each value. [`tail`] adds what the two-source test needs if other nodes
 //! hold copies. journal/thinning.md has the full argument.
 
+mod newest_set;
 mod tail;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,8 +17,9 @@ use std::sync::Arc;
 use hmesh_rules::CorrelationKind as Kind;
 use smallvec::SmallVec;
 
+use self::newest_set::NewestSet;
 use self::tail::Tail;
-use crate::plan::{Plan, get_token};
+use crate::plan::Plan;
 use crate::{Contribution, Episode, RuleSet};
 
 /// A window is flooded once it has more distinct events than this.
@@ -100,102 +102,7 @@ impl Window {
     }
 
     fn get_set_size(&self) -> usize {
-        self.newest.as_ref().map_or(0, |set| set.members.len())
-    }
-}
-
-/// Contributions with equal slots count once together.
-type Slot = (u128, usize);
-
-struct Member {
-    units: u128,
-    newest_ms: i64,
-    /// The earliest published contribution of the slot.
-    first_published_ms: Option<i64>,
-    /// The contribution at `newest_ms`, while it is unpublished.
-    withheld: Option<Box<Contribution>>,
-}
-
-/// The newest contributions of a window, down to a sufficient set.
-#[derive(Default)]
-struct NewestSet {
-    members: BTreeMap<Slot, Member>,
-    slots_by_time: BTreeSet<(i64, Slot)>,
-    total_units: u128,
-    /// From this time on, published contributions meet the condition until the window ends.
-    settled_from_ms: Option<i64>,
-}
-
-impl NewestSet {
-    /// Records `contribution`, and returns whether it is withheld.
-    fn admit(
-        &mut self,
-        plan: &Plan,
-        leaf: usize,
-        contribution: &Contribution,
-        may_withhold: bool,
-        may_grow: bool,
-    ) -> bool {
-        let (stage, edge, time_ms) = (
-            plan.root(),
-            &plan.leaves[leaf].path[0],
-            contribution.time_ms,
-        );
-        let event = (time_ms as u128) << u32::BITS | u128::from(contribution.fingerprint);
-        let slot = match stage.kind {
-            Kind::ValueCount => (get_token(&contribution.value, edge.counted_token), 0),
-            Kind::Temporal => (0, edge.input),
-            Kind::RiskScore => (event, edge.input),
-            _ => (event, 0),
-        };
-        if !may_grow && !self.members.contains_key(&slot) {
-            return false;
-        }
-        let units = plan.get_units(edge, &contribution.value);
-        let member = self.members.entry(slot).or_insert(Member {
-            units: 0,
-            newest_ms: i64::MIN,
-            first_published_ms: None,
-            withheld: None,
-        });
-        let covered_from = [
-            self.settled_from_ms,
-            member.first_published_ms.filter(|_| units <= member.units),
-        ];
-        let is_withheld = may_withhold
-            && covered_from
-                .into_iter()
-                .flatten()
-                .any(|from_ms| from_ms <= time_ms);
-        if !is_withheld {
-            member.first_published_ms =
-                Some(member.first_published_ms.unwrap_or(time_ms).min(time_ms));
-        }
-        if (time_ms, units) > (member.newest_ms, member.units) {
-            self.slots_by_time.remove(&(member.newest_ms, slot));
-            self.slots_by_time.insert((time_ms, slot));
-            self.total_units = self.total_units - member.units + units;
-            (member.newest_ms, member.units) = (time_ms, units);
-            member.withheld = is_withheld.then(|| Box::new(contribution.clone()));
-        }
-        if self.total_units >= stage.sufficient_units && self.settled_from_ms.is_none() {
-            self.settled_from_ms = self
-                .members
-                .values()
-                .filter_map(|member| member.first_published_ms)
-                .max();
-        }
-        while self.members.len() > 1
-            && let Some(&(_, oldest)) = self.slots_by_time.first()
-            && self.total_units - self.members[&oldest].units >= stage.sufficient_units
-        {
-            self.slots_by_time.pop_first();
-            self.total_units -= self
-                .members
-                .remove(&oldest)
-                .map_or(0, |member| member.units);
-        }
-        is_withheld
+        self.newest.as_ref().map_or(0, |set| set.len())
     }
 }
 
@@ -245,7 +152,7 @@ impl Thinner {
             let may_grow = set_size < MAX_SET_SIZE && self.total_set_size < MAX_TOTAL_SET_SIZE;
             let may_withhold =
                 !is_oldest && (window.tail.is_some() || self.tail_count < MAX_TAIL_COUNT);
-            let is_withheld = window.newest.get_or_insert_default().admit(
+            let is_withheld = window.newest.get_or_insert_default().record_contribution(
                 &rule.plan,
                 leaf,
                 contribution,
@@ -341,14 +248,10 @@ impl Thinner {
                 return true;
             };
             window.is_release_due = false;
-            let members = window
-                .newest
-                .iter_mut()
-                .flat_map(|set| set.members.values_mut());
-            let mut contributions: BTreeSet<Contribution> = members
-                .filter_map(|member| member.withheld.take())
-                .map(|contribution| *contribution)
-                .collect();
+            let mut contributions = BTreeSet::new();
+            if let Some(newest) = &mut window.newest {
+                contributions.extend(newest.release_contributions());
+            }
             if let Some(tail) = &mut window.tail {
                 contributions.extend(tail.release_contributions(&episode.key));
             }

@@ -1,17 +1,16 @@
-//! A correlation compiled for evaluation: a tree of stages, whose leaves are detection rules.
+//! Validates a correlation and compiles it into a [`Plan`].
 
 use hmesh_event::is_domain_field;
 use hmesh_rules::{
     Correlation, CorrelationKind as Kind, FieldName, ListedRule, MAX_GROUP_BY_FIELDS,
     MAX_LISTED_RULES, MAX_NESTING_DEPTH, MAX_TIMESPAN_MS,
 };
-use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::Contribution;
+use super::{Edge, Field, Input, Leaf, Plan, Stage, Token, add_rounding_margin};
 use crate::decay::HalfLife;
 use crate::decimal::Decimal;
-use crate::encoding::decode_tokens;
+use crate::encoding::serialize_value;
 
 /// The most steps of a `temporal_ordered` rule.
 const MAX_STEPS: usize = 64;
@@ -19,8 +18,6 @@ const MAX_STEPS: usize = 64;
 const WEIGHT_DIGITS: i32 = 25;
 /// A smaller scaled weight would lose more than 1e-8 to rounding.
 const MIN_WEIGHT_UNITS: u128 = 100_000_000;
-/// One summed value saturates here, which is above every threshold and leaves room for `2^32` events.
-const MAX_AMOUNT_UNITS: u128 = 1 << 95;
 
 /// Why a correlation cannot be evaluated.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -39,84 +36,6 @@ pub enum PlanError {
     HashCollision(String),
 }
 
-/// One correlation of the tree.
-#[derive(Debug)]
-pub(crate) struct Stage {
-    pub kind: Kind,
-    /// The distance from the root, and so the index into [`Leaf::path`].
-    pub depth: usize,
-    pub timespan_ms: i64,
-    /// The timespans summed along the deepest path down from here.
-    pub horizon_ms: i64,
-    pub half_life: Option<HalfLife>,
-    /// A score of 1 is `10^scale` units.
-    pub scale: i32,
-    /// The fewest units that meet the condition.
-    pub required_units: u128,
-    /// The undecayed units that meet the condition for a whole timespan.
-    pub sufficient_units: u128,
-    /// The distinct listed rules.
-    pub inputs: Vec<Input>,
-}
-
-/// One distinct listed rule of a stage.
-#[derive(Debug)]
-pub(crate) struct Input {
-    pub name: String,
-    pub weight: f64,
-    pub weight_units: u128,
-    /// For `temporal_ordered`, bit `n` is set if this rule is step `n`.
-    pub step_mask: u64,
-    /// The index into [`Plan::stages`], if the listed rule is a correlation.
-    pub nested_stage: Option<usize>,
-}
-
-/// One detection rule at one position in the tree.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Leaf {
-    /// The value of [`Contribution::matched_rule`].
-    pub id: u32,
-    pub detection_name: String,
-    /// How each stage from the root down lists this leaf.
-    pub path: Vec<Edge>,
-    /// The distinct event fields that the leaf needs. `entity` and `tokens` index into it.
-    pub fields: Vec<Field>,
-    pub entity: Vec<usize>,
-    pub tokens: Vec<Token>,
-}
-
-#[derive(Clone, Debug)]
-pub(crate) struct Edge {
-    pub stage: usize,
-    pub input: usize,
-    /// The index of the token that holds the stage's counted value.
-    pub counted_token: Option<usize>,
-    /// The index of the token that names the group of the nested stage.
-    pub group_token: Option<usize>,
-}
-
-#[derive(Clone, Debug)]
-pub(crate) struct Field {
-    pub name: FieldName,
-    pub is_domain: bool,
-}
-
-#[derive(Clone, Debug)]
-pub(crate) enum Token {
-    Tuple(Vec<usize>),
-    Amount(usize),
-}
-
-#[derive(Debug, Default)]
-pub(crate) struct Plan {
-    /// The root comes first.
-    pub stages: Vec<Stage>,
-    /// Sorted by id.
-    pub leaves: Vec<Leaf>,
-    /// The results of [`Plan::compute_share`] that do not depend on the value, by leaf id.
-    pub fixed_shares: rustc_hash::FxHashMap<u32, f64>,
-}
-
 /// A step on the way from the root to a leaf, during compilation.
 struct Ancestor<'a> {
     correlation: &'a Correlation,
@@ -126,7 +45,7 @@ struct Ancestor<'a> {
 }
 
 /// Hashes what gives the contributions of `correlation` their meaning.
-pub(crate) fn hash_meaning(correlation: &Correlation, seed: u64) -> u64 {
+pub(crate) fn hash_semantics(correlation: &Correlation, seed: u64) -> u64 {
     let Correlation {
         name,
         kind,
@@ -135,16 +54,12 @@ pub(crate) fn hash_meaning(correlation: &Correlation, seed: u64) -> u64 {
         ..
     } = correlation;
     xxh3_64_with_seed(
-        &serialize(&(name, kind.as_str(), group_by, counted_fields)),
+        &serialize_value(&(name, kind.as_str(), group_by, counted_fields)),
         seed,
     )
 }
 
-pub(crate) fn serialize(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("serializing plain data to a vector cannot fail")
-}
-
-fn require(is_valid: bool, subject: &'static str) -> Result<(), PlanError> {
+fn check_invariant(is_valid: bool, subject: &'static str) -> Result<(), PlanError> {
     is_valid.then_some(()).ok_or(PlanError::Invalid(subject))
 }
 
@@ -154,54 +69,15 @@ impl Plan {
         plan.add_stage(correlation, &mut Vec::new())?;
         plan.leaves.sort_by_key(|leaf| leaf.id);
         let is_sum = |edge: &Edge| plan.stages[edge.stage].kind == Kind::ValueSum;
-        plan.fixed_shares = (plan.leaves.iter())
+        plan.fixed_significances = (plan.leaves.iter())
             .filter(|leaf| !leaf.path.iter().any(is_sum))
-            .map(|leaf| (leaf.id, plan.compute_share(leaf, &[])))
+            .map(|leaf| (leaf.id, plan.compute_significance(leaf, &[])))
             .collect();
         let mut groups = plan.leaves.chunk_by(|left, right| left.id == right.id);
         match groups.find(|leaves| leaves.len() > 1 || leaves[0].id == crate::DIGEST_MATCHED_RULE) {
             Some(leaves) => Err(PlanError::HashCollision(leaves[0].detection_name.clone())),
             None => Ok(plan),
         }
-    }
-
-    pub fn root(&self) -> &Stage {
-        &self.stages[0]
-    }
-
-    /// Returns whether one contribution can raise the score by at most its own units. That is false
-    /// for ordered and nested rules.
-    pub fn is_additive(&self) -> bool {
-        self.stages.len() == 1 && self.root().kind != Kind::TemporalOrdered
-    }
-
-    /// Returns the index of the leaf that `contribution` belongs to, if it is well-formed.
-    #[inline]
-    pub fn find_leaf(&self, contribution: &Contribution) -> Option<usize> {
-        let index = self
-            .leaves
-            .binary_search_by_key(&contribution.matched_rule, |leaf| leaf.id)
-            .ok()?;
-        let has_tokens = match self.leaves[index].tokens.len() {
-            0 => true,
-            token_count => decode_tokens(&contribution.value).count() == token_count,
-        };
-        (has_tokens && contribution.is_within_limits()).then_some(index)
-    }
-
-    /// Returns the units that a contribution with `value` adds to the stage of `edge`.
-    #[inline]
-    pub fn get_units(&self, edge: &Edge, value: &[u8]) -> u128 {
-        self.stages[edge.stage].get_units(edge.input, get_token(value, edge.counted_token))
-    }
-
-    /// Returns the share of the threshold that a contribution with `value` to `leaf` supplies.
-    pub fn compute_share(&self, leaf: &Leaf, value: &[u8]) -> f64 {
-        let shares = leaf.path.iter().map(|edge| {
-            let required_units = self.stages[edge.stage].required_units.max(1);
-            self.get_units(edge, value).min(required_units) as f64 / required_units as f64
-        });
-        shares.product()
     }
 
     fn add_stage<'a>(
@@ -231,21 +107,13 @@ impl Plan {
                 stage.horizon_ms = stage.horizon_ms.max(horizon_ms);
                 stage.inputs[input].nested_stage = Some(nested_stage);
             } else {
-                require(self.leaves.len() < MAX_LISTED_RULES, "number of rules")?;
+                check_invariant(self.leaves.len() < MAX_LISTED_RULES, "number of rules")?;
                 self.leaves.push(Leaf::compile(ancestors));
             }
             ancestors.pop();
         }
         Ok(stage)
     }
-}
-
-/// Returns the token at `index`, or 0 if there is none.
-#[inline]
-pub(crate) fn get_token(value: &[u8], index: Option<usize>) -> u128 {
-    index
-        .and_then(|index| decode_tokens(value).nth(index))
-        .unwrap_or(0)
 }
 
 impl Stage {
@@ -258,18 +126,18 @@ impl Stage {
             ..
         } = *correlation;
         let is_duration = |duration_ms| (1..=MAX_TIMESPAN_MS).contains(&duration_ms);
-        require(depth < MAX_NESTING_DEPTH, "nesting depth")?;
-        require(is_duration(timespan_ms), "timespan")?;
-        require(
+        check_invariant(depth < MAX_NESTING_DEPTH, "nesting depth")?;
+        check_invariant(is_duration(timespan_ms), "timespan")?;
+        check_invariant(
             half_life_ms.is_some() == (kind == Kind::RiskScore)
                 && half_life_ms.is_none_or(is_duration),
             "half-life",
         )?;
-        require(
+        check_invariant(
             (1..=MAX_LISTED_RULES).contains(&correlation.rules.len()),
             "number of rules",
         )?;
-        require(
+        check_invariant(
             correlation.group_by.len() <= MAX_GROUP_BY_FIELDS,
             "group-by",
         )?;
@@ -322,36 +190,6 @@ impl Stage {
             inputs,
         })
     }
-
-    /// Returns whether the condition fails unless every listed rule is matched.
-    pub fn needs_every_input(&self) -> bool {
-        match self.kind {
-            Kind::Temporal => self.required_units >= self.inputs.len() as u128,
-            Kind::TemporalOrdered => self
-                .inputs
-                .iter()
-                .all(|input| self.required_units > input.step_mask.trailing_zeros().into()),
-            _ => false,
-        }
-    }
-
-    /// Returns the undecayed units of one match of `input` whose counted value is `token`.
-    #[inline]
-    pub fn get_units(&self, input: usize, token: u128) -> u128 {
-        match self.kind {
-            Kind::RiskScore => self.inputs[input].weight_units,
-            Kind::ValueSum => Decimal::from_token(token)
-                .to_units(self.scale)
-                .0
-                .min(MAX_AMOUNT_UNITS),
-            _ => 1,
-        }
-    }
-}
-
-/// Returns an upper bound of the exact value of a decayed sum that was computed as `units`.
-pub(crate) fn add_rounding_margin(units: u128) -> u128 {
-    units.saturating_add(units >> 20)
 }
 
 fn compile_inputs(correlation: &Correlation, scale: i32) -> Result<Vec<Input>, PlanError> {
@@ -361,15 +199,15 @@ fn compile_inputs(correlation: &Correlation, scale: i32) -> Result<Vec<Input>, P
         Kind::ValueSum => 1..=1,
         _ => 0..=0,
     };
-    require(valid_counts.contains(&counted_field_count), "counted field")?;
+    check_invariant(valid_counts.contains(&counted_field_count), "counted field")?;
     let mut inputs = Vec::<Input>::new();
     let mut indexes = std::collections::BTreeMap::new();
     for (step, listed) in correlation.rules.iter().enumerate() {
-        require(
+        check_invariant(
             listed.group_by_fields.len() == correlation.group_by.len(),
             "group-by",
         )?;
-        require(
+        check_invariant(
             listed.counted_fields.len() == counted_field_count,
             "counted field",
         )?;
@@ -428,7 +266,7 @@ impl Leaf {
                 group.extend(&extra_fields);
                 group_token =
                     (!extra_fields.is_empty()).then(|| leaf.add_token(Token::Tuple(extra_fields)));
-                hash = hash_meaning(nested, hash);
+                hash = hash_semantics(nested, hash);
             } else {
                 leaf.detection_name = listed.name.clone();
                 leaf.id = xxh3_64_with_seed(listed.name.as_bytes(), hash) as u32;

@@ -8,40 +8,37 @@ use serde::{Deserialize, Serialize};
 use super::reader::Store;
 use crate::counter::Precision;
 use crate::evaluator::{Entry, Evaluator, split_by_time};
-use crate::{Direction, Episode, Key, Rule, RuleId, Selection};
+use crate::{Direction, Episode, Key, Rule, Selection};
 
-/// What a review still has to do. It is stored in checkpoints.
+/// What a backfill still has to do. It is stored in checkpoints.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct ReviewScope {
+pub(super) struct BackfillScope {
     pub first_key_hash: u64,
     /// The event times at which to look for episodes.
     pub times: Range<i64>,
 }
 
 /// One pass over all keys of a rule.
-pub(super) struct Review {
+pub(super) struct Backfill {
     times: Range<i64>,
     unread: Selection,
     /// The keys whose facts continue on the next page.
     evaluators: BTreeMap<Key, Evaluator>,
 }
 
-impl Review {
-    pub fn new(rule: &Rule, scope: ReviewScope) -> (RuleId, Self) {
+impl Backfill {
+    pub fn new(rule: &Rule, scope: BackfillScope) -> Self {
         let evidence_times = scope.times.start - rule.horizon_ms()..scope.times.end;
         let unread = Selection::new(rule.id(), scope.first_key_hash..=u64::MAX, evidence_times);
-        (
-            rule.id(),
-            Self {
-                times: scope.times,
-                unread,
-                evaluators: BTreeMap::new(),
-            },
-        )
+        Self {
+            times: scope.times,
+            unread,
+            evaluators: BTreeMap::new(),
+        }
     }
 
-    pub fn get_scope(&self) -> ReviewScope {
-        ReviewScope {
+    pub fn get_scope(&self) -> BackfillScope {
+        BackfillScope {
             first_key_hash: self.unread.positions.start.key_hash,
             times: self.times.clone(),
         }

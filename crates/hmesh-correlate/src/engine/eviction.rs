@@ -1,0 +1,89 @@
+//! Keeps the bounds and the watches within their memory budgets, least recently used first.
+
+use super::Engine;
+use super::bounds::Bounds;
+use super::watch::{Status, Watch};
+
+/// A cache entry is unused after this many inserts without it: five minutes in a 250-node site.
+const MAX_IDLE_INSERTS: u64 = 250_000;
+/// This many recent reloads mean that old times are visited repeatedly, as when one log after another
+/// is inserted.
+const REVISIT_RELOAD_COUNT: usize = 8;
+
+/// Returns the oldest last use to keep, given the last use and the size of each cache entry.
+fn find_eviction_cutoff(
+    mut usage: Vec<(u64, usize)>,
+    budget_bytes: usize,
+    idle_before: u64,
+) -> u64 {
+    usage.sort_unstable();
+    let mut total_bytes = 0;
+    let first_evicted = usage.iter().rfind(|(last_use, bytes)| {
+        total_bytes += bytes;
+        total_bytes
+            > if *last_use < idle_before {
+                budget_bytes / 16
+            } else {
+                budget_bytes
+            }
+    });
+    first_evicted.map_or(0, |(last_use, _)| last_use + 1)
+}
+
+impl Engine {
+    pub(super) fn evict_bounds(&mut self) {
+        let insert_count = self.statistics.inserted_facts;
+        let cutoff = find_eviction_cutoff(
+            self.bounds.values().flat_map(Bounds::list_usage).collect(),
+            self.limits.bounds_bytes,
+            insert_count.saturating_sub(MAX_IDLE_INSERTS),
+        );
+        for bounds in self.bounds.values_mut() {
+            bounds.allocation_count = 0;
+            bounds.evict(&mut self.store, cutoff.min(insert_count));
+        }
+    }
+
+    #[inline]
+    pub(super) fn evict_watches_if_due(&mut self) {
+        if self.watches.allocated_bytes
+            > self.limits.watch_bytes.max(self.watches.retained_bytes) / 4
+        {
+            self.evict_watches();
+        }
+    }
+
+    pub(super) fn evict_watches(&mut self) {
+        let idle_before = self
+            .statistics
+            .inserted_facts
+            .saturating_sub(MAX_IDLE_INSERTS);
+        let is_pending = |watch: &Watch| matches!(watch.status, Status::Queued | Status::Searching);
+        // Partials go first: the rest of a watch is small, and prevents most searches.
+        let partials = self
+            .watches
+            .iter()
+            .filter_map(|(_, watch)| watch.partials.as_ref());
+        let usage = partials.map(|partials| (partials.last_use, partials.get_memory_bytes()));
+        let cutoff = find_eviction_cutoff(usage.collect(), self.limits.watch_bytes / 4, 0);
+        self.watches.retain(|_, watch| {
+            if !is_pending(watch) {
+                watch
+                    .partials
+                    .take_if(|partials| partials.last_use < cutoff || watch.last_use < idle_before);
+            }
+            true
+        });
+        let is_revisiting = self
+            .bounds
+            .values()
+            .any(|bounds| bounds.reload_count >= REVISIT_RELOAD_COUNT);
+        let cutoff = find_eviction_cutoff(
+            self.watches.list_usage().collect(),
+            self.limits.watch_bytes / 4 * 3,
+            if is_revisiting { 0 } else { idle_before },
+        );
+        self.watches
+            .retain(|_, watch| watch.last_use >= cutoff || is_pending(watch));
+    }
+}

@@ -1,0 +1,166 @@
+//! A correlation compiled for evaluation: a tree of stages, whose leaves are detection rules.
+
+mod compile;
+
+use hmesh_rules::{CorrelationKind as Kind, FieldName};
+
+pub use self::compile::PlanError;
+pub(crate) use self::compile::hash_semantics;
+use crate::Contribution;
+use crate::decay::HalfLife;
+use crate::decimal::Decimal;
+use crate::encoding::{decode_tokens, get_token};
+
+/// One summed value saturates here, which is above every threshold and leaves room for `2^32` events.
+const MAX_AMOUNT_UNITS: u128 = 1 << 95;
+
+/// One correlation of the tree.
+#[derive(Debug)]
+pub(crate) struct Stage {
+    pub kind: Kind,
+    /// The distance from the root, and so the index into [`Leaf::path`].
+    pub depth: usize,
+    pub timespan_ms: i64,
+    /// The timespans summed along the deepest path down from here.
+    pub horizon_ms: i64,
+    pub half_life: Option<HalfLife>,
+    /// A score of 1 is `10^scale` units.
+    pub scale: i32,
+    /// The fewest units that meet the condition.
+    pub required_units: u128,
+    /// The undecayed units that meet the condition for a whole timespan.
+    pub sufficient_units: u128,
+    /// The distinct listed rules.
+    pub inputs: Vec<Input>,
+}
+
+/// One distinct listed rule of a stage.
+#[derive(Debug)]
+pub(crate) struct Input {
+    pub name: String,
+    pub weight: f64,
+    pub weight_units: u128,
+    /// For `temporal_ordered`, bit `n` is set if this rule is step `n`.
+    pub step_mask: u64,
+    /// The index into [`Plan::stages`], if the listed rule is a correlation.
+    pub nested_stage: Option<usize>,
+}
+
+/// One detection rule at one position in the tree.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Leaf {
+    /// The value of [`Contribution::matched_rule`].
+    pub id: u32,
+    pub detection_name: String,
+    /// How each stage from the root down lists this leaf.
+    pub path: Vec<Edge>,
+    /// The distinct event fields that the leaf needs. `entity` and `tokens` index into it.
+    pub fields: Vec<Field>,
+    pub entity: Vec<usize>,
+    pub tokens: Vec<Token>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Edge {
+    pub stage: usize,
+    pub input: usize,
+    /// The index of the token that holds the stage's counted value.
+    pub counted_token: Option<usize>,
+    /// The index of the token that names the group of the nested stage.
+    pub group_token: Option<usize>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Field {
+    pub name: FieldName,
+    pub is_domain: bool,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Token {
+    Tuple(Vec<usize>),
+    Amount(usize),
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Plan {
+    /// The root comes first.
+    pub stages: Vec<Stage>,
+    /// Sorted by id.
+    pub leaves: Vec<Leaf>,
+    /// The results of [`Plan::compute_significance`] that do not depend on the value, by leaf id.
+    pub fixed_significances: rustc_hash::FxHashMap<u32, f64>,
+}
+
+impl Plan {
+    pub fn root(&self) -> &Stage {
+        &self.stages[0]
+    }
+
+    /// Returns whether one contribution can raise the score by at most its own units. That is false
+    /// for ordered and nested rules.
+    pub fn is_additive(&self) -> bool {
+        self.stages.len() == 1 && self.root().kind != Kind::TemporalOrdered
+    }
+
+    /// Returns the index of the leaf that `contribution` belongs to, if it is well-formed.
+    #[inline]
+    pub fn find_leaf(&self, contribution: &Contribution) -> Option<usize> {
+        let index = self
+            .leaves
+            .binary_search_by_key(&contribution.matched_rule, |leaf| leaf.id)
+            .ok()?;
+        let has_tokens = match self.leaves[index].tokens.len() {
+            0 => true,
+            token_count => decode_tokens(&contribution.value).count() == token_count,
+        };
+        (has_tokens && contribution.is_within_limits()).then_some(index)
+    }
+
+    /// Returns the units that a contribution with `value` adds to the stage of `edge`.
+    #[inline]
+    pub fn get_units(&self, edge: &Edge, value: &[u8]) -> u128 {
+        self.stages[edge.stage].get_units(edge.input, get_token(value, edge.counted_token))
+    }
+
+    /// Returns the share of the threshold that a contribution with `value` to `leaf` supplies.
+    pub fn compute_significance(&self, leaf: &Leaf, value: &[u8]) -> f64 {
+        let shares = leaf.path.iter().map(|edge| {
+            let required_units = self.stages[edge.stage].required_units.max(1);
+            self.get_units(edge, value).min(required_units) as f64 / required_units as f64
+        });
+        shares.product()
+    }
+}
+
+impl Stage {
+    /// Returns whether the condition fails unless every listed rule is matched.
+    pub fn needs_every_input(&self) -> bool {
+        match self.kind {
+            Kind::Temporal => self.required_units >= self.inputs.len() as u128,
+            Kind::TemporalOrdered => self
+                .inputs
+                .iter()
+                .all(|input| self.required_units > input.step_mask.trailing_zeros().into()),
+            _ => false,
+        }
+    }
+
+    /// Returns the undecayed units of one match of `input` whose counted value is `token`.
+    #[inline]
+    pub fn get_units(&self, input: usize, token: u128) -> u128 {
+        match self.kind {
+            Kind::RiskScore => self.inputs[input].weight_units,
+            Kind::ValueSum => Decimal::from_token(token)
+                .to_units(self.scale)
+                .0
+                .min(MAX_AMOUNT_UNITS),
+            _ => 1,
+        }
+    }
+}
+
+/// Returns an upper bound of the exact value of a decayed sum that was computed as `units`.
+pub(crate) fn add_rounding_margin(units: u128) -> u128 {
+    units.saturating_add(units >> 20)
+}
