@@ -2,7 +2,7 @@
 
 use hmesh_identity::SIGNATURES_PER_BATCH;
 
-use super::{Appended, Chunk, ChunkId, ContributionView, LogStore, Piece, Stream};
+use super::{Appended, Chunk, ChunkId, LogStore, Piece, Stream};
 use crate::trust::may_write_log;
 
 /// The size limit of a rule pack entry.
@@ -193,9 +193,4 @@ impl LogStore {
             self.disputed.remove(&id.get_position(offset));
         }
     }
-}
-
-/// Returns the event time of a contribution entry.
-pub fn get_contribution_time(entry: &[u8]) -> Option<i64> {
-    ContributionView::decode(entry).map(|contribution| contribution.time_ms)
 }

@@ -1,5 +1,7 @@
 //! One chunk in memory, and the pieces in which it travels.
 
+use std::ops::Range;
+
 use hmesh_identity::{Certificate, PublicKey, SignedMessage};
 
 use super::entries::split_entries;
@@ -29,7 +31,7 @@ pub struct Chunk {
     /// The number of entries that storage holds.
     pub stored_count: u8,
     pub times: TimeSpan,
-    pub used_ms: i64,
+    pub last_use_ms: i64,
     /// The byte offset of each entry in `entries`, and of their end.
     byte_offsets: [u32; CHUNK_ENTRIES as usize + 1],
 }
@@ -59,7 +61,7 @@ impl Chunk {
                 .as_ref()
                 .map_or(TimeSpan::EMPTY, |record| record.times),
             entries: record.map(|record| record.entries).unwrap_or_default(),
-            used_ms: 0,
+            last_use_ms: 0,
         }
     }
 
@@ -80,6 +82,16 @@ impl Chunk {
 
     pub fn get_verified_count(&self) -> u8 {
         self.verified_head.map_or(0, |head| head.entry_count)
+    }
+
+    /// Whether `head` needs no check.
+    pub fn is_head_verified(&self) -> bool {
+        self.head == self.verified_head
+    }
+
+    /// Returns the offsets of the entries that no head covers.
+    pub fn get_unsigned_offsets(&self) -> Range<u8> {
+        self.get_signed_count()..self.entry_count
     }
 
     /// Whether the chunk is full and has its last head.
@@ -119,7 +131,7 @@ impl Chunk {
 
     /// Checks `head` unless it is checked already.
     pub fn verify_head(&mut self, id: ChunkId, key: &PublicKey) -> bool {
-        let is_valid = self.head == self.verified_head
+        let is_valid = self.is_head_verified()
             || self
                 .build_signed_message(id, *key)
                 .is_some_and(|signed| signed.verify());

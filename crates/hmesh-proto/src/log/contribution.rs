@@ -3,7 +3,11 @@
 //! Little-endian: rule (4 bytes), matched rule (4), fingerprint (4), time (8), length of the
 //! value (1), the value, and the entity up to the end of the entry.
 
-use hmesh_correlate::{CompactBytes, Contribution, Key, MAX_ENTITY_BYTES, MAX_VALUE_BYTES, RuleId};
+use hmesh_correlate::{
+    CompactBytes, Contribution, Fact, Key, MAX_ENTITY_BYTES, MAX_VALUE_BYTES, RuleId,
+};
+
+use super::Position;
 
 /// Times from a peer must lie within this distance of 1970 (about 4,400 years).
 const TIME_LIMIT_MS: i64 = 1 << 47;
@@ -22,6 +26,20 @@ pub struct ContributionView<'a> {
 /// Whether `time_ms` is small enough for all time arithmetic.
 pub fn is_valid_time(time_ms: i64) -> bool {
     (-TIME_LIMIT_MS..TIME_LIMIT_MS).contains(&time_ms)
+}
+
+/// Returns the event time of a contribution entry.
+pub fn get_contribution_time(entry: &[u8]) -> Option<i64> {
+    ContributionView::decode(entry).map(|contribution| contribution.time_ms)
+}
+
+/// Returns the fact of the contribution `entry` at `position`.
+#[inline]
+pub(super) fn decode_fact(position: Position, entry: &[u8]) -> Option<Fact> {
+    Some(Fact {
+        contribution: ContributionView::decode(entry)?.into(),
+        source: position.into(),
+    })
 }
 
 impl<'a> ContributionView<'a> {

@@ -60,15 +60,15 @@ impl Entries {
 
     /// Keeps the first `entry_count` entries.
     pub fn truncate(&mut self, entry_count: u64) {
-        self.0.truncate(self.get_offset(entry_count));
+        self.0.truncate(self.get_byte_offset(entry_count));
     }
 
     /// Returns a copy without the first `entry_count` entries.
     pub fn copy_from(&self, entry_count: u64) -> Entries {
-        Entries(self.0[self.get_offset(entry_count)..].to_vec())
+        Entries(self.0[self.get_byte_offset(entry_count)..].to_vec())
     }
 
-    fn get_offset(&self, entry_count: u64) -> usize {
+    fn get_byte_offset(&self, entry_count: u64) -> usize {
         self.iter_ends()
             .take(entry_count as usize)
             .last()

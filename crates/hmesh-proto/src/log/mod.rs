@@ -15,10 +15,11 @@ mod merkle;
 mod proof;
 mod selection;
 mod store;
+mod verification;
 
-pub use accept::{MAX_CONTROL_BYTES, MAX_ENTRY_BYTES, Refusal, get_contribution_time};
+pub use accept::{MAX_CONTROL_BYTES, MAX_ENTRY_BYTES, Refusal};
 pub use chunk::{Chunk, Piece};
-pub use contribution::{ContributionView, is_valid_time};
+pub use contribution::{ContributionView, get_contribution_time, is_valid_time};
 pub use coverage::Coverage;
 pub use entries::Entries;
 pub use id::{CHUNK_ENTRIES, ChunkId, FLEET_SCOPE, LogId, Position, Stream};

@@ -6,8 +6,9 @@ use hmesh_correlate::Fact;
 use hmesh_identity::{Certificate, Identity, SignedMessage, verify_batch};
 use serde::{Deserialize, Serialize};
 
+use super::contribution::{decode_fact, get_contribution_time};
 use super::merkle::{Hash, Head, collect_path, hash_leaf, rebuild_root};
-use super::{CHUNK_ENTRIES, Chunk, ChunkId, ContributionView, Entries, Position};
+use super::{CHUNK_ENTRIES, Chunk, ChunkId, Entries, Position};
 use crate::trust::{Trust, may_write_log};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -100,9 +101,7 @@ impl Proof {
     /// Iterates over the position and event time of each fact that [`Proof::verify`] returns.
     pub fn iter_event_times(&self) -> impl Iterator<Item = (Position, i64)> {
         let entries = self.chunks.iter().flat_map(ChunkProof::iter_entries);
-        entries.filter_map(|(position, entry)| {
-            Some((position, ContributionView::decode(entry)?.time_ms))
-        })
+        entries.filter_map(|(position, entry)| Some((position, get_contribution_time(entry)?)))
     }
 
     /// Returns the proven facts, revoked ones included, or `None` if any part is false.
@@ -147,13 +146,8 @@ impl Proof {
                     .to_signed_message(origin.public_key, proof.chunk, root),
             );
             for (position, entry) in proof.iter_entries() {
-                let contribution = ContributionView::decode(entry)?.into();
-                let fact = Fact {
-                    contribution,
-                    source: position.into(),
-                };
                 facts.push(ProvenFact {
-                    fact,
+                    fact: decode_fact(position, entry)?,
                     origin: origin.clone(),
                     is_revoked: trust.is_revoked_at(&origin, position),
                 });

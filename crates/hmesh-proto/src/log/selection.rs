@@ -22,10 +22,7 @@ impl LogStore {
         coverage.subtract(&self.revoked);
         for (id, chunk) in &self.chunks {
             if chunk.get_signed_count() < chunk.entry_count {
-                coverage.remove(
-                    id.log,
-                    id.get_range(chunk.get_signed_count()..chunk.entry_count),
-                );
+                coverage.remove(id.log, id.get_range(chunk.get_unsigned_offsets()));
             }
         }
         coverage

@@ -1,20 +1,16 @@
 //! The logs that this process holds: a cache of chunks over [`Storage`].
-//!
-//! Signatures of evidence are checked lazily, in batches: before a sealed chunk is stored, when a
-//! chunk leaves the cache, when a proof is built from it, and on [`LogStore::verify_pending`]. A
-//! check that fails cuts the chunk back to its last verified head, which reopens the range for
-//! repair, and makes every later piece of that log subject to a check on arrival.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use hmesh_correlate::Fact;
-use hmesh_identity::{Credentials, Identity, NodeId, SIGNATURES_PER_BATCH, SiteId, verify_batch};
+use hmesh_identity::{Credentials, Identity, NodeId, SiteId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::contribution::decode_fact;
 use super::merkle::Head;
-use super::{Chunk, ChunkId, ContributionView, Coverage, LogId, Position, Proof};
+use super::{Chunk, ChunkId, Coverage, LogId, Position};
 use crate::storage::{Discarded, Record, Storage};
 use crate::trust::Trust;
 
@@ -23,7 +19,6 @@ const MAX_CACHED_CHUNKS: usize = 4096;
 /// Longer than any link's linger, so that forwarding never reads the disk.
 const SEALED_CACHE_MS: i64 = 2000;
 const OPEN_CACHE_MS: i64 = 120_000;
-const MAX_DISPUTED_ENTRIES: usize = 65_536;
 
 /// A change to one chunk.
 pub struct Appended {
@@ -63,8 +58,8 @@ pub struct LogStore {
     /// The chunks that were sealed since the last batch of checks.
     pub(super) newly_sealed: Vec<ChunkId>,
     /// The cached chunks that may have signed entries which storage lacks.
-    unstored: FxHashSet<ChunkId>,
-    expiry_ms: i64,
+    pub(super) unstored: FxHashSet<ChunkId>,
+    retention_start_ms: i64,
     pub evidence_expiry_ms: i64,
     pub(super) version: u64,
     pub(super) log_versions: FxHashMap<LogId, u64>,
@@ -76,7 +71,7 @@ impl LogStore {
             held: storage.load_coverage(),
             storage,
             trust,
-            expiry_ms: i64::MIN,
+            retention_start_ms: i64::MIN,
             evidence_expiry_ms: i64::MIN,
             discarded_facts: Vec::new(),
             truncated_chunks: BTreeSet::new(),
@@ -131,7 +126,7 @@ impl LogStore {
             .chunks
             .get_mut(&id)
             .expect("the chunk was just inserted");
-        chunk.used_ms = self.clock_ms;
+        chunk.last_use_ms = self.clock_ms;
         chunk
     }
 
@@ -251,85 +246,7 @@ impl LogStore {
         self.unstored.insert(id);
     }
 
-    /// Checks the head of a chunk, and cuts the chunk back if it is false.
-    pub(super) fn verify_chunk(&mut self, id: ChunkId) -> bool {
-        let origin = self.get_origin(id.log);
-        let chunk = self.open_chunk(id);
-        if chunk.head == chunk.verified_head {
-            return true;
-        }
-        let is_valid = origin.is_some_and(|origin| chunk.verify_head(id, &origin.public_key));
-        self.signature_check_count += 1;
-        if !is_valid {
-            self.false_signature_count += 1;
-            self.discard_provisional(id);
-        }
-        is_valid
-    }
-
-    /// Has the effect of [`Self::verify_chunk`] on each of `ids`.
-    fn verify_chunks(&mut self, ids: impl IntoIterator<Item = ChunkId>) {
-        let is_unverified = |id: &ChunkId| {
-            let chunk = self.open_chunk(*id);
-            chunk.head != chunk.verified_head
-        };
-        let unverified: Vec<_> = ids.into_iter().filter(is_unverified).collect();
-        for batch in unverified.chunks(SIGNATURES_PER_BATCH) {
-            let build_message = |id: &ChunkId| {
-                let key = self.get_origin(id.log)?.public_key;
-                self.open_chunk(*id).build_signed_message(*id, key)
-            };
-            let messages: Option<Vec<_>> = batch.iter().map(build_message).collect();
-            let is_valid = messages.is_some_and(|messages| verify_batch(&messages));
-            for &id in batch {
-                if is_valid {
-                    let chunk = self.open_chunk(id);
-                    chunk.verified_head = chunk.head;
-                    self.signature_check_count += 1;
-                } else {
-                    self.verify_chunk(id);
-                }
-            }
-        }
-    }
-
-    pub(super) fn verify_sealed_chunks(&mut self) {
-        let mut ids = std::mem::take(&mut self.newly_sealed);
-        ids.retain(|id| self.is_cached(*id));
-        self.verify_chunks(ids);
-    }
-
-    pub(super) fn discard_provisional(&mut self, id: ChunkId) {
-        let kept_count = self.open_chunk(id).get_verified_count();
-        let discarded = kept_count..id.log.get_chunk_length();
-        for (position, entry) in self.read_entries(id, discarded.clone()) {
-            if self.held.contains(position) && self.disputed.len() < MAX_DISPUTED_ENTRIES {
-                self.disputed.insert(position);
-                self.discarded_facts.extend(decode_fact(position, &entry));
-            }
-        }
-        let chunk = self.open_chunk(id);
-        chunk.entries.truncate(kept_count.into());
-        chunk.entry_count = kept_count;
-        chunk.head = chunk.verified_head;
-        if chunk.stored_count > kept_count {
-            chunk.stored_count = 0;
-            self.storage.remove_chunk(id.log, id.index);
-            self.unstored.insert(id);
-        }
-        if self.held.get_last_range(id.log).is_some() {
-            self.distrusted_logs.insert(id.log);
-            self.truncated_chunks.insert(id);
-        }
-        self.held.remove(id.log, id.get_range(discarded));
-    }
-
-    /// Checks every unchecked head.
-    pub fn verify_pending(&mut self) {
-        self.verify_chunks(self.find_chunks(|_, chunk| chunk.head != chunk.verified_head));
-    }
-
-    fn find_chunks(&self, predicate: impl Fn(ChunkId, &Chunk) -> bool) -> Vec<ChunkId> {
+    pub(super) fn find_chunks(&self, predicate: impl Fn(ChunkId, &Chunk) -> bool) -> Vec<ChunkId> {
         self.chunks
             .iter()
             .filter(|(id, chunk)| predicate(**id, chunk))
@@ -337,35 +254,13 @@ impl LogStore {
             .collect()
     }
 
-    /// Whether the entry at `position` is revoked, or failed its check and has not been replaced.
-    pub fn is_discredited(&self, position: Position) -> bool {
-        self.disputed.contains(&position) || self.revoked.contains(position)
-    }
-
     /// Whether `position` is held but its head is still deferred.
     pub fn is_unsigned(&self, position: Position) -> bool {
         self.chunks.get(&position.get_chunk()).is_some_and(|chunk| {
-            (chunk.get_signed_count()..chunk.entry_count).contains(&position.get_offset())
+            chunk
+                .get_unsigned_offsets()
+                .contains(&position.get_offset())
         })
-    }
-
-    /// Proves those of `positions` that a valid head covers.
-    pub fn build_proof(&mut self, positions: impl IntoIterator<Item = Position>) -> Proof {
-        let mut selections = BTreeMap::<ChunkId, u64>::new();
-        for position in positions {
-            if position.log.stream.is_evidence() && self.held.contains(position) {
-                *selections.entry(position.get_chunk()).or_default() |= 1 << position.get_offset();
-            }
-        }
-        let mut proof = Proof::default();
-        self.verify_sealed_chunks();
-        self.verify_chunks(selections.keys().copied());
-        for (id, selection) in selections {
-            if let Some(origin) = self.get_origin(id.log) {
-                proof.add_entries(id, self.open_chunk(id), selection, &origin.certificate);
-            }
-        }
-        proof
     }
 
     /// Passes the signed entries of the selected logs to storage. Returns whether none remain.
@@ -394,7 +289,7 @@ impl LogStore {
         self.clock_ms = clock_ms;
         let is_full = self.is_cache_full();
         let is_signed = |chunk: &Chunk| chunk.get_signed_count() == chunk.entry_count;
-        let is_overrun = is_full
+        let has_too_many_unsigned = is_full
             && self
                 .chunks
                 .values()
@@ -408,7 +303,9 @@ impl LogStore {
             } else {
                 SEALED_CACHE_MS
             };
-            clock_ms - chunk.used_ms > lifetime_ms || (is_full && is_signed(chunk)) || is_overrun
+            clock_ms - chunk.last_use_ms > lifetime_ms
+                || (is_full && is_signed(chunk))
+                || has_too_many_unsigned
         });
         self.verify_chunks(idle.iter().copied());
         for id in idle {
@@ -416,38 +313,12 @@ impl LogStore {
                 .chunks
                 .remove(&id)
                 .expect("verification keeps the chunk cached");
-            self.held.remove(
-                id.log,
-                id.get_range(chunk.get_signed_count()..chunk.entry_count),
-            );
+            self.held
+                .remove(id.log, id.get_range(chunk.get_unsigned_offsets()));
             if let Some(record) = chunk.take_unstored(id) {
                 append_record(&mut *self.storage, self.peripheral_node, record);
             }
         }
-    }
-
-    /// Returns the held positions that a revocation covers.
-    pub fn find_revoked(&mut self) -> Coverage {
-        let mut revoked = Coverage::default();
-        for log in self.held.iter_logs().collect::<Vec<_>>() {
-            if let Some(start) = self
-                .get_origin(log)
-                .and_then(|origin| self.trust.find_revoked_start(&origin, log))
-            {
-                revoked.extend(
-                    self.held
-                        .intersect(log, start..u64::MAX)
-                        .map(|range| (log, range)),
-                );
-            }
-        }
-        revoked
-    }
-
-    /// Stops counting `revoked`. The entries stay stored until they expire, so that the index,
-    /// which still has their facts, is filtered after a restart too.
-    pub fn discredit_positions(&mut self, revoked: &Coverage) {
-        self.revoked.extend(revoked.iter());
     }
 
     pub fn remove_log(&mut self, log: LogId) {
@@ -458,14 +329,14 @@ impl LogStore {
 
     /// Returns the start of the retention period. Of older chunks, only verdicts travel.
     pub fn get_retention_start_ms(&self) -> i64 {
-        self.expiry_ms
+        self.retention_start_ms
     }
 
     /// Deletes chunks older than `expiry_ms` and evidence older than `evidence_expiry_ms`, and
     /// forgets the chunks that storage found damaged. Verdicts from `undelivered_ms` on are kept.
     pub fn expire_chunks(&mut self, expiry_ms: i64, evidence_expiry_ms: i64, undelivered_ms: i64) {
         self.evidence_expiry_ms = evidence_expiry_ms;
-        self.expiry_ms = expiry_ms;
+        self.retention_start_ms = expiry_ms;
         self.store_pending(|_| true);
         let Discarded {
             expired,
@@ -514,11 +385,4 @@ fn append_record(
     } else {
         storage.append(record);
     }
-}
-
-pub(super) fn decode_fact(position: Position, entry: &[u8]) -> Option<Fact> {
-    Some(Fact {
-        contribution: ContributionView::decode(entry)?.into(),
-        source: position.into(),
-    })
 }

@@ -1,0 +1,140 @@
+//! Which held entries are authentic: checks of heads, disputes, revocations and proofs.
+//!
+//! Signatures of evidence are checked lazily, in batches: before a sealed chunk is stored, when a
+//! chunk leaves the cache, when a proof is built from it, and on [`LogStore::verify_pending`]. A
+//! check that fails cuts the chunk back to its last verified head, which reopens the range for
+//! repair, and makes every later piece of that log subject to a check on arrival.
+
+use std::collections::BTreeMap;
+
+use hmesh_identity::{SIGNATURES_PER_BATCH, verify_batch};
+
+use super::contribution::decode_fact;
+use super::{ChunkId, Coverage, LogStore, Position, Proof};
+
+const MAX_DISPUTED_ENTRIES: usize = 65_536;
+
+impl LogStore {
+    /// Checks the head of a chunk, and cuts the chunk back if it is false.
+    pub(super) fn verify_chunk(&mut self, id: ChunkId) -> bool {
+        let origin = self.get_origin(id.log);
+        let chunk = self.open_chunk(id);
+        if chunk.is_head_verified() {
+            return true;
+        }
+        let is_valid = origin.is_some_and(|origin| chunk.verify_head(id, &origin.public_key));
+        self.signature_check_count += 1;
+        if !is_valid {
+            self.false_signature_count += 1;
+            self.discard_provisional(id);
+        }
+        is_valid
+    }
+
+    /// Has the effect of [`Self::verify_chunk`] on each of `ids`.
+    pub(super) fn verify_chunks(&mut self, ids: impl IntoIterator<Item = ChunkId>) {
+        let is_unverified = |id: &ChunkId| !self.open_chunk(*id).is_head_verified();
+        let unverified: Vec<_> = ids.into_iter().filter(is_unverified).collect();
+        for batch in unverified.chunks(SIGNATURES_PER_BATCH) {
+            let build_message = |id: &ChunkId| {
+                let key = self.get_origin(id.log)?.public_key;
+                self.open_chunk(*id).build_signed_message(*id, key)
+            };
+            let messages: Option<Vec<_>> = batch.iter().map(build_message).collect();
+            let is_valid = messages.is_some_and(|messages| verify_batch(&messages));
+            for &id in batch {
+                if is_valid {
+                    let chunk = self.open_chunk(id);
+                    chunk.verified_head = chunk.head;
+                    self.signature_check_count += 1;
+                } else {
+                    self.verify_chunk(id);
+                }
+            }
+        }
+    }
+
+    pub(super) fn verify_sealed_chunks(&mut self) {
+        let mut ids = std::mem::take(&mut self.newly_sealed);
+        ids.retain(|id| self.is_cached(*id));
+        self.verify_chunks(ids);
+    }
+
+    pub(super) fn discard_provisional(&mut self, id: ChunkId) {
+        let kept_count = self.open_chunk(id).get_verified_count();
+        let discarded = kept_count..id.log.get_chunk_length();
+        for (position, entry) in self.read_entries(id, discarded.clone()) {
+            if self.held.contains(position) && self.disputed.len() < MAX_DISPUTED_ENTRIES {
+                self.disputed.insert(position);
+                self.discarded_facts.extend(decode_fact(position, &entry));
+            }
+        }
+        let chunk = self.open_chunk(id);
+        chunk.entries.truncate(kept_count.into());
+        chunk.entry_count = kept_count;
+        chunk.head = chunk.verified_head;
+        if chunk.stored_count > kept_count {
+            chunk.stored_count = 0;
+            self.storage.remove_chunk(id.log, id.index);
+            self.unstored.insert(id);
+        }
+        if self.held.get_last_range(id.log).is_some() {
+            self.distrusted_logs.insert(id.log);
+            self.truncated_chunks.insert(id);
+        }
+        self.held.remove(id.log, id.get_range(discarded));
+    }
+
+    /// Checks every unchecked head.
+    pub fn verify_pending(&mut self) {
+        self.verify_chunks(self.find_chunks(|_, chunk| !chunk.is_head_verified()));
+    }
+
+    /// Whether the entry at `position` is revoked, or failed its check and has not been replaced.
+    pub fn is_discredited(&self, position: Position) -> bool {
+        self.disputed.contains(&position) || self.revoked.contains(position)
+    }
+
+    /// Proves those of `positions` that a valid head covers.
+    pub fn build_proof(&mut self, positions: impl IntoIterator<Item = Position>) -> Proof {
+        let mut selections = BTreeMap::<ChunkId, u64>::new();
+        for position in positions {
+            if position.log.stream.is_evidence() && self.held.contains(position) {
+                *selections.entry(position.get_chunk()).or_default() |= 1 << position.get_offset();
+            }
+        }
+        let mut proof = Proof::default();
+        self.verify_sealed_chunks();
+        self.verify_chunks(selections.keys().copied());
+        for (id, selection) in selections {
+            if let Some(origin) = self.get_origin(id.log) {
+                proof.add_entries(id, self.open_chunk(id), selection, &origin.certificate);
+            }
+        }
+        proof
+    }
+
+    /// Returns the held positions that a revocation covers.
+    pub fn find_revoked(&mut self) -> Coverage {
+        let mut revoked = Coverage::default();
+        for log in self.held.iter_logs().collect::<Vec<_>>() {
+            if let Some(start) = self
+                .get_origin(log)
+                .and_then(|origin| self.trust.find_revoked_start(&origin, log))
+            {
+                revoked.extend(
+                    self.held
+                        .intersect(log, start..u64::MAX)
+                        .map(|range| (log, range)),
+                );
+            }
+        }
+        revoked
+    }
+
+    /// Stops counting `revoked`. The entries stay stored until they expire, so that the index,
+    /// which still has their facts, is filtered after a restart too.
+    pub fn discredit_positions(&mut self, revoked: &Coverage) {
+        self.revoked.extend(revoked.iter());
+    }
+}
