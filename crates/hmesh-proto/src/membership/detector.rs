@@ -1,4 +1,5 @@
-//! The failure detector: sending probes, answering them, and acting on silence.
+//! The failure detector: whom to ping and when, and how an answer or a timeout changes a member's
+//! health.
 
 use std::net::SocketAddr;
 
@@ -7,13 +8,12 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::member::{Check, EXPECTED_ACCUSERS, Health, Member};
-use super::probe::{Probe, ProbeKind};
+use super::probe::ProbeKind;
 use super::{FANOUT, Membership};
 use crate::placement::compute_role_key;
-use crate::trust::Trust;
 
 const PROBE_INTERVAL_MS: i64 = 1000;
-const PING_INTERVAL_MS: i64 = 120;
+pub(super) const PING_INTERVAL_MS: i64 = 120;
 /// Pings of a check that follows other evidence of failure.
 const CONFIRMATION_PINGS: u8 = 3;
 /// Pings of a periodic probe, which has no such evidence.
@@ -22,126 +22,13 @@ const INDIRECT_PROBE_COUNT: usize = 3;
 /// Unresponsive members pinged per interval.
 const RETRY_COUNT: usize = 2;
 const ACCUSATION_LIFETIME_MS: i64 = 5000;
+/// A member that answered within this time is not checked when another one goes silent.
+const RECENT_ACK_MS: i64 = 800;
+/// A member that was pinged within this time is not pinged again when another one returns.
+const RECENT_PING_MS: i64 = 4 * PING_INTERVAL_MS;
 
 impl Membership {
-    /// Handles a datagram. Returns the reason if it is dropped.
-    pub fn handle_probe(
-        &mut self,
-        address: SocketAddr,
-        datagram: &[u8],
-        trust: &mut Trust,
-    ) -> Result<(), &'static str> {
-        let Probe {
-            sender,
-            certificate,
-            kind,
-        } = Probe::decode(datagram).ok_or("probe_malformed")?;
-        let known = self
-            .members
-            .get(&sender)
-            .and_then(|member| member.authentication.clone());
-        let offered = certificate.filter(|certificate| {
-            known
-                .as_ref()
-                .is_none_or(|(identity, _)| identity.certificate != *certificate)
-        });
-        let authentication = match &offered {
-            None => known,
-            Some(certificate) => {
-                let identity = self
-                    .verify_member(certificate, trust)
-                    .filter(|identity| identity.node == sender);
-                let identity = identity.ok_or("probe_unauthorized")?;
-                self.credentials
-                    .derive_shared_key(&identity.public_key)
-                    .map(|key| (identity, key))
-            }
-        };
-        let is_hello = kind == ProbeKind::Hello;
-        let Some((identity, key)) =
-            authentication.filter(|(_, key)| is_hello || Probe::is_authentic(datagram, key))
-        else {
-            if matches!(kind, ProbeKind::Ping { .. }) {
-                self.send_probe(address, &[0; 32], true, ProbeKind::Hello);
-            }
-            return Err("probe_unauthenticated");
-        };
-        // Anybody can replay a `Hello`, so it never replaces the key of a responsive member.
-        if offered.is_some()
-            && !(is_hello && self.members.get(&sender).is_some_and(Member::is_responsive))
-        {
-            self.enrol_member(identity, key, address);
-        }
-        let member = &self.members[&sender];
-        let ping = ProbeKind::Ping {
-            nonce: member.nonce,
-            sent_ms: self.clock_ms,
-            is_ready: self.is_ready,
-        };
-        match kind {
-            ProbeKind::Hello => self.send_probe(address, &key, true, ping),
-            ProbeKind::Ping {
-                nonce,
-                sent_ms,
-                is_ready,
-            } => {
-                let is_news = !member.is_responsive()
-                    || member.is_ready != is_ready
-                    || member.address != address;
-                let ack = ProbeKind::Ack {
-                    nonce,
-                    sent_ms,
-                    is_ready: self.is_ready,
-                    advertised: self.advertised,
-                };
-                self.send_probe(address, &key, false, ack);
-                // The interval ends the exchange if only pings get through.
-                if let Some(member) = self.members.get_mut(&sender)
-                    && is_news
-                    && (self.clock_ms - member.pinged_ms >= PING_INTERVAL_MS
-                        || member.heard_ms >= member.pinged_ms)
-                {
-                    member.pinged_ms = self.clock_ms + 1;
-                    self.send_probe(address, &key, false, ping);
-                }
-            }
-            ProbeKind::Ack {
-                nonce,
-                sent_ms,
-                is_ready,
-                advertised,
-            } if nonce == member.nonce => {
-                self.awareness
-                    .record_delay(self.clock_ms.saturating_sub(sent_ms).max(0));
-                self.handle_ack(sender, address, is_ready, advertised);
-            }
-            ProbeKind::Ack { .. } => {}
-            ProbeKind::IndirectPing { nonce, target } => {
-                if let Some(member) = self.members.get_mut(&target) {
-                    member.relay_requests.truncate(FANOUT);
-                    member.relay_requests.insert(0, (sender, nonce));
-                    self.ping_member(target);
-                }
-            }
-            ProbeKind::IndirectAck { nonce, target } => {
-                let member = self.members.get_mut(&target);
-                if let Some(member) =
-                    member.filter(|member| member.nonce == nonce && !member.is_responsive())
-                    && std::mem::replace(
-                        &mut member.health,
-                        Health::Suspect {
-                            since_ms: self.clock_ms,
-                        },
-                    ) == Health::Dead
-                {
-                    self.invalidate_view_lazily();
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn handle_ack(
+    pub(super) fn handle_ack(
         &mut self,
         node: NodeId,
         address: SocketAddr,
@@ -157,10 +44,10 @@ impl Membership {
         member.address = address;
         member.advertised = advertised;
         member.is_ready = is_ready;
-        member.heard_ms = self.clock_ms.max(member.pinged_ms);
+        member.last_ack_ms = self.clock_ms.max(member.last_ping_ms);
         member.nonce = self.random.random();
         member.check = None;
-        self.checked.remove(&node);
+        self.pending_checks.remove(&node);
         for (requester, nonce) in std::mem::take(&mut member.relay_requests) {
             self.send_to_member(
                 requester,
@@ -174,11 +61,27 @@ impl Membership {
             self.invalidate_view_lazily();
         }
         if former_health != Health::Responsive {
-            let is_worth_retrying = |member: &Member| {
-                !member.is_responsive() && self.clock_ms - member.pinged_ms > PING_INTERVAL_MS * 4
+            let is_retry_due = |member: &Member| {
+                !member.is_responsive() && self.clock_ms - member.last_ping_ms > RECENT_PING_MS
             };
-            for other in self.select_by_role(is_worth_retrying) {
+            for other in self.select_by_role(is_retry_due) {
                 self.ping_member(other);
+            }
+        }
+    }
+
+    /// A member that only a relay reaches is suspect: it has no role, but does not count as dead.
+    pub(super) fn handle_indirect_ack(&mut self, node: NodeId, nonce: u64) {
+        if let Some(member) = self.members.get_mut(&node)
+            && member.nonce == nonce
+            && !member.is_responsive()
+        {
+            let was_dead = member.health == Health::Dead;
+            member.health = Health::Suspect {
+                since_ms: self.clock_ms,
+            };
+            if was_dead {
+                self.invalidate_view_lazily();
             }
         }
     }
@@ -210,48 +113,6 @@ impl Membership {
             .collect()
     }
 
-    fn send_probe(
-        &mut self,
-        address: SocketAddr,
-        key: &[u8; 32],
-        with_certificate: bool,
-        kind: ProbeKind,
-    ) {
-        let identity = self.credentials.identity();
-        let certificate = with_certificate.then(|| identity.certificate.clone());
-        self.datagrams.push((
-            address,
-            Probe {
-                sender: identity.node,
-                certificate,
-                kind,
-            }
-            .encode(key),
-        ));
-    }
-
-    fn send_to_member(&mut self, node: NodeId, kind: ProbeKind) {
-        let Some(member) = self.members.get(&node) else {
-            return;
-        };
-        match member.authentication {
-            Some((_, key)) => self.send_probe(member.address, &key, false, kind),
-            None => self.send_probe(member.address, &[0; 32], true, ProbeKind::Hello),
-        }
-    }
-
-    pub(super) fn ping_member(&mut self, node: NodeId) {
-        if let Some(member) = self.members.get_mut(&node) {
-            member.pinged_ms = self.clock_ms;
-            let ping = ProbeKind::Ping {
-                nonce: member.nonce,
-                sent_ms: self.clock_ms,
-                is_ready: self.is_ready,
-            };
-            self.send_to_member(node, ping);
-        }
-    }
-
     pub fn ping_all(&mut self) {
         for node in self.select_members(|_| true) {
             self.ping_member(node);
@@ -277,29 +138,29 @@ impl Membership {
             return;
         }
         member.check = Some(Check {
-            pinged_ms: self.clock_ms,
+            last_ping_ms: self.clock_ms,
             next_ping_ms: self.clock_ms + PING_INTERVAL_MS,
             remaining_pings,
             is_announced,
         });
-        self.checked.insert(node);
+        self.pending_checks.insert(node);
         self.next_check_ms
             .get_or_insert(self.clock_ms + PING_INTERVAL_MS);
         self.ping_member(node);
     }
 
-    /// Handles a gossiped suspicion. Returns whether it is news that the tree must forward.
+    /// Handles a gossiped suspicion. Returns whether it is new, so that the tree must forward it.
     pub fn handle_accusation(&mut self, suspect: NodeId, accuser: NodeId) -> bool {
         let Some(member) = self.members.get_mut(&suspect) else {
             return false;
         };
-        let is_news = member.accusers.len() < EXPECTED_ACCUSERS
+        let is_new_accuser = member.accusers.len() < EXPECTED_ACCUSERS
             && member.accusers.iter().all(|(known, _)| *known != accuser);
-        if is_news {
+        if is_new_accuser {
             member.accusers.push((accuser, self.clock_ms));
         }
         self.check_member(suspect, false);
-        is_news
+        is_new_accuser
     }
 
     /// Marks a member as suspect because this node itself got no answer from it.
@@ -315,7 +176,7 @@ impl Membership {
             since_ms: self.clock_ms,
         };
         member.check = None;
-        self.checked.remove(&node);
+        self.pending_checks.remove(&node);
         self.invalidate_view(0);
         self.suspicion_count += 1;
         self.accusations.extend(is_announced.then_some(node));
@@ -323,7 +184,7 @@ impl Membership {
         let is_unchecked = |member: &Member| {
             member.is_responsive()
                 && member.check.is_none()
-                && self.clock_ms - member.heard_ms > 800
+                && self.clock_ms - member.last_ack_ms > RECENT_ACK_MS
         };
         for other in self.select_by_role(is_unchecked) {
             self.check_member(other, false);
@@ -336,7 +197,7 @@ impl Membership {
     }
 
     fn advance_checks(&mut self) {
-        for node in self.checked.clone() {
+        for node in self.pending_checks.clone() {
             let check = self
                 .members
                 .get_mut(&node)
@@ -345,7 +206,7 @@ impl Membership {
                 continue;
             };
             if check.remaining_pings == 0
-                && self.clock_ms - check.pinged_ms < self.awareness.get_slack_ms()
+                && self.clock_ms - check.last_ping_ms < self.awareness.get_slack_ms()
             {
                 check.next_ping_ms = self.clock_ms + 2 * PING_INTERVAL_MS;
             } else if check.remaining_pings == 0 {
@@ -353,20 +214,20 @@ impl Membership {
                 self.suspect_member(node, is_announced);
             } else {
                 check.remaining_pings -= 1;
-                check.pinged_ms = self.clock_ms;
+                check.last_ping_ms = self.clock_ms;
                 check.next_ping_ms = self.clock_ms + PING_INTERVAL_MS;
                 self.ping_member(node);
             }
         }
         self.next_check_ms = self
-            .checked
+            .pending_checks
             .iter()
             .filter_map(|node| Some(self.members.get(node)?.check.as_ref()?.next_ping_ms))
             .min();
     }
 
     pub fn handle_timeout(&mut self) {
-        if self.checked.is_empty()
+        if self.pending_checks.is_empty()
             || self
                 .next_check_ms
                 .is_some_and(|due_ms| due_ms <= self.clock_ms)

@@ -24,7 +24,7 @@ pub enum Health {
 
 /// Pings that are repeated until the member answers or the attempts run out.
 pub struct Check {
-    pub pinged_ms: i64,
+    pub last_ping_ms: i64,
     pub next_ping_ms: i64,
     pub remaining_pings: u8,
     /// Whether a failure is announced to the site.
@@ -40,8 +40,8 @@ pub struct Member {
     pub authentication: Option<(Arc<Identity>, [u8; 32])>,
     pub health: Health,
     pub is_ready: bool,
-    pub heard_ms: i64,
-    pub pinged_ms: i64,
+    pub last_ack_ms: i64,
+    pub last_ping_ms: i64,
     /// The nonce of the pings since the last answer, or since the member was declared dead.
     pub nonce: u64,
     pub check: Option<Check>,
@@ -60,8 +60,8 @@ impl Member {
             authentication: None,
             health: Health::Dead,
             is_ready: false,
-            heard_ms: i64::MIN / 2,
-            pinged_ms: i64::MIN / 2,
+            last_ack_ms: i64::MIN / 2,
+            last_ping_ms: i64::MIN / 2,
             nonce,
             check: None,
             accusers: Vec::new(),

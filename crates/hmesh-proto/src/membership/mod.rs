@@ -12,6 +12,7 @@
 
 mod awareness;
 mod detector;
+mod exchange;
 mod member;
 pub mod probe;
 
@@ -97,7 +98,7 @@ pub struct Membership {
     members: BTreeMap<NodeId, Member>,
     retired: BTreeSet<NodeId>,
     /// The members that have a check in progress.
-    checked: BTreeSet<NodeId>,
+    pending_checks: BTreeSet<NodeId>,
     next_check_ms: Option<i64>,
     /// The rest of the current round of probes, in random order.
     probe_queue: Vec<NodeId>,
@@ -133,7 +134,7 @@ impl Membership {
             credentials,
             members,
             retired: BTreeSet::new(),
-            checked: BTreeSet::new(),
+            pending_checks: BTreeSet::new(),
             next_check_ms: None,
             probe_queue: Vec::new(),
             next_probe_ms: 0,
@@ -256,7 +257,8 @@ impl Membership {
     fn remove_members(&mut self, predicate: impl Fn(NodeId, &Member) -> bool) {
         self.members
             .retain(|node, member| !predicate(*node, member));
-        self.checked.retain(|node| self.members.contains_key(node));
+        self.pending_checks
+            .retain(|node| self.members.contains_key(node));
         self.is_roster_changed = true;
         self.invalidate_view(0);
     }
