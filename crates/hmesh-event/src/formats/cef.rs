@@ -41,7 +41,10 @@ pub(super) fn parse_message<'a>(header: &mut Header<'a>, record: &mut Record<'a>
     if header.host.is_empty() {
         header.host = record.get_any(&["dvchost", "dvc"]);
     }
-    record.multiply_repeat_count(record.get("cnt"));
+    // In a correlation event, such as a console's alert, `cnt` counts other events.
+    if record.get("type") != "2" {
+        record.multiply_repeat_count(record.get("cnt"));
+    }
     map_fields(record);
     Some(())
 }

@@ -93,7 +93,13 @@ fn content_that_starts_with_an_angle_bracket_loses_no_word() {
 
 #[test]
 fn an_aggregated_cef_line_stands_for_cnt_events() {
-    for (extension, expected) in [("cnt=7", 7), ("cnt=0", 1), ("cnt=-3", 1), ("", 1)] {
+    for (extension, expected) in [
+        ("cnt=7", 7),
+        ("type=2 cnt=7", 1),
+        ("cnt=0", 1),
+        ("cnt=-3", 1),
+        ("", 1),
+    ] {
         assert_fields(
             &format!("CEF:0|v|p|1|7|Login failed|3|{extension}"),
             json!({"event.count": expected}),
