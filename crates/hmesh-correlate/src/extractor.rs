@@ -58,7 +58,7 @@ impl Extractor {
     }
 
     /// Appends the contributions of `event` to `output`. An event without a time has none.
-    pub fn extract(&mut self, event: &Event<'_>, output: &mut Vec<Contribution>) {
+    pub fn extract_contributions(&mut self, event: &Event<'_>, output: &mut Vec<Contribution>) {
         let Some(time_ms) = event.time_ms else { return };
         self.templates.clear();
         for &detection in self.rules.pack().match_event(event, &mut self.match_state) {

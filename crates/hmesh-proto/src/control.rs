@@ -278,7 +278,7 @@ impl Mesh {
                     Verdict::decode(&entry).map(|verdict| verdict.body.get_episode())
                     && let Some(engine) = self.get_engine(Level::Site)
                 {
-                    engine.reopen(&episode);
+                    engine.reopen_episode(&episode);
                     self.add_candidate(Level::Site, episode);
                 }
             }

@@ -47,7 +47,10 @@ impl Mesh {
     ) -> Vec<Contribution> {
         let (mut quiet, mut flooded, mut withheld) = (Vec::new(), Vec::new(), Vec::new());
         for contribution in contributions {
-            match self.thinner.offer(&contribution, self.clock_ms) {
+            match self
+                .thinner
+                .offer_contribution(&contribution, self.clock_ms)
+            {
                 Admission::Publish => quiet.push(contribution),
                 Admission::PublishFlood => flooded.push(contribution),
                 Admission::Withhold => withheld.push(contribution),

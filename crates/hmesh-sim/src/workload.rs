@@ -120,7 +120,7 @@ impl Event {
             .flatten()
             .expect("the line is an event");
         let mut contributions = Vec::new();
-        extractor.extract(&event, &mut contributions);
+        extractor.extract_contributions(&event, &mut contributions);
         contributions
     }
 

@@ -91,7 +91,8 @@ impl Replay {
                 Ok(Some(event)) => match event.require_time() {
                     Ok(_) => {
                         event_count += 1;
-                        self.extractor.extract(&event, &mut contributions);
+                        self.extractor
+                            .extract_contributions(&event, &mut contributions);
                     }
                     Err(error) => rejections.report_line(path, line_number, error),
                 },

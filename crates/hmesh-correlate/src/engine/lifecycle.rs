@@ -95,7 +95,7 @@ impl Engine {
         checkpoint
             .candidates
             .iter()
-            .for_each(|episode| engine.reopen(episode));
+            .for_each(|episode| engine.reopen_episode(episode));
         engine
     }
 

@@ -286,7 +286,7 @@ impl Engine {
     }
 
     /// Reverses [`mark_decided`](Self::mark_decided), and makes `episode` a candidate if it may exist.
-    pub fn reopen(&mut self, episode: &Episode) {
+    pub fn reopen_episode(&mut self, episode: &Episode) {
         if self.find_bounds(episode).is_some() {
             let watch = self.get_watch(episode);
             if watch.status == Status::Decided {
@@ -296,7 +296,7 @@ impl Engine {
         }
     }
 
-    /// Like [`insert`](Self::insert), but also reverses a [`retract`](Self::retract) of `fact`.
+    /// Like [`insert`](Self::insert), but also reverses a [`retract_fact`](Self::retract_fact) of `fact`.
     pub fn insert_or_restore(&mut self, fact: Fact) {
         self.store.cancel_retraction(&fact);
         self.insert(fact);
@@ -304,12 +304,12 @@ impl Engine {
 
     /// Removes `fact`, and queues the windows from its time to the rule's horizon as candidates.
     /// A later [`insert`](Self::insert) of it has no effect.
-    pub fn retract(&mut self, fact: &Fact) {
+    pub fn retract_fact(&mut self, fact: &Fact) {
         let (key, time_ms) = (&fact.contribution.key, fact.contribution.time_ms);
         if !fact.contribution.is_within_limits() {
             return;
         }
-        self.store.retract(fact);
+        self.store.retract_fact(fact);
         if let Some(bounds) = self.bounds.get(&key.rule) {
             // The copy may have hidden a second source, so its removal can complete an episode.
             let (times, timespan_ms) = (

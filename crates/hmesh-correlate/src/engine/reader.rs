@@ -41,7 +41,7 @@ fn is_retracted(retractions: &Retractions, fact: &Fact) -> bool {
 }
 
 impl Store {
-    pub fn retract(&mut self, fact: &Fact) {
+    pub fn retract_fact(&mut self, fact: &Fact) {
         self.retractions
             .insert(identify_fact(fact), fact.contribution.key.rule);
     }

@@ -7,7 +7,7 @@ use super::Engine;
 use super::reader::select_key;
 use crate::{Direction, Fact, Key, PARTITION_BITS, PARTITION_COUNT, RuleId, Selection};
 
-/// One call of [`Engine::scan`] reads at most this many pages.
+/// One call of [`Engine::scan_facts`] reads at most this many pages.
 const MAX_PAGES_PER_SCAN: usize = 16;
 
 /// Selects the facts that are in one of `partitions` and match one of `ranges`.
@@ -94,7 +94,7 @@ impl Engine {
 
     /// Returns up to `limit` more facts of `query`, possibly none, or `None` when it is finished.
     /// Together the calls return every fact inserted before the first one.
-    pub fn scan(
+    pub fn scan_facts(
         &mut self,
         query: &ScanQuery,
         cursor: &mut ScanCursor,

@@ -120,7 +120,7 @@ impl Thinner {
     }
 
     /// Decides on one contribution. `now_ms` is monotonic.
-    pub fn offer(&mut self, contribution: &Contribution, now_ms: i64) -> Admission {
+    pub fn offer_contribution(&mut self, contribution: &Contribution, now_ms: i64) -> Admission {
         let Some(rule) = self.rules.get_rule(contribution.key.rule) else {
             return Admission::Publish;
         };

@@ -97,7 +97,7 @@ fn a_copy_adds_neither_score_nor_a_source() {
     assert!(collect_witnesses(&mut engine).is_empty());
 
     // Without node 2's copy, no node holds both events.
-    engine.retract(&facts[1]);
+    engine.retract_fact(&facts[1]);
     engine.insert(facts[1].clone());
     let witnesses: Vec<_> = collect_witnesses(&mut engine).into_values().collect();
     assert_eq!(witnesses.len(), 1);

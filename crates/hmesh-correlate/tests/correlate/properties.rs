@@ -239,7 +239,7 @@ fn hidden_facts_count_only_after_they_become_visible() {
                 findings
                     .iter()
                     .filter(|(_, is_found): &(_, &bool)| !**is_found)
-                    .for_each(|(episode, _)| engine.reopen(episode));
+                    .for_each(|(episode, _)| engine.reopen_episode(episode));
             }
             for (episode, finding) in
                 collect_findings(&mut engine, &|source| source.node != hidden_node)

@@ -52,7 +52,8 @@ impl Origins {
             .unwrap();
         assert_eq!(event.time_ms, Some(time_ms));
         let mut contributions = Vec::new();
-        self.extractor.extract(&event, &mut contributions);
+        self.extractor
+            .extract_contributions(&event, &mut contributions);
         let build_fact = |contribution| {
             self.sequence += 1;
             Fact {

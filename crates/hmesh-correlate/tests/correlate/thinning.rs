@@ -30,7 +30,10 @@ impl Origin {
     }
 
     fn offer_fact(&mut self, fact: &Fact) {
-        match self.thinner.offer(&fact.contribution, self.now_ms) {
+        match self
+            .thinner
+            .offer_contribution(&fact.contribution, self.now_ms)
+        {
             Admission::Withhold => self.withheld.push(fact.clone()),
             _ => self.published.push(fact.clone()),
         }

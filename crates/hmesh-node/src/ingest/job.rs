@@ -65,7 +65,7 @@ impl Job {
                     .validate_event(&mut event, &mut self.report.skews)?;
                 self.report.accepted += 1;
                 let first_index = self.contributions.len();
-                extractor.extract(&event, &mut self.contributions);
+                extractor.extract_contributions(&event, &mut self.contributions);
                 if let extracted @ [_, ..] = &self.contributions[first_index..] {
                     self.report.contribution_count += extracted.len() as u64;
                     self.lines.push_line(event.line(), extracted);

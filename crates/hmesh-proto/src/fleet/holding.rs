@@ -110,7 +110,7 @@ impl Mesh {
     fn retract_discarded_facts(&mut self) {
         for fact in std::mem::take(&mut self.logs.discarded_facts) {
             if let Some(holding) = self.holdings.get_mut(&SiteId(fact.source.site)) {
-                holding.engine.retract(&fact);
+                holding.engine.retract_fact(&fact);
             }
         }
     }

@@ -39,7 +39,7 @@ impl Membership {
             return;
         };
         let former_health = std::mem::replace(&mut member.health, Health::Responsive);
-        self.is_roster_changed |= member.address != address;
+        self.is_member_list_changed |= member.address != address;
         let is_view_changed = former_health != Health::Responsive || member.is_ready != is_ready;
         member.address = address;
         member.advertised = advertised;

@@ -91,7 +91,7 @@ pub struct Membership {
     /// Members whose silence this node must announce.
     pub accusations: Vec<NodeId>,
     /// Whether the result of [`Membership::list_members`] has changed.
-    pub is_roster_changed: bool,
+    pub is_member_list_changed: bool,
     pub suspicion_count: u64,
     credentials: Credentials,
     advertised: Option<SocketAddr>,
@@ -126,7 +126,7 @@ impl Membership {
             view: View::default(),
             datagrams: Vec::new(),
             accusations: Vec::new(),
-            is_roster_changed: false,
+            is_member_list_changed: false,
             suspicion_count: 0,
             advertised: config
                 .advertise
@@ -233,7 +233,7 @@ impl Membership {
             .entry(identity.node)
             .or_insert_with(|| Member::new(identity.name.clone(), address, self.random.random()));
         member.authentication = Some((identity, key));
-        self.is_roster_changed = true;
+        self.is_member_list_changed = true;
         self.invalidate_view_lazily();
     }
 
@@ -259,7 +259,7 @@ impl Membership {
             .retain(|node, member| !predicate(*node, member));
         self.pending_checks
             .retain(|node| self.members.contains_key(node));
-        self.is_roster_changed = true;
+        self.is_member_list_changed = true;
         self.invalidate_view(0);
     }
 

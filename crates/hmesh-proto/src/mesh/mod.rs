@@ -407,7 +407,7 @@ impl Mesh {
         }
         if take_timer(&mut self.timers.cache_ms, self.clock_ms, 1000) {
             self.logs.evict_chunks(self.clock_ms);
-            if std::mem::take(&mut self.membership.is_roster_changed) {
+            if std::mem::take(&mut self.membership.is_member_list_changed) {
                 let members: Vec<_> = self
                     .membership
                     .list_members()

@@ -357,7 +357,7 @@ impl Mesh {
                 ..
             } => {
                 let engine = &mut self.holdings.get_mut(&site)?.engine;
-                let facts = engine.scan(query, cursor, FACTS_PER_MESSAGE);
+                let facts = engine.scan_facts(query, cursor, FACTS_PER_MESSAGE);
                 if engine.is_damaged() {
                     // The scan starts again when the index has been rebuilt.
                     *cursor = ScanCursor::default();

@@ -226,7 +226,7 @@ impl Mesh {
             }
             for refuted in proving.unproven.iter().filter(|fact| fact.source == source) {
                 if let Some(engine) = self.get_engine(level) {
-                    engine.retract(refuted);
+                    engine.retract_fact(refuted);
                     if *refuted != proven.fact {
                         engine.insert(proven.fact.clone());
                     }

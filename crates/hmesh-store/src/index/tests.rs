@@ -117,9 +117,10 @@ impl Fixture {
 
     fn scan_all(&mut self) -> Vec<Fact> {
         let (query, mut cursor) = (create_query(0..1024, ALL_TIMES), ScanCursor::default());
-        let mut facts: Vec<_> = std::iter::from_fn(|| self.engine.scan(&query, &mut cursor, 1000))
-            .flatten()
-            .collect();
+        let mut facts: Vec<_> =
+            std::iter::from_fn(|| self.engine.scan_facts(&query, &mut cursor, 1000))
+                .flatten()
+                .collect();
         facts.sort_by_key(|fact| fact.source.sequence);
         facts
     }
@@ -200,7 +201,7 @@ fn a_scan_is_complete_despite_flushes_and_merges() {
         };
         let expected: BTreeSet<_> = fixture.facts.iter().filter(is_selected).cloned().collect();
         let (mut cursor, mut scanned) = (ScanCursor::default(), BTreeSet::new());
-        while let Some(facts) = fixture.engine.scan(&query, &mut cursor, 20) {
+        while let Some(facts) = fixture.engine.scan_facts(&query, &mut cursor, 20) {
             assert!(facts.len() <= 20);
             scanned.extend(facts);
             (0..3).for_each(|_| fixture.run_random_step());
