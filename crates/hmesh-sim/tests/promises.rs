@@ -145,6 +145,39 @@ fn a_minority_does_not_count_what_it_received_before_the_cut() {
 }
 
 #[test]
+fn a_minority_of_shore_sites_does_not_count_what_it_received_before_the_cut() {
+    for direction in [
+        CutDirection::Both,
+        CutDirection::Inbound,
+        CutDirection::Outbound,
+    ] {
+        let mut scenario = Scenario::new(0, Topology::new(&[1, 1, 1], &[]));
+        scenario.add_fault(15_000, 60_000, Fault::Cut([0].into(), direction));
+        let [before, after] = [(12_000, 1), (45_000, 0)];
+        add_episode(&mut scenario, [before, before, before, before, after]);
+        assert_eq!(run_without_violations(&scenario).episode_count, 1);
+    }
+}
+
+#[test]
+fn a_minority_that_only_receives_from_a_vessel_stops_counting_its_evidence() {
+    for seed in 0..8 {
+        // The vessel can upload only to node 0, and then loses that node's replies.
+        let mut scenario = Scenario::new(seed, Topology::new(&[1, 1], &[1]));
+        let cut_ms = 30_000 + 700 * seed as i64;
+        scenario.add_fault(10_000, 100_000, Fault::Cut([1].into(), CutDirection::Both));
+        scenario.add_fault(
+            cut_ms,
+            60_000,
+            Fault::Cut([0].into(), CutDirection::Outbound),
+        );
+        let [before, after] = [(25_000, 2), (cut_ms + 30_000, 0)];
+        add_episode(&mut scenario, [before, before, before, before, after]);
+        assert_eq!(run_without_violations(&scenario).episode_count, 1);
+    }
+}
+
+#[test]
 fn interrupted_backlogs_leave_no_gap() {
     (0..24)
         .into_par_iter()

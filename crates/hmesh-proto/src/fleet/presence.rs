@@ -18,6 +18,9 @@ use crate::wire::{Message, Presence, Purpose};
 const REFRESH_MS: i64 = 5000;
 /// A site whose latest report is older than this is cut off. P3 allows 30 s.
 const STALE_MS: i64 = 18_000;
+/// A peer that has been silent this long gets no reports. A link outlasts a one-way cut by up to
+/// 17 s, which with [`STALE_MS`] would exceed P3's limit. Subscribers send a heartbeat within 4 s.
+const MAX_SILENCE_MS: i64 = 6000;
 /// Ages do not include transit time, so a relayed copy looks slightly newer than its original.
 const TRANSIT_MS: i64 = 1000;
 
@@ -179,7 +182,9 @@ impl Mesh {
                 .range_mut(get_site_keys(site))
                 .map(|(key, feed)| (key.1, &mut feed.presence));
             for (connection, cursor) in subscriptions.chain(feeds) {
-                if connection != LOOPBACK && cursor.advance(time_ms, digest) {
+                let is_heard = (self.links.get(connection))
+                    .is_some_and(|link| self.clock_ms - link.heard_ms < MAX_SILENCE_MS);
+                if connection != LOOPBACK && is_heard && cursor.advance(time_ms, digest) {
                     self.links.send(
                         connection,
                         Message::Presence {
