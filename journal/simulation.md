@@ -71,7 +71,30 @@ before, as did 200 `loaded` and 100 `large` seeds; one alert in `large` took 19.
 | seed | finding |
 | --- | --- |
 | 2002108 | A mirror resumed after a 49 s pause and relayed its reports of other sites as fresh, because the protocol's clock omits stalls. A minority took itself for the majority. Fixed. |
-| 2009332 | Still fails the P3 check. One one-way cut healed while another, 5 s old, let a vessel's new evidence reach the decider. P3 allows 30 s to notice that cut, but the check sees only that the source had no two-way path for 40 s. I think the check is wrong here, and have not changed it. |
+| 2009332 | The P3 check was wrong (below). |
+
+## The P3 check and one-way cuts
+
+In seed 2009332 one cut dropped a vessel node's packets to the decider from 23 s to 61.7 s, and another the opposite direction from
+58.2 s. The decider got a fresh report and a new event from the vessel at 63.0 s, and decided at 63.6 s. The first cut had healed, and
+P3 allows 30 s to notice the second. The check required both directions open at one instant of the last 30 s. It now requires a round
+trip: outward at one time, and back then or later. A cut that replaces one of the same direction, or a two-way one, still gets no new 30 s.
+
+The check was also weaker than P3 in two ways, both removed: it excused a decider that had been stopped, paused or on a faulty disk in
+the last 30 s, and it gave a whole shore site to any side with one of its nodes.
+
+A scripted neighbour of that seed then found a real violation. A gateway that hears nothing keeps its link for up to 17 s, and went on
+sending reports, each good for 18 s. A minority that received them but could not answer counted the vessel's evidence 30 s after the
+cut in 16 of 16 seeds, after 32 s in 12, after 34 s in 4, and after 36 s in none. Reports now go only to a peer heard in the last 6 s,
+and none of those runs fails. Random seeds had never hit it: the last event must fall into those few seconds.
+
+| planted bug | scripted P3 scenarios that fail, of 3 |
+| --- | --- |
+| no masking | 3 |
+| reports stay fresh for 36 s | 2 |
+| half of the shore sites is a majority | 1 |
+
+Seeds 2,009,000 to 2,009,999 pass with the new check and the fix.
 
 ## Planted bugs
 

@@ -8,6 +8,7 @@ use hmesh_store::file_system::UnsyncedWrites;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
+use crate::network::Cut;
 use crate::timeline::{HostCondition, Period};
 use crate::world::World;
 use crate::{CutDirection, HostIndex, Impairment};
@@ -90,10 +91,11 @@ impl World<'_> {
     pub fn start_fault(&mut self, id: usize, fault: &Fault) {
         match fault {
             Fault::Cut(side, direction) => {
-                self.network
-                    .paths
-                    .cuts
-                    .insert(id, (side.clone(), *direction));
+                let cut = Cut {
+                    hosts: side.clone(),
+                    direction: *direction,
+                };
+                self.network.paths.cuts.insert(id, cut);
             }
             Fault::Impair(impairment) => {
                 self.network.paths.impairments.insert(id, *impairment);
@@ -231,23 +233,15 @@ impl World<'_> {
 
     pub fn record_period(&mut self, start_ms: i64) {
         let paths = &self.network.paths;
-        let hosts = self
-            .hosts
-            .iter()
-            .enumerate()
-            .map(|(index, host)| HostCondition {
-                is_healthy: host.is_healthy(),
-                side: paths
-                    .cuts
-                    .values()
-                    .map(|(side, _)| side.contains(&index))
-                    .collect(),
-                clock_offset_ms: host.get_clock_offset_ms(),
-            });
+        let hosts = self.hosts.iter().map(|host| HostCondition {
+            is_healthy: host.is_healthy(),
+            clock_offset_ms: host.get_clock_offset_ms(),
+        });
         let is_network_impaired = !paths.impairments.is_empty();
         self.history.timeline.0.push(Period {
             start_ms,
             hosts: hosts.collect(),
+            cuts: paths.cuts.values().cloned().collect(),
             is_network_impaired,
         });
     }

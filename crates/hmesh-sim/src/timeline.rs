@@ -1,6 +1,7 @@
 //! The true state of the hosts and the network over time.
 
 use crate::HostIndex;
+use crate::network::Cut;
 
 /// A node counts as connected from this long after its start, resume or heal.
 pub const RECONNECTION_MS: i64 = 10_000;
@@ -9,8 +10,6 @@ pub const RECONNECTION_MS: i64 = 10_000;
 pub struct HostCondition {
     /// Whether the process runs, is not paused, and has a working disk.
     pub is_healthy: bool,
-    /// Whether the host is on the listed side of each active cut.
-    pub side: Vec<bool>,
     pub clock_offset_ms: i64,
 }
 
@@ -18,12 +17,17 @@ pub struct HostCondition {
 pub struct Period {
     pub start_ms: i64,
     pub hosts: Vec<HostCondition>,
+    pub cuts: Vec<Cut>,
     pub is_network_impaired: bool,
 }
 
 impl Period {
+    pub fn is_cut(&self, from: HostIndex, to: HostIndex) -> bool {
+        self.cuts.iter().any(|cut| cut.drops_packets(from, to))
+    }
+
     pub fn is_same_side(&self, left: HostIndex, right: HostIndex) -> bool {
-        self.hosts[left].side == self.hosts[right].side
+        !self.is_cut(left, right) && !self.is_cut(right, left)
     }
 
     /// Whether both hosts are healthy, and packets pass normally in both directions.

@@ -2,8 +2,10 @@
 //! counts another site's evidence.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use super::Run;
+use crate::timeline::{Period, Timeline};
 use crate::{HostIndex, Topology};
 
 const NOTICE_MS: i64 = 30_000;
@@ -14,7 +16,12 @@ pub fn find_violations(run: &Run) -> Vec<String> {
         let Some((decider, decided_ms)) = run.find_decision(served) else {
             continue;
         };
-        let side = find_presumed_side(run, decider, decided_ms);
+        let side = find_presumed_side(
+            &run.history.timeline,
+            run.topology.get_nodes(),
+            decider,
+            decided_ms,
+        );
         for source in served
             .alert
             .sources
@@ -32,8 +39,12 @@ pub fn find_violations(run: &Run) -> Vec<String> {
 
 /// Returns the nodes that the decider's side reached in the last 30 s. Cuts overlap, and each may
 /// go unnoticed for that long, by the decider and by the nodes that relay to it.
-fn find_presumed_side(run: &Run, decider: HostIndex, decided_ms: i64) -> BTreeSet<HostIndex> {
-    let (timeline, nodes) = (&run.history.timeline, run.topology.get_nodes());
+fn find_presumed_side(
+    timeline: &Timeline,
+    nodes: Range<HostIndex>,
+    decider: HostIndex,
+    decided_ms: i64,
+) -> BTreeSet<HostIndex> {
     let decision_period = &timeline.get_periods_from(decided_ms)[0];
     let side: Vec<_> = nodes
         .clone()
@@ -44,12 +55,22 @@ fn find_presumed_side(run: &Run, decider: HostIndex, decided_ms: i64) -> BTreeSe
         .iter()
         .take_while(|period| period.start_ms <= decided_ms);
     let is_presumed = |&node: &HostIndex| {
-        periods.clone().any(|period| {
-            !period.hosts[decider].is_healthy
-                || side.iter().any(|&member| period.is_same_side(member, node))
-        })
+        side.iter()
+            .any(|&member| allows_round_trip(periods.clone(), member, node))
     };
     nodes.filter(is_presumed).collect()
+}
+
+/// Whether a packet could pass from `member` to `node`, and one back at the same time or later.
+/// With overlapping one-way cuts, the two directions need not be open in the same period.
+fn allows_round_trip<'a>(
+    periods: impl Iterator<Item = &'a Period>,
+    member: HostIndex,
+    node: HostIndex,
+) -> bool {
+    periods
+        .skip_while(|period| period.is_cut(member, node))
+        .any(|period| !period.is_cut(node, member))
 }
 
 fn may_count(
@@ -58,16 +79,69 @@ fn may_count(
     decider: HostIndex,
     source: HostIndex,
 ) -> bool {
+    let has_majority =
+        |hosts: Range<HostIndex>| 2 * side.range(hosts.clone()).count() > hosts.len();
     let source_peers = topology.get_peers(source);
-    let is_reported =
-        side.contains(&source) || 2 * side.range(source_peers.clone()).count() > source_peers.len();
+    let is_reported = side.contains(&source) || has_majority(source_peers.clone());
     if source_peers.contains(&decider) {
         return is_reported;
     }
     let shore_sites = topology.get_shore_sites();
     let present_sites = shore_sites
         .clone()
-        .filter(|&site| side.range(topology.get_site_hosts(site)).next().is_some());
+        .filter(|&site| has_majority(topology.get_site_hosts(site)));
     !topology.is_on_vessel(decider)
         && (is_reported || 2 * present_sites.count() > shore_sites.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::CutDirection::{self, Both, Inbound, Outbound};
+    use crate::network::Cut;
+
+    /// Cuts node 0 off in the direction `first` from 0 to 40 s, and in `second` from 35 s on.
+    fn build_timeline(first: CutDirection, second: CutDirection) -> Timeline {
+        let build_period = |start_ms, directions: &[CutDirection]| Period {
+            start_ms,
+            hosts: Vec::new(),
+            cuts: (directions.iter())
+                .map(|&direction| Cut {
+                    hosts: [0].into(),
+                    direction,
+                })
+                .collect(),
+            is_network_impaired: false,
+        };
+        Timeline(vec![
+            build_period(i64::MIN, &[]),
+            build_period(0, &[first]),
+            build_period(35_000, &[first, second]),
+            build_period(40_000, &[second]),
+        ])
+    }
+
+    #[test]
+    fn an_overlapping_cut_has_its_own_timeout_only_if_the_decider_receives_packets_again() {
+        for first in [Both, Inbound, Outbound] {
+            for second in [Both, Inbound, Outbound] {
+                let timeline = build_timeline(first, second);
+                let is_presumed =
+                    |decided_ms| find_presumed_side(&timeline, 0..2, 0, decided_ms).contains(&1);
+                let is_renewed = (first, second) == (Inbound, Outbound);
+                assert_eq!(
+                    [29_999, 30_000, 39_999, 40_000, 64_999, 65_000].map(is_presumed),
+                    [true, false, false, is_renewed, is_renewed, false],
+                    "{first:?}, then {second:?}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn a_shore_site_belongs_to_the_side_with_more_than_half_of_its_nodes() {
+        let topology = Topology::new(&[3, 3, 3], &[]);
+        assert!(may_count(&topology, &[0, 1, 3, 4].into(), 0, 6));
+        assert!(!may_count(&topology, &[0, 1, 3].into(), 0, 6));
+    }
 }

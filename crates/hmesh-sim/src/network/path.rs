@@ -22,6 +22,23 @@ pub enum CutDirection {
     Inbound,
 }
 
+/// A network partition between `hosts` and all others.
+#[derive(Clone)]
+pub struct Cut {
+    pub hosts: BTreeSet<HostIndex>,
+    pub direction: CutDirection,
+}
+
+impl Cut {
+    pub fn drops_packets(&self, from: HostIndex, to: HostIndex) -> bool {
+        match (self.hosts.contains(&from), self.hosts.contains(&to)) {
+            (true, false) => self.direction != CutDirection::Inbound,
+            (false, true) => self.direction != CutDirection::Outbound,
+            _ => false,
+        }
+    }
+}
+
 /// Degrades all paths.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Impairment {
@@ -36,20 +53,14 @@ pub struct Impairment {
 pub struct Paths {
     pub topology: Topology,
     /// The active faults, by the index of their action.
-    pub cuts: BTreeMap<usize, (BTreeSet<HostIndex>, CutDirection)>,
+    pub cuts: BTreeMap<usize, Cut>,
     pub impairments: BTreeMap<usize, Impairment>,
     pub rng: ChaCha8Rng,
 }
 
 impl Paths {
     pub fn is_cut(&self, from: HostIndex, to: HostIndex) -> bool {
-        self.cuts.values().any(|(side, direction)| {
-            match (side.contains(&from), side.contains(&to)) {
-                (true, false) => *direction != CutDirection::Inbound,
-                (false, true) => *direction != CutDirection::Outbound,
-                _ => false,
-            }
-        })
+        self.cuts.values().any(|cut| cut.drops_packets(from, to))
     }
 
     /// Whether `from` may send the first packet. A vessel only dials out.
