@@ -25,3 +25,29 @@ review found a case that no gap reveals ([promise check](promise-check.md#second
 
 The first version counted only the positions that the holder had, so a witness padded with forged positions looked
 like one source. An existing P7 test caught it.
+
+## An original in an earlier epoch
+
+A acknowledges an event while cut off, restarts, heals, and acknowledges the rest. B has a copy of the first event. On four nodes
+with a slow backlog channel, that raised a false alert. The gap test read only the logs in the witness, and the wait for a backlog
+was skipped if the witness had any recent event. But a recent event rules out every sole source except its own node.
+
+| option | finding |
+| --- | --- |
+| wait for any backlog, despite a recent event | Not built. A third node's backlog would delay live alerts by 15 s (P2). |
+| treat the start of a young log as a gap | Not built. The same, for every origin that started within the timespan. |
+| ask A for its copies | Not built. It needs a link to A and a timeout, and A's disk may be the one that lost them. |
+| look for gaps in all of A's epochs | Alone, it fails before the old log's first chunk arrives. |
+| announce the backlog's positions over the tree, and wait for A's | Alone, it fails on a backlog of 40 s: an announcement is unsigned, so the wait ends after 15 s. |
+| the last two together (chosen) | Both tests pass. Without the relay of announcements, the case of a leaf as origin fails. |
+
+A lacks none of its own logs, so it still decides a true episode in its turn. An announcement travels at its link's pace, ahead of the
+live pieces, and names only what the neighbour lacks. Its cost on a real cluster is not measured.
+
+| simulated, none failed | p99 in a site, before and after | p99 near a fault |
+| --- | --- | --- |
+| 1,000 `random` seeds from 2,009,000 | 1,047 ms, 1,047 ms | 1,370 ms, 1,376 ms |
+| 60 `loaded` seeds from 810,000 | 1,364 ms, 600 ms | 1,862 ms, 1,862 ms |
+
+Two cases remain, from reading and not reproduced. The wait for a sole source outside the witness ends after 15 s, and recency is
+judged by event time, which an event dated ahead can meet.

@@ -67,7 +67,7 @@ Three faults came from reading the code and one from the simulator. Each has a t
 | P6 | A transfer between mirrors that began and failed between two reconciliations could leave the gateway omitting its entries. Not seen in a run. | A mirror relies only on transfers that a reconciliation has recorded. |
 | P3 | Seed 731468 (journal/simulation.md). | |
 
-The first fix does not cover a witness with a recent event whose missing original is in an earlier epoch's log (not reproduced).
+The first fix did not cover an original in an earlier epoch's log ([partial views](partial-views.md#an-original-in-an-earlier-epoch)).
 
 Three 150 s runs of 22 nodes under kills, pauses, cuts and wipes, one before the fixes and two after, had 1,942
 episodes and 1,717 decoys, with no missed, false or duplicate alert.

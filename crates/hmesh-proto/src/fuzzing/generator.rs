@@ -286,7 +286,7 @@ impl<'a> Generator<'a> {
 
     fn generate_sync_message(&mut self, priority: Priority) -> SyncMessage {
         use Purpose::*;
-        match self.generate_value::<u8>() % 8 {
+        match self.generate_value::<u8>() % 9 {
             0 => SyncMessage::Subscribe {
                 purpose: self.choose_value(&[Tree, Mirror, Handoff, Uplink, Verdicts, Control]),
                 covered: self.generate_coverage(),
@@ -307,6 +307,7 @@ impl<'a> Generator<'a> {
                 covered: self.generate_coverage(),
             },
             6 => SyncMessage::BacklogFollows,
+            7 => SyncMessage::EvidenceFollows(self.generate_coverage()),
             _ => SyncMessage::RequestHeads {
                 hop_count: self.generate_value(),
                 chunks: self.generate_list(Self::generate_chunk),

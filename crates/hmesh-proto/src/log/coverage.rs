@@ -148,6 +148,13 @@ impl Coverage {
             .take_while(move |(log, _)| log.site == site)
     }
 
+    /// Iterates over the ranges of the logs that differ from `log` at most in their epoch.
+    pub(crate) fn iter_epochs(&self, log: LogId) -> impl Iterator<Item = (LogId, Range<u64>)> {
+        let first = LogId { epoch: 0, ..log };
+        self.iter_from(first)
+            .take_while(move |(log, _)| LogId { epoch: 0, ..*log } == first)
+    }
+
     /// Iterates over the ranges of `first` and of the logs that sort after it.
     pub fn iter_from(&self, first: LogId) -> impl Iterator<Item = (LogId, Range<u64>)> {
         flatten_ranges(self.0.range(first..))

@@ -17,6 +17,7 @@ use std::ops::RangeInclusive;
 
 use hmesh_identity::{Role, SiteId, Uplink};
 
+use self::announcement::AnnouncedEvidence;
 pub use self::outbound::Outbound;
 pub use self::receive::get_retention_time;
 use crate::api::ConnectionId;
@@ -87,6 +88,7 @@ pub struct Subscriptions {
     pub outbound: BTreeMap<SubscriptionKey, Outbound>,
     /// For each vessel, the mirrors whose backlog its gateway was told to omit.
     relied_on: BTreeMap<SiteId, Vec<ConnectionId>>,
+    announced: AnnouncedEvidence,
     /// No backlog is announced before this time.
     next_announcement_ms: i64,
     /// When each chunk was last asked for again.
@@ -159,6 +161,7 @@ impl Mesh {
     }
 
     pub(crate) fn expire_subscriptions(&mut self) {
+        self.expire_announced_positions();
         let expired: Vec<SubscriptionKey> = (self.subscriptions.inbound.iter())
             .filter(|(key, inbound)| is_dialled(key.1) && inbound.purpose != Purpose::Control)
             .filter(|(_, inbound)| self.clock_ms - inbound.required_ms > LEASE_MS)
@@ -227,10 +230,14 @@ impl Mesh {
                 if purpose == Purpose::Mirror && self.directory.is_vessel(site) {
                     self.expect_backlog(key, covered);
                 } else if purpose == Purpose::Tree {
+                    self.queue_missing_positions(key, &covered);
                     self.announce_missing_evidence(key, covered);
                 }
             }
             SyncMessage::BacklogFollows => self.announce_backlog(key),
+            SyncMessage::EvidenceFollows(positions) => {
+                self.handle_announced_positions(key, positions)
+            }
             SyncMessage::Unsubscribe => {
                 self.subscriptions.inbound.remove(&key);
                 self.subscriptions.outbound.remove(&key);

@@ -36,6 +36,8 @@ pub struct Outbound {
     pub head_deferral_ms: i64,
     /// The logs that the peer may not know, for each priority: the channels overtake each other.
     pub(super) unknown_logs: [BTreeSet<LogId>; 2],
+    /// The next `EvidenceFollows`, which precedes all further live pieces.
+    pub(super) unannounced: Coverage,
     pub is_caught_up: [bool; 2],
     to_dialler: bool,
     live: BTreeMap<ChunkId, PendingChunk>,
@@ -92,6 +94,7 @@ impl Outbound {
             deferred_heads_ms: FxHashMap::default(),
             head_queue: VecDeque::new(),
             unknown_logs: [unknown.clone(), unknown],
+            unannounced: Coverage::default(),
             is_caught_up: [false; 2],
             to_dialler,
             live: BTreeMap::new(),

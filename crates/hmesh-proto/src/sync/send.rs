@@ -105,7 +105,11 @@ impl Mesh {
                 .schedule_flush_at(connection, self.clock_ms + SCAN_POLL_MS);
             return false;
         }
-        let mut has_sent = false;
+        let mut has_sent = !outbound.unannounced.is_empty();
+        if has_sent {
+            let message = SyncMessage::EvidenceFollows(std::mem::take(&mut outbound.unannounced));
+            self.links.send(connection, Message::Sync(site, message));
+        }
         while let Some(link) = self
             .links
             .get_mut(connection)

@@ -1,17 +1,16 @@
 //! Keeps a partial view from mistaking a copy for a second source.
 //!
 //! A backlog arrives newest first, and a feed's live facts overtake its loads. So a node can see a
-//! copy of an event, and the other events of its origin, before it sees the original.
+//! copy of an event, and the other events of its origin, before it sees the original. If the origin
+//! has restarted, the original is in the log of an earlier epoch.
 
 use std::collections::BTreeSet;
 
 use hmesh_correlate::Fact;
 use hmesh_identity::SiteId;
 
-use crate::link::is_dialled;
-use crate::log::{Position, Stream};
+use crate::log::Position;
 use crate::mesh::Mesh;
-use crate::sync::get_site_keys;
 
 /// A backlog that another holder relays may pause this long.
 const BACKLOG_PAUSE_MS: i64 = 3000;
@@ -34,52 +33,42 @@ impl Mesh {
     }
 
     /// Whether the backlog of this node's site may hold a copy of each of `facts` that P1 forbids ignoring.
-    /// Those copies can be in any log, so no gap needs to show. A recent event rules them out.
+    /// Those copies can be in any log, so no gap needs to show. Every copy of a recent event may be
+    /// ignored, so only the node from which the witness has that event can be the sole source.
     pub(super) fn may_backlog_hold_copies(&self, facts: &[Fact]) -> bool {
-        let is_recent =
-            |fact: &Fact| fact.contribution.time_ms.abs_diff(self.unix_ms) < RECENT_COPY_MS;
-        !facts.iter().any(is_recent)
-            && self.is_receiving_backlog(
+        let mut recent_logs = (facts.iter())
+            .filter(|fact| fact.contribution.time_ms.abs_diff(self.unix_ms) < RECENT_COPY_MS)
+            .map(|fact| Position::from(fact.source).log);
+        match recent_logs.next() {
+            Some(log) => {
+                recent_logs.all(|other| other.origin == log.origin)
+                    && self.is_evidence_in_transit(log)
+            }
+            None => self.is_receiving_backlog(
                 self.identity.site,
                 SITE_BACKLOG_PAUSE_MS + self.links.slack_ms,
-            )
+            ),
+        }
     }
 
-    fn is_receiving_backlog(&self, site: SiteId, pause_ms: i64) -> bool {
-        let mut subscriptions = self.subscriptions.inbound.range(get_site_keys(site));
-        subscriptions.any(|(key, inbound)| {
-            !inbound.is_caught_up()
-                && inbound
-                    .purpose
-                    .carries_stream(Stream::Evidence, is_dialled(key.1))
-        }) || (self.holdings.get(&site))
-            .is_some_and(|holding| self.clock_ms - holding.backlog_active_ms < pause_ms)
-    }
-
-    /// Whether a log of one of `facts` lacks entries from the period that they span.
+    /// Whether a log of an origin of `facts` lacks entries from the period that they span.
     fn has_recent_gap(&mut self, site: SiteId, facts: &[Fact]) -> bool {
         let oldest_ms = facts.iter().map(|fact| fact.contribution.time_ms).min();
-        let sources = facts.iter().map(|fact| fact.source);
-        sources
-            .filter(|source| source.site == site.0)
-            .any(|source| {
-                let Position { log, sequence } = source.into();
-                let held = self
-                    .logs
-                    .held
-                    .intersect(log, 0..sequence.saturating_add(1))
-                    .next_back();
-                held.filter(|held| held.start > 0).is_some_and(|held| {
-                    let chunk = Position {
-                        log,
-                        sequence: held.start,
-                    }
-                    .get_chunk();
-                    let first_facts = self.logs.read_facts(chunk, 0..DATING_ENTRY_COUNT);
-                    (first_facts.iter())
-                        .any(|fact| Some(fact.contribution.time_ms + REORDERING_MS) >= oldest_ms)
-                })
-            })
+        let mut chunks_after_gaps = BTreeSet::new();
+        for fact in facts.iter().filter(|fact| fact.source.site == site.0) {
+            let position = Position::from(fact.source);
+            for (log, held) in self.logs.held.iter_epochs(position.log) {
+                let sequence = held.start;
+                if sequence > 0 && (log != position.log || sequence <= position.sequence) {
+                    chunks_after_gaps.insert(Position { log, sequence }.get_chunk());
+                }
+            }
+        }
+        chunks_after_gaps.into_iter().any(|chunk| {
+            let first_facts = self.logs.read_facts(chunk, 0..DATING_ENTRY_COUNT);
+            (first_facts.iter())
+                .any(|fact| Some(fact.contribution.time_ms + REORDERING_MS) >= oldest_ms)
+        })
     }
 
     /// Only copies under a valid head count, so a forged one cancels nothing.

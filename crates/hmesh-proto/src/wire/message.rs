@@ -92,6 +92,8 @@ pub enum SyncMessage {
     },
     /// The sender is about to relay a backlog, whose newest chunks follow on the live channel.
     BacklogFollows,
+    /// Evidence that the sender holds or awaits, and has yet to send on this tree link.
+    EvidenceFollows(Coverage),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -267,7 +269,9 @@ impl Message {
             | Message::Sync(_, SyncMessage::CaughtUp { priority, .. })
             | Message::FeedReply(_, FeedReply::Verdict(priority, _)) => Some(*priority),
             Message::FeedReply(_, FeedReply::Checkpoint(_))
-            | Message::Sync(_, SyncMessage::BacklogFollows) => Some(Priority::Live),
+            | Message::Sync(_, SyncMessage::BacklogFollows | SyncMessage::EvidenceFollows(_)) => {
+                Some(Priority::Live)
+            }
             Message::FeedReply(_, FeedReply::Loaded { .. }) => Some(Priority::Backlog),
             _ => None,
         }
