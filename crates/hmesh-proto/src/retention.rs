@@ -55,7 +55,7 @@ impl Mesh {
         if self.get_used_mib() * 100 >= self.config.disk_budget_mib.saturating_mul(PRESSURE_PERCENT)
         {
             let needed_ms = self
-                .find_oldest_unsettled()
+                .find_oldest_unsettled_ms()
                 .min(now_ms)
                 .saturating_sub(horizon_ms);
             let oldest_ms = self
@@ -71,7 +71,7 @@ impl Mesh {
                 .max(expiry_ms);
         }
         self.update_deliveries();
-        let undelivered_ms = self.find_oldest_undelivered();
+        let undelivered_ms = self.find_oldest_undelivered_ms();
         self.logs
             .expire_chunks(expiry_ms, evidence_expiry_ms, undelivered_ms);
         for holding in self.holdings.values_mut() {

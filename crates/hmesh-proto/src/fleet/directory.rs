@@ -30,7 +30,7 @@ pub struct Site {
     certificate: Option<Certificate>,
     pub delegates: Vec<(NodeId, SocketAddr)>,
     /// Since when a link to the site has failed with nothing heard from the site afterwards.
-    pub doubted_ms: Option<i64>,
+    pub suspected_ms: Option<i64>,
     pub next_search_ms: i64,
     pub search_cursor: usize,
     /// The latest report, its time, and the link that brought it.
@@ -48,6 +48,10 @@ impl Site {
         delegates
             .chain(self.config.seeds.iter().copied())
             .nth(index)
+    }
+
+    pub fn has_delegate_at(&self, address: SocketAddr) -> bool {
+        (self.delegates.iter()).any(|(_, delegate)| *delegate == address)
     }
 
     fn add_contacts(&mut self, addresses: impl IntoIterator<Item = SocketAddr>) {
@@ -85,7 +89,7 @@ impl Directory {
             config,
             certificate: None,
             delegates: Vec::new(),
-            doubted_ms: None,
+            suspected_ms: None,
             next_search_ms: 0,
             search_cursor: 0,
             presence: None,
@@ -234,7 +238,7 @@ impl Mesh {
     }
 
     /// Learns the peer's site from its certificate, and sends the opening messages of a link.
-    pub(crate) fn greet_peer(&mut self, connection: ConnectionId) {
+    pub(crate) fn send_opening_messages(&mut self, connection: ConnectionId) {
         let Some(link) = self.links.get(connection) else {
             return;
         };

@@ -59,14 +59,14 @@ pub struct Gateway {
     /// Since when another node has ranked first while this one uploads.
     demoted_ms: Option<i64>,
     /// When that node first reported an uplink of its own.
-    relieved_ms: Option<i64>,
+    successor_connected_ms: Option<i64>,
     /// When this node was last not ready.
     starting_ms: i64,
     /// The shares of their thresholds that keys have received in this period, by key hash.
     key_shares: BTreeMap<u64, f64>,
     key_period_end_ms: i64,
     /// When this node last had an uplink or needed none.
-    satisfied_ms: i64,
+    outage_start_ms: i64,
     reconciled_ms: i64,
     /// The last pass before an uplink failed.
     failed_ms: Option<i64>,
@@ -86,7 +86,7 @@ impl Gateway {
             .demoted_ms
             .is_some_and(|demoted_ms| heard_ms > demoted_ms)
         {
-            self.relieved_ms.get_or_insert(heard_ms);
+            self.successor_connected_ms.get_or_insert(heard_ms);
         }
     }
 
@@ -157,11 +157,7 @@ impl Mesh {
             .sites
             .get(&self.links.get_peer(uplink)?.site)?;
         let is_usable = |address: &SocketAddr| {
-            !self.links.is_backed_off(*address)
-                && site
-                    .delegates
-                    .iter()
-                    .all(|(_, delegate)| delegate != address)
+            !self.links.is_backed_off(*address) && !site.has_delegate_at(*address)
         };
         let address = site.config.seeds.iter().copied().find(is_usable)?;
         self.links.require_link(address, Distance::Satellite)
@@ -173,13 +169,14 @@ impl Mesh {
         let is_demoted = rank > 0 && self.get_uplink_heard_ms().is_some();
         let gateway = &mut self.gateway;
         if !is_demoted {
-            (gateway.demoted_ms, gateway.relieved_ms) = (None, None);
+            (gateway.demoted_ms, gateway.successor_connected_ms) = (None, None);
             return false;
         }
         let demoted_ms = *gateway.demoted_ms.get_or_insert(self.clock_ms);
         self.clock_ms - demoted_ms < HANDOVER_TIMEOUT_MS
-            && (gateway.relieved_ms)
-                .is_none_or(|relieved_ms| self.clock_ms - relieved_ms < HANDOVER_OVERLAP_MS)
+            && (gateway.successor_connected_ms).is_none_or(|successor_connected_ms| {
+                self.clock_ms - successor_connected_ms < HANDOVER_OVERLAP_MS
+            })
     }
 
     /// Suspends a stalled uplink or resumes a suspended one, and returns the uplink that works.
@@ -222,7 +219,8 @@ impl Mesh {
         self.gateway.uplink
     }
 
-    pub(crate) fn reconcile_gateway(&mut self) {
+    /// Returns this node's rank for the uplink: 0 while it must upload.
+    fn update_gateway_rank(&mut self) -> usize {
         if !self.membership.is_ready() {
             self.gateway.starting_ms = self.clock_ms;
         }
@@ -235,7 +233,11 @@ impl Mesh {
             usize::MAX
         };
         self.gateway.is_eligible = rank < REPLICA_COUNT;
-        let rank = if self.is_handing_over(rank) { 0 } else { rank };
+        if self.is_handing_over(rank) { 0 } else { rank }
+    }
+
+    /// Keeps the links of a node of `rank`. Returns the active ones to mirrors, and to any shore node.
+    fn require_mirror_links(&mut self, rank: usize) -> (Vec<ConnectionId>, Vec<ConnectionId>) {
         let mut mirrors = Vec::new();
         let mut shore_links = Vec::new();
         if rank <= 1 {
@@ -262,9 +264,15 @@ impl Mesh {
         }
         mirrors.retain(|connection| self.links.is_active(*connection));
         shore_links.retain(|connection| self.links.is_active(*connection));
+        (mirrors, shore_links)
+    }
+
+    pub(crate) fn reconcile_gateway(&mut self) {
+        let rank = self.update_gateway_rank();
+        let (mirrors, shore_links) = self.require_mirror_links(rank);
         let current = self.review_uplink(rank == 0);
         self.gateway.reconciled_ms = self.clock_ms;
-        let outage_ms = self.clock_ms - self.gateway.satisfied_ms;
+        let outage_ms = self.clock_ms - self.gateway.outage_start_ms;
         // What broke the uplink may have broken the warm links too, so a link that has been heard
         // since comes first, even if its peer is no mirror.
         let get_heard_ms =
@@ -276,7 +284,7 @@ impl Mesh {
                 .is_some_and(|inbound| self.clock_ms - inbound.started_ms < MIN_UPLINK_LIFETIME_MS)
                 && self.get_uplink_heard_ms().is_some()
         };
-        let is_proven =
+        let is_heard_since_failure =
             |connection: &ConnectionId| get_heard_ms(connection) >= self.gateway.failed_ms;
         let may_fall_back = outage_ms > FALLBACK_MS || self.gateway.failed_ms.is_some();
         let choices = [
@@ -289,8 +297,8 @@ impl Mesh {
                 .filter(|_| may_fall_back),
         ];
         let mut choices = choices.into_iter().flatten().filter(|_| rank == 0);
-        let proven = choices.clone().find(is_proven);
-        let uplink = proven.or(choices.next());
+        let responsive = choices.clone().find(is_heard_since_failure);
+        let uplink = responsive.or(choices.next());
         if let Some(replaced) = current.filter(|_| current != uplink) {
             self.end_subscription((self.identity.site, replaced));
         }
@@ -312,7 +320,7 @@ impl Mesh {
                 .contains_key(&(self.identity.site, connection));
         }
         // Once the shore answers, further handshakes would only delay the subscription.
-        let is_answering = proven
+        let is_answering = responsive
             .and_then(|connection| self.links.get(connection))
             .is_some_and(|link| self.clock_ms - link.heard_ms < FALLBACK_MS);
         self.gateway.search_dials.retain(|dial| {
@@ -326,8 +334,8 @@ impl Mesh {
             }
         }
         if is_satisfied {
-            self.gateway.satisfied_ms = self.clock_ms;
-        } else if !is_answering && (proven.is_none() || outage_ms > FALLBACK_MS / 2) {
+            self.gateway.outage_start_ms = self.clock_ms;
+        } else if !is_answering && (responsive.is_none() || outage_ms > FALLBACK_MS / 2) {
             self.search_shore(outage_ms);
         }
     }
@@ -366,11 +374,7 @@ impl Mesh {
 
     pub(crate) fn record_uplink_failure(&mut self, link: &Link) {
         let is_at_address = |site: &super::directory::Site| {
-            site.config.seeds.contains(&link.address)
-                || site
-                    .delegates
-                    .iter()
-                    .any(|(_, address)| *address == link.address)
+            site.config.seeds.contains(&link.address) || site.has_delegate_at(link.address)
         };
         if let Some((site, _)) = self
             .directory

@@ -196,7 +196,7 @@ impl Mesh {
             let is_own = *site == self.identity.site;
             let undecided = self
                 .decider
-                .list_candidates(Level::Site, i64::MAX)
+                .iter_candidates(Level::Site, i64::MAX)
                 .filter(|_| is_own)
                 .cloned()
                 .collect();

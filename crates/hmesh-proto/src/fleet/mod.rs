@@ -3,6 +3,8 @@
 mod directory;
 mod gateway;
 mod holding;
+mod liveness;
+mod mask;
 mod presence;
 mod routing;
 

@@ -1,10 +1,6 @@
-//! Sites' reports on themselves, and the evidence that they make visible (P3).
+//! Sites' reports on themselves, which travel with their logs and feeds.
 
-use std::collections::BTreeMap;
-
-use hmesh_correlate::Source;
 use hmesh_identity::{NodeId, SiteId};
-use serde::Serialize;
 
 use super::is_vessel_node;
 use crate::api::ConnectionId;
@@ -12,7 +8,6 @@ use crate::encoding::compute_digest;
 use crate::link::{LOOPBACK, is_dialled};
 use crate::mesh::Mesh;
 use crate::sync::get_site_keys;
-use crate::verdict::Level;
 use crate::wire::{Message, Presence, Purpose};
 
 const REFRESH_MS: i64 = 5000;
@@ -43,26 +38,6 @@ impl PresenceCursor {
             self.0 = Some((time_ms, digest));
         }
         is_due
-    }
-}
-
-/// Which origins' evidence counts.
-#[derive(Default, Serialize)]
-pub struct Mask {
-    /// The sites in reach; with `Some`, only these of their nodes count.
-    sites: BTreeMap<SiteId, Option<Vec<NodeId>>>,
-    shows_other_sites: bool,
-}
-
-impl Mask {
-    pub fn is_visible(&self, source: &Source) -> bool {
-        self.sites
-            .get(&SiteId(source.site))
-            .map_or(self.shows_other_sites, |minority| {
-                minority
-                    .as_ref()
-                    .is_none_or(|nodes| nodes.binary_search(&NodeId(source.node)).is_ok())
-            })
     }
 }
 
@@ -219,34 +194,5 @@ impl Mesh {
         if is_newer {
             site.presence = Some((presence, time_ms, connection));
         }
-    }
-
-    pub(crate) fn build_mask(&self, level: Level) -> Mask {
-        let sites = if level == Level::Site {
-            vec![self.identity.site]
-        } else {
-            self.directory.list_sites()
-        };
-        let mut mask = Mask::default();
-        for site in sites {
-            if let Some((presence, _)) = self
-                .get_presence(site)
-                .filter(|(_, time_ms)| self.is_presence_fresh(*time_ms))
-            {
-                mask.sites.insert(site, presence.minority);
-            }
-        }
-        if level == Level::Ring {
-            // A shore site belongs to the side that has more than half of its nodes.
-            let shore_sites = self.directory.list_shore_sites();
-            let present_count = shore_sites
-                .iter()
-                .filter(|site| mask.sites.get(site) == Some(&None))
-                .count();
-            mask.shows_other_sites = present_count * 2 > shore_sites.len();
-            mask.sites
-                .retain(|site, _| !mask.shows_other_sites || *site == self.identity.site);
-        }
-        mask
     }
 }

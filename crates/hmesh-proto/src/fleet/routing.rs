@@ -1,4 +1,4 @@
-//! Which shore sites are live, and which node to ask for a site's logs.
+//! Which node to ask for a site's logs.
 //!
 //! There is no fleet-wide membership. A delegate or console keeps a link to every shore site, and
 //! each site announces its own delegates. Placement picks sites first and then a delegate in each,
@@ -7,8 +7,6 @@
 use std::net::SocketAddr;
 
 use hmesh_identity::{NodeId, Role, SiteId};
-use rand::Rng;
-use rand::seq::IteratorRandom;
 
 use super::is_shore_node;
 use crate::api::ConnectionId;
@@ -17,16 +15,8 @@ use crate::mesh::Mesh;
 use crate::placement::{REPLICA_COUNT, compute_rank_key, get_mirror_subject, rank_replicas};
 use crate::wire::Purpose;
 
-/// A site is no longer live this long after a link to it failed, unless something is heard.
-const DOUBT_TIMEOUT_MS: i64 = 900;
-/// The extra time for the first contact.
-const FIRST_CONTACT_MS: i64 = 800;
-const LIKELY_SEEDS: usize = 8;
-const SPLIT_SEARCH_DIALS: usize = 8;
-const SEARCH_INTERVAL_MS: i64 = 400;
-/// After this long, a search slows down to [`SLOW_SEARCH_INTERVAL_MS`].
-const FAST_SEARCH_MS: i64 = 6000;
-const SLOW_SEARCH_INTERVAL_MS: i64 = 1500;
+/// With two holders, neither can withhold a verdict from a console.
+const CONSOLE_HOLDER_COUNT: usize = 2;
 
 /// A node and its address, which is `None` for this node.
 pub type Peer = (NodeId, Option<SocketAddr>);
@@ -155,93 +145,11 @@ impl Mesh {
         holders
     }
 
-    /// Keeps a link to every shore site, and updates `live_shore_sites`.
-    pub(crate) fn reconcile_shore_links(&mut self) {
-        let is_needed =
-            self.identity.role == Role::Console || self.is_delegate() || self.holdings.len() > 1;
-        self.live_shore_sites.clear();
-        // The site that has waited longest gets the next search dial.
-        let mut sites = self.directory.list_shore_sites();
-        sites.sort_by_key(|id| self.directory.sites[id].next_search_ms);
-        for id in sites {
-            if self.is_own_site(id) || self.contact_site(id, is_needed) {
-                self.live_shore_sites.push(id);
-            }
-        }
-        self.live_shore_sites.sort();
-    }
-
-    /// Returns whether the site is live.
-    fn contact_site(&mut self, id: SiteId, is_needed: bool) -> bool {
-        // A site that has been silent for long is left to the search, which is cheaper.
-        let doubted_ms = self
-            .directory
-            .sites
-            .get(&id)
-            .and_then(|site| site.doubted_ms);
-        let is_linked = is_needed
-            && doubted_ms.is_none_or(|since_ms| self.clock_ms - since_ms < FAST_SEARCH_MS)
-            && self
-                .choose_link(self.rank_delegates(id, self.identity.node.0))
-                .is_some();
-        let view = &self.membership.view;
-        let Some(site) = self.directory.sites.get_mut(&id) else {
-            return false;
-        };
-        if !is_needed {
-            site.doubted_ms = None;
-            return true;
-        }
-        if !is_linked {
-            site.doubted_ms
-                .get_or_insert(self.clock_ms + FIRST_CONTACT_MS);
-        }
-        let Some(doubted_ms) = site.doubted_ms else {
-            site.search_cursor = 0;
-            return true;
-        };
-        let doubt_ms = self.clock_ms - doubted_ms - self.links.slack_ms;
-        if self.clock_ms >= site.next_search_ms && self.links.take_search_token() {
-            // The former delegates and the configured seeds are the likeliest to answer.
-            let delegates = site.delegates.iter().map(|(_, address)| address);
-            let likely = delegates
-                .chain(site.config.seeds.iter().take(LIKELY_SEEDS))
-                .choose(&mut self.random)
-                .copied();
-            // If this site is split, the other may be too, and any one of its nodes may be the
-            // only one in reach.
-            let is_split =
-                view.order.len() * 2 <= view.enrolled_count || self.identity.role == Role::Console;
-            let extra_count = usize::from(doubt_ms > 0)
-                * if is_split {
-                    SPLIT_SEARCH_DIALS
-                } else {
-                    usize::from(doubt_ms < FAST_SEARCH_MS || self.random.random_ratio(1, 4))
-                };
-            let extra = (0..extra_count).take_while(|_| self.links.take_search_token());
-            let addresses: Vec<_> = extra
-                .filter_map(|_| site.take_search_address())
-                .chain(likely)
-                .collect();
-            for address in addresses {
-                self.links.dial_link(address, Distance::Shore);
-            }
-            site.next_search_ms = self.clock_ms
-                + if doubt_ms < FAST_SEARCH_MS {
-                    SEARCH_INTERVAL_MS
-                } else {
-                    SLOW_SEARCH_INTERVAL_MS
-                };
-        }
-        doubt_ms < DOUBT_TIMEOUT_MS
-    }
-
-    /// Subscribes a console to the verdicts of every site at two holders, so that neither can
-    /// withhold one.
+    /// Subscribes a console to the verdicts of every site.
     pub(crate) fn reconcile_console(&mut self) {
         for site in self.directory.list_sites() {
             let mut holders = self.rank_holders(site);
-            for _ in 0..2 {
+            for _ in 0..CONSOLE_HOLDER_COUNT {
                 let Some(connection) = self.choose_link(holders.clone()) else {
                     break;
                 };

@@ -45,7 +45,7 @@ impl Mesh {
                 .links
                 .establish_link(connection, Arc::new(peer), address, distance)
         {
-            self.greet_peer(connection);
+            self.send_opening_messages(connection);
             self.request_reconciliation();
         } else {
             self.reject_link(connection, "connection_refused");
@@ -96,7 +96,7 @@ impl Mesh {
             .get_mut(&peer.site)
             .filter(|_| is_shore_node(&peer))
         {
-            site.doubted_ms = None;
+            site.suspected_ms = None;
         }
         if message.get_priority() != Some(Priority::Backlog) {
             self.route_message(connection, message);
@@ -205,7 +205,7 @@ impl Mesh {
                 (Distance::Site, Some(peer)) => self.membership.check_member(peer.node, true),
                 (Distance::Shore, Some(peer)) if is_shore_node(peer) => {
                     if let Some(site) = self.directory.sites.get_mut(&peer.site) {
-                        site.doubted_ms.get_or_insert(self.clock_ms);
+                        site.suspected_ms.get_or_insert(self.clock_ms);
                     }
                 }
                 _ => {}
@@ -234,7 +234,7 @@ impl Mesh {
             .inbound
             .iter()
             .filter(|(_, inbound)| inbound.purpose != Purpose::Control);
-        let feeds = self.owner.iter().flat_map(|owner| owner.list_feed_links());
+        let feeds = self.owner.iter().flat_map(|owner| owner.iter_feed_links());
         let mut watched_ms = BTreeMap::new();
         for (connection, since_ms) in inbound
             .map(|(key, inbound)| (key.1, inbound.started_ms))

@@ -89,7 +89,7 @@ impl Mesh {
     pub(super) fn count_owned_partitions(&self) -> usize {
         self.owner
             .as_ref()
-            .map_or(0, |owner| owner.list_partitions().count())
+            .map_or(0, |owner| owner.iter_partitions().count())
     }
 
     /// Returns this node's roles.

@@ -139,7 +139,7 @@ impl Mesh {
     }
 
     /// Returns a lower bound of the time of every unsettled entry that this node holds.
-    pub(crate) fn find_oldest_unsettled(&mut self) -> i64 {
+    pub(crate) fn find_oldest_unsettled_ms(&mut self) -> i64 {
         let sites: Vec<SiteId> = self.holdings.keys().copied().collect();
         let get_oldest = |site| {
             self.open_ledger(site)

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use hmesh_correlate::{Engine, PARTITION_COUNT, RuleId};
+use hmesh_correlate::{Engine, Key, PARTITION_COUNT, RuleId};
 use hmesh_identity::{NodeId, SiteId};
 
 use super::feed::{Feed, Requester};
@@ -40,7 +40,7 @@ pub struct Owner {
 }
 
 impl Owner {
-    pub fn list_partitions(&self) -> impl Iterator<Item = u16> {
+    pub fn iter_partitions(&self) -> impl Iterator<Item = u16> {
         self.partitions.keys().copied()
     }
 
@@ -71,7 +71,7 @@ impl Owner {
     }
 
     /// Iterates over the links that carry a feed, each with the time at which that feed began.
-    pub fn list_feed_links(&self) -> impl Iterator<Item = (ConnectionId, i64)> {
+    pub fn iter_feed_links(&self) -> impl Iterator<Item = (ConnectionId, i64)> {
         self.feeds
             .values()
             .filter_map(|feed| Some((feed.connection?, feed.subscribed_ms)))
@@ -107,7 +107,7 @@ impl Owner {
             .map(|state| state.floor_ms)
             .min()
             .unwrap_or(i64::MAX);
-        self.build_selector(self.list_partitions().collect(), floor_ms..i64::MAX)
+        self.build_selector(self.iter_partitions().collect(), floor_ms..i64::MAX)
     }
 
     fn group_by_floor(&self, above_ms: i64) -> BTreeMap<i64, Vec<u16>> {
@@ -185,6 +185,11 @@ impl Mesh {
                         .copied(),
                 )
             })
+    }
+
+    /// Returns this node's rank among the owners of the partition of `key`.
+    pub(crate) fn get_ring_rank(&self, key: &Key) -> Option<usize> {
+        self.owner.as_ref()?.get_rank(key.get_partition())
     }
 
     fn compute_ranks(&self) -> BTreeMap<u16, usize> {

@@ -193,7 +193,7 @@ impl Mesh {
                             .all(|site| owner.feeds.contains_key(site))
                         && !owner.engine.has_work() =>
                 {
-                    let partitions = owner.list_partitions().collect();
+                    let partitions = owner.iter_partitions().collect();
                     confirmation.stage = Stage::Draining {
                         since_ms: self.clock_ms,
                         partitions,
@@ -205,7 +205,7 @@ impl Mesh {
                 } if self.clock_ms - *since_ms >= DRAIN_MS
                     && self.audits.is_finished_until(*since_ms) =>
                 {
-                    for episode in self.decider.list_candidates(Level::Ring, *since_ms) {
+                    for episode in self.decider.iter_candidates(Level::Ring, *since_ms) {
                         partitions.remove(&episode.key.get_partition());
                     }
                     let partitions = partitions

@@ -96,9 +96,7 @@ impl Mesh {
     }
 
     fn advance_audit(&mut self, episode: Episode, mut audit: Audit) {
-        let rank =
-            (self.owner.as_ref()).and_then(|owner| owner.get_rank(episode.key.get_partition()));
-        if rank.is_none() || self.is_decided(Level::Ring, &episode) {
+        if self.get_ring_rank(&episode.key).is_none() || self.is_decided(Level::Ring, &episode) {
             return;
         }
         if !audit.unproven.is_empty() {

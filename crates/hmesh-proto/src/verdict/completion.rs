@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use hmesh_identity::SiteId;
 
-use super::prover::MAX_PAGE_FACTS;
+use super::proof_server::MAX_PAGE_FACTS;
 use super::{CheckedVerdict, Verdict};
 use crate::encoding::encode_into;
 use crate::log::{Position, Proof, ProvenFact};

@@ -5,18 +5,15 @@
 //! costs one rank's wait, and a second decider only a duplicate verdict. Every node finds its
 //! witness before it waits, so that a later copy of the evidence cannot cancel the crossing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use hmesh_correlate::{Engine, Episode, Finding, Source};
+use hmesh_correlate::{Engine, Episode, Fact, Finding, Source};
 use hmesh_identity::SiteId;
 
-use super::VerdictBody;
-use super::arrivals::LateArrivals;
-use super::prover::{MAX_PROVEN_FACTS, Proving, limit_proof_size};
+use super::candidate::{Candidate, CandidateKey, Level};
+use super::prover::{MAX_PROVEN_FACTS, Proving};
 use crate::encoding::compute_digest;
-use crate::log::{MAX_ENTRY_BYTES, Stream};
 use crate::mesh::Mesh;
-use crate::wire::Message;
 
 /// The wait of each of the next two deciders; several times a verdict's way through the site.
 const RANK_WAIT_MS: i64 = 300;
@@ -33,85 +30,10 @@ const COPY_TIMEOUT_MS: i64 = 15_000;
 const BACKLOG_WAIT_MS: i64 = 800;
 const DECISIONS_PER_SLICE: usize = 32;
 
-/// Which evidence a decision uses.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Level {
-    Site,
-    Ring,
-}
-
-pub type CandidateKey = (Level, Episode);
-
-#[derive(Default)]
-pub struct Candidate {
-    pub proving: Option<Proving>,
-    /// Evidence whose proof could not be had in this round.
-    pub unproven_sources: BTreeSet<Source>,
-    pub unproven_sites: BTreeSet<SiteId>,
-    /// The sites whose unproven copies are ignored, because they failed an audit.
-    suspect_sites: BTreeSet<SiteId>,
-    created_ms: i64,
-    /// How long witnesses have waited for copies in the site's backlog.
-    copy_wait_ms: i64,
-    /// When the last attempt that failed began.
-    pub attempted_ms: i64,
-    /// `None` while the episode exists only with masked evidence.
-    due_ms: Option<i64>,
-}
-
-#[derive(Default)]
-pub struct Decider {
-    candidates: BTreeMap<CandidateKey, Candidate>,
-    queue: BTreeSet<(i64, CandidateKey)>,
-    mask_digest: u64,
-    pub late_arrivals: LateArrivals,
-}
-
-impl Decider {
-    pub fn poll_timeout(&self) -> Option<i64> {
-        self.queue.first().map(|(due_ms, _)| *due_ms)
-    }
-
-    pub fn count_candidates(&self) -> usize {
-        self.candidates.len()
-    }
-
-    /// Iterates over the undecided candidates that existed at `time_ms`.
-    pub fn list_candidates(&self, level: Level, time_ms: i64) -> impl Iterator<Item = &Episode> {
-        let candidates = self.candidates.iter();
-        candidates
-            .filter(move |(key, candidate)| key.0 == level && candidate.created_ms <= time_ms)
-            .map(|(key, _)| &key.1)
-    }
-
-    pub(super) fn take_candidate(&mut self, key: &CandidateKey) -> Option<Candidate> {
-        let (key, candidate) = self.candidates.remove_entry(key)?;
-        if let Some(due_ms) = candidate.due_ms {
-            self.queue.remove(&(due_ms, key));
-        }
-        Some(candidate)
-    }
-
-    pub(super) fn put_candidate(
-        &mut self,
-        key: CandidateKey,
-        mut candidate: Candidate,
-        due_ms: Option<i64>,
-    ) {
-        candidate.due_ms = due_ms;
-        self.queue
-            .extend(due_ms.map(|due_ms| (due_ms, key.clone())));
-        self.candidates.insert(key, candidate);
-    }
-
-    /// Returns the candidates whose proof gathering satisfies `predicate`.
-    pub(super) fn find_proving(&self, predicate: impl Fn(&Proving) -> bool) -> Vec<CandidateKey> {
-        let candidates = self.candidates.iter();
-        candidates
-            .filter(|(_, candidate)| candidate.proving.as_ref().is_some_and(&predicate))
-            .map(|(key, _)| key.clone())
-            .collect()
-    }
+/// Returns the wait of the ring owner of `rank` after it has proven `facts`.
+fn compute_ring_wait_ms(rank: usize, facts: &[Fact]) -> i64 {
+    let is_single_site = (facts.iter()).all(|fact| fact.source.site == facts[0].source.site);
+    rank as i64 * RANK_WAIT_MS + i64::from(is_single_site) * SINGLE_SITE_WAIT_MS
 }
 
 impl Mesh {
@@ -215,7 +137,7 @@ impl Mesh {
         let owned = self.owner.as_ref().map(|owner| {
             (
                 owner.list_connected_sites(),
-                owner.list_partitions().count(),
+                owner.iter_partitions().count(),
             )
         });
         let digest = compute_digest(&(self.build_mask(Level::Site), ring_mask, owned));
@@ -234,28 +156,17 @@ impl Mesh {
 
     pub(crate) fn run_due_decisions(&mut self) {
         for _ in 0..DECISIONS_PER_SLICE {
-            let Some((_, key)) = self
-                .decider
-                .queue
-                .first()
-                .filter(|(due_ms, _)| *due_ms <= self.clock_ms)
-                .cloned()
-            else {
+            let Some((key, candidate)) = self.decider.take_due_candidate(self.clock_ms) else {
                 return;
             };
-            if let Some(candidate) = self.decider.take_candidate(&key) {
-                self.advance_candidate(key, candidate);
-            }
+            self.advance_candidate(key, candidate);
         }
     }
 
     /// Takes the next step with a candidate, and puts it back unless it is finished.
     fn advance_candidate(&mut self, key: CandidateKey, mut candidate: Candidate) {
         let (level, episode) = &key;
-        let ring_rank = self
-            .owner
-            .as_ref()
-            .and_then(|owner| owner.get_rank(episode.key.get_partition()));
+        let ring_rank = self.get_ring_rank(&episode.key);
         let rule = self
             .rules
             .get_rule(episode.key.rule)
@@ -319,6 +230,7 @@ impl Mesh {
                 candidate.copy_wait_ms += wait_ms;
                 Some(self.clock_ms + wait_ms)
             }
+            // The sole source of a larger witness is flooded, so P1 lets its copies be ignored.
             Finding::Found(witness)
                 if witness.facts.len() <= MAX_PROVEN_FACTS
                     && self.may_have_sole_source(self.identity.site, &witness.facts) =>
@@ -332,20 +244,8 @@ impl Mesh {
             }
             // Ring owners all fetch their proofs at once, and wait by rank afterwards.
             Finding::Found(witness) => {
-                let is_single_site = witness
-                    .facts
-                    .iter()
-                    .all(|fact| fact.source.site == witness.facts[0].source.site);
-                let wait_ms = ring_rank
-                    .filter(|_| *level == Level::Ring)
-                    .map_or(0, |rank| {
-                        rank as i64 * RANK_WAIT_MS
-                            + if is_single_site {
-                                SINGLE_SITE_WAIT_MS
-                            } else {
-                                0
-                            }
-                    });
+                let wait_ms =
+                    ring_rank.map_or(0, |rank| compute_ring_wait_ms(rank, &witness.facts));
                 let proving =
                     candidate
                         .proving
@@ -393,64 +293,5 @@ impl Mesh {
         Some(evaluate(engine, &|source| {
             mask.is_visible(source) && !self.logs.is_discredited((*source).into())
         }))
-    }
-
-    fn write_verdict(&mut self, (level, episode): &CandidateKey, proving: Proving) {
-        let Proving {
-            rule,
-            witness,
-            proof,
-            ..
-        } = proving;
-        let sites: BTreeSet<SiteId> = witness
-            .facts
-            .iter()
-            .map(|fact| SiteId(fact.source.site))
-            .collect();
-        let proof = limit_proof_size(proof);
-        let verdict = VerdictBody {
-            rule: (*rule).clone(),
-            key: episode.key.clone(),
-            time_ms: witness.time_ms,
-            score: witness.score,
-            detected_ms: self.unix_ms,
-            fact_count: witness.facts.len() as u64,
-            oldest_ms: witness
-                .facts
-                .iter()
-                .map(|fact| fact.contribution.time_ms)
-                .min()
-                .unwrap_or(witness.time_ms),
-            sites: sites.clone(),
-            delays_seconds: self.list_delays(*level, episode.key.get_partition(), &proof),
-            proof,
-        }
-        .sign(&self.credentials);
-        if verdict.len() > MAX_ENTRY_BYTES {
-            tracing::error!(
-                rule = rule.name(),
-                bytes = verdict.len(),
-                limit = MAX_ENTRY_BYTES,
-                "verdict is too large"
-            );
-            return self.count_drop("verdict_oversized");
-        }
-        for site in sites
-            .into_iter()
-            .filter(|site| self.directory.is_vessel(*site))
-        {
-            if let Some(connection) = self.get_feed_link(site) {
-                self.links.send(
-                    connection,
-                    Message::Notice {
-                        site,
-                        verdict: verdict.clone().into(),
-                    },
-                );
-            }
-        }
-        self.counters.verdicts += 1;
-        self.append_entries(self.identity.site, Stream::Verdict, [verdict]);
-        self.finish_candidate(*level, episode);
     }
 }

@@ -81,7 +81,7 @@ impl Mesh {
     }
 
     /// Returns a time below which expiry deletes no undelivered verdict.
-    pub(crate) fn find_oldest_undelivered(&mut self) -> i64 {
+    pub(crate) fn find_oldest_undelivered_ms(&mut self) -> i64 {
         let mut undelivered = Coverage::default();
         for site in self.holdings.keys() {
             undelivered.extend(self.select_undelivered(*site).iter());

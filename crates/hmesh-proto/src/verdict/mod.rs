@@ -2,19 +2,23 @@
 
 mod arrivals;
 mod audit;
+mod candidate;
 mod completion;
 mod decider;
 mod delivery;
 mod format;
+mod proof_server;
 mod prover;
 mod report;
 mod sole_source;
 mod table;
+mod writer;
 
 pub use self::audit::Audits;
+pub use self::candidate::{Decider, Level};
 pub use self::completion::Completions;
-pub use self::decider::{Decider, Level};
 pub use self::delivery::Deliveries;
 pub use self::format::{CheckedVerdict, Verdict, VerdictBody, VerdictError, verify_proof};
-pub use self::prover::{DeferredProof, MAX_PROVEN_FACTS};
+pub use self::proof_server::DeferredProof;
+pub use self::prover::MAX_PROVEN_FACTS;
 pub use self::table::VerdictTable;

@@ -1,4 +1,4 @@
-//! Gathering the proofs of a witness, and serving proofs to others.
+//! Gathering the proofs of a witness.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -7,23 +7,17 @@ use hmesh_correlate::{Fact, Rule, Witness};
 use hmesh_identity::SiteId;
 
 use super::Level;
-use super::decider::{Candidate, CandidateKey};
+use super::candidate::{Candidate, CandidateKey};
+use super::proof_server::HEAD_WAIT_MS;
 use crate::api::ConnectionId;
-use crate::encoding::encode;
 use crate::log::{Position, Proof};
 use crate::mesh::Mesh;
-use crate::wire::{Message, Priority, ProofQuery};
+use crate::wire::{Message, ProofQuery};
 
 /// A decider checks the proof of every fact of a witness up to this size, in about 60 ms at most.
 pub const MAX_PROVEN_FACTS: usize = 512;
-pub const MAX_PAGE_FACTS: usize = 8192;
-/// A larger proof is replaced by a sample; this one takes 1.5 s of a 64 kbit/s link.
-const MAX_PROOF_BYTES: usize = 12 << 10;
 const SAMPLE_NODES: usize = 4;
-/// A holder waits this long for deferred heads: two satellite round trips and a retransmission.
-const HEAD_WAIT_MS: i64 = 2600;
 pub(super) const PROOF_TIMEOUT_MS: i64 = HEAD_WAIT_MS + 500;
-const MAX_DEFERRED_PROOFS: usize = 4096;
 
 /// Returns all `facts` if they are few; otherwise the oldest fact of a few nodes, whose
 /// heads are the likeliest to have arrived.
@@ -40,24 +34,6 @@ fn select_proven_facts(facts: &[Fact]) -> Vec<Fact> {
         .take(SAMPLE_NODES)
         .cloned()
         .collect()
-}
-
-/// Returns `proof` if it is small; otherwise the smallest chunk proofs of two nodes.
-pub fn limit_proof_size(mut proof: Proof) -> Proof {
-    if encode(&proof).len() <= MAX_PROOF_BYTES {
-        return proof;
-    }
-    proof
-        .chunks
-        .sort_by_key(|chunk| chunk.entries.as_bytes().len());
-    let mut nodes = BTreeSet::new();
-    proof
-        .chunks
-        .retain(|chunk| nodes.len() < 2 && nodes.insert(chunk.chunk.log.origin));
-    // Merging drops the certificates that are no longer used.
-    let mut sample = Proof::default();
-    sample.merge(proof);
-    sample
 }
 
 pub struct Proving {
@@ -115,14 +91,6 @@ impl Proving {
             .extend(sources.filter(|source| !self.requests.contains_key(&SiteId(source.site))));
         candidate.unproven_sites.extend(self.requests.into_keys());
     }
-}
-
-/// A request that waits for deferred heads.
-pub struct DeferredProof {
-    connection: ConnectionId,
-    id: u64,
-    positions: Vec<Position>,
-    deadline_ms: i64,
 }
 
 impl Mesh {
@@ -235,96 +203,5 @@ impl Mesh {
             }
         }
         proving.proof.merge(proof);
-    }
-
-    pub(crate) fn handle_proof_request(
-        &mut self,
-        connection: ConnectionId,
-        id: u64,
-        site: SiteId,
-        query: ProofQuery,
-    ) {
-        let is_witness = matches!(query, ProofQuery::Witness(_));
-        match query {
-            ProofQuery::Positions(mut positions) | ProofQuery::Witness(mut positions)
-                if positions.len() <= MAX_PROVEN_FACTS
-                    && self.deferred_proofs.len() < MAX_DEFERRED_PROOFS =>
-            {
-                if is_witness {
-                    let facts = self.read_facts_at(&positions);
-                    if facts.len() == positions.len() && self.may_have_sole_source(site, &facts) {
-                        positions.clear();
-                    }
-                }
-                let unsigned = positions
-                    .iter()
-                    .filter(|position| self.logs.is_unsigned(**position));
-                let mut chunks: Vec<_> = unsigned.map(|position| position.get_chunk()).collect();
-                chunks.dedup();
-                if !chunks.is_empty() {
-                    self.counters.head_requests += 1;
-                    self.request_heads(site, chunks, 0);
-                }
-                self.deferred_proofs.push(DeferredProof {
-                    connection,
-                    id,
-                    positions,
-                    deadline_ms: self.clock_ms + HEAD_WAIT_MS,
-                });
-            }
-            ProofQuery::Key {
-                key,
-                times_ms,
-                limit,
-            } if limit <= MAX_PAGE_FACTS
-                && self
-                    .links
-                    .get(connection)
-                    .is_some_and(|link| link.has_window(Priority::Backlog)) =>
-            {
-                let holding = self
-                    .holdings
-                    .get_mut(&site)
-                    .filter(|_| !times_ms.is_empty());
-                let facts = holding
-                    .map(|holding| holding.engine.load_facts(&key, times_ms, limit))
-                    .unwrap_or_default();
-                let proof = self
-                    .logs
-                    .build_proof(facts.iter().map(|fact| fact.source.into()));
-                self.links.send(
-                    connection,
-                    Message::Proof {
-                        id,
-                        priority: Priority::Backlog,
-                        proof,
-                    },
-                );
-            }
-            _ => self.count_drop("proof_request_over_limit"),
-        }
-    }
-
-    /// Answers the requests whose heads have arrived or whose time is up.
-    pub(crate) fn answer_proof_requests(&mut self) {
-        self.deferred_proofs.retain(|request| {
-            let is_waiting = request.deadline_ms > self.clock_ms
-                && request
-                    .positions
-                    .iter()
-                    .any(|position| self.logs.is_unsigned(*position));
-            if !is_waiting {
-                let proof = self.logs.build_proof(request.positions.iter().copied());
-                self.links.send(
-                    request.connection,
-                    Message::Proof {
-                        id: request.id,
-                        priority: Priority::Live,
-                        proof,
-                    },
-                );
-            }
-            is_waiting
-        });
     }
 }

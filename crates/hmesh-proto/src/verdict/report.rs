@@ -79,7 +79,9 @@ impl Mesh {
         match Verdict::check(&bytes, &mut self.logs.trust) {
             Err(_) => self.count_drop("verdict_false"),
             Ok(verdict) if is_uncorroborated(&verdict) => {}
-            Ok(verdict) if verdict.is_complete => self.mute_episode(Level::Ring, &verdict),
+            Ok(verdict) if verdict.is_complete => {
+                self.finish_proven_candidate(Level::Ring, &verdict)
+            }
             Ok(verdict) => self
                 .verdicts
                 .insert_from_feed(&verdict.body.get_episode(), bytes),
@@ -105,14 +107,14 @@ impl Mesh {
     }
 
     /// Whether a console will accept `verdict`, given proof of its score.
-    fn is_trustworthy(&self, verdict: &CheckedVerdict) -> bool {
+    fn is_verdict_acceptable(&self, verdict: &CheckedVerdict) -> bool {
         !verdict.has_revoked_evidence && self.control.is_rule_known(&verdict.body.rule)
     }
 
     /// Stops evaluating the episode of `verdict` if the verdict proves it.
-    fn mute_episode(&mut self, level: Level, verdict: &CheckedVerdict) {
+    fn finish_proven_candidate(&mut self, level: Level, verdict: &CheckedVerdict) {
         if verdict.is_complete
-            && self.is_trustworthy(verdict)
+            && self.is_verdict_acceptable(verdict)
             && !self.logs.trust.is_revoked(&verdict.decider)
         {
             self.finish_candidate(level, &verdict.body.get_episode());
@@ -149,7 +151,7 @@ impl Mesh {
         };
         let body = &verdict.body;
         !is_decider_revoked
-            && self.is_trustworthy(&verdict)
+            && self.is_verdict_acceptable(&verdict)
             && (verdict.is_complete
                 || self
                     .rules
@@ -206,7 +208,7 @@ impl Mesh {
         };
         match result {
             Ok(verdict) => {
-                self.mute_episode(Level::Site, &verdict);
+                self.finish_proven_candidate(Level::Site, &verdict);
                 if !verdict.is_complete && self.identity.role == Role::Console {
                     self.completions.add_verdict(position, self.clock_ms);
                 }
