@@ -94,7 +94,8 @@ and none of those runs fails. Random seeds had never hit it: the last event must
 | reports stay fresh for 36 s | 2 |
 | half of the shore sites is a majority | 1 |
 
-Seeds 2,009,000 to 2,009,999 pass with the new check and the fix.
+Seeds 2,009,000 to 2,009,999 pass with the new check and the fix. At db1f1e9, so do 2,000 `random` seeds from 5,310,000,
+24 `large` from 5,320,000 and 100 `extended` from 5,330,000.
 
 ## Planted bugs
 
