@@ -4,6 +4,6 @@ pub mod file_system;
 mod index;
 mod logs;
 
-pub use file_system::{DiskFileSystem, FileSystem, MemoryFileSystem, SyncHandle};
+pub use file_system::{DiskFileSystem, FileSystem, MemoryFileSystem, SyncHandle, SyncKind};
 pub use index::DiskIndex;
 pub use logs::{Store, StoreOptions};

@@ -1,4 +1,4 @@
-//! The real file system: page-cache I/O on the caller's thread, fsyncs on one disk thread.
+//! The real file system: page-cache I/O on the caller's thread, fsyncs on two disk threads.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions, TryLockError};
@@ -9,7 +9,7 @@ use std::sync::{Arc, mpsc};
 
 use parking_lot::Mutex;
 
-use super::{FileSystem, SyncCallback};
+use super::{FileSystem, SyncCallback, SyncKind};
 
 const LOCK_FILE_NAME: &str = "lock";
 /// Descriptors of files with unsynced writes stay open beyond this limit, because the kernel may
@@ -20,7 +20,8 @@ const MAX_CACHED_DESCRIPTORS: usize = 64;
 pub struct DiskFileSystem {
     directory: PathBuf,
     state: Mutex<State>,
-    jobs: mpsc::Sender<Job>,
+    urgent_jobs: mpsc::Sender<Job>,
+    background_jobs: mpsc::Sender<Job>,
     _lock: File,
 }
 
@@ -40,6 +41,7 @@ struct Descriptor {
 enum Job {
     Sync {
         files: io::Result<Vec<Arc<File>>>,
+        /// The version that must be durable; 0 for none.
         directory_version: u64,
         on_complete: SyncCallback,
     },
@@ -48,7 +50,7 @@ enum Job {
 }
 
 impl DiskFileSystem {
-    /// Creates `directory` if necessary, locks it and starts the disk thread.
+    /// Creates `directory` if necessary, locks it and starts the disk threads.
     pub fn open(directory: &Path) -> io::Result<Self> {
         Self::open_and_lock(directory).map_err(|error| {
             let message = format!("data directory {}: {error}", directory.display());
@@ -80,11 +82,6 @@ impl DiskFileSystem {
                 parent.sync_all()?;
             }
         }
-        let directory_file = File::open(directory)?;
-        let (jobs, receiver) = mpsc::channel();
-        std::thread::Builder::new()
-            .name("disk".into())
-            .spawn(move || run_jobs(&directory_file, receiver))?;
         let state = State {
             descriptors: BTreeMap::new(),
             access_count: 0,
@@ -93,7 +90,8 @@ impl DiskFileSystem {
         Ok(Self {
             directory: directory.to_owned(),
             state: Mutex::new(state),
-            jobs,
+            urgent_jobs: spawn_disk_thread("disk", directory)?,
+            background_jobs: spawn_disk_thread("disk-background", directory)?,
             _lock: lock,
         })
     }
@@ -131,11 +129,37 @@ impl DiskFileSystem {
         state.descriptors.insert(name.to_owned(), descriptor);
         Ok(file)
     }
+}
 
-    fn submit_job(&self, job: Job) {
-        self.jobs
-            .send(job)
-            .expect("the disk thread runs until the sender is dropped");
+fn submit_job(jobs: &mpsc::Sender<Job>, job: Job) {
+    jobs.send(job)
+        .expect("a disk thread runs until its sender is dropped");
+}
+
+fn spawn_disk_thread(name: &str, directory: &Path) -> io::Result<mpsc::Sender<Job>> {
+    let directory = File::open(directory)?;
+    let (sender, jobs) = mpsc::channel();
+    std::thread::Builder::new()
+        .name(name.into())
+        .spawn(move || {
+            request_short_time_slice();
+            run_jobs(&directory, jobs);
+        })?;
+    Ok(sender)
+}
+
+/// Lets this thread run soon after each wake-up on a busy host, without a larger share of the CPU.
+/// One fsync sleeps about four times. Linux before 6.12 ignores the request.
+fn request_short_time_slice() {
+    const MIN_TIME_SLICE_NS: u64 = 100_000;
+    let size = size_of::<libc::sched_attr>();
+    // SAFETY: all fields of `sched_attr` are integers, and both calls access at most `size` bytes.
+    unsafe {
+        let mut attributes: libc::sched_attr = std::mem::zeroed();
+        if libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size, 0) == 0 {
+            attributes.sched_runtime = MIN_TIME_SLICE_NS;
+            libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
+        }
     }
 }
 
@@ -213,20 +237,28 @@ impl FileSystem for DiskFileSystem {
         let mut state = self.state.lock();
         state.directory_version += 1;
         state.descriptors.remove(name);
-        self.submit_job(Job::Close(file));
+        submit_job(&self.background_jobs, Job::Close(file));
         Ok(())
     }
 
-    fn sync(&self, names: &[String], on_complete: SyncCallback) {
+    fn sync(&self, kind: SyncKind, names: &[String], on_complete: SyncCallback) {
         let files = names
             .iter()
             .map(|name| self.get_file(name, Some(false)))
             .collect();
-        let directory_version = self.state.lock().directory_version;
-        self.submit_job(Job::Sync {
-            files,
-            directory_version,
-            on_complete,
-        });
+        let current_version = self.state.lock().directory_version;
+        let (jobs, directory_version) = match kind {
+            SyncKind::Urgent => (&self.urgent_jobs, current_version),
+            SyncKind::UrgentContent => (&self.urgent_jobs, 0),
+            SyncKind::Background => (&self.background_jobs, current_version),
+        };
+        submit_job(
+            jobs,
+            Job::Sync {
+                files,
+                directory_version,
+                on_complete,
+            },
+        );
     }
 }

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{FileSystem, SyncCallback};
+use super::{FileSystem, SyncCallback, SyncKind};
 
 /// What a power loss does to the changes that no successful sync covers.
 #[derive(Clone, Copy, Debug)]
@@ -42,6 +42,8 @@ struct State {
     unsynced_changes: VecDeque<DirectoryChange>,
     synced_change_count: usize,
     pending_syncs: VecDeque<PendingSync>,
+    /// Alternates, so that urgent and background syncs overtake each other.
+    prefers_background: bool,
     capacity_bytes: Option<u64>,
     is_sync_failing: bool,
 }
@@ -60,6 +62,7 @@ struct DirectoryChange {
 }
 
 struct PendingSync {
+    kind: SyncKind,
     lengths: io::Result<Vec<(InodeId, usize)>>,
     change_count: usize,
     on_complete: SyncCallback,
@@ -117,6 +120,7 @@ impl State {
         if self.is_sync_failing {
             return Err(io::Error::other("injected fsync failure"));
         }
+        let change_count = change_count.max(self.synced_change_count);
         for change in self
             .unsynced_changes
             .drain(..change_count - self.synced_change_count)
@@ -135,10 +139,13 @@ impl MemoryFileSystem {
         self.0.lock().pending_syncs.len()
     }
 
-    /// Completes the oldest pending sync and runs its callback. Returns false if none is pending.
+    /// Completes one pending sync and runs its callback. Returns false if none is pending.
     pub fn complete_sync(&self) -> bool {
         let mut state = self.0.lock();
-        let Some(sync) = state.pending_syncs.pop_front() else {
+        state.prefers_background ^= true;
+        let preferred_index = (state.pending_syncs.iter())
+            .position(|sync| (sync.kind == SyncKind::Background) == state.prefers_background);
+        let Some(sync) = state.pending_syncs.remove(preferred_index.unwrap_or(0)) else {
             return false;
         };
         let result = sync
@@ -325,7 +332,7 @@ impl FileSystem for MemoryFileSystem {
         Ok(())
     }
 
-    fn sync(&self, names: &[String], on_complete: SyncCallback) {
+    fn sync(&self, kind: SyncKind, names: &[String], on_complete: SyncCallback) {
         let mut state = self.0.lock();
         let lengths = names
             .iter()
@@ -335,8 +342,12 @@ impl FileSystem for MemoryFileSystem {
                     .map(|(id, inode)| (id, inode.content.len()))
             })
             .collect();
-        let change_count = state.synced_change_count + state.unsynced_changes.len();
+        let change_count = match kind {
+            SyncKind::UrgentContent => 0,
+            _ => state.synced_change_count + state.unsynced_changes.len(),
+        };
         state.pending_syncs.push_back(PendingSync {
+            kind,
             lengths,
             change_count,
             on_complete,

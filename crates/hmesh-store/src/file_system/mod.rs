@@ -14,6 +14,17 @@ pub use memory::{MemoryFileSystem, Snapshot, UnsyncedWrites};
 /// Receives the result of [`FileSystem::sync`], possibly on another thread.
 pub type SyncCallback = Box<dyn FnOnce(io::Result<()>) + Send>;
 
+/// The priority and scope of a [`FileSystem::sync`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SyncKind {
+    /// An acknowledgement waits for it, so it never queues behind a background sync.
+    Urgent,
+    /// Urgent, and omits the directory, because the entries of its files are durable already.
+    UrgentContent,
+    /// May write megabytes.
+    Background,
+}
+
 /// A flat directory of append-only files. No method waits for a write to reach the device.
 ///
 /// A power loss may drop, truncate or damage any bytes, and undo any subset of the creations,
@@ -40,18 +51,20 @@ pub trait FileSystem: Send + Sync {
     /// Removes `name`.
     fn remove_file(&self, name: &str) -> io::Result<()>;
 
-    /// Makes the current content of `names`, and all earlier directory changes, durable.
+    /// Makes the current content of `names` durable, and all earlier directory changes unless `kind`
+    /// is [`SyncKind::UrgentContent`].
     ///
-    /// Callbacks run in call order and never inside this call. After an error the unsynced bytes
-    /// of `names` may be lost even if they are still readable and a later sync succeeds: write
-    /// them to a new file.
-    fn sync(&self, names: &[String], on_complete: SyncCallback);
+    /// Callbacks never run inside this call. Urgent syncs complete in call order, as do background
+    /// syncs, but either may overtake the other. After an error the unsynced bytes of `names` may be
+    /// lost even if they are still readable and a later sync succeeds: write them to a new file.
+    fn sync(&self, kind: SyncKind, names: &[String], on_complete: SyncCallback);
 
-    /// Like [`sync`](Self::sync), for callers that poll for the result.
+    /// Starts a background [`sync`](Self::sync), for callers that poll for the result.
     fn start_sync(&self, names: &[String]) -> SyncHandle {
         let result = Arc::new(OnceLock::new());
         let handle = SyncHandle(result.clone());
-        self.sync(names, Box::new(move |outcome| drop(result.set(outcome))));
+        let on_complete = move |outcome| drop(result.set(outcome));
+        self.sync(SyncKind::Background, names, Box::new(on_complete));
         handle
     }
 

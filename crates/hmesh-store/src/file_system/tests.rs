@@ -68,3 +68,18 @@ fn a_later_sync_does_not_recover_the_bytes_of_a_failed_sync() {
     file_system.lose_power(UnsyncedWrites::Drop);
     assert_eq!(file_system.read_file("file").unwrap(), b"\0\0ab");
 }
+
+#[test]
+fn an_urgent_sync_completes_while_a_background_sync_is_blocked() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = DiskFileSystem::open(directory.path()).unwrap();
+    write_file(&disk, "wal", b"record");
+    let (urgent_sender, urgent_results) = std::sync::mpsc::channel();
+    let (sender, results) = std::sync::mpsc::channel();
+    let timeout = std::time::Duration::from_secs(60);
+    let wait_for_urgent = move |_| sender.send(urgent_results.recv_timeout(timeout)).unwrap();
+    disk.sync(SyncKind::Background, &[], Box::new(wait_for_urgent));
+    let send_result = move |result| drop(urgent_sender.send(result));
+    disk.sync(SyncKind::Urgent, &["wal".into()], Box::new(send_result));
+    assert!(matches!(results.recv(), Ok(Ok(Ok(())))));
+}

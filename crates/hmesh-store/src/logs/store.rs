@@ -394,7 +394,9 @@ impl Storage for Store {
                 marker.append_once();
             }
         };
-        self.catalog.file_system.sync(&names, Box::new(on_complete));
+        self.catalog
+            .file_system
+            .sync(self.wal.get_sync_kind(), &names, Box::new(on_complete));
     }
 
     fn open_index(&mut self, name: IndexName) -> Box<dyn EvidenceIndex> {

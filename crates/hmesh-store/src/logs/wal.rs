@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::frame::{FORMAT_VERSION, FrameReader, FrameWriter, check_version};
 use super::memtable::Memtable;
 use super::{FileId, format_file_name, list_file_ids, remove_obsolete_file};
-use crate::FileSystem;
+use crate::{FileSystem, SyncKind};
 
 const PREFIX: &str = "wal-";
 
@@ -241,6 +241,14 @@ impl Wal {
             marker: None,
         });
         file.append_batch(&self.file_system, &writer)
+    }
+
+    /// Returns the sync that the last `write_batch` needs.
+    pub fn get_sync_kind(&self) -> SyncKind {
+        match &self.current {
+            Some(file) if file.snapshot_length.is_some() => SyncKind::UrgentContent,
+            _ => SyncKind::Urgent,
+        }
     }
 
     /// Records whether the last `write_batch` became durable.
