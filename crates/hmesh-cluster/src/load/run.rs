@@ -14,10 +14,9 @@ use super::sender::Sender;
 use crate::parallel::join_thread;
 use crate::{Cluster, Process, get_unix_ms};
 
-/// Events per second that one thread sends with ample headroom.
-const EVENTS_PER_THREAD: f64 = 400_000.0;
-/// Nodes whose requests one thread handles with ample headroom.
-const NODES_PER_THREAD: f64 = 400.0;
+/// A thread then needs about as much CPU as a node. On a saturated host each thread gets an equal
+/// share, so a busier one would send late, and its delay would count as the nodes' latency.
+const NODES_PER_THREAD: usize = 16;
 
 /// Sends the events of the local nodes, causes their faults, and records what happens.
 pub fn run_load(cluster: &Cluster, plan: Plan) -> anyhow::Result<Record> {
@@ -41,12 +40,6 @@ pub fn run_load(cluster: &Cluster, plan: Plan) -> anyhow::Result<Record> {
     let sender = Arc::new(Sender::new(plan, cluster.get_token())?);
     let plan = &sender.plan;
     let (nodes, console) = cluster.split_console(cluster.get_local_members());
-    let thread_count =
-        nodes.len() as f64 * (plan.options.rate / EVENTS_PER_THREAD + 1.0 / NODES_PER_THREAD);
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(thread_count as usize + 1)
-        .enable_all()
-        .build()?;
     let get_own_cpu_ms = || {
         Process::get_current()
             .get_usage()
@@ -74,7 +67,7 @@ pub fn run_load(cluster: &Cluster, plan: Plan) -> anyhow::Result<Record> {
             .map(|fault| scope.spawn(|| fault.execute(cluster)))
             .collect();
 
-        for (sender_record, result) in runtime.block_on(run_senders(&sender, &nodes)) {
+        for (sender_record, result) in run_senders(&sender, &nodes) {
             record.senders.push(sender_record);
             results.push(result);
         }
@@ -107,7 +100,25 @@ pub fn run_load(cluster: &Cluster, plan: Plan) -> anyhow::Result<Record> {
     Ok(record)
 }
 
-async fn run_senders(
+/// Each thread has its own runtime, so that no socket waits for another thread to be scheduled.
+fn run_senders(sender: &Arc<Sender>, nodes: &[usize]) -> Vec<(SenderRecord, anyhow::Result<()>)> {
+    std::thread::scope(|scope| {
+        let spawn_thread = |nodes| {
+            scope.spawn(move || {
+                let runtime = tokio::runtime::Builder::new_current_thread()
+                    .enable_all()
+                    .build();
+                runtime
+                    .expect("cannot create a runtime")
+                    .block_on(run_sender_tasks(sender, nodes))
+            })
+        };
+        let threads: Vec<_> = nodes.chunks(NODES_PER_THREAD).map(spawn_thread).collect();
+        threads.into_iter().flat_map(join_thread).collect()
+    })
+}
+
+async fn run_sender_tasks(
     sender: &Arc<Sender>,
     nodes: &[usize],
 ) -> Vec<(SenderRecord, anyhow::Result<()>)> {
