@@ -21,6 +21,8 @@ const SUMMARY_INTERVAL_MS: i64 = 2000;
 /// Longer than the tree needs to replace a dead node; a shorter timeout causes constant grafts.
 const PULL_TIMEOUT_MS: i64 = 1700;
 const HEAD_DEFERRAL_MS: i64 = 4000;
+/// Most of the cost of evidence is per origin and message (journal/replication-cost.md).
+const BATCH_INTERVAL_MS: i64 = 1000;
 const GRAFT_MS: i64 = 6000;
 const LAZY_PEER_MS: i64 = 20_000;
 /// A parent that does not complete a handshake in this time is checked by probes.
@@ -100,7 +102,7 @@ impl Mesh {
     }
 
     /// Slows the links toward children outside the core, which decide only if all of the core
-    /// fails to. Heads are deferred once, on the hop that leaves the core.
+    /// fails to. Heads and routine evidence are deferred once, on the hop that leaves the core.
     fn pace_children(&mut self) {
         let core = self.membership.view.get_core();
         let is_in_core = self.membership.is_in_core();
@@ -117,11 +119,12 @@ impl Mesh {
                     .peer
                     .as_ref()
                     .is_some_and(|peer| !core.contains(&peer.node));
-                outbound.head_deferral_ms = if is_in_core && link.is_peripheral {
-                    HEAD_DEFERRAL_MS
-                } else {
-                    0
-                };
+                (outbound.head_deferral_ms, outbound.batch_interval_ms) =
+                    if is_in_core && link.is_peripheral {
+                        (HEAD_DEFERRAL_MS, BATCH_INTERVAL_MS)
+                    } else {
+                        (0, 0)
+                    };
             }
         }
     }
@@ -284,7 +287,10 @@ impl Mesh {
                     .as_mut()
                     .filter(|peer| peer.connection == Some(connection));
                 if let Some(peer) = peer.filter(|_| !summary.is_empty()) {
-                    let pull_ms = self.clock_ms + PULL_TIMEOUT_MS + self.links.slack_ms;
+                    let batch_delay_ms =
+                        i64::from(!self.membership.is_in_core()) * BATCH_INTERVAL_MS;
+                    let pull_ms =
+                        self.clock_ms + PULL_TIMEOUT_MS + batch_delay_ms + self.links.slack_ms;
                     peer.missing
                         .get_or_insert((Coverage::default(), pull_ms))
                         .0

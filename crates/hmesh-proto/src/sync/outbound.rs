@@ -34,6 +34,9 @@ pub struct Outbound {
     /// How long the head of an open evidence chunk may lag behind its entries. A head is five
     /// times the size of a contribution.
     pub head_deferral_ms: i64,
+    /// The interval between batches of routine evidence; with 0, every message takes all of it.
+    pub batch_interval_ms: i64,
+    last_batch_ms: i64,
     /// The logs that the peer may not know, for each priority: the channels overtake each other.
     pub(super) unknown_logs: [BTreeSet<LogId>; 2],
     /// The next `EvidenceFollows`, which precedes all further live pieces.
@@ -41,7 +44,7 @@ pub struct Outbound {
     pub is_caught_up: [bool; 2],
     to_dialler: bool,
     live: BTreeMap<ChunkId, PendingChunk>,
-    /// The chunks of `live` that precede its other evidence on an uplink.
+    /// The chunks of `live` that precede its other evidence.
     urgent: BTreeSet<ChunkId>,
     /// The due time of each deferred head.
     deferred_heads_ms: FxHashMap<ChunkId, i64>,
@@ -91,6 +94,8 @@ impl Outbound {
             purpose,
             presence: PresenceCursor::default(),
             head_deferral_ms: 0,
+            batch_interval_ms: 0,
+            last_batch_ms: 0,
             deferred_heads_ms: FxHashMap::default(),
             head_queue: VecDeque::new(),
             unknown_logs: [unknown.clone(), unknown],
@@ -136,6 +141,21 @@ impl Outbound {
             Priority::Live => !self.live.is_empty(),
             Priority::Backlog => !self.backlog.is_empty(),
         }
+    }
+
+    /// Returns the time of the next batch if routine evidence has to wait for it. Batches are
+    /// aligned, so that one wake-up serves all subscriptions.
+    pub fn find_next_batch_ms(&self, clock_ms: i64) -> Option<i64> {
+        let batch_number = self.last_batch_ms.checked_div(self.batch_interval_ms)?;
+        let due_ms = (batch_number + 1) * self.batch_interval_ms;
+        let may_wait =
+            self.is_caught_up[Priority::Live as usize] && self.live.len() < MAX_LIVE_CHUNKS / 2;
+        (may_wait && due_ms > clock_ms).then_some(due_ms)
+    }
+
+    /// Records that all live evidence has been sent.
+    pub fn record_batch(&mut self, clock_ms: i64) {
+        self.last_batch_ms = clock_ms;
     }
 
     /// Queues a change. Returns whether this subscription carries it.
@@ -206,9 +226,10 @@ impl Outbound {
         }
     }
 
-    /// On an uplink, sends what is pending of `chunk` ahead of other evidence.
+    /// On an uplink or between batches, sends what is pending of `chunk` ahead of other evidence.
     pub fn prioritize_chunk(&mut self, chunk: ChunkId) {
-        if !self.is_satellite_upload() || self.urgent.len() >= MAX_LIVE_CHUNKS {
+        let has_queue = self.is_satellite_upload() || self.batch_interval_ms > 0;
+        if !has_queue || self.urgent.len() >= MAX_LIVE_CHUNKS {
             return;
         }
         let range = chunk.get_range_from(0);
@@ -260,15 +281,21 @@ impl Outbound {
 
     /// Removes the next chunk to send. The backlog goes stream by stream,
     /// and within a stream takes the newest chunk of each log in turn.
-    pub fn pop_chunk(&mut self, priority: Priority) -> Option<(ChunkId, PendingChunk)> {
+    pub fn pop_chunk(
+        &mut self,
+        priority: Priority,
+        is_batch_due: bool,
+    ) -> Option<(ChunkId, PendingChunk)> {
         if priority == Priority::Live {
             let first = *self.live.keys().next()?;
-            let chunk = self
-                .urgent
-                .first()
-                .copied()
-                .filter(|_| first.log.stream.is_evidence())
-                .unwrap_or(first);
+            let chunk = if first.log.stream.is_evidence() {
+                self.urgent
+                    .first()
+                    .copied()
+                    .or(is_batch_due.then_some(first))?
+            } else {
+                first
+            };
             self.urgent.remove(&chunk);
             return self.live.remove_entry(&chunk);
         }

@@ -4,7 +4,7 @@ use hmesh_identity::SiteId;
 
 use super::{Outbound, SubscriptionKey, get_site_keys};
 use crate::api::ConnectionId;
-use crate::link::Urgency;
+use crate::link::{Links, Urgency};
 use crate::log::{Appended, ChunkId, LogStore, Piece};
 use crate::mesh::Mesh;
 use crate::wire::{Message, Priority, Purpose, SyncMessage};
@@ -14,9 +14,14 @@ const SCAN_POLL_MS: i64 = 250;
 const MAX_HEAD_REQUEST_HOPS: u8 = 4;
 
 /// Returns the next piece of `outbound`, or `None` when nothing is pending.
-fn take_piece(outbound: &mut Outbound, priority: Priority, logs: &mut LogStore) -> Option<Piece> {
+fn take_piece(
+    outbound: &mut Outbound,
+    priority: Priority,
+    is_batch_due: bool,
+    logs: &mut LogStore,
+) -> Option<Piece> {
     loop {
-        let (id, pending) = outbound.pop_chunk(priority)?;
+        let (id, pending) = outbound.pop_chunk(priority, is_batch_due)?;
         let expiry_ms = logs.get_retention_start_ms();
         let piece = logs.read_chunk(id, |chunk| {
             (chunk.entry_count > 0
@@ -42,6 +47,18 @@ fn take_piece(outbound: &mut Outbound, priority: Priority, logs: &mut LogStore) 
     }
 }
 
+fn schedule_flush(
+    links: &mut Links,
+    connection: ConnectionId,
+    outbound: &Outbound,
+    urgency: Urgency,
+) {
+    match outbound.find_next_batch_ms(links.clock_ms) {
+        Some(due_ms) if urgency == Urgency::Routine => links.schedule_flush_at(connection, due_ms),
+        _ => links.schedule_flush(connection, urgency),
+    }
+}
+
 impl Mesh {
     /// Queues a change on every subscription except the one of `source`.
     pub(crate) fn forward_change(
@@ -64,7 +81,7 @@ impl Mesh {
                 if urgency == Urgency::Significant {
                     outbound.queue_eager_head(change.chunk, self.clock_ms);
                 }
-                self.links.schedule_flush(*connection, urgency);
+                schedule_flush(&mut self.links, *connection, outbound, urgency);
             }
         }
     }
@@ -110,6 +127,7 @@ impl Mesh {
             let message = SyncMessage::EvidenceFollows(std::mem::take(&mut outbound.unannounced));
             self.links.send(connection, Message::Sync(site, message));
         }
+        let next_batch_ms = outbound.find_next_batch_ms(self.clock_ms);
         while let Some(link) = self
             .links
             .get_mut(connection)
@@ -117,7 +135,8 @@ impl Mesh {
         {
             let mut batch = Vec::new();
             while batch.len() < link.get_message_bytes()
-                && let Some(piece) = take_piece(outbound, priority, &mut self.logs)
+                && let Some(piece) =
+                    take_piece(outbound, priority, next_batch_ms.is_none(), &mut self.logs)
             {
                 link.flows[priority as usize]
                     .encoder
@@ -129,6 +148,13 @@ impl Mesh {
             self.links
                 .send(connection, Message::Pieces(priority, batch.into()));
             has_sent = true;
+        }
+        if priority == Priority::Live {
+            match (next_batch_ms, outbound.has_pending(priority)) {
+                (Some(due_ms), true) => self.links.schedule_flush_at(connection, due_ms),
+                (None, false) if has_sent => outbound.record_batch(self.clock_ms),
+                _ => {}
+            }
         }
         if !outbound.has_pending(priority)
             && !std::mem::replace(&mut outbound.is_caught_up[priority as usize], true)
@@ -148,7 +174,7 @@ impl Mesh {
     pub(crate) fn send_due_heads(&mut self) {
         for ((_, connection), outbound) in &mut self.subscriptions.outbound {
             if outbound.queue_due_heads(self.clock_ms) {
-                self.links.schedule_flush(*connection, Urgency::Routine);
+                schedule_flush(&mut self.links, *connection, outbound, Urgency::Routine);
             }
         }
     }
