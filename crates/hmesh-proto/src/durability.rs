@@ -18,8 +18,6 @@ use crate::wire::Priority;
 
 /// The delay before peers' entries are synced. P4 allows 5 s.
 pub const REPLICA_SYNC_MS: i64 = 2000;
-/// The same for evidence on a node outside the core, which has nine or more replicas already.
-const PERIPHERAL_SYNC_MS: i64 = 10_000;
 const RETRY_SYNC_MS: i64 = 500;
 
 /// What waits for one sync.
@@ -123,12 +121,10 @@ impl Mesh {
         let own_node = self.identity.node;
         let is_peripheral = !self.membership.is_in_core();
         self.logs.peripheral_node = is_peripheral.then_some((self.identity.site, own_node));
-        let interval_ms = if is_peripheral {
-            PERIPHERAL_SYNC_MS
-        } else {
-            REPLICA_SYNC_MS
-        };
-        let includes_replicas = self.clock_ms >= self.durability.replicas_stored_ms + interval_ms;
+        // The core has nine or more replicas. Other nodes store a chunk when it leaves the cache,
+        // usually whole, or else at the next checkpoint.
+        let replicas_due_ms = self.durability.replicas_stored_ms + REPLICA_SYNC_MS;
+        let includes_replicas = !is_peripheral && self.clock_ms >= replicas_due_ms;
         let is_all_stored = (self.logs).store_pending(|log| {
             includes_replicas || log.origin == own_node || !log.stream.is_evidence()
         });
@@ -136,8 +132,8 @@ impl Mesh {
             self.durability.replicas_stored_ms = self.clock_ms;
         }
         // The slack lets the next acknowledgement's sync serve both purposes.
-        self.durability.due_ms = (!is_all_stored)
-            .then_some(self.durability.replicas_stored_ms + interval_ms + REPLICA_SYNC_MS / 4);
+        self.durability.due_ms =
+            (!is_all_stored && !is_peripheral).then_some(replicas_due_ms + REPLICA_SYNC_MS / 4);
         let token = SyncToken(self.allocate_id());
         self.durability.running = Some((token, std::mem::take(&mut self.durability.next_batch)));
         self.durability.started_ms = self.clock_ms;

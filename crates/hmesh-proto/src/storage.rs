@@ -122,7 +122,8 @@ pub trait Storage: Send {
     fn append(&mut self, record: Record);
 
     /// Like [`Storage::append`], for a record that peers can supply again. If it is a whole new
-    /// chunk, a crash may lose it even after a sync, which saves writing it twice.
+    /// chunk, a crash may lose it even after a sync, which saves writing it twice. That ends with
+    /// the second [`Storage::expire`].
     fn append_replaceable(&mut self, record: Record) {
         self.append(record);
     }

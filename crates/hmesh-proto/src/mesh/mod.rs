@@ -407,6 +407,10 @@ impl Mesh {
         }
         if take_timer(&mut self.timers.cache_ms, self.clock_ms, 1000) {
             self.logs.evict_chunks(self.clock_ms);
+            // A node that has joined the core must store what it has deferred.
+            if self.logs.peripheral_node.is_some() && self.membership.is_in_core() {
+                self.schedule_sync(0);
+            }
             if std::mem::take(&mut self.membership.is_member_list_changed) {
                 let members: Vec<_> = self
                     .membership

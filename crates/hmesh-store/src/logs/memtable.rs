@@ -44,6 +44,8 @@ pub struct Memtable {
     /// The number of records inserted so far.
     pub revision: u64,
     flushed_revision: u64,
+    /// The revision at the last [`Self::end_old_exclusions`].
+    exclusion_revision: u64,
     pub oldest_evidence_ms: Option<i64>,
 }
 
@@ -111,6 +113,16 @@ impl Memtable {
     pub fn exclude_from_wal(&mut self, id @ (log, index): ChunkId) {
         if let Some(chunk) = self.chunks.get_mut(&id) {
             chunk.is_excluded_from_wal = chunk.end_sequence == log.get_chunk_sequences(index).end;
+        }
+    }
+
+    /// Logs the excluded chunks that no flush has taken since the previous call.
+    pub fn end_old_exclusions(&mut self) {
+        let revision = std::mem::replace(&mut self.exclusion_revision, self.revision);
+        for (id, chunk) in &mut self.chunks {
+            if chunk.revision <= revision && take(&mut chunk.is_excluded_from_wal) {
+                self.unlogged_chunks.push(*id);
+            }
         }
     }
 

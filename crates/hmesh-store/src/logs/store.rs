@@ -340,6 +340,7 @@ impl Storage for Store {
             }
         };
         self.finish_pending_writes();
+        self.memtable.end_old_exclusions();
         for result in [
             self.expire_chunks(get_limit_ms),
             self.scrub_segments(),

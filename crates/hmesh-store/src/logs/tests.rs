@@ -447,6 +447,22 @@ fn a_crash_loses_only_replaceable_chunks_that_are_whole_and_new() {
 }
 
 #[test]
+fn a_replaceable_chunk_is_durable_after_two_expiry_passes() {
+    let log = create_log(0, Stream::Evidence);
+    for (pass_count, survives) in [(1, false), (2, true)] {
+        let mut fixture = Fixture::open(Arc::default());
+        fixture.store.append_replaceable(create_chunk(log, 0, 2));
+        for _ in 0..pass_count {
+            fixture.store.expire(i64::MIN, i64::MIN);
+            fixture.sync_store().unwrap();
+        }
+        fixture.disk.lose_power(UnsyncedWrites::Drop);
+        let recovered = Fixture::open(fixture.disk).store.read_chunk(log, 0);
+        assert_eq!(recovered.is_some(), survives);
+    }
+}
+
+#[test]
 fn a_newer_format_version_is_refused() {
     let disk = Arc::new(MemoryFileSystem::default());
     let mut writer = frame::FrameWriter::new(0);
