@@ -96,8 +96,9 @@ impl Service {
         let on_synced =
             move |token, result| _ = sync_sender.send(DriverMessage::Synced(token, result));
         let describe_directory = || format!("data directory {}", config.data_directory.display());
-        let storage = Store::open(file_system, Default::default(), on_synced)
-            .with_context(describe_directory)?;
+        let store_options = hmesh_store::StoreOptions::default().with_jitter(identity.node.0);
+        let storage =
+            Store::open(file_system, store_options, on_synced).with_context(describe_directory)?;
         let alerts = AlertStore::open(&config.data_directory, config.alert_store)
             .with_context(describe_directory)?;
         let lines = LineStore::open(

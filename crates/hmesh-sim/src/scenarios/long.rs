@@ -12,6 +12,7 @@ use crate::{Action, CutDirection, Fault, Scenario, Target, Topology};
 const STORE_OPTIONS: StoreOptions = StoreOptions {
     flush_bytes: 32 << 10,
     min_segment_bytes: 32 << 10,
+    index_memtable_facts: 1 << 15,
 };
 
 /// A vessel of six nodes is cut off for `duration_ms`. Meanwhile each of its nodes restarts, a

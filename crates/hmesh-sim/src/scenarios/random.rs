@@ -59,6 +59,7 @@ fn generate_scenario(seed: u64, site_sizes: &[usize], time_scale: i64) -> Scenar
     scenario.store_options = StoreOptions {
         flush_bytes,
         min_segment_bytes: flush_bytes,
+        ..StoreOptions::default()
     };
 
     let end_ms = rng.random_range(40..160) * SECOND_MS * time_scale;

@@ -45,7 +45,7 @@ use spill::SpillFiles;
 /// The start of the name of every index file.
 pub(crate) const INDEX_PREFIX: &str = "index-";
 /// 1.5 MB of facts, which take about 3 ms to sort and write.
-const MEMTABLE_FACTS: usize = 1 << 15;
+pub(crate) const MEMTABLE_FACTS: usize = 1 << 15;
 /// While writes fail, the memtable grows to this many times its usual size.
 const MAX_MEMTABLE_OVERFLOW: usize = 16;
 /// Beyond this many runs that await a merge, `insert` merges, because the caller does not keep up.
@@ -54,7 +54,7 @@ const MAX_UNMERGED_RUNS: usize = 40;
 /// An [`EvidenceIndex`] in files.
 pub struct DiskIndex {
     files: Files,
-    memtable_capacity: usize,
+    pub(crate) memtable_capacity: usize,
     state: State,
 }
 

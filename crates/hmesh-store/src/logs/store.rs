@@ -18,7 +18,7 @@ use super::segment::Class;
 use super::wal::{Manifest, Wal, WalFrame};
 use super::{ChunkId, format_file_name, list_file_ids, set_chunk_end, widen_to_chunks};
 use crate::FileSystem;
-use crate::index::{DiskIndex, INDEX_PREFIX};
+use crate::index::{DiskIndex, INDEX_PREFIX, MEMTABLE_FACTS};
 
 /// The approximate memory that a record takes in addition to its entries.
 const RECORD_OVERHEAD_BYTES: u64 = 128;
@@ -31,6 +31,22 @@ pub struct StoreOptions {
     pub flush_bytes: u64,
     /// The size below which no segment is sealed.
     pub min_segment_bytes: u64,
+    /// The number of facts at which an index writes a run.
+    pub index_memtable_facts: usize,
+}
+
+impl StoreOptions {
+    /// Scales the flush thresholds by 75 to 125%, depending on `seed`. All nodes of a site store the
+    /// same records, so with equal thresholds they would all flush and merge at the same moment.
+    pub fn with_jitter(self, seed: u64) -> Self {
+        let percent = 75 + seed % 51;
+        StoreOptions {
+            flush_bytes: self.flush_bytes * percent / 100,
+            // The opposite deviation keeps the total memory the same.
+            index_memtable_facts: self.index_memtable_facts * (200 - percent as usize) / 100,
+            ..self
+        }
+    }
 }
 
 impl Default for StoreOptions {
@@ -38,6 +54,7 @@ impl Default for StoreOptions {
         StoreOptions {
             flush_bytes: 2 << 20,
             min_segment_bytes: 1 << 20,
+            index_memtable_facts: MEMTABLE_FACTS,
         }
     }
 }
@@ -401,7 +418,9 @@ impl Storage for Store {
     }
 
     fn open_index(&mut self, name: IndexName) -> Box<dyn EvidenceIndex> {
-        Box::new(DiskIndex::open(self.catalog.file_system.clone(), name))
+        let mut index = DiskIndex::open(self.catalog.file_system.clone(), name);
+        index.memtable_capacity = self.options.index_memtable_facts;
+        Box::new(index)
     }
 
     fn get_status(&self) -> StorageStatus {

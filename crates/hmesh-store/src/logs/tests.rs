@@ -11,6 +11,7 @@ use crate::MemoryFileSystem;
 use crate::file_system::UnsyncedWrites;
 
 const OPTIONS: StoreOptions = StoreOptions {
+    index_memtable_facts: 64,
     flush_bytes: 2000,
     min_segment_bytes: 3000,
 };
