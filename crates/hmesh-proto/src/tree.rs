@@ -37,6 +37,8 @@ struct LazyPeer {
     next_summary_ms: i64,
     /// What the peer had and this node lacked, with the time at which to pull it.
     missing: Option<(Coverage, i64)>,
+    /// The same from later summaries. Their timeout starts when that of `missing` ends.
+    newly_missing: Coverage,
     grafted_until_ms: i64,
 }
 
@@ -167,6 +169,7 @@ impl Mesh {
                 connection: None,
                 next_summary_ms: 0,
                 missing: None,
+                newly_missing: Coverage::default(),
                 grafted_until_ms: 0,
             })
         })
@@ -198,6 +201,12 @@ impl Mesh {
                     self.counters.grafts += 1;
                     peer.grafted_until_ms = self.clock_ms + GRAFT_MS;
                 }
+            }
+            if peer.missing.is_none() && !peer.newly_missing.is_empty() {
+                let batch_delay_ms = i64::from(!self.membership.is_in_core()) * BATCH_INTERVAL_MS;
+                let pull_ms =
+                    self.clock_ms + PULL_TIMEOUT_MS + batch_delay_ms + self.links.slack_ms;
+                peer.missing = Some((std::mem::take(&mut peer.newly_missing), pull_ms));
             }
             if peer.grafted_until_ms > self.clock_ms {
                 let key = (self.identity.site, connection);
@@ -286,15 +295,8 @@ impl Mesh {
                     .lazy_peer
                     .as_mut()
                     .filter(|peer| peer.connection == Some(connection));
-                if let Some(peer) = peer.filter(|_| !summary.is_empty()) {
-                    let batch_delay_ms =
-                        i64::from(!self.membership.is_in_core()) * BATCH_INTERVAL_MS;
-                    let pull_ms =
-                        self.clock_ms + PULL_TIMEOUT_MS + batch_delay_ms + self.links.slack_ms;
-                    peer.missing
-                        .get_or_insert((Coverage::default(), pull_ms))
-                        .0
-                        .extend(summary.iter());
+                if let Some(peer) = peer {
+                    peer.newly_missing.extend(summary.iter());
                 }
             }
         }
