@@ -102,7 +102,7 @@ The correlation loader needed no change.
 
 ### Session tickets lose messages
 
-RFC 5425, 4.4 lets a sender close without reading. The node's listener sends TLS 1.3 session tickets, so that sender
+RFC 5425, 4.4 lets a sender close without reading. The node's listener sent TLS 1.3 session tickets, so that sender
 closes with unread data, and its kernel resets the connection and discards what it has not sent yet. A rustls client
 wrote to the node's acceptor over loopback, sent close_notify and closed. The reader paused for 2 ms after each read.
 
@@ -111,7 +111,7 @@ wrote to the node's acceptor over loopback, sent close_notify and closed. The re
 | 10,000 | all | all |
 | 1,000,000 | 81,920 to 98,304, then a reset | all |
 
-The setting belongs in `build_acceptor`, which this check did not change.
+The listener now sends no tickets.
 
 ### Differences that stay
 

@@ -32,7 +32,7 @@ pub fn build_acceptor(config: &TlsConfig) -> anyhow::Result<TlsAcceptor> {
     let key_path = config.key_file.display();
     let key = PrivateKeyDer::from_pem_file(&config.key_file)
         .with_context(|| format!("cannot read a private key from {key_path}"))?;
-    let server_config = rustls::ServerConfig::builder_with_provider(provider)
+    let mut server_config = rustls::ServerConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()?
         .with_client_cert_verifier(verifier)
         .with_single_cert(read_certificates(&config.certificate_file)?, key)
@@ -42,6 +42,9 @@ pub fn build_acceptor(config: &TlsConfig) -> anyhow::Result<TlsAcceptor> {
                 config.certificate_file.display()
             )
         })?;
+    // A syslog sender may close without reading (RFC 5425, 4.4). An unread ticket would make its
+    // kernel reset the connection, and discard the messages that it has not sent yet.
+    server_config.send_tls13_tickets = 0;
     Ok(Arc::new(server_config).into())
 }
 

@@ -172,7 +172,7 @@ fn https_accepts_the_generated_admin_token() {
 }
 
 #[test]
-fn syslog_over_tls_requires_a_client_certificate_if_configured() {
+fn syslog_over_tls_requires_a_client_certificate_and_sends_no_session_ticket() {
     let fleet = start_single_node();
     let (issued, mut tls) = create_certificate(&fleet);
     tls.client_ca_file = Some(tls.certificate_file.clone());
@@ -191,16 +191,17 @@ fn syslog_over_tls_requires_a_client_certificate_if_configured() {
         let mut stream = rustls::StreamOwned::new(connection, TcpStream::connect(address)?);
         stream.write_all(format_failure(port).as_bytes())?;
         stream.conn.send_close_notify();
-        std::io::read_to_string(stream)
+        std::io::read_to_string(&mut stream).map(|_| stream.conn.tls13_tickets_received())
     };
     assert!(send_line(builder.clone().with_no_client_auth(), 1).is_err());
     let key = issued.signing_key.serialize_der().try_into().unwrap();
-    send_line(
+    let ticket_count = send_line(
         builder
             .with_client_auth_cert(vec![issued.cert.into()], key)
             .unwrap(),
         2,
     )
     .unwrap();
+    assert_eq!(ticket_count, 0);
     fleet.wait_for_score(1);
 }
