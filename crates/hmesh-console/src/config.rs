@@ -39,13 +39,23 @@ impl ConsoleConfig {
     pub fn load(path: &Path) -> anyhow::Result<Self> {
         let mut config: Self = read_toml(path)?;
         let mut names = BTreeSet::new();
-        for OutputConfig { name, ca_file, .. } in &mut config.outputs {
+        for OutputConfig {
+            name,
+            ca_file,
+            certificate_file,
+            key_file,
+            ..
+        } in &mut config.outputs
+        {
             anyhow::ensure!(
                 names.insert(name.clone()),
                 "{}: two outputs have the name {name:?}",
                 path.display()
             );
-            resolve_paths(path, ca_file);
+            resolve_paths(
+                path,
+                [ca_file, certificate_file, key_file].into_iter().flatten(),
+            );
         }
         resolve_paths(
             path,
