@@ -141,26 +141,8 @@ fn spawn_disk_thread(name: &str, directory: &Path) -> io::Result<mpsc::Sender<Jo
     let (sender, jobs) = mpsc::channel();
     std::thread::Builder::new()
         .name(name.into())
-        .spawn(move || {
-            request_short_time_slice();
-            run_jobs(&directory, jobs);
-        })?;
+        .spawn(move || run_jobs(&directory, jobs))?;
     Ok(sender)
-}
-
-/// Lets this thread run soon after each wake-up on a busy host, without a larger share of the CPU.
-/// One fsync sleeps about four times. Linux before 6.12 ignores the request.
-fn request_short_time_slice() {
-    const MIN_TIME_SLICE_NS: u64 = 100_000;
-    let size = size_of::<libc::sched_attr>();
-    // SAFETY: all fields of `sched_attr` are integers, and both calls access at most `size` bytes.
-    unsafe {
-        let mut attributes: libc::sched_attr = std::mem::zeroed();
-        if libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size, 0) == 0 {
-            attributes.sched_runtime = MIN_TIME_SLICE_NS;
-            libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
-        }
-    }
 }
 
 fn run_jobs(directory: &File, jobs: mpsc::Receiver<Job>) {
