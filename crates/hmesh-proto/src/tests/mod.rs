@@ -14,6 +14,7 @@ mod probes;
 mod relays;
 mod retention;
 mod sites;
+mod tree;
 mod uplink;
 mod verdicts;
 mod vessels;
