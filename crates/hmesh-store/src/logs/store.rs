@@ -73,9 +73,6 @@ pub struct Store {
     pub(super) wal: Wal,
     pub(super) catalog: Catalog,
     pub(super) flush: Option<Flush>,
-    /// Whether a flush has finished since the last snapshot. The WAL still has every logged record,
-    /// so the next snapshot, which delays acknowledgements, can wait for [`Storage::expire`].
-    is_manifest_stale: bool,
     /// Every stored position.
     pub(super) coverage: Coverage,
     /// Positions that expired or were damaged, until `expire` returns them.
@@ -106,7 +103,6 @@ impl Store {
             wal,
             catalog: Catalog::new(file_system),
             flush: None,
-            is_manifest_stale: false,
             coverage: Coverage::default(),
             discarded: Discarded::default(),
             on_synced: Arc::new(on_synced),
@@ -253,7 +249,7 @@ impl Store {
         if let Some(flush) = self.flush.take_if(|flush| flush.is_finished())
             && flush.commit(&mut self.memtable, &mut self.catalog)
         {
-            self.is_manifest_stale = true;
+            self.wal.request_rotation([]);
         }
     }
 
@@ -362,9 +358,6 @@ impl Storage for Store {
         };
         self.finish_pending_writes();
         self.memtable.end_old_exclusions();
-        if self.is_manifest_stale {
-            self.wal.request_rotation([]);
-        }
         for result in [
             self.expire_chunks(get_limit_ms),
             self.scrub_segments(),
@@ -394,10 +387,9 @@ impl Storage for Store {
         if self.wal.get_reclaimable_bytes() > 2 * self.options.flush_bytes {
             self.wal.request_rotation([]);
         }
-        let written = self.wal.write_batch(&mut self.memtable, || {
-            self.is_manifest_stale = false;
-            self.catalog.get_manifest()
-        });
+        let written = self
+            .wal
+            .write_batch(&mut self.memtable, || self.catalog.get_manifest());
         let names: Vec<String> = written
             .iter()
             .flatten()
