@@ -1,0 +1,153 @@
+//! Dialling, establishing and removing links, with the dial rate limits and the backoff.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use hmesh_identity::Identity;
+
+use super::delivery_window::DeliveryWindow;
+use super::{Distance, Link, Links, MAX_LINKS, is_dialled};
+use crate::api::{ConnectionId, NetworkCommand, Scope};
+use crate::token_bucket::Rate;
+
+/// A handshake costs as much CPU as a hundred messages. The burst covers a new delegate's links.
+const SHORE_DIAL_RATE: Rate = Rate {
+    interval_ms: 100,
+    burst: 128,
+};
+const SEARCH_DIAL_RATE: Rate = Rate {
+    interval_ms: 100,
+    burst: 64,
+};
+const RECENT_DIAL_MS: i64 = 350;
+/// A longer handshake was repeated, and so does not measure the round trip.
+const MAX_SATELLITE_HANDSHAKE_MS: i64 = 1200;
+
+impl Links {
+    /// Returns the established link that this process dialled to `address`.
+    pub fn find_dialled(&self, address: SocketAddr) -> Option<ConnectionId> {
+        self.dialled
+            .get(&address)
+            .copied()
+            .filter(|connection| self.get_peer(*connection).is_some())
+    }
+
+    /// Whether a dial to `address` is young enough to be waited for before another is tried.
+    pub fn is_dial_recent(&self, address: SocketAddr) -> bool {
+        let link = self
+            .dialled
+            .get(&address)
+            .and_then(|connection| self.links.get(connection));
+        link.is_some_and(|link| self.clock_ms - link.opened_ms < RECENT_DIAL_MS + self.slack_ms)
+    }
+
+    /// Whether `address` failed recently and has not answered since.
+    pub fn is_backed_off(&self, address: SocketAddr) -> bool {
+        self.backoff_until_ms
+            .get(&address)
+            .is_some_and(|until_ms| *until_ms > self.clock_ms)
+    }
+
+    /// Keeps or starts a dialled link to `address`, and returns it even if it is not established.
+    pub fn dial_link(&mut self, address: SocketAddr, distance: Distance) -> ConnectionId {
+        if let Some(connection) = self.dialled.get(&address).copied() {
+            self.keep_link(connection);
+            return connection;
+        }
+        self.last_id += 2;
+        let connection = ConnectionId(self.last_id);
+        self.links
+            .insert(connection, Link::new(address, distance, self.clock_ms));
+        self.dialled.insert(address, connection);
+        let scope = if distance == Distance::Site {
+            Scope::Site
+        } else {
+            Scope::Wan
+        };
+        self.commands.push_back(NetworkCommand::Dial {
+            connection,
+            address,
+            scope,
+        });
+        connection
+    }
+
+    /// Like [`Links::dial_link`], but respects the backoff and returns only an established link.
+    pub fn require_link(
+        &mut self,
+        address: SocketAddr,
+        distance: Distance,
+    ) -> Option<ConnectionId> {
+        let needs_token = distance == Distance::Shore && !self.dialled.contains_key(&address);
+        if self.is_backed_off(address)
+            || needs_token && !self.shore_dials.take_token(SHORE_DIAL_RATE, self.clock_ms)
+        {
+            return None;
+        }
+        Some(self.dial_link(address, distance))
+            .filter(|connection| self.get_peer(*connection).is_some())
+    }
+
+    /// Whether one more dial may be spent on looking for a shore site that does not answer.
+    pub fn take_search_token(&mut self) -> bool {
+        self.search_dials
+            .take_token(SEARCH_DIAL_RATE, self.clock_ms)
+    }
+
+    pub fn keep_link(&mut self, connection: ConnectionId) {
+        if let Some(link) = self.links.get_mut(&connection) {
+            link.required_ms = self.clock_ms;
+        }
+    }
+
+    /// Records a completed handshake. Returns false if the link is not needed.
+    pub fn establish_link(
+        &mut self,
+        connection: ConnectionId,
+        peer: Arc<Identity>,
+        address: SocketAddr,
+        distance: Distance,
+    ) -> bool {
+        if !is_dialled(connection) && self.links.len() < MAX_LINKS {
+            self.links
+                .insert(connection, Link::new(address, distance, self.clock_ms));
+        }
+        let Some(link) = self.links.get_mut(&connection) else {
+            return false;
+        };
+        link.peer = Some(peer);
+        link.distance = distance;
+        link.delivery_window = (distance == Distance::Satellite && is_dialled(connection))
+            .then(DeliveryWindow::default);
+        for flow in &mut link.flows {
+            flow.encoder.compresses_verdicts = distance == Distance::Satellite;
+        }
+        link.heard_ms = self.clock_ms;
+        link.required_ms = self.clock_ms;
+        link.handshake_ms = self.clock_ms - link.opened_ms;
+        if distance != Distance::Satellite {
+            // Until its first heartbeat, a slow handshake is the only sign of an overloaded peer.
+            link.peer_slack_ms = 2 * link.handshake_ms;
+        } else {
+            link.handshake_ms = link.handshake_ms.min(MAX_SATELLITE_HANDSHAKE_MS);
+        }
+        self.backoff_until_ms.remove(&link.address);
+        for message in std::mem::take(&mut link.queued) {
+            self.send(connection, message);
+        }
+        true
+    }
+
+    /// Forgets a link. With `has_failed`, its address is passed over for a while.
+    pub fn remove_link(&mut self, connection: ConnectionId, has_failed: bool) -> Option<Link> {
+        let link = self.links.remove(&connection)?;
+        if is_dialled(connection) {
+            self.dialled.remove(&link.address);
+            if has_failed {
+                let until_ms = self.clock_ms + link.distance.get_profile().backoff_ms;
+                self.backoff_until_ms.insert(link.address, until_ms);
+            }
+        }
+        Some(link)
+    }
+}

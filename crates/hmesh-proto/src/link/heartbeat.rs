@@ -1,0 +1,180 @@
+//! Heartbeats, which also acknowledge received bytes, and the expiry of silent or unused links.
+
+use std::collections::BTreeMap;
+
+use super::{Distance, LOOPBACK, Link, Links, Urgency, is_dialled};
+use crate::api::ConnectionId;
+use crate::membership::MAX_SLACK_MS;
+use crate::wire::{Message, Priority};
+
+const UNUSED_TIMEOUT_MS: i64 = 4000;
+/// A receiver acknowledges at once after this many bytes.
+const ACKNOWLEDGEMENT_BYTES: u64 = 24 << 10;
+/// A gateway keeps the live data of one round trip and this much more in flight, which covers the
+/// interval between acknowledgements and lets the window grow (journal/uplink.md).
+const LIVE_QUEUE_MS: i64 = 1500;
+/// A silent satellite link stays open this long, because replacing all of a vessel's connections
+/// after a short cut takes about 15 s of the spare capacity of a 64 kbit/s link.
+const STALL_TIMEOUT_MS: i64 = 12_000;
+const STALLED_HEARTBEAT_MS: i64 = 500;
+
+impl Links {
+    /// Accounts for a received message of `byte_count` bytes.
+    pub fn record_receipt(
+        &mut self,
+        connection: ConnectionId,
+        message: &Message,
+        byte_count: usize,
+    ) {
+        let Some(link) = self.links.get_mut(&connection) else {
+            return;
+        };
+        link.heard_ms = self.clock_ms;
+        let has_resumed = link.stalled_ms.take().is_some();
+        if has_resumed {
+            link.progress_ms = self.clock_ms;
+        }
+        let mut has_window_opened = false;
+        if let Message::Heartbeat {
+            received_bytes,
+            slack_ms,
+        } = message
+        {
+            link.peer_slack_ms = i64::from(*slack_ms).min(MAX_SLACK_MS);
+            has_window_opened =
+                !link.has_window(Priority::Live) || !link.has_window(Priority::Backlog);
+            if received_bytes[Priority::Live as usize]
+                > link.flows[Priority::Live as usize].acknowledged_bytes
+            {
+                link.progress_ms = self.clock_ms;
+            }
+            for (flow, received) in link.flows.iter_mut().zip(received_bytes) {
+                flow.acknowledged_bytes =
+                    (*received).clamp(flow.acknowledged_bytes, flow.sent_bytes);
+            }
+            if let Some(window) = &mut link.delivery_window {
+                let total_bytes = link.flows.iter().map(|flow| flow.acknowledged_bytes).sum();
+                window.record_acknowledgement(
+                    total_bytes,
+                    self.clock_ms,
+                    link.handshake_ms + LIVE_QUEUE_MS,
+                );
+            }
+        }
+        link.awaiting_ms =
+            (link.count_bytes_in_flight(Priority::Live) > 0).then_some(self.clock_ms);
+        if has_resumed {
+            self.send_heartbeat(connection);
+        }
+        if message.get_priority() == Some(Priority::Live) {
+            self.acknowledge_bytes(connection, Priority::Live, byte_count);
+        }
+        if has_window_opened {
+            self.schedule_flush(connection, Urgency::Immediate);
+        }
+    }
+
+    pub(super) fn acknowledge_bytes(
+        &mut self,
+        connection: ConnectionId,
+        priority: Priority,
+        byte_count: usize,
+    ) {
+        let Some(link) = self.links.get_mut(&connection) else {
+            return;
+        };
+        link.flows[priority as usize].received_bytes += byte_count as u64;
+        link.unacknowledged_bytes += byte_count as u64;
+        link.received_data_ms = self.clock_ms;
+        if link.unacknowledged_bytes >= ACKNOWLEDGEMENT_BYTES {
+            self.send_heartbeat(connection);
+        }
+    }
+
+    fn send_heartbeat(&mut self, connection: ConnectionId) {
+        let Some(link) = self.links.get_mut(&connection) else {
+            return;
+        };
+        link.unacknowledged_bytes = 0;
+        link.heartbeat_ms = self.clock_ms;
+        let received_bytes = link.flows.each_ref().map(|flow| flow.received_bytes);
+        self.send(
+            connection,
+            Message::Heartbeat {
+                received_bytes,
+                slack_ms: self.slack_ms as u16,
+            },
+        );
+    }
+
+    /// Sends due heartbeats. `is_serving` says whether the peer subscribes to anything.
+    pub fn send_heartbeats(&mut self, is_serving: impl Fn(ConnectionId) -> bool) {
+        let is_due = |connection: ConnectionId, link: &Link| {
+            let profile = link.distance.get_profile();
+            let is_mirror = link.distance == Distance::Satellite && !is_dialled(connection);
+            // A mirror that hears nothing stays silent, so that the gateway notices a one-way cut.
+            if link.stalled_ms.is_some() {
+                return !is_mirror && self.clock_ms - link.heartbeat_ms >= STALLED_HEARTBEAT_MS;
+            }
+            let interval_ms = if is_mirror && self.clock_ms - link.received_data_ms < 3000 {
+                400
+            } else if is_serving(connection) {
+                profile.active_ms.0
+            } else {
+                profile.standby_ms.0
+            };
+            // Other messages carry no acknowledgement, and a lost one must be repeated.
+            let is_receiving = self.clock_ms - link.received_data_ms < 5000;
+            let repeat_ms = if is_receiving {
+                1500
+            } else {
+                profile.standby_ms.0
+            };
+            let is_acknowledgement_due = self.clock_ms - link.heartbeat_ms >= repeat_ms;
+            link.peer.is_some()
+                && (self.clock_ms - link.sent_ms >= interval_ms || is_acknowledgement_due)
+        };
+        let due: Vec<_> = self
+            .links
+            .iter()
+            .filter(|(id, link)| is_due(**id, link))
+            .map(|(id, _)| *id)
+            .collect();
+        for connection in due {
+            self.send_heartbeat(connection);
+        }
+    }
+
+    /// Returns the links to close, each with whether it failed. `watched_ms` gives the links on
+    /// which this process subscribes, and since when.
+    pub fn find_expired(
+        &mut self,
+        watched_ms: &BTreeMap<ConnectionId, i64>,
+    ) -> Vec<(ConnectionId, bool)> {
+        self.backoff_until_ms
+            .retain(|_, until_ms| *until_ms > self.clock_ms);
+        let mut expired = Vec::new();
+        for (connection, link) in self
+            .links
+            .iter_mut()
+            .filter(|(connection, _)| **connection != LOOPBACK)
+        {
+            let judged_ms = self.clock_ms - self.slack_ms.max(link.peer_slack_ms);
+            let watched_ms = watched_ms.get(connection).copied();
+            let is_silent = link.is_silent(*connection, watched_ms, judged_ms);
+            if is_silent && watched_ms.is_some() && link.distance == Distance::Satellite {
+                link.stalled_ms.get_or_insert(self.clock_ms);
+            }
+            let has_failed = match link.stalled_ms {
+                Some(stalled_ms) => self.clock_ms - stalled_ms > STALL_TIMEOUT_MS,
+                None => is_silent || link.is_stream_blocked(judged_ms),
+            };
+            let is_unused =
+                link.peer.is_some() && self.clock_ms - link.required_ms > UNUSED_TIMEOUT_MS;
+            if has_failed || (is_dialled(*connection) && is_unused) {
+                expired.push((*connection, has_failed));
+            }
+        }
+        expired
+    }
+}

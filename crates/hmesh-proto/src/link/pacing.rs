@@ -1,0 +1,63 @@
+//! Flush deadlines, which bound each link's message rate under any load.
+
+use super::{Links, Urgency};
+use crate::api::ConnectionId;
+
+impl Links {
+    pub fn schedule_flush(&mut self, connection: ConnectionId, urgency: Urgency) {
+        let Some(link) = self.links.get(&connection) else {
+            return;
+        };
+        self.schedule_flush_at(
+            connection,
+            link.paced_until_ms - urgency as i64 * link.get_linger_ms(),
+        );
+    }
+
+    pub fn schedule_flush_at(&mut self, connection: ConnectionId, due_ms: i64) {
+        let Some(link) = self.links.get_mut(&connection) else {
+            return;
+        };
+        for deadline in [&mut link.flush_ms, &mut self.next_flush_ms] {
+            *deadline = Some(deadline.map_or(due_ms, |earlier_ms| earlier_ms.min(due_ms)));
+        }
+    }
+
+    /// Charges one live message to the link's pace.
+    pub fn advance_pace(&mut self, connection: ConnectionId) {
+        if let Some(link) = self.links.get_mut(&connection) {
+            let linger_ms = link.get_linger_ms();
+            let limit_ms = self.clock_ms + (Urgency::Significant as i64 + 1) * linger_ms;
+            link.paced_until_ms =
+                (link.paced_until_ms.max(self.clock_ms) + linger_ms).min(limit_ms);
+        }
+    }
+
+    pub fn get_next_flush_ms(&self) -> Option<i64> {
+        self.next_flush_ms
+    }
+
+    /// Returns the links whose flush is due. Those due within a quarter of their linger are
+    /// included, which merges wake-ups.
+    pub fn take_due_flushes(&mut self) -> Vec<ConnectionId> {
+        if self
+            .next_flush_ms
+            .is_none_or(|due_ms| due_ms > self.clock_ms)
+        {
+            return Vec::new();
+        }
+        let mut due = Vec::new();
+        for (connection, link) in &mut self.links {
+            let limit_ms = self.clock_ms + link.get_linger_ms() / 4;
+            if link
+                .flush_ms
+                .take_if(|due_ms| *due_ms <= limit_ms)
+                .is_some()
+            {
+                due.push(*connection);
+            }
+        }
+        self.next_flush_ms = self.links.values().filter_map(|link| link.flush_ms).min();
+        due
+    }
+}
