@@ -3,6 +3,7 @@
 mod bulk;
 mod clock;
 mod connections;
+mod dispatch;
 mod metrics;
 mod queries;
 
