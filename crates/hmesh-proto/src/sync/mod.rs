@@ -6,6 +6,7 @@
 //! vouches for a range, so none can hide a gap.
 
 mod announcement;
+mod change;
 mod digests;
 mod expected;
 mod outbound;

@@ -1,0 +1,87 @@
+//! Passing new log entries, local or received, to the roles that use them and to subscribers.
+
+use crate::api::ConnectionId;
+use crate::link::Urgency;
+use crate::log::{Appended, Stream};
+use crate::mesh::Mesh;
+use crate::wire::Priority;
+
+/// A contribution with at least this share of its threshold travels ahead of the pace: few of them
+/// make an episode.
+const SIGNIFICANT_SHARE: f64 = 1.0 / 32.0;
+
+impl Mesh {
+    /// Applies and forwards a change to a log, made by this node or received from `source`.
+    pub(crate) fn handle_change(
+        &mut self,
+        change: &Appended,
+        source: Option<ConnectionId>,
+        priority: Priority,
+    ) {
+        let stream = change.chunk.log.stream;
+        let mut urgency = Urgency::Routine;
+        if let Some(holding) = self.holdings.get_mut(&change.chunk.log.site) {
+            match priority {
+                Priority::Backlog => holding.backlog_active_ms = self.clock_ms,
+                Priority::Live if stream.is_evidence() => holding.upstream = source,
+                Priority::Live => {}
+            }
+        }
+        if stream.is_evidence() {
+            let mut facts = std::mem::take(&mut self.logs.fact_buffer);
+            self.logs
+                .read_facts_into(change.chunk, change.offsets.clone(), &mut facts);
+            for fact in facts.drain(..) {
+                let rule = self.rules.get_rule(fact.contribution.key.rule);
+                if stream == Stream::Evidence
+                    && priority == Priority::Live
+                    && rule.is_some_and(|rule| {
+                        let share = rule.get_significance(&fact.contribution);
+                        share >= SIGNIFICANT_SHARE
+                            && self.gateway.admit_urgent_share(
+                                &fact.contribution.key,
+                                share,
+                                self.clock_ms,
+                            )
+                    })
+                {
+                    urgency = Urgency::Significant;
+                }
+                self.feed_fact(
+                    &fact,
+                    if stream == Stream::Flood {
+                        Priority::Backlog
+                    } else {
+                        priority
+                    },
+                    urgency,
+                );
+                if self.is_own_site(change.chunk.log.site) {
+                    self.decider
+                        .late_arrivals
+                        .record_arrival(&fact, priority, self.unix_ms);
+                }
+                self.index_fact(fact);
+            }
+            self.logs.fact_buffer = facts;
+            if urgency == Urgency::Significant && crate::fleet::is_vessel_node(&self.identity) {
+                self.gateway.record_urgent_chunk(change.chunk);
+            }
+            if change.offsets.is_empty() && !self.is_own_site(change.chunk.log.site) {
+                // A head that arrives alone may be one that another mirror waits for.
+                urgency = Urgency::Significant;
+            }
+        } else if stream != Stream::Withheld {
+            urgency = Urgency::Immediate;
+            for (position, entry) in self.logs.read_entries(change.chunk, change.offsets.clone()) {
+                match stream {
+                    Stream::Control => self.handle_control_entry(position, &entry),
+                    Stream::Settlement => self.handle_settlement_entry(position.log.site, &entry),
+                    _ => self.handle_verdict_entry(position, &entry, priority),
+                }
+            }
+        }
+        self.forward_change(change, source, priority, urgency);
+        self.schedule_sync(crate::durability::REPLICA_SYNC_MS);
+    }
+}
