@@ -14,6 +14,7 @@ mod awareness;
 mod detector;
 mod exchange;
 mod member;
+mod messages;
 pub mod probe;
 
 use std::collections::{BTreeMap, BTreeSet};

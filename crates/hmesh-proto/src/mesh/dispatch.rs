@@ -5,7 +5,8 @@ use hmesh_identity::Role;
 use super::Mesh;
 use crate::api::{ConnectionId, Now};
 use crate::fleet::is_shore_node;
-use crate::wire::{Message, Priority};
+use crate::link::Distance;
+use crate::wire::{Message, Priority, SiteMessage};
 
 impl Mesh {
     /// Passes a message that arrived on any channel of `connection`.
@@ -110,6 +111,24 @@ impl Mesh {
                 self.handle_confirmation((site, connection), id, partitions);
             }
             _ => self.reject_link(connection, "message_unauthorized"),
+        }
+    }
+
+    fn handle_site_message(&mut self, connection: ConnectionId, message: SiteMessage) {
+        let link = self.links.get(connection);
+        if link.is_none_or(|link| link.distance != Distance::Site) {
+            return self.reject_link(connection, "message_unauthorized");
+        }
+        match message {
+            SiteMessage::Suspect { suspect, accuser } => {
+                self.broadcast_suspicion(suspect, accuser, Some(connection))
+            }
+            SiteMessage::RequestMembers { known } => self.handle_members_request(connection, known),
+            SiteMessage::Members(members) => {
+                self.membership.merge_members(members, &mut self.logs.trust)
+            }
+            SiteMessage::RequestSummary => self.handle_summary_request(connection),
+            SiteMessage::Summary(summary) => self.handle_summary(connection, summary),
         }
     }
 }
