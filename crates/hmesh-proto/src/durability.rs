@@ -1,20 +1,14 @@
 //! Group commit. An acknowledgement or an alert is released only by a completed sync that began
 //! after its entries were written.
 
-use std::collections::BTreeMap;
-
-use hmesh_identity::SiteId;
-use rand::Rng;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::api::{Now, Output, SubmissionId, SubmitError};
 use crate::encoding::{decode_versioned, encode_versioned};
-use crate::log::{Coverage, LogId, Position, Stream};
+use crate::log::{Coverage, LogId};
 use crate::mesh::Mesh;
 use crate::storage::SyncToken;
-use crate::sync::get_retention_time;
-use crate::wire::Priority;
 
 /// The delay before peers' entries are synced. P4 allows 5 s.
 pub const REPLICA_SYNC_MS: i64 = 2000;
@@ -40,58 +34,15 @@ pub struct Durability {
     due_ms: Option<i64>,
     /// When peers' evidence was last passed to storage.
     replicas_stored_ms: i64,
-    /// The ends of the logs that this node writes.
-    log_ends: BTreeMap<(SiteId, Stream), Position>,
 }
 
 impl Durability {
     pub fn poll_timeout(&self) -> Option<i64> {
         self.due_ms.filter(|_| self.running.is_none())
     }
-
-    /// Makes the next entry of `stream` start a new log, and returns the old one.
-    pub fn close_log(&mut self, site: SiteId, stream: Stream) -> Option<LogId> {
-        self.log_ends.remove(&(site, stream)).map(|end| end.log)
-    }
 }
 
 impl Mesh {
-    /// Appends `entries` to this node's log of `stream` in the scope of `site`.
-    pub(crate) fn append_entries(
-        &mut self,
-        site: SiteId,
-        stream: Stream,
-        entries: impl IntoIterator<Item = Vec<u8>>,
-    ) {
-        let unix_ms = self.unix_ms;
-        let add_time = |entry: Vec<u8>| {
-            let time_ms = get_retention_time(stream, &entry, unix_ms);
-            (entry, time_ms)
-        };
-        let mut entries = entries.into_iter().map(add_time).peekable();
-        while entries.peek().is_some() {
-            let known_end = self.durability.log_ends.get(&(site, stream)).copied();
-            let mut end = known_end
-                .filter(|end| self.logs.can_append_at(*end))
-                .unwrap_or_else(|| {
-                    let epoch = self.random.random_range(0..LogId::EPOCH_LIMIT);
-                    Position {
-                        log: LogId {
-                            site,
-                            stream,
-                            origin: self.identity.node,
-                            epoch,
-                        },
-                        sequence: 0,
-                    }
-                });
-            let change = self.logs.append_own(&self.credentials, end, &mut entries);
-            end.sequence += change.offsets.len() as u64;
-            self.durability.log_ends.insert((site, stream), end);
-            self.handle_change(&change, None, Priority::Live);
-        }
-    }
-
     pub(crate) fn schedule_sync(&mut self, delay_ms: i64) {
         let due_ms = self.clock_ms + delay_ms;
         self.durability.due_ms = Some(

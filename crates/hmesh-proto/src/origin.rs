@@ -1,12 +1,67 @@
-//! The node as an origin: logging its own contributions, and thinning floods.
+//! The node as an origin: appending to its own logs, and thinning floods.
+
+use std::collections::BTreeMap;
 
 use hmesh_correlate::{Admission, Contribution};
+use hmesh_identity::SiteId;
+use rand::Rng;
 
 use crate::api::{Now, Output, SubmissionId, SubmitError};
-use crate::log::{ContributionView, Stream};
+use crate::log::{ContributionView, LogId, Position, Stream};
 use crate::mesh::Mesh;
+use crate::sync::get_retention_time;
+use crate::wire::Priority;
+
+#[derive(Default)]
+pub struct Origin {
+    /// The ends of the logs that this node writes.
+    log_ends: BTreeMap<(SiteId, Stream), Position>,
+}
+
+impl Origin {
+    /// Makes the next entry of `stream` start a new log, and returns the old one.
+    pub fn close_log(&mut self, site: SiteId, stream: Stream) -> Option<LogId> {
+        self.log_ends.remove(&(site, stream)).map(|end| end.log)
+    }
+}
 
 impl Mesh {
+    /// Appends `entries` to this node's log of `stream` in the scope of `site`.
+    pub(crate) fn append_entries(
+        &mut self,
+        site: SiteId,
+        stream: Stream,
+        entries: impl IntoIterator<Item = Vec<u8>>,
+    ) {
+        let unix_ms = self.unix_ms;
+        let add_time = |entry: Vec<u8>| {
+            let time_ms = get_retention_time(stream, &entry, unix_ms);
+            (entry, time_ms)
+        };
+        let mut entries = entries.into_iter().map(add_time).peekable();
+        while entries.peek().is_some() {
+            let known_end = self.origin.log_ends.get(&(site, stream)).copied();
+            let mut end = known_end
+                .filter(|end| self.logs.can_append_at(*end))
+                .unwrap_or_else(|| {
+                    let epoch = self.random.random_range(0..LogId::EPOCH_LIMIT);
+                    Position {
+                        log: LogId {
+                            site,
+                            stream,
+                            origin: self.identity.node,
+                            epoch,
+                        },
+                        sequence: 0,
+                    }
+                });
+            let change = self.logs.append_own(&self.credentials, end, &mut entries);
+            end.sequence += change.offsets.len() as u64;
+            self.origin.log_ends.insert((site, stream), end);
+            self.handle_change(&change, None, Priority::Live);
+        }
+    }
+
     /// Logs the contributions of some events. [`Output::Acknowledged`] follows when they are
     /// durable.
     pub fn submit_contributions(
@@ -79,10 +134,7 @@ impl Mesh {
     /// Publishes every withheld contribution that could ever matter, and deletes the withheld log
     /// once they are durable.
     pub(crate) fn release_withheld_log(&mut self) {
-        if let Some(log) = self
-            .durability
-            .close_log(self.identity.site, Stream::Withheld)
-        {
+        if let Some(log) = self.origin.close_log(self.identity.site, Stream::Withheld) {
             let released = self.thinner.release_all();
             self.append_contributions(Stream::Flood, released);
             self.durability.next_batch.released_logs.push(log);

@@ -27,6 +27,7 @@ use crate::lines::PendingLines;
 use crate::link::{LOOPBACK, Links};
 use crate::log::{Coverage, LogStore};
 use crate::membership::Membership;
+use crate::origin::Origin;
 use crate::repeat_filter::RepeatFilter;
 use crate::ring::{Owner, ServedFeed};
 use crate::storage::Storage;
@@ -97,6 +98,7 @@ pub struct Mesh {
 
     pub(crate) logs: LogStore,
     pub(crate) durability: Durability,
+    pub(crate) origin: Origin,
     pub(crate) repeat_filter: RepeatFilter,
     pub(crate) thinner: Thinner,
     pub(crate) control: Control,
@@ -171,6 +173,7 @@ impl Mesh {
             outputs: VecDeque::new(),
             counters: Counters::default(),
             durability: Durability::default(),
+            origin: Origin::default(),
             control: Control::default(),
             links: Links::default(),
             subscriptions: Subscriptions::default(),
