@@ -1,108 +1,27 @@
 //! Operators' commands. Each is a log of one entry in the fleet scope, signed by an operator key.
 //! Peers compare a digest of their control logs on every link, and subscribe when it differs.
 
+mod record;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use hmesh_correlate::{Rule, RuleSet, RuleSource, Thinner};
-use hmesh_identity::{Credentials, NodeId, PublicKey, SiteId};
-use serde::{Deserialize, Serialize};
+use hmesh_correlate::{Rule, RuleSet, Thinner};
+use hmesh_identity::{NodeId, PublicKey};
 
+pub use self::record::{ControlCommand, ControlError, sign_control};
+use self::record::{ControlEntry, decode_record};
 use crate::api::{Now, Output, SubmissionId};
-use crate::encoding::{FORMAT_VERSION, compute_digest, decode_versioned, encode_versioned};
-use crate::log::{
-    ChunkId, Entries, FLEET_SCOPE, Head, LogId, MAX_CONTROL_BYTES, Piece, Position, Refusal,
-    Stream, hash_leaf,
-};
+use crate::encoding::{compute_digest, decode_versioned};
+use crate::log::{FLEET_SCOPE, LogId, Position, Refusal};
 use crate::mesh::Mesh;
 use crate::sync::get_site_keys;
 use crate::verdict::{Level, Verdict};
-use crate::wire::{Decoder, Encoder, Priority, Purpose};
+use crate::wire::{Priority, Purpose};
 
 const KNOWN_RULES_STATE: &str = "known-rules";
 /// One transfer runs at a time, so that a rule pack arrives once; a stalled one blocks for this long.
 const TRANSFER_WAIT_MS: i64 = 10_000;
-
-/// A command to the whole fleet.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum ControlCommand {
-    /// Replaces the rules. The pack with the latest issue time wins.
-    PublishRules(Vec<RuleSource>),
-    /// Refuses a key's connections, and everything that it signed outside `retained`.
-    Revoke {
-        /// The key's owner.
-        node: NodeId,
-        /// The revoked key.
-        public_key: PublicKey,
-        /// The ends of the parts of its logs that stay valid.
-        retained: Vec<Position>,
-    },
-    /// Stops counting a node as enrolled in its site.
-    Retire {
-        /// The retired node.
-        node: NodeId,
-    },
-    /// Stops dialling a site, counting it in the shore majority and awaiting it in settlements.
-    RetireSite {
-        /// The retired site. Its mirrors keep serving its logs.
-        site: SiteId,
-    },
-}
-
-/// Why a control record was refused.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum ControlError {
-    /// The bytes are no control record of a supported version and size.
-    #[error("malformed control record, or larger than {MAX_CONTROL_BYTES} bytes")]
-    Malformed,
-    /// The signature or the certificate is not acceptable.
-    #[error("the record is not signed by a valid operator key of this fleet")]
-    Unauthorized,
-    /// The rule pack does not compile.
-    #[error("invalid rule pack: {0}")]
-    InvalidRules(String),
-    /// A pack with a later issue time is in use.
-    #[error("the rule pack in use was issued later, at {0}; check the operator's clock")]
-    Superseded(crate::alert::Timestamp),
-}
-
-#[derive(Serialize, Deserialize)]
-struct ControlEntry {
-    issued_at_ms: i64,
-    command: ControlCommand,
-}
-
-/// Returns a signed control record for [`Mesh::submit_control`].
-pub fn sign_control(operator: &Credentials, issued_at_ms: i64, command: ControlCommand) -> Vec<u8> {
-    let entry = encode_versioned(&ControlEntry {
-        issued_at_ms,
-        command,
-    });
-    let identity = operator.identity();
-    let epoch = compute_digest(&(&entry, identity.public_key)) % LogId::EPOCH_LIMIT;
-    let chunk = ChunkId {
-        log: LogId {
-            site: FLEET_SCOPE,
-            stream: Stream::Control,
-            origin: identity.node,
-            epoch,
-        },
-        index: 0,
-    };
-    let mut entries = Entries::default();
-    entries.push(&entry);
-    let head = Some(Head::sign(operator, chunk, &[hash_leaf(&entry)]));
-    let piece = Piece {
-        chunk,
-        offset: 0,
-        entries,
-        head,
-        certificate: Some(identity.certificate.clone()),
-    };
-    let mut record = vec![FORMAT_VERSION];
-    Encoder::default().put_piece(&piece, &mut record);
-    record
-}
 
 #[derive(Default)]
 pub struct Control {
@@ -128,18 +47,7 @@ impl Mesh {
         record: &[u8],
     ) -> Result<SubmissionId, ControlError> {
         self.advance_clock(now);
-        let piece = record
-            .strip_prefix(&[FORMAT_VERSION])
-            .and_then(|mut input| Decoder::default().take_piece(&mut input));
-        let piece = piece
-            .filter(|piece| piece.chunk.log.stream == Stream::Control)
-            .ok_or(ControlError::Malformed)?;
-        let entry: ControlEntry = piece
-            .entries
-            .iter()
-            .next()
-            .and_then(decode_versioned)
-            .ok_or(ControlError::Malformed)?;
+        let (piece, entry) = decode_record(record)?;
         if let ControlCommand::PublishRules(sources) = &entry.command {
             RuleSet::compile(sources)
                 .map_err(|error| ControlError::InvalidRules(error.to_string()))?;
