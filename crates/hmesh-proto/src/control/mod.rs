@@ -176,21 +176,14 @@ impl Mesh {
         }
         // The episodes that a revoked verdict had cancelled must be decided again.
         let revoked = self.logs.find_revoked();
-        let mut verdicts: crate::log::Coverage = revoked
-            .iter()
-            .filter(|(log, _)| log.stream.is_verdict())
-            .collect();
-        while let Some((chunk, offsets)) = verdicts.pop_chunk() {
-            for (_, entry) in self.logs.read_entries(chunk, offsets) {
-                if let Some(episode) =
-                    Verdict::decode(&entry).map(|verdict| verdict.body.get_episode())
-                    && let Some(engine) = self.get_engine(Level::Site)
-                {
-                    engine.reopen_episode(&episode);
-                    self.add_candidate(Level::Site, episode);
-                }
+        self.visit_verdict_entries(&revoked, |mesh, entry| {
+            if let Some(episode) = Verdict::decode(entry).map(|verdict| verdict.body.get_episode())
+                && let Some(engine) = mesh.get_engine(Level::Site)
+            {
+                engine.reopen_episode(&episode);
+                mesh.add_candidate(Level::Site, episode);
             }
-        }
+        });
         if self.owner.is_some() {
             self.reset_owner();
         }

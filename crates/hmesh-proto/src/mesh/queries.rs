@@ -159,39 +159,30 @@ impl Mesh {
     /// cites them. A revocation that retains these leaves every such verdict standing.
     pub fn get_log_positions(&mut self, site: &str, node: &str) -> Vec<Position> {
         let origin = NodeId::from_names(site, node);
-        let mut known: Coverage = self
-            .logs
-            .held
+        let held = self.logs.held.clone();
+        let mut known: Coverage = held
             .iter()
             .filter(|(log, _)| log.origin == origin)
             .collect();
-        let mut verdicts: Coverage = self
-            .logs
-            .held
-            .iter()
-            .filter(|(log, _)| log.stream.is_verdict())
-            .collect();
-        while let Some((chunk, offsets)) = verdicts.pop_chunk() {
-            for (_, entry) in self.logs.read_entries(chunk, offsets) {
-                let cites_origin = |verdict: Verdict| {
-                    verdict
-                        .body
-                        .proof
-                        .chunks
-                        .iter()
-                        .any(|proof| proof.chunk.log.origin == origin)
-                };
-                if Verdict::decode(&entry).is_some_and(cites_origin)
-                    && let Ok(verdict) = Verdict::check(&entry, &mut self.logs.trust)
-                {
-                    let cited = verdict
-                        .facts
-                        .iter()
-                        .filter(|proven| proven.origin.node == origin);
-                    cited.for_each(|proven| known.insert_position(proven.fact.source.into()));
-                }
+        self.visit_verdict_entries(&held, |mesh, entry| {
+            let cites_origin = |verdict: Verdict| {
+                verdict
+                    .body
+                    .proof
+                    .chunks
+                    .iter()
+                    .any(|proof| proof.chunk.log.origin == origin)
+            };
+            if Verdict::decode(entry).is_some_and(cites_origin)
+                && let Ok(verdict) = Verdict::check(entry, &mut mesh.logs.trust)
+            {
+                let cited = verdict
+                    .facts
+                    .iter()
+                    .filter(|proven| proven.origin.node == origin);
+                cited.for_each(|proven| known.insert_position(proven.fact.source.into()));
             }
-        }
+        });
         known
             .iter_logs()
             .filter_map(|log| {

@@ -9,6 +9,7 @@ mod delivery;
 mod format;
 mod proof_server;
 mod prover;
+mod reader;
 mod report;
 mod sole_source;
 mod table;
