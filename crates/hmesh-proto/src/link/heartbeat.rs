@@ -17,6 +17,15 @@ const LIVE_QUEUE_MS: i64 = 1500;
 /// after a short cut takes about 15 s of the spare capacity of a 64 kbit/s link.
 const STALL_TIMEOUT_MS: i64 = 12_000;
 const STALLED_HEARTBEAT_MS: i64 = 500;
+/// The heartbeat interval of a mirror that is receiving data, whose acknowledgement the gateway
+/// times.
+const MIRROR_HEARTBEAT_INTERVAL_MS: i64 = 400;
+/// How long after the last received data [`MIRROR_HEARTBEAT_INTERVAL_MS`] applies.
+const MIRROR_HEARTBEAT_DURATION_MS: i64 = 3000;
+/// The interval between acknowledgements on a link that is receiving data.
+const ACKNOWLEDGEMENT_REPEAT_INTERVAL_MS: i64 = 1500;
+/// How long after the last received data [`ACKNOWLEDGEMENT_REPEAT_INTERVAL_MS`] applies.
+const ACKNOWLEDGEMENT_REPEAT_DURATION_MS: i64 = 5000;
 
 impl Links {
     /// Accounts for a received message of `byte_count` bytes.
@@ -116,17 +125,20 @@ impl Links {
             if link.stalled_ms.is_some() {
                 return !is_mirror && self.clock_ms - link.heartbeat_ms >= STALLED_HEARTBEAT_MS;
             }
-            let interval_ms = if is_mirror && self.clock_ms - link.received_data_ms < 3000 {
-                400
+            let interval_ms = if is_mirror
+                && self.clock_ms - link.received_data_ms < MIRROR_HEARTBEAT_DURATION_MS
+            {
+                MIRROR_HEARTBEAT_INTERVAL_MS
             } else if is_serving(connection) {
                 profile.active_ms.0
             } else {
                 profile.standby_ms.0
             };
             // Other messages carry no acknowledgement, and a lost one must be repeated.
-            let is_receiving = self.clock_ms - link.received_data_ms < 5000;
+            let is_receiving =
+                self.clock_ms - link.received_data_ms < ACKNOWLEDGEMENT_REPEAT_DURATION_MS;
             let repeat_ms = if is_receiving {
-                1500
+                ACKNOWLEDGEMENT_REPEAT_INTERVAL_MS
             } else {
                 profile.standby_ms.0
             };

@@ -13,6 +13,8 @@ use crate::wire::{Decoder, Encoder, Message, Priority};
 
 const STREAM_TIMEOUT_MS: i64 = 10_000;
 const SLOWEST_BYTES_PER_MS: i64 = 8;
+/// How long a gateway waits for a reply or an acknowledgement, in addition to one round trip.
+const GATEWAY_REPLY_TIMEOUT_MS: i64 = 1400;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Distance {
@@ -218,9 +220,9 @@ impl Link {
         // Satellite heartbeats are too rare for a quick failover, so a gateway also times the
         // acknowledgement of its data.
         let is_gateway = self.distance == Distance::Satellite && is_dialled(connection);
-        let is_reply_overdue = self
-            .awaiting_ms
-            .is_some_and(|since_ms| clock_ms - since_ms.max(watched_ms) > self.handshake_ms + 1400);
+        let is_reply_overdue = self.awaiting_ms.is_some_and(|since_ms| {
+            clock_ms - since_ms.max(watched_ms) > self.handshake_ms + GATEWAY_REPLY_TIMEOUT_MS
+        });
         clock_ms - self.heard_ms.max(watched_ms + self.handshake_ms) > profile.active_ms.1
             || (is_gateway && is_reply_overdue)
     }

@@ -23,6 +23,11 @@ const BATCH_INTERVAL_MS: i64 = 1000;
 const SLOW_DIAL_MS: i64 = 100;
 /// A starting node that finds no ready peer in this time continues with the peers that it has.
 const DISCOVERY_MS: i64 = 2500;
+/// Replaces [`DISCOVERY_MS`] for a node that has a parent, so that the root becomes ready
+/// first.
+const CHILD_DISCOVERY_TIMEOUT_MS: i64 = 3 * DISCOVERY_MS;
+/// A cold start completes only after no backlog has arrived for this long.
+const BACKLOG_IDLE_TIMEOUT_MS: i64 = 500;
 
 #[derive(Default)]
 pub struct Tree {
@@ -120,8 +125,8 @@ impl Mesh {
             .filter(|inbound| inbound.purpose == Purpose::Tree);
         let is_cold_start = self.membership.view.ready_count == 0
             && self.clock_ms >= DISCOVERY_MS
-            && self.clock_ms - self.tree.backlog_received_ms >= 500
-            && (self.tree.parent.is_none() || self.clock_ms >= 3 * DISCOVERY_MS);
+            && self.clock_ms - self.tree.backlog_received_ms >= BACKLOG_IDLE_TIMEOUT_MS
+            && (self.tree.parent.is_none() || self.clock_ms >= CHILD_DISCOVERY_TIMEOUT_MS);
         self.is_indexed(site)
             && tree_links.clone().all(|inbound| inbound.is_caught_up())
             && (is_cold_start || tree_links.any(|inbound| inbound.is_server_ready))
