@@ -4,7 +4,8 @@
 //! An acknowledged contribution takes this path:
 //!
 //! 1. `origin` appends it to the node's signed log (`log`), and `durability` syncs it.
-//! 2. `sync` carries it along the `tree`, which follows from `membership`, to every node of the site.
+//! 2. `replication` carries it along the `tree`, which follows from `membership`, to every node of
+//!    the site.
 //! 3. `fleet` carries it to the site's mirrors, and `ring` from a holder to its key's three owners.
 //! 4. Wherever it completes an episode, `verdict` proves it, logs a verdict and reports an alert.
 
@@ -28,11 +29,11 @@ mod mesh;
 mod origin;
 mod placement;
 mod repeat_filter;
+mod replication;
 mod retention;
 mod ring;
 mod status;
 mod storage;
-mod sync;
 #[cfg(test)]
 mod tests;
 mod token_bucket;

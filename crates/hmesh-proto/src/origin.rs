@@ -9,7 +9,7 @@ use rand::Rng;
 use crate::api::{Now, Output, SubmissionId, SubmitError};
 use crate::log::{ContributionView, LogId, Position, Stream};
 use crate::mesh::Mesh;
-use crate::sync::get_retention_time;
+use crate::replication::get_retention_time;
 use crate::wire::Priority;
 
 #[derive(Default)]

@@ -15,7 +15,7 @@ use crate::api::{Now, Output, SubmissionId};
 use crate::encoding::{compute_digest, decode_versioned};
 use crate::log::{FLEET_SCOPE, LogId, Position, Refusal};
 use crate::mesh::Mesh;
-use crate::sync::get_site_keys;
+use crate::replication::get_site_keys;
 use crate::verdict::{Level, Verdict};
 use crate::wire::{Priority, Purpose};
 

@@ -10,9 +10,9 @@ use crate::encoding::{decode_versioned, encode_versioned};
 use crate::link::is_dialled;
 use crate::log::Coverage;
 use crate::mesh::Mesh;
+use crate::replication::get_site_keys;
 use crate::ring::Ledger;
 use crate::storage::IndexName;
-use crate::sync::get_site_keys;
 use crate::verdict::Level;
 use crate::wire::{Priority, Purpose};
 

@@ -7,7 +7,7 @@ use crate::api::ConnectionId;
 use crate::encoding::compute_digest;
 use crate::link::{LOOPBACK, is_dialled};
 use crate::mesh::Mesh;
-use crate::sync::get_site_keys;
+use crate::replication::get_site_keys;
 use crate::wire::{Message, Presence, Purpose};
 
 const REFRESH_MS: i64 = 5000;

@@ -29,9 +29,9 @@ use crate::log::{Coverage, LogStore};
 use crate::membership::Membership;
 use crate::origin::Origin;
 use crate::repeat_filter::RepeatFilter;
+use crate::replication::{SubscriptionKey, Subscriptions};
 use crate::ring::{Owner, ServedFeed};
 use crate::storage::Storage;
-use crate::sync::{SubscriptionKey, Subscriptions};
 use crate::tree::Tree;
 use crate::trust::Trust;
 use crate::verdict::{

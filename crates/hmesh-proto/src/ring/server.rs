@@ -11,7 +11,7 @@ use crate::fleet::PresenceCursor;
 use crate::link::{Links, Urgency};
 use crate::log::{Coverage, LogId, Position, Stream};
 use crate::mesh::Mesh;
-use crate::sync::{SubscriptionKey, get_site_keys};
+use crate::replication::{SubscriptionKey, get_site_keys};
 use crate::wire::{Checkpoint, FeedReply, FeedRequest, Message, Priority, Selector};
 
 /// An owner that falls this far behind loses its link, and resumes from its last checkpoint.

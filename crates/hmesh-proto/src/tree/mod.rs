@@ -13,7 +13,7 @@ use crate::api::ConnectionId;
 use crate::link::{Distance, Urgency, is_dialled};
 use crate::mesh::Mesh;
 use crate::placement::find_parent;
-use crate::sync::get_site_keys;
+use crate::replication::get_site_keys;
 use crate::wire::Purpose;
 
 const HEAD_DEFERRAL_MS: i64 = 4000;

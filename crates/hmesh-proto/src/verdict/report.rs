@@ -9,7 +9,7 @@ use crate::alert::VerdictOutcome;
 use crate::api::Output;
 use crate::log::{Coverage, MAX_ENTRY_BYTES, Position, Stream};
 use crate::mesh::Mesh;
-use crate::sync::SubscriptionKey;
+use crate::replication::SubscriptionKey;
 use crate::wire::Priority;
 
 /// The delay before a peer's verdict is synced and served. It batches the syncs that one verdict
