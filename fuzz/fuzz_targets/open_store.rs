@@ -6,7 +6,7 @@
 use std::sync::{Arc, LazyLock};
 
 use hmesh_identity::{Certificate, NodeId, Signature, SiteId};
-use hmesh_proto::{CHUNK_ENTRIES, Entries, LogId, Record, Storage, Stream, SyncToken, TimeSpan};
+use hmesh_proto::{CHUNK_ENTRIES, Entries, LogId, Record, Storage, Stream, SyncToken, TimeRange};
 use hmesh_store::{FileSystem, MemoryFileSystem, Store, StoreOptions};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -47,7 +47,7 @@ fn append_record(store: &mut Store, disk: &MemoryFileSystem, origin: u64, first_
         first_sequence,
         entries: Entries::from_bytes(vec![1; 32]),
         signature: Signature([0; 64]),
-        times: TimeSpan::from_time(first_sequence as i64),
+        times: TimeRange::from_time(first_sequence as i64),
     });
     store.begin_sync(SyncToken(0));
     disk.complete_all_syncs();

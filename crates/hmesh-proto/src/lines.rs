@@ -4,7 +4,7 @@
 use hmesh_identity::{NodeId, SiteId};
 
 use crate::api::{ConnectionId, LineKey, Now, Output, RequestId};
-use crate::link::Distance;
+use crate::link::LinkKind;
 use crate::mesh::Mesh;
 use crate::wire::{LinesQuery, Message};
 
@@ -63,7 +63,7 @@ impl Mesh {
             .membership
             .get_address(member)
             .filter(|_| self.membership.view.order.contains(&member))?;
-        Some(self.links.dial_link(address, Distance::Site))
+        Some(self.links.dial_link(address, LinkKind::Site))
     }
 
     pub(crate) fn route_lines_query(

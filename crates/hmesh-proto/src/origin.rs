@@ -94,24 +94,25 @@ impl Mesh {
         Ok(self.acknowledge_after_sync())
     }
 
-    /// Publishes what thinning requires, quiet keys in `quiet_stream`, and returns the rest.
+    /// Publishes what thinning requires, unflooded keys in `unflooded_stream`, and returns the
+    /// rest.
     fn thin_contributions(
         &mut self,
         contributions: Vec<Contribution>,
-        quiet_stream: Stream,
+        unflooded_stream: Stream,
     ) -> Vec<Contribution> {
-        let (mut quiet, mut flooded, mut withheld) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut unflooded, mut flooded, mut withheld) = (Vec::new(), Vec::new(), Vec::new());
         for contribution in contributions {
             match self
                 .thinner
                 .offer_contribution(&contribution, self.clock_ms)
             {
-                Admission::Publish => quiet.push(contribution),
+                Admission::Publish => unflooded.push(contribution),
                 Admission::PublishFlood => flooded.push(contribution),
                 Admission::Withhold => withheld.push(contribution),
             }
         }
-        self.append_contributions(quiet_stream, quiet);
+        self.append_contributions(unflooded_stream, unflooded);
         self.append_contributions(Stream::Flood, flooded);
         withheld
     }

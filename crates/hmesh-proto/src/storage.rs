@@ -11,31 +11,31 @@ use crate::log::{Coverage, Entries, LogId};
 
 /// The lowest and highest time of some entries, both inclusive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TimeSpan {
+pub struct TimeRange {
     /// The lowest time.
     pub oldest_ms: i64,
     /// The highest time. Control logs have `i64::MAX`: they never expire.
     pub newest_ms: i64,
 }
 
-impl TimeSpan {
-    /// The span of no entries; the identity of [`TimeSpan::merge`].
-    pub const EMPTY: TimeSpan = TimeSpan {
+impl TimeRange {
+    /// The range of no entries; the identity of [`TimeRange::merge`].
+    pub const EMPTY: TimeRange = TimeRange {
         oldest_ms: i64::MAX,
         newest_ms: i64::MIN,
     };
 
-    /// Returns the span of one entry.
+    /// Returns the range of one entry.
     pub fn from_time(time_ms: i64) -> Self {
-        TimeSpan {
+        TimeRange {
             oldest_ms: time_ms,
             newest_ms: time_ms,
         }
     }
 
-    /// Returns the smallest span that contains both.
-    pub fn merge(self, other: TimeSpan) -> Self {
-        TimeSpan {
+    /// Returns the smallest range that contains both.
+    pub fn merge(self, other: TimeRange) -> Self {
+        TimeRange {
             oldest_ms: self.oldest_ms.min(other.oldest_ms),
             newest_ms: self.newest_ms.max(other.newest_ms),
         }
@@ -55,7 +55,7 @@ pub struct Record {
     /// The origin's signature over the chunk's entries so far.
     pub signature: Signature,
     /// The times of the chunk's entries so far.
-    pub times: TimeSpan,
+    pub times: TimeRange,
 }
 
 impl Record {

@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use hmesh_identity::{Certificate, NodeId, Signature, SiteId};
-use hmesh_proto::{CHUNK_ENTRIES, Entries, LogId, Record, Storage, Stream, SyncToken, TimeSpan};
+use hmesh_proto::{CHUNK_ENTRIES, Entries, LogId, Record, Storage, Stream, SyncToken, TimeRange};
 use hmesh_store::{DiskFileSystem, Store, StoreOptions};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -71,7 +71,7 @@ fn write_evidence(store: &mut Store, hours: i64, rng: &mut ChaCha8Rng, wait_for_
                 first_sequence,
                 entries,
                 signature,
-                times: TimeSpan::from_time(time_ms),
+                times: TimeRange::from_time(time_ms),
             });
         }
         record_count += records.len();

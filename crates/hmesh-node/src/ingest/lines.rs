@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use hmesh_correlate::Contribution;
-use hmesh_proto::{LineKey, TimeSpan};
+use hmesh_proto::{LineKey, TimeRange};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tokio::sync::Semaphore;
@@ -31,14 +31,14 @@ const MAX_QUEUED_LOOKUPS: usize = 64;
 /// Encoded records that are not yet written.
 pub struct LineBuffer {
     bytes: Vec<u8>,
-    times: TimeSpan,
+    times: TimeRange,
 }
 
 impl Default for LineBuffer {
     fn default() -> Self {
         Self {
             bytes: Vec::new(),
-            times: TimeSpan::EMPTY,
+            times: TimeRange::EMPTY,
         }
     }
 }
@@ -55,14 +55,14 @@ impl LineBuffer {
         self.bytes.push(b'\n');
         serde_json::to_writer(&mut self.bytes, &(time_ms, fingerprints, line))
             .expect("a Vec accepts every write");
-        self.times = self.times.merge(TimeSpan::from_time(time_ms));
+        self.times = self.times.merge(TimeRange::from_time(time_ms));
     }
 }
 
 #[derive(Clone, Copy)]
 struct Segment {
     number: u64,
-    times: TimeSpan,
+    times: TimeRange,
     byte_count: u64,
 }
 
@@ -70,7 +70,7 @@ impl Segment {
     fn new(number: u64) -> Self {
         Self {
             number,
-            times: TimeSpan::EMPTY,
+            times: TimeRange::EMPTY,
             byte_count: 0,
         }
     }
@@ -87,7 +87,7 @@ impl Segment {
         let mut parts = name.to_str()?.split('_');
         Some(Self {
             number: parts.next()?.parse().ok()?,
-            times: TimeSpan {
+            times: TimeRange {
                 oldest_ms: parts.next()?.parse().ok()?,
                 newest_ms: parts.next()?.parse().ok()?,
             },
@@ -136,7 +136,7 @@ impl LineStore {
         if let Ok(file) = File::open(directory.join(CURRENT_FILE_NAME)) {
             current.byte_count = file.metadata()?.len();
             scan_records(file, |time_ms, _| {
-                current.times = current.times.merge(TimeSpan::from_time(time_ms))
+                current.times = current.times.merge(TimeRange::from_time(time_ms))
             });
         }
         let store = Self {

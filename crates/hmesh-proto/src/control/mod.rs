@@ -73,7 +73,7 @@ impl Mesh {
     /// Applies the stored commands at the start. Of the rule packs, only the latest is compiled.
     pub(crate) fn load_control(&mut self) {
         self.control.known_rules = self.load_state(KNOWN_RULES_STATE);
-        self.remember_rules(&self.rules.clone());
+        self.record_rule_digests(&self.rules.clone());
         let mut stored = self.logs.select_held(FLEET_SCOPE, |_| true);
         let mut packs = BTreeSet::new();
         while let Some((chunk, _)) = stored.pop_chunk() {
@@ -119,7 +119,7 @@ impl Mesh {
         match command {
             ControlCommand::PublishRules(sources) => match RuleSet::compile(&sources) {
                 Ok(rules) => {
-                    self.remember_rules(&rules);
+                    self.record_rule_digests(&rules);
                     if self.control.published < Some((issued_at_ms, log)) {
                         self.control.published = Some((issued_at_ms, log));
                         self.replace_rules(Arc::new(rules));
@@ -140,7 +140,7 @@ impl Mesh {
         }
     }
 
-    fn remember_rules(&mut self, rules: &RuleSet) {
+    fn record_rule_digests(&mut self, rules: &RuleSet) {
         let known_count = self.control.known_rules.len();
         self.control
             .known_rules

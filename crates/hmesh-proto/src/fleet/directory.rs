@@ -13,7 +13,7 @@ use super::{is_shore_node, is_vessel_node};
 use crate::api::ConnectionId;
 use crate::config::SiteConfig;
 use crate::encoding::compute_digest;
-use crate::link::{Distance, LOOPBACK};
+use crate::link::{LOOPBACK, LinkKind};
 use crate::log::FLEET_SCOPE;
 use crate::mesh::Mesh;
 use crate::wire::{Message, Presence, SiteRecord};
@@ -30,7 +30,7 @@ pub struct Site {
     certificate: Option<Certificate>,
     pub delegates: Vec<(NodeId, SocketAddr)>,
     /// Since when a link to the site has failed with nothing heard from the site afterwards.
-    pub suspected_ms: Option<i64>,
+    pub suspected_since_ms: Option<i64>,
     pub next_search_ms: i64,
     pub search_cursor: usize,
     /// The latest report, its time, and the link that brought it.
@@ -89,7 +89,7 @@ impl Directory {
             config,
             certificate: None,
             delegates: Vec::new(),
-            suspected_ms: None,
+            suspected_since_ms: None,
             next_search_ms: 0,
             search_cursor: 0,
             presence: None,
@@ -237,13 +237,13 @@ impl Mesh {
         )
     }
 
-    /// Learns the peer's site from its certificate, and sends the opening messages of a link.
-    pub(crate) fn send_opening_messages(&mut self, connection: ConnectionId) {
+    /// Learns the peer's site from its certificate, and sends the initial messages of a link.
+    pub(crate) fn send_initial_messages(&mut self, connection: ConnectionId) {
         let Some(link) = self.links.get(connection) else {
             return;
         };
         if let Some(peer) = link.peer.as_ref().filter(|peer| peer.role == Role::Node) {
-            let seeds = Vec::from_iter((link.distance != Distance::Site).then_some(link.address));
+            let seeds = Vec::from_iter((link.kind != LinkKind::Site).then_some(link.address));
             self.directory.certify_site(peer, seeds);
         }
         let (control, sites) = self.compute_digests();
@@ -254,11 +254,11 @@ impl Mesh {
 
     fn send_delegates(&mut self, connection: ConnectionId, with_contacts: bool) {
         let view = &self.membership.view;
-        let distance = self
+        let kind = self
             .links
             .get(connection)
-            .map_or(Distance::Site, |link| link.distance);
-        if distance == Distance::Site || !is_shore_node(&self.identity) || view.ready_count == 0 {
+            .map_or(LinkKind::Site, |link| link.kind);
+        if kind == LinkKind::Site || !is_shore_node(&self.identity) || view.ready_count == 0 {
             return;
         }
         let get_address = |node: &NodeId| {
@@ -271,9 +271,9 @@ impl Mesh {
             .iter()
             .map(|node| (*node, get_address(node)))
             .collect();
-        let contact_count = match distance {
+        let contact_count = match kind {
             _ if !with_contacts => 0,
-            Distance::Shore => MAX_CONTACTS,
+            LinkKind::Shore => MAX_CONTACTS,
             _ => GOSSIPED_CONTACTS,
         };
         let contacts = view
@@ -381,7 +381,7 @@ impl Mesh {
         let links = connections
             .into_iter()
             .filter_map(|connection| self.links.get(connection));
-        if let Some(link) = links.max_by_key(|link| link.heard_ms)
+        if let Some(link) = links.max_by_key(|link| link.last_received_ms)
             && let Some(site) = self.directory.sites.get_mut(&site)
         {
             site.delegates = link.delegates.clone();

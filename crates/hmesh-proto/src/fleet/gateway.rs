@@ -12,7 +12,7 @@ use hmesh_correlate::Key;
 use hmesh_identity::{NodeId, SiteId};
 
 use crate::api::ConnectionId;
-use crate::link::{Distance, Link};
+use crate::link::{Link, LinkKind};
 use crate::log::{ChunkId, Coverage};
 use crate::mesh::Mesh;
 use crate::placement::{REPLICA_COUNT, get_mirror_subject, rank_replicas};
@@ -79,14 +79,14 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    /// Records a report that the tree's root heard the shore at `heard_ms`. One from before the
-    /// demotion is this node's own.
-    pub fn record_successor(&mut self, heard_ms: i64) {
+    /// Records a report that the tree's root heard the shore at `last_received_ms`. One from before
+    /// the demotion is this node's own.
+    pub fn record_successor(&mut self, last_received_ms: i64) {
         if self
             .demoted_ms
-            .is_some_and(|demoted_ms| heard_ms > demoted_ms)
+            .is_some_and(|demoted_ms| last_received_ms > demoted_ms)
         {
-            self.successor_connected_ms.get_or_insert(heard_ms);
+            self.successor_connected_ms.get_or_insert(last_received_ms);
         }
     }
 
@@ -97,8 +97,8 @@ impl Gateway {
         }
     }
 
-    /// Returns whether a contribution with `share` of its threshold is urgent. On a gateway
-    /// and its successors, those of hot keys are not, so that they cannot delay quiet keys on the uplink.
+    /// Returns whether a contribution with `share` of its threshold is urgent. On a gateway and its
+    /// successors, those of hot keys are not, so that they cannot delay quiet keys on the uplink.
     pub fn admit_urgent_share(&mut self, key: &Key, share: f64, clock_ms: i64) -> bool {
         if !self.is_eligible {
             return true;
@@ -160,13 +160,13 @@ impl Mesh {
             !self.links.is_backed_off(*address) && !site.has_delegate_at(*address)
         };
         let address = site.config.seeds.iter().copied().find(is_usable)?;
-        self.links.require_link(address, Distance::Satellite)
+        self.links.require_link(address, LinkKind::Satellite)
     }
 
     /// Whether this node must go on uploading although its `rank` is no longer the first. A gateway
     /// that returns after a failure has no warm connection, and needs seconds to take over.
     fn is_handing_over(&mut self, rank: usize) -> bool {
-        let is_demoted = rank > 0 && self.get_uplink_heard_ms().is_some();
+        let is_demoted = rank > 0 && self.get_uplink_last_received_ms().is_some();
         let gateway = &mut self.gateway;
         if !is_demoted {
             (gateway.demoted_ms, gateway.successor_connected_ms) = (None, None);
@@ -182,7 +182,7 @@ impl Mesh {
     /// Suspends a stalled uplink or resumes a suspended one, and returns the uplink that works.
     fn review_uplink(&mut self, is_gateway: bool) -> Option<ConnectionId> {
         let site = self.identity.site;
-        let is_uploading = self.get_uplink_heard_ms().is_some();
+        let is_uploading = self.get_uplink_last_received_ms().is_some();
         let gateway = &mut self.gateway;
         if let Some(replaced) = gateway
             .suspended_uplink
@@ -236,25 +236,26 @@ impl Mesh {
         if self.is_handing_over(rank) { 0 } else { rank }
     }
 
-    /// Keeps the links of a node of `rank`. Returns the active ones to mirrors, and to any shore node.
+    /// Keeps the links of a node of `rank`. Returns the active ones to mirrors, and to any shore
+    /// node.
     fn require_mirror_links(&mut self, rank: usize) -> (Vec<ConnectionId>, Vec<ConnectionId>) {
         let mut mirrors = Vec::new();
         let mut shore_links = Vec::new();
         if rank <= 1 {
             shore_links = self
                 .links
-                .find_links(|link, _| link.distance == Distance::Satellite);
+                .find_links(|link, _| link.kind == LinkKind::Satellite);
             for link in shore_links
                 .iter()
                 .filter_map(|connection| self.links.get(*connection))
             {
                 let site = link.peer.as_ref().map(|peer| peer.site);
                 self.gateway.failures.retain(|failed, (_, time_ms)| {
-                    Some(*failed) != site || *time_ms >= link.heard_ms
+                    Some(*failed) != site || *time_ms >= link.last_received_ms
                 });
             }
             for address in self.select_mirror_addresses(REPLICA_COUNT - rank) {
-                mirrors.extend(self.links.require_link(address, Distance::Satellite));
+                mirrors.extend(self.links.require_link(address, LinkKind::Satellite));
                 self.gateway.search_dials.retain(|dial| {
                     self.links
                         .get(*dial)
@@ -275,29 +276,32 @@ impl Mesh {
         let outage_ms = self.clock_ms - self.gateway.outage_start_ms;
         // What broke the uplink may have broken the warm links too, so a link that has been heard
         // since comes first, even if its peer is no mirror.
-        let get_heard_ms =
-            |connection: &ConnectionId| self.links.get(*connection).map(|link| link.heard_ms);
+        let get_last_received_ms = |connection: &ConnectionId| {
+            self.links
+                .get(*connection)
+                .map(|link| link.last_received_ms)
+        };
         let is_recent = |connection: &ConnectionId| {
             self.subscriptions
                 .inbound
                 .get(&(self.identity.site, *connection))
                 .is_some_and(|inbound| self.clock_ms - inbound.started_ms < MIN_UPLINK_LIFETIME_MS)
-                && self.get_uplink_heard_ms().is_some()
+                && self.get_uplink_last_received_ms().is_some()
         };
-        let is_heard_since_failure =
-            |connection: &ConnectionId| get_heard_ms(connection) >= self.gateway.failed_ms;
+        let has_received_since_failure =
+            |connection: &ConnectionId| get_last_received_ms(connection) >= self.gateway.failed_ms;
         let may_fall_back = outage_ms > FALLBACK_MS || self.gateway.failed_ms.is_some();
         let choices = [
             current.filter(|connection| mirrors.contains(connection) || is_recent(connection)),
-            mirrors.into_iter().rev().max_by_key(get_heard_ms),
+            mirrors.into_iter().rev().max_by_key(get_last_received_ms),
             current,
             shore_links
                 .into_iter()
-                .max_by_key(get_heard_ms)
+                .max_by_key(get_last_received_ms)
                 .filter(|_| may_fall_back),
         ];
         let mut choices = choices.into_iter().flatten().filter(|_| rank == 0);
-        let responsive = choices.clone().find(is_heard_since_failure);
+        let responsive = choices.clone().find(has_received_since_failure);
         let uplink = responsive.or(choices.next());
         if let Some(replaced) = current.filter(|_| current != uplink) {
             self.end_subscription((self.identity.site, replaced));
@@ -322,7 +326,7 @@ impl Mesh {
         // Once the shore answers, further handshakes would only delay the subscription.
         let is_answering = responsive
             .and_then(|connection| self.links.get(connection))
-            .is_some_and(|link| self.clock_ms - link.heard_ms < FALLBACK_MS);
+            .is_some_and(|link| self.clock_ms - link.last_received_ms < FALLBACK_MS);
         self.gateway.search_dials.retain(|dial| {
             self.links
                 .get(*dial)
@@ -341,12 +345,12 @@ impl Mesh {
     }
 
     /// Returns when a gateway last heard the mirror that it uploads to.
-    pub(crate) fn get_uplink_heard_ms(&self) -> Option<i64> {
+    pub(crate) fn get_uplink_last_received_ms(&self) -> Option<i64> {
         let connection = self.gateway.uplink?;
         self.subscriptions
             .outbound
             .get(&(self.identity.site, connection))?;
-        Some(self.links.get(connection)?.heard_ms)
+        Some(self.links.get(connection)?.last_received_ms)
     }
 
     /// Dials the next address, going round the shore sites.
@@ -367,7 +371,7 @@ impl Mesh {
             .sites
             .get_mut(&sites[self.gateway.search_cursor % sites.len()]);
         if let Some(address) = site.and_then(|site| site.take_search_address()) {
-            let dial = self.links.dial_link(address, Distance::Satellite);
+            let dial = self.links.dial_link(address, LinkKind::Satellite);
             self.gateway.search_dials.insert(dial);
         }
     }
@@ -392,7 +396,7 @@ impl Mesh {
     pub(crate) fn report_silent_mirror(&mut self, connection: ConnectionId, mirror: NodeId) {
         let gateways = self.links.find_links(|link, peer| {
             let inbound = self.subscriptions.inbound.get(&(peer.site, connection));
-            link.distance == Distance::Satellite
+            link.kind == LinkKind::Satellite
                 && inbound.is_some_and(|inbound| inbound.purpose == Purpose::Mirror)
         });
         for gateway in gateways {
@@ -402,9 +406,10 @@ impl Mesh {
 
     pub(crate) fn handle_silent_mirror(&mut self, mirror: NodeId) {
         if super::is_vessel_node(&self.identity) {
-            for connection in self.links.find_links(|link, peer| {
-                link.distance == Distance::Satellite && peer.node == mirror
-            }) {
+            for connection in self
+                .links
+                .find_links(|link, peer| link.kind == LinkKind::Satellite && peer.node == mirror)
+            {
                 self.close_link(connection, true);
             }
         }

@@ -5,7 +5,7 @@ use hmesh_identity::{Role, SiteId};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
-use crate::link::Distance;
+use crate::link::LinkKind;
 use crate::mesh::Mesh;
 
 /// A site is no longer live this long after a link to it failed, unless something is heard.
@@ -39,13 +39,13 @@ impl Mesh {
     /// Returns whether the site is live.
     fn contact_site(&mut self, id: SiteId, is_needed: bool) -> bool {
         // A site that has been silent for long is left to the search, which is cheaper.
-        let suspected_ms = self
+        let suspected_since_ms = self
             .directory
             .sites
             .get(&id)
-            .and_then(|site| site.suspected_ms);
+            .and_then(|site| site.suspected_since_ms);
         let is_linked = is_needed
-            && suspected_ms.is_none_or(|since_ms| self.clock_ms - since_ms < FAST_SEARCH_MS)
+            && suspected_since_ms.is_none_or(|since_ms| self.clock_ms - since_ms < FAST_SEARCH_MS)
             && self
                 .choose_link(self.rank_delegates(id, self.identity.node.0))
                 .is_some();
@@ -54,18 +54,18 @@ impl Mesh {
             return false;
         };
         if !is_needed {
-            site.suspected_ms = None;
+            site.suspected_since_ms = None;
             return true;
         }
         if !is_linked {
-            site.suspected_ms
+            site.suspected_since_ms
                 .get_or_insert(self.clock_ms + FIRST_CONTACT_MS);
         }
-        let Some(suspected_ms) = site.suspected_ms else {
+        let Some(suspected_since_ms) = site.suspected_since_ms else {
             site.search_cursor = 0;
             return true;
         };
-        let suspicion_age_ms = self.clock_ms - suspected_ms - self.links.slack_ms;
+        let suspicion_age_ms = self.clock_ms - suspected_since_ms - self.links.slack_ms;
         if self.clock_ms >= site.next_search_ms && self.links.take_search_token() {
             // The former delegates and the configured seeds are the likeliest to answer.
             let delegates = site.delegates.iter().map(|(_, address)| address);
@@ -89,7 +89,7 @@ impl Mesh {
                 .chain(likely)
                 .collect();
             for address in addresses {
-                self.links.dial_link(address, Distance::Shore);
+                self.links.dial_link(address, LinkKind::Shore);
             }
             site.next_search_ms = self.clock_ms
                 + if suspicion_age_ms < FAST_SEARCH_MS {

@@ -75,27 +75,27 @@ impl Mesh {
         if !is_vessel_node(&self.identity) {
             return (presence, time_ms);
         }
-        let (uplink, heard_ms) = self.get_uplink_presence().unzip();
+        let (uplink, last_received_ms) = self.get_uplink_presence().unzip();
         if let Some((presence, uplink)) = presence.as_mut().zip(uplink) {
             presence.backlog_entries = uplink.backlog_entries;
         }
-        (presence, heard_ms)
+        (presence, last_received_ms)
     }
 
     /// Spreads the gateway's report over the vessel's tree, so that every node can show the uplink.
     pub(crate) fn send_uplink_presence(&mut self) {
         let site = self.identity.site;
-        if let Some(heard_ms) = self.get_uplink_heard_ms()
+        if let Some(last_received_ms) = self.get_uplink_last_received_ms()
             && let Some((presence, _)) = self.get_presence(site)
             && let Some(entry) = self.directory.sites.get_mut(&site)
         {
-            entry.presence = Some((presence, heard_ms, LOOPBACK));
+            entry.presence = Some((presence, last_received_ms, LOOPBACK));
         }
         let Some((presence, time_ms)) = self.get_uplink_presence() else {
             return;
         };
         let age_ms = u32::try_from(self.clock_ms - time_ms).unwrap_or(u32::MAX);
-        let is_uploading = self.get_uplink_heard_ms().is_some();
+        let is_uploading = self.get_uplink_last_received_ms().is_some();
         // The gateway is the root, so reports travel only toward children. The digest limits
         // them to the refresh interval, except for the first of a new gateway.
         for ((_, connection), outbound) in
@@ -157,9 +157,12 @@ impl Mesh {
                 .range_mut(get_site_keys(site))
                 .map(|(key, feed)| (key.1, &mut feed.presence));
             for (connection, cursor) in subscriptions.chain(feeds) {
-                let is_heard = (self.links.get(connection))
-                    .is_some_and(|link| self.clock_ms - link.heard_ms < MAX_SILENCE_MS);
-                if connection != LOOPBACK && is_heard && cursor.advance(time_ms, digest) {
+                let has_received_recently = (self.links.get(connection))
+                    .is_some_and(|link| self.clock_ms - link.last_received_ms < MAX_SILENCE_MS);
+                if connection != LOOPBACK
+                    && has_received_recently
+                    && cursor.advance(time_ms, digest)
+                {
                     self.links.send(
                         connection,
                         Message::Presence {

@@ -10,7 +10,7 @@ use hmesh_identity::{NodeId, Role, SiteId};
 
 use super::is_shore_node;
 use crate::api::ConnectionId;
-use crate::link::{Distance, LOOPBACK};
+use crate::link::{LOOPBACK, LinkKind};
 use crate::mesh::Mesh;
 use crate::placement::{REPLICA_COUNT, compute_rank_key, get_mirror_subject, rank_replicas};
 use crate::wire::Purpose;
@@ -81,9 +81,9 @@ impl Mesh {
         let connection = self.links.require_link(
             address,
             if is_member {
-                Distance::Site
+                LinkKind::Site
             } else {
-                Distance::Shore
+                LinkKind::Shore
             },
         )?;
         // Until the directories agree, the peer would refuse a site that it does not know.

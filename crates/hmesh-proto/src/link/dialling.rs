@@ -6,7 +6,7 @@ use std::sync::Arc;
 use hmesh_identity::Identity;
 
 use super::delivery_window::DeliveryWindow;
-use super::{Distance, Link, Links, MAX_LINKS, is_dialled};
+use super::{Link, LinkKind, Links, MAX_LINKS, is_dialled};
 use crate::api::{ConnectionId, NetworkCommand, Scope};
 use crate::token_bucket::Rate;
 
@@ -49,7 +49,7 @@ impl Links {
     }
 
     /// Keeps or starts a dialled link to `address`, and returns it even if it is not established.
-    pub fn dial_link(&mut self, address: SocketAddr, distance: Distance) -> ConnectionId {
+    pub fn dial_link(&mut self, address: SocketAddr, kind: LinkKind) -> ConnectionId {
         if let Some(connection) = self.dialled.get(&address).copied() {
             self.keep_link(connection);
             return connection;
@@ -57,9 +57,9 @@ impl Links {
         self.last_id += 2;
         let connection = ConnectionId(self.last_id);
         self.links
-            .insert(connection, Link::new(address, distance, self.clock_ms));
+            .insert(connection, Link::new(address, kind, self.clock_ms));
         self.dialled.insert(address, connection);
-        let scope = if distance == Distance::Site {
+        let scope = if kind == LinkKind::Site {
             Scope::Site
         } else {
             Scope::Wan
@@ -73,18 +73,14 @@ impl Links {
     }
 
     /// Like [`Links::dial_link`], but respects the backoff and returns only an established link.
-    pub fn require_link(
-        &mut self,
-        address: SocketAddr,
-        distance: Distance,
-    ) -> Option<ConnectionId> {
-        let needs_token = distance == Distance::Shore && !self.dialled.contains_key(&address);
+    pub fn require_link(&mut self, address: SocketAddr, kind: LinkKind) -> Option<ConnectionId> {
+        let needs_token = kind == LinkKind::Shore && !self.dialled.contains_key(&address);
         if self.is_backed_off(address)
             || needs_token && !self.shore_dials.take_token(SHORE_DIAL_RATE, self.clock_ms)
         {
             return None;
         }
-        Some(self.dial_link(address, distance))
+        Some(self.dial_link(address, kind))
             .filter(|connection| self.get_peer(*connection).is_some())
     }
 
@@ -106,26 +102,26 @@ impl Links {
         connection: ConnectionId,
         peer: Arc<Identity>,
         address: SocketAddr,
-        distance: Distance,
+        kind: LinkKind,
     ) -> bool {
         if !is_dialled(connection) && self.links.len() < MAX_LINKS {
             self.links
-                .insert(connection, Link::new(address, distance, self.clock_ms));
+                .insert(connection, Link::new(address, kind, self.clock_ms));
         }
         let Some(link) = self.links.get_mut(&connection) else {
             return false;
         };
         link.peer = Some(peer);
-        link.distance = distance;
-        link.delivery_window = (distance == Distance::Satellite && is_dialled(connection))
-            .then(DeliveryWindow::default);
+        link.kind = kind;
+        link.delivery_window =
+            (kind == LinkKind::Satellite && is_dialled(connection)).then(DeliveryWindow::default);
         for flow in &mut link.flows {
-            flow.encoder.compresses_verdicts = distance == Distance::Satellite;
+            flow.encoder.compresses_verdicts = kind == LinkKind::Satellite;
         }
-        link.heard_ms = self.clock_ms;
+        link.last_received_ms = self.clock_ms;
         link.required_ms = self.clock_ms;
         link.handshake_ms = self.clock_ms - link.opened_ms;
-        if distance != Distance::Satellite {
+        if kind != LinkKind::Satellite {
             // Until its first heartbeat, a slow handshake is the only sign of an overloaded peer.
             link.peer_slack_ms = 2 * link.handshake_ms;
         } else {
@@ -144,7 +140,7 @@ impl Links {
         if is_dialled(connection) {
             self.dialled.remove(&link.address);
             if has_failed {
-                let until_ms = self.clock_ms + link.distance.get_profile().backoff_ms;
+                let until_ms = self.clock_ms + link.kind.get_profile().backoff_ms;
                 self.backoff_until_ms.insert(link.address, until_ms);
             }
         }

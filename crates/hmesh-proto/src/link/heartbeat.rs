@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Distance, LOOPBACK, Link, Links, Urgency, is_dialled};
+use super::{LOOPBACK, Link, LinkKind, Links, Urgency, is_dialled};
 use crate::api::ConnectionId;
 use crate::membership::MAX_SLACK_MS;
 use crate::wire::{Message, Priority};
@@ -38,7 +38,7 @@ impl Links {
         let Some(link) = self.links.get_mut(&connection) else {
             return;
         };
-        link.heard_ms = self.clock_ms;
+        link.last_received_ms = self.clock_ms;
         let has_resumed = link.stalled_ms.take().is_some();
         if has_resumed {
             link.progress_ms = self.clock_ms;
@@ -119,8 +119,8 @@ impl Links {
     /// Sends due heartbeats. `is_serving` says whether the peer subscribes to anything.
     pub fn send_heartbeats(&mut self, is_serving: impl Fn(ConnectionId) -> bool) {
         let is_due = |connection: ConnectionId, link: &Link| {
-            let profile = link.distance.get_profile();
-            let is_mirror = link.distance == Distance::Satellite && !is_dialled(connection);
+            let profile = link.kind.get_profile();
+            let is_mirror = link.kind == LinkKind::Satellite && !is_dialled(connection);
             // A mirror that hears nothing stays silent, so that the gateway notices a one-way cut.
             if link.stalled_ms.is_some() {
                 return !is_mirror && self.clock_ms - link.heartbeat_ms >= STALLED_HEARTBEAT_MS;
@@ -157,11 +157,11 @@ impl Links {
         }
     }
 
-    /// Returns the links to close, each with whether it failed. `watched_ms` gives the links on
-    /// which this process subscribes, and since when.
+    /// Returns the links to close, each with whether it failed. `subscribed_since_ms` gives the
+    /// links on which this process subscribes, and since when.
     pub fn find_expired(
         &mut self,
-        watched_ms: &BTreeMap<ConnectionId, i64>,
+        subscribed_since_ms: &BTreeMap<ConnectionId, i64>,
     ) -> Vec<(ConnectionId, bool)> {
         self.backoff_until_ms
             .retain(|_, until_ms| *until_ms > self.clock_ms);
@@ -171,15 +171,15 @@ impl Links {
             .iter_mut()
             .filter(|(connection, _)| **connection != LOOPBACK)
         {
-            let judged_ms = self.clock_ms - self.slack_ms.max(link.peer_slack_ms);
-            let watched_ms = watched_ms.get(connection).copied();
-            let is_silent = link.is_silent(*connection, watched_ms, judged_ms);
-            if is_silent && watched_ms.is_some() && link.distance == Distance::Satellite {
+            let adjusted_clock_ms = self.clock_ms - self.slack_ms.max(link.peer_slack_ms);
+            let subscribed_since_ms = subscribed_since_ms.get(connection).copied();
+            let is_silent = link.is_silent(*connection, subscribed_since_ms, adjusted_clock_ms);
+            if is_silent && subscribed_since_ms.is_some() && link.kind == LinkKind::Satellite {
                 link.stalled_ms.get_or_insert(self.clock_ms);
             }
             let has_failed = match link.stalled_ms {
                 Some(stalled_ms) => self.clock_ms - stalled_ms > STALL_TIMEOUT_MS,
-                None => is_silent || link.is_stream_blocked(judged_ms),
+                None => is_silent || link.is_stream_blocked(adjusted_clock_ms),
             };
             let is_unused =
                 link.peer.is_some() && self.clock_ms - link.required_ms > UNUSED_TIMEOUT_MS;

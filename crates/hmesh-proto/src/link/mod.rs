@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use hmesh_identity::Identity;
 
-pub use self::state::{Distance, Link, Urgency};
+pub use self::state::{Link, LinkKind, Urgency};
 use crate::api::{ConnectionId, MAX_MESSAGE_BYTES, NetworkCommand};
 use crate::token_bucket::TokenBucket;
 use crate::wire::{Message, Priority};
@@ -57,7 +57,7 @@ impl Links {
             let address = (std::net::Ipv4Addr::UNSPECIFIED, 0).into();
             Link {
                 peer: Some(identity),
-                ..Link::new(address, Distance::Site, self.clock_ms)
+                ..Link::new(address, LinkKind::Site, self.clock_ms)
             }
         });
         self.keep_link(LOOPBACK);

@@ -17,7 +17,7 @@ const SLOWEST_BYTES_PER_MS: i64 = 8;
 const GATEWAY_REPLY_TIMEOUT_MS: i64 = 1400;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Distance {
+pub enum LinkKind {
     Site,
     Shore,
     Satellite,
@@ -39,7 +39,7 @@ pub(super) struct Profile {
     pub(super) message_bytes: usize,
 }
 
-impl Distance {
+impl LinkKind {
     pub(super) fn get_profile(self) -> Profile {
         let terrestrial = Profile {
             dial_timeout_ms: 3000,
@@ -51,8 +51,8 @@ impl Distance {
             message_bytes: 16 << 10,
         };
         match self {
-            Distance::Site => terrestrial,
-            Distance::Shore => Profile {
+            LinkKind::Site => terrestrial,
+            LinkKind::Shore => Profile {
                 backoff_ms: 2000,
                 standby_ms: (1500, 5000),
                 linger_ms: 150,
@@ -60,7 +60,7 @@ impl Distance {
             },
             // The window is five bandwidth-delay products at 512 kbit/s, so that the stall behind
             // a lost packet does not idle the link.
-            Distance::Satellite => Profile {
+            LinkKind::Satellite => Profile {
                 dial_timeout_ms: 5000,
                 backoff_ms: 15_000,
                 active_ms: (1500, 5000),
@@ -96,11 +96,11 @@ pub struct Flow {
 
 pub struct Link {
     pub address: SocketAddr,
-    pub distance: Distance,
+    pub kind: LinkKind,
     /// `None` until the handshake completes.
     pub peer: Option<Arc<Identity>>,
     pub opened_ms: i64,
-    pub heard_ms: i64,
+    pub last_received_ms: i64,
     pub flows: [Flow; 2],
     /// The peer's last `Digests::control`, until a transfer is requested.
     pub control_digest: Option<u64>,
@@ -139,13 +139,13 @@ pub struct Link {
 }
 
 impl Link {
-    pub(super) fn new(address: SocketAddr, distance: Distance, clock_ms: i64) -> Link {
+    pub(super) fn new(address: SocketAddr, kind: LinkKind, clock_ms: i64) -> Link {
         Link {
             address,
-            distance,
+            kind,
             peer: None,
             opened_ms: clock_ms,
-            heard_ms: clock_ms,
+            last_received_ms: clock_ms,
             flows: Default::default(),
             control_digest: None,
             sites_digest: 0,
@@ -182,18 +182,18 @@ impl Link {
         let byte_count = self.count_bytes_in_flight(priority);
         // Twice as much backlog keeps the link busy while a lost packet is repaired.
         let factor = if priority == Priority::Live { 1 } else { 2 };
-        byte_count < self.distance.get_profile().window_bytes[priority as usize]
+        byte_count < self.kind.get_profile().window_bytes[priority as usize]
             && (self.delivery_window.as_ref())
                 .is_none_or(|window| byte_count < factor * window.get_window_bytes())
     }
 
     /// Returns the size at which a batch is sent as one message.
     pub fn get_message_bytes(&self) -> usize {
-        self.distance.get_profile().message_bytes
+        self.kind.get_profile().message_bytes
     }
 
     pub(super) fn get_linger_ms(&self) -> i64 {
-        self.distance.get_profile().linger_ms << u8::from(self.is_peripheral)
+        self.kind.get_profile().linger_ms << u8::from(self.is_peripheral)
     }
 
     /// Heartbeats can pass while a stream does not, for example on a path that drops large packets.
@@ -207,23 +207,28 @@ impl Link {
     pub(super) fn is_silent(
         &self,
         connection: ConnectionId,
-        watched_ms: Option<i64>,
+        subscribed_since_ms: Option<i64>,
         clock_ms: i64,
     ) -> bool {
-        let profile = self.distance.get_profile();
+        let profile = self.kind.get_profile();
         if self.peer.is_none() {
             return clock_ms - self.opened_ms > profile.dial_timeout_ms;
         }
-        let Some(watched_ms) = watched_ms else {
-            return clock_ms - self.heard_ms > profile.standby_ms.1;
+        let Some(subscribed_since_ms) = subscribed_since_ms else {
+            return clock_ms - self.last_received_ms > profile.standby_ms.1;
         };
         // Satellite heartbeats are too rare for a quick failover, so a gateway also times the
         // acknowledgement of its data.
-        let is_gateway = self.distance == Distance::Satellite && is_dialled(connection);
+        let is_gateway = self.kind == LinkKind::Satellite && is_dialled(connection);
         let is_reply_overdue = self.awaiting_ms.is_some_and(|since_ms| {
-            clock_ms - since_ms.max(watched_ms) > self.handshake_ms + GATEWAY_REPLY_TIMEOUT_MS
+            clock_ms - since_ms.max(subscribed_since_ms)
+                > self.handshake_ms + GATEWAY_REPLY_TIMEOUT_MS
         });
-        clock_ms - self.heard_ms.max(watched_ms + self.handshake_ms) > profile.active_ms.1
+        clock_ms
+            - self
+                .last_received_ms
+                .max(subscribed_since_ms + self.handshake_ms)
+            > profile.active_ms.1
             || (is_gateway && is_reply_overdue)
     }
 }

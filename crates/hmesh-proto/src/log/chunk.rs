@@ -7,7 +7,7 @@ use hmesh_identity::{Certificate, PublicKey, SignedMessage};
 use super::entries::split_entries;
 use super::merkle::{Hash, Head, compute_root, hash_leaves};
 use super::{CHUNK_ENTRIES, ChunkId, Entries};
-use crate::storage::{Record, TimeSpan};
+use crate::storage::{Record, TimeRange};
 
 /// The entries of a chunk from `offset` on, as sent to a peer.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,7 +30,7 @@ pub struct Chunk {
     pub verified_head: Option<Head>,
     /// The number of entries that storage holds.
     pub stored_count: u8,
-    pub times: TimeSpan,
+    pub times: TimeRange,
     pub last_use_ms: i64,
     /// The byte offset of each entry in `entries`, and of their end.
     byte_offsets: [u32; CHUNK_ENTRIES as usize + 1],
@@ -59,7 +59,7 @@ impl Chunk {
             stored_count: entry_count,
             times: record
                 .as_ref()
-                .map_or(TimeSpan::EMPTY, |record| record.times),
+                .map_or(TimeRange::EMPTY, |record| record.times),
             entries: record.map(|record| record.entries).unwrap_or_default(),
             last_use_ms: 0,
         }
@@ -106,7 +106,7 @@ impl Chunk {
         self.entries.push(entry);
         self.entry_count += 1;
         self.byte_offsets[usize::from(self.entry_count)] = self.entries.as_bytes().len() as u32;
-        self.times = self.times.merge(TimeSpan::from_time(time_ms));
+        self.times = self.times.merge(TimeRange::from_time(time_ms));
     }
 
     fn get_bytes_from(&self, offset: u8) -> &[u8] {

@@ -9,7 +9,7 @@ use hmesh_identity::{Identity, Role};
 use super::Mesh;
 use crate::api::{ConnectionId, NetworkCommand, Now};
 use crate::fleet::{is_shore_node, is_vessel_node};
-use crate::link::{Distance, is_dialled};
+use crate::link::{LinkKind, is_dialled};
 use crate::wire::Purpose;
 
 impl Mesh {
@@ -22,12 +22,12 @@ impl Mesh {
         address: SocketAddr,
     ) {
         self.advance_clock(now);
-        let distance = if peer.role == Role::Node && self.is_own_site(peer.site) {
-            Distance::Site
+        let kind = if peer.role == Role::Node && self.is_own_site(peer.site) {
+            LinkKind::Site
         } else if is_vessel_node(&peer) || is_vessel_node(&self.identity) {
-            Distance::Satellite
+            LinkKind::Satellite
         } else {
-            Distance::Shore
+            LinkKind::Shore
         };
         // Between sites, only a shore node accepts connections.
         let acceptor = if is_dialled(connection) {
@@ -35,7 +35,7 @@ impl Mesh {
         } else {
             &*self.identity
         };
-        let is_permitted = (distance == Distance::Site || is_shore_node(acceptor))
+        let is_permitted = (kind == LinkKind::Site || is_shore_node(acceptor))
             && peer.role != Role::Operator
             && peer.node != self.identity.node;
         if self.logs.trust.is_revoked(&peer) {
@@ -43,9 +43,9 @@ impl Mesh {
         } else if is_permitted
             && self
                 .links
-                .establish_link(connection, Arc::new(peer), address, distance)
+                .establish_link(connection, Arc::new(peer), address, kind)
         {
-            self.send_opening_messages(connection);
+            self.send_initial_messages(connection);
             self.request_reconciliation();
         } else {
             self.reject_link(connection, "connection_refused");
@@ -56,7 +56,7 @@ impl Mesh {
     pub fn handle_closed(&mut self, now: Now, connection: ConnectionId) {
         self.advance_clock(now);
         // An accepting end closes only for cause; a dialling end also when it has no more need.
-        self.forget_link(connection, is_dialled(connection));
+        self.remove_link_state(connection, is_dialled(connection));
     }
 
     /// Passes a datagram that arrived outside any connection.
@@ -83,24 +83,24 @@ impl Mesh {
         self.links
             .commands
             .push_back(NetworkCommand::Close { connection });
-        self.forget_link(connection, has_failed);
+        self.remove_link_state(connection, has_failed);
     }
 
-    fn forget_link(&mut self, connection: ConnectionId, has_failed: bool) {
+    fn remove_link_state(&mut self, connection: ConnectionId, has_failed: bool) {
         let Some(link) = self.links.remove_link(connection, has_failed) else {
             return;
         };
         if has_failed {
             self.counters.link_failures += 1;
             tracing::debug!(address = %link.address, peer = link.peer.as_ref().map(|peer| &peer.name), "link failed");
-            match (link.distance, &link.peer) {
-                (Distance::Satellite, _) if is_dialled(connection) => {
+            match (link.kind, &link.peer) {
+                (LinkKind::Satellite, _) if is_dialled(connection) => {
                     self.record_uplink_failure(&link)
                 }
-                (Distance::Site, Some(peer)) => self.membership.check_member(peer.node, true),
-                (Distance::Shore, Some(peer)) if is_shore_node(peer) => {
+                (LinkKind::Site, Some(peer)) => self.membership.check_member(peer.node, true),
+                (LinkKind::Shore, Some(peer)) if is_shore_node(peer) => {
                     if let Some(site) = self.directory.sites.get_mut(&peer.site) {
-                        site.suspected_ms.get_or_insert(self.clock_ms);
+                        site.suspected_since_ms.get_or_insert(self.clock_ms);
                     }
                 }
                 _ => {}
@@ -118,7 +118,7 @@ impl Mesh {
             .retain(|key, _| key.1 != connection);
         self.feeds.retain(|key, _| key.1 != connection);
         if let Some(owner) = &mut self.owner {
-            owner.forget_link(connection);
+            owner.remove_link_state(connection);
         }
         self.request_reconciliation();
     }
@@ -130,20 +130,20 @@ impl Mesh {
             .iter()
             .filter(|(_, inbound)| inbound.purpose != Purpose::Control);
         let feeds = self.owner.iter().flat_map(|owner| owner.iter_feed_links());
-        let mut watched_ms = BTreeMap::new();
+        let mut subscribed_since_ms = BTreeMap::new();
         for (connection, since_ms) in inbound
             .map(|(key, inbound)| (key.1, inbound.started_ms))
             .chain(feeds)
         {
-            let earliest_ms = watched_ms.entry(connection).or_insert(since_ms);
+            let earliest_ms = subscribed_since_ms.entry(connection).or_insert(since_ms);
             *earliest_ms = since_ms.min(*earliest_ms);
         }
-        for (connection, has_failed) in self.links.find_expired(&watched_ms) {
+        for (connection, has_failed) in self.links.find_expired(&subscribed_since_ms) {
             // Missed heartbeats are first-hand evidence, so no further check is needed.
             if let Some(peer) = self
                 .links
                 .get_peer(connection)
-                .filter(|_| has_failed && watched_ms.contains_key(&connection))
+                .filter(|_| has_failed && subscribed_since_ms.contains_key(&connection))
             {
                 self.membership.suspect_member(peer.node, true);
             }

@@ -5,7 +5,7 @@ use hmesh_identity::Role;
 use super::Mesh;
 use crate::api::{ConnectionId, Now};
 use crate::fleet::is_shore_node;
-use crate::link::Distance;
+use crate::link::LinkKind;
 use crate::wire::{Message, Priority, SiteMessage};
 
 impl Mesh {
@@ -32,7 +32,7 @@ impl Mesh {
             .get_mut(&peer.site)
             .filter(|_| is_shore_node(&peer))
         {
-            site.suspected_ms = None;
+            site.suspected_since_ms = None;
         }
         if message.get_priority() != Some(Priority::Backlog) {
             self.route_message(connection, message);
@@ -45,7 +45,7 @@ impl Mesh {
         let Some(peer) = self.links.get_peer(connection).cloned() else {
             return;
         };
-        let is_ashore = is_shore_node(&peer) && is_shore_node(&self.identity);
+        let is_shore_link = is_shore_node(&peer) && is_shore_node(&self.identity);
         match message {
             Message::Heartbeat { .. } => {}
             Message::Pieces(priority, batch) => self.handle_pieces(connection, priority, &batch),
@@ -76,23 +76,23 @@ impl Mesh {
                 proof,
             } => self.handle_page(id, &proof),
             Message::RequestProof { id, site, query }
-                if is_ashore || peer.role == Role::Console =>
+                if is_shore_link || peer.role == Role::Console =>
             {
                 self.handle_proof_request(connection, id, site, query);
             }
-            Message::Proof { id, proof, .. } if is_ashore => {
+            Message::Proof { id, proof, .. } if is_shore_link => {
                 self.handle_proof(connection, id, proof)
             }
-            Message::Facts(priority, batch) if is_ashore => {
+            Message::Facts(priority, batch) if is_shore_link => {
                 self.handle_facts(connection, priority, &batch)
             }
-            Message::FeedRequest(site, request) if is_ashore => {
+            Message::FeedRequest(site, request) if is_shore_link => {
                 self.handle_feed_request((site, connection), request)
             }
-            Message::FeedReply(site, reply) if is_ashore => {
+            Message::FeedReply(site, reply) if is_shore_link => {
                 self.handle_feed_reply(connection, site, reply)
             }
-            Message::Notice { site, verdict } if is_ashore => {
+            Message::Notice { site, verdict } if is_shore_link => {
                 self.handle_notice(site, verdict.into_vec())
             }
             Message::RequestSettlement {
@@ -100,14 +100,14 @@ impl Mesh {
                 site,
                 proposed,
                 oldest_ms,
-            } if is_ashore => {
+            } if is_shore_link => {
                 self.handle_settlement_request((site, connection), id, proposed, oldest_ms);
             }
             Message::ConfirmSettlement {
                 id,
                 site,
                 partitions,
-            } if is_ashore => {
+            } if is_shore_link => {
                 self.handle_confirmation((site, connection), id, partitions);
             }
             _ => self.reject_link(connection, "message_unauthorized"),
@@ -116,7 +116,7 @@ impl Mesh {
 
     fn handle_site_message(&mut self, connection: ConnectionId, message: SiteMessage) {
         let link = self.links.get(connection);
-        if link.is_none_or(|link| link.distance != Distance::Site) {
+        if link.is_none_or(|link| link.kind != LinkKind::Site) {
             return self.reject_link(connection, "message_unauthorized");
         }
         match message {

@@ -59,10 +59,10 @@ const MEMBERS_STATE: &str = "members";
 struct Timers {
     reconciled_ms: i64,
     is_reconciliation_requested: bool,
-    cache_ms: i64,
-    verify_ms: i64,
-    checkpoint_ms: i64,
-    release_ms: i64,
+    cache_due_ms: i64,
+    verify_due_ms: i64,
+    checkpoint_due_ms: i64,
+    release_due_ms: i64,
 }
 
 /// Returns whether `due_ms` has come, and if so moves it on by `interval_ms`.
@@ -145,9 +145,9 @@ impl Mesh {
         let mut random = ChaCha8Rng::from_seed(seed);
         // Nodes that start together must not do their periodic work together.
         let timers = Timers {
-            verify_ms: random.random_range(0..VERIFY_INTERVAL_MS),
-            checkpoint_ms: random.random_range(0..CHECKPOINT_INTERVAL_MS),
-            release_ms: random.random_range(RELEASE_INTERVAL_MS / 2..RELEASE_INTERVAL_MS),
+            verify_due_ms: random.random_range(0..VERIFY_INTERVAL_MS),
+            checkpoint_due_ms: random.random_range(0..CHECKPOINT_INTERVAL_MS),
+            release_due_ms: random.random_range(RELEASE_INTERVAL_MS / 2..RELEASE_INTERVAL_MS),
             reconciled_ms: -RECONCILE_INTERVAL_MS,
             ..Timers::default()
         };
@@ -393,7 +393,7 @@ impl Mesh {
 
     fn run_periodic_tasks(&mut self) {
         if take_timer(
-            &mut self.timers.checkpoint_ms,
+            &mut self.timers.checkpoint_due_ms,
             self.clock_ms,
             CHECKPOINT_INTERVAL_MS,
         ) {
@@ -402,14 +402,14 @@ impl Mesh {
             self.store_directory();
         }
         if take_timer(
-            &mut self.timers.verify_ms,
+            &mut self.timers.verify_due_ms,
             self.clock_ms,
             VERIFY_INTERVAL_MS,
         ) && self.membership.is_in_core()
         {
             self.logs.verify_pending();
         }
-        if take_timer(&mut self.timers.cache_ms, self.clock_ms, 1000) {
+        if take_timer(&mut self.timers.cache_due_ms, self.clock_ms, 1000) {
             self.logs.evict_chunks(self.clock_ms);
             // A node that has joined the core must store what it has deferred.
             if self.logs.peripheral_node.is_some() && self.membership.is_in_core() {
@@ -425,7 +425,7 @@ impl Mesh {
             }
         }
         if take_timer(
-            &mut self.timers.release_ms,
+            &mut self.timers.release_due_ms,
             self.clock_ms,
             RELEASE_INTERVAL_MS,
         ) {

@@ -30,7 +30,7 @@ impl Subscriptions {
     /// Extends the answer to a gateway with what other mirrors are sending.
     pub(super) fn add_expected(&self, site: SiteId, covered: &mut Coverage) {
         // `reconcile_expected` notices the end of a transfer only if it has seen its start.
-        let senders = self.relied_on.get(&site);
+        let senders = self.backlog_senders.get(&site);
         for (sender, expected) in self.iter_expected(site) {
             if senders.is_some_and(|senders| senders.contains(&sender)) {
                 covered.extend(expected.iter());
@@ -62,9 +62,9 @@ impl Mesh {
             }
         }
         let senders = self.subscriptions.list_expected_senders(site);
-        let relied_on = self.subscriptions.relied_on.entry(site).or_default();
-        if *relied_on != senders {
-            *relied_on = senders;
+        let backlog_senders = self.subscriptions.backlog_senders.entry(site).or_default();
+        if *backlog_senders != senders {
+            *backlog_senders = senders;
             for uplink in self.subscriptions.find_inbound(site, Purpose::Uplink) {
                 self.start_subscription((site, uplink), Purpose::Uplink);
             }

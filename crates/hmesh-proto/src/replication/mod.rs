@@ -88,7 +88,7 @@ pub struct Subscriptions {
     pub inbound: BTreeMap<SubscriptionKey, Inbound>,
     pub outbound: BTreeMap<SubscriptionKey, Outbound>,
     /// For each vessel, the mirrors whose backlog its gateway was told to omit.
-    relied_on: BTreeMap<SiteId, Vec<ConnectionId>>,
+    backlog_senders: BTreeMap<SiteId, Vec<ConnectionId>>,
     announced: AnnouncedEvidence,
     /// No backlog is announced before this time.
     next_announcement_ms: i64,

@@ -77,7 +77,7 @@ impl Owner {
             .filter_map(|feed| Some((feed.connection?, feed.subscribed_ms)))
     }
 
-    pub fn forget_link(&mut self, connection: ConnectionId) {
+    pub fn remove_link_state(&mut self, connection: ConnectionId) {
         for feed in self.feeds.values_mut() {
             feed.connection.take_if(|used| *used == connection);
         }

@@ -10,7 +10,7 @@ use hmesh_identity::NodeId;
 
 use self::repair::LazyPeer;
 use crate::api::ConnectionId;
-use crate::link::{Distance, Urgency, is_dialled};
+use crate::link::{LinkKind, Urgency, is_dialled};
 use crate::mesh::Mesh;
 use crate::placement::find_parent;
 use crate::replication::get_site_keys;
@@ -22,10 +22,10 @@ const BATCH_INTERVAL_MS: i64 = 1000;
 /// A parent that does not complete a handshake in this time is checked by probes.
 const SLOW_DIAL_MS: i64 = 100;
 /// A starting node that finds no ready peer in this time continues with the peers that it has.
-const DISCOVERY_MS: i64 = 2500;
-/// Replaces [`DISCOVERY_MS`] for a node that has a parent, so that the root becomes ready
+const DISCOVERY_TIMEOUT_MS: i64 = 2500;
+/// Replaces [`DISCOVERY_TIMEOUT_MS`] for a node that has a parent, so that the root becomes ready
 /// first.
-const CHILD_DISCOVERY_TIMEOUT_MS: i64 = 3 * DISCOVERY_MS;
+const CHILD_DISCOVERY_TIMEOUT_MS: i64 = 3 * DISCOVERY_TIMEOUT_MS;
 /// A cold start completes only after no backlog has arrived for this long.
 const BACKLOG_IDLE_TIMEOUT_MS: i64 = 500;
 
@@ -44,7 +44,7 @@ impl Mesh {
     fn require_member_link(&mut self, node: NodeId) -> Option<ConnectionId> {
         let connection = self
             .links
-            .require_link(self.membership.get_address(node)?, Distance::Site)?;
+            .require_link(self.membership.get_address(node)?, LinkKind::Site)?;
         (self.links.get_peer(connection)?.node == node).then_some(connection)
     }
 
@@ -124,7 +124,7 @@ impl Mesh {
             .map(|(_, inbound)| inbound)
             .filter(|inbound| inbound.purpose == Purpose::Tree);
         let is_cold_start = self.membership.view.ready_count == 0
-            && self.clock_ms >= DISCOVERY_MS
+            && self.clock_ms >= DISCOVERY_TIMEOUT_MS
             && self.clock_ms - self.tree.backlog_received_ms >= BACKLOG_IDLE_TIMEOUT_MS
             && (self.tree.parent.is_none() || self.clock_ms >= CHILD_DISCOVERY_TIMEOUT_MS);
         self.is_indexed(site)

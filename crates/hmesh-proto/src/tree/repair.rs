@@ -2,7 +2,7 @@
 //!
 //! It covers a tree that is split by differing views, a relay that drops or alters entries, and
 //! damage on the local disk: each node compares summaries with one random peer, and grafts that
-//! peer into the tree for [`GRAFT_MS`] if entries stay missing.
+//! peer into the tree for [`GRAFT_DURATION_MS`] if entries stay missing.
 
 use hmesh_identity::NodeId;
 use rand::seq::IndexedRandom;
@@ -16,8 +16,8 @@ use crate::wire::{Message, Purpose, SiteMessage};
 const SUMMARY_INTERVAL_MS: i64 = 2000;
 /// Longer than the tree needs to replace a dead node; a shorter timeout causes constant grafts.
 const PULL_TIMEOUT_MS: i64 = 1700;
-const GRAFT_MS: i64 = 6000;
-const LAZY_PEER_MS: i64 = 20_000;
+const GRAFT_DURATION_MS: i64 = 6000;
+const LAZY_PEER_LIFETIME_MS: i64 = 20_000;
 
 pub(super) struct LazyPeer {
     node: NodeId,
@@ -37,9 +37,9 @@ impl Mesh {
         let kept = self.tree.lazy_peer.take().filter(|peer| {
             let is_busy = peer.missing.is_some() || peer.grafted_until_ms > self.clock_ms;
             let lifetime_ms = if is_busy {
-                3 * LAZY_PEER_MS
+                3 * LAZY_PEER_LIFETIME_MS
             } else {
-                LAZY_PEER_MS
+                LAZY_PEER_LIFETIME_MS
             };
             self.clock_ms - peer.chosen_ms < lifetime_ms && view.order.contains(&peer.node)
         });
@@ -77,7 +77,7 @@ impl Mesh {
                 self.logs.retain_missing(&mut missing);
                 if !missing.is_empty() {
                     self.counters.grafts += 1;
-                    peer.grafted_until_ms = self.clock_ms + GRAFT_MS;
+                    peer.grafted_until_ms = self.clock_ms + GRAFT_DURATION_MS;
                 }
             }
             if peer.missing.is_none() && !peer.newly_missing.is_empty() {
@@ -89,7 +89,7 @@ impl Mesh {
             if peer.grafted_until_ms > self.clock_ms {
                 let key = (self.identity.site, connection);
                 // In a site of two, the lazy peer is the parent; only a new exchange repairs.
-                if peer.grafted_until_ms == self.clock_ms + GRAFT_MS {
+                if peer.grafted_until_ms == self.clock_ms + GRAFT_DURATION_MS {
                     self.start_subscription(key, Purpose::Tree);
                 }
                 self.require_subscription(key, Purpose::Tree);

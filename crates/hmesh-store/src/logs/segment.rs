@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use hmesh_identity::Certificate;
 use hmesh_proto::{
-    Entries, LogId, MAX_MESSAGE_BYTES, Record, Stream, TimeSpan, pack_contributions,
+    Entries, LogId, MAX_MESSAGE_BYTES, Record, Stream, TimeRange, pack_contributions,
     unpack_contributions,
 };
 use serde::{Deserialize, Serialize};
@@ -140,7 +140,7 @@ pub struct Run {
     pub log: LogId,
     pub sequences: Range<u64>,
     /// The times of all chunks of `log` in the segment.
-    pub times: TimeSpan,
+    pub times: TimeRange,
     /// 0 if the segment has no certificate for `log`.
     pub certificate_offset: u32,
 }
@@ -211,7 +211,7 @@ struct Slot {
 /// The chunks of one log in an unsealed segment.
 pub struct LogTable {
     pub certificate_offset: u32,
-    times: TimeSpan,
+    times: TimeRange,
     /// Sorted. A backlog arrives in descending order, hence the deque.
     slots: VecDeque<Slot>,
 }
@@ -220,7 +220,7 @@ impl Default for LogTable {
     fn default() -> Self {
         LogTable {
             certificate_offset: 0,
-            times: TimeSpan::EMPTY,
+            times: TimeRange::EMPTY,
             slots: VecDeque::new(),
         }
     }

@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
 
 use hmesh_identity::{Certificate, NodeId, Signature, SiteId};
-use hmesh_proto::{CHUNK_ENTRIES, Entries, Record, Storage, Stream, SyncToken, TimeSpan};
+use hmesh_proto::{CHUNK_ENTRIES, Entries, Record, Storage, Stream, SyncToken, TimeRange};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -81,7 +81,7 @@ fn create_record(log: LogId, sequences: Range<u64>, time_ms: i64) -> Record {
     sequences
         .clone()
         .for_each(|_| entries.push(&rng.random::<[u8; 4]>()));
-    let (signature, times) = (Signature([rng.random(); 64]), TimeSpan::from_time(time_ms));
+    let (signature, times) = (Signature([rng.random(); 64]), TimeRange::from_time(time_ms));
     Record {
         log,
         first_sequence: sequences.start,
