@@ -27,6 +27,7 @@ fn flush_to_segments(mesh_directory: &Path) {
     let options = StoreOptions {
         flush_bytes: 1,
         min_segment_bytes: 2048,
+        ..StoreOptions::default()
     };
     let (sender, results) = mpsc::channel();
     let on_synced = move |_, result| _ = sender.send(result);
