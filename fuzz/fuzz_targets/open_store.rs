@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 const OPTIONS: StoreOptions = StoreOptions {
     flush_bytes: 300,
     min_segment_bytes: 500,
+    index_memtable_facts: 64,
 };
 
 static ORIGINAL: LazyLock<Arc<MemoryFileSystem>> = LazyLock::new(|| {
