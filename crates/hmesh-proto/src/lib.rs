@@ -34,6 +34,7 @@ mod retention;
 mod ring;
 mod status;
 mod storage;
+mod sync_backoff;
 #[cfg(test)]
 mod tests;
 mod token_bucket;

@@ -72,7 +72,6 @@ pub struct BulkWork {
     reports: Pacer,
     /// Rotates the backlog's slices through its tasks.
     task_index: usize,
-    fastest_sync_ms: i64,
     /// By how much the last sync was delayed.
     sync_delay_ms: i64,
 }
@@ -83,7 +82,6 @@ impl Default for BulkWork {
             backlog: Pacer::new(4, 400),
             reports: Pacer::new(40, 1500),
             task_index: 0,
-            fastest_sync_ms: i64::MAX,
             sync_delay_ms: 0,
         }
     }
@@ -96,10 +94,9 @@ impl BulkWork {
         self.reports.extend_pause(self.sync_delay_ms);
     }
 
-    /// Records the duration of a sync, for which acknowledgements wait.
-    pub fn observe_sync(&mut self, duration_ms: i64) {
-        self.fastest_sync_ms = self.fastest_sync_ms.min(duration_ms);
-        self.sync_delay_ms = duration_ms - 2 * self.fastest_sync_ms - SYNC_TOLERANCE_MS;
+    /// Records the delay of a sync, for which acknowledgements wait.
+    pub fn observe_sync_delay(&mut self, delay_ms: i64) {
+        self.sync_delay_ms = delay_ms - SYNC_TOLERANCE_MS;
     }
 
     pub fn poll_timeout(&self) -> Option<i64> {
@@ -166,12 +163,10 @@ mod tests {
     }
 
     #[test]
-    fn a_delayed_sync_pauses_reports_but_a_slow_disk_does_not() {
-        for (durations_ms, pause_ms) in [([80, 90], 0), ([2, 34], 400), ([2, 900], 1500)] {
+    fn a_delayed_sync_pauses_reports() {
+        for (delay_ms, pause_ms) in [(20, 0), (30, 400), (900, 1500)] {
             let mut work = BulkWork::default();
-            durations_ms
-                .into_iter()
-                .for_each(|duration_ms| work.observe_sync(duration_ms));
+            work.observe_sync_delay(delay_ms);
             work.reports.record_slice(100);
             work.observe_time(101);
             assert_eq!(work.poll_timeout(), Some(101 + pause_ms));
