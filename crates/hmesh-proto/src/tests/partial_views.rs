@@ -274,11 +274,11 @@ fn restart_origin_during_cut(
 /// The restarted origin completes the evidence `event_delay_ms` after its backlog of `chunk_count`
 /// chunks begins. Its original is in the chunk that arrives last.
 fn check_original_in_earlier_epoch(chunk_count: u32, event_delay_ms: i64) {
-    const NODE_COUNT: usize = 4;
+    const SITE_SIZE: usize = 4;
     for (other_event, is_episode) in CASES {
         // The tree's root sends its backlog to each decider; that of a leaf is relayed.
         for origin in [0, 3] {
-            let mut fleet = Fleet::start(&[("port", NODE_COUNT)]);
+            let mut fleet = Fleet::start(&[("port", SITE_SIZE)]);
             let keys = [0, 1, 2].map(|host| fleet.find_key_decided_by(host, SMALL_RULE));
             for key in &keys {
                 fleet.submit_events(1, key, other_event..other_event + 1);

@@ -5,13 +5,13 @@ use std::rc::Rc;
 
 use super::*;
 
-const NODE_COUNT: usize = 12;
+const SITE_SIZE: usize = 12;
 
 /// Returns a fleet, the root of its tree and a node outside the core.
 fn start_site() -> (Fleet, HostIndex, HostIndex) {
-    let mut fleet = Fleet::start(&[("port", NODE_COUNT)]);
-    let [root, leaf] = [0, NODE_COUNT - 1].map(|index| {
-        (0..NODE_COUNT)
+    let mut fleet = Fleet::start(&[("port", SITE_SIZE)]);
+    let [root, leaf] = [0, SITE_SIZE - 1].map(|index| {
+        (0..SITE_SIZE)
             .find(|host| fleet.get_mesh(*host).get_role_index() == index)
             .unwrap()
     });
@@ -22,7 +22,7 @@ fn start_site() -> (Fleet, HostIndex, HostIndex) {
 fn routine_evidence_leaves_the_core_once_a_second_and_causes_no_graft() {
     let (mut fleet, root, leaf) = start_site();
     let message_count = Rc::new(Cell::new(0));
-    for host in 0..NODE_COUNT {
+    for host in 0..SITE_SIZE {
         let message_count = message_count.clone();
         fleet.add_filter(host, move |recipient, payload| {
             if recipient == leaf && matches!(payload, Payload::Pieces(..)) {
@@ -42,7 +42,7 @@ fn routine_evidence_leaves_the_core_once_a_second_and_causes_no_graft() {
         (29..=33).contains(&message_count.get()),
         "{message_count:?}"
     );
-    for host in 0..NODE_COUNT {
+    for host in 0..SITE_SIZE {
         assert_eq!(fleet.get_mesh(host).counters.grafts, 0, "host {host}");
     }
 }
