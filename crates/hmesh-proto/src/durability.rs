@@ -74,6 +74,9 @@ impl Mesh {
         // Peers' evidence is written on its own schedule: each write stores one head per origin.
         let own_node = self.identity.node;
         let is_peripheral = !self.membership.is_in_core();
+        if !is_peripheral && self.logs.peripheral_node.is_some() {
+            self.logs.storage.persist_replaceable();
+        }
         self.logs.peripheral_node = is_peripheral.then_some((self.identity.site, own_node));
         // The core has nine or more replicas. Other nodes store a chunk when it leaves the cache,
         // usually whole, or else at the next checkpoint.

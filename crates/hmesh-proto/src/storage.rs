@@ -128,6 +128,9 @@ pub trait Storage: Send {
         self.append(record);
     }
 
+    /// Makes the next sync cover every record of [`Storage::append_replaceable`].
+    fn persist_replaceable(&mut self) {}
+
     /// Returns the stored prefix of a chunk as one record, or `None` if it is missing or damaged.
     fn read_chunk(&mut self, log: LogId, chunk_index: u64) -> Option<Record>;
 

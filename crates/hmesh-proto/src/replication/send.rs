@@ -81,7 +81,12 @@ impl Mesh {
                 if urgency == Urgency::Significant {
                     outbound.queue_eager_head(change.chunk, self.clock_ms);
                 }
-                schedule_flush(&mut self.links, *connection, outbound, urgency);
+                match priority {
+                    Priority::Live => {
+                        schedule_flush(&mut self.links, *connection, outbound, urgency)
+                    }
+                    Priority::Backlog => self.links.schedule_flush(*connection, urgency),
+                }
             }
         }
     }

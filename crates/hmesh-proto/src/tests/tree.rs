@@ -57,3 +57,28 @@ fn a_significant_contribution_does_not_wait_for_a_batch() {
         });
     }
 }
+
+/// A longer pause would end a decider's wait for the originals of copies.
+#[test]
+fn a_backlog_does_not_wait_for_a_batch() {
+    let (mut fleet, root, leaf) = start_site();
+    let origin = fleet.get_credentials(root);
+    for count in 1..=4 {
+        let key = build_key(LARGE_RULE, &format!("user-{count}"));
+        let log = build_log_id(&origin, Stream::Evidence, count);
+        let piece = sign_piece(&origin, log, sign_events(&origin, &key, 0..1).entries);
+        fleet.apply_input(root, |mesh, now| {
+            mesh.handle_timeout(now);
+            let change = mesh.logs.accept_piece(&piece, |_, _| now.unix_ms).unwrap();
+            mesh.handle_change(&change, None, Priority::Backlog);
+        });
+        fleet.run_until(500, |fleet| {
+            fleet.get_mesh(leaf).counters.merged_contributions == 2 * count - 1
+        });
+        // The next piece follows a batch immediately.
+        fleet.submit_events(root, &key, 1..2);
+        fleet.run_until(1500, |fleet| {
+            fleet.get_mesh(leaf).counters.merged_contributions == 2 * count
+        });
+    }
+}

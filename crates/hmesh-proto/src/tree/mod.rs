@@ -48,6 +48,11 @@ impl Mesh {
         (self.links.get_peer(connection)?.node == node).then_some(connection)
     }
 
+    /// Returns how long routine evidence may wait for a batch on its way to this node.
+    pub(crate) fn get_batch_delay_ms(&self) -> i64 {
+        i64::from(!self.membership.is_in_core()) * BATCH_INTERVAL_MS
+    }
+
     pub(crate) fn get_role_index(&self) -> usize {
         self.membership
             .view

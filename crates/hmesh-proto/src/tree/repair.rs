@@ -7,7 +7,6 @@
 use hmesh_identity::NodeId;
 use rand::seq::IndexedRandom;
 
-use super::BATCH_INTERVAL_MS;
 use crate::api::ConnectionId;
 use crate::log::Coverage;
 use crate::mesh::Mesh;
@@ -81,7 +80,7 @@ impl Mesh {
                 }
             }
             if peer.missing.is_none() && !peer.newly_missing.is_empty() {
-                let batch_delay_ms = i64::from(!self.membership.is_in_core()) * BATCH_INTERVAL_MS;
+                let batch_delay_ms = self.get_batch_delay_ms();
                 let pull_ms =
                     self.clock_ms + PULL_TIMEOUT_MS + batch_delay_ms + self.links.slack_ms;
                 peer.missing = Some((std::mem::take(&mut peer.newly_missing), pull_ms));

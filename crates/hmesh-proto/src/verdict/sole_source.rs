@@ -46,7 +46,7 @@ impl Mesh {
             }
             None => self.is_receiving_backlog(
                 self.identity.site,
-                SITE_BACKLOG_PAUSE_MS + self.links.slack_ms,
+                SITE_BACKLOG_PAUSE_MS + self.get_batch_delay_ms() + self.links.slack_ms,
             ),
         }
     }

@@ -119,6 +119,11 @@ impl Memtable {
     /// Logs the excluded chunks that no flush has taken since the previous call.
     pub fn end_old_exclusions(&mut self) {
         let revision = std::mem::replace(&mut self.exclusion_revision, self.revision);
+        self.end_exclusions(revision);
+    }
+
+    /// Logs the excluded chunks up to `revision`.
+    pub fn end_exclusions(&mut self, revision: u64) {
         for (id, chunk) in &mut self.chunks {
             if chunk.revision <= revision && take(&mut chunk.is_excluded_from_wal) {
                 self.unlogged_chunks.push(*id);

@@ -332,6 +332,10 @@ impl Storage for Store {
         }
     }
 
+    fn persist_replaceable(&mut self) {
+        self.memtable.end_exclusions(u64::MAX);
+    }
+
     fn read_chunk(&mut self, log: LogId, chunk_index: u64) -> Option<Record> {
         let result = self.try_read_chunk((log, chunk_index));
         result

@@ -464,6 +464,19 @@ fn a_replaceable_chunk_is_durable_after_two_expiry_passes() {
 }
 
 #[test]
+fn a_replaceable_chunk_is_durable_on_request() {
+    let log = create_log(0, Stream::Evidence);
+    let mut fixture = Fixture::open(Arc::default());
+    fixture.store.append_replaceable(create_chunk(log, 0, 2));
+    fixture.sync_store().unwrap();
+    fixture.store.persist_replaceable();
+    fixture.sync_store().unwrap();
+    fixture.disk.lose_power(UnsyncedWrites::Drop);
+    let recovered = Fixture::open(fixture.disk).store.read_chunk(log, 0);
+    assert_eq!(recovered, Some(create_chunk(log, 0, 2)));
+}
+
+#[test]
 fn a_newer_format_version_is_refused() {
     let disk = Arc::new(MemoryFileSystem::default());
     let mut writer = frame::FrameWriter::new(0);
