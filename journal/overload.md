@@ -64,3 +64,5 @@ Both runs saturated their cores at the heal, but the first had 14, four of them 
 At 1,000 nodes on one machine, the heal still saturates the host for about 20 s. I expected the late verdicts, which every node
 checks and stores, to be most of that, and paced them outside the core. The acknowledgement p99 stayed above 2 s (2.9 s
 before with a 300 s cut, 2.4 s after with 200 s). A profile then put them at 12% of the CPU time, in a flat profile.
+
+The causes were found later: see [the shared disk](shared-disk.md).

@@ -108,3 +108,23 @@ The host is about half busy before the heal, and saturated for about 20 s after 
 few threads were starved. More threads changed nothing for acknowledgements, so that was reverted. The next steps are to time
 an acknowledgement's stages inside a node during the heal, and to slow the backlog of nodes outside the core when their syncs
 are delayed. 6,000 nodes on 75 machines, with a third of the nodes per core, keep a p99 of 15 ms.
+
+## After the changes for one machine
+
+At 299f806, with new seeds; [the shared disk](shared-disk.md) has the changes. No run had a missed, false or duplicate alert.
+
+| run | result |
+| --- | --- |
+| 200 nodes, seed 1041084722 | all 15 checks pass |
+| 1,000 nodes, seed 2376940809 | P4 passes, at 126 ms. One of 1,160 recovered alerts took 30.6 s; it had a vessel's backlog, for which the promise adds time. One ashore took 29.2 s |
+| 6,000 nodes on 48 machines, scenario `all` | **17 late alerts took 30 to 63 s, none over a satellite: P6 is broken** |
+
+All 17 have evidence in plant-01, which the cut had split. The run on 75 machines, at b46f0ce with another cut, took 25 s; whether
+the denser machines, the cut or the code made the difference is not known.
+
+A similar delay, 53 s, appears on 10 saturated cores with a site of 333 and four of 3 (`bench all --duration-s 380 --cut-s 300
+--seed 3`). For 40 s after that heal, each 8 s had 86 to 474 suspicions, 44 to 198 grafts and up to 690,000 duplicate records.
+Two things to try: no graft for positions that a tree neighbour has announced, and the core's backlog before that of other nodes.
+
+A review of the same commit found two faults by reading. Backlog pieces waited for the 1 s batch, which could end a decider's wait
+for originals (P1). A node that joined the core left its deferred chunks out of the WAL (P4). Both were fixed after these runs.

@@ -79,3 +79,9 @@ With the changes above, 1,000 nodes at 10% finished but failed: p99 6.6 s, with 
 core now keep whole chunks of their peers' evidence out of the WAL, and write the rest every 10 s; the core's nine or more
 copies satisfy P4. Three runs of 4a796ec on another machine of the same kind passed with a p99 of 2.5, 4.0 and 3.1 s. That
 revision also paces the reporting of verdicts, so the gain is not this change's alone.
+
+## Batches outside the core
+
+Much of the remaining cost is per origin and message. Routine evidence now leaves the core once a second instead of five times,
+and other nodes store it only in whole chunks or at a checkpoint. In a site of 250 at 10%, the median node went from 3.51 to 3.12%
+of a core (one run each). Their scores lag by up to a second more. [The shared disk](shared-disk.md) has the steps.

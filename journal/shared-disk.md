@@ -1,0 +1,78 @@
+# Acknowledgements of 1,000 nodes on one machine
+
+## Problem
+
+With 1,000 nodes on 32 cores and one virtio disk, acknowledgement p99 was 2 to 3 s in a run with a heal, and 1.4 to 3.6 s
+with 10% of events matching. I had put both down to a saturated CPU. Sampling the state and wait channel of each node's
+threads showed three separate causes.
+
+| observation | cause |
+| --- | --- |
+| During the heal, the generator's share of the host fell from 4.5 to 1.1% | Its four threads each needed 38% of a core, and got one share among ten runnable threads. Its lateness counted as latency. |
+| The median node sent 360 to 440 kbit/s instead of 50 | A later summary was merged under an earlier one's pull deadline. With over 300 ms of slack, nodes grafted constantly, so overload doubled the traffic. |
+| At 10%, 75 to 85% of the disk threads slept in `rq_qos_wait` | The block layer's write throttle had a standing queue. |
+
+The load needs 9,000 syncs a second at 10%. The disk completes that while the throttle has no queue, but only 5,000 to
+7,000 once it has one. Each node then starts its next sync at once, so the queue never drains. In a block trace, completions
+took 25 µs each on the interrupt's CPU; the additional wake-ups of queued threads probably explain the lower capacity.
+
+## The heal
+
+`hmesh bench all --topology 1000 --duration-s 420 --cut-s 300 --seed 21`, one run each:
+
+| | before | with the kept changes below and the short time slice |
+| --- | --- | --- |
+| acknowledgement p99 | 2.9 s | 177 ms |
+| last waiting verdict | 12.7 s | 7.0 s |
+
+Part of that gain corrects the measurement, and I did not separate the parts.
+
+## Each change
+
+`hmesh bench steady --match-percent 10`, one run each, with 1,000 nodes unless stated. The kept rows are from builds without
+LTO, beside other work on four cores.
+
+| change | result | kept |
+| --- | --- | --- |
+| a second disk thread, so that the WAL never waits for a segment, an index or the directory | p99 9.7 to 7.7 s, within the noise | yes |
+| a runtime for every 16 nodes in the generator | 45,000 requests became 163,000; p99 7.3 s | yes |
+| routine evidence leaves the core once a second | 250 nodes: median CPU rose from 3.51 to 4.15%, with 93 grafts in 10 s. That exposed the deadline bug | yes |
+| a deadline for each summary | 250 nodes, with the rows around it: no graft, and 3.12%. 1,000 nodes: p99 7.2 to 2.9 s | yes |
+| whole chunks outside the core; flush thresholds that differ between nodes (two changes) | 250 nodes: 4.15 to 3.94% together | yes |
+| a 100 µs time slice for the disk threads | worse. Without it: p99 0.75 s against 1.3 to 1.5 s, and 2.37% against 2.6% | no; see "Remove the disk threads' short time slice" |
+| rotating the WAL once a minute (0cfaa73) | no gain, and **it lost data**: a record that is flushed before it is logged needs the new manifest. The crash test caught it | no |
+| `O_DIRECT` for the WAL (prototype) | p99 1.6 s | no |
+| a preallocated WAL (outside the product) | three requests a sync either way: ext4 without a journal always writes the inode | no |
+| huge pages for the heap; mimalloc | 2.60 and 2.64% against 2.67% | no |
+| background syncs in slices of 256 KiB (prototype) | p99 475 ms with the backoff | no |
+
+Three alternating runs of all kept rows (7b02451) against a5ab201 showed no gain at 10%: p99 1.3 to 2.2 s against 1.8 to 3.6 s.
+Detection p99 was 4.2, 4.4 and 5.6 s against 3.7, 4.6 and 22.8 s, so each failed the 5 s limit once.
+
+## Backoff
+
+After a sync that took longer than a tolerance, a node pauses before the next, so that the queue can drain. With the short time
+slice this had failed (p99 1.1 s), and I nearly dropped it.
+
+| tolerance, longest pause (ms) | acknowledgement p50, p99 (ms) | detection p99 (s) |
+| --- | --- | --- |
+| no backoff | 294, 1,040 | 3.5 |
+| 2, 90 | 235, 532 | 2.6 |
+| 6, 130 | 56, 491 | 3.0 |
+| 10, 160 | 22, 471 | 2.5 |
+| 6, 200 (chosen) | 11, 381 | 2.2 |
+| 15, 400 | 9, 636 | 2.4 |
+
+The gain did not hold. Two later runs of the committed version (299f806) had a p50 of 391 and 426 ms, a p99 of 1,009 and 954 ms,
+and a detection p99 of 13.1 and 4.2 s. The rows above are single runs, and I chose the best of them. The fastest sync, from which
+the tolerance counts, also includes empty ones, so a disk whose syncs take 16 ms pauses after each.
+
+On a node's own disk a pause only adds latency, so this is the switch `mesh.shared_disk`. The launcher sets it from 600
+processes a machine.
+
+## What remains
+
+At 10%, p99 is still above 250 ms on one disk. Without the backoff, it is 52 ms on tmpfs, and 71 ms on that disk with
+`--batch-ms 250`, so the limit is the rate of syncs. A C program with 1,000 threads and no other work gets 10,000 syncs a second
+and 260 MB/s from the disk, with a p99 of 4 ms; at 12,500 larger syncs and 180 MB/s its p99 is 162 ms. The nodes write 220 to
+370 MB/s in all. The next step is to write less outside the core: its index is derived data, and need not be synced every minute.
