@@ -8,10 +8,22 @@ pub(crate) fn map_parallel<T: Send>(
     members: &[usize],
     function: impl Fn(usize) -> T + Sync,
 ) -> Vec<T> {
+    let chunk_length = members.len().div_ceil(THREAD_COUNT).max(1);
+    map_chunks_parallel(members, chunk_length, |chunk| {
+        chunk.iter().copied().map(&function).collect()
+    })
+}
+
+/// Applies `function` to each chunk of `members` on its own thread, and concatenates the results.
+pub(crate) fn map_chunks_parallel<T: Send>(
+    members: &[usize],
+    chunk_length: usize,
+    function: impl Fn(&[usize]) -> Vec<T> + Sync,
+) -> Vec<T> {
     std::thread::scope(|scope| {
         let threads: Vec<_> = members
-            .chunks(members.len().div_ceil(THREAD_COUNT).max(1))
-            .map(|chunk| scope.spawn(|| chunk.iter().copied().map(&function).collect::<Vec<T>>()))
+            .chunks(chunk_length)
+            .map(|chunk| scope.spawn(|| function(chunk)))
             .collect();
         threads.into_iter().flat_map(join_thread).collect()
     })

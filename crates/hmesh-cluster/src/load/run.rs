@@ -11,7 +11,7 @@ use super::plan::Plan;
 use super::record::{Record, SenderRecord};
 use super::rules::build_rule_sources;
 use super::sender::Sender;
-use crate::parallel::join_thread;
+use crate::parallel::{join_thread, map_chunks_parallel};
 use crate::{Cluster, Process, get_unix_ms};
 
 /// A thread then needs about as much CPU as a node. On a saturated host each thread gets an equal
@@ -102,19 +102,12 @@ pub fn run_load(cluster: &Cluster, plan: Plan) -> anyhow::Result<Record> {
 
 /// Each thread has its own runtime, so that no socket waits for another thread to be scheduled.
 fn run_senders(sender: &Arc<Sender>, nodes: &[usize]) -> Vec<(SenderRecord, anyhow::Result<()>)> {
-    std::thread::scope(|scope| {
-        let spawn_thread = |nodes| {
-            scope.spawn(move || {
-                let runtime = tokio::runtime::Builder::new_current_thread()
-                    .enable_all()
-                    .build();
-                runtime
-                    .expect("cannot create a runtime")
-                    .block_on(run_sender_tasks(sender, nodes))
-            })
-        };
-        let threads: Vec<_> = nodes.chunks(NODES_PER_THREAD).map(spawn_thread).collect();
-        threads.into_iter().flat_map(join_thread).collect()
+    map_chunks_parallel(nodes, NODES_PER_THREAD, |nodes| {
+        tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()
+            .expect("cannot create a runtime")
+            .block_on(run_sender_tasks(sender, nodes))
     })
 }
 
