@@ -16,5 +16,5 @@ mod rule;
 mod tests;
 
 pub use evidence::Delivery;
-pub use oracle::{Alert, Episode, History, Oracle, RequiredEpisode, Violation};
+pub use oracle::{Alert, Episode, History, OptionalCause, Oracle, RequiredEpisode, Violation};
 pub use rule::{Condition, Kind, Rule};

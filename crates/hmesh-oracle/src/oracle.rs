@@ -73,6 +73,17 @@ pub enum Violation {
     SingleSource(u32),
 }
 
+/// The reason why an alert is permitted but not required.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OptionalCause {
+    /// One node was sent all of the evidence, but the decider could not know one of its copies.
+    CopyAsSecondSource,
+    /// Part of the evidence has no [`Delivery::acknowledged_ms`].
+    UnacknowledgedOrWiped,
+    /// A risk score is within the permitted rounding error of its threshold.
+    ScoreAtThreshold,
+}
+
 /// Everything that was sent, by rule index and entity.
 #[derive(Clone, Debug)]
 pub struct History<E> {
@@ -236,6 +247,20 @@ impl<E: Ord + Clone> Oracle<E> {
             }
         }
         Ok(())
+    }
+
+    /// Returns why a permitted alert of `episode` at the event time `time_ms` is not required.
+    pub fn find_optional_cause(&self, episode: &Episode<E>, time_ms: i64) -> OptionalCause {
+        let deliveries = self.get_deliveries(episode.rule, &episode.entity);
+        let timespan_ms = self.history.rules[episode.rule].timespan_ms;
+        let evidence = select_interval(deliveries, time_ms - timespan_ms, time_ms);
+        if !find_common_nodes(group_copies(evidence)).is_empty() {
+            OptionalCause::CopyAsSecondSource
+        } else if evidence.iter().any(|copy| copy.acknowledged_ms.is_none()) {
+            OptionalCause::UnacknowledgedOrWiped
+        } else {
+            OptionalCause::ScoreAtThreshold
+        }
     }
 
     fn get_deliveries(&self, rule: usize, entity: &E) -> &[Delivery] {

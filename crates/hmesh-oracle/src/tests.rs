@@ -5,6 +5,11 @@ use rand::{Rng, SeedableRng};
 use crate::*;
 
 const TIMESPAN_MS: i64 = 1_000;
+const EPISODE: Episode<()> = Episode {
+    rule: 0,
+    entity: (),
+    window: 0,
+};
 
 fn build_copy(event_id: u64, time_ms: i64, node: u32) -> Delivery {
     Delivery {
@@ -31,13 +36,8 @@ fn build_oracle(kind: Kind, threshold: f64, deliveries: &[Delivery]) -> Oracle<(
 }
 
 fn build_alert(event_time_ms: i64, score: f64, detected_ms: i64) -> Alert<()> {
-    let episode = Episode {
-        rule: 0,
-        entity: (),
-        window: 0,
-    };
     Alert {
-        episode,
+        episode: EPISODE,
         event_time_ms,
         score,
         detected_ms,
@@ -102,6 +102,10 @@ fn a_risk_score_at_the_threshold_is_required_only_without_decay() {
     let oracle = build_oracle(build_risk_kind(&[50.0]), 75.0, &decayed);
     assert_eq!(oracle.find_required_episodes(), []);
     assert_eq!(
+        oracle.find_optional_cause(&EPISODE, 250),
+        OptionalCause::ScoreAtThreshold
+    );
+    assert_eq!(
         oracle.check_alert(&build_alert(250, 75.0, 250), |_| true),
         Ok(())
     );
@@ -119,6 +123,10 @@ fn an_unacknowledged_event_permits_an_alert_without_requiring_it() {
         &[build_copy(1, 10, 0), unacknowledged],
     );
     assert_eq!(oracle.find_required_episodes(), []);
+    assert_eq!(
+        oracle.find_optional_cause(&EPISODE, 20),
+        OptionalCause::UnacknowledgedOrWiped
+    );
     for (event_time_ms, score, expected) in [
         (20, 2.0, Ok(())),
         (20, 3.0, Err(Violation::ScoreTooHigh(2.0))),
@@ -145,6 +153,10 @@ fn a_copy_is_a_second_source_only_while_the_original_cannot_be_known() {
     assert_eq!(
         oracle.check_alert(&build_alert(20, 2.0, 5_019), |_| true),
         Ok(())
+    );
+    assert_eq!(
+        oracle.find_optional_cause(&EPISODE, 20),
+        OptionalCause::CopyAsSecondSource
     );
     let late_alert = build_alert(20, 2.0, 5_020);
     assert_eq!(

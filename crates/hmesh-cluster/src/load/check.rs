@@ -5,13 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, ensure};
 use hmesh_oracle::{Delivery, Episode, History, Oracle, RequiredEpisode};
 
-use super::events::FIRST_SCANNER_ENTITY;
+use super::events::{FIRST_PLANTED_ENTITY, FIRST_SCANNER_ENTITY};
 use super::latency::{LatencySamples, Outages};
 use super::monitor::COMPLETENESS_MS;
 use super::options::Scenario;
 use super::plan::Plan;
 use super::promises::check_promises;
-use super::record::{Record, SenderRecord, update_checksum};
+use super::record::{ObservedAlert, Record, SenderRecord, update_checksum};
 use super::report::{Correctness, DETECTION_LIMIT_MS, Distribution, Ingest, Report};
 use super::resources::summarize_resources;
 use super::rules::{CORRELATIONS, Correlation, find_listing};
@@ -36,13 +36,7 @@ pub fn check_records(records: Vec<Record>) -> anyhow::Result<Report> {
     let mut alert_ids = BTreeSet::new();
     for observed in &record.alerts {
         let alert = &observed.alert;
-        let name = format!(
-            "{} {} at {} by {}",
-            alert.rule,
-            alert.format_entity(),
-            alert.event_time,
-            alert.detected_by
-        );
+        let name = describe_alert(&plan, alert);
         match check_alert(&plan, &oracle, &outages, alert) {
             Err(error) => correctness
                 .false_alerts
@@ -57,7 +51,7 @@ pub fn check_records(records: Vec<Record>) -> anyhow::Result<Report> {
     let required = oracle.find_required_episodes();
     let mut latencies = LatencySamples::default();
     for episode in &required {
-        match alerts.get(&episode.episode) {
+        match alerts.remove(&episode.episode) {
             Some(observed) => {
                 let delay_ms = latencies.add_episode(&outages, episode, observed);
                 let describe_delay = || {
@@ -78,6 +72,17 @@ pub fn check_records(records: Vec<Record>) -> anyhow::Result<Report> {
                 .missed_episodes
                 .push(describe_episode(&plan, episode)),
         }
+    }
+    for (episode, ObservedAlert { alert, .. }) in alerts {
+        let entity_kind = match episode.entity.checked_sub(FIRST_PLANTED_ENTITY) {
+            Some(index) if index < plan.options.get_attack_count() => "attack",
+            Some(_) => "decoy",
+            None => "background",
+        };
+        let cause = oracle.find_optional_cause(&episode, alert.event_time.as_millisecond());
+        let class = format!("{entity_kind}, {cause:?}");
+        let descriptions = correctness.optional_alerts.entry(class).or_default();
+        descriptions.push(describe_alert(&plan, alert));
     }
     let entities: BTreeSet<u32> = required
         .iter()
@@ -266,6 +271,18 @@ fn check_alert(
         is_known_to_decider,
     )?;
     Ok(episode)
+}
+
+fn describe_alert(plan: &Plan, alert: &Alert) -> String {
+    format!(
+        "{} {} at +{} ms from {:?}, decided by {} at +{} ms",
+        alert.rule,
+        alert.format_entity(),
+        alert.event_time.as_millisecond() - plan.start_ms,
+        alert.sources,
+        alert.detected_by,
+        alert.detected_at.as_millisecond() - plan.start_ms
+    )
 }
 
 fn describe_episode(plan: &Plan, required: &RequiredEpisode<u32>) -> String {

@@ -112,6 +112,10 @@ impl LoadOptions {
         self.scenario == scenario || matches!(self.scenario, Scenario::All | Scenario::Promises)
     }
 
+    pub(super) fn get_attack_count(&self) -> u32 {
+        (self.attack_rate * self.duration_s as f64) as u32
+    }
+
     pub(super) fn get_duration_ms(&self) -> i64 {
         self.duration_s * 1_000
     }

@@ -63,11 +63,10 @@ impl Plan {
             let scale = site_batch_size / shares.iter().sum::<f64>();
             batch_sizes.extend(shares.iter().map(|share| share * scale));
         }
-        let attack_count = (options.attack_rate * options.duration_s as f64) as u32;
         let copies = plan_attacks(
             &layout,
             start_ms..start_ms + options.get_duration_ms(),
-            attack_count,
+            options.get_attack_count(),
             random,
         );
         let cut = options

@@ -84,6 +84,8 @@ pub(super) struct Correctness {
     pub(super) missed_episodes: Vec<String>,
     pub(super) false_alerts: Vec<String>,
     pub(super) duplicate_alerts: Vec<String>,
+    /// Alerts that are permitted but not required, by kind of entity and cause.
+    pub(super) optional_alerts: BTreeMap<String, Vec<String>>,
     /// Alerts with a delay of 5 to 30 s, in any class.
     pub(super) slow_alerts: Vec<String>,
     /// Alerts with a longer delay.
@@ -265,6 +267,9 @@ impl fmt::Display for Report {
             for failure in failures.iter().take(EXAMPLE_COUNT) {
                 writeln!(output, "{kind}: {failure}")?;
             }
+        }
+        for (class, alerts) in &correctness.optional_alerts {
+            writeln!(output, "optional alerts ({class}): {}", alerts.len())?;
         }
         write!(
             output,

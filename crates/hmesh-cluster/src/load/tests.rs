@@ -11,7 +11,7 @@ use super::inspection::{NodeAlert, ObservedScore, select_keys};
 use super::latency::Outages;
 use super::record::{ObservedAlert, Sample, SenderRecord, update_checksum};
 use super::roles::{ROLES, Role};
-use super::rules::CORRELATIONS;
+use super::rules::{CORRELATIONS, find_listing};
 use super::*;
 use crate::Alert;
 use crate::layout::tests::build_layout;
@@ -124,6 +124,42 @@ fn each_kind_of_wrong_record_fails() {
     });
     assert_failure("cannot regenerate", |record| record.options.seed = Some(2));
     assert_failure("machine 0 has 0 records", |record| record.machine = 1);
+}
+
+#[test]
+fn optional_alerts_pass_and_are_counted_by_cause() {
+    let plan = build_plan("24", "churn --duration-s 60 --churn-percent 100");
+    let mut record = build_perfect_record(&plan);
+    record.faults = plan.faults.clone();
+    // The first decoy has all of its events on one node, and a copy of one on another.
+    let entity = FIRST_PLANTED_ENTITY + plan.options.get_attack_count();
+    let last_event = (plan.layout.get_nodes())
+        .flat_map(|node| (0..plan.get_batch_count()).map(move |batch| (node, batch)))
+        .flat_map(|(node, batch)| plan.generate_events(node, batch))
+        .filter(|event| event.entity == entity)
+        .max_by_key(|event| event.time_ms)
+        .unwrap();
+    let correlation = &CORRELATIONS[find_listing(last_event.signal).0];
+    let entity_text = correlation.format_entity(plan.codec.encode_index(entity));
+    let mut decoy = record.alerts[0].clone();
+    decoy.alert.id = "decoy".to_owned();
+    decoy.alert.rule = correlation.name.to_owned();
+    decoy.alert.entity = [("source.ip".to_owned(), entity_text)].into();
+    decoy.alert.event_time = Timestamp::from_millisecond(last_event.time_ms).unwrap();
+    decoy.alert.score = 0.0;
+    record.alerts.push(decoy);
+
+    let report = check_records(vec![record]).unwrap();
+    report.ensure_passed().unwrap();
+    let correctness = &report.correctness;
+    assert_eq!(
+        Vec::from_iter(correctness.optional_alerts.keys()),
+        ["attack, UnacknowledgedOrWiped", "decoy, CopyAsSecondSource"]
+    );
+    assert_eq!(
+        correctness.optional_alerts.values().flatten().count(),
+        correctness.alert_count - correctness.required_episode_count
+    );
 }
 
 /// Adds what only the scenario `promises` records to a perfect record.
