@@ -72,6 +72,12 @@ impl LogStore {
         })
     }
 
+    /// Returns the number of positions of `coverage` that are not held.
+    pub fn count_missing(&self, coverage: &Coverage) -> u64 {
+        let held = (coverage.iter()).flat_map(|(log, range)| self.held.intersect(log, range));
+        coverage.count_entries() - held.map(|range| range.end - range.start).sum::<u64>()
+    }
+
     /// Removes from `coverage` what is held or was refused as expired.
     pub fn retain_missing(&self, coverage: &mut Coverage) {
         let known: Vec<_> = coverage

@@ -67,6 +67,8 @@ impl Pacer {
 
 pub struct BulkWork {
     backlog: Pacer,
+    /// Replaces `backlog` on a node for which no alert waits, so that the core's backlog goes first.
+    peripheral_backlog: Pacer,
     /// A heal ends in hundreds of verdicts, which every node of a site checks and stores. Outside
     /// the core that can wait longer than the backlog, on which the late alerts depend.
     reports: Pacer,
@@ -80,6 +82,7 @@ impl Default for BulkWork {
     fn default() -> Self {
         BulkWork {
             backlog: Pacer::new(4, 400),
+            peripheral_backlog: Pacer::new(40, 1000),
             reports: Pacer::new(40, 1500),
             task_index: 0,
             sync_delay_ms: 0,
@@ -88,8 +91,18 @@ impl Default for BulkWork {
 }
 
 impl BulkWork {
+    fn get_backlog_pacer(&mut self, is_awaited: bool) -> &mut Pacer {
+        if is_awaited {
+            &mut self.backlog
+        } else {
+            &mut self.peripheral_backlog
+        }
+    }
+
     pub fn observe_time(&mut self, clock_ms: i64) {
         self.backlog.observe_time(clock_ms);
+        self.peripheral_backlog.observe_time(clock_ms);
+        self.peripheral_backlog.extend_pause(self.sync_delay_ms);
         self.reports.observe_time(clock_ms);
         self.reports.extend_pause(self.sync_delay_ms);
     }
@@ -100,7 +113,7 @@ impl BulkWork {
     }
 
     pub fn poll_timeout(&self) -> Option<i64> {
-        let pending = [&self.backlog, &self.reports]
+        let pending = [&self.backlog, &self.peripheral_backlog, &self.reports]
             .into_iter()
             .filter(|pacer| pacer.is_pending);
         pending.map(|pacer| pacer.paused_until_ms).min()
@@ -116,13 +129,18 @@ impl Mesh {
             Mesh::run_rebuild_work,
             Mesh::list_stored_verdicts,
         ];
-        if self.bulk.backlog.is_due(self.clock_ms)
+        let is_awaited = self.membership.is_in_core()
+            || !self.membership.is_ready()
+            || !self.feeds.is_empty()
+            || self.owner.is_some();
+        self.bulk.get_backlog_pacer(!is_awaited).is_pending = false;
+        if self.bulk.get_backlog_pacer(is_awaited).is_due(self.clock_ms)
             && (0..TASKS.len()).any(|_| {
                 self.bulk.task_index = (self.bulk.task_index + 1) % TASKS.len();
                 TASKS[self.bulk.task_index](self)
             })
         {
-            self.bulk.backlog.record_slice(self.clock_ms);
+            self.bulk.get_backlog_pacer(is_awaited).record_slice(self.clock_ms);
         }
         if self.verdicts.unreported.iter().all(Coverage::is_empty) {
             self.bulk.reports.is_pending = false;

@@ -66,7 +66,7 @@ struct Timers {
 }
 
 /// Returns whether `due_ms` has come, and if so moves it on by `interval_ms`.
-fn take_timer(due_ms: &mut i64, clock_ms: i64, interval_ms: i64) -> bool {
+pub(crate) fn take_timer(due_ms: &mut i64, clock_ms: i64, interval_ms: i64) -> bool {
     let is_due = *due_ms <= clock_ms;
     if is_due {
         *due_ms = clock_ms + interval_ms;

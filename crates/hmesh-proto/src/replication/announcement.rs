@@ -8,25 +8,25 @@
 
 use hmesh_identity::SiteId;
 
-use super::{SubscriptionKey, get_site_keys};
+use super::{MAX_PEER_RANGES, SubscriptionKey, get_site_keys};
 use crate::link::{Urgency, is_dialled};
 use crate::log::{Coverage, LogId, Stream};
-use crate::mesh::Mesh;
+use crate::mesh::{Mesh, take_timer};
 use crate::wire::{Message, Purpose, SyncMessage};
 
 /// Bounds the message rate, and ends an announcement that a graft leads in a cycle.
 const MIN_INTERVAL_MS: i64 = 500;
 /// Announced positions are forgotten if no backlog arrives for this long.
 const ANNOUNCEMENT_TIMEOUT_MS: i64 = 3000;
-/// About 4 MB, and over 100 logs for each node of the largest site.
-const MAX_ANNOUNCED_RANGES: usize = 65_536;
+const PRUNING_INTERVAL_MS: i64 = 500;
 
 /// The evidence of this node's site that tree neighbours have announced.
 #[derive(Default)]
 pub struct AnnouncedEvidence {
-    /// Includes the positions that have arrived since.
+    /// Includes the positions that have arrived since the last pruning.
     positions: Coverage,
     extended_ms: i64,
+    next_pruning_ms: i64,
 }
 
 impl Mesh {
@@ -40,6 +40,17 @@ impl Mesh {
             .collect();
         self.logs.retain_missing(&mut positions);
         !positions.is_empty()
+    }
+
+    /// Whether tree neighbours have announced all unflooded evidence of `positions`.
+    pub(crate) fn is_evidence_announced(&self, positions: &Coverage) -> bool {
+        let evidence = (positions.iter()).filter(|(log, _)| log.stream == Stream::Evidence);
+        (self.subscriptions.announced.positions).is_superset(&evidence.collect())
+    }
+
+    /// Whether any announced evidence has yet to arrive.
+    pub(crate) fn is_any_evidence_in_transit(&self) -> bool {
+        !self.subscriptions.announced.positions.is_empty()
     }
 
     /// Queues the announcement of what the new tree neighbour of `key` lacks beyond `covered`.
@@ -69,7 +80,7 @@ impl Mesh {
         if positions.is_empty() {
             return;
         }
-        if announced.positions.iter().chain(positions.iter()).count() > MAX_ANNOUNCED_RANGES {
+        if announced.positions.iter().chain(positions.iter()).count() > MAX_PEER_RANGES {
             return self.count_drop("announcement_over_limit");
         }
         announced.positions.extend(positions.iter());
@@ -83,6 +94,10 @@ impl Mesh {
     }
 
     pub(super) fn expire_announced_positions(&mut self) {
+        let announced = &mut self.subscriptions.announced;
+        if take_timer(&mut announced.next_pruning_ms, self.clock_ms, PRUNING_INTERVAL_MS) {
+            self.logs.retain_missing(&mut announced.positions);
+        }
         let timeout_ms = ANNOUNCEMENT_TIMEOUT_MS + self.links.slack_ms;
         if self.clock_ms - self.subscriptions.announced.extended_ms > timeout_ms
             && !self.is_receiving_backlog(self.identity.site, timeout_ms)
@@ -108,10 +123,10 @@ impl Mesh {
         inbound.is_some_and(|inbound| inbound.purpose == Purpose::Tree)
     }
 
-    /// Announces a backlog if the tree neighbour of `key`, which holds `held`, has new evidence.
-    pub(super) fn announce_missing_evidence(&mut self, key: SubscriptionKey, mut held: Coverage) {
-        self.logs.retain_missing(&mut held);
-        if held.iter_logs().any(|log| log.stream.is_evidence()) {
+    /// Announces a backlog if the tree neighbour of `key` holds `missing` evidence that nobody has
+    /// announced.
+    pub(super) fn announce_missing_evidence(&mut self, key: SubscriptionKey, missing: Coverage) {
+        if !self.is_evidence_announced(&missing) {
             self.announce_backlog(key);
         }
     }

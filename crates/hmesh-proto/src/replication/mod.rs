@@ -6,6 +6,7 @@
 //! vouches for a range, so none can hide a gap.
 
 mod announcement;
+mod backlog_source;
 mod change;
 mod digests;
 mod expected;
@@ -19,6 +20,7 @@ use std::ops::RangeInclusive;
 use hmesh_identity::{Role, SiteId, Uplink};
 
 use self::announcement::AnnouncedEvidence;
+use self::backlog_source::{BacklogOffer, BacklogSource};
 pub use self::outbound::Outbound;
 pub use self::receive::get_retention_time;
 use crate::api::ConnectionId;
@@ -27,6 +29,9 @@ use crate::log::{ChunkId, Coverage, FLEET_SCOPE, Stream};
 use crate::mesh::Mesh;
 use crate::wire::{Message, Priority, Purpose, SyncMessage};
 
+/// The limit of a coverage that a peer can extend: about 4 MB, and over 100 logs for each node of
+/// the largest site.
+const MAX_PEER_RANGES: usize = 65_536;
 /// How long a subscription outlives its need, so that its replacement can start first.
 const LEASE_MS: i64 = 1500;
 
@@ -65,13 +70,14 @@ pub struct Inbound {
     expected: Option<Coverage>,
     /// The unsigned entries that a gateway was told to omit, until its live channel has caught up.
     omitted: Coverage,
+    offer: BacklogOffer,
     required_ms: i64,
     caught_up: [bool; 2],
 }
 
 impl Inbound {
     pub fn is_caught_up(&self) -> bool {
-        self.caught_up == [true; 2]
+        self.caught_up == [true; 2] && self.offer.is_unrestricted()
     }
 }
 
@@ -90,6 +96,7 @@ pub struct Subscriptions {
     /// For each vessel, the mirrors whose backlog its gateway was told to omit.
     backlog_senders: BTreeMap<SiteId, Vec<ConnectionId>>,
     announced: AnnouncedEvidence,
+    backlog_source: BacklogSource,
     /// No backlog is announced before this time.
     next_announcement_ms: i64,
     /// When each chunk was last asked for again.
@@ -131,6 +138,7 @@ impl Mesh {
             is_server_ready: false,
             expected: None,
             omitted: Coverage::default(),
+            offer: BacklogOffer::default(),
             required_ms: self.clock_ms,
             caught_up: [false; 2],
         };
@@ -152,6 +160,9 @@ impl Mesh {
             .insert((site, connection), inbound);
         let message = answer.unwrap_or(SyncMessage::Subscribe { purpose, covered });
         self.links.send(connection, Message::Sync(site, message));
+        if purpose == Purpose::Tree && is_dialled(connection) {
+            self.send_omissions();
+        }
     }
 
     pub(crate) fn end_subscription(&mut self, key: SubscriptionKey) {
@@ -232,9 +243,17 @@ impl Mesh {
                     self.expect_backlog(key, covered);
                 } else if purpose == Purpose::Tree {
                     self.queue_missing_positions(key, &covered);
-                    self.announce_missing_evidence(key, covered);
+                    let mut missing: Coverage = (covered.iter_site(site))
+                        .filter(|(log, _)| log.stream.is_evidence())
+                        .collect();
+                    self.logs.retain_missing(&mut missing);
+                    self.record_backlog_offer(key, &missing);
+                    self.announce_missing_evidence(key, missing);
                 }
             }
+            SyncMessage::Omit(positions) => self.handle_omission(key, &positions),
+            SyncMessage::Restore(positions) => self.handle_restoration(key, &positions),
+            SyncMessage::Restored => self.confirm_restoration(key),
             SyncMessage::BacklogFollows => self.announce_backlog(key),
             SyncMessage::EvidenceFollows(positions) => {
                 self.handle_announced_positions(key, positions)
@@ -252,8 +271,6 @@ impl Mesh {
                 if inbound.is_caught_up() {
                     inbound.expected = None;
                 }
-                self.tree.has_synchronized |=
-                    inbound.purpose == Purpose::Tree && is_ready && inbound.is_caught_up();
                 let omitted =
                     (priority == Priority::Live).then(|| std::mem::take(&mut inbound.omitted));
                 if inbound.purpose == Purpose::Control && inbound.is_caught_up() {

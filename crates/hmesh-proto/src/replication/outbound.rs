@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use hmesh_identity::SiteId;
 use rustc_hash::FxHashMap;
 
+use super::MAX_PEER_RANGES;
 use crate::fleet::PresenceCursor;
 use crate::log::{Appended, ChunkId, Coverage, LogId, LogStore, Position};
 use crate::token_bucket::{Rate, TokenBucket};
@@ -51,6 +52,8 @@ pub struct Outbound {
     /// The same in order of time, including heads that have been sent since.
     head_queue: VecDeque<(i64, ChunkId)>,
     backlog: Coverage,
+    /// Positions that the peer holds or takes from another neighbour. They do not join `backlog`.
+    omitted: Coverage,
     last_backlog_log: Option<LogId>,
     eager_heads: TokenBucket,
 }
@@ -89,6 +92,8 @@ impl Outbound {
             .iter_logs()
             .filter(|log| covered.get_last_range(*log).is_none())
             .collect();
+        let mut omitted = covered.clone();
+        logs.retain_missing(&mut omitted);
         let recent_chunks = select_recent_chunks(&missing, logs);
         let mut outbound = Outbound {
             purpose,
@@ -105,6 +110,7 @@ impl Outbound {
             live: BTreeMap::new(),
             urgent: BTreeSet::new(),
             backlog: missing,
+            omitted,
             last_backlog_log: None,
             eager_heads: TokenBucket::default(),
         };
@@ -190,10 +196,36 @@ impl Outbound {
             };
             self.queue_live(change.chunk, offset, change.has_new_head && !is_deferred);
         } else {
-            self.backlog
-                .insert(log, change.chunk.get_range(change.offsets.clone()));
+            let range = change.chunk.get_range(change.offsets.clone());
+            if self.omitted.intersect(log, range.clone()).next() == Some(range.clone()) {
+                return false;
+            }
+            self.backlog.insert(log, range);
         }
         true
+    }
+
+    /// Keeps `positions` out of the backlog. Returns false if they exceed the limit.
+    pub fn omit_positions(&mut self, positions: &Coverage) -> bool {
+        self.backlog.subtract(positions);
+        let is_within_limit = self.omitted.iter().chain(positions.iter()).count() <= MAX_PEER_RANGES;
+        if is_within_limit {
+            self.omitted.extend(positions.iter());
+        }
+        is_within_limit
+    }
+
+    /// Ends the omission of `positions`, and queues those of `site` that are held.
+    pub fn restore_positions(&mut self, site: SiteId, positions: &Coverage, logs: &LogStore) {
+        for (log, range) in positions.iter_site(site) {
+            // Removing only `range` would let a peer split the ranges without limit.
+            self.omitted.remove(log, 0..u64::MAX);
+            if self.purpose.carries_stream(log.stream, self.to_dialler) {
+                self.backlog
+                    .extend(logs.held.intersect(log, range).map(|held| (log, held)));
+            }
+        }
+        self.is_caught_up[Priority::Backlog as usize] = false;
     }
 
     /// Queues a chunk on the live channel, with any part of it that waits in the backlog: a

@@ -21,6 +21,9 @@ const CHECKPOINT_INTERVAL_MS: i64 = 30_000;
 const MAX_LOADS: usize = 64;
 /// A feed leaves a server that is no longer a holder at two reviews in a row.
 const SERVER_REVIEW_MS: std::ops::Range<i64> = 5000..25_000;
+/// The same for a live shore site. Its delegates need not catch up, and a former one may be far
+/// from the root of its tree.
+const DELEGATE_REVIEW_MS: std::ops::Range<i64> = 1000..4000;
 
 #[derive(Default)]
 pub struct Feed {
@@ -183,7 +186,12 @@ impl Mesh {
         if std::mem::replace(&mut feed.is_server_outdated, is_outdated) && is_outdated {
             return self.require_holder(site).or(Some(current));
         }
-        feed.review_ms = self.clock_ms + self.random.random_range(SERVER_REVIEW_MS);
+        let review_ms = if self.live_shore_sites.contains(&site) {
+            DELEGATE_REVIEW_MS
+        } else {
+            SERVER_REVIEW_MS
+        };
+        feed.review_ms = self.clock_ms + self.random.random_range(review_ms);
         Some(current)
     }
 

@@ -13,7 +13,7 @@ use crate::api::ConnectionId;
 use crate::link::{LinkKind, Urgency, is_dialled};
 use crate::mesh::Mesh;
 use crate::placement::find_parent;
-use crate::replication::get_site_keys;
+use crate::replication::{Inbound, get_site_keys};
 use crate::wire::Purpose;
 
 const HEAD_DEFERRAL_MS: i64 = 4000;
@@ -34,10 +34,14 @@ pub struct Tree {
     /// The parent, and when the link to it was last established or first needed.
     parent: Option<(NodeId, i64)>,
     lazy_peer: Option<LazyPeer>,
+    /// Since when grafts have waited for an announced backlog.
+    graft_deferred_ms: Option<i64>,
     /// Whether this run has ever caught up with a ready peer. A node that started alone has not.
     pub has_synchronized: bool,
     /// When a backlog last arrived.
     pub backlog_received_ms: i64,
+    /// The evidence of this node's site that backlogs have brought.
+    pub backlog_entry_count: i64,
 }
 
 impl Mesh {
@@ -84,6 +88,8 @@ impl Mesh {
         }
         self.pace_children();
         self.reconcile_lazy_peer();
+        self.review_backlog_source();
+        self.tree.has_synchronized |= self.has_caught_up_with_ready_peer();
         if !self.membership.is_ready() && self.has_caught_up() {
             tracing::info!("caught up with the site");
             self.membership.announce_ready();
@@ -123,17 +129,25 @@ impl Mesh {
         }
     }
 
-    fn has_caught_up(&self) -> bool {
-        let site = self.identity.site;
-        let mut tree_links = (self.subscriptions.inbound.range(get_site_keys(site)))
+    fn iter_tree_subscriptions(&self) -> impl Iterator<Item = &Inbound> {
+        (self.subscriptions.inbound)
+            .range(get_site_keys(self.identity.site))
             .map(|(_, inbound)| inbound)
-            .filter(|inbound| inbound.purpose == Purpose::Tree);
+            .filter(|inbound| inbound.purpose == Purpose::Tree)
+    }
+
+    fn has_caught_up_with_ready_peer(&self) -> bool {
+        self.iter_tree_subscriptions()
+            .any(|inbound| inbound.is_server_ready && inbound.is_caught_up())
+    }
+
+    fn has_caught_up(&self) -> bool {
         let is_cold_start = self.membership.view.ready_count == 0
             && self.clock_ms >= DISCOVERY_TIMEOUT_MS
             && self.clock_ms - self.tree.backlog_received_ms >= BACKLOG_IDLE_TIMEOUT_MS
             && (self.tree.parent.is_none() || self.clock_ms >= CHILD_DISCOVERY_TIMEOUT_MS);
-        self.is_indexed(site)
-            && tree_links.clone().all(|inbound| inbound.is_caught_up())
-            && (is_cold_start || tree_links.any(|inbound| inbound.is_server_ready))
+        self.is_indexed(self.identity.site)
+            && self.iter_tree_subscriptions().all(Inbound::is_caught_up)
+            && (is_cold_start || self.has_caught_up_with_ready_peer())
     }
 }

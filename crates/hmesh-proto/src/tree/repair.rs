@@ -16,6 +16,8 @@ const SUMMARY_INTERVAL_MS: i64 = 2000;
 /// Longer than the tree needs to replace a dead node; a shorter timeout causes constant grafts.
 const PULL_TIMEOUT_MS: i64 = 1700;
 const GRAFT_DURATION_MS: i64 = 6000;
+/// How long a neighbour that announces evidence can postpone a graft for it.
+const MAX_GRAFT_DEFERRAL_MS: i64 = 20_000;
 const LAZY_PEER_LIFETIME_MS: i64 = 20_000;
 
 pub(super) struct LazyPeer {
@@ -61,6 +63,16 @@ impl Mesh {
         })
     }
 
+    /// A graft does not speed up a backlog, and doubles the live traffic of both ends.
+    fn needs_graft(&mut self, missing: &Coverage) -> bool {
+        let deferred_ms = self.tree.graft_deferred_ms.take().unwrap_or(self.clock_ms);
+        let is_deferred = self.is_any_evidence_in_transit()
+            && self.is_evidence_announced(missing)
+            && self.clock_ms - deferred_ms < MAX_GRAFT_DEFERRAL_MS + self.links.slack_ms;
+        self.tree.graft_deferred_ms = is_deferred.then_some(deferred_ms);
+        !is_deferred && !missing.is_empty()
+    }
+
     pub(super) fn reconcile_lazy_peer(&mut self) {
         let Some(mut peer) = self.choose_lazy_peer() else {
             return;
@@ -74,7 +86,7 @@ impl Mesh {
                 .take_if(|(_, pull_ms)| *pull_ms <= self.clock_ms)
             {
                 self.logs.retain_missing(&mut missing);
-                if !missing.is_empty() {
+                if self.needs_graft(&missing) {
                     self.counters.grafts += 1;
                     peer.grafted_until_ms = self.clock_ms + GRAFT_DURATION_MS;
                 }

@@ -24,9 +24,12 @@ const SINGLE_SITE_WAIT_MS: i64 = 600;
 /// The interval between the starts of attempts to prove the same evidence.
 const UNPROVEN_RETRY_MS: i64 = 2000;
 const SOLE_SOURCE_RETRY_MS: i64 = 300;
-/// The longest wait for copies in the site's backlog: half the deadline of P6. A peer that feigns a
-/// backlog cannot delay an episode further.
+/// The longest wait for copies in a backlog that does not advance: half the deadline of P6.
 const COPY_TIMEOUT_MS: i64 = 15_000;
+/// A backlog advances if it adds this many entries a millisecond, which is less than on a saturated
+/// host, and more than all evidence of the largest site.
+const MIN_BACKLOG_ENTRIES_PER_MS: i64 = 2;
+const PERIPHERAL_RETRY_MS: i64 = 1000;
 const BACKLOG_WAIT_MS: i64 = 800;
 const DECISIONS_PER_SLICE: usize = 32;
 
@@ -177,6 +180,12 @@ impl Mesh {
         else {
             return;
         };
+        // The core receives a backlog first, and a node replaces it only by joining it.
+        if *level == Level::Site && !self.membership.is_in_core() && self.is_site_backlog_in_transit()
+        {
+            let due_ms = self.clock_ms + PERIPHERAL_RETRY_MS;
+            return self.decider.put_candidate(key, candidate, Some(due_ms));
+        }
         if self.is_decided(*level, episode) {
             return self.finish_candidate(*level, episode);
         }
@@ -224,11 +233,7 @@ impl Mesh {
                 if candidate.copy_wait_ms < COPY_TIMEOUT_MS
                     && self.may_backlog_hold_copies(&witness.facts) =>
             {
-                // A heal leaves hundreds of candidates waiting, so their evaluations back off.
-                let wait_ms =
-                    (candidate.copy_wait_ms / 2).clamp(SOLE_SOURCE_RETRY_MS, UNPROVEN_RETRY_MS);
-                candidate.copy_wait_ms += wait_ms;
-                Some(self.clock_ms + wait_ms)
+                Some(self.clock_ms + self.extend_copy_wait(&mut candidate))
             }
             // The sole source of a larger witness is flooded, so P1 lets its copies be ignored.
             Finding::Found(witness)
@@ -255,6 +260,19 @@ impl Mesh {
             }
         };
         self.decider.put_candidate(key, candidate, due_ms);
+    }
+
+    /// Returns the time until the next evaluation of a candidate that waits for a backlog. A heal
+    /// leaves hundreds of them, so their evaluations back off.
+    fn extend_copy_wait(&self, candidate: &mut Candidate) -> i64 {
+        let age_ms = self.clock_ms - candidate.created_ms;
+        let wait_ms = (age_ms / 2).clamp(SOLE_SOURCE_RETRY_MS, UNPROVEN_RETRY_MS);
+        let entry_count = self.tree.backlog_entry_count;
+        let former_count = candidate.backlog_entry_count.replace(entry_count);
+        if entry_count - former_count.unwrap_or(entry_count) < MIN_BACKLOG_ENTRIES_PER_MS * wait_ms {
+            candidate.copy_wait_ms += wait_ms;
+        }
+        wait_ms
     }
 
     fn find_witness(&mut self, (level, episode): &CandidateKey, candidate: &Candidate) -> Finding {

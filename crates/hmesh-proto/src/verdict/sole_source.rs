@@ -44,11 +44,14 @@ impl Mesh {
                 recent_logs.all(|other| other.origin == log.origin)
                     && self.is_evidence_in_transit(log)
             }
-            None => self.is_receiving_backlog(
-                self.identity.site,
-                SITE_BACKLOG_PAUSE_MS + self.get_batch_delay_ms() + self.links.slack_ms,
-            ),
+            None => self.is_site_backlog_in_transit(),
         }
+    }
+
+    /// Whether a backlog of this node's site is arriving or has been announced.
+    pub(super) fn is_site_backlog_in_transit(&self) -> bool {
+        let pause_ms = SITE_BACKLOG_PAUSE_MS + self.get_batch_delay_ms() + self.links.slack_ms;
+        self.is_any_evidence_in_transit() || self.is_receiving_backlog(self.identity.site, pause_ms)
     }
 
     /// Whether a log of an origin of `facts` lacks entries from the period that they span.

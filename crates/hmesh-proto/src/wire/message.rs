@@ -94,6 +94,12 @@ pub enum SyncMessage {
     BacklogFollows,
     /// Evidence that the sender holds or awaits, and has yet to send on this tree link.
     EvidenceFollows(Coverage),
+    /// The subscriber takes these positions from another neighbour's backlog.
+    Omit(Coverage),
+    /// Ends the omission of these positions.
+    Restore(Coverage),
+    /// Answers `Restore` on the backlog channel. Another `CaughtUp` follows.
+    Restored,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -272,7 +278,8 @@ impl Message {
             | Message::Sync(_, SyncMessage::BacklogFollows | SyncMessage::EvidenceFollows(_)) => {
                 Some(Priority::Live)
             }
-            Message::FeedReply(_, FeedReply::Loaded { .. }) => Some(Priority::Backlog),
+            Message::FeedReply(_, FeedReply::Loaded { .. })
+ | Message::Sync(_, SyncMessage::Restored) => Some(Priority::Backlog),
             _ => None,
         }
     }
