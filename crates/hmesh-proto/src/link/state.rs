@@ -12,6 +12,8 @@ use crate::api::ConnectionId;
 use crate::wire::{Decoder, Encoder, Message, Priority};
 
 const STREAM_TIMEOUT_MS: i64 = 10_000;
+/// A heal changes the tree several times, and each change discards a window on most links.
+const PERIPHERAL_BACKLOG_WINDOW_BYTES: u64 = 32 << 10;
 const SLOWEST_BYTES_PER_MS: i64 = 8;
 /// How long a gateway waits for a reply or an acknowledgement, in addition to one round trip.
 const GATEWAY_REPLY_TIMEOUT_MS: i64 = 1400;
@@ -109,7 +111,7 @@ pub struct Link {
     /// The sites whose certificates have been sent, so that repeated requests cost nothing.
     pub sent_sites: Vec<SiteId>,
     pub summary_cursor: u64,
-    /// Doubles the linger. Set on tree links outside the site's core.
+    /// Doubles the linger and reduces the backlog window. Set on tree links outside the site's core.
     pub is_peripheral: bool,
     /// The peer's last `Delegates`.
     pub delegates: Vec<(NodeId, SocketAddr)>,
@@ -182,7 +184,11 @@ impl Link {
         let byte_count = self.count_bytes_in_flight(priority);
         // Twice as much backlog keeps the link busy while a lost packet is repaired.
         let factor = if priority == Priority::Live { 1 } else { 2 };
-        byte_count < self.kind.get_profile().window_bytes[priority as usize]
+        let window_bytes = match priority {
+            Priority::Backlog if self.is_peripheral => PERIPHERAL_BACKLOG_WINDOW_BYTES,
+            _ => self.kind.get_profile().window_bytes[priority as usize],
+        };
+        byte_count < window_bytes
             && (self.delivery_window.as_ref())
                 .is_none_or(|window| byte_count < factor * window.get_window_bytes())
     }

@@ -5,6 +5,8 @@
 //! that grow when the host takes long over a slice.
 
 use super::Mesh;
+use super::contention::Contention;
+use crate::api::Now;
 use crate::log::Coverage;
 
 /// A slice on an idle core takes less than this.
@@ -67,8 +69,6 @@ impl Pacer {
 
 pub struct BulkWork {
     backlog: Pacer,
-    /// Replaces `backlog` on a node for which no alert waits, so that the core's backlog goes first.
-    peripheral_backlog: Pacer,
     /// A heal ends in hundreds of verdicts, which every node of a site checks and stores. Outside
     /// the core that can wait longer than the backlog, on which the late alerts depend.
     reports: Pacer,
@@ -76,33 +76,24 @@ pub struct BulkWork {
     task_index: usize,
     /// By how much the last sync was delayed.
     sync_delay_ms: i64,
+    contention: Contention,
 }
 
 impl Default for BulkWork {
     fn default() -> Self {
         BulkWork {
             backlog: Pacer::new(4, 400),
-            peripheral_backlog: Pacer::new(40, 1000),
             reports: Pacer::new(40, 1500),
             task_index: 0,
             sync_delay_ms: 0,
+            contention: Contention::default(),
         }
     }
 }
 
 impl BulkWork {
-    fn get_backlog_pacer(&mut self, is_awaited: bool) -> &mut Pacer {
-        if is_awaited {
-            &mut self.backlog
-        } else {
-            &mut self.peripheral_backlog
-        }
-    }
-
     pub fn observe_time(&mut self, clock_ms: i64) {
         self.backlog.observe_time(clock_ms);
-        self.peripheral_backlog.observe_time(clock_ms);
-        self.peripheral_backlog.extend_pause(self.sync_delay_ms);
         self.reports.observe_time(clock_ms);
         self.reports.extend_pause(self.sync_delay_ms);
     }
@@ -113,7 +104,7 @@ impl BulkWork {
     }
 
     pub fn poll_timeout(&self) -> Option<i64> {
-        let pending = [&self.backlog, &self.peripheral_backlog, &self.reports]
+        let pending = [&self.backlog, &self.reports]
             .into_iter()
             .filter(|pacer| pacer.is_pending);
         pending.map(|pacer| pacer.paused_until_ms).min()
@@ -121,6 +112,28 @@ impl BulkWork {
 }
 
 impl Mesh {
+    /// Records by how much the first input after a timer is late. A short timer may have expired
+    /// during this process's own work.
+    pub(super) fn observe_lateness(&mut self, now: Now) {
+        let idle_from_ms = self.clock.convert_to_monotonic(self.clock_ms + SLICE_MS);
+        if now.monotonic_ms > idle_from_ms
+            && let due_ms = self.poll_timeout()
+            && (idle_from_ms..=now.monotonic_ms).contains(&due_ms)
+        {
+            (self.bulk.contention).record_lateness(now.monotonic_ms - due_ms);
+        }
+    }
+
+    /// Whether the backlog pauses in favour of the nodes on this host for which alerts wait. The next
+    /// reconciliation wakes it.
+    pub(crate) fn is_backlog_yielding(&self) -> bool {
+        self.clock_ms < self.bulk.contention.get_yield_end_ms()
+            && self.membership.is_ready()
+            && !self.membership.is_in_core()
+            && self.feeds.is_empty()
+            && self.owner.is_none()
+    }
+
     /// Does one slice of each kind of work that is not paused.
     pub(super) fn run_bulk_slices(&mut self) {
         const TASKS: [fn(&mut Mesh) -> bool; 4] = [
@@ -129,18 +142,14 @@ impl Mesh {
             Mesh::run_rebuild_work,
             Mesh::list_stored_verdicts,
         ];
-        let is_awaited = self.membership.is_in_core()
-            || !self.membership.is_ready()
-            || !self.feeds.is_empty()
-            || self.owner.is_some();
-        self.bulk.get_backlog_pacer(!is_awaited).is_pending = false;
-        if self.bulk.get_backlog_pacer(is_awaited).is_due(self.clock_ms)
+        if self.bulk.backlog.is_due(self.clock_ms)
+            && !self.is_backlog_yielding()
             && (0..TASKS.len()).any(|_| {
                 self.bulk.task_index = (self.bulk.task_index + 1) % TASKS.len();
                 TASKS[self.bulk.task_index](self)
             })
         {
-            self.bulk.get_backlog_pacer(is_awaited).record_slice(self.clock_ms);
+            self.bulk.backlog.record_slice(self.clock_ms);
         }
         if self.verdicts.unreported.iter().all(Coverage::is_empty) {
             self.bulk.reports.is_pending = false;
@@ -160,6 +169,9 @@ impl Mesh {
         {
             total_bytes += byte_count;
             self.route_message(connection, message);
+        }
+        if total_bytes >= SLICE_BYTES {
+            self.bulk.contention.record_slice(self.clock_ms);
         }
         total_bytes > 0
     }

@@ -3,6 +3,7 @@
 mod bulk;
 mod clock;
 mod connections;
+mod contention;
 mod dispatch;
 mod metrics;
 mod queries;
@@ -17,6 +18,7 @@ use rand_chacha::ChaCha8Rng;
 
 use self::bulk::BulkWork;
 use self::clock::Clock;
+pub use self::contention::MAX_YIELD_MS;
 use self::metrics::Counters;
 use crate::api::{NetworkCommand, Now, Output, RequestId, Scope};
 use crate::config::MeshConfig;
@@ -239,6 +241,7 @@ impl Mesh {
 
     /// Every input starts with this.
     pub(crate) fn advance_clock(&mut self, now: Now) {
+        self.observe_lateness(now);
         if let Some(stall_ms) = self
             .clock
             .advance(now, self.timers.reconciled_ms + RECONCILE_DEADLINE_MS)

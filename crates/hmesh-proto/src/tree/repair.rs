@@ -65,7 +65,9 @@ impl Mesh {
 
     /// A graft does not speed up a backlog, and doubles the live traffic of both ends.
     fn needs_graft(&mut self, missing: &Coverage) -> bool {
-        let deferred_ms = self.tree.graft_deferred_ms.take().unwrap_or(self.clock_ms);
+        let deferred_ms = (self.tree.graft_deferred_ms.take())
+            .filter(|_| !self.is_backlog_yielding())
+            .unwrap_or(self.clock_ms);
         let is_deferred = self.is_any_evidence_in_transit()
             && self.is_evidence_announced(missing)
             && self.clock_ms - deferred_ms < MAX_GRAFT_DEFERRAL_MS + self.links.slack_ms;
