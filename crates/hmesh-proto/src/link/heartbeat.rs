@@ -50,8 +50,7 @@ impl Links {
         } = message
         {
             link.peer_slack_ms = i64::from(*slack_ms).min(MAX_SLACK_MS);
-            has_window_opened =
-                !link.has_window(Priority::Live) || !link.has_window(Priority::Backlog);
+            has_window_opened = link.may_await_window();
             if received_bytes[Priority::Live as usize]
                 > link.flows[Priority::Live as usize].acknowledged_bytes
             {

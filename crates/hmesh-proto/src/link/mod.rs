@@ -85,6 +85,12 @@ impl Links {
         self.links.len()
     }
 
+    /// Returns the highest slack of this node and its peers.
+    pub fn find_highest_slack_ms(&self) -> i64 {
+        let peer_slacks_ms = self.links.values().map(|link| link.peer_slack_ms);
+        peer_slacks_ms.fold(self.slack_ms, i64::max)
+    }
+
     /// Returns the established links that satisfy `predicate`.
     pub fn find_links(&self, predicate: impl Fn(&Link, &Identity) -> bool) -> Vec<ConnectionId> {
         let is_selected =

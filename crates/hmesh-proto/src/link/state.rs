@@ -193,6 +193,14 @@ impl Link {
                 .is_none_or(|window| byte_count < factor * window.get_window_bytes())
     }
 
+    /// Whether the last flush may have stopped at a window, which may have been smaller then.
+    pub(super) fn may_await_window(&self) -> bool {
+        !self.has_window(Priority::Live)
+            || !self.has_window(Priority::Backlog)
+            || self.kind == LinkKind::Site
+                && self.count_bytes_in_flight(Priority::Backlog) >= PERIPHERAL_BACKLOG_WINDOW_BYTES
+    }
+
     /// Returns the size at which a batch is sent as one message.
     pub fn get_message_bytes(&self) -> usize {
         self.kind.get_profile().message_bytes

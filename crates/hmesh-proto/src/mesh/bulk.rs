@@ -5,8 +5,7 @@
 //! that grow when the host takes long over a slice.
 
 use super::Mesh;
-use super::contention::Contention;
-use crate::api::Now;
+use super::backlog_backoff::BacklogBackoff;
 use crate::log::Coverage;
 
 /// A slice on an idle core takes less than this.
@@ -76,7 +75,7 @@ pub struct BulkWork {
     task_index: usize,
     /// By how much the last sync was delayed.
     sync_delay_ms: i64,
-    contention: Contention,
+    backoff: BacklogBackoff,
 }
 
 impl Default for BulkWork {
@@ -86,7 +85,7 @@ impl Default for BulkWork {
             reports: Pacer::new(40, 1500),
             task_index: 0,
             sync_delay_ms: 0,
-            contention: Contention::default(),
+            backoff: BacklogBackoff::default(),
         }
     }
 }
@@ -112,22 +111,10 @@ impl BulkWork {
 }
 
 impl Mesh {
-    /// Records by how much the first input after a timer is late. A short timer may have expired
-    /// during this process's own work.
-    pub(super) fn observe_lateness(&mut self, now: Now) {
-        let idle_from_ms = self.clock.convert_to_monotonic(self.clock_ms + SLICE_MS);
-        if now.monotonic_ms > idle_from_ms
-            && let due_ms = self.poll_timeout()
-            && (idle_from_ms..=now.monotonic_ms).contains(&due_ms)
-        {
-            (self.bulk.contention).record_lateness(now.monotonic_ms - due_ms);
-        }
-    }
-
-    /// Whether the backlog pauses in favour of the nodes on this host for which alerts wait. The next
-    /// reconciliation wakes it.
-    pub(crate) fn is_backlog_yielding(&self) -> bool {
-        self.clock_ms < self.bulk.contention.get_yield_end_ms()
+    /// Whether the backlog pauses in favour of the nodes for which alerts wait. It needs no timer,
+    /// because reconciliations are frequent enough.
+    pub(crate) fn is_backlog_backing_off(&self) -> bool {
+        self.clock_ms < self.bulk.backoff.paused_until_ms
             && self.membership.is_ready()
             && !self.membership.is_in_core()
             && self.feeds.is_empty()
@@ -143,7 +130,7 @@ impl Mesh {
             Mesh::list_stored_verdicts,
         ];
         if self.bulk.backlog.is_due(self.clock_ms)
-            && !self.is_backlog_yielding()
+            && !self.is_backlog_backing_off()
             && (0..TASKS.len()).any(|_| {
                 self.bulk.task_index = (self.bulk.task_index + 1) % TASKS.len();
                 TASKS[self.bulk.task_index](self)
@@ -171,7 +158,8 @@ impl Mesh {
             self.route_message(connection, message);
         }
         if total_bytes >= SLICE_BYTES {
-            self.bulk.contention.record_slice(self.clock_ms);
+            let slack_ms = self.links.find_highest_slack_ms();
+            self.bulk.backoff.start_pause(slack_ms, self.clock_ms);
         }
         total_bytes > 0
     }

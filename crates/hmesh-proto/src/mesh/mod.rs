@@ -1,9 +1,9 @@
 //! The state of one process, and the order in which its roles run.
 
+mod backlog_backoff;
 mod bulk;
 mod clock;
 mod connections;
-mod contention;
 mod dispatch;
 mod metrics;
 mod queries;
@@ -16,9 +16,9 @@ use hmesh_identity::{Credentials, Identity, Role, SiteId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+pub use self::backlog_backoff::MAX_BACKOFF_MS;
 use self::bulk::BulkWork;
 use self::clock::Clock;
-pub use self::contention::MAX_YIELD_MS;
 use self::metrics::Counters;
 use crate::api::{NetworkCommand, Now, Output, RequestId, Scope};
 use crate::config::MeshConfig;
@@ -241,7 +241,6 @@ impl Mesh {
 
     /// Every input starts with this.
     pub(crate) fn advance_clock(&mut self, now: Now) {
-        self.observe_lateness(now);
         if let Some(stall_ms) = self
             .clock
             .advance(now, self.timers.reconciled_ms + RECONCILE_DEADLINE_MS)

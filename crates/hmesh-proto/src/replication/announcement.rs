@@ -11,7 +11,7 @@ use hmesh_identity::SiteId;
 use super::{MAX_PEER_RANGES, SubscriptionKey, get_site_keys};
 use crate::link::{Urgency, is_dialled};
 use crate::log::{Coverage, LogId, Stream};
-use crate::mesh::{MAX_YIELD_MS, Mesh, take_timer};
+use crate::mesh::{MAX_BACKOFF_MS, Mesh, take_timer};
 use crate::wire::{Message, Purpose, SyncMessage};
 
 /// Bounds the message rate, and ends an announcement that a graft leads in a cycle.
@@ -95,11 +95,15 @@ impl Mesh {
 
     pub(super) fn expire_announced_positions(&mut self) {
         let announced = &mut self.subscriptions.announced;
-        if take_timer(&mut announced.next_pruning_ms, self.clock_ms, PRUNING_INTERVAL_MS) {
+        if take_timer(
+            &mut announced.next_pruning_ms,
+            self.clock_ms,
+            PRUNING_INTERVAL_MS,
+        ) {
             self.logs.retain_missing(&mut announced.positions);
         }
-        let yield_ms = i64::from(!self.membership.is_in_core()) * 2 * MAX_YIELD_MS;
-        let timeout_ms = ANNOUNCEMENT_TIMEOUT_MS + yield_ms + self.links.slack_ms;
+        let backoff_ms = i64::from(!self.membership.is_in_core()) * 2 * MAX_BACKOFF_MS;
+        let timeout_ms = ANNOUNCEMENT_TIMEOUT_MS + backoff_ms + self.links.slack_ms;
         if self.clock_ms - self.subscriptions.announced.extended_ms > timeout_ms
             && !self.is_receiving_backlog(self.identity.site, timeout_ms)
         {

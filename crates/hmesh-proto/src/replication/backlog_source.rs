@@ -63,7 +63,11 @@ impl Mesh {
 
     pub(crate) fn review_backlog_source(&mut self) {
         let source = &mut self.subscriptions.backlog_source;
-        if take_timer(&mut source.next_review_ms, self.clock_ms, REVIEW_INTERVAL_MS) {
+        if take_timer(
+            &mut source.next_review_ms,
+            self.clock_ms,
+            REVIEW_INTERVAL_MS,
+        ) {
             self.subscriptions.backlog_source.current = self.choose_backlog_source();
             self.send_omissions();
         }
@@ -83,7 +87,11 @@ impl Mesh {
                     inbound.offer.offered = Coverage::default();
                     return None;
                 }
-                Some(((is_former, entry_count), *connection, &inbound.offer.offered))
+                Some((
+                    (is_former, entry_count),
+                    *connection,
+                    &inbound.offer.offered,
+                ))
             })
             .max_by_key(|(preference, ..)| *preference)?;
         (source.exclusive_until_ms).take_if(|until_ms| *until_ms + SHARED_MS <= self.clock_ms);

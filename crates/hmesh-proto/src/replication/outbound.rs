@@ -208,7 +208,8 @@ impl Outbound {
     /// Keeps `positions` out of the backlog. Returns false if they exceed the limit.
     pub fn omit_positions(&mut self, positions: &Coverage) -> bool {
         self.backlog.subtract(positions);
-        let is_within_limit = self.omitted.iter().chain(positions.iter()).count() <= MAX_PEER_RANGES;
+        let is_within_limit =
+            self.omitted.iter().chain(positions.iter()).count() <= MAX_PEER_RANGES;
         if is_within_limit {
             self.omitted.extend(positions.iter());
         }

@@ -3,6 +3,7 @@
 //! A test of misbehaviour also shows that its honest variant raises the alert.
 
 mod arrivals;
+mod backlogs;
 mod batches;
 mod control;
 mod copies;

@@ -205,18 +205,20 @@ fn a_feigned_backlog_delays_only_old_events_and_not_for_ever() {
     }
 }
 
-/// Limits the backlog channels of a host to one piece or message for each peer every 500 ms.
+/// Limits the backlog channels of a host to `payload_count` pieces or messages for each peer every 500 ms.
 struct ThrottledBacklog {
     sender: HostIndex,
+    payload_count: usize,
     queues: Rc<RefCell<BTreeMap<HostIndex, VecDeque<Payload>>>>,
 }
 
 impl ThrottledBacklog {
     const INTERVAL_MS: i64 = 500;
 
-    fn install(fleet: &mut Fleet, sender: HostIndex) -> Self {
+    fn install(fleet: &mut Fleet, sender: HostIndex, payload_count: usize) -> Self {
         let backlog = ThrottledBacklog {
             sender,
+            payload_count,
             queues: Rc::default(),
         };
         let (queues, console) = (backlog.queues.clone(), fleet.console);
@@ -241,12 +243,18 @@ impl ThrottledBacklog {
         for _ in 0..duration_ms / Self::INTERVAL_MS {
             fleet.run_for(Self::INTERVAL_MS);
             for (recipient, queue) in self.queues.borrow_mut().iter_mut() {
-                if let Some(payload) = queue.pop_front() {
+                for payload in queue.drain(..self.payload_count.min(queue.len())) {
                     send_if_connected(fleet, self.sender, *recipient, &payload);
                 }
             }
         }
     }
+}
+
+fn submit_fillers(fleet: &mut Fleet, origin: HostIndex, filler_count: u32) {
+    let fillers = (0..filler_count)
+        .flat_map(|index| build_contributions(&build_key(LARGE_RULE, &index.to_string()), [0]));
+    fleet.submit_contributions(origin, fillers.collect());
 }
 
 /// Cuts `origin` off, and restarts it after it has acknowledged event 0 of each of `keys` and
@@ -262,9 +270,7 @@ fn restart_origin_during_cut(
     for key in keys {
         fleet.submit_events(origin, key, 0..1);
     }
-    let fillers = (0..filler_count)
-        .flat_map(|index| build_contributions(&build_key(LARGE_RULE, &index.to_string()), [0]));
-    fleet.submit_contributions(origin, fillers.collect());
+    submit_fillers(fleet, origin, filler_count);
     fleet.restart_host(origin);
     // Chunks that have left the cache travel on the backlog channel.
     fleet.run_for(5 * REPAIR_MS);
@@ -289,7 +295,7 @@ fn check_original_in_earlier_epoch(chunk_count: u32, event_delay_ms: i64) {
                 &keys,
                 chunk_count * CHUNK_ENTRIES as u32,
             );
-            let backlog = ThrottledBacklog::install(&mut fleet, origin);
+            let backlog = ThrottledBacklog::install(&mut fleet, origin, 1);
             fleet.run_until(REPAIR_MS, |_| !backlog.queues.borrow().is_empty());
             backlog.run_for(&mut fleet, event_delay_ms);
             let event_id = fleet.now.monotonic_ms as u32;
@@ -316,6 +322,27 @@ fn a_decider_waits_for_an_earlier_epoch_of_which_it_has_received_nothing() {
 #[test]
 fn a_decider_waits_for_an_earlier_epoch_throughout_a_long_backlog() {
     check_original_in_earlier_epoch(80, 16_000);
+}
+
+#[test]
+fn a_decider_waits_for_an_original_as_long_as_the_backlog_advances() {
+    for (origin_event_count, is_episode) in [(3, false), (2, true)] {
+        let mut fleet = Fleet::start(&[("port", 4)]);
+        let (origin, key) = (3, fleet.find_key_decided_by(0, SMALL_RULE));
+        fleet.network.isolated = [origin].into();
+        fleet.run_for(REPAIR_MS);
+        fleet.submit_events(origin, &key, 0..origin_event_count);
+        // The originals arrive last, after 25 s, and no log of another source shows a gap.
+        submit_fillers(&mut fleet, origin, 50 * 24 * CHUNK_ENTRIES as u32);
+        fleet.run_for(REPAIR_MS);
+        fleet.network.isolated.clear();
+        let backlog = ThrottledBacklog::install(&mut fleet, origin, 24);
+        fleet.run_until(REPAIR_MS, |_| !backlog.queues.borrow().is_empty());
+        fleet.submit_events(1, &key, 0..2);
+        fleet.submit_events(2, &key, 2..3);
+        backlog.run_for(&mut fleet, REPAIR_MS);
+        assert_eq!(fleet.has_verified_alert(fleet.console, &key), is_episode);
+    }
 }
 
 #[test]

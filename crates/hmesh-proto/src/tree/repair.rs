@@ -66,7 +66,7 @@ impl Mesh {
     /// A graft does not speed up a backlog, and doubles the live traffic of both ends.
     fn needs_graft(&mut self, missing: &Coverage) -> bool {
         let deferred_ms = (self.tree.graft_deferred_ms.take())
-            .filter(|_| !self.is_backlog_yielding())
+            .filter(|_| !self.is_backlog_backing_off())
             .unwrap_or(self.clock_ms);
         let is_deferred = self.is_any_evidence_in_transit()
             && self.is_evidence_announced(missing)

@@ -181,7 +181,9 @@ impl Mesh {
             return;
         };
         // The core receives a backlog first, and a node replaces it only by joining it.
-        if *level == Level::Site && !self.membership.is_in_core() && self.is_site_backlog_in_transit()
+        if *level == Level::Site
+            && !self.membership.is_in_core()
+            && self.is_site_backlog_in_transit()
         {
             let due_ms = self.clock_ms + PERIPHERAL_RETRY_MS;
             return self.decider.put_candidate(key, candidate, Some(due_ms));
@@ -269,7 +271,8 @@ impl Mesh {
         let wait_ms = (age_ms / 2).clamp(SOLE_SOURCE_RETRY_MS, UNPROVEN_RETRY_MS);
         let entry_count = self.tree.backlog_entry_count;
         let former_count = candidate.backlog_entry_count.replace(entry_count);
-        if entry_count - former_count.unwrap_or(entry_count) < MIN_BACKLOG_ENTRIES_PER_MS * wait_ms {
+        if entry_count - former_count.unwrap_or(entry_count) < MIN_BACKLOG_ENTRIES_PER_MS * wait_ms
+        {
             candidate.copy_wait_ms += wait_ms;
         }
         wait_ms

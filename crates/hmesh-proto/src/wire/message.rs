@@ -279,7 +279,7 @@ impl Message {
                 Some(Priority::Live)
             }
             Message::FeedReply(_, FeedReply::Loaded { .. })
- | Message::Sync(_, SyncMessage::Restored) => Some(Priority::Backlog),
+            | Message::Sync(_, SyncMessage::Restored) => Some(Priority::Backlog),
             _ => None,
         }
     }

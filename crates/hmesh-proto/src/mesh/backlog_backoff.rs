@@ -1,0 +1,45 @@
+//! Slows a backlog outside the core while a neighbour is overloaded.
+//!
+//! A saturated host gives each process an equal share of its CPU. That starves the core, for which
+//! alerts wait, whereas other nodes stay within their share and see no delay in their own slices.
+
+const PAUSE_PER_SLACK: i64 = 4;
+pub const MAX_BACKOFF_MS: i64 = 3000;
+/// A backlog backs off for at most this long, so that it also ends on a host that is always busy.
+const MAX_DURATION_MS: i64 = 120_000;
+
+#[derive(Default)]
+pub struct BacklogBackoff {
+    started_ms: i64,
+    pause_ms: i64,
+    pub paused_until_ms: i64,
+}
+
+impl BacklogBackoff {
+    /// Starts the pause after a slice. It shrinks gradually, or all nodes would resume at once.
+    pub fn start_pause(&mut self, slack_ms: i64, clock_ms: i64) {
+        if clock_ms - self.paused_until_ms > MAX_BACKOFF_MS {
+            (self.started_ms, self.pause_ms) = (clock_ms, 0);
+        }
+        let slack_ms = slack_ms * i64::from(clock_ms - self.started_ms < MAX_DURATION_MS);
+        self.pause_ms = (PAUSE_PER_SLACK * slack_ms).clamp(self.pause_ms * 3 / 4, MAX_BACKOFF_MS);
+        self.paused_until_ms = clock_ms + self.pause_ms;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_pause_follows_the_slack_and_ends_after_a_limited_time() {
+        let mut backoff = BacklogBackoff::default();
+        for (slack_ms, expected_ms) in [(0, 0), (100, 400), (0, 300), (9000, MAX_BACKOFF_MS)] {
+            backoff.start_pause(slack_ms, backoff.paused_until_ms);
+            assert_eq!(backoff.pause_ms, expected_ms);
+        }
+        (0..100).for_each(|_| backoff.start_pause(9000, backoff.paused_until_ms));
+        assert_eq!(backoff.pause_ms, 0);
+        assert!((MAX_DURATION_MS..MAX_DURATION_MS + 15_000).contains(&backoff.paused_until_ms));
+    }
+}
