@@ -1,4 +1,4 @@
-//! Recognises the contributions that this process has logged recently.
+//! Recognises the contributions that this node has logged recently.
 //!
 //! A repeat never changes a score, but logging it costs every node of the site and the uplink.
 //! Shippers repeat most after an outage, when both are busiest.
@@ -7,7 +7,8 @@ use hmesh_correlate::Contribution;
 use rustc_hash::FxHashSet;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::log::ContributionView;
+use crate::log::{ContributionView, LogId, Position, Stream};
+use crate::mesh::Mesh;
 
 /// Fills a table of 295 kB, in over two hours at the reference load.
 const GENERATION_SIZE: usize = 28_672;
@@ -54,9 +55,40 @@ impl RepeatFilter {
     }
 }
 
+impl Mesh {
+    /// Fills the filter with the newest contributions that earlier runs signed with the current key.
+    pub(crate) fn recover_repeat_filter(&mut self) {
+        let (logs, identity) = (&mut self.logs, &self.identity);
+        let mut unread = logs.select_signed(identity.site, |log| {
+            log.stream == Stream::Evidence && log.origin == identity.node
+        });
+        let mut own_logs: Vec<LogId> = unread.iter_logs().collect();
+        own_logs.retain(|log| {
+            (logs.get_origin(*log)).is_some_and(|origin| origin.public_key == identity.public_key)
+        });
+        own_logs.sort_by_cached_key(|&log| {
+            let sequence = unread.get_last_range(log)?.end - 1;
+            let last_chunk = Position { log, sequence }.get_chunk();
+            Some(logs.read_chunk(last_chunk, |chunk| chunk.times.newest_ms))
+        });
+        while self.repeat_filter.generations[0].len() < GENERATION_SIZE / 2
+            && let Some(log) = own_logs.last()
+        {
+            let Some((chunk, offsets)) = unread.pop_chunk_of(*log) else {
+                own_logs.pop();
+                continue;
+            };
+            for fact in logs.read_facts(chunk, offsets) {
+                self.repeat_filter.insert(&fact.contribution);
+            }
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::harness::{Fleet, LARGE_RULE, build_key};
 
     fn count_new(filter: &mut RepeatFilter, times_ms: std::ops::Range<usize>) -> usize {
         let build_contribution = |time_ms| Contribution {
@@ -66,6 +98,18 @@ mod tests {
         times_ms
             .filter(|time_ms| filter.insert(&build_contribution(*time_ms)))
             .count()
+    }
+
+    #[test]
+    fn a_repeat_is_not_logged_after_a_restart() {
+        let mut fleet = Fleet::start(&[("port", 2)]);
+        let key = build_key(LARGE_RULE, "target");
+        for event_count in [10, 11, 12] {
+            fleet.submit_events(0, &key, 0..event_count);
+            fleet.restart_host(0);
+            fleet.run_for(5000);
+        }
+        assert_eq!(fleet.get_mesh(1).counters.merged_contributions, 12);
     }
 
     #[test]

@@ -110,6 +110,11 @@ impl Coverage {
         self.intersect(position.log, range).next().is_some()
     }
 
+    /// Whether `range` of `log` is in the set and not empty.
+    pub(crate) fn contains_range(&self, log: LogId, range: &Range<u64>) -> bool {
+        self.intersect(log, range.clone()).next().as_ref() == Some(range)
+    }
+
     /// Returns the parts of `range` of `log` that are in the set, in order.
     pub fn intersect(
         &self,
@@ -202,7 +207,7 @@ impl Coverage {
     pub fn is_superset(&self, other: &Coverage) -> bool {
         other
             .iter()
-            .all(|(log, range)| self.intersect(log, range.clone()).next() == Some(range))
+            .all(|(log, range)| self.contains_range(log, &range))
     }
 
     /// Whether the set has no position.

@@ -5,8 +5,9 @@
 
 const PAUSE_PER_SLACK: i64 = 4;
 pub const MAX_BACKOFF_MS: i64 = 3000;
-/// A backlog backs off for at most this long, so that it also ends on a host that is always busy.
-const MAX_DURATION_MS: i64 = 120_000;
+/// The longest pause falls to 0 in this time, so that a backlog also ends on a host that is always
+/// busy. By then the deadline of P6 has passed.
+pub const BACKOFF_DURATION_MS: i64 = 50_000;
 
 #[derive(Default)]
 pub struct BacklogBackoff {
@@ -21,8 +22,10 @@ impl BacklogBackoff {
         if clock_ms - self.paused_until_ms > MAX_BACKOFF_MS {
             (self.started_ms, self.pause_ms) = (clock_ms, 0);
         }
-        let slack_ms = slack_ms * i64::from(clock_ms - self.started_ms < MAX_DURATION_MS);
-        self.pause_ms = (PAUSE_PER_SLACK * slack_ms).clamp(self.pause_ms * 3 / 4, MAX_BACKOFF_MS);
+        let remaining_ms = (self.started_ms + BACKOFF_DURATION_MS - clock_ms).max(0);
+        self.pause_ms = (PAUSE_PER_SLACK * slack_ms)
+            .max(self.pause_ms * 3 / 4)
+            .min(MAX_BACKOFF_MS * remaining_ms / BACKOFF_DURATION_MS);
         self.paused_until_ms = clock_ms + self.pause_ms;
     }
 }
@@ -34,12 +37,12 @@ mod tests {
     #[test]
     fn the_pause_follows_the_slack_and_ends_after_a_limited_time() {
         let mut backoff = BacklogBackoff::default();
-        for (slack_ms, expected_ms) in [(0, 0), (100, 400), (0, 300), (9000, MAX_BACKOFF_MS)] {
+        for (slack_ms, expected_ms) in [(0, 0), (100, 400), (0, 300), (9000, 2958)] {
             backoff.start_pause(slack_ms, backoff.paused_until_ms);
             assert_eq!(backoff.pause_ms, expected_ms);
         }
-        (0..100).for_each(|_| backoff.start_pause(9000, backoff.paused_until_ms));
+        (0..200).for_each(|_| backoff.start_pause(9000, backoff.paused_until_ms));
         assert_eq!(backoff.pause_ms, 0);
-        assert!((MAX_DURATION_MS..MAX_DURATION_MS + 15_000).contains(&backoff.paused_until_ms));
+        assert!((49_000..=BACKOFF_DURATION_MS).contains(&backoff.paused_until_ms));
     }
 }

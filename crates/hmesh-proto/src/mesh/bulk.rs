@@ -113,7 +113,7 @@ impl BulkWork {
 impl Mesh {
     /// Whether the backlog pauses in favour of the nodes for which alerts wait. It needs no timer,
     /// because reconciliations are frequent enough.
-    pub(crate) fn is_backlog_backing_off(&self) -> bool {
+    fn is_backlog_backing_off(&self) -> bool {
         self.clock_ms < self.bulk.backoff.paused_until_ms
             && self.membership.is_ready()
             && !self.membership.is_in_core()

@@ -16,7 +16,7 @@ use hmesh_identity::{Credentials, Identity, Role, SiteId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-pub use self::backlog_backoff::MAX_BACKOFF_MS;
+pub use self::backlog_backoff::{BACKOFF_DURATION_MS, MAX_BACKOFF_MS};
 use self::bulk::BulkWork;
 use self::clock::Clock;
 use self::metrics::Counters;
@@ -226,6 +226,7 @@ impl Mesh {
                 }
             }
             self.reset_owner();
+            self.recover_repeat_filter();
             self.recover_withheld_logs();
         }
     }

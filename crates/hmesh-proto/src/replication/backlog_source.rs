@@ -20,7 +20,7 @@ const SHARED_MS: i64 = 2000;
 /// A review compares every offer with the logs, which takes about 1 ms in a site of 333.
 const REVIEW_INTERVAL_MS: i64 = 500;
 
-/// The state of one inbound tree subscription.
+/// The state of one inbound subscription to this node's site.
 #[derive(Default)]
 pub struct BacklogOffer {
     /// The evidence that the neighbour held at its subscription and this node lacked, if that is much.
@@ -100,7 +100,7 @@ impl Mesh {
             .then(|| (connection, offered.clone()))
     }
 
-    /// Tells each tree neighbour how the positions that it should omit have changed.
+    /// Tells each tree neighbour and mirror how the positions that it should omit have changed.
     pub(super) fn send_omissions(&mut self) {
         let site = self.identity.site;
         let nothing = Coverage::default();
@@ -110,7 +110,7 @@ impl Mesh {
                 Some((source, offered)) if source != connection => offered,
                 _ => &nothing,
             };
-            if inbound.purpose != Purpose::Tree || inbound.offer.omitted == *omitted {
+            if inbound.purpose == Purpose::Uplink || inbound.offer.omitted == *omitted {
                 continue;
             }
             let mut restored = std::mem::replace(&mut inbound.offer.omitted, omitted.clone());

@@ -52,7 +52,9 @@ pub struct Outbound {
     /// The same in order of time, including heads that have been sent since.
     head_queue: VecDeque<(i64, ChunkId)>,
     backlog: Coverage,
-    /// Positions that the peer holds or takes from another neighbour. They do not join `backlog`.
+    /// Positions that the peer held at the subscription and this node lacked. They are not relayed.
+    held_by_peer: Coverage,
+    /// Positions that the peer takes from another neighbour. They do not join `backlog`.
     omitted: Coverage,
     last_backlog_log: Option<LogId>,
     eager_heads: TokenBucket,
@@ -92,8 +94,8 @@ impl Outbound {
             .iter_logs()
             .filter(|log| covered.get_last_range(*log).is_none())
             .collect();
-        let mut omitted = covered.clone();
-        logs.retain_missing(&mut omitted);
+        let mut held_by_peer = covered.clone();
+        logs.retain_missing(&mut held_by_peer);
         let recent_chunks = select_recent_chunks(&missing, logs);
         let mut outbound = Outbound {
             purpose,
@@ -110,7 +112,8 @@ impl Outbound {
             live: BTreeMap::new(),
             urgent: BTreeSet::new(),
             backlog: missing,
-            omitted,
+            held_by_peer,
+            omitted: Coverage::default(),
             last_backlog_log: None,
             eager_heads: TokenBucket::default(),
         };
@@ -167,7 +170,10 @@ impl Outbound {
     /// Queues a change. Returns whether this subscription carries it.
     pub fn queue_change(&mut self, change: &Appended, priority: Priority, clock_ms: i64) -> bool {
         let log = change.chunk.log;
-        if !self.purpose.carries_stream(log.stream, self.to_dialler) {
+        let range = change.chunk.get_range(change.offsets.clone());
+        if !self.purpose.carries_stream(log.stream, self.to_dialler)
+            || self.held_by_peer.contains_range(log, &range)
+        {
             return false;
         }
         if change.is_new_log {
@@ -195,11 +201,9 @@ impl Outbound {
                 change.offsets.start
             };
             self.queue_live(change.chunk, offset, change.has_new_head && !is_deferred);
+        } else if self.omitted.contains_range(log, &range) {
+            return false;
         } else {
-            let range = change.chunk.get_range(change.offsets.clone());
-            if self.omitted.intersect(log, range.clone()).next() == Some(range.clone()) {
-                return false;
-            }
             self.backlog.insert(log, range);
         }
         true

@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 
 use crate::api::ConnectionId;
 use crate::log::Coverage;
-use crate::mesh::Mesh;
+use crate::mesh::{BACKOFF_DURATION_MS, Mesh};
 use crate::wire::{Message, Purpose, SiteMessage};
 
 const SUMMARY_INTERVAL_MS: i64 = 2000;
@@ -65,12 +65,12 @@ impl Mesh {
 
     /// A graft does not speed up a backlog, and doubles the live traffic of both ends.
     fn needs_graft(&mut self, missing: &Coverage) -> bool {
-        let deferred_ms = (self.tree.graft_deferred_ms.take())
-            .filter(|_| !self.is_backlog_backing_off())
-            .unwrap_or(self.clock_ms);
+        let deferred_ms = self.tree.graft_deferred_ms.unwrap_or(self.clock_ms);
+        let backoff_ms = i64::from(!self.membership.is_in_core()) * BACKOFF_DURATION_MS;
         let is_deferred = self.is_any_evidence_in_transit()
             && self.is_evidence_announced(missing)
-            && self.clock_ms - deferred_ms < MAX_GRAFT_DEFERRAL_MS + self.links.slack_ms;
+            && self.clock_ms - deferred_ms
+                < MAX_GRAFT_DEFERRAL_MS + backoff_ms + self.links.slack_ms;
         self.tree.graft_deferred_ms = is_deferred.then_some(deferred_ms);
         !is_deferred && !missing.is_empty()
     }

@@ -29,6 +29,7 @@ const COPY_TIMEOUT_MS: i64 = 15_000;
 /// A backlog advances if it adds this many entries a millisecond, which is less than on a saturated
 /// host, and more than all evidence of the largest site.
 const MIN_BACKLOG_ENTRIES_PER_MS: i64 = 2;
+/// Aligned, so that one wake-up serves all candidates.
 const PERIPHERAL_RETRY_MS: i64 = 1000;
 const BACKLOG_WAIT_MS: i64 = 800;
 const DECISIONS_PER_SLICE: usize = 32;
@@ -185,7 +186,7 @@ impl Mesh {
             && !self.membership.is_in_core()
             && self.is_site_backlog_in_transit()
         {
-            let due_ms = self.clock_ms + PERIPHERAL_RETRY_MS;
+            let due_ms = (self.clock_ms / PERIPHERAL_RETRY_MS + 1) * PERIPHERAL_RETRY_MS;
             return self.decider.put_candidate(key, candidate, Some(due_ms));
         }
         if self.is_decided(*level, episode) {
