@@ -63,7 +63,7 @@ fn a_backlog_is_taken_from_one_holder_and_not_relayed_to_the_others() {
     let former_counts = HOLDERS.map(|host| fleet.get_mesh(host).counters.duplicate_records);
     fleet.run_until(REPAIR_MS, |fleet| has_whole_backlog(fleet, SIBLING));
     fleet.run_for(TIMELY_MS);
-    let chunk_count = ENTRY_COUNT / crate::CHUNK_ENTRIES as u64;
+    let chunk_count = ENTRY_COUNT / crate::CHUNK_ENTRIES;
     let duplicate_count = fleet.get_mesh(ROOT).counters.duplicate_records;
     assert!(duplicate_count < chunk_count / 2, "{duplicate_count}");
     for (host, former_count) in HOLDERS.into_iter().zip(former_counts) {
