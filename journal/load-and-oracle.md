@@ -52,3 +52,31 @@ deleting a cluster frees its ports.
   membership had been split. The cut now keeps a tenth of its nodes for minorities of sites.
 - Members run in their own process groups, so an interrupted test run would have left them behind. A
   temporary cluster now has a watchdog that stops it when a pipe from its owner closes.
+
+## Optional alerts
+
+The 6,000-node run listed 14 more alerts than required episodes, and its report did not say why. It now counts them by cause.
+`bench all --duration-s 180 --attack-rate 20 --churn-percent 20 --seed 1799405283859` (200 nodes, 3,558 required episodes) gave
+16 in each of two runs:
+
+- 13 real attacks with an event that was unacknowledged or on a disk that was wiped within 5 s.
+- 3 of the 3,600 decoys, the same in both runs. Each had all events on one node of a vessel, and a later copy on another.
+
+The cut gave that vessel a new mirror. A new subscription first sends the last chunk of each log, which held the copy and the
+later events, but not the original. The mirror refuses to prove a witness over such a gap only while it is receiving a backlog.
+A trace showed that it saw the gap, but had received no backlog yet and had no unfinished subscription, so a ring owner got the
+proof. The first guess, a backlog that had paused for over 3 s, was wrong.
+
+In a prototype, a mirror counted as receiving a backlog for its first 15 s. One run with that seed then had no decoy alert and no
+missed episode.
+
+## Cost per node and the attack rate
+
+`--attack-rate` is fleet-wide, so a smaller fleet has more verdicts per site. A comparison of fleet sizes must scale it.
+`steady --duration-s 60`, in sites of 50 of which half are vessels, on 9 cores with data in tmpfs:
+
+| nodes | `--attack-rate` | median CPU, % of a core | median memory, MB |
+| --- | --- | --- | --- |
+| 100 | 4 | 1.02 | 20.2 |
+| 100 | 0.4 | 0.80, 0.78, 0.75 | 19.1–19.2 |
+| 300 | 1.2 | 0.68, 0.70, 0.70 | 19.2 |

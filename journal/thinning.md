@@ -66,10 +66,40 @@ The property test compares the episodes and their earliest times, with and witho
 with a planted bug that ignored decay, because its random half-lives were rarely near the timespan. It now catches that
 one, withholding events older than `p`, and never releasing.
 
+## Twenty slow scanners
+
+`bench scanner --duration-s 130 --scanner-count 20` (200 nodes, 9 cores, data in tmpfs, commit 4e729c8) misses the goal of 1.25
+times the background's packets. Each key gets Poisson arrivals at 1 event/s, so 8% of its gaps exceed the pause limit of 2.5 s.
+A pause comes about every 12 events and releases up to 64, so nearly everything is published: late in a run, each node withheld
+20 contributions/s and still merged 900 to 1,100. At 11 bytes each, that is about 10 packets/s on top of 24. The first 64 events
+of each key raise only the first of the four measured intervals.
+
+| prototype | packets | packets/s in the first minute | p99 in a site, ms |
+| --- | --- | --- | --- |
+| none | 1.54, 1.55, 1.56 × | 48 | 293, 328, 276 |
+| no urgency for hot keys on any node, not only on gateways | 1.51, 1.48, 1.47 × | 38 | 116, 121, 130 |
+| the same, with 1,452-byte packets in a site and a repeated entity omitted | 1.38 × | 38 | 117 |
+| upper limit of `PAUSE_LIMITS_MS` at 20 s | 1.23 × | 47 | 323 |
+| that limit, and no urgency for hot keys | 1.10 × | 38 | 107 |
+
+The longer limit meets the goal but breaks P2, so it was rejected. In a site of four, a flood with one 5 s gap ended, and another
+node got an event dated almost a timespan ahead, which needed the flood's last events. The alert took 14.4 s instead of 2.8 s.
+Any member of the newest sufficient set can decide such an episode, and the origin cannot see other sites' events. So a pause must
+release all of them, unless deciders can request a release, which was not built.
+
+Other entities' p99 ratios of 1.40 (20 scanners) and 2.04 (`--scanner-rate 100`) rested on about 90 samples from before the scan.
+Three more such runs with 20 scanners gave 1.05, 1.00 and 0.48. With `--duration-s 300 --attack-rate 10`:
+
+| | packets | p99 before, ms (samples) | p99 during | ratio |
+| --- | --- | --- | --- | --- |
+| `--scanner-rate 100` | 1.01 × | 1,905 (594) | 1,809 (2,385) | 0.95 |
+| `--scanner-count 20` | 1.46 × | 1,833 (590) | 1,956 (2,389) | 1.07 |
+| the same, with no urgency for hot keys | 1.39 × | 2,036 (616) | 1,906 (2,372) | 0.94 |
+
 ## Limits
 
 - During a steady flood, no episode is delayed unless another node's event is dated about half a timespan ahead of it.
-  Such an episode waits for the next release.
+  Such an episode waits for the next release: 32 s in a test whose flood continued for 30 s.
 - A flood with gaps above 2.5 s is hardly thinned.
 - An episode that rests on a digest waits for the next release.
 - Two nodes that get the same flood but release at different events publish different sets, which raises an alert. The
