@@ -3,7 +3,7 @@
 //! A saturated host gives each process an equal share of its CPU. That starves the core, for which
 //! alerts wait, whereas other nodes stay within their share and see no delay in their own slices.
 
-const PAUSE_PER_SLACK: i64 = 4;
+const PAUSE_PER_SLACK: i64 = 2;
 pub const MAX_BACKOFF_MS: i64 = 3000;
 /// The longest pause falls to 0 in this time, so that a backlog also ends on a host that is always
 /// busy. By then the deadline of P6 has passed.
@@ -37,7 +37,7 @@ mod tests {
     #[test]
     fn the_pause_follows_the_slack_and_ends_after_a_limited_time() {
         let mut backoff = BacklogBackoff::default();
-        for (slack_ms, expected_ms) in [(0, 0), (100, 400), (0, 300), (9000, 2958)] {
+        for (slack_ms, expected_ms) in [(0, 0), (200, 400), (0, 300), (9000, 2958)] {
             backoff.start_pause(slack_ms, backoff.paused_until_ms);
             assert_eq!(backoff.pause_ms, expected_ms);
         }
