@@ -12,6 +12,8 @@ use crate::mesh::Mesh;
 
 /// Fills a table of 295 kB, in over two hours at the reference load.
 const GENERATION_SIZE: usize = 28_672;
+/// Over an hour at the reference load.
+const MAX_RECOVERED_CHUNKS: usize = 224;
 
 /// Holds 64-bit hashes, which collide far less often than the fingerprints of events.
 pub struct RepeatFilter {
@@ -63,21 +65,20 @@ impl Mesh {
             log.stream == Stream::Evidence && log.origin == identity.node
         });
         let mut own_logs: Vec<LogId> = unread.iter_logs().collect();
-        own_logs.retain(|log| {
-            (logs.get_origin(*log)).is_some_and(|origin| origin.public_key == identity.public_key)
-        });
         own_logs.sort_by_cached_key(|&log| {
             let sequence = unread.get_last_range(log)?.end - 1;
             let last_chunk = Position { log, sequence }.get_chunk();
             Some(logs.read_chunk(last_chunk, |chunk| chunk.times.newest_ms))
         });
-        while self.repeat_filter.generations[0].len() < GENERATION_SIZE / 2
-            && let Some(log) = own_logs.last()
-        {
+        for _ in 0..MAX_RECOVERED_CHUNKS {
+            let Some(log) = own_logs.last() else { return };
             let Some((chunk, offsets)) = unread.pop_chunk_of(*log) else {
                 own_logs.pop();
                 continue;
             };
+            if !logs.is_chunk_signed_by(chunk, identity.public_key) {
+                continue;
+            }
             for fact in logs.read_facts(chunk, offsets) {
                 self.repeat_filter.insert(&fact.contribution);
             }

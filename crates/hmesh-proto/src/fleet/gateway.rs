@@ -8,7 +8,6 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
-use hmesh_correlate::Key;
 use hmesh_identity::{NodeId, SiteId};
 
 use crate::api::ConnectionId;
@@ -36,12 +35,8 @@ const STARTING_RANK_MS: i64 = 1500;
 /// A demoted gateway uploads this much longer than its successor needs to connect.
 const HANDOVER_OVERLAP_MS: i64 = 1000;
 const HANDOVER_TIMEOUT_MS: i64 = 15_000;
-/// A key is hot once its contributions in one period add up to this many thresholds.
-const HOT_KEY_SHARE: f64 = 2.0;
-const HOT_KEY_PERIOD_MS: i64 = 60_000;
 /// Sending this many chunks takes at most 4 s at 64 kbit/s.
 const MAX_URGENT_CHUNKS: usize = 32;
-const MAX_TRACKED_KEYS: usize = 16_384;
 
 #[derive(Default)]
 pub struct Gateway {
@@ -54,17 +49,12 @@ pub struct Gateway {
     /// The latest chunks with an urgent contribution. A new uplink sends what the mirror lacks of
     /// them first.
     pub urgent_chunks: VecDeque<ChunkId>,
-    /// Whether this node is the gateway or one of the next two in rank.
-    is_eligible: bool,
     /// Since when another node has ranked first while this one uploads.
     demoted_ms: Option<i64>,
     /// When that node first reported an uplink of its own.
     successor_connected_ms: Option<i64>,
     /// When this node was last not ready.
     starting_ms: i64,
-    /// The shares of their thresholds that keys have received in this period, by key hash.
-    key_shares: BTreeMap<u64, f64>,
-    key_period_end_ms: i64,
     /// When this node last had an uplink or needed none.
     outage_start_ms: i64,
     reconciled_ms: i64,
@@ -95,20 +85,6 @@ impl Gateway {
             self.urgent_chunks.push_front(chunk);
             self.urgent_chunks.truncate(MAX_URGENT_CHUNKS);
         }
-    }
-
-    /// Returns whether a contribution with `share` of its threshold is urgent. On a gateway and its
-    /// successors, those of hot keys are not, so that they cannot delay quiet keys on the uplink.
-    pub fn admit_urgent_share(&mut self, key: &Key, share: f64, clock_ms: i64) -> bool {
-        if !self.is_eligible {
-            return true;
-        }
-        if clock_ms >= self.key_period_end_ms || self.key_shares.len() >= MAX_TRACKED_KEYS {
-            self.key_period_end_ms = clock_ms + HOT_KEY_PERIOD_MS;
-            self.key_shares.clear();
-        }
-        let total_share = self.key_shares.entry(key.get_hash()).or_default();
-        std::mem::replace(total_share, *total_share + share) < HOT_KEY_SHARE
     }
 }
 
@@ -232,7 +208,6 @@ impl Mesh {
         } else {
             usize::MAX
         };
-        self.gateway.is_eligible = rank < REPLICA_COUNT;
         if self.is_handing_over(rank) { 0 } else { rank }
     }
 

@@ -99,7 +99,10 @@ pub fn build_log_id(origin: &Credentials, stream: Stream, epoch: u64) -> LogId {
 
 /// Returns the first chunk of `log` with a head and a certificate of `signer`.
 pub fn sign_piece(signer: &Credentials, log: LogId, entries: Entries) -> Piece {
-    let chunk = ChunkId { log, index: 0 };
+    sign_chunk(signer, ChunkId { log, index: 0 }, entries)
+}
+
+pub fn sign_chunk(signer: &Credentials, chunk: ChunkId, entries: Entries) -> Piece {
     let leaves: Vec<_> = entries.iter().map(hash_leaf).collect();
     Piece {
         chunk,

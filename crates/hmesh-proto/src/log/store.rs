@@ -148,6 +148,14 @@ impl LogStore {
         id.index < ChunkId::INDEX_LIMIT && self.held.contains(id.get_position(0))
     }
 
+    /// Whether `change` starts a chunk whose predecessor is not held completely.
+    pub fn follows_gap(&self, change: &Appended) -> bool {
+        let Position { log, sequence } = change.chunk.get_position(0);
+        change.offsets.contains(&0)
+            && (sequence.checked_sub(1))
+                .is_some_and(|sequence| !self.held.contains(Position { log, sequence }))
+    }
+
     pub fn read_entry(&mut self, position: Position) -> Option<Vec<u8>> {
         self.read_chunk(position.get_chunk(), |chunk| {
             chunk

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use hmesh_identity::{SIGNATURES_PER_BATCH, verify_batch};
+use hmesh_identity::{PublicKey, SIGNATURES_PER_BATCH, verify_batch};
 
 use super::contribution::decode_fact;
 use super::{ChunkId, Coverage, LogStore, Position, Proof};
@@ -29,6 +29,14 @@ impl LogStore {
             self.discard_provisional(id);
         }
         is_valid
+    }
+
+    /// Whether a valid head covers the whole chunk. Unlike [`Self::verify_chunk`], this caches nothing.
+    pub fn is_chunk_signed_by(&mut self, id: ChunkId, key: PublicKey) -> bool {
+        self.read_chunk(id, |chunk| {
+            chunk.get_unsigned_offsets().is_empty()
+                && (chunk.build_signed_message(id, key)).is_some_and(|message| message.verify())
+        })
     }
 
     /// Has the effect of [`Self::verify_chunk`] on each of `ids`.

@@ -23,7 +23,14 @@ impl Mesh {
         if let Some(holding) = self.holdings.get_mut(&change.chunk.log.site) {
             match priority {
                 Priority::Backlog => holding.backlog_active_ms = self.clock_ms,
-                Priority::Live if stream.is_evidence() => holding.upstream = source,
+                Priority::Live if stream.is_evidence() => {
+                    holding.upstream = source;
+                    // Mirrors announce no backlog, but relay the last chunk of each log ahead of it.
+                    if change.chunk.log.site != self.identity.site && self.logs.follows_gap(change)
+                    {
+                        holding.backlog_active_ms = self.clock_ms;
+                    }
+                }
                 Priority::Live => {}
             }
         }
@@ -38,7 +45,7 @@ impl Mesh {
                     && rule.is_some_and(|rule| {
                         let share = rule.get_significance(&fact.contribution);
                         share >= SIGNIFICANT_SHARE
-                            && self.gateway.admit_urgent_share(
+                            && self.subscriptions.hot_keys.admit_urgent_share(
                                 &fact.contribution.key,
                                 share,
                                 self.clock_ms,

@@ -10,6 +10,7 @@ mod backlog_source;
 mod change;
 mod digests;
 mod expected;
+mod hot_keys;
 mod outbound;
 mod receive;
 mod send;
@@ -21,6 +22,7 @@ use hmesh_identity::{Role, SiteId, Uplink};
 
 use self::announcement::AnnouncedEvidence;
 use self::backlog_source::{BacklogOffer, BacklogSource};
+use self::hot_keys::HotKeys;
 pub use self::outbound::Outbound;
 pub use self::receive::get_retention_time;
 use crate::api::ConnectionId;
@@ -97,6 +99,7 @@ pub struct Subscriptions {
     backlog_senders: BTreeMap<SiteId, Vec<ConnectionId>>,
     announced: AnnouncedEvidence,
     backlog_source: BacklogSource,
+    hot_keys: HotKeys,
     /// No backlog is announced before this time.
     next_announcement_ms: i64,
     /// When each chunk was last asked for again.

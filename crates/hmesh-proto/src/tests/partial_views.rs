@@ -72,6 +72,35 @@ fn a_ring_owner_waits_for_the_older_part_of_a_backlog() {
 }
 
 #[test]
+fn a_mirror_takes_a_chunk_after_a_gap_for_the_start_of_a_backlog() {
+    for (other_event, is_episode) in CASES {
+        let (mirror, gateway) = (0, 1);
+        let mut fleet = Fleet::start(&[("port", 1), ("vessel", 3)]);
+        let key = build_key(SMALL_RULE, "target");
+        fleet.run_for(REPAIR_MS);
+        let origin = fleet.get_credentials(2);
+        let log = build_log_id(&origin, Stream::Evidence, 1);
+        let mut contributions = build_contributions(&key, 0..1);
+        let filler = build_key(LARGE_RULE, "filler");
+        contributions.extend(build_contributions(&filler, 1..CHUNK_ENTRIES as u32));
+        let first = sign_piece(&origin, log, encode_contributions(&contributions));
+        let entries = encode_contributions(&build_contributions(&key, 1..3));
+        let second = sign_chunk(&origin, crate::log::ChunkId { log, index: 1 }, entries);
+        let copy = sign_events(
+            &fleet.get_credentials(3),
+            &key,
+            other_event..other_event + 1,
+        );
+        for piece in [copy, second, first] {
+            fleet.inject_piece(gateway, mirror, &piece);
+            fleet.run_for(2000);
+        }
+        fleet.run_for(TIMELY_MS);
+        assert_eq!(fleet.has_verified_alert(fleet.console, &key), is_episode);
+    }
+}
+
+#[test]
 fn a_holder_refuses_a_witness_whose_original_is_not_fed_yet() {
     for (other_event, is_episode) in CASES {
         let mut fleet = Fleet::start(&[("port-a", 2), ("port-b", 1)]);
@@ -381,5 +410,30 @@ fn announced_evidence_delays_only_episodes_whose_recent_events_are_all_from_its_
         });
         let delay_ms = fleet.now.monotonic_ms - start_ms;
         assert!(delay_range_ms.contains(&delay_ms), "{delay_ms} ms");
+    }
+}
+
+#[test]
+fn a_feigned_backlog_does_not_block_deciders_outside_the_core() {
+    for is_backlog_feigned in [false, true] {
+        let mut fleet = Fleet::start(&[("port", 11)]);
+        let key = fleet.find_key_decided_by(0, SMALL_RULE);
+        let peripheral = (0..11)
+            .find(|host| !fleet.get_mesh(*host).membership.is_in_core())
+            .unwrap();
+        for host in (0..11).filter(|host| *host != peripheral) {
+            fleet.suppress_own_verdicts(host);
+        }
+        fleet.run_for(REPAIR_MS);
+        let event_id = fleet.now.monotonic_ms as u32;
+        fleet.submit_events(1, &key, event_id - 2..event_id);
+        fleet.submit_events(2, &key, event_id..event_id + 1);
+        fleet.run_until(40_000, |fleet| {
+            if is_backlog_feigned {
+                send_to_neighbours(fleet, 3, SyncMessage::BacklogFollows);
+            }
+            fleet.run_for(90);
+            fleet.has_verified_alert(peripheral, &key)
+        });
     }
 }

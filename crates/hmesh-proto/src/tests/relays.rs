@@ -216,3 +216,29 @@ fn two_evidence_entries_at_one_position_count_as_one() {
     fleet.inject_piece(RELAY, 1, &sign_events(&origin, &key, 2..3));
     fleet.expect_alert(&key, TIMELY_MS);
 }
+
+#[test]
+fn a_forged_own_log_does_not_suppress_an_event_after_a_restart() {
+    let mut fleet = Fleet::start(&[("port", 4)]);
+    let key = build_key(SMALL_RULE, "target");
+    let (victim, forger) = (3, 0);
+    fleet.submit_events(victim, &build_key(LARGE_RULE, "other"), 0..1);
+    fleet.run_for(1000);
+    fleet.restart_host(victim);
+    fleet.run_for(REPAIR_MS);
+    let logs = Vec::from_iter(fleet.get_mesh(victim).logs.held.iter_logs());
+    let log = *(logs.iter().find(|log| log.stream == Stream::Evidence)).unwrap();
+    let mut contributions = build_contributions(&build_key(LARGE_RULE, "other"), 0..1);
+    contributions.extend(build_contributions(&key, 0..2));
+    let entries = encode_contributions(&contributions);
+    let piece = sign_piece(&fleet.get_credentials(forger), log, entries);
+    fleet.inject_piece(forger, victim, &piece);
+    fleet.run_for(200);
+    fleet.submit_events(victim, &build_key(LARGE_RULE, "other"), 1..2);
+    fleet.run_for(200);
+    fleet.restart_host(victim);
+    fleet.run_for(2 * REPAIR_MS);
+    fleet.submit_events(victim, &key, 0..2);
+    fleet.submit_events(1, &key, 2..3);
+    fleet.expect_alert(&key, REPAIR_MS);
+}

@@ -13,7 +13,7 @@ use hmesh_identity::SiteId;
 use super::candidate::{Candidate, CandidateKey, Level};
 use super::prover::{MAX_PROVEN_FACTS, Proving};
 use crate::encoding::compute_digest;
-use crate::mesh::Mesh;
+use crate::mesh::{BACKOFF_DURATION_MS, Mesh};
 
 /// The wait of each of the next two deciders; several times a verdict's way through the site.
 const RANK_WAIT_MS: i64 = 300;
@@ -184,7 +184,8 @@ impl Mesh {
         // The core receives a backlog first, and a node replaces it only by joining it.
         if *level == Level::Site
             && !self.membership.is_in_core()
-            && self.is_site_backlog_in_transit()
+            && self.is_any_evidence_in_transit()
+            && self.clock_ms - candidate.created_ms < BACKOFF_DURATION_MS
         {
             let due_ms = (self.clock_ms / PERIPHERAL_RETRY_MS + 1) * PERIPHERAL_RETRY_MS;
             return self.decider.put_candidate(key, candidate, Some(due_ms));

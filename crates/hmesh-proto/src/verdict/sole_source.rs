@@ -49,7 +49,7 @@ impl Mesh {
     }
 
     /// Whether a backlog of this node's site is arriving or has been announced.
-    pub(super) fn is_site_backlog_in_transit(&self) -> bool {
+    fn is_site_backlog_in_transit(&self) -> bool {
         let pause_ms = SITE_BACKLOG_PAUSE_MS + self.get_batch_delay_ms() + self.links.slack_ms;
         self.is_any_evidence_in_transit() || self.is_receiving_backlog(self.identity.site, pause_ms)
     }
