@@ -68,7 +68,7 @@ A trace showed that it saw the gap, but had received no backlog yet and had no u
 proof. The first guess, a backlog that had paused for over 3 s, was wrong.
 
 In a prototype, a mirror counted as receiving a backlog for its first 15 s. One run with that seed then had no decoy alert and no
-missed episode.
+missed episode. The committed fix is narrower: a live chunk that follows a gap counts as the start of a backlog.
 
 ## Cost per node and the attack rate
 

@@ -49,5 +49,8 @@ live pieces, and names only what the neighbour lacks. Its cost on a real cluster
 | 1,000 `random` seeds from 2,009,000 | 1,047 ms, 1,047 ms | 1,370 ms, 1,376 ms |
 | 60 `loaded` seeds from 810,000 | 1,364 ms, 600 ms | 1,862 ms, 1,862 ms |
 
-Two cases remain, from reading and not reproduced. The wait for a sole source outside the witness ends after 15 s, and recency is
-judged by event time, which an event dated ahead can meet.
+The wait for a sole source outside the witness used to end after 15 s. A test with a backlog of 25 s reproduced the false alert.
+The 15 s now count only while the backlog brings under 2,000 entries a second. That lets a compromised node delay late alerts by
+flooding its site, which I prefer to a false alert among honest nodes.
+
+One more case remains, from reading: recency is judged by event time, which an event dated ahead can meet.

@@ -75,4 +75,20 @@ processes a machine.
 At 10%, p99 is still above 250 ms on one disk. Without the backoff, it is 52 ms on tmpfs, and 71 ms on that disk with
 `--batch-ms 250`, so the limit is the rate of syncs. A C program with 1,000 threads and no other work gets 10,000 syncs a second
 and 260 MB/s from the disk, with a p99 of 4 ms; at 12,500 larger syncs and 180 MB/s its p99 is 162 ms. The nodes write 220 to
-370 MB/s in all. The next step is to write less outside the core: its index is derived data, and need not be synced every minute.
+370 MB/s in all. 
+Later samples showed that the CPU is saturated too: 90 to 93% busy, with 200 to 430 main threads runnable on 32 cores. The queue at
+the throttle forms 10 to 25 s into the load, as the written bytes rise. None of these helped (40 to 45 s, one run each unless stated):
+
+| attempt, without the backoff | acknowledgement p99 | detection p99 |
+| --- | --- | --- |
+| none, with the backoff | 1.8 s | 4.3 s |
+| each sync as one `O_DIRECT` write to a preallocated file, which the throttle exempts (two runs) | 2.0, 1.8 s | 3.8, 4.9 s |
+| main threads at nice 10, so that a disk thread never holds the throttle while it waits for a core | 2.2 s | 5.6 s |
+| main threads under `SCHED_IDLE` | 6.8 s | 37 s |
+
+My earlier CPU comparisons were made on the saturated host, where every variant gets the same share. So I repeated them in sites
+of 250, three side by side. Against 2.47% of a core, mimalloc used 2.46% and batches of 2 s used 2.50%. Against 2.59%, huge pages
+and a heap that is never trimmed each used 2.57%. The profile is flat: index 9%, signatures 8%, bounds 6%, transport 9%.
+
+What is left is to do less outside the core, such as [holding only part of the site's evidence](broadcast-or-owners.md). Postponing
+those nodes' index would pass a run of one minute, but only by leaving the work undone.

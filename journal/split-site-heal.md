@@ -1,0 +1,52 @@
+# The heal of a split site
+
+## Problem
+
+At 6,000 nodes, 17 late alerts took 30 to 63 s. All had evidence in a 333-node site that the cut had split 133 to 200.
+
+A model on 16 cores has that site, 14 sites of three nodes, and a temporary patch that makes the same split. After the heal, the
+host stayed saturated until the run ended 50 s later. Counters and a per-second trace of each node showed five causes.
+
+| observation | cause |
+| --- | --- |
+| Up to 470,000 duplicate records in 5 s | Half of a node's neighbours held the backlog, and each sent all of it. Nodes also relayed it to neighbours that already had it. |
+| The top nine nodes got 10% of a core, and waited for one 75% of the time | A saturated host gives each process an equal share, and live traffic alone takes that much there. |
+| Over 130 grafts in 4 s | A backlog looked like lost entries. Each graft added a sender, and announced a backlog to the whole site. |
+| The live rate tripled for 10 s | Nodes that had restarted during the cut had forgotten their events, and logged the replay again. |
+| Cross-site alerts came up to 40 s after those in the site (6,000 nodes) | Probably owners that stayed on a former delegate for 10 to 50 s. Not confirmed. |
+
+## Steps
+
+One run each, on a shared host whose speed varied. To save time, the cut lasted 60 s at five times the matching rate.
+
+| each row adds | last late alert | acknowledgement p99 | backlog in the top nine after 16 s |
+| --- | --- | --- | --- |
+| one source for a backlog; no graft for announced evidence; no evaluation outside the core; owners leave a former delegate in 1 to 8 s; longer pauses after a slow slice outside the core | 32 s | 339 ms | 34% |
+| instead of those pauses, pauses by the lateness of timers; a 32 KiB window outside the core | 17 s | 168 ms | 56% |
+| lateness sampled at every wake-up (commit "Slow a backlog outside the core when timers are late") | 14 s | 211 ms | 60% |
+| pauses by the neighbours' slack instead (chosen) | 10 s | 141 ms | 100% |
+
+I expected the duplicates to be most of the problem, but without them the host was still saturated. A node outside the core cannot
+see that by itself: it stays within its share, so its slices are not preempted and its timers are nearly on time. The signal has to
+come from the starved node, and heartbeats already carried it.
+
+With the real cut of 300 s:
+
+| | last late alert | acknowledgement p99 | live p99 after the heal |
+| --- | --- | --- | --- |
+| before (4e729c8) | 37 s | 1,333 ms | 4.5 s |
+| the first row above | 33 s | 529 ms | 2.0 s |
+| all four rows | 23 s | 68 ms | 0.6 s |
+| and the repeat filter recovered at a restart, no live relay of what a peer holds, omissions for mirrors | 13 s | 60 ms | 1.0 s |
+| and half the pause (another seed) | 16 s | 80 ms | 0.6 s |
+
+## Cost
+
+On that host, nodes outside the core have the whole backlog only after about 65 s. Their backoff ends after 50 s, which saturates
+the host again for about 10 s. Without such an end, a collector that is always busy would need days for a long backlog.
+
+## Mistakes
+
+- Postponed candidates first checked the site's verdicts at every retry, and computed a hot key's score each time.
+- The smaller window stalled a transfer when a link's window grew between a flush and its acknowledgement. A new test caught it.
+- The recovered repeat filter first took unverified entries, so a forged one could suppress a real event. A review reproduced that.
