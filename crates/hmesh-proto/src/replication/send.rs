@@ -53,8 +53,9 @@ fn schedule_flush(
     outbound: &Outbound,
     urgency: Urgency,
 ) {
+    let may_wait = urgency == Urgency::Routine && !outbound.has_pending(Priority::Backlog);
     match outbound.find_next_batch_ms(links.clock_ms) {
-        Some(due_ms) if urgency == Urgency::Routine => links.schedule_flush_at(connection, due_ms),
+        Some(due_ms) if may_wait => links.schedule_flush_at(connection, due_ms),
         _ => links.schedule_flush(connection, urgency),
     }
 }
@@ -81,12 +82,7 @@ impl Mesh {
                 if urgency == Urgency::Significant {
                     outbound.queue_eager_head(change.chunk, self.clock_ms);
                 }
-                match priority {
-                    Priority::Live => {
-                        schedule_flush(&mut self.links, *connection, outbound, urgency)
-                    }
-                    Priority::Backlog => self.links.schedule_flush(*connection, urgency),
-                }
+                schedule_flush(&mut self.links, *connection, outbound, urgency);
             }
         }
     }
