@@ -19,8 +19,6 @@ use crate::parallel::map_parallel;
 use crate::ports::reserve_ports;
 use crate::topology::Topology;
 
-/// From this many processes on a machine, their syncs can overload its disk.
-const SHARED_DISK_PROCESS_COUNT: usize = 600;
 /// The number of addresses of each shore site in a configuration file.
 const SEED_COUNT: usize = 8;
 
@@ -172,7 +170,6 @@ impl Cluster {
         MeshConfig {
             peers: peers.collect(),
             sites: sites.collect(),
-            shared_disk: layout.members.len() / layout.machines.len() >= SHARED_DISK_PROCESS_COUNT,
             ..MeshConfig::default()
         }
     }

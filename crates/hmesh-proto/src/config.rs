@@ -44,10 +44,6 @@ pub struct MeshConfig {
     /// Disk space for logs and indexes. Above it, evidence that is no longer needed expires early,
     /// and if that is not enough, events are refused.
     pub disk_budget_mib: u64,
-    /// Pauses for up to 200 ms after a delayed sync, which lets an overloaded disk recover. Off,
-    /// because on a node's own disk a pause only adds latency. Turn it on where hundreds of nodes
-    /// share one disk (journal/shared-disk.md).
-    pub shared_disk: bool,
     /// The longest time for which a gateway defers a 64-byte signature over the satellite.
     /// With 0, every record carries one.
     pub uplink_signature_interval_ms: u32,
@@ -60,7 +56,6 @@ impl Default for MeshConfig {
             peers: Vec::new(),
             sites: Vec::new(),
             retention_days: 21,
-            shared_disk: false,
             disk_budget_mib: 64 * 1024,
             uplink_signature_interval_ms: 8000,
         }

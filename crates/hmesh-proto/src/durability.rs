@@ -9,7 +9,6 @@ use crate::encoding::{decode_versioned, encode_versioned};
 use crate::log::{Coverage, LogId};
 use crate::mesh::Mesh;
 use crate::storage::SyncToken;
-use crate::sync_backoff::SyncBackoff;
 
 /// The delay before peers' entries are synced. P4 allows 5 s.
 pub const REPLICA_SYNC_MS: i64 = 2000;
@@ -32,7 +31,6 @@ pub struct Durability {
     pub failure: Option<String>,
     running: Option<(SyncToken, SyncBatch)>,
     started_ms: i64,
-    backoff: SyncBackoff,
     due_ms: Option<i64>,
     /// When peers' evidence was last passed to storage.
     replicas_stored_ms: i64,
@@ -40,8 +38,7 @@ pub struct Durability {
 
 impl Durability {
     pub fn poll_timeout(&self) -> Option<i64> {
-        let due_ms = self.due_ms.filter(|_| self.running.is_none())?;
-        Some(due_ms.max(self.backoff.paused_until_ms))
+        self.due_ms.filter(|_| self.running.is_none())
     }
 }
 
@@ -107,12 +104,8 @@ impl Mesh {
         else {
             return;
         };
-        let backoff = &mut self.durability.backoff;
-        let delay_ms = backoff.measure_delay_ms(self.clock_ms - self.durability.started_ms);
-        self.bulk.observe_sync_delay(delay_ms);
-        if self.config.shared_disk {
-            backoff.start_pause(delay_ms, self.clock_ms, &mut self.random);
-        }
+        self.bulk
+            .observe_sync(self.clock_ms - self.durability.started_ms);
         for submission in batch.submissions {
             let result = result.clone().map_err(SubmitError::DiskFailure);
             self.outputs

@@ -34,7 +34,6 @@ mod retention;
 mod ring;
 mod status;
 mod storage;
-mod sync_backoff;
 #[cfg(test)]
 mod tests;
 mod token_bucket;

@@ -11,7 +11,7 @@ const IGNORED_OUTLIERS: usize = 3;
 const MAX_SAMPLE_MS: i64 = 2500;
 /// The base timeouts already allow for this delay.
 const ORDINARY_DELAY_MS: i64 = 25;
-const SLACK_PER_DELAY: i64 = 8;
+pub const SLACK_PER_DELAY: i64 = 8;
 pub const MAX_SLACK_MS: i64 = 10_000;
 
 #[derive(Default)]

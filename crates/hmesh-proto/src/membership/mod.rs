@@ -25,7 +25,7 @@ use hmesh_identity::{Certificate, Credentials, Identity, NodeId, Role};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
-pub use self::awareness::MAX_SLACK_MS;
+pub use self::awareness::{MAX_SLACK_MS, SLACK_PER_DELAY};
 use self::member::{Health, Member};
 use crate::config::MeshConfig;
 use crate::placement::{TREE_FANOUT, compute_role_key, count_delegates, rank_nodes};

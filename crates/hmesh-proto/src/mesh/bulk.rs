@@ -7,6 +7,7 @@
 use super::Mesh;
 use super::backlog_backoff::BacklogBackoff;
 use crate::log::Coverage;
+use crate::membership::SLACK_PER_DELAY;
 
 /// A slice on an idle core takes less than this.
 const SLICE_MS: i64 = 8;
@@ -75,6 +76,7 @@ pub struct BulkWork {
     task_index: usize,
     /// By how much the last sync was delayed.
     sync_delay_ms: i64,
+    fastest_sync_ms: i64,
     backoff: BacklogBackoff,
 }
 
@@ -85,6 +87,7 @@ impl Default for BulkWork {
             reports: Pacer::new(40, 1500),
             task_index: 0,
             sync_delay_ms: 0,
+            fastest_sync_ms: i64::MAX,
             backoff: BacklogBackoff::default(),
         }
     }
@@ -97,9 +100,10 @@ impl BulkWork {
         self.reports.extend_pause(self.sync_delay_ms);
     }
 
-    /// Records the delay of a sync, for which acknowledgements wait.
-    pub fn observe_sync_delay(&mut self, delay_ms: i64) {
-        self.sync_delay_ms = delay_ms - SYNC_TOLERANCE_MS;
+    /// Records the duration of a sync, for which acknowledgements wait.
+    pub fn observe_sync(&mut self, duration_ms: i64) {
+        self.fastest_sync_ms = self.fastest_sync_ms.min(duration_ms);
+        self.sync_delay_ms = duration_ms - 2 * self.fastest_sync_ms - SYNC_TOLERANCE_MS;
     }
 
     pub fn poll_timeout(&self) -> Option<i64> {
@@ -145,6 +149,9 @@ impl Mesh {
             self.has_unfinished_work |= self.report_verdicts();
         } else if self.bulk.reports.is_due(self.clock_ms) && self.report_verdicts() {
             self.bulk.reports.record_slice(self.clock_ms);
+            self.bulk
+                .reports
+                .extend_pause(self.links.find_highest_slack_ms() / SLACK_PER_DELAY);
         }
     }
 
@@ -184,7 +191,8 @@ mod tests {
     fn a_delayed_sync_pauses_reports() {
         for (delay_ms, pause_ms) in [(20, 0), (30, 400), (900, 1500)] {
             let mut work = BulkWork::default();
-            work.observe_sync_delay(delay_ms);
+            work.observe_sync(5);
+            work.observe_sync(10 + delay_ms);
             work.reports.record_slice(100);
             work.observe_time(101);
             assert_eq!(work.poll_timeout(), Some(101 + pause_ms));

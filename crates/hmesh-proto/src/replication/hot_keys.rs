@@ -27,3 +27,24 @@ impl HotKeys {
         std::mem::replace(total_share, *total_share + share) < HOT_KEY_SHARE
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::harness::{SMALL_RULE, build_key};
+
+    #[test]
+    fn a_hot_key_loses_its_urgency_until_the_next_period() {
+        let mut hot_keys = HotKeys::default();
+        for (entity, clock_ms, is_urgent) in [
+            ("hot", 0, true),
+            ("hot", 1, true),
+            ("hot", 2, false),
+            ("quiet", 3, true),
+            ("hot", PERIOD_MS, true),
+        ] {
+            let key = build_key(SMALL_RULE, entity);
+            assert_eq!(hot_keys.admit_urgent_share(&key, 1.0, clock_ms), is_urgent);
+        }
+    }
+}

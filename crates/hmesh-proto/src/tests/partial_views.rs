@@ -415,7 +415,7 @@ fn announced_evidence_delays_only_episodes_whose_recent_events_are_all_from_its_
 
 #[test]
 fn a_feigned_backlog_does_not_block_deciders_outside_the_core() {
-    for is_backlog_feigned in [false, true] {
+    for (is_backlog_feigned, delay_range_ms) in [(false, 0..TIMELY_MS), (true, 60_000..70_000)] {
         let mut fleet = Fleet::start(&[("port", 11)]);
         let key = fleet.find_key_decided_by(0, SMALL_RULE);
         let peripheral = (0..11)
@@ -425,15 +425,23 @@ fn a_feigned_backlog_does_not_block_deciders_outside_the_core() {
             fleet.suppress_own_verdicts(host);
         }
         fleet.run_for(REPAIR_MS);
+        if is_backlog_feigned {
+            let log = build_log_id(&fleet.get_credentials(3), Stream::Evidence, 1);
+            let announcement = SyncMessage::EvidenceFollows([(log, 0..1)].into_iter().collect());
+            send_to_neighbours(&mut fleet, 3, announcement);
+            fleet.run_for(1000);
+        }
         let event_id = fleet.now.monotonic_ms as u32;
         fleet.submit_events(1, &key, event_id - 2..event_id);
         fleet.submit_events(2, &key, event_id..event_id + 1);
-        fleet.run_until(40_000, |fleet| {
+        fleet.run_until(delay_range_ms.end, |fleet| {
             if is_backlog_feigned {
                 send_to_neighbours(fleet, 3, SyncMessage::BacklogFollows);
             }
             fleet.run_for(90);
             fleet.has_verified_alert(peripheral, &key)
         });
+        let delay_ms = fleet.now.monotonic_ms - i64::from(event_id);
+        assert!(delay_range_ms.contains(&delay_ms), "{delay_ms} ms");
     }
 }
