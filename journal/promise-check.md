@@ -128,3 +128,16 @@ Two things to try: no graft for positions that a tree neighbour has announced, a
 
 A review of the same commit found two faults by reading. Backlog pieces waited for the 1 s batch, which could end a decider's wait
 for originals (P1). A node that joined the core left its deferred chunks out of the WAL (P4). Both were fixed after these runs.
+
+## After the changes for a split site
+
+[The heal of a split site](split-site-heal.md) has the changes. No run had a missed, false or duplicate alert.
+
+| commit | run | result |
+| --- | --- | --- |
+| 81fe6cb | 200 nodes, seed 2967829406 | all 15 checks pass |
+| 81fe6cb | 1,000 nodes, seed 2931478082 | **P4 fails at 499 ms**; last late alert after 16 s |
+| 0b5d55d | the same, without the [sync backoff](shared-disk.md#backoff) | all 15 pass: 46 ms and 13 s |
+
+The check has gaps. It excuses a copy after any outage of its decider or origin, it inspects only the console's verdict for P1 and P3,
+and it ignores the isolation of single nodes for P3.

@@ -40,6 +40,9 @@ With the real cut of 300 s:
 | and the repeat filter recovered at a restart, no live relay of what a peer holds, omissions for mirrors | 13 s | 60 ms | 1.0 s |
 | and half the pause (another seed) | 16 s | 80 ms | 0.6 s |
 
+[Performance](../docs/performance.md#the-heal-of-a-split-site) compares the versions on six machines. The 55-site model of
+[overload](overload.md) had its last late alert after 19 s. The 6,000-node run has not been repeated.
+
 ## Cost
 
 On that host, nodes outside the core have the whole backlog only after about 65 s. Their backoff ends after 50 s, which saturates
