@@ -188,11 +188,18 @@ mod tests {
     }
 
     #[test]
-    fn a_delayed_sync_pauses_reports() {
-        for (delay_ms, pause_ms) in [(20, 0), (30, 400), (900, 1500)] {
+    fn a_delayed_sync_pauses_reports_but_a_slow_disk_does_not() {
+        for (durations_ms, pause_ms) in [
+            ([80, 90], 0),
+            ([900, 1], 0),
+            ([5, 30], 0),
+            ([5, 40], 400),
+            ([5, 910], 1500),
+        ] {
             let mut work = BulkWork::default();
-            work.observe_sync(5);
-            work.observe_sync(10 + delay_ms);
+            for duration_ms in durations_ms {
+                work.observe_sync(duration_ms);
+            }
             work.reports.record_slice(100);
             work.observe_time(101);
             assert_eq!(work.poll_timeout(), Some(101 + pause_ms));

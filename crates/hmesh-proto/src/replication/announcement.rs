@@ -8,7 +8,7 @@
 
 use hmesh_identity::SiteId;
 
-use super::{MAX_PEER_RANGES, SubscriptionKey, get_site_keys};
+use super::{SubscriptionKey, get_site_keys, is_within_range_limit};
 use crate::link::{Urgency, is_dialled};
 use crate::log::{Coverage, LogId, Stream};
 use crate::mesh::{MAX_BACKOFF_MS, Mesh, take_timer};
@@ -80,7 +80,7 @@ impl Mesh {
         if positions.is_empty() {
             return;
         }
-        if announced.positions.iter().chain(positions.iter()).count() > MAX_PEER_RANGES {
+        if !is_within_range_limit(&announced.positions, &positions) {
             return self.count_drop("announcement_over_limit");
         }
         announced.positions.extend(positions.iter());

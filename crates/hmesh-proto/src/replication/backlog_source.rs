@@ -17,7 +17,7 @@ const MIN_BACKLOG_ENTRIES: u64 = 4096;
 const EXCLUSIVE_MS: i64 = 10_000;
 /// How long all neighbours send after that, so that a source cannot withhold what it claims to hold.
 const SHARED_MS: i64 = 2000;
-/// A review compares every offer with the logs, which takes about 1 ms in a site of 333.
+/// A review compares every offer with the logs, which is too slow for each reconciliation.
 const REVIEW_INTERVAL_MS: i64 = 500;
 
 /// The state of one inbound subscription to this node's site.

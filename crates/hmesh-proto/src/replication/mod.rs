@@ -37,6 +37,11 @@ const MAX_PEER_RANGES: usize = 65_536;
 /// How long a subscription outlives its need, so that its replacement can start first.
 const LEASE_MS: i64 = 1500;
 
+/// Whether a peer may extend `coverage` with `positions`.
+fn is_within_range_limit(coverage: &Coverage, positions: &Coverage) -> bool {
+    coverage.iter().chain(positions.iter()).count() <= MAX_PEER_RANGES
+}
+
 impl Purpose {
     /// Whether `stream` flows toward the dialling end (`to_dialler`) or away from it.
     pub fn carries_stream(self, stream: Stream, to_dialler: bool) -> bool {

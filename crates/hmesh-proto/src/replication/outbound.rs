@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use hmesh_identity::SiteId;
 use rustc_hash::FxHashMap;
 
-use super::MAX_PEER_RANGES;
+use super::is_within_range_limit;
 use crate::fleet::PresenceCursor;
 use crate::log::{Appended, ChunkId, Coverage, LogId, LogStore, Position};
 use crate::token_bucket::{Rate, TokenBucket};
@@ -212,8 +212,7 @@ impl Outbound {
     /// Keeps `positions` out of the backlog. Returns false if they exceed the limit.
     pub fn omit_positions(&mut self, positions: &Coverage) -> bool {
         self.backlog.subtract(positions);
-        let is_within_limit =
-            self.omitted.iter().chain(positions.iter()).count() <= MAX_PEER_RANGES;
+        let is_within_limit = is_within_range_limit(&self.omitted, positions);
         if is_within_limit {
             self.omitted.extend(positions.iter());
         }
