@@ -15,6 +15,7 @@ mod evidence;
 mod extractor;
 mod index;
 mod plan;
+mod prefetch;
 mod rule;
 mod rule_set;
 mod thinner;
@@ -28,6 +29,7 @@ pub use index::{
     Selection,
 };
 pub use plan::PlanError;
+pub use prefetch::prefetch_value;
 pub use rule::{KeyError, Rule};
 pub use rule_set::{RuleSet, RuleSetError};
 pub use thinner::{Admission, Thinner};

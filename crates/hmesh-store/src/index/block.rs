@@ -31,6 +31,14 @@ pub(super) fn take_value<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option
     Some(value)
 }
 
+/// Returns the body of the first of `facts`, and moves `position` from the previous fact to it.
+#[inline]
+pub(super) fn take_fact<'a>(facts: &mut &'a [u8], position: &mut Position) -> Option<&'a [u8]> {
+    let (delta_ms, body) = take_value(facts)?;
+    position.time_ms = position.time_ms.wrapping_add_unsigned(delta_ms);
+    Some(body)
+}
+
 #[derive(Default)]
 pub(super) struct BlockBuilder {
     /// `None` while the block is empty.
@@ -73,6 +81,17 @@ impl BlockBuilder {
         self.positions[1] = position;
     }
 
+    /// Appends the encoded facts `tail`, which follow the last record and end at `last`, if they
+    /// fit. Returns their number.
+    #[inline]
+    pub fn try_push_group_tail(&mut self, mut tail: &[u8], last: Position) -> Option<usize> {
+        (self.groups.len() + self.facts.len() + tail.len() <= BLOCK_BYTES).then(|| {
+            self.facts.extend_from_slice(tail);
+            self.positions[1] = last;
+            std::iter::from_fn(|| take_fact(&mut tail, &mut Position::default())).count()
+        })
+    }
+
     fn close_group(&mut self) {
         if let Some((_, block_start)) = self.first_key
             && !self.facts.is_empty()
@@ -104,7 +123,7 @@ pub(super) struct Group<'a> {
     pub entity: &'a [u8],
     pub first: Position,
     pub last: Position,
-    facts: &'a [u8],
+    pub facts: &'a [u8],
 }
 
 /// Iterates over a block whose checksum has been verified.
@@ -136,8 +155,7 @@ impl<'a> Group<'a> {
     pub fn iterate_facts(&self) -> impl Iterator<Item = (Position, &'a [u8])> + use<'a> {
         let (mut position, mut facts) = (self.first, self.facts);
         std::iter::from_fn(move || {
-            let (delta_ms, body) = take_value(&mut facts)?;
-            position.time_ms = position.time_ms.wrapping_add_unsigned(delta_ms);
+            let body = take_fact(&mut facts, &mut position)?;
             Some((position, body))
         })
     }

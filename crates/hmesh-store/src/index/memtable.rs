@@ -1,6 +1,6 @@
 //! The newest facts, unsorted, chained by the leading bits of their key hash.
 
-use hmesh_correlate::{Fact, Position, RuleId, Selection};
+use hmesh_correlate::{Fact, Position, RuleId, Selection, prefetch_value};
 
 use super::block::Record;
 use super::codec::{Codec, Decoder};
@@ -8,6 +8,8 @@ use super::run::Extents;
 
 const BUCKET_BITS: u32 = 11;
 const END_OF_CHAIN: u32 = u32::MAX;
+/// How many entries ahead a flush prefetches their bytes.
+const PREFETCH_DISTANCE: usize = 16;
 
 struct Entry {
     rule: RuleId,
@@ -63,7 +65,7 @@ impl Memtable {
         let offset = self.bytes.len();
         self.bytes.extend_from_slice(&key.entity);
         codec.encode_body(fact, &mut self.bytes);
-        self.extents.add_fact(key.rule, time_ms);
+        self.extents.get_or_insert(key.rule).add_fact(time_ms);
         self.entries.push(Entry {
             rule: key.rule,
             position: Position { key_hash, time_ms },
@@ -118,7 +120,13 @@ impl Memtable {
         let duplicates = self.entries.chunk_by(move |left, right| {
             is_same_key(left, right) && left.get_record(bytes) == right.get_record(bytes)
         });
-        duplicates.map(|entries| entries[0].get_record(bytes))
+        let mut upcoming = self.entries.iter().skip(PREFETCH_DISTANCE);
+        duplicates.map(move |entries| {
+            if let Some(entry) = upcoming.nth(entries.len() - 1) {
+                prefetch_value(&bytes[entry.offset as usize]);
+            }
+            entries[0].get_record(bytes)
+        })
     }
 
     fn reset_chains(&mut self) {

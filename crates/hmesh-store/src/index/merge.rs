@@ -1,13 +1,10 @@
 //! Size-tiered merges of runs, in slices. They also drop duplicates and expired facts.
 
-use std::cmp::Ordering;
 use std::io;
-use std::ops::Range;
 
 use super::Files;
-use super::block::{Record, SortKey, iterate_groups};
+use super::cursor::Cursor;
 use super::run::{Run, RunWriter};
-use crate::FileSystem;
 
 const FAN_IN: usize = 8;
 /// A fact is copied this often, and then rests in a run of about 13 million facts.
@@ -49,72 +46,6 @@ pub(super) fn choose_inputs(
     full_tier.or_else(|| Some(vec![runs.iter().find(is_partly_expired)?]))
 }
 
-/// Reads the records of one run in order.
-struct Cursor {
-    run: Run,
-    next_block: usize,
-    block: Vec<u8>,
-    /// The sort key, the entity and the body of each record in `block`.
-    records: Vec<(SortKey, Range<usize>, Range<usize>)>,
-    index: usize,
-}
-
-impl Cursor {
-    #[inline]
-    fn get_record(&self) -> Option<Record<'_>> {
-        let (sort_key, entity, body) = self.records.get(self.index)?.clone();
-        Some(Record {
-            sort_key,
-            entity: &self.block[entity],
-            body: &self.block[body],
-        })
-    }
-
-    /// Compares the current records of two unfinished cursors.
-    #[inline]
-    fn compare(&self, other: &Self) -> Ordering {
-        let by_key = self.records[self.index]
-            .0
-            .cmp(&other.records[other.index].0);
-        by_key.then_with(|| self.get_record().cmp(&other.get_record()))
-    }
-
-    /// Moves to the next record, and returns whether there is one.
-    #[inline]
-    fn advance(&mut self, file_system: &dyn FileSystem) -> Result<bool, MergeError> {
-        self.index += 1;
-        if self.index == self.records.len() && self.next_block < self.run.block_count {
-            self.read_next_block(file_system)?;
-        }
-        Ok(self.index < self.records.len())
-    }
-
-    fn read_next_block(&mut self, file_system: &dyn FileSystem) -> Result<(), MergeError> {
-        let (first_key, block) = self
-            .run
-            .read_block(file_system, self.next_block)
-            .map_err(MergeError::Read)?;
-        let locate_slice = |slice: &[u8]| {
-            let start = slice.as_ptr().addr() - block.as_ptr().addr();
-            start..start + slice.len()
-        };
-        self.records.clear();
-        for group in iterate_groups(first_key, &block) {
-            self.records
-                .extend(group.iterate_facts().map(|(position, body)| {
-                    (
-                        (first_key.0, position),
-                        locate_slice(group.entity),
-                        locate_slice(body),
-                    )
-                }));
-        }
-        (self.block, self.index) = (block, 0);
-        self.next_block += 1;
-        Ok(())
-    }
-}
-
 pub(super) struct Merge {
     cursors: Vec<Cursor>,
     /// The indexes of the unfinished cursors, sorted by their current records.
@@ -125,17 +56,10 @@ pub(super) struct Merge {
 
 impl Merge {
     pub fn start(files: &mut Files, inputs: Vec<&Run>, expiry_ms: i64) -> Result<Self, MergeError> {
-        let create_cursor = |run: &Run| Cursor {
-            run: run.clone(),
-            next_block: 0,
-            block: Vec::new(),
-            records: Vec::new(),
-            index: 0,
-        };
-        let mut cursors: Vec<_> = inputs.into_iter().map(create_cursor).collect();
-        cursors
-            .iter_mut()
-            .try_for_each(|cursor| cursor.read_next_block(&*files.file_system))?;
+        let cursors: Vec<_> = (inputs.into_iter())
+            .map(|run| Cursor::open(&*files.file_system, run))
+            .collect::<io::Result<_>>()
+            .map_err(MergeError::Read)?;
         let mut order: Vec<_> = (0..cursors.len()).collect();
         order.sort_by_key(|&index| cursors[index].get_record());
         Ok(Self {
@@ -146,28 +70,35 @@ impl Merge {
         })
     }
 
-    /// Copies about `record_count` records, and returns whether the inputs are exhausted.
+    /// Copies up to `record_count` records or groups, and returns whether the inputs are exhausted.
     pub fn copy_records(
         &mut self,
         files: &mut Files,
         record_count: usize,
     ) -> Result<bool, MergeError> {
         for _ in 0..record_count {
-            let Some(&first) = self.order.first() else {
+            let Some(&first) = self.order.first().filter(|_| !self.writer.is_buffer_full()) else {
                 break;
             };
             let cursor = &self.cursors[first];
-            let is_duplicate = self
-                .order
-                .get(1)
-                .is_some_and(|&second| cursor.compare(&self.cursors[second]).is_eq());
-            if let Some(record) = cursor.get_record()
-                && record.sort_key.1.time_ms >= self.expiry_ms
-                && !is_duplicate
-            {
-                self.writer.push_record(record);
+            let second = self.order.get(1).map(|&index| &self.cursors[index]);
+            let is_copied = cursor.sort_key.1.time_ms >= self.expiry_ms
+                && second.is_none_or(|second| cursor.compare(second).is_ne());
+            if is_copied {
+                self.writer.push_record(cursor.get_record());
             }
-            if !self.cursors[first].advance(&*files.file_system)? {
+            // Runs follow each other in time, so most groups of one key do not overlap.
+            let (tail, last_key) = cursor.get_group_tail();
+            let has_record = if is_copied
+                && !tail.is_empty()
+                && second.is_none_or(|second| last_key < second.sort_key)
+                && self.writer.try_push_group_tail(tail, last_key)
+            {
+                self.cursors[first].skip_group(&*files.file_system)
+            } else {
+                self.cursors[first].advance(&*files.file_system)
+            };
+            if !has_record.map_err(MergeError::Read)? {
                 self.order.remove(0);
                 continue;
             }

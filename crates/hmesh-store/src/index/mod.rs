@@ -18,6 +18,7 @@
 
 mod block;
 mod codec;
+mod cursor;
 mod manifest;
 mod memtable;
 mod merge;

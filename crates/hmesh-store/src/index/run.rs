@@ -18,6 +18,8 @@ use crate::FileSystem;
 const BLOCKS_PER_DIRECTORY: usize = 64;
 /// A large run is synced in steps of this size, because acknowledgements queue behind each sync.
 const SYNC_INTERVAL_BYTES: u64 = 4 << 20;
+/// A merge writes its output in parts of this size, which stay in the processor's cache.
+const MERGE_BUFFER_BYTES: usize = 240 << 10;
 
 /// The extent of each rule's facts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -25,12 +27,12 @@ pub(super) struct Extents(Vec<(RuleId, Extent)>);
 
 impl Extents {
     #[inline]
-    pub fn add_fact(&mut self, rule: RuleId, time_ms: i64) {
+    pub fn get_or_insert(&mut self, rule: RuleId) -> &mut Extent {
         let index = self.find_rule(rule).unwrap_or_else(|index| {
             self.0.insert(index, (rule, Extent::default()));
             index
         });
-        self.0[index].1.add_fact(time_ms);
+        &mut self.0[index].1
     }
 
     /// Returns the extent of `rule` if it overlaps `times`, and otherwise an empty one.
@@ -308,8 +310,26 @@ impl RunWriter {
         }
         self.run
             .extents
-            .add_fact(record.sort_key.0, record.sort_key.1.time_ms);
+            .get_or_insert(record.sort_key.0)
+            .add_fact(record.sort_key.1.time_ms);
         self.block.push_record(record);
+    }
+
+    /// Copies the result of [`Cursor::get_group_tail`](super::cursor::Cursor::get_group_tail) after
+    /// the cursor's record, unless the block lacks room for it.
+    #[inline]
+    pub fn try_push_group_tail(&mut self, tail: &[u8], (rule, last): SortKey) -> bool {
+        let Some(fact_count) = self.block.try_push_group_tail(tail, last) else {
+            return false;
+        };
+        let extent = self.run.extents.get_or_insert(rule);
+        extent.newest_ms = extent.newest_ms.max(last.time_ms);
+        extent.fact_count += fact_count as u64;
+        true
+    }
+
+    pub fn is_buffer_full(&self) -> bool {
+        self.buffer.len() >= MERGE_BUFFER_BYTES
     }
 
     fn append_bytes(&mut self, first_key: SortKey, bytes: &[u8]) -> Handle {

@@ -316,6 +316,23 @@ fn expiry_bounds_the_files_and_keeps_the_rest() {
 }
 
 #[test]
+fn merges_keep_the_extent_of_groups_that_they_copy_whole() {
+    let mut index = DiskIndex::open(Arc::<MemoryFileSystem>::default(), IndexName::Ring);
+    index.memtable_capacity = 16;
+    let (mut fact, mut expected) = (Fact::default(), Extent::default());
+    for time_ms in 0..8 * 16 {
+        fact.contribution.time_ms = time_ms;
+        index.insert(fact.contribution.key.get_hash(), &fact);
+        expected.add_fact(time_ms);
+    }
+    while index.has_work() {
+        index.run_work();
+    }
+    assert_eq!(index.state.runs.len(), 1);
+    assert_eq!(index.get_extent(RuleId(0), &ALL_TIMES), expected);
+}
+
+#[test]
 fn merges_drop_duplicates() {
     let mut fixture = Fixture::new(0);
     fixture.insert_facts(32);
