@@ -130,8 +130,8 @@ pub enum Output {
         /// `Ok` permits the acknowledgement to the client.
         result: Result<(), SubmitError>,
     },
-    /// A verdict is on this disk and has been checked. One position may be reported again with
-    /// another outcome, and one episode may have several verdicts.
+    /// A verdict has been checked, and on a node it has been synced. One position may be reported
+    /// again with another outcome, and one episode may have several verdicts.
     Verdict {
         /// Where the verdict is logged. Add it to the coverage passed to `Mesh::new` only if
         /// [`VerdictOutcome::is_final`].

@@ -35,6 +35,8 @@ pub struct Host {
     pub filters: Vec<Filter>,
     /// The error of the wall clock.
     pub clock_offset_ms: i64,
+    /// While this is set, no sync completes.
+    pub is_disk_stalled: bool,
     /// The latest outcome of each verdict.
     pub outcomes: BTreeMap<Position, VerdictOutcome>,
     pub answered_lines: BTreeMap<RequestId, Option<Vec<Option<String>>>>,
@@ -67,6 +69,7 @@ impl Fleet {
                 storage: MemoryStorage::default(),
                 filters: Vec::new(),
                 clock_offset_ms: 0,
+                is_disk_stalled: false,
                 outcomes: BTreeMap::new(),
                 answered_lines: BTreeMap::new(),
                 mesh: None,
@@ -164,7 +167,12 @@ impl Fleet {
                 Output::RulesChanged(_) => {}
             }
         }
-        let pending_sync = self.hosts[host].storage.lock_content().pending_sync.take();
+        let Host {
+            storage,
+            is_disk_stalled,
+            ..
+        } = &self.hosts[host];
+        let pending_sync = (storage.lock_content().pending_sync).take_if(|_| !is_disk_stalled);
         if let Some(token) = pending_sync {
             self.complete_sync(host, token);
         }

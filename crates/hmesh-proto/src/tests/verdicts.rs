@@ -237,3 +237,19 @@ fn a_verdict_that_exists_only_as_a_notice_reaches_the_console() {
     fleet.run_until(TIMELY_MS, |fleet| fleet.has_verified_alert(2, &key));
     fleet.expect_alert(&key, TIMELY_MS);
 }
+
+#[test]
+fn a_node_reports_a_verdict_after_its_sync_and_a_console_at_once() {
+    let mut fleet = Fleet::start(&[("port", 3)]);
+    for host in [2, fleet.console] {
+        fleet.hosts[host].is_disk_stalled = true;
+    }
+    let key = build_key(SMALL_RULE, "target");
+    fleet.submit_events(0, &key, 0..2);
+    fleet.submit_events(1, &key, 2..4);
+    fleet.expect_alert(&key, TIMELY_MS);
+    fleet.run_for(TIMELY_MS);
+    assert!(!fleet.has_verified_alert(2, &key));
+    fleet.hosts[2].is_disk_stalled = false;
+    fleet.run_until(TIMELY_MS, |fleet| fleet.has_verified_alert(2, &key));
+}

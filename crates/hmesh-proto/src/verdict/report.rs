@@ -38,11 +38,12 @@ impl Mesh {
         {
             self.feed_verdict(site, episode.key.get_partition(), entry, priority);
         }
-        if self.reports_site(site) {
+        if self.identity.role == Role::Console {
+            // The alert store syncs an alert before it lists it, and the sites refill the log.
+            self.verdicts.unreported[priority as usize].insert_position(position);
+        } else if site == self.identity.site {
             self.durability.next_batch.verdicts[priority as usize].insert_position(position);
-            let is_first_copy =
-                position.log.origin == self.identity.node || self.identity.role == Role::Console;
-            self.schedule_sync(if is_first_copy {
+            self.schedule_sync(if position.log.origin == self.identity.node {
                 0
             } else {
                 PEER_VERDICT_SYNC_MS
@@ -177,7 +178,7 @@ impl Mesh {
         has_work
     }
 
-    /// Checks and reports one slice of synced verdicts. Returns whether there were any.
+    /// Checks and reports one slice of verdicts. Returns whether there were any.
     pub(crate) fn report_verdicts(&mut self) -> bool {
         let unreported = &mut self.verdicts.unreported;
         let positions: Vec<Position> =
