@@ -101,6 +101,14 @@ impl Bounds {
         }
     }
 
+    /// Starts loading what [`Self::add`] reads for `key_hashes` at about `time_ms`.
+    pub fn prefetch_cells(&self, time_ms: i64, key_hashes: &[u64]) {
+        let period_index = time_ms.div_euclid(self.rule.horizon_ms());
+        for (_, period) in self.periods.range(period_index - 1..=period_index) {
+            period.summary.prefetch_cells(&self.layout, key_hashes);
+        }
+    }
+
     /// Counts `contribution`, which the index does not hold yet. Returns the event times at which
     /// it may complete an episode. `leaf` is `None` for a digest, which has no weight.
     #[inline]

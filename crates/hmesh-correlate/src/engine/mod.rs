@@ -24,12 +24,15 @@ use backfill::Backfill;
 use bounds::{Assessment, Bounds};
 use reader::{Store, select_key};
 pub use scan::{ScanCursor, ScanQuery};
+use smallvec::SmallVec;
 use watch::{Status, Watch, WatchTable, select_windows};
 
 use crate::{Direction, Episode, Fact, Key, RuleId};
 
 /// Beyond this many, candidates are emitted without waiting for their bounds to be rebuilt.
 const MAX_WAITING_CANDIDATES: usize = 1 << 16;
+/// The number of inserts whose bounds are prefetched together.
+const FACTS_PER_BATCH: usize = 64;
 
 /// The limits of an engine's caches and of its work per call. None of them changes a result.
 #[derive(Clone, Copy, Debug)]
@@ -103,14 +106,39 @@ fn get_windows(times: RangeInclusive<i64>, timespan_ms: i64) -> RangeInclusive<i
 impl Engine {
     /// Stores `fact`. Facts may come in any order, late, and repeatedly.
     pub fn insert(&mut self, fact: Fact) {
-        if !fact.contribution.is_within_limits() {
-            self.statistics.rejected_facts += 1;
-            return;
+        self.insert_facts(&[fact]);
+    }
+
+    /// Like [`insert`](Self::insert) for each of `facts`, but faster.
+    pub fn insert_facts(&mut self, facts: &[Fact]) {
+        for batch in facts.chunks(FACTS_PER_BATCH) {
+            let mut valid: SmallVec<[&Fact; FACTS_PER_BATCH]> = (batch.iter())
+                .filter(|fact| fact.contribution.is_within_limits())
+                .collect();
+            self.statistics.rejected_facts += (batch.len() - valid.len()) as u64;
+            // The facts of one rule take the same branches, which the processor can then predict.
+            valid.sort_by_key(|fact| fact.contribution.key.rule);
+            let mut key_hashes = SmallVec::<[u64; FACTS_PER_BATCH]>::new();
+            for group in valid
+                .chunk_by(|left, right| left.contribution.key.rule == right.contribution.key.rule)
+            {
+                let (start, first) = (key_hashes.len(), &group[0].contribution);
+                key_hashes.extend(group.iter().map(|fact| fact.contribution.key.get_hash()));
+                if let Some(bounds) = self.bounds.get(&first.key.rule) {
+                    bounds.prefetch_cells(first.time_ms, &key_hashes[start..]);
+                }
+            }
+            for (fact, key_hash) in valid.iter().zip(&key_hashes) {
+                self.store_fact(*key_hash, fact);
+            }
         }
+    }
+
+    #[inline]
+    fn store_fact(&mut self, key_hash: u64, fact: &Fact) {
         self.statistics.inserted_facts += 1;
-        let key_hash = fact.contribution.key.get_hash();
-        let has_allocated = self.update_filters(key_hash, &fact).unwrap_or(false);
-        self.store.index.insert(key_hash, &fact);
+        let has_allocated = self.update_filters(key_hash, fact).unwrap_or(false);
+        self.store.index.insert(key_hash, fact);
         if has_allocated {
             self.evict_bounds();
         }
@@ -296,10 +324,12 @@ impl Engine {
         }
     }
 
-    /// Like [`insert`](Self::insert), but also reverses a [`retract_fact`](Self::retract_fact) of `fact`.
-    pub fn insert_or_restore(&mut self, fact: Fact) {
-        self.store.cancel_retraction(&fact);
-        self.insert(fact);
+    /// Like [`insert_facts`](Self::insert_facts), but also reverses [`retract_fact`](Self::retract_fact).
+    pub fn insert_or_restore(&mut self, facts: &[Fact]) {
+        for fact in facts {
+            self.store.cancel_retraction(fact);
+        }
+        self.insert_facts(facts);
     }
 
     /// Removes `fact`, and queues the windows from its time to the rule's horizon as candidates.

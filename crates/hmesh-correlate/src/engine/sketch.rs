@@ -5,6 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::prefetch_value;
+
 const PROBE_COUNT: u64 = 3;
 const MIN_WORDS: usize = 32;
 /// Up to 16 KiB the only layer grows by duplication. That copies its noise too, so it is kept sparse.
@@ -112,6 +114,16 @@ impl Sketch {
             }
         }
         total
+    }
+
+    pub fn prefetch_cells(&self, format: &CellFormat, key_hashes: &[u64]) {
+        for layer in &self.layers {
+            for &key_hash in key_hashes {
+                for (word, _) in format.locate_cells(layer.len(), key_hash) {
+                    prefetch_value(&layer[word]);
+                }
+            }
+        }
     }
 
     /// Adds `steps` with a conservative update, and returns whether memory was allocated.

@@ -186,6 +186,12 @@ impl Summary {
         self.sketches[own].add(format, key_hash, steps) || has_allocated
     }
 
+    pub fn prefetch_cells(&self, layout: &Layout, key_hashes: &[u64]) {
+        for (sketch, format) in self.sketches.iter().zip(&layout.formats) {
+            sketch.prefetch_cells(format, key_hashes);
+        }
+    }
+
     /// Returns whether more facts of the key would change nothing.
     pub fn is_saturated(&self, layout: &Layout, key_hash: u64) -> bool {
         layout

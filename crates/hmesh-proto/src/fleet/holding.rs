@@ -8,7 +8,7 @@ use super::is_shore_node;
 use crate::api::ConnectionId;
 use crate::encoding::{decode_versioned, encode_versioned};
 use crate::link::is_dialled;
-use crate::log::Coverage;
+use crate::log::{Coverage, LogId};
 use crate::mesh::Mesh;
 use crate::replication::get_site_keys;
 use crate::ring::Ledger;
@@ -115,20 +115,22 @@ impl Mesh {
         }
     }
 
-    pub(crate) fn index_fact(&mut self, fact: Fact) {
-        // `fact` may be authentic and just discarded, so its retraction must precede its restoration.
+    /// Indexes `facts`, which are new entries of `log`.
+    pub(crate) fn index_facts(&mut self, log: LogId, facts: &[Fact]) {
+        // A fact may be authentic and just discarded, so its retraction must precede its restoration.
         self.retract_discarded_facts();
-        self.counters.merged_contributions += 1;
-        if fact.source.node != self.identity.node.0 {
-            self.newest_peer_event_ms = self
-                .newest_peer_event_ms
-                .max(Some(fact.contribution.time_ms));
+        self.counters.merged_contributions += facts.len() as u64;
+        if log.origin != self.identity.node {
+            let newest_ms = facts.iter().map(|fact| fact.contribution.time_ms).max();
+            self.newest_peer_event_ms = self.newest_peer_event_ms.max(newest_ms);
         }
-        if let Some(holding) = self.holdings.get_mut(&SiteId(fact.source.site)) {
+        if let Some(holding) = self.holdings.get_mut(&log.site) {
             if let Some(ledger) = &mut holding.ledger {
-                ledger.record_entry(fact.source.into(), fact.contribution.time_ms);
+                for fact in facts {
+                    ledger.record_entry(fact.source.into(), fact.contribution.time_ms);
+                }
             }
-            holding.engine.insert_or_restore(fact);
+            holding.engine.insert_or_restore(facts);
         }
     }
 
@@ -168,10 +170,9 @@ impl Mesh {
             for (chunk, offsets) in
                 std::iter::from_fn(|| holding.unindexed.pop_chunk()).take(INDEXED_CHUNKS_PER_SLICE)
             {
-                self.logs
-                    .read_facts(chunk, offsets)
-                    .into_iter()
-                    .for_each(|fact| holding.engine.insert_or_restore(fact));
+                holding
+                    .engine
+                    .insert_or_restore(&self.logs.read_facts(chunk, offsets));
             }
             is_indexing
                 || (holding.ledger.as_mut())

@@ -1,6 +1,7 @@
 //! Passing new log entries, local or received, to the roles that use them and to subscribers.
 
 use crate::api::ConnectionId;
+use crate::fleet::is_vessel_node;
 use crate::link::Urgency;
 use crate::log::{Appended, Stream};
 use crate::mesh::Mesh;
@@ -38,24 +39,26 @@ impl Mesh {
             let mut facts = std::mem::take(&mut self.logs.fact_buffer);
             self.logs
                 .read_facts_into(change.chunk, change.offsets.clone(), &mut facts);
-            for fact in facts.drain(..) {
-                let rule = self.rules.get_rule(fact.contribution.key.rule);
-                if stream == Stream::Evidence
-                    && priority == Priority::Live
-                    && rule.is_some_and(|rule| {
-                        let share = rule.get_significance(&fact.contribution);
-                        share >= SIGNIFICANT_SHARE
-                            && self.subscriptions.hot_keys.admit_urgent_share(
-                                &fact.contribution.key,
-                                share,
-                                self.clock_ms,
-                            )
-                    })
+            let may_be_urgent = stream == Stream::Evidence && priority == Priority::Live;
+            for fact in &facts {
+                if may_be_urgent
+                    && self
+                        .rules
+                        .get_rule(fact.contribution.key.rule)
+                        .is_some_and(|rule| {
+                            let share = rule.get_significance(&fact.contribution);
+                            share >= SIGNIFICANT_SHARE
+                                && self.subscriptions.hot_keys.admit_urgent_share(
+                                    &fact.contribution.key,
+                                    share,
+                                    self.clock_ms,
+                                )
+                        })
                 {
                     urgency = Urgency::Significant;
                 }
                 self.feed_fact(
-                    &fact,
+                    fact,
                     if stream == Stream::Flood {
                         Priority::Backlog
                     } else {
@@ -67,12 +70,13 @@ impl Mesh {
                     self.tree.backlog_entry_count += i64::from(priority == Priority::Backlog);
                     self.decider
                         .late_arrivals
-                        .record_arrival(&fact, priority, self.unix_ms);
+                        .record_arrival(fact, priority, self.unix_ms);
                 }
-                self.index_fact(fact);
             }
+            self.index_facts(change.chunk.log, &facts);
+            facts.clear();
             self.logs.fact_buffer = facts;
-            if urgency == Urgency::Significant && crate::fleet::is_vessel_node(&self.identity) {
+            if urgency == Urgency::Significant && is_vessel_node(&self.identity) {
                 self.gateway.record_urgent_chunk(change.chunk);
             }
             if change.offsets.is_empty() && !self.is_own_site(change.chunk.log.site) {
