@@ -7,9 +7,8 @@ use rand_chacha::rand_core::SeedableRng;
 
 use crate::{PublicKey, Signature};
 
-/// The number of signatures in one batch equation. More save little, and their tables overflow the
-/// L1 cache.
-pub const SIGNATURES_PER_BATCH: usize = 16;
+/// The number of signatures in one batch equation. More save little.
+pub const SIGNATURES_PER_BATCH: usize = 32;
 
 /// A signature that has yet to be checked.
 #[derive(Clone, Debug)]

@@ -79,15 +79,14 @@ impl Mesh {
         // usually whole, or else at the next checkpoint.
         let replicas_due_ms = self.durability.replicas_stored_ms + REPLICA_SYNC_MS;
         let includes_replicas = !is_peripheral && self.clock_ms >= replicas_due_ms;
-        let is_all_stored = (self.logs).store_pending(|log| {
-            includes_replicas || log.origin == own_node || !log.stream.is_evidence()
-        });
+        self.logs.store_pending();
         if includes_replicas {
+            self.logs.store_replicas();
             self.durability.replicas_stored_ms = self.clock_ms;
         }
         // The slack lets the next acknowledgement's sync serve both purposes.
-        self.durability.due_ms =
-            (!is_all_stored && !is_peripheral).then_some(replicas_due_ms + REPLICA_SYNC_MS / 4);
+        self.durability.due_ms = (self.logs.has_unstored_replicas && !is_peripheral)
+            .then_some(replicas_due_ms + REPLICA_SYNC_MS / 4);
         let token = SyncToken(self.allocate_id());
         self.durability.running = Some((token, std::mem::take(&mut self.durability.next_batch)));
         self.durability.started_ms = self.clock_ms;

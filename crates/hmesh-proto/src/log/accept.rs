@@ -1,7 +1,5 @@
 //! Admission of pieces from peers into the log store.
 
-use hmesh_identity::SIGNATURES_PER_BATCH;
-
 use super::{Appended, Chunk, ChunkId, LogStore, Piece, Stream};
 use crate::trust::may_write_log;
 
@@ -9,6 +7,8 @@ use crate::trust::may_write_log;
 pub const MAX_CONTROL_BYTES: usize = 6 << 20;
 /// The size limit of any other entry.
 pub const MAX_ENTRY_BYTES: usize = 96 << 10;
+/// Checking the heads of this many sealed chunks takes about 10 ms.
+const MAX_UNCHECKED_CHUNKS: usize = 1024;
 
 /// Why a piece was not accepted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,7 +68,7 @@ impl LogStore {
         if !is_well_formed(piece) {
             return Err(Refusal::Malformed);
         }
-        if self.newly_sealed.len() >= SIGNATURES_PER_BATCH {
+        if self.newly_sealed.len() >= MAX_UNCHECKED_CHUNKS {
             self.verify_sealed_chunks();
         }
         // The usual piece continues a cached chunk, whose log has been admitted already.
@@ -162,6 +162,11 @@ impl LogStore {
         }
         if !offsets.is_empty() || new_head.is_some() {
             self.record_growth(id, offsets.clone());
+            if stream.is_evidence() {
+                self.has_unstored_replicas = true;
+            } else {
+                self.unstored.insert(id);
+            }
         }
         if is_distrusted {
             self.resolve_disputes(id, offsets.clone());

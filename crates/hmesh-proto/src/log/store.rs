@@ -18,6 +18,8 @@ use crate::trust::Trust;
 const MAX_CACHED_CHUNKS: usize = 4096;
 /// Longer than any link's linger, so that forwarding never reads the disk.
 const SEALED_CACHE_MS: i64 = 2000;
+/// A busy origin seals several chunks in this time, whose heads are cheaper to check together.
+const UNCHECKED_CACHE_MS: i64 = 7000;
 const OPEN_CACHE_MS: i64 = 120_000;
 
 /// A change to one chunk.
@@ -57,8 +59,9 @@ pub struct LogStore {
     pub(super) distrusted_logs: FxHashSet<LogId>,
     /// The chunks that were sealed since the last batch of checks.
     pub(super) newly_sealed: Vec<ChunkId>,
-    /// The cached chunks that may have signed entries which storage lacks.
-    pub(super) unstored: FxHashSet<ChunkId>,
+    /// The cached chunks that the next sync stores. Peers' evidence waits for [`Self::store_replicas`].
+    pub(super) unstored: BTreeSet<ChunkId>,
+    pub has_unstored_replicas: bool,
     retention_start_ms: i64,
     pub evidence_expiry_ms: i64,
     pub(super) version: u64,
@@ -87,7 +90,8 @@ impl LogStore {
             revoked: Coverage::default(),
             distrusted_logs: FxHashSet::default(),
             newly_sealed: Vec::new(),
-            unstored: FxHashSet::default(),
+            unstored: BTreeSet::new(),
+            has_unstored_replicas: false,
             version: 1,
             log_versions: FxHashMap::default(),
         }
@@ -239,6 +243,7 @@ impl LogStore {
         chunk.verified_head = chunk.head;
         let offsets = end.get_offset()..chunk.entry_count;
         self.record_growth(id, offsets.clone());
+        self.unstored.insert(id);
         Appended {
             chunk: id,
             offsets,
@@ -251,7 +256,6 @@ impl LogStore {
     pub(super) fn record_growth(&mut self, id: ChunkId, offsets: Range<u8>) {
         self.held.insert(id.log, id.get_range(offsets));
         self.log_versions.insert(id.log, self.version);
-        self.unstored.insert(id);
     }
 
     pub(super) fn find_chunks(&self, predicate: impl Fn(ChunkId, &Chunk) -> bool) -> Vec<ChunkId> {
@@ -271,21 +275,27 @@ impl LogStore {
         })
     }
 
-    /// Passes the signed entries of the selected logs to storage. Returns whether none remain.
-    pub fn store_pending(&mut self, is_selected: impl Fn(LogId) -> bool) -> bool {
-        if self.newly_sealed.iter().any(|id| is_selected(id.log)) {
-            self.verify_sealed_chunks();
-        }
-        self.unstored.retain(|id| {
-            let chunk = is_selected(id.log)
-                .then(|| self.chunks.get_mut(id))
-                .flatten();
-            if let Some(record) = chunk.and_then(|chunk| chunk.take_unstored(*id)) {
+    /// Passes all signed entries to storage, except peers' evidence.
+    pub fn store_pending(&mut self) {
+        let mut ids = std::mem::take(&mut self.unstored);
+        ids.retain(|id| self.is_cached(*id));
+        self.verify_chunks(ids.iter().copied());
+        for id in ids {
+            if let Some(record) = self.open_chunk(id).take_unstored(id) {
                 append_record(&mut *self.storage, self.peripheral_node, record);
             }
-            !is_selected(id.log)
-        });
-        self.unstored.is_empty()
+        }
+    }
+
+    /// Passes all signed entries to storage, peers' evidence included.
+    pub fn store_replicas(&mut self) {
+        self.verify_sealed_chunks();
+        self.has_unstored_replicas = false;
+        for (id, chunk) in &mut self.chunks {
+            if let Some(record) = chunk.take_unstored(*id) {
+                append_record(&mut *self.storage, self.peripheral_node, record);
+            }
+        }
     }
 
     pub fn is_cache_full(&self) -> bool {
@@ -308,14 +318,19 @@ impl LogStore {
             let is_open = !chunk.is_sealed(id) && chunk.entry_count > 0;
             let lifetime_ms = if is_open {
                 OPEN_CACHE_MS
-            } else {
+            } else if chunk.is_head_verified() {
                 SEALED_CACHE_MS
+            } else {
+                UNCHECKED_CACHE_MS
             };
             clock_ms - chunk.last_use_ms > lifetime_ms
                 || (is_full && is_signed(chunk))
                 || has_too_many_unsigned
         });
-        self.verify_chunks(idle.iter().copied());
+        if idle.iter().any(|id| !self.chunks[id].is_head_verified()) {
+            self.verify_sealed_chunks();
+            self.verify_chunks(idle.iter().copied());
+        }
         for id in idle {
             let mut chunk = self
                 .chunks
@@ -345,7 +360,7 @@ impl LogStore {
     pub fn expire_chunks(&mut self, expiry_ms: i64, evidence_expiry_ms: i64, undelivered_ms: i64) {
         self.evidence_expiry_ms = evidence_expiry_ms;
         self.retention_start_ms = expiry_ms;
-        self.store_pending(|_| true);
+        self.store_replicas();
         let Discarded {
             expired,
             damaged: mut lost,

@@ -42,7 +42,9 @@ impl LogStore {
     /// Has the effect of [`Self::verify_chunk`] on each of `ids`.
     pub(super) fn verify_chunks(&mut self, ids: impl IntoIterator<Item = ChunkId>) {
         let is_unverified = |id: &ChunkId| !self.open_chunk(*id).is_head_verified();
-        let unverified: Vec<_> = ids.into_iter().filter(is_unverified).collect();
+        let mut unverified: Vec<_> = ids.into_iter().filter(is_unverified).collect();
+        // A batch decompresses and multiplies each distinct key only once.
+        unverified.sort_unstable();
         for batch in unverified.chunks(SIGNATURES_PER_BATCH) {
             let build_message = |id: &ChunkId| {
                 let key = self.get_origin(id.log)?.public_key;
@@ -112,7 +114,6 @@ impl LogStore {
             }
         }
         let mut proof = Proof::default();
-        self.verify_sealed_chunks();
         self.verify_chunks(selections.keys().copied());
         for (id, selection) in selections {
             if let Some(origin) = self.get_origin(id.log) {

@@ -9,7 +9,7 @@ use crate::log::{CHUNK_ENTRIES, ChunkId, Head, hash_leaf};
 fn a_false_sealed_chunk_is_neither_stored_nor_proven_and_costs_no_other_chunk() {
     let chunk_count = SIGNATURES_PER_BATCH as u64 + 5;
     // The first is in a full batch, and the second in the remainder.
-    for false_index in [3, chunk_count - 2] {
+    for (false_index, is_evicted) in [(3, false), (chunk_count - 2, false), (3, true)] {
         let mut fleet = Fleet::start(&[("port", 2)]);
         let origin = fleet.get_credentials(1);
         let log = build_log_id(&origin, Stream::Evidence, 1);
@@ -29,7 +29,11 @@ fn a_false_sealed_chunk_is_neither_stored_nor_proven_and_costs_no_other_chunk() 
             }
             assert!(logs.accept_piece(&piece, |_, _| START_MS).is_ok());
         }
-        logs.store_pending(|_| true);
+        if is_evicted {
+            logs.evict_chunks(HOUR_MS);
+        } else {
+            logs.store_replicas();
+        }
         assert_eq!(logs.false_signature_count, 1);
         for chunk in chunks {
             let is_stored = logs.storage.read_chunk(log, chunk.index).is_some();
