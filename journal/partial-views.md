@@ -53,4 +53,48 @@ The wait for a sole source outside the witness used to end after 15 s. A test wi
 The 15 s now count only while the backlog brings under 2,000 entries a second. That lets a compromised node delay late alerts by
 flooding its site, which I prefer to a false alert among honest nodes.
 
-One more case remains, from reading: recency is judged by event time, which an event dated ahead can meet.
+## Looking up the copies
+
+Those waits left two false alerts, and a four-node test reproduced each: a backlog of 128 entries a second outlasted the 15 s,
+and an original dated 77 s ahead passed for recent when its time came. The waits also delayed true alerts until a backlog's end.
+
+| option | finding |
+| --- | --- |
+| sign the acknowledgement time | Not built. The witness has the copy's time, not the original's. |
+| ask the backlog's sender | Not built. A relay may still be receiving the backlog, so requests would need routes, and state at each hop of a changing tree. |
+| ask every origin of the backlog | Not built. That is 200 handshakes for each decider after the split of a large site. |
+| answer with inclusion proofs | Not built. The index would hold facts that no log has. |
+| ask one origin for whole chunks, and more nodes only for the logs that it lacks (chosen) | One request after a two-way split. The chunks enter the logs and spread as live evidence, which stops the other deciders. |
+
+The lookup runs after the wait by rank, so usually one node makes it. It replaced the test of recency, the rate rule and the message
+`BacklogFollows`. It needs announcements to be complete, so positions whose backlog has stalled are now kept, and live evidence that
+overflows into the backlog is announced. The gap test remains for other sites and for backlogs that nobody announced.
+
+Thirty processes on four cores, with data in memory, were split 12 to 18, and each took 80,000 contributions. The last two rows are
+episodes sent from 5 s after the heal. Three alternating runs each; none alerted on any of 40 decoys.
+
+| | before | after |
+| --- | --- | --- |
+| last of 100 late alerts | 18.7, 19.7, 18.4 s | 8.3, 9.1, 8.5 s |
+| 40 episodes of old events, median | 7.6, 9.2, 7.8 s | 0.14, 0.12, 0.15 s |
+| 40 episodes of new events, median (maximum) | 0.08, 0.09, 0.09 s (0.46 s) | 0.13, 0.10, 0.13 s (0.46 s) |
+
+| simulated, none failed | p99 in a site, before and after | p99 near a fault | mean change of alerts outside P2 |
+| --- | --- | --- | --- |
+| 1,000 `random` seeds from 2,009,000 | 997 ms, 974 ms | 1,361 ms, 1,356 ms | −22 ms |
+| 60 `loaded` seeds from 810,000 | 747 ms, 747 ms | 1,839 ms, 1,839 ms | +280 ms |
+| 600 `loaded` seeds from 820,000 | 1,096 ms, 1,345 ms | 1,343 ms, 1,354 ms | −217 ms |
+| 30 `large` seeds from 5,000 | 1,057 ms, 1,057 ms | 1,007 ms, 1,057 ms | −300 ms |
+
+Any change of messages changes which packets a seed loses and which nodes its faults hit. Seven seeds cause the higher p99 in the third
+row; five of them logged no lookup, and the others only lookups of 0 ms. The 908 lookups logged in that row had a p99 of 400 ms.
+
+The costs:
+
+- A compromised node that feigns a backlog and stays silent now delays episodes of recent events too, by 10 s.
+- It is also asked for copies, and can sign them in its answer. A decider cannot tell that from an honest original dated ahead.
+- A node that starts during a stall is not told of the stalled positions until the backlog resumes. Announcing them on every new
+  link would keep positions that nobody holds in circulation. This case is known from reading only.
+
+My first version tested for a sole source only after its own lookup, so standbys repeated a lookup whose answer they already had:
+four requests instead of one. The 333-node heal has not been repeated with lookups.

@@ -286,7 +286,7 @@ impl<'a> Generator<'a> {
 
     fn generate_sync_message(&mut self, priority: Priority) -> SyncMessage {
         use Purpose::*;
-        match self.generate_value::<u8>() % 12 {
+        match self.generate_value::<u8>() % 11 {
             0 => SyncMessage::Subscribe {
                 purpose: self.choose_value(&[Tree, Mirror, Handoff, Uplink, Verdicts, Control]),
                 covered: self.generate_coverage(),
@@ -306,11 +306,10 @@ impl<'a> Generator<'a> {
                 is_equal: self.generate_list(Self::generate_value),
                 covered: self.generate_coverage(),
             },
-            6 => SyncMessage::BacklogFollows,
+            6 => SyncMessage::Restored,
             7 => SyncMessage::EvidenceFollows(self.generate_coverage()),
             8 => SyncMessage::Omit(self.generate_coverage()),
             9 => SyncMessage::Restore(self.generate_coverage()),
-            10 => SyncMessage::Restored,
             _ => SyncMessage::RequestHeads {
                 hop_count: self.generate_value(),
                 chunks: self.generate_list(Self::generate_chunk),
@@ -319,7 +318,7 @@ impl<'a> Generator<'a> {
     }
 
     fn generate_site_message(&mut self) -> SiteMessage {
-        match self.generate_value::<u8>() % 5 {
+        match self.generate_value::<u8>() % 7 {
             0 => SiteMessage::Suspect {
                 suspect: self.generate_node(),
                 accuser: self.generate_node(),
@@ -334,6 +333,20 @@ impl<'a> Generator<'a> {
                 )
             })),
             3 => SiteMessage::RequestSummary,
+            4 => SiteMessage::RequestCopies {
+                id: self.generate_number(),
+                contributions: self.generate_list(Self::generate_contribution),
+                positions: self.generate_coverage(),
+            },
+            5 => {
+                let (log, mut batch) = (self.generate_log(), Vec::new());
+                crate::wire::Encoder::default().put_piece(&self.generate_piece(log), &mut batch);
+                SiteMessage::Copies {
+                    id: self.generate_number(),
+                    batch: batch.into(),
+                    unsearched_logs: self.generate_list(Self::generate_log).into_iter().collect(),
+                }
+            }
             _ => SiteMessage::Summary(self.generate_coverage()),
         }
     }

@@ -129,6 +129,16 @@ impl Mesh {
             }
             SiteMessage::RequestSummary => self.handle_summary_request(connection),
             SiteMessage::Summary(summary) => self.handle_summary(connection, summary),
+            SiteMessage::RequestCopies {
+                id,
+                contributions,
+                positions,
+            } => self.handle_copy_request(connection, id, &contributions, positions),
+            SiteMessage::Copies {
+                id,
+                batch,
+                unsearched_logs,
+            } => self.handle_copies(connection, id, &batch, &unsearched_logs),
         }
     }
 }

@@ -3,20 +3,19 @@
 //! A new subscription sends the last chunk of each log on the live channel. Nodes beyond the
 //! subscriber would otherwise take those chunks for complete logs until the backlog reaches them.
 //!
-//! `BacklogFollows` says at once that there is a backlog. `EvidenceFollows` names its positions, at
-//! the pace of each link: no gap reveals a log of which a node has received nothing.
+//! `EvidenceFollows` names the positions, since no gap reveals a log of which a node has received
+//! nothing.
 
 use hmesh_identity::SiteId;
 
 use super::{SubscriptionKey, get_site_keys, is_within_range_limit};
+use crate::api::ConnectionId;
 use crate::link::{Urgency, is_dialled};
-use crate::log::{Coverage, LogId, Stream};
+use crate::log::{Coverage, Stream};
 use crate::mesh::{MAX_BACKOFF_MS, Mesh, take_timer};
-use crate::wire::{Message, Purpose, SyncMessage};
+use crate::wire::Purpose;
 
-/// Bounds the message rate, and ends an announcement that a graft leads in a cycle.
-const MIN_INTERVAL_MS: i64 = 500;
-/// Announced positions are forgotten if no backlog arrives for this long.
+/// Announced positions count as stalled if no backlog arrives for this long.
 const ANNOUNCEMENT_TIMEOUT_MS: i64 = 3000;
 const PRUNING_INTERVAL_MS: i64 = 500;
 
@@ -25,21 +24,25 @@ const PRUNING_INTERVAL_MS: i64 = 500;
 pub struct AnnouncedEvidence {
     /// Includes the positions that have arrived since the last pruning.
     positions: Coverage,
-    extended_ms: i64,
+    /// Positions whose backlog has stopped. Nothing waits for them, but they may hold copies.
+    stalled: Coverage,
     next_pruning_ms: i64,
 }
 
 impl Mesh {
-    /// Whether announced evidence of any epoch of `log` has yet to arrive.
-    pub(crate) fn is_evidence_in_transit(&self, log: LogId) -> bool {
-        let mut positions = self
-            .subscriptions
-            .announced
-            .positions
-            .iter_epochs(log)
-            .collect();
-        self.logs.retain_missing(&mut positions);
-        !positions.is_empty()
+    /// Whether announced evidence is in transit or stalled.
+    pub(crate) fn lacks_announced_evidence(&self) -> bool {
+        self.is_any_evidence_in_transit() || !self.subscriptions.announced.stalled.is_empty()
+    }
+
+    /// Returns the evidence that is in transit or stalled.
+    pub(crate) fn select_announced_evidence(&self) -> Coverage {
+        let announced = &self.subscriptions.announced;
+        (announced.positions.iter().chain(announced.stalled.iter())).collect()
+    }
+
+    pub(crate) fn forget_stalled_evidence(&mut self, positions: &Coverage) {
+        self.subscriptions.announced.stalled.subtract(positions);
     }
 
     /// Whether tree neighbours have announced all unflooded evidence of `positions`.
@@ -65,15 +68,16 @@ impl Mesh {
         }
     }
 
-    /// Records and relays those of `positions` that are new to this node.
-    pub(super) fn handle_announced_positions(
-        &mut self,
-        key: SubscriptionKey,
-        mut positions: Coverage,
-    ) {
-        if !self.is_tree_subscription(key) {
-            return;
+    pub(super) fn handle_announced_positions(&mut self, key: SubscriptionKey, positions: Coverage) {
+        let inbound = self.subscriptions.inbound.get(&key);
+        if inbound.is_some_and(|inbound| inbound.purpose == Purpose::Tree) {
+            self.announce_positions(positions, Some(key.1));
         }
+    }
+
+    /// Records those of `positions` that are new to this node, and relays them except to `source`.
+    fn announce_positions(&mut self, mut positions: Coverage, source: Option<ConnectionId>) {
+        let site = self.identity.site;
         let announced = &mut self.subscriptions.announced;
         self.logs.retain_missing(&mut positions);
         positions.subtract(&announced.positions);
@@ -84,30 +88,50 @@ impl Mesh {
             return self.count_drop("announcement_over_limit");
         }
         announced.positions.extend(positions.iter());
-        announced.extended_ms = self.clock_ms;
-        for (other, outbound) in self.subscriptions.outbound.range_mut(get_site_keys(key.0)) {
-            if *other != key && outbound.purpose == Purpose::Tree {
+        if let Some(holding) = self.holdings.get_mut(&site) {
+            holding.backlog_active_ms = self.clock_ms;
+        }
+        for (key, outbound) in self.subscriptions.outbound.range_mut(get_site_keys(site)) {
+            if Some(key.1) != source && outbound.purpose == Purpose::Tree {
                 outbound.unannounced.extend(positions.iter());
-                self.links.schedule_flush(other.1, Urgency::Routine);
+                self.links.schedule_flush(key.1, Urgency::Routine);
             }
         }
     }
 
     pub(super) fn expire_announced_positions(&mut self) {
-        let announced = &mut self.subscriptions.announced;
-        if take_timer(
-            &mut announced.next_pruning_ms,
-            self.clock_ms,
-            PRUNING_INTERVAL_MS,
-        ) {
-            self.logs.retain_missing(&mut announced.positions);
+        let next_pruning_ms = &mut self.subscriptions.announced.next_pruning_ms;
+        if take_timer(next_pruning_ms, self.clock_ms, PRUNING_INTERVAL_MS) {
+            self.logs
+                .retain_missing(&mut self.subscriptions.announced.positions);
+            self.prune_stalled_positions();
         }
         let backoff_ms = i64::from(!self.membership.is_in_core()) * 2 * MAX_BACKOFF_MS;
         let timeout_ms = ANNOUNCEMENT_TIMEOUT_MS + backoff_ms + self.links.slack_ms;
-        if self.clock_ms - self.subscriptions.announced.extended_ms > timeout_ms
+        if self.is_any_evidence_in_transit()
             && !self.is_receiving_backlog(self.identity.site, timeout_ms)
         {
-            self.subscriptions.announced.positions = Coverage::default();
+            let announced = &mut self.subscriptions.announced;
+            let positions = std::mem::take(&mut announced.positions);
+            if !is_within_range_limit(&announced.stalled, &positions) {
+                return self.count_drop("announcement_over_limit");
+            }
+            announced.stalled.extend(positions.iter());
+        }
+    }
+
+    /// Drops the stalled positions of dead origins, which announce them again when they return.
+    /// Announces the others again if their backlog has resumed.
+    fn prune_stalled_positions(&mut self) {
+        let alive = &self.membership.view.alive;
+        let stalled = &mut self.subscriptions.announced.stalled;
+        *stalled = (stalled.iter())
+            .filter(|(log, _)| alive.binary_search(&log.origin).is_ok())
+            .collect();
+        let held = &self.logs.held;
+        if (stalled.iter()).any(|(log, range)| held.intersect(log, range).next().is_some()) {
+            let positions = std::mem::take(stalled);
+            self.announce_positions(positions, None);
         }
     }
 
@@ -121,38 +145,5 @@ impl Mesh {
                     .carries_stream(Stream::Evidence, is_dialled(key.1))
         }) || (self.holdings.get(&site))
             .is_some_and(|holding| self.clock_ms - holding.backlog_active_ms < pause_ms)
-    }
-
-    fn is_tree_subscription(&self, key: SubscriptionKey) -> bool {
-        let inbound = self.subscriptions.inbound.get(&key);
-        inbound.is_some_and(|inbound| inbound.purpose == Purpose::Tree)
-    }
-
-    /// Announces a backlog if the tree neighbour of `key` holds `missing` evidence that nobody has
-    /// announced.
-    pub(super) fn announce_missing_evidence(&mut self, key: SubscriptionKey, missing: Coverage) {
-        if !self.is_evidence_announced(&missing) {
-            self.announce_backlog(key);
-        }
-    }
-
-    /// Records that a backlog follows on the subscription `key`, and tells the other neighbours.
-    pub(super) fn announce_backlog(&mut self, key: SubscriptionKey) {
-        let is_tree = self.is_tree_subscription(key);
-        let subscriptions = &mut self.subscriptions;
-        let Some(holding) = self.holdings.get_mut(&key.0).filter(|_| is_tree) else {
-            return;
-        };
-        holding.backlog_active_ms = self.clock_ms;
-        if self.clock_ms < subscriptions.next_announcement_ms {
-            return;
-        }
-        subscriptions.next_announcement_ms = self.clock_ms + MIN_INTERVAL_MS;
-        for (other, outbound) in subscriptions.outbound.range(get_site_keys(key.0)) {
-            if *other != key && outbound.purpose == Purpose::Tree {
-                self.links
-                    .send(other.1, Message::Sync(key.0, SyncMessage::BacklogFollows));
-            }
-        }
     }
 }

@@ -67,7 +67,6 @@ impl Mesh {
                     urgency,
                 );
                 if self.is_own_site(change.chunk.log.site) {
-                    self.tree.backlog_entry_count += i64::from(priority == Priority::Backlog);
                     self.decider
                         .late_arrivals
                         .record_arrival(fact, priority, self.unix_ms);

@@ -105,8 +105,6 @@ pub struct Subscriptions {
     announced: AnnouncedEvidence,
     backlog_source: BacklogSource,
     hot_keys: HotKeys,
-    /// No backlog is announced before this time.
-    next_announcement_ms: i64,
     /// When each chunk was last asked for again.
     resends_ms: BTreeMap<(ChunkId, ConnectionId), i64>,
 }
@@ -256,13 +254,11 @@ impl Mesh {
                         .collect();
                     self.logs.retain_missing(&mut missing);
                     self.record_backlog_offer(key, &missing);
-                    self.announce_missing_evidence(key, missing);
                 }
             }
             SyncMessage::Omit(positions) => self.handle_omission(key, &positions),
             SyncMessage::Restore(positions) => self.handle_restoration(key, &positions),
             SyncMessage::Restored => self.confirm_restoration(key),
-            SyncMessage::BacklogFollows => self.announce_backlog(key),
             SyncMessage::EvidenceFollows(positions) => {
                 self.handle_announced_positions(key, positions)
             }

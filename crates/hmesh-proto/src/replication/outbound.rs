@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 
 use super::is_within_range_limit;
 use crate::fleet::PresenceCursor;
-use crate::log::{Appended, ChunkId, Coverage, LogId, LogStore, Position};
+use crate::log::{Appended, ChunkId, Coverage, LogId, LogStore, Position, Stream};
 use crate::token_bucket::{Rate, TokenBucket};
 use crate::wire::{Priority, Purpose};
 
@@ -204,6 +204,12 @@ impl Outbound {
         } else if self.omitted.contains_range(log, &range) {
             return false;
         } else {
+            // Newer entries will overtake live evidence that overflows into the backlog.
+            if (priority, self.purpose, log.stream)
+                == (Priority::Live, Purpose::Tree, Stream::Evidence)
+            {
+                self.unannounced.insert(log, range.clone());
+            }
             self.backlog.insert(log, range);
         }
         true

@@ -2,13 +2,12 @@
 //! yet to receive the original must not take the copy for a second source.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
+use super::slow_backlog::*;
 use super::*;
 use crate::CHUNK_ENTRIES;
 use crate::placement::compute_role_key;
-use crate::wire::SyncMessage;
 
 /// The event that the second node acknowledges, and whether that makes an episode.
 const CASES: [(u32, bool); 2] = [(0, false), (3, true)];
@@ -127,49 +126,6 @@ fn a_holder_refuses_a_witness_whose_original_is_not_fed_yet() {
     }
 }
 
-fn is_backlog(payload: &Payload) -> bool {
-    match payload {
-        Payload::Message(message) => message.get_priority() == Some(Priority::Backlog),
-        _ => matches!(payload, Payload::Pieces(Priority::Backlog, _)),
-    }
-}
-
-fn send_if_connected(
-    fleet: &mut Fleet,
-    sender: HostIndex,
-    recipient: HostIndex,
-    payload: &Payload,
-) {
-    for endpoint in fleet.network.find_endpoints(sender, recipient) {
-        fleet.send_payload(endpoint, payload.clone());
-    }
-}
-
-/// Runs for `duration_ms`, with the backlog channels of the first `host_count` hosts 200 ms slow.
-fn run_with_slow_backlog(fleet: &mut Fleet, host_count: usize, duration_ms: i64) {
-    const DELAY_MS: i64 = 200;
-    let delayed = Rc::new(RefCell::new(Vec::new()));
-    for _ in 0..duration_ms / DELAY_MS {
-        for sender in 0..host_count {
-            let captured = delayed.clone();
-            fleet.add_filter(sender, move |recipient, payload| {
-                let is_delayed = is_backlog(payload) && recipient < host_count;
-                if is_delayed {
-                    captured
-                        .borrow_mut()
-                        .push((sender, recipient, payload.clone()));
-                }
-                !is_delayed
-            });
-        }
-        fleet.run_for(DELAY_MS);
-        (0..host_count).for_each(|host| fleet.hosts[host].filters.clear());
-        for (sender, recipient, payload) in delayed.take() {
-            send_if_connected(fleet, sender, recipient, &payload);
-        }
-    }
-}
-
 #[test]
 fn a_healed_minority_waits_for_originals_that_no_gap_reveals() {
     for (origin_event_count, is_episode) in [(3, false), (2, true)] {
@@ -203,87 +159,6 @@ fn a_healed_minority_waits_for_originals_that_no_gap_reveals() {
             assert_eq!(fleet.has_verified_alert(fleet.console, key), is_episode);
         }
     }
-}
-
-fn send_to_neighbours(fleet: &mut Fleet, sender: HostIndex, message: SyncMessage) {
-    let payload = Payload::Message(Message::Sync(fleet.get_identity(sender).site, message));
-    for recipient in 0..fleet.console {
-        send_if_connected(fleet, sender, recipient, &payload);
-    }
-}
-
-#[test]
-fn a_feigned_backlog_delays_only_old_events_and_not_for_ever() {
-    for (is_recent, delay_range_ms) in [(true, 0..1000), (false, 15_000..20_000)] {
-        let mut fleet = Fleet::start(&[("port", 4)]);
-        let key = fleet.find_key_decided_by(0, SMALL_RULE);
-        let announcer = 3;
-        fleet.suppress_own_verdicts(announcer);
-        fleet.run_for(REPAIR_MS);
-        send_to_neighbours(&mut fleet, announcer, SyncMessage::BacklogFollows);
-        fleet.run_for(100);
-        let start_ms = fleet.now.monotonic_ms;
-        let last_event = if is_recent { start_ms as u32 } else { 2 };
-        fleet.submit_events(0, &key, 0..2);
-        fleet.submit_events(1, &key, last_event..last_event + 1);
-        fleet.run_until(delay_range_ms.end, |fleet| {
-            send_to_neighbours(fleet, announcer, SyncMessage::BacklogFollows);
-            fleet.has_verified_alert(0, &key)
-        });
-        assert!(delay_range_ms.contains(&(fleet.now.monotonic_ms - start_ms)));
-    }
-}
-
-/// Limits the backlog channels of a host to `payload_count` pieces or messages for each peer every 500 ms.
-struct ThrottledBacklog {
-    sender: HostIndex,
-    payload_count: usize,
-    queues: Rc<RefCell<BTreeMap<HostIndex, VecDeque<Payload>>>>,
-}
-
-impl ThrottledBacklog {
-    const INTERVAL_MS: i64 = 500;
-
-    fn install(fleet: &mut Fleet, sender: HostIndex, payload_count: usize) -> Self {
-        let backlog = ThrottledBacklog {
-            sender,
-            payload_count,
-            queues: Rc::default(),
-        };
-        let (queues, console) = (backlog.queues.clone(), fleet.console);
-        fleet.add_filter(sender, move |recipient, payload| {
-            if recipient == console || !is_backlog(payload) {
-                return true;
-            }
-            let mut queues = queues.borrow_mut();
-            let queue = queues.entry(recipient).or_default();
-            match payload.clone() {
-                Payload::Pieces(priority, pieces) => queue.extend(
-                    (pieces.into_iter()).map(|piece| Payload::Pieces(priority, vec![piece])),
-                ),
-                message => queue.push_back(message),
-            }
-            false
-        });
-        backlog
-    }
-
-    fn run_for(&self, fleet: &mut Fleet, duration_ms: i64) {
-        for _ in 0..duration_ms / Self::INTERVAL_MS {
-            fleet.run_for(Self::INTERVAL_MS);
-            for (recipient, queue) in self.queues.borrow_mut().iter_mut() {
-                for payload in queue.drain(..self.payload_count.min(queue.len())) {
-                    send_if_connected(fleet, self.sender, *recipient, &payload);
-                }
-            }
-        }
-    }
-}
-
-fn submit_fillers(fleet: &mut Fleet, origin: HostIndex, filler_count: u32) {
-    let fillers = (0..filler_count)
-        .flat_map(|index| build_contributions(&build_key(LARGE_RULE, &index.to_string()), [0]));
-    fleet.submit_contributions(origin, fillers.collect());
 }
 
 /// Cuts `origin` off, and restarts it after it has acknowledged event 0 of each of `keys` and
@@ -325,7 +200,7 @@ fn check_original_in_earlier_epoch(chunk_count: u32, event_delay_ms: i64) {
                 chunk_count * CHUNK_ENTRIES as u32,
             );
             let backlog = ThrottledBacklog::install(&mut fleet, origin, 1);
-            fleet.run_until(REPAIR_MS, |_| !backlog.queues.borrow().is_empty());
+            backlog.wait_for_start(&mut fleet);
             backlog.run_for(&mut fleet, event_delay_ms);
             let event_id = fleet.now.monotonic_ms as u32;
             for key in &keys {
@@ -366,82 +241,10 @@ fn a_decider_waits_for_an_original_as_long_as_the_backlog_advances() {
         fleet.run_for(REPAIR_MS);
         fleet.network.isolated.clear();
         let backlog = ThrottledBacklog::install(&mut fleet, origin, 24);
-        fleet.run_until(REPAIR_MS, |_| !backlog.queues.borrow().is_empty());
+        backlog.wait_for_start(&mut fleet);
         fleet.submit_events(1, &key, 0..2);
         fleet.submit_events(2, &key, 2..3);
         backlog.run_for(&mut fleet, REPAIR_MS);
         assert_eq!(fleet.has_verified_alert(fleet.console, &key), is_episode);
-    }
-}
-
-#[test]
-fn announced_evidence_delays_only_episodes_whose_recent_events_are_all_from_its_origin() {
-    // Host 0 acknowledges the first two events, and host 1 the last, which is recent.
-    for (announced_origin, are_all_recent, is_backlog_feigned, delay_range_ms) in [
-        (1, false, true, 15_000..20_000),
-        (1, false, false, 2000..TIMELY_MS),
-        (1, true, true, 0..1000),
-        (0, false, true, 0..1000),
-        (2, false, true, 0..1000),
-    ] {
-        let mut fleet = Fleet::start(&[("port", 4)]);
-        let key = fleet.find_key_decided_by(0, SMALL_RULE);
-        let announcer = 3;
-        fleet.suppress_own_verdicts(announcer);
-        fleet.run_for(REPAIR_MS);
-        let log = build_log_id(
-            &fleet.get_credentials(announced_origin),
-            Stream::Evidence,
-            1,
-        );
-        let announcement = SyncMessage::EvidenceFollows([(log, 0..1)].into_iter().collect());
-        send_to_neighbours(&mut fleet, announcer, announcement);
-        fleet.run_for(100);
-        let start_ms = fleet.now.monotonic_ms;
-        let last_event = start_ms as u32;
-        let first_event = if are_all_recent { last_event - 2 } else { 0 };
-        fleet.submit_events(0, &key, first_event..first_event + 2);
-        fleet.submit_events(1, &key, last_event..last_event + 1);
-        fleet.run_until(delay_range_ms.end, |fleet| {
-            if is_backlog_feigned {
-                send_to_neighbours(fleet, announcer, SyncMessage::BacklogFollows);
-            }
-            fleet.has_verified_alert(0, &key)
-        });
-        let delay_ms = fleet.now.monotonic_ms - start_ms;
-        assert!(delay_range_ms.contains(&delay_ms), "{delay_ms} ms");
-    }
-}
-
-#[test]
-fn a_feigned_backlog_does_not_block_deciders_outside_the_core() {
-    for (is_backlog_feigned, delay_range_ms) in [(false, 0..TIMELY_MS), (true, 60_000..70_000)] {
-        let mut fleet = Fleet::start(&[("port", 11)]);
-        let key = fleet.find_key_decided_by(0, SMALL_RULE);
-        let peripheral = (0..11)
-            .find(|host| !fleet.get_mesh(*host).membership.is_in_core())
-            .unwrap();
-        for host in (0..11).filter(|host| *host != peripheral) {
-            fleet.suppress_own_verdicts(host);
-        }
-        fleet.run_for(REPAIR_MS);
-        if is_backlog_feigned {
-            let log = build_log_id(&fleet.get_credentials(3), Stream::Evidence, 1);
-            let announcement = SyncMessage::EvidenceFollows([(log, 0..1)].into_iter().collect());
-            send_to_neighbours(&mut fleet, 3, announcement);
-            fleet.run_for(1000);
-        }
-        let event_id = fleet.now.monotonic_ms as u32;
-        fleet.submit_events(1, &key, event_id - 2..event_id);
-        fleet.submit_events(2, &key, event_id..event_id + 1);
-        fleet.run_until(delay_range_ms.end, |fleet| {
-            if is_backlog_feigned {
-                send_to_neighbours(fleet, 3, SyncMessage::BacklogFollows);
-            }
-            fleet.run_for(90);
-            fleet.has_verified_alert(peripheral, &key)
-        });
-        let delay_ms = fleet.now.monotonic_ms - i64::from(event_id);
-        assert!(delay_range_ms.contains(&delay_ms), "{delay_ms} ms");
     }
 }

@@ -40,8 +40,6 @@ pub struct Tree {
     pub has_synchronized: bool,
     /// When a backlog last arrived.
     pub backlog_received_ms: i64,
-    /// The evidence of this node's site that backlogs have brought.
-    pub backlog_entry_count: i64,
 }
 
 impl Mesh {

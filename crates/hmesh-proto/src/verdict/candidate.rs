@@ -26,10 +26,6 @@ pub struct Candidate {
     /// The sites whose unproven copies are ignored, because they failed an audit.
     pub suspect_sites: BTreeSet<SiteId>,
     pub created_ms: i64,
-    /// How long witnesses have waited for copies in a backlog that did not advance.
-    pub copy_wait_ms: i64,
-    /// The entries that backlogs had brought at the last such wait.
-    pub backlog_entry_count: Option<i64>,
     /// When the last attempt that failed began.
     pub attempted_ms: i64,
     /// `None` while the episode exists only with masked evidence.

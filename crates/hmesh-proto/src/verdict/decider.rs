@@ -4,6 +4,7 @@
 //! wait by rank, and stop when a verdict arrives that they have checked. A dead decider therefore
 //! costs one rank's wait, and a second decider only a duplicate verdict. Every node finds its
 //! witness before it waits, so that a later copy of the evidence cannot cancel the crossing.
+//! Only a witness that meets a backlog is checked for a sole source again before its verdict.
 
 use std::collections::BTreeSet;
 
@@ -11,7 +12,8 @@ use hmesh_correlate::{Engine, Episode, Fact, Finding, Source};
 use hmesh_identity::SiteId;
 
 use super::candidate::{Candidate, CandidateKey, Level};
-use super::prover::{MAX_PROVEN_FACTS, Proving};
+use super::prover::Proving;
+use super::sole_source::SourceCheck;
 use crate::encoding::compute_digest;
 use crate::mesh::{BACKOFF_DURATION_MS, Mesh};
 
@@ -24,11 +26,6 @@ const SINGLE_SITE_WAIT_MS: i64 = 600;
 /// The interval between the starts of attempts to prove the same evidence.
 const UNPROVEN_RETRY_MS: i64 = 2000;
 const SOLE_SOURCE_RETRY_MS: i64 = 300;
-/// The longest wait for copies in a backlog that does not advance: half the deadline of P6.
-const COPY_TIMEOUT_MS: i64 = 15_000;
-/// A backlog advances if it adds this many entries a millisecond, which is less than on a saturated
-/// host, and more than all evidence of the largest site.
-const MIN_BACKLOG_ENTRIES_PER_MS: i64 = 2;
 /// Aligned, so that one wake-up serves all candidates.
 const PERIPHERAL_RETRY_MS: i64 = 1000;
 const BACKLOG_WAIT_MS: i64 = 800;
@@ -207,7 +204,16 @@ impl Mesh {
                 .all(|fact| mask.is_visible(&fact.source))
         };
         match candidate.proving.take().filter(is_visible) {
-            Some(proving) if proving.is_finished() => return self.write_verdict(&key, proving),
+            Some(mut proving) if proving.is_finished() => {
+                match self.confirm_sources(&mut proving) {
+                    SourceCheck::Confirmed => return self.write_verdict(&key, proving),
+                    SourceCheck::Pending { due_ms } => {
+                        candidate.proving = Some(proving);
+                        return self.decider.put_candidate(key, candidate, Some(due_ms));
+                    }
+                    SourceCheck::SoleSource => {}
+                }
+            }
             Some(mut proving) if *level == Level::Site && proving.has_open_requests() => {
                 self.request_proofs(*level, &mut proving);
                 candidate.proving = Some(proving);
@@ -233,17 +239,7 @@ impl Mesh {
                         .max(candidate.attempted_ms + UNPROVEN_RETRY_MS),
                 )
             }
-            Finding::Found(witness)
-                if candidate.copy_wait_ms < COPY_TIMEOUT_MS
-                    && self.may_backlog_hold_copies(&witness.facts) =>
-            {
-                Some(self.clock_ms + self.extend_copy_wait(&mut candidate))
-            }
-            // The sole source of a larger witness is flooded, so P1 lets its copies be ignored.
-            Finding::Found(witness)
-                if witness.facts.len() <= MAX_PROVEN_FACTS
-                    && self.may_have_sole_source(self.identity.site, &witness.facts) =>
-            {
+            Finding::Found(witness) if self.must_defer_witness(&witness.facts) => {
                 Some(self.clock_ms + SOLE_SOURCE_RETRY_MS)
             }
             // A site has hundreds of standbys, so each keeps its witness and proves it only in turn.
@@ -263,21 +259,10 @@ impl Mesh {
                 Some(proving.get_due_ms(self.clock_ms))
             }
         };
-        self.decider.put_candidate(key, candidate, due_ms);
-    }
-
-    /// Returns the time until the next evaluation of a candidate that waits for a backlog. A heal
-    /// leaves hundreds of them, so their evaluations back off.
-    fn extend_copy_wait(&self, candidate: &mut Candidate) -> i64 {
-        let age_ms = self.clock_ms - candidate.created_ms;
-        let wait_ms = (age_ms / 2).clamp(SOLE_SOURCE_RETRY_MS, UNPROVEN_RETRY_MS);
-        let entry_count = self.tree.backlog_entry_count;
-        let former_count = candidate.backlog_entry_count.replace(entry_count);
-        if entry_count - former_count.unwrap_or(entry_count) < MIN_BACKLOG_ENTRIES_PER_MS * wait_ms
-        {
-            candidate.copy_wait_ms += wait_ms;
+        if let Some(proving) = &mut candidate.proving {
+            proving.is_from_partial_view = self.lacks_announced_evidence();
         }
-        wait_ms
+        self.decider.put_candidate(key, candidate, due_ms);
     }
 
     fn find_witness(&mut self, (level, episode): &CandidateKey, candidate: &Candidate) -> Finding {

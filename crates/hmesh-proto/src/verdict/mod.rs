@@ -4,6 +4,8 @@ mod arrivals;
 mod audit;
 mod candidate;
 mod completion;
+mod copy_lookup;
+mod copy_server;
 mod decider;
 mod delivery;
 mod format;

@@ -8,6 +8,7 @@ use hmesh_identity::SiteId;
 
 use super::Level;
 use super::candidate::{Candidate, CandidateKey};
+use super::copy_lookup::CopyLookup;
 use super::proof_server::HEAD_WAIT_MS;
 use crate::api::ConnectionId;
 use crate::log::{Position, Proof};
@@ -40,6 +41,10 @@ pub struct Proving {
     pub rule: Arc<Rule>,
     pub witness: Witness,
     pub proof: Proof,
+    /// Whether announced evidence was missing when the witness was found.
+    pub is_from_partial_view: bool,
+    /// Starts after the proofs and the wait by rank.
+    pub copy_lookup: Option<CopyLookup>,
     /// A feed server may claim several facts for one position.
     unproven: BTreeSet<Fact>,
     /// The sites that have not answered, with the request sent to each.
@@ -55,6 +60,8 @@ impl Proving {
             rule,
             witness,
             proof: Proof::default(),
+            is_from_partial_view: false,
+            copy_lookup: None,
             requests: facts
                 .iter()
                 .map(|fact| (SiteId(fact.source.site), None))
@@ -76,6 +83,7 @@ impl Proving {
     /// Returns when the candidate must be looked at next.
     pub fn get_due_ms(&self, clock_ms: i64) -> i64 {
         match (self.is_finished(), self.requests.is_empty()) {
+            (true, _) if self.copy_lookup.is_some() => clock_ms,
             (true, _) => clock_ms + self.rank_wait_ms,
             (false, true) => clock_ms,
             (false, false) => self.deadline_ms,
@@ -138,7 +146,11 @@ impl Mesh {
         }
     }
 
-    fn update_proving(&mut self, key: CandidateKey, update: impl FnOnce(&mut Mesh, &mut Proving)) {
+    pub(super) fn update_proving(
+        &mut self,
+        key: CandidateKey,
+        update: impl FnOnce(&mut Mesh, &mut Proving),
+    ) {
         let Some(mut candidate) = self.decider.take_candidate(&key) else {
             return;
         };

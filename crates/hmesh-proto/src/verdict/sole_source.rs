@@ -3,26 +3,39 @@
 //! A backlog arrives newest first, and a feed's live facts overtake its loads. So a node can see a
 //! copy of an event, and the other events of its origin, before it sees the original. If the origin
 //! has restarted, the original is in the log of an earlier epoch.
+//!
+//! A decider looks up the copies in an announced backlog of its site. Other backlogs show only as
+//! gaps in the logs.
 
 use std::collections::BTreeSet;
 
-use hmesh_correlate::Fact;
+use hmesh_correlate::{Contribution, Fact};
 use hmesh_identity::SiteId;
 
+use super::prover::{MAX_PROVEN_FACTS, Proving};
 use crate::log::Position;
 use crate::mesh::Mesh;
 
 /// A backlog that another holder relays may pause this long.
 const BACKLOG_PAUSE_MS: i64 = 3000;
-/// The same inside a site, without the slack for overload.
-const SITE_BACKLOG_PAUSE_MS: i64 = 1000;
-/// P1 lets a decider ignore a copy that is younger than this.
-const RECENT_COPY_MS: u64 = 5000;
 /// How far the event times in one log are usually out of order.
 const REORDERING_MS: i64 = 1000;
 /// The newest of this many entries dates the start of a chunk, since any one may be a late event.
 const DATING_ENTRY_COUNT: u8 = 3;
-const MAX_COPIES: usize = 64;
+/// The facts read for one key and millisecond: 64 nodes' copies of all that an unflooded node has.
+const MAX_FACTS_PER_MS: usize = 4096;
+
+/// The result of the last two-source test of a proven witness.
+pub(super) enum SourceCheck {
+    Confirmed,
+    Pending { due_ms: i64 },
+    SoleSource,
+}
+
+/// Whether a sole source of `facts` would be flooded, so that P1 lets its copies be ignored.
+fn is_flood(facts: &[Fact]) -> bool {
+    facts.len() > MAX_PROVEN_FACTS
+}
 
 impl Mesh {
     /// Whether one node of `site` has acknowledged all of `facts`, or the backlog in transit may yet
@@ -32,26 +45,34 @@ impl Mesh {
             || self.has_sole_source(site, facts)
     }
 
-    /// Whether the backlog of this node's site may hold a copy of each of `facts` that P1 forbids ignoring.
-    /// Those copies can be in any log, so no gap needs to show. Every copy of a recent event may be
-    /// ignored, so only the node from which the witness has that event can be the sole source.
-    pub(super) fn may_backlog_hold_copies(&self, facts: &[Fact]) -> bool {
-        let mut recent_logs = (facts.iter())
-            .filter(|fact| fact.contribution.time_ms.abs_diff(self.unix_ms) < RECENT_COPY_MS)
-            .map(|fact| Position::from(fact.source).log);
-        match recent_logs.next() {
-            Some(log) => {
-                recent_logs.all(|other| other.origin == log.origin)
-                    && self.is_evidence_in_transit(log)
-            }
-            None => self.is_site_backlog_in_transit(),
+    /// Whether a decider must evaluate again later instead of proving the witness `facts`.
+    pub(super) fn must_defer_witness(&mut self, facts: &[Fact]) -> bool {
+        let site = self.identity.site;
+        match self.lacks_announced_evidence() {
+            _ if is_flood(facts) => false,
+            true => self.has_sole_source(site, facts),
+            false => self.may_have_sole_source(site, facts),
         }
     }
 
-    /// Whether a backlog of this node's site is arriving or has been announced.
-    fn is_site_backlog_in_transit(&self) -> bool {
-        let pause_ms = SITE_BACKLOG_PAUSE_MS + self.get_batch_delay_ms() + self.links.slack_ms;
-        self.is_any_evidence_in_transit() || self.is_receiving_backlog(self.identity.site, pause_ms)
+    /// Tests a proven witness against the announced evidence that this node lacks or lacked.
+    pub(super) fn confirm_sources(&mut self, proving: &mut Proving) -> SourceCheck {
+        let facts = &proving.witness.facts;
+        if is_flood(facts) {
+            return SourceCheck::Confirmed;
+        }
+        let may_have_new_copies = proving.is_from_partial_view || proving.copy_lookup.is_some();
+        if may_have_new_copies && self.has_sole_source(self.identity.site, facts) {
+            return SourceCheck::SoleSource;
+        }
+        if proving.copy_lookup.is_none() {
+            proving.copy_lookup = self.start_copy_lookup(facts);
+        }
+        (proving.copy_lookup.as_mut())
+            .and_then(|lookup| self.advance_copy_lookup(lookup))
+            .map_or(SourceCheck::Confirmed, |due_ms| SourceCheck::Pending {
+                due_ms,
+            })
     }
 
     /// Whether a log of an origin of `facts` lacks entries from the period that they span.
@@ -74,23 +95,34 @@ impl Mesh {
         })
     }
 
+    /// Returns every indexed fact of `site` that has one of `contributions`.
+    pub(super) fn load_copies(
+        &mut self,
+        site: SiteId,
+        contributions: &BTreeSet<&Contribution>,
+    ) -> Vec<Fact> {
+        let Some(holding) = self.holdings.get_mut(&site) else {
+            return Vec::new();
+        };
+        let queries: BTreeSet<_> = (contributions.iter())
+            .map(|contribution| (&contribution.key, contribution.time_ms))
+            .collect();
+        (queries.into_iter())
+            .flat_map(|(key, time_ms)| {
+                (holding.engine).load_facts(key, time_ms..time_ms + 1, MAX_FACTS_PER_MS)
+            })
+            .filter(|fact| contributions.contains(&fact.contribution))
+            .collect()
+    }
+
     /// Only copies under a valid head count, so a forged one cancels nothing.
     fn has_sole_source(&mut self, site: SiteId, facts: &[Fact]) -> bool {
-        let Some(holding) = self.holdings.get_mut(&site) else {
-            return false;
-        };
         let mut nodes: Option<BTreeSet<u64>> = None;
         let mut copies = Vec::new();
         for Fact { contribution, .. } in facts {
-            let times_ms = contribution.time_ms..contribution.time_ms + 1;
-            let mut equal = holding
-                .engine
-                .load_facts(&contribution.key, times_ms, MAX_COPIES);
+            let mut equal = self.load_copies(site, &[contribution].into());
             equal.retain(|copy| {
-                copy.contribution == *contribution
-                    && nodes
-                        .as_ref()
-                        .is_none_or(|nodes| nodes.contains(&copy.source.node))
+                (nodes.as_ref()).is_none_or(|nodes| nodes.contains(&copy.source.node))
             });
             if equal.is_empty() {
                 return false;

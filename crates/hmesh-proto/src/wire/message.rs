@@ -1,17 +1,18 @@
 //! Messages between two connected processes. Each is a version byte and a postcard value, so
 //! variants may only be appended.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::ops::Range;
 
-use hmesh_correlate::{Key, RuleId};
+use hmesh_correlate::{Contribution, Key, RuleId};
 use hmesh_identity::{Certificate, NodeId, SiteId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::api::{Channel, LineKey, RequestId};
 use crate::encoding::{decode_versioned, encode_versioned};
-use crate::log::{ChunkId, Coverage, Position, Proof};
+use crate::log::{ChunkId, Coverage, LogId, Position, Proof};
 
 /// One of the two flow-controlled channels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,8 +91,6 @@ pub enum SyncMessage {
         is_equal: Vec<bool>,
         covered: Coverage,
     },
-    /// The sender is about to relay a backlog, whose newest chunks follow on the live channel.
-    BacklogFollows,
     /// Evidence that the sender holds or awaits, and has yet to send on this tree link.
     EvidenceFollows(Coverage),
     /// The subscriber takes these positions from another neighbour's backlog.
@@ -117,6 +116,19 @@ pub enum SiteMessage {
     RequestSummary,
     /// The logs that changed since the last summary on this connection.
     Summary(Coverage),
+    /// Asks for the chunks that hold one of `contributions` at one of `positions`.
+    RequestCopies {
+        id: u64,
+        contributions: Vec<Contribution>,
+        positions: Coverage,
+    },
+    Copies {
+        id: u64,
+        /// Signed pieces, in the encoding of a new `Encoder`.
+        batch: ByteBuf,
+        /// The logs whose requested positions may hold further copies.
+        unsearched_logs: BTreeSet<LogId>,
+    },
 }
 
 /// From a ring owner to a holder of a site's logs.
@@ -275,9 +287,8 @@ impl Message {
             | Message::Sync(_, SyncMessage::CaughtUp { priority, .. })
             | Message::FeedReply(_, FeedReply::Verdict(priority, _)) => Some(*priority),
             Message::FeedReply(_, FeedReply::Checkpoint(_))
-            | Message::Sync(_, SyncMessage::BacklogFollows | SyncMessage::EvidenceFollows(_)) => {
-                Some(Priority::Live)
-            }
+            | Message::Site(SiteMessage::Copies { .. })
+            | Message::Sync(_, SyncMessage::EvidenceFollows(_)) => Some(Priority::Live),
             Message::FeedReply(_, FeedReply::Loaded { .. })
             | Message::Sync(_, SyncMessage::Restored) => Some(Priority::Backlog),
             _ => None,

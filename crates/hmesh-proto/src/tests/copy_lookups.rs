@@ -1,0 +1,305 @@
+//! A decider asks for the copies of its witness that a backlog has yet to bring.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::rc::Rc;
+
+use super::slow_backlog::*;
+use super::*;
+use crate::CHUNK_ENTRIES;
+use crate::wire::{Encoder, SiteMessage, SyncMessage};
+
+/// A leaf of the tree, so host 0 relays its backlog to hosts 1 and 2.
+const ORIGIN: HostIndex = 3;
+/// How many of three events the origin acknowledges, and whether that leaves an episode.
+const CASES: [(u32, bool); 2] = [(3, false), (2, true)];
+/// 100 s of a backlog that is throttled to one chunk per interval.
+const FILLER_COUNT: u32 = 200 * CHUNK_ENTRIES as u32;
+
+/// Returns a fleet in which `ORIGIN` has acknowledged `event_ids` and then a long backlog while
+/// `isolated` were cut off, and a key for each of the deciders 0, 1 and 2. The cut has not healed.
+fn acknowledge_during_cut(
+    site_size: usize,
+    isolated: Range<HostIndex>,
+    event_ids: Range<u32>,
+) -> (Fleet, [Key; 3]) {
+    let mut fleet = Fleet::start(&[("port", site_size)]);
+    let keys = [0, 1, 2].map(|host| fleet.find_key_decided_by(host, SMALL_RULE));
+    fleet.network.isolated = isolated.clone().collect();
+    fleet.run_for(REPAIR_MS);
+    for key in &keys {
+        fleet.submit_events(ORIGIN, key, event_ids.clone());
+    }
+    submit_fillers(&mut fleet, ORIGIN, FILLER_COUNT);
+    fleet.run_for(REPAIR_MS);
+    isolated.for_each(|host| fleet.suppress_own_verdicts(host));
+    (fleet, keys)
+}
+
+fn heal_with_throttled_backlog(
+    fleet: &mut Fleet,
+    sender: HostIndex,
+    payload_count: usize,
+) -> ThrottledBacklog {
+    fleet.network.isolated.clear();
+    let backlog = ThrottledBacklog::install(fleet, sender, payload_count);
+    backlog.wait_for_start(fleet);
+    backlog
+}
+
+/// Submits three events from `first_event_id` on to hosts 1 and 2.
+fn submit_witnesses(fleet: &mut Fleet, keys: &[Key], first_event_id: u32) {
+    for key in keys {
+        fleet.submit_events(1, key, first_event_id..first_event_id + 2);
+        fleet.submit_events(2, key, first_event_id + 2..first_event_id + 3);
+    }
+}
+
+/// Expects alerts within a second if `is_episode`, and otherwise none within a minute.
+#[track_caller]
+fn check_alerts(fleet: &mut Fleet, backlog: &ThrottledBacklog, keys: &[Key], is_episode: bool) {
+    backlog.run_for(fleet, if is_episode { 1000 } else { REPAIR_MS });
+    for key in keys {
+        assert_eq!(fleet.has_verified_alert(0, key), is_episode);
+    }
+}
+
+#[test]
+fn a_slow_or_stalled_backlog_causes_neither_a_false_nor_a_late_alert() {
+    for (origin_event_count, is_episode) in CASES {
+        for payload_count in [1, 0] {
+            let (mut fleet, keys) = acknowledge_during_cut(4, 3..4, 0..origin_event_count);
+            let backlog = heal_with_throttled_backlog(&mut fleet, ORIGIN, payload_count);
+            backlog.run_for(&mut fleet, 10_000);
+            submit_witnesses(&mut fleet, &keys, 0);
+            check_alerts(&mut fleet, &backlog, &keys, is_episode);
+        }
+    }
+}
+
+#[test]
+fn an_original_that_was_dated_ahead_is_not_taken_for_recent() {
+    const EVENT_ID: u32 = 145_000;
+    for (origin_event_count, is_episode) in CASES {
+        let (mut fleet, keys) =
+            acknowledge_during_cut(4, 3..4, EVENT_ID..EVENT_ID + origin_event_count);
+        let backlog = heal_with_throttled_backlog(&mut fleet, ORIGIN, 1);
+        let remaining_ms = i64::from(EVENT_ID) - fleet.now.monotonic_ms;
+        assert!(remaining_ms > 10_000, "{remaining_ms} ms");
+        backlog.run_for(&mut fleet, remaining_ms);
+        submit_witnesses(&mut fleet, &keys, EVENT_ID);
+        check_alerts(&mut fleet, &backlog, &keys, is_episode);
+    }
+}
+
+/// Returns a counter of the copy requests that all nodes send.
+fn count_requests(fleet: &mut Fleet) -> Rc<Cell<usize>> {
+    let request_count = Rc::new(Cell::new(0));
+    for host in 0..fleet.console {
+        let count = request_count.clone();
+        fleet.add_filter(host, move |_, payload| {
+            if let Payload::Message(Message::Site(SiteMessage::RequestCopies { .. })) = payload {
+                count.set(count.get() + 1);
+            }
+            true
+        });
+    }
+    request_count
+}
+
+/// Makes `ORIGIN` announce an entry that does not exist, in the log `epoch` of `claimed_origin`.
+fn feign_backlog(fleet: &mut Fleet, claimed_origin: HostIndex, epoch: u64) {
+    let log = build_log_id(
+        &fleet.get_credentials(claimed_origin),
+        Stream::Evidence,
+        epoch,
+    );
+    let message = SyncMessage::EvidenceFollows([(log, 0..1)].into_iter().collect());
+    let payload = Payload::Message(Message::Sync(log.site, message));
+    for recipient in 0..fleet.console {
+        send_if_connected(fleet, ORIGIN, recipient, &payload);
+    }
+}
+
+/// Returns the time from the submission of a witness for `key` to its alert on `host`, during which
+/// `action` runs every 10 ms.
+fn measure_delay_ms(
+    fleet: &mut Fleet,
+    host: HostIndex,
+    key: &Key,
+    mut action: impl FnMut(&mut Fleet),
+) -> i64 {
+    let start_ms = fleet.now.monotonic_ms;
+    submit_witnesses(fleet, std::slice::from_ref(key), 0);
+    fleet.run_until(2 * REPAIR_MS, |fleet| {
+        action(fleet);
+        fleet.has_verified_alert(host, key)
+    });
+    fleet.now.monotonic_ms - start_ms
+}
+
+#[test]
+fn one_origin_answers_for_its_whole_side() {
+    for (origin_event_count, is_episode) in CASES {
+        let (mut fleet, keys) = acknowledge_during_cut(8, 3..8, 0..origin_event_count);
+        (4..8).for_each(|host| submit_fillers(&mut fleet, host, 2 * CHUNK_ENTRIES as u32));
+        fleet.run_for(TIMELY_MS);
+        (4..8).for_each(|host| drop(ThrottledBacklog::install(&mut fleet, host, 0)));
+        let backlog = heal_with_throttled_backlog(&mut fleet, ORIGIN, 0);
+        backlog.run_for(&mut fleet, 10_000);
+        let request_count = count_requests(&mut fleet);
+        submit_witnesses(&mut fleet, &keys[..1], 0);
+        check_alerts(&mut fleet, &backlog, &keys[..1], is_episode);
+        assert_eq!(request_count.get(), 1);
+    }
+}
+
+#[test]
+fn another_member_answers_for_an_origin_that_is_dead_or_has_lost_its_disk() {
+    const HOLDER: HostIndex = 4;
+    for (origin_event_count, is_episode) in CASES {
+        // P1 lets a decider forget the stalled backlog of a dead origin.
+        for (is_restarted, payload_count) in [(false, 1), (true, 1), (true, 0)] {
+            let (mut fleet, keys) = acknowledge_during_cut(5, 3..5, 0..origin_event_count);
+            fleet.stop_host(ORIGIN);
+            let backlog = heal_with_throttled_backlog(&mut fleet, HOLDER, payload_count);
+            if is_restarted {
+                fleet.hosts[ORIGIN].storage = MemoryStorage::default();
+                fleet.restart_host(ORIGIN);
+            }
+            backlog.run_for(&mut fleet, 10_000);
+            submit_witnesses(&mut fleet, &keys, 0);
+            backlog.run_for(&mut fleet, 1000);
+            check_alerts(&mut fleet, &backlog, &keys, is_episode);
+        }
+    }
+}
+
+#[test]
+fn a_forged_copy_in_an_answer_cancels_nothing() {
+    for (signer, is_episode) in [(1, false), (ORIGIN, true)] {
+        let mut fleet = Fleet::start(&[("port", 4)]);
+        let key = fleet.find_key_decided_by(0, SMALL_RULE);
+        fleet.suppress_own_verdicts(ORIGIN);
+        let mut piece = sign_events(&fleet.get_credentials(1), &key, 2..3);
+        let entries = piece.entries.clone();
+        piece.head = sign_chunk(&fleet.get_credentials(signer), piece.chunk, entries).head;
+        fleet.add_filter(ORIGIN, move |_, payload| {
+            if let Payload::Message(Message::Site(SiteMessage::Copies { batch, .. })) = payload {
+                Encoder::default().put_piece(&piece, batch);
+            }
+            true
+        });
+        feign_backlog(&mut fleet, ORIGIN, 1);
+        fleet.run_for(500);
+        submit_witnesses(&mut fleet, std::slice::from_ref(&key), 0);
+        fleet.run_for(if is_episode { 100 } else { REPAIR_MS });
+        assert_eq!(fleet.has_verified_alert(0, &key), is_episode);
+        assert_eq!(fleet.count_drops(0, "copies_false"), u64::from(is_episode));
+    }
+}
+
+#[test]
+fn a_feigned_backlog_delays_a_decision_by_at_most_one_timeout() {
+    const DEAD_HOST: HostIndex = 4;
+    for (claimed_origin, is_announcer_silent, expected_ms) in [
+        (1, false, 0..100),
+        (ORIGIN, false, 0..100),
+        (DEAD_HOST, false, 2000..2500),
+        (1, true, 10_000..10_500),
+        (ORIGIN, true, 10_000..10_500),
+    ] {
+        let mut fleet = Fleet::start(&[("port", 5)]);
+        fleet.stop_host(DEAD_HOST);
+        fleet.run_for(REPAIR_MS);
+        let key = fleet.find_key_decided_by(0, SMALL_RULE);
+        fleet.suppress_own_verdicts(ORIGIN);
+        fleet.add_filter(ORIGIN, move |_, payload| {
+            !is_announcer_silent
+                || !matches!(
+                    payload,
+                    Payload::Message(Message::Site(SiteMessage::Copies { .. }))
+                )
+        });
+        feign_backlog(&mut fleet, claimed_origin, 1);
+        fleet.run_for(500);
+        let delay_ms = measure_delay_ms(&mut fleet, 0, &key, |fleet| {
+            feign_backlog(fleet, claimed_origin, fleet.now.monotonic_ms as u64 / 1000)
+        });
+        assert!(
+            expected_ms.contains(&delay_ms),
+            "origin {claimed_origin}: {delay_ms} ms"
+        );
+    }
+}
+
+#[test]
+fn stalled_evidence_that_no_member_holds_is_looked_up_once() {
+    let mut fleet = Fleet::start(&[("port", 4)]);
+    let request_count = count_requests(&mut fleet);
+    feign_backlog(&mut fleet, ORIGIN, 1);
+    fleet.run_for(REPAIR_MS);
+    let key = fleet.find_key_decided_by(0, SMALL_RULE);
+    assert!(measure_delay_ms(&mut fleet, 0, &key, |_| {}) < 100);
+    assert_eq!(request_count.get(), 3);
+    assert!(!fleet.get_mesh(0).lacks_announced_evidence());
+}
+
+#[test]
+fn a_feigned_backlog_does_not_block_deciders_outside_the_core() {
+    for (is_backlog_feigned, expected_ms) in [(false, 0..TIMELY_MS), (true, 50_000..55_000)] {
+        let mut fleet = Fleet::start(&[("port", 11)]);
+        let key = fleet.find_key_decided_by(0, SMALL_RULE);
+        let peripheral = (0..11)
+            .find(|host| !fleet.get_mesh(*host).membership.is_in_core())
+            .unwrap();
+        for host in (0..11).filter(|host| *host != peripheral) {
+            fleet.suppress_own_verdicts(host);
+        }
+        fleet.run_for(REPAIR_MS);
+        let announce_entry = |fleet: &mut Fleet| {
+            if is_backlog_feigned {
+                feign_backlog(fleet, ORIGIN, fleet.now.monotonic_ms as u64 / 1000);
+            }
+        };
+        announce_entry(&mut fleet);
+        fleet.run_for(1000);
+        let delay_ms = measure_delay_ms(&mut fleet, peripheral, &key, announce_entry);
+        assert!(expected_ms.contains(&delay_ms), "{delay_ms} ms");
+    }
+}
+
+#[test]
+fn live_evidence_that_overflows_into_the_backlog_is_looked_up() {
+    for (origin_event_count, is_episode) in CASES {
+        let mut fleet = Fleet::start(&[("port", 4)]);
+        let keys = [0, 1, 2].map(|host| fleet.find_key_decided_by(host, SMALL_RULE));
+        fleet.suppress_own_verdicts(ORIGIN);
+        let backlog = ThrottledBacklog::install(&mut fleet, ORIGIN, 1);
+        // A subscription queues 2,048 live chunks.
+        let mut contributions = build_fillers(0..2100 * CHUNK_ENTRIES as u32);
+        for key in &keys {
+            contributions.extend(build_contributions(key, 0..origin_event_count));
+        }
+        contributions.extend(build_fillers(1_000_000..1_000_000 + FILLER_COUNT));
+        fleet.submit_contributions(ORIGIN, contributions);
+        backlog.run_for(&mut fleet, 10_000);
+        submit_witnesses(&mut fleet, &keys, 0);
+        check_alerts(&mut fleet, &backlog, &keys, is_episode);
+    }
+}
+
+#[test]
+fn a_new_cut_during_a_backlog_delays_a_decision_by_one_connect_timeout() {
+    const SITE_SIZE: usize = 20;
+    let (mut fleet, keys) = acknowledge_during_cut(SITE_SIZE, 3..SITE_SIZE, 0..0);
+    for host in ORIGIN + 1..SITE_SIZE {
+        submit_fillers(&mut fleet, host, 2 * CHUNK_ENTRIES as u32);
+        ThrottledBacklog::install(&mut fleet, host, 0);
+    }
+    fleet.run_for(TIMELY_MS);
+    heal_with_throttled_backlog(&mut fleet, ORIGIN, 0).run_for(&mut fleet, TIMELY_MS);
+    fleet.network.isolated = (ORIGIN..SITE_SIZE).collect();
+    let delay_ms = measure_delay_ms(&mut fleet, 0, &keys[0], |_| {});
+    assert!((2000..2500).contains(&delay_ms), "{delay_ms} ms");
+}

@@ -1,0 +1,73 @@
+//! A node's answer to the copy lookup of a decider in its site.
+
+use std::collections::BTreeSet;
+
+use hmesh_correlate::Contribution;
+
+use super::MAX_PROVEN_FACTS;
+use crate::api::ConnectionId;
+use crate::log::{Coverage, Piece, Position};
+use crate::mesh::Mesh;
+use crate::wire::{Encoder, Message, Priority, SiteMessage};
+
+/// An answer takes no further chunk at this size, which is about 250 ordinary chunks.
+pub(super) const MAX_ANSWER_BYTES: usize = 256 << 10;
+
+impl Mesh {
+    /// Sends the chunks that hold one of `contributions` at one of `positions`.
+    pub(crate) fn handle_copy_request(
+        &mut self,
+        connection: ConnectionId,
+        id: u64,
+        contributions: &[Contribution],
+        mut positions: Coverage,
+    ) {
+        let link = self.links.get(connection);
+        if contributions.len() > MAX_PROVEN_FACTS
+            || !contributions.iter().all(Contribution::is_within_limits)
+            || !link.is_some_and(|link| link.has_window(Priority::Live))
+        {
+            return self.count_drop("copy_request_over_limit");
+        }
+        // The decider repeats its request.
+        if !self.is_indexed(self.identity.site) {
+            return;
+        }
+        let copies = self.load_copies(self.identity.site, &contributions.iter().collect());
+        let (mut encoder, mut batch) = (Encoder::default(), Vec::new());
+        let (mut sent_chunks, mut unsearched_logs) = (BTreeSet::new(), BTreeSet::new());
+        for position in copies.iter().map(|copy| Position::from(copy.source)) {
+            if !positions.contains(position)
+                || sent_chunks.contains(&position.get_chunk()) && !self.logs.is_unsigned(position)
+            {
+                continue;
+            }
+            if batch.len() < MAX_ANSWER_BYTES
+                && let Some(piece) = self.build_signed_piece(position)
+            {
+                encoder.put_piece(&piece, &mut batch);
+                sent_chunks.insert(piece.chunk);
+            } else {
+                unsearched_logs.insert(position.log);
+            }
+        }
+        self.logs.retain_missing(&mut positions);
+        unsearched_logs.extend(positions.iter_logs());
+        let answer = SiteMessage::Copies {
+            id,
+            batch: batch.into(),
+            unsearched_logs,
+        };
+        self.links.send(connection, Message::Site(answer));
+    }
+
+    /// Returns the entries of a chunk that a valid head covers, if they include `position`.
+    fn build_signed_piece(&mut self, position: Position) -> Option<Piece> {
+        let mut proof = self.logs.build_proof([position]);
+        let (id, head) = (position.get_chunk(), proof.chunks.first()?.head);
+        let mut piece = self.logs.read_chunk(id, |chunk| chunk.build_piece(id, 0));
+        piece.entries.truncate(head.entry_count.into());
+        (piece.head, piece.certificate) = (Some(head), proof.certificates.pop());
+        Some(piece)
+    }
+}
