@@ -32,4 +32,4 @@ pub use plan::PlanError;
 pub use prefetch::prefetch_value;
 pub use rule::{KeyError, Rule};
 pub use rule_set::{RuleSet, RuleSetError};
-pub use thinner::{Admission, Thinner};
+pub use thinner::{Admission, DEMAND_LEASE_MS, Demand, Thinner};

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hmesh_correlate::{Admission, Contribution};
+use hmesh_correlate::{Admission, Contribution, Demand};
 use hmesh_identity::SiteId;
 use rand::Rng;
 
@@ -10,7 +10,10 @@ use crate::api::{Now, Output, SubmissionId, SubmitError};
 use crate::log::{ContributionView, LogId, Position, Stream};
 use crate::mesh::Mesh;
 use crate::replication::get_retention_time;
+use crate::verdict::Level;
 use crate::wire::Priority;
+
+const DEMAND_CHECKS_PER_PASS: usize = 128;
 
 #[derive(Default)]
 pub struct Origin {
@@ -126,8 +129,23 @@ impl Mesh {
         self.append_entries(self.identity.site, stream, entries);
     }
 
-    /// Publishes the withheld contributions that have become necessary.
+    pub(crate) fn record_demand(&mut self, key_hash: u64, window: i64, demand: Demand) {
+        if !(self.thinner).record_demand(key_hash, window, demand, self.clock_ms) {
+            self.count_drop("release_request_over_limit");
+        }
+    }
+
+    /// Publishes the withheld contributions that have become necessary. The site's evidence is
+    /// polled for demands, so that merging a contribution costs nothing extra.
     pub(crate) fn release_due_contributions(&mut self) {
+        for episode in (self.thinner).poll_demand_checks(DEMAND_CHECKS_PER_PASS, self.clock_ms) {
+            let demand = self.evaluate_visible(Level::Site, |engine, is_visible| {
+                engine.find_demand(&episode, None, is_visible)
+            });
+            if let Some(demand) = demand.flatten() {
+                self.record_demand(episode.key.get_hash(), episode.window, demand);
+            }
+        }
         let released = self.thinner.poll_release(self.clock_ms);
         self.append_contributions(Stream::Flood, released);
     }

@@ -6,6 +6,7 @@
 mod backfill;
 mod bounds;
 mod copies;
+mod demand;
 mod eviction;
 mod lifecycle;
 mod partial;

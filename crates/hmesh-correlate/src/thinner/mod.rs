@@ -7,7 +7,11 @@
 //! whatever other nodes hold. For `value_count` and `temporal`, the same goes for the first and the
 //! newest contribution of each value. [`tail`] adds what the two-source test needs if other nodes
 //! hold copies. journal/thinning.md has the full argument.
+//!
+//! The newest set is released after half a timespan, at the next window and when the flood pauses,
+//! which finds every episode. A [`Demand`] releases it earlier, so that the alert is also timely.
 
+mod demand;
 mod newest_set;
 mod tail;
 
@@ -17,13 +21,15 @@ use std::sync::Arc;
 use hmesh_rules::CorrelationKind as Kind;
 use smallvec::SmallVec;
 
+pub use self::demand::{DEMAND_LEASE_MS, Demand};
+use self::demand::{DemandTable, ReleaseBudget};
 use self::newest_set::NewestSet;
 use self::tail::Tail;
 use crate::plan::Plan;
-use crate::{Contribution, Episode, RuleSet};
+use crate::{Contribution, Episode, Key, RuleSet};
 
 /// A window is flooded once it has more distinct events than this.
-const FLOOD_EVENT_COUNT: usize = 64;
+pub(crate) const FLOOD_EVENT_COUNT: usize = 64;
 /// Most windows have at most this many events, and need no sufficient set.
 const UNTRACKED_EVENT_COUNT: usize = 4;
 /// A sufficient set of more contributions is not worth its memory.
@@ -34,8 +40,12 @@ const MAX_TOTAL_SET_SIZE: usize = 1 << 15;
 const MAX_TAIL_COUNT: usize = 2048;
 const MAX_WINDOW_COUNT: usize = 1 << 15;
 /// A flood has paused after three of its longest recent gaps, within these limits. The upper one
-/// keeps the delay of an alert within its deadline.
-const PAUSE_LIMITS_MS: (i64, i64) = (700, 2500);
+/// must be below [`IDLE_TIMEOUT_MS`].
+const PAUSE_LIMITS_MS: (i64, i64) = (700, 20_000);
+/// The shortest interval between a window's checks for a demand, and between its demanded releases.
+const DEMAND_INTERVAL_MS: i64 = 1000;
+/// The burst size of a [`ReleaseBudget`], in sets of at least [`FLOOD_EVENT_COUNT`] contributions.
+const BURST_SET_COUNT: usize = 4;
 /// A window is forgotten after one to two times this long without a contribution.
 const IDLE_TIMEOUT_MS: i64 = 30_000;
 
@@ -51,7 +61,8 @@ fn get_event_id(contribution: &Contribution) -> EventId {
 pub enum Admission {
     /// Publish it.
     Publish,
-    /// Publish it at low priority, because its key is flooded.
+    /// Publish it at low priority, because its key is flooded. A window has such a contribution
+    /// before it withholds any.
     PublishFlood,
     /// Keep it on the local disk. It comes back from a release call if it must be published.
     Withhold,
@@ -61,8 +72,9 @@ pub enum Admission {
 pub struct Thinner {
     rules: Arc<RuleSet>,
     windows: BTreeMap<Episode, Window>,
-    /// The windows that hold withheld contributions.
-    withholding: BTreeSet<Episode>,
+    /// The windows that hold withheld contributions, each with the time of its next demand check.
+    withholding: BTreeMap<Episode, i64>,
+    demands: DemandTable,
     total_set_size: usize,
     tail_count: usize,
     next_cleanup_ms: i64,
@@ -82,6 +94,16 @@ struct Window {
     /// A withheld contribution from this event time on makes a release due.
     refresh_time_ms: i64,
     is_release_due: bool,
+    demand_state: Option<Box<DemandState>>,
+}
+
+/// The pacing of the demanded releases of a window that has withheld something.
+#[derive(Default)]
+struct DemandState {
+    next_release_ms: i64,
+    set_budget: ReleaseBudget,
+    /// Separate, so that a flood with copies cannot use up `set_budget`.
+    tail_budget: ReleaseBudget,
 }
 
 impl Window {
@@ -104,6 +126,53 @@ impl Window {
     fn get_set_size(&self) -> usize {
         self.newest.as_ref().map_or(0, |set| set.len())
     }
+
+    /// Returns the unpublished part of the newest set, and with `includes_tail` that of the tail.
+    fn release_contributions(&mut self, key: &Key, includes_tail: bool) -> BTreeSet<Contribution> {
+        let mut contributions = BTreeSet::new();
+        if let Some(newest) = &mut self.newest {
+            contributions.extend(newest.release_contributions());
+        }
+        if let Some(tail) = self.tail.as_mut().filter(|_| includes_tail) {
+            contributions.extend(tail.release_contributions(key));
+        }
+        contributions
+    }
+
+    /// Returns what `demand` needs, if the interval and the budget allow a release.
+    fn release_demanded(
+        &mut self,
+        key: &Key,
+        demand: &Demand,
+        now_ms: i64,
+    ) -> Option<BTreeSet<Contribution>> {
+        let state = (self.demand_state.as_ref()).filter(|state| state.next_release_ms <= now_ms)?;
+        let burst_size = BURST_SET_COUNT * self.get_set_size().max(FLOOD_EVENT_COUNT);
+        let is_set_due = state.set_budget.has_tokens(burst_size, now_ms)
+            && self.newest.as_ref()?.is_demanded(demand);
+        // Copies may show only once the set is published. Adding the tail saves a second request.
+        let may_release_tail = demand.has_copies
+            && state.tail_budget.has_tokens(burst_size, now_ms)
+            || is_set_due && state.tail_budget.is_full(now_ms);
+        let is_tail_due = may_release_tail
+            && self
+                .tail
+                .as_ref()?
+                .has_unpublished_from(demand.first_start_ms);
+        if !is_tail_due && !is_set_due {
+            return None;
+        }
+        let released = self.release_contributions(key, is_tail_due);
+        let state = self.demand_state.as_mut()?;
+        state.next_release_ms = now_ms + DEMAND_INTERVAL_MS;
+        let budget = if is_tail_due {
+            &mut state.tail_budget
+        } else {
+            &mut state.set_budget
+        };
+        budget.take_tokens(released.len(), now_ms);
+        Some(released)
+    }
 }
 
 impl Thinner {
@@ -112,7 +181,8 @@ impl Thinner {
         Self {
             rules,
             windows: BTreeMap::new(),
-            withholding: BTreeSet::new(),
+            withholding: BTreeMap::new(),
+            demands: DemandTable::default(),
             total_set_size: 0,
             tail_count: 0,
             next_cleanup_ms: i64::MIN,
@@ -144,10 +214,7 @@ impl Thinner {
             .clamp(0, PAUSE_LIMITS_MS.1);
         window.gap_ms = gap_ms.max(window.gap_ms - gap_ms / 16);
         window.last_offer_ms = now_ms;
-        if rule.plan.is_additive()
-            && window.oldest_events.len() > UNTRACKED_EVENT_COUNT
-            && can_become_sufficient(&rule.plan)
-        {
+        if window.oldest_events.len() > UNTRACKED_EVENT_COUNT && is_thinnable(&rule.plan) {
             let set_size = window.get_set_size();
             let may_grow = set_size < MAX_SET_SIZE && self.total_set_size < MAX_TOTAL_SET_SIZE;
             let may_withhold =
@@ -166,15 +233,22 @@ impl Thinner {
                     .tail
                     .get_or_insert_default()
                     .record_withheld(contribution);
+                // The delay lets two nodes finish the same short flood, and release equal sets.
+                window.demand_state.get_or_insert_with(|| {
+                    Box::new(DemandState {
+                        next_release_ms: now_ms + DEMAND_INTERVAL_MS,
+                        ..DemandState::default()
+                    })
+                });
                 if contribution.time_ms >= window.refresh_time_ms {
                     window.refresh_time_ms = next_refresh_time_ms;
                     window.is_release_due = true;
                 }
-                self.withholding.insert(episode);
+                self.withholding.entry(episode).or_insert(now_ms);
                 return Admission::Withhold;
             }
         }
-        if window.is_flooded || window.follows_flood {
+        if window.oldest_events.len() == FLOOD_EVENT_COUNT || window.follows_flood {
             Admission::PublishFlood
         } else {
             Admission::Publish
@@ -204,15 +278,50 @@ impl Thinner {
         }
     }
 
+    /// Returns up to `limit` windows with withheld contributions, for which the caller must look for
+    /// a demand. The most overdue come first.
+    pub fn poll_demand_checks(&mut self, limit: usize, now_ms: i64) -> Vec<Episode> {
+        let mut due: Vec<_> = (self.withholding.iter_mut())
+            .filter(|(_, check_ms)| **check_ms <= now_ms)
+            .collect();
+        due.sort_by_key(|(_, check_ms)| **check_ms);
+        let reschedule = |(episode, check_ms): (&Episode, &mut i64)| {
+            *check_ms = now_ms + DEMAND_INTERVAL_MS;
+            episode.clone()
+        };
+        due.into_iter().take(limit).map(reschedule).collect()
+    }
+
+    /// Applies `demand` to `window` of the key with `key_hash` for [`DEMAND_LEASE_MS`], also if its
+    /// flood starts later. Returns false if there are too many demands.
+    pub fn record_demand(
+        &mut self,
+        key_hash: u64,
+        window: i64,
+        demand: Demand,
+        now_ms: i64,
+    ) -> bool {
+        self.demands.insert((key_hash, window), demand, now_ms)
+    }
+
     /// Returns the withheld contributions that must be published now. Call it several times a second.
     pub fn poll_release(&mut self, now_ms: i64) -> Vec<Contribution> {
-        let released = self.release_windows(|window| {
+        let mut released = self.release_windows(|window| {
             let pause_ms = (3 * window.gap_ms).clamp(PAUSE_LIMITS_MS.0, PAUSE_LIMITS_MS.1);
             window.is_release_due || now_ms.saturating_sub(window.last_offer_ms) >= pause_ms
         });
+        for episode in self.withholding.keys() {
+            if let Some(demand) = self.demands.get((episode.key.get_hash(), episode.window))
+                && let Some(window) = self.windows.get_mut(episode)
+            {
+                let demanded = window.release_demanded(&episode.key, &demand, now_ms);
+                released.extend(demanded.unwrap_or_default());
+            }
+        }
         let is_full = self.windows.len() >= MAX_WINDOW_COUNT;
         if now_ms >= self.next_cleanup_ms || is_full {
             self.next_cleanup_ms = now_ms.saturating_add(IDLE_TIMEOUT_MS);
+            self.demands.remove_expired(now_ms);
             self.windows.retain(|_, window| {
                 now_ms.saturating_sub(window.last_offer_ms) < IDLE_TIMEOUT_MS
                     && (window.is_flooded || !is_full)
@@ -239,7 +348,7 @@ impl Thinner {
 
     fn release_windows(&mut self, is_due: impl Fn(&Window) -> bool) -> Vec<Contribution> {
         let mut released = Vec::new();
-        self.withholding.retain(|episode| {
+        self.withholding.retain(|episode, _| {
             let Some(window) = self
                 .windows
                 .get_mut(episode)
@@ -248,24 +357,20 @@ impl Thinner {
                 return true;
             };
             window.is_release_due = false;
-            let mut contributions = BTreeSet::new();
-            if let Some(newest) = &mut window.newest {
-                contributions.extend(newest.release_contributions());
-            }
-            if let Some(tail) = &mut window.tail {
-                contributions.extend(tail.release_contributions(&episode.key));
-            }
-            released.extend(contributions);
+            released.extend(window.release_contributions(&episode.key, true));
             false
         });
         released
     }
 }
 
-/// Returns false if a sufficient set is certain to exceed [`MAX_SET_SIZE`].
-fn can_become_sufficient(plan: &Plan) -> bool {
+/// Returns false for ordered and nested rules, and if a sufficient set is certain to exceed
+/// [`MAX_SET_SIZE`].
+pub(crate) fn is_thinnable(plan: &Plan) -> bool {
     let stage = plan.root();
-    !matches!(stage.kind, Kind::RiskScore | Kind::EventCount)
-        || (0..stage.inputs.len())
-            .any(|input| stage.get_units(input, 0) * MAX_SET_SIZE as u128 > stage.sufficient_units)
+    let can_suffice =
+        |input| stage.get_units(input, 0) * MAX_SET_SIZE as u128 > stage.sufficient_units;
+    plan.is_additive()
+        && (!matches!(stage.kind, Kind::RiskScore | Kind::EventCount)
+            || (0..stage.inputs.len()).any(can_suffice))
 }

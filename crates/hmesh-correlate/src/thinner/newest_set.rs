@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hmesh_rules::CorrelationKind as Kind;
 
-use crate::Contribution;
 use crate::encoding::get_token;
 use crate::plan::Plan;
+use crate::{Contribution, Demand};
 
 /// Contributions with equal slots count once together.
 type Slot = (u128, usize);
@@ -16,6 +16,8 @@ struct Member {
     newest_ms: i64,
     /// The earliest published contribution of the slot.
     first_published_ms: Option<i64>,
+    /// While `withheld` is set, the newest published contribution of the slot with the same units.
+    last_published_ms: Option<i64>,
     /// The contribution at `newest_ms`, while it is unpublished.
     withheld: Option<Box<Contribution>>,
 }
@@ -28,6 +30,9 @@ pub(super) struct NewestSet {
     total_units: u128,
     /// From this time on, published contributions meet the condition until the window ends.
     satisfied_from_ms: Option<i64>,
+    /// The time of the oldest member when the set was last sufficient and wholly published.
+    published_from_ms: Option<i64>,
+    has_withheld: bool,
 }
 
 impl NewestSet {
@@ -35,8 +40,20 @@ impl NewestSet {
         self.members.len()
     }
 
+    /// Returns whether an unpublished member can affect the condition in a timespan of `demand`.
+    pub fn is_demanded(&self, demand: &Demand) -> bool {
+        let last_start_ms = Some(demand.last_start_ms);
+        self.published_from_ms < last_start_ms
+            && self.members.values().any(|member| {
+                member.withheld.is_some()
+                    && member.newest_ms >= demand.first_start_ms
+                    && member.last_published_ms < last_start_ms
+            })
+    }
+
     /// Returns the members that are unpublished, and marks them as published.
     pub fn release_contributions(&mut self) -> impl Iterator<Item = Contribution> {
+        self.has_withheld = false;
         (self.members.values_mut())
             .filter_map(|member| member.withheld.take())
             .map(|contribution| *contribution)
@@ -66,11 +83,15 @@ impl NewestSet {
         if !may_grow && !self.members.contains_key(&slot) {
             return false;
         }
+        if !self.has_withheld && self.total_units >= stage.sufficient_units {
+            self.published_from_ms = self.slots_by_time.first().map(|(time_ms, _)| *time_ms);
+        }
         let units = plan.get_units(edge, &contribution.value);
         let member = self.members.entry(slot).or_insert(Member {
             units: 0,
             newest_ms: i64::MIN,
             first_published_ms: None,
+            last_published_ms: None,
             withheld: None,
         });
         let covered_from = [
@@ -82,11 +103,17 @@ impl NewestSet {
                 .into_iter()
                 .flatten()
                 .any(|from_ms| from_ms <= time_ms);
+        self.has_withheld |= is_withheld;
         if !is_withheld {
             member.first_published_ms =
                 Some(member.first_published_ms.unwrap_or(time_ms).min(time_ms));
         }
         if (time_ms, units) > (member.newest_ms, member.units) {
+            if units != member.units {
+                member.last_published_ms = None;
+            } else if member.withheld.is_none() {
+                member.last_published_ms = Some(member.newest_ms);
+            }
             self.slots_by_time.remove(&(member.newest_ms, slot));
             self.slots_by_time.insert((time_ms, slot));
             self.total_units = self.total_units - member.units + units;

@@ -48,6 +48,12 @@ impl Tail {
         }
     }
 
+    /// Returns whether an unpublished event has a time of at least `start_ms`.
+    pub fn has_unpublished_from(&self, start_ms: i64) -> bool {
+        (self.events.range((start_ms, 0)..)).any(|(_, withheld)| withheld.is_some())
+            || (self.dropped.as_ref()).is_some_and(|dropped| dropped.newest_ms >= start_ms)
+    }
+
     /// Returns the unpublished events, and the digest at the oldest and the newest dropped time:
     /// every timespan that contains a dropped event contains one of those two.
     pub fn release_contributions(&mut self, key: &Key) -> impl Iterator<Item = Contribution> {

@@ -9,6 +9,9 @@ use rand::prelude::*;
 use crate::generator::*;
 use crate::support::*;
 
+/// Every flood has paused after this long.
+const MAX_PAUSE_MS: i64 = 20_000;
+
 /// One node's thinner, and what it has published and withheld.
 struct Origin {
     thinner: Thinner,
@@ -60,6 +63,22 @@ impl Origin {
         self.publish_released(|thinner| thinner.poll_release(now_ms));
     }
 
+    /// Records the demands that `facts` imply, and waits for one demanded release.
+    fn release_demanded(&mut self, rules: &Arc<RuleSet>, facts: &[Fact]) {
+        let mut engine = create_engine(rules, facts);
+        for episode in self.thinner.poll_demand_checks(usize::MAX, self.now_ms) {
+            if let Some(demand) = engine.find_demand(&episode, None, &|_| true) {
+                self.record_demand(&episode, demand);
+            }
+        }
+        self.advance_clock(1000);
+    }
+
+    fn record_demand(&mut self, episode: &Episode, demand: Demand) {
+        let key_hash = episode.key.get_hash();
+        assert!((self.thinner).record_demand(key_hash, episode.window, demand, self.now_ms));
+    }
+
     fn restart(&mut self, rules: &Arc<RuleSet>) {
         self.thinner = Thinner::new(rules.clone());
         std::mem::take(&mut self.withheld)
@@ -94,7 +113,7 @@ fn thin_facts(rules: &Arc<RuleSet>, acknowledged: &[Fact], random: &mut impl Rng
     }
     origins
         .iter_mut()
-        .for_each(|origin| origin.advance_clock(2500));
+        .for_each(|origin| origin.advance_clock(MAX_PAUSE_MS));
     origins.map(|origin| origin.published).concat()
 }
 
@@ -235,7 +254,7 @@ fn thinning_a_flood_with_copies_loses_no_episode_and_adds_only_permitted_alerts(
 fn a_withheld_event_is_a_source_if_another_node_has_every_published_one() {
     let rules = compile_rule("type: event_count, rules: [a], timespan: 1m, condition: {gte: 10}");
     let mut origin = flood_origin(&rules, 1000, 1, |_| {});
-    origin.advance_clock(2500);
+    origin.advance_clock(MAX_PAUSE_MS);
     let mut copies = origin.published.clone();
     copies.retain(|fact| !fact.contribution.is_digest());
     copies.iter_mut().for_each(|fact| fact.source.node = 2);
@@ -257,7 +276,7 @@ fn the_same_flood_at_two_nodes_is_no_episode() {
         for time_ms in START_MS..START_MS + 1000 {
             origin.offer_fact(&origins.acknowledge_event(node, time_ms, r#""kind":"a""#)[0]);
         }
-        origin.advance_clock(2500);
+        origin.advance_clock(MAX_PAUSE_MS);
         origin.published
     });
     assert!(published[0].len() < 200);
@@ -331,8 +350,110 @@ fn a_scanner_costs_three_sufficient_sets_a_window_at_any_rate() {
         let rules = compile_rule(correlation);
         for interval_ms in [1000, 100, 10] {
             let mut origin = flood_origin(&rules, 3_600_000 / interval_ms, interval_ms, |_| {});
-            origin.advance_clock(2500);
+            origin.advance_clock(MAX_PAUSE_MS);
             assert_eq!(origin.published.len(), expected_count);
         }
+    }
+}
+
+#[test]
+fn demands_find_every_episode_before_the_flood_pauses() {
+    let list_episodes = |rules: &_, facts: &[&[Fact]]| -> BTreeSet<_> {
+        find_episodes(rules, facts)
+            .into_iter()
+            .map(|(episode, _)| episode)
+            .collect()
+    };
+    let mut demanding_cases = BTreeSet::new();
+    for (seed, mut random) in iterate_seeds(600) {
+        let mut definition = generate_definition(&mut random, "main", 0, false);
+        definition.half_life_ms = definition.timespan_ms;
+        let rules = compile_definition(&definition);
+        let flood_ms = definition.timespan_ms / 4;
+        let mut events = generate_events(&mut random, 0..400, flood_ms);
+        events.sort_by_key(|event| event.time_ms);
+        // Node 11 has no copies, or lacks only one event.
+        let (has_copies, lacked_index) = (random.random(), random.random_range(0..400));
+        for (index, event) in events.iter_mut().enumerate() {
+            event.nodes = (10..11 + u64::from(has_copies && index != lacked_index)).collect();
+        }
+        let mut own_event = generate_events(&mut random, 2000..2001, flood_ms).remove(0);
+        own_event.nodes = [11].into();
+        own_event.time_ms += definition.timespan_ms * choose_one(&mut random, &[-1, 0, 1, 1]);
+        events.push(own_event);
+        events.iter_mut().for_each(|event| event.address = 1);
+        let (flood, others): (Vec<_>, Vec<_>) =
+            (extract_facts(&rules, &events).into_iter()).partition(|fact| fact.source.node == 10);
+
+        let mut origin = Origin::new(&rules, 10);
+        let split_index = random.random_range(0..=flood.len());
+        for indexes in [0..split_index, split_index..flood.len()] {
+            for fact in &flood[indexes.clone()] {
+                origin.advance_clock(1000);
+                origin.offer_fact(fact);
+            }
+            let expected = list_episodes(&rules, &[&flood[..indexes.end], &others]);
+            let visible = [&origin.published[..], &others].concat();
+            if !list_episodes(&rules, &[&visible]).is_superset(&expected) {
+                demanding_cases.insert((definition.kind, has_copies));
+            }
+            origin.release_demanded(&rules, &visible);
+            let found = list_episodes(&rules, &[&origin.published, &others]);
+            assert!(found.is_superset(&expected), "seed {seed}");
+        }
+    }
+    assert_eq!(demanding_cases.len(), 10, "{demanding_cases:?}");
+}
+
+/// Returns what 100 s of 100 events/s publish under a demand for the timespans that start at
+/// `start_offsets_ms` into the flood.
+fn count_demanded_contributions(
+    correlation: &str,
+    start_offsets_ms: [i64; 2],
+    has_copies: bool,
+) -> usize {
+    let rules = compile_rule(correlation);
+    let (mut origins, mut origin) = (Origins::new(&rules), Origin::new(&rules, 1));
+    let [first_start_ms, last_start_ms] = start_offsets_ms.map(|offset_ms| START_MS + offset_ms);
+    let demand = Demand {
+        first_start_ms,
+        last_start_ms,
+        has_copies,
+    };
+    for time_ms in (START_MS..START_MS + 100_000).step_by(10) {
+        let fact = &origins.acknowledge_event(1, time_ms, r#""kind":"a""#)[0];
+        let episode = rules.rules()[0].get_episode(&fact.contribution.key, time_ms);
+        origin.record_demand(&episode, demand);
+        origin.offer_fact(fact);
+        origin.advance_clock(10);
+    }
+    origin.published.len() - 64
+}
+
+#[test]
+fn a_demand_releases_only_what_its_timespans_need() {
+    let event_count = "type: event_count, rules: [a], timespan: 1h, condition: {gte: 10}";
+    let temporal = "type: temporal, rules: [a, b], timespan: 1h";
+    for (correlation, start_offset_ms, expected_count) in [
+        (event_count, 100, 0),
+        // The tail and its digests when the flood reaches the timespan, then a set that lies within it.
+        (event_count, 50_000, 66 + 10),
+        (event_count, 200_000, 0),
+        (temporal, 100, 0),
+        (temporal, 50_000, 66),
+    ] {
+        let count = count_demanded_contributions(correlation, [start_offset_ms; 2], false);
+        assert_eq!(count, expected_count, "{correlation} at {start_offset_ms}");
+    }
+}
+
+#[test]
+fn an_unlimited_demand_releases_no_more_than_the_budgets() {
+    let correlation = "type: event_count, rules: [a], timespan: 1h, condition: {gte: 10}";
+    // A budget has a burst of 256, 2 contributions/s, and one overdraft of up to 66. Without
+    // copies, the tail is released once in 33 s.
+    for (has_copies, expected_counts) in [(false, 450..=466 + 4 * 66), (true, 900..=988)] {
+        let count = count_demanded_contributions(correlation, [0, 200_000], has_copies);
+        assert!(expected_counts.contains(&count), "{count} contributions");
     }
 }

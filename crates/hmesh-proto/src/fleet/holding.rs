@@ -5,6 +5,7 @@ use hmesh_identity::SiteId;
 use serde::{Deserialize, Serialize};
 
 use super::is_shore_node;
+use super::release_relay::ReleaseRelay;
 use crate::api::ConnectionId;
 use crate::encoding::{decode_versioned, encode_versioned};
 use crate::link::is_dialled;
@@ -47,6 +48,7 @@ pub struct Holding {
     pub backlog_active_ms: i64,
     /// The link that brought the latest live evidence.
     pub upstream: Option<ConnectionId>,
+    pub(super) release_relay: ReleaseRelay,
     unindexed: Coverage,
     opened_ms: i64,
     needed_ms: i64,
@@ -90,6 +92,7 @@ impl Mesh {
             opened_ms: self.clock_ms,
             backlog_active_ms: i64::MIN / 2,
             upstream: None,
+            release_relay: ReleaseRelay::default(),
             unindexed,
             needed_ms: i64::MIN / 2,
             handing_off_ms: self.clock_ms,

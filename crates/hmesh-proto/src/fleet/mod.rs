@@ -6,6 +6,7 @@ mod holding;
 mod liveness;
 mod mask;
 mod presence;
+mod release_relay;
 mod routing;
 
 use hmesh_identity::{Identity, Role, Uplink};

@@ -2,7 +2,7 @@
 //! so that a message gets past the first checks; numbers favour the limits of their types.
 
 use arbitrary::{Arbitrary, Unstructured};
-use hmesh_correlate::{Contribution, Fact, Key};
+use hmesh_correlate::{Contribution, Demand, Fact, Key};
 use hmesh_identity::{Identity, NodeId, SiteId};
 
 use crate::encoding::encode_versioned;
@@ -181,7 +181,7 @@ impl<'a> Generator<'a> {
 
     fn generate_fact(&mut self) -> Fact {
         let mut position = self.generate_position();
-        position.log.stream = Stream::Evidence;
+        position.log.stream = self.choose_value(&[Stream::Evidence, Stream::Flood]);
         position.sequence %= 1 << 54;
         Fact {
             contribution: self.generate_contribution(),
@@ -411,6 +411,20 @@ impl<'a> Generator<'a> {
         }
     }
 
+    fn generate_release_request(&mut self) -> ReleaseRequest {
+        let key = self.generate_key();
+        ReleaseRequest {
+            nonce: self.generate_value(),
+            key_hash: key.get_hash(),
+            window: self.generate_time() / get_rule(&key).timespan_ms(),
+            demand: Demand {
+                first_start_ms: self.generate_time(),
+                last_start_ms: self.generate_time(),
+                has_copies: self.generate_value(),
+            },
+        }
+    }
+
     fn generate_payload(&mut self) -> Payload {
         let priority = self.choose_value(&[Priority::Live, Priority::Backlog]);
         let (site, id) = (self.generate_site(), self.generate_number());
@@ -494,6 +508,7 @@ impl<'a> Generator<'a> {
             }
             20 => Message::Lines(RequestId(id), None),
             21..24 => return Payload::Facts(priority, self.generate_list(Self::generate_fact)),
+            24 => Message::RequestRelease(site, self.generate_release_request()),
             _ => {
                 let logs = self.generate_list(Self::generate_log).into_iter();
                 return Payload::Pieces(

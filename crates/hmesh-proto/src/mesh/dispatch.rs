@@ -67,6 +67,9 @@ impl Mesh {
                 self.route_lines_query(Some((connection, request)), query);
             }
             Message::Lines(request, lines) => self.handle_lines(connection, request, lines),
+            Message::RequestRelease(site, request) => {
+                self.handle_release_request((site, connection), request)
+            }
             Message::MirrorSilent(mirror) if is_shore_node(&peer) => {
                 self.handle_silent_mirror(mirror)
             }

@@ -53,7 +53,7 @@ const VERIFY_INTERVAL_MS: i64 = 20_000;
 /// The work that a restart repeats.
 const CHECKPOINT_INTERVAL_MS: i64 = 60_000;
 /// Releasing costs one sufficient set per flooded key.
-const RELEASE_INTERVAL_MS: i64 = 600_000;
+pub const RELEASE_INTERVAL_MS: i64 = 600_000;
 const MEMBERS_STATE: &str = "members";
 
 /// The next due times of the periodic tasks.

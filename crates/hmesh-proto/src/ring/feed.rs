@@ -221,7 +221,12 @@ impl Mesh {
                     self.decider
                         .late_arrivals
                         .record_arrival(&fact, priority, self.unix_ms);
+                    let is_recorded =
+                        (owner.flooded_keys).record_fact(&fact, &self.rules, self.clock_ms);
                     owner.engine.insert(fact);
+                    if !is_recorded {
+                        self.count_drop("flooded_key_over_limit");
+                    }
                 }
                 None => self.count_drop("fact_unsolicited"),
             }

@@ -10,6 +10,7 @@
 //! time. This one rule covers handoff, late events and the backlog of an outage.
 
 mod feed;
+mod floods;
 mod ledger;
 mod owner;
 mod server;

@@ -7,6 +7,7 @@ use hmesh_correlate::{Engine, Key, PARTITION_COUNT, RuleId};
 use hmesh_identity::{NodeId, SiteId};
 
 use super::feed::{Feed, Requester};
+use super::floods::FloodedKeys;
 use super::settlement::Confirmations;
 use crate::api::ConnectionId;
 use crate::encoding::compute_digest;
@@ -34,6 +35,7 @@ pub struct Owner {
     pub engine: Engine,
     pub(super) feeds: BTreeMap<SiteId, Feed>,
     pub(super) confirmations: Confirmations,
+    pub(super) flooded_keys: FloodedKeys,
     partitions: BTreeMap<u16, Partition>,
     horizons_ms: Vec<(RuleId, i64)>,
     view_digest: u64,
@@ -219,6 +221,7 @@ impl Mesh {
             engine,
             feeds: BTreeMap::new(),
             confirmations: BTreeMap::new(),
+            flooded_keys: FloodedKeys::default(),
             partitions: BTreeMap::new(),
             horizons_ms,
             view_digest: 0,
@@ -317,5 +320,6 @@ impl Mesh {
         if is_finished {
             self.reset_owner();
         }
+        self.reconcile_floods();
     }
 }

@@ -14,6 +14,7 @@ mod messages;
 mod partial_views;
 mod probes;
 mod relays;
+mod releases;
 mod retention;
 mod sites;
 mod slow_backlog;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::ops::Range;
 
-use hmesh_correlate::{Contribution, Key, RuleId};
+use hmesh_correlate::{Contribution, Demand, Key, RuleId};
 use hmesh_identity::{Certificate, NodeId, SiteId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -200,6 +200,16 @@ pub struct LinesQuery {
     pub hop_limit: u8,
 }
 
+/// A ring owner's demand for the events that a site's nodes withhold of one window of a key.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReleaseRequest {
+    /// Distinguishes a retry, which relays forward, from a duplicate, which they drop.
+    pub nonce: u32,
+    pub key_hash: u64,
+    pub window: i64,
+    pub demand: Demand,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
     /// Proves liveness, and acknowledges the bytes received on each [`Priority`].
@@ -267,6 +277,7 @@ pub enum Message {
     },
     RequestLines(RequestId, LinesQuery),
     Lines(RequestId, Option<Vec<Option<String>>>),
+    RequestRelease(SiteId, ReleaseRequest),
 }
 
 impl Message {
