@@ -24,7 +24,7 @@ in it and disable thinning for hours.
 
 `S` is released after half a timespan, when the next window begins, and when the flood pauses. A fixed pause of 1 s
 would release everything for a shipper that posts once a second, so the pause is three times the longest recent gap,
-between 0.7 and 2.5 s.
+between 0.7 and 20 s. An episode that needs `S` sooner [demands it](#releases-on-demand).
 
 ## Copies
 
@@ -68,7 +68,7 @@ one, withholding events older than `p`, and never releasing.
 
 ## Twenty slow scanners
 
-`bench scanner --duration-s 130 --scanner-count 20` (200 nodes, 9 cores, data in tmpfs, commit 4e729c8) misses the goal of 1.25
+`bench scanner --duration-s 130 --scanner-count 20` (200 nodes, 9 cores, data in tmpfs, commit 4e729c8, without demands) missed the goal of 1.25
 times the background's packets. Each key gets Poisson arrivals at 1 event/s, so 8% of its gaps exceed the pause limit of 2.5 s.
 A pause comes about every 12 events and releases up to 64, so nearly everything is published: late in a run, each node withheld
 20 contributions/s and still merged 900 to 1,100. At 11 bytes each, that is about 10 packets/s on top of 24. The first 64 events
@@ -82,10 +82,10 @@ of each key raise only the first of the four measured intervals.
 | upper limit of `PAUSE_LIMITS_MS` at 20 s | 1.23 × | 47 | 323 |
 | that limit, and no urgency for hot keys | 1.10 × | 38 | 107 |
 
-The longer limit meets the goal but breaks P2, so it was rejected. In a site of four, a flood with one 5 s gap ended, and another
+The longer limit alone meets the goal but breaks P2. In a site of four, a flood with one 5 s gap ended, and another
 node got an event dated almost a timespan ahead, which needed the flood's last events. The alert took 14.4 s instead of 2.8 s.
 Any member of the newest sufficient set can decide such an episode, and the origin cannot see other sites' events. So a pause must
-release all of them, unless deciders can request a release, which was not built.
+release all of them, unless deciders can request a release.
 
 Other entities' p99 ratios of 1.40 (20 scanners) and 2.04 (`--scanner-rate 100`) rested on about 90 samples from before the scan.
 Three more such runs with 20 scanners gave 1.05, 1.00 and 0.48. With `--duration-s 300 --attack-rate 10`:
@@ -96,11 +96,61 @@ Three more such runs with 20 scanners gave 1.05, 1.00 and 0.48. With `--duration
 | `--scanner-count 20` | 1.46 × | 1,833 (590) | 1,956 (2,389) | 1.07 |
 | the same, with no urgency for hot keys | 1.39 × | 2,036 (616) | 1,906 (2,372) | 0.94 |
 
+## Releases on demand
+
+Even with the short pause, a continuing flood broke P2. In the simulator (100 events/s, timespan 1 min), an event dated 58 s ahead
+waited 17 to 18 s for the next release, in one site and across sites. Two floods that differed only in withheld events took 29 s.
+
+Withheld events of window `w` matter in two ways only: for the condition at an event of `w + 1`, and for the two-source test when
+one node has a copy of all that another has published. Published facts show both. A *demand* gives the range of timespan starts
+that the events of `w + 1` imply, and a flag for copies. The origin releases only if its published events do not cover that range.
+So a demand ends by itself, and at an ordinary boundary the set from half a timespan earlier usually covers it.
+
+| option | finding (only the last was built) |
+| --- | --- |
+| The origin watches its site's evidence, and nothing else | No messages, and needed while a vessel is cut off. Blind to other sites |
+| Request a full release while `w + 1` is undecided | Never ends for a scanner that stays below a `value_count` threshold |
+| Requests as log entries | Reliable, but signed, synced and retained for weeks, although they matter for seconds |
+| Follow the path of head requests | Ends at the gateway, and follows the last live evidence, which may predate a failover |
+| Origins subscribe at the owners | Traffic for every flood, although most need nothing |
+| The origin polls its site; owners broadcast a leased demand to other sites | Silent for decided keys and single-site floods |
+
+An owner must know who withholds. A node with 64 published events had written nothing to its flood log, so the 64th now goes there.
+Releases stay in the flood log, because thousands of origins may answer one demand. The release at a pause stays too: it bounds how
+long the end of a flood is on one disk, and lets owners forget a window.
+
+Simulated latency in ms, with sites of 4 to 16 nodes, 24 seeds each, and the event dated ahead:
+
+| flooded node, other source | median | maximum |
+| --- | --- | --- |
+| one port | 424 | 1,118 |
+| one vessel | 811 | 1,504 |
+| two ports | 1,052 | 1,169 |
+| port, vessel | 1,375 | 1,529 |
+| vessel, port | 2,442 | 2,597 |
+| two vessels | 2,832 | 3,876 |
+
+With a random owner, uplink mirror or tree root killed 0.1 s before the event, 1 of 413 alerts took over 5 s (5,042 ms).
+
+`bench scanner --duration-s 130 --scanner-count 20` (200 nodes, 4 cores, tmpfs, alternating runs, based on commit 2a97909):
+
+| | packets | uplink, kbit/s | other entities' p99, ms |
+| --- | --- | --- | --- |
+| before | 1.45, 1.48, 1.39 × | 117, 119, 118 | 1,651, 4,593, 2,104 |
+| demands alone | 1.44 × | 120 | 2,281 |
+| demands, and a pause limit of 20 s | 1.11, 1.15, 1.12 × | 101, 101, 100 | 1,693, 2,358, 1,745 |
+
+The first version, which the fault runs and these benchmarks used, released the tail only for a demand with the flag for copies. A
+property test requires every episode after one demand, and failed at seed 3,175: a difference outside the timespan hid the copies
+until the set was published. A set now takes the tail along whenever the tail's budget is full; 12,000 seeds pass.
+One benchmark of that version, based on commit ed4f4bf, gave 1.17 ×.
+
 ## Limits
 
-- During a steady flood, no episode is delayed unless another node's event is dated about half a timespan ahead of it.
-  Such an episode waits for the next release: 32 s in a test whose flood continued for 30 s.
-- A flood with gaps above 2.5 s is hardly thinned.
-- An episode that rests on a digest waits for the next release.
+- Any shore node can send a demand, so each window has budgets. A demand that stays unsatisfied exhausts them: a `value_count` key
+  below its threshold while another node keeps sending events a whole timespan ahead, or two floods that stay equal. A release of
+  `n` contributions then comes every `n / 2` seconds.
+- A flood with gaps above 20 s is hardly thinned.
 - Two nodes that get the same flood but release at different events publish different sets, which raises an alert. The
-  contract permits that.
+  contract permits that. Demands make it likelier, because equal floods look like ones that differ in a withheld event: 6 of 24
+  simulated floods of 20 s alerted. A window's first demanded release waits 1 s, so that a short flood ends first.
