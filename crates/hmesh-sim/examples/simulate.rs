@@ -5,8 +5,8 @@ use std::process::ExitCode;
 
 use clap::{Parser, ValueEnum};
 use hmesh_sim::scenarios::{
-    generate_churn, generate_extended, generate_large, generate_loaded, generate_random,
-    generate_vessel_outage,
+    generate_churn, generate_extended, generate_fleet, generate_large, generate_loaded,
+    generate_random, generate_vessel_outage,
 };
 use hmesh_sim::{Report, Scenario, TIMELY_MS, Violation, run_scenario, summarize_latencies};
 use rayon::prelude::*;
@@ -27,6 +27,8 @@ enum ScenarioName {
     VesselOutage,
     /// 5% of the nodes stop each hour
     Churn,
+    /// 6,000 nodes through a scanner, a network partition and churn
+    Fleet,
 }
 
 /// Simulates hmesh fleets under faults and checks their promises
@@ -56,6 +58,7 @@ impl Arguments {
         match self.scenario {
             ScenarioName::Random => generate_random(seed),
             ScenarioName::Extended => generate_extended(seed),
+            ScenarioName::Fleet => generate_fleet(seed),
             ScenarioName::Large => generate_large(seed),
             ScenarioName::Loaded => generate_loaded(seed),
             ScenarioName::VesselOutage => {

@@ -238,7 +238,9 @@ impl World<'_> {
             clock_offset_ms: host.get_clock_offset_ms(),
         });
         let is_network_impaired = !paths.impairments.is_empty();
-        self.history.timeline.0.push(Period {
+        let periods = &mut self.history.timeline.0;
+        periods.pop_if(|last| last.start_ms == start_ms);
+        periods.push(Period {
             start_ms,
             hosts: hosts.collect(),
             cuts: paths.cuts.values().cloned().collect(),

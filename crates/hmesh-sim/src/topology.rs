@@ -97,8 +97,8 @@ impl Topology {
     }
 
     pub(crate) fn find_host(&self, name: &str) -> Option<HostIndex> {
-        self.get_hosts()
-            .find(|&host| Self::format_host_name(host) == name)
+        let host = name.strip_prefix("host-")?.parse().ok()?;
+        self.get_hosts().contains(&host).then_some(host)
     }
 
     /// Returns a documentation address whose port is `host + 1`. No socket is ever opened.

@@ -1,5 +1,7 @@
 //! The event loop, which does for every host what the node's driver does for one.
 
+use std::collections::BTreeMap;
+
 use hmesh_correlate::Extractor;
 use hmesh_identity::Authority;
 use hmesh_proto::{Output, VerdictOutcome};
@@ -19,6 +21,8 @@ const QUERY_RETRY_MS: i64 = 8000;
 
 /// Half a chunk, so that every full chunk is sampled.
 const QUERY_STRIDE: usize = 32;
+/// Only a scanner of the whole fleet exceeds this.
+const MAX_QUERIES_PER_KEY: usize = 32;
 
 enum WorldEvent {
     Boot(HostIndex),
@@ -107,6 +111,12 @@ impl<'a> World<'a> {
 
     /// Asks every node for the scores of a sample of each request that its site received.
     fn query_all_scores(&mut self) {
+        let mut query_counts = BTreeMap::<_, usize>::new();
+        let mut admit_query = |event: &Event| {
+            let query_count = query_counts.entry((event.rule, event.entity)).or_default();
+            *query_count += 1;
+            *query_count <= MAX_QUERIES_PER_KEY
+        };
         for index in 0..self.history.submissions.len() {
             let submission = &self.history.submissions[index];
             let events: Vec<_> = submission
@@ -114,6 +124,7 @@ impl<'a> World<'a> {
                 .iter()
                 .step_by(QUERY_STRIDE)
                 .copied()
+                .filter(&mut admit_query)
                 .collect();
             for peer in self.scenario.topology.get_peers(submission.host) {
                 events

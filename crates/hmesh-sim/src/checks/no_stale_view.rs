@@ -46,14 +46,19 @@ fn find_presumed_side(
     decided_ms: i64,
 ) -> BTreeSet<HostIndex> {
     let decision_period = &timeline.get_periods_from(decided_ms)[0];
-    let side: Vec<_> = nodes
-        .clone()
-        .filter(|&node| decision_period.is_same_side(decider, node))
-        .collect();
     let periods = timeline
         .get_periods_from(decided_ms - NOTICE_MS)
         .iter()
         .take_while(|period| period.start_ms <= decided_ms);
+    // Members that are inside the same cuts reach the same nodes, so one stands for the others.
+    let mut memberships = BTreeSet::new();
+    let side: Vec<_> = (nodes.clone())
+        .filter(|&node| decision_period.is_same_side(decider, node))
+        .filter(|node| {
+            let cuts = periods.clone().flat_map(|period| &period.cuts);
+            memberships.insert(Vec::from_iter(cuts.map(|cut| cut.hosts.contains(node))))
+        })
+        .collect();
     let is_presumed = |&node: &HostIndex| {
         side.iter()
             .any(|&member| allows_round_trip(periods.clone(), member, node))

@@ -35,10 +35,11 @@ pub fn must_survive(topology: &Topology, history: &History, submission: &Submiss
                         .find_disconnection_ms(origin, peer, contact_ms)
                         >= contact_ms + REPLICATION_MS
             };
-            let contact_count = peers.clone().filter(is_in_contact).count();
-            is_on_origin |= contact_count + replica_count >= peers.len();
+            let mut others = peers.clone().filter(|peer| !is_in_contact(peer));
+            is_on_origin = is_on_origin || others.nth(replica_count).is_none();
             if is_on_origin {
-                replica_count = replica_count.max(contact_count.min(REPLICA_COUNT));
+                let contacts = peers.clone().filter(is_in_contact);
+                replica_count = replica_count.max(contacts.take(REPLICA_COUNT).count());
             }
         }
         start_ms = loss_ms;

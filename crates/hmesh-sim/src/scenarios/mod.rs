@@ -1,10 +1,12 @@
 //! Generators of scenarios.
 
 mod faults;
+mod fleet;
 mod long;
 mod random;
 mod traffic;
 
+pub use fleet::generate_fleet;
 pub use long::{generate_churn, generate_vessel_outage};
 pub use random::{generate_extended, generate_large, generate_loaded, generate_random};
 

@@ -1,0 +1,40 @@
+# The cost of a contribution at the stress load
+
+## Problem
+
+With 10% of events matching, a node in a site of 250 merges 8,300 contributions a second. 1,000 nodes then saturate 32 cores, and
+detection p99 was 3.8 to 10.8 s. Profiles put most samples in `malloc`, `memmove` and the sketches directly after a load from memory:
+with 30 nodes to a core, every wake-up starts with cold caches.
+
+## Changes
+
+Two sites of 250 ran side by side, on 8 cores each, with data in tmpfs. Shares are of all samples of the earlier version, from one
+profile of each. Together, the kept changes lowered the median node from 2.52 to 2.22% of a core, and raised its memory from 31 to 33 MB.
+
+| change | share before | after | kept |
+| --- | --- | --- | --- |
+| Sealed chunks wait up to 8 s outside the core, and are checked in order of origin. A batch then handles each key once | 11.4 | 8.8 | yes |
+| Facts are inserted in batches, sorted by rule, with their sketch cells prefetched | 5.3 | 4.1 | yes |
+| An index flush prefetches its records (share of insert and flush) | 6.6 | 5.6 | yes |
+| A merge copies the rest of a key's group without decoding it | 3.6 | 3.0 | yes |
+| A sync no longer scans the unstored chunks of peers | 0.7 | 0 | yes |
+| A flush sorts by one 128-bit integer | 1.7 | 1.9 | no |
+| Leaves skip the test of significance | | no gain | no; their own hot keys would look quiet |
+| Fat LTO with one code generation unit | 100 | 100 | no |
+| mimalloc with huge pages, against the version with all kept changes | 100 | 96 | no; 14 MB more |
+
+Chunks of 128 entries would halve the signatures, but double what a vessel resends before its first live entry. They were not built.
+
+The console also waited for its log's sync before it passed a verdict to SQLite, which syncs again. On a congested disk, each wait is up
+to two syncs. The first is gone, since the sites refill that log. Its own gain was not measured.
+
+[Performance](../docs/performance.md#one-machine) compares the two versions on 1,000 nodes.
+
+## What it did not fix
+
+I expected less CPU to end the [queue at the disk](shared-disk.md). It did not, even in a prototype that skipped all batch checks and most
+bounds: acknowledgement p99 was 1.4 s. A sync is three requests (data, inode and cache flush), so acknowledgements alone need 27,000 a second.
+The disk serves that in 0.2 ms each until segments and index runs add over 100 MB/s; then it falls to 14,000 and stays there.
+
+The slowest alerts cross a satellite in the first 12 s of the load, while the uplink's rate estimate grows from 64 kbit/s to the 210 that it needs.
+With 14 of the 32 cores taken by other work, one run still failed at 6.2 s: the console listed nothing for about 5 s.
