@@ -93,8 +93,14 @@ The costs:
 
 - A compromised node that feigns a backlog and stays silent now delays episodes of recent events too, by 10 s.
 - It is also asked for copies, and can sign them in its answer. A decider cannot tell that from an honest original dated ahead.
-- A node that starts during a stall is not told of the stalled positions until the backlog resumes. Announcing them on every new
-  link would keep positions that nobody holds in circulation. This case is known from reading only.
 
 My first version tested for a sole source only after its own lookup, so standbys repeated a lookup whose answer they already had:
 four requests instead of one. The 333-node heal has not been repeated with lookups.
+
+## Two faults of the lookup
+
+- A core node that restarted during a stall was not told of the stalled positions, and raised a false alert in six of seven
+  restarts in an 11-node test. New links now get those positions for 5 minutes. The limit ends the circulation of positions that
+  nobody holds.
+- A decider waited 10,170 ms for an origin that had just been cut off, if an earlier lookup had left a link open: a link without a
+  subscription times out after 15 s. The decider now pings a node that has not answered, and decides within 2.5 s.

@@ -17,6 +17,9 @@ use crate::wire::Purpose;
 
 /// Announced positions count as stalled if no backlog arrives for this long.
 const ANNOUNCEMENT_TIMEOUT_MS: i64 = 3000;
+/// How long stalled positions are announced on new links. Without a limit, positions that no member
+/// holds would return after every change of the tree.
+const STALLED_ANNOUNCEMENT_MS: i64 = 300_000;
 const PRUNING_INTERVAL_MS: i64 = 500;
 
 /// The evidence of this node's site that tree neighbours have announced.
@@ -26,6 +29,8 @@ pub struct AnnouncedEvidence {
     positions: Coverage,
     /// Positions whose backlog has stopped. Nothing waits for them, but they may hold copies.
     stalled: Coverage,
+    /// When `stalled` last grew.
+    stalled_ms: i64,
     next_pruning_ms: i64,
 }
 
@@ -62,7 +67,11 @@ impl Mesh {
             let mut positions = self
                 .logs
                 .select_held(key.0, |log| log.stream == Stream::Evidence);
-            positions.extend(self.subscriptions.announced.positions.iter());
+            let announced = &self.subscriptions.announced;
+            positions.extend(announced.positions.iter());
+            if self.clock_ms - announced.stalled_ms < STALLED_ANNOUNCEMENT_MS {
+                positions.extend(announced.stalled.iter());
+            }
             positions.subtract(covered);
             outbound.unannounced = positions;
         }
@@ -116,7 +125,10 @@ impl Mesh {
             if !is_within_range_limit(&announced.stalled, &positions) {
                 return self.count_drop("announcement_over_limit");
             }
-            announced.stalled.extend(positions.iter());
+            if !announced.stalled.is_superset(&positions) {
+                announced.stalled.extend(positions.iter());
+                announced.stalled_ms = self.clock_ms;
+            }
         }
     }
 

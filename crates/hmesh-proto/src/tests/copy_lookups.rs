@@ -303,3 +303,52 @@ fn a_new_cut_during_a_backlog_delays_a_decision_by_one_connect_timeout() {
     let delay_ms = measure_delay_ms(&mut fleet, 0, &keys[0], |_| {});
     assert!((2000..2500).contains(&delay_ms), "{delay_ms} ms");
 }
+
+#[test]
+fn an_open_link_to_an_isolated_origin_does_not_extend_the_connect_timeout() {
+    let (mut fleet, keys) = acknowledge_during_cut(4, 3..4, 0..0);
+    heal_with_throttled_backlog(&mut fleet, ORIGIN, 0).run_for(&mut fleet, TIMELY_MS);
+    // These lookups open a link from each decider to `ORIGIN`.
+    submit_witnesses(&mut fleet, &keys, 0);
+    fleet.run_for(500);
+    fleet.network.isolated = [ORIGIN].into();
+    let delay_ms = measure_delay_ms(&mut fleet, 0, &build_key(SMALL_RULE, "x"), |_| {});
+    assert!((2000..2500).contains(&delay_ms), "{delay_ms} ms");
+}
+
+#[test]
+fn a_node_that_starts_during_a_stalled_backlog_looks_up_copies() {
+    // Outside the core, so only its parent has a subscription that is not caught up.
+    const PERIPHERAL_ORIGIN: HostIndex = 10;
+    const DECIDER: HostIndex = 4;
+    for (origin_event_count, is_episode) in CASES {
+        let mut fleet = Fleet::start(&[("port", 11)]);
+        let keys = [fleet.find_key_decided_by(DECIDER, SMALL_RULE)];
+        fleet.network.isolated = [PERIPHERAL_ORIGIN].into();
+        fleet.run_for(REPAIR_MS);
+        fleet.submit_events(PERIPHERAL_ORIGIN, &keys[0], 0..origin_event_count);
+        submit_fillers(&mut fleet, PERIPHERAL_ORIGIN, FILLER_COUNT);
+        fleet.run_for(REPAIR_MS);
+        let backlog = heal_with_throttled_backlog(&mut fleet, PERIPHERAL_ORIGIN, 0);
+        backlog.run_for(&mut fleet, 25_000);
+        fleet.restart_host(DECIDER);
+        backlog.run_for(&mut fleet, 10_000);
+        submit_witnesses(&mut fleet, &keys, 0);
+        check_alerts(&mut fleet, &backlog, &keys, is_episode);
+    }
+}
+
+#[test]
+fn stalled_evidence_is_announced_on_new_links_for_a_limited_time() {
+    for (stall_ms, is_announced) in [(REPAIR_MS, true), (6 * REPAIR_MS, false)] {
+        let mut fleet = Fleet::start(&[("port", 4)]);
+        feign_backlog(&mut fleet, ORIGIN, 1);
+        // The announcement at the first restart must not extend the limit.
+        for _ in 0..2 {
+            fleet.run_for(stall_ms / 2);
+            fleet.restart_host(1);
+        }
+        fleet.run_for(TIMELY_MS);
+        assert_eq!(fleet.get_mesh(1).lacks_announced_evidence(), is_announced);
+    }
+}

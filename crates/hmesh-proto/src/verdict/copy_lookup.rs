@@ -20,7 +20,8 @@ use crate::replication::get_retention_time;
 use crate::trust::may_write_log;
 use crate::wire::{Decoder, Message, Priority, SiteMessage};
 
-/// A node that completes no handshake in this time is unreachable, so P1 lets its copies be ignored.
+/// A node that completes no handshake or answers no ping in this time is unreachable, so P1 lets its
+/// copies be ignored.
 const CONNECT_TIMEOUT_MS: i64 = 2000;
 /// The same for a connected node, which does not answer while it rebuilds its index.
 const ANSWER_TIMEOUT_MS: i64 = 10_000;
@@ -73,6 +74,9 @@ impl Mesh {
         }
         if lookup.pending_ms.is_empty() || lookup.next_round_ms <= self.clock_ms {
             lookup.next_round_ms = self.clock_ms + ROUND_INTERVAL_MS + self.links.slack_ms;
+            for node in lookup.pending_ms.keys() {
+                self.membership.check_member(*node, false);
+            }
             for node in self.choose_lookup_peers(lookup) {
                 lookup.asked.insert(node);
                 lookup.pending_ms.insert(node, self.clock_ms);
@@ -90,9 +94,14 @@ impl Mesh {
     fn exclude_unreachable_origins(&self, lookup: &mut CopyLookup) {
         let has_elapsed =
             |start_ms, timeout_ms| self.clock_ms - start_ms >= timeout_ms + self.links.slack_ms;
+        let (responsive, started_ms) = (&self.membership.view.order, lookup.started_ms);
+        // A link without a subscription stays open for 15 s after its peer has failed.
         let is_connected = |node| {
             (self.membership.get_address(node))
-                .is_some_and(|address| self.links.find_dialled(address).is_some())
+                .and_then(|address| self.links.get(self.links.find_dialled(address)?))
+                .is_some_and(|link| {
+                    link.last_received_ms > started_ms || responsive.contains(&node)
+                })
         };
         let is_overdue = |node: &NodeId, asked_ms: &mut i64| match is_connected(*node) {
             true => has_elapsed(*asked_ms, ANSWER_TIMEOUT_MS),
@@ -100,8 +109,7 @@ impl Mesh {
         };
         let overdue: BTreeMap<_, _> = lookup.pending_ms.extract_if(.., is_overdue).collect();
         // Just after a heal, the view lacks nodes that are reachable.
-        let may_view_lag = !has_elapsed(lookup.started_ms, CONNECT_TIMEOUT_MS);
-        let responsive = &self.membership.view.order;
+        let may_view_lag = !has_elapsed(started_ms, CONNECT_TIMEOUT_MS);
         lookup.retain_logs(|LogId { origin, .. }| {
             !overdue.contains_key(&origin)
                 && (may_view_lag || is_connected(origin) || responsive.contains(&origin))
