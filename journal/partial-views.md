@@ -97,10 +97,28 @@ The costs:
 My first version tested for a sole source only after its own lookup, so standbys repeated a lookup whose answer they already had:
 four requests instead of one. The 333-node heal has not been repeated with lookups.
 
-## Two faults of the lookup
+## Two faults of the lookup, and the latch
 
 - A core node that restarted during a stall was not told of the stalled positions, and raised a false alert in six of seven
   restarts in an 11-node test. New links now get those positions for 5 minutes. The limit ends the circulation of positions that
   nobody holds.
 - A decider waited 10,170 ms for an origin that had just been cut off, if an earlier lookup had left a link open: a link without a
   subscription times out after 15 s. The decider now pings a node that has not answered, and decides within 2.5 s.
+
+A test let a compromised node feign a backlog, answer no request, and send signed copies 5 or 200 ms after it saw the crossing. The
+table says whether the console had the alert 3 minutes later. It always did without the feigned backlog, and for a vessel.
+
+| fleet | events of the last 5 s | with waits (92b411d) | with lookups |
+| --- | --- | --- | --- |
+| one site | on one node or none | no | no |
+| one site | on two nodes | yes | no |
+| three shore sites | on one node or none | only at 200 ms | only at 200 ms |
+| three shore sites | on two nodes | yes | only at 200 ms |
+
+None of the ways to restore the latch was built:
+
+- Counting only positions that were announced before the crossing stops nothing. The attacker announces unused positions in advance
+  and fills them afterwards.
+- Skipping the lookup for recent events on two nodes brings back the false alert from an original that is dated ahead.
+- Announcing a hash of each range would commit an origin to its entries. That changes the wire format, and an answer would have to
+  prove its chunks against the hash.
