@@ -1,8 +1,8 @@
 //! A vessel's uplink.
 //!
 //! The first node in role order is the gateway. It keeps links to the vessel's three mirrors and
-//! subscribes on one, so each entry crosses the satellite once. The second node keeps two warm
-//! links. Heartbeats over the satellite are too rare for a quick failover, so each end's failure
+//! subscribes on one, so each entry crosses the satellite once. The second node keeps warm links
+//! to two. Heartbeats over the satellite are too rare for a quick failover, so each end's failure
 //! is detected by its neighbours: the gateway's by the tree, and a mirror's by the other mirrors.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -25,10 +25,15 @@ const FALLBACK_MS: i64 = 2000;
 /// A working uplink is kept this long even if a better mirror answers, because each change repeats
 /// the entries that are unsigned or in flight.
 const MIN_UPLINK_LIFETIME_MS: i64 = 60_000;
+/// The same until the mirror has answered, which takes a round trip that a change would repeat.
+const MIN_UNANSWERED_LIFETIME_MS: i64 = 1200;
 const FAST_SEARCH_MS: i64 = 4000;
 const SEARCH_INTERVAL_MS: i64 = 200;
 /// One handshake takes half a second of a 64 kbit/s link.
 const SLOW_SEARCH_INTERVAL_MS: i64 = 1000;
+/// A new standby dials its monitor link this late, so that the handshake does not slow the failover
+/// that has just happened.
+const STANDBY_MONITOR_DELAY_MS: i64 = 30_000;
 /// While a vessel starts, each node that becomes ready may rank first for a moment. It dials only
 /// once it has been ready this long, or all live members are ready.
 const STARTING_RANK_MS: i64 = 1500;
@@ -55,6 +60,8 @@ pub struct Gateway {
     successor_connected_ms: Option<i64>,
     /// When this node was last not ready.
     starting_ms: i64,
+    /// When this node last had another rank than the second.
+    standby_start_ms: i64,
     /// When this node last had an uplink or needed none.
     outage_start_ms: i64,
     reconciled_ms: i64,
@@ -125,13 +132,13 @@ impl Mesh {
             .collect()
     }
 
-    /// Keeps a link to an ordinary node of the uplink's site. If all mirrors fail together, that
+    /// Keeps a link to an ordinary node of the site of `mirror`. If all mirrors fail together, that
     /// node announces their successors, and can carry the uplink meanwhile.
-    fn require_monitor_link(&mut self, uplink: ConnectionId) -> Option<ConnectionId> {
+    fn require_monitor_link(&mut self, mirror: ConnectionId) -> Option<ConnectionId> {
         let site = self
             .directory
             .sites
-            .get(&self.links.get_peer(uplink)?.site)?;
+            .get(&self.links.get_peer(mirror)?.site)?;
         let is_usable = |address: &SocketAddr| {
             !self.links.is_backed_off(*address) && !site.has_delegate_at(*address)
         };
@@ -238,6 +245,13 @@ impl Mesh {
                 });
             }
         }
+        if rank != 1 {
+            self.gateway.standby_start_ms = self.clock_ms;
+        } else if self.clock_ms - self.gateway.standby_start_ms > STANDBY_MONITOR_DELAY_MS
+            && let Some(mirror) = mirrors.first()
+        {
+            self.require_monitor_link(*mirror);
+        }
         mirrors.retain(|connection| self.links.is_active(*connection));
         shore_links.retain(|connection| self.links.is_active(*connection));
         (mirrors, shore_links)
@@ -256,12 +270,15 @@ impl Mesh {
                 .get(*connection)
                 .map(|link| link.last_received_ms)
         };
+        let min_lifetime_ms = match self.get_uplink_last_received_ms() {
+            Some(_) => MIN_UPLINK_LIFETIME_MS,
+            None => MIN_UNANSWERED_LIFETIME_MS,
+        };
         let is_recent = |connection: &ConnectionId| {
             self.subscriptions
                 .inbound
                 .get(&(self.identity.site, *connection))
-                .is_some_and(|inbound| self.clock_ms - inbound.started_ms < MIN_UPLINK_LIFETIME_MS)
-                && self.get_uplink_last_received_ms().is_some()
+                .is_some_and(|inbound| self.clock_ms - inbound.started_ms < min_lifetime_ms)
         };
         let has_received_since_failure =
             |connection: &ConnectionId| get_last_received_ms(connection) >= self.gateway.failed_ms;

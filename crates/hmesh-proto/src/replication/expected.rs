@@ -1,11 +1,12 @@
 //! Keeps a vessel from uploading its history to a new mirror, which gets it from the other mirrors.
 //!
-//! The new mirror adds their coverage to its own when it answers the gateway. It answers again when
-//! their transfers end, so whatever they failed to deliver still comes from the vessel.
+//! The new mirror adds their coverage to its own when it answers the gateway. It answers again if
+//! their transfers end incomplete, so the rest still comes from the vessel. Each answer makes the
+//! gateway repeat what is in flight, so a mirror that is not synchronized defers its first.
 
 use hmesh_identity::SiteId;
 
-use super::{SubscriptionKey, Subscriptions, get_site_keys};
+use super::{Inbound, SubscriptionKey, Subscriptions, get_site_keys};
 use crate::api::ConnectionId;
 use crate::log::Coverage;
 use crate::mesh::Mesh;
@@ -14,6 +15,8 @@ use crate::wire::Purpose;
 /// Fewer entries cost the uplink less than a second answer.
 const MIN_EXPECTED_ENTRIES: u64 = 1024;
 const TRANSFER_TIMEOUT_MS: i64 = 10_000;
+/// Covers a handshake and a subscription between two shore sites.
+const MAX_ANSWER_DEFERRAL_MS: i64 = 300;
 
 impl Subscriptions {
     fn iter_expected(&self, site: SiteId) -> impl Iterator<Item = (ConnectionId, &Coverage)> {
@@ -50,7 +53,23 @@ impl Mesh {
         }
     }
 
-    /// Answers the gateway of `site` again if a transfer has begun, ended or stopped making progress.
+    /// Answers a gateway's `Subscribe`, or defers that until the other mirrors have sent their
+    /// coverage.
+    pub(super) fn answer_gateway(&mut self, key: SubscriptionKey) {
+        let is_current = (self.holdings.get(&key.0))
+            .is_some_and(|holding| holding.is_synchronized && !holding.is_idle(self.clock_ms));
+        if is_current {
+            return self.start_subscription(key, Purpose::Uplink);
+        }
+        let inbound = Inbound {
+            is_answer_deferred: true,
+            ..Inbound::new(Purpose::Uplink, self.clock_ms)
+        };
+        self.subscriptions.inbound.insert(key, inbound);
+    }
+
+    /// Sends the deferred answers to the gateways of `site`. Answers again if a transfer has begun,
+    /// or has ended or stopped making progress while incomplete.
     pub(crate) fn reconcile_expected(&mut self, site: SiteId) {
         let active_ms = self
             .holdings
@@ -63,12 +82,32 @@ impl Mesh {
         }
         let senders = self.subscriptions.list_expected_senders(site);
         let backlog_senders = self.subscriptions.backlog_senders.entry(site).or_default();
-        if *backlog_senders != senders {
-            *backlog_senders = senders;
-            for uplink in self.subscriptions.find_inbound(site, Purpose::Uplink) {
+        let has_changed = *backlog_senders != senders;
+        let is_coverage_known = !senders.is_empty()
+            || (self.holdings.get(&site)).is_some_and(|holding| holding.is_synchronized);
+        *backlog_senders = senders;
+        for uplink in self.subscriptions.find_inbound(site, Purpose::Uplink) {
+            let inbound = &self.subscriptions.inbound[&(site, uplink)];
+            let is_due = if inbound.is_answer_deferred {
+                is_coverage_known || self.clock_ms - inbound.started_ms >= MAX_ANSWER_DEFERRAL_MS
+            } else {
+                has_changed && self.is_claim_outdated(site, &inbound.claimed)
+            };
+            if is_due {
                 self.start_subscription((site, uplink), Purpose::Uplink);
             }
         }
+    }
+
+    /// Whether `claimed` lacks much of what other mirrors are sending, or has positions that have
+    /// neither arrived nor are expected.
+    fn is_claim_outdated(&self, site: SiteId, claimed: &Coverage) -> bool {
+        let mut expected = Coverage::default();
+        self.subscriptions.add_expected(site, &mut expected);
+        let mut covered = self.logs.select_covered(site, |_| true);
+        covered.extend(expected.iter());
+        expected.subtract(claimed);
+        !covered.is_superset(claimed) || expected.count_entries() >= MIN_EXPECTED_ENTRIES
     }
 }
 

@@ -13,6 +13,7 @@ mod expected;
 mod hot_keys;
 mod outbound;
 mod receive;
+mod recent;
 mod send;
 
 use std::collections::BTreeMap;
@@ -25,6 +26,7 @@ use self::backlog_source::{BacklogOffer, BacklogSource};
 use self::hot_keys::HotKeys;
 pub use self::outbound::Outbound;
 pub use self::receive::get_retention_time;
+use self::recent::RecentChunks;
 use crate::api::ConnectionId;
 use crate::link::{Urgency, is_dialled};
 use crate::log::{ChunkId, Coverage, FLEET_SCOPE, Stream};
@@ -77,12 +79,31 @@ pub struct Inbound {
     expected: Option<Coverage>,
     /// The unsigned entries that a gateway was told to omit, until its live channel has caught up.
     omitted: Coverage,
+    /// What a gateway was told to omit because other mirrors were sending it.
+    claimed: Coverage,
+    /// Whether the gateway's `Subscribe` is yet to be answered.
+    is_answer_deferred: bool,
     offer: BacklogOffer,
     required_ms: i64,
     caught_up: [bool; 2],
 }
 
 impl Inbound {
+    fn new(purpose: Purpose, clock_ms: i64) -> Self {
+        Inbound {
+            purpose,
+            started_ms: clock_ms,
+            is_server_ready: false,
+            expected: None,
+            omitted: Coverage::default(),
+            claimed: Coverage::default(),
+            is_answer_deferred: false,
+            offer: BacklogOffer::default(),
+            required_ms: clock_ms,
+            caught_up: [false; 2],
+        }
+    }
+
     pub fn is_caught_up(&self) -> bool {
         self.caught_up == [true; 2] && self.offer.is_unrestricted()
     }
@@ -105,6 +126,7 @@ pub struct Subscriptions {
     announced: AnnouncedEvidence,
     backlog_source: BacklogSource,
     hot_keys: HotKeys,
+    recent_chunks: RecentChunks,
     /// When each chunk was last asked for again.
     resends_ms: BTreeMap<(ChunkId, ConnectionId), i64>,
 }
@@ -138,16 +160,7 @@ impl Mesh {
         let mut covered = self.logs.select_covered(site, |log| {
             purpose.carries_stream(log.stream, is_dialled(connection))
         });
-        let mut inbound = Inbound {
-            purpose,
-            started_ms: self.clock_ms,
-            is_server_ready: false,
-            expected: None,
-            omitted: Coverage::default(),
-            offer: BacklogOffer::default(),
-            required_ms: self.clock_ms,
-            caught_up: [false; 2],
-        };
+        let mut inbound = Inbound::new(purpose, self.clock_ms);
         let mut answer = None;
         if purpose == Purpose::Uplink {
             if !is_dialled(connection) {
@@ -155,7 +168,8 @@ impl Mesh {
                     .omitted
                     .extend(self.logs.iter_unsigned_prefixes(site));
                 covered.extend(inbound.omitted.iter());
-                self.subscriptions.add_expected(site, &mut covered);
+                self.subscriptions.add_expected(site, &mut inbound.claimed);
+                covered.extend(inbound.claimed.iter());
                 answer = self.build_digest_answer((site, connection), &covered);
             } else if let Some(offer) = self.build_digest_offer((site, connection)) {
                 self.links.send(connection, Message::Sync(site, offer));
@@ -232,6 +246,9 @@ impl Mesh {
                     Outbound::new(purpose, !is_dialled(connection), site, &covered, &self.logs);
                 if outbound.is_satellite_upload() {
                     outbound.head_deferral_ms = self.config.uplink_signature_interval_ms.into();
+                    for chunk in self.subscriptions.recent_chunks.iter(self.clock_ms) {
+                        outbound.promote_chunk(chunk);
+                    }
                     for chunk in &self.gateway.urgent_chunks {
                         outbound.prioritize_chunk(*chunk);
                     }
@@ -241,7 +258,9 @@ impl Mesh {
                 if !is_dialled(connection) && purpose != Purpose::Control {
                     self.open_holding(site);
                     self.request_reconciliation();
-                    if purpose.is_mutual() {
+                    if purpose == Purpose::Uplink {
+                        self.answer_gateway(key);
+                    } else if purpose.is_mutual() {
                         self.start_subscription(key, purpose);
                     }
                 }

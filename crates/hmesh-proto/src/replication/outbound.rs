@@ -22,6 +22,13 @@ const EAGER_HEAD_RATE: Rate = Rate {
     burst: 64,
 };
 
+/// On an uplink, verdicts of old events beyond this rate join the backlog. A heal yields hundreds
+/// at once, and on the live channel they would precede all evidence.
+const LATE_VERDICT_RATE: Rate = Rate {
+    interval_ms: 500,
+    burst: 8,
+};
+
 /// A chunk that is to be sent from `offset` to its end.
 #[derive(Clone, Copy)]
 pub struct PendingChunk {
@@ -58,6 +65,7 @@ pub struct Outbound {
     omitted: Coverage,
     last_backlog_log: Option<LogId>,
     eager_heads: TokenBucket,
+    late_verdicts: TokenBucket,
 }
 
 /// Returns the chunks of `missing` that a new subscription sends on the live channel: the last of
@@ -116,6 +124,7 @@ impl Outbound {
             omitted: Coverage::default(),
             last_backlog_log: None,
             eager_heads: TokenBucket::default(),
+            late_verdicts: TokenBucket::default(),
         };
         for chunk in recent_chunks {
             outbound.queue_head(chunk);
@@ -165,6 +174,28 @@ impl Outbound {
     /// Records that all live evidence has been sent.
     pub fn record_batch(&mut self, clock_ms: i64) {
         self.last_batch_ms = clock_ms;
+    }
+
+    /// Returns the channel for a change to `stream` that arrived with `priority`. On an uplink, it
+    /// also depends on whether the change has a recent event time.
+    pub fn select_priority(
+        &mut self,
+        stream: Stream,
+        priority: Priority,
+        is_recent: bool,
+        clock_ms: i64,
+    ) -> Priority {
+        match priority {
+            _ if self.purpose != Purpose::Uplink => priority,
+            _ if is_recent => Priority::Live,
+            Priority::Live
+                if stream.is_verdict()
+                    && !self.late_verdicts.take_token(LATE_VERDICT_RATE, clock_ms) =>
+            {
+                Priority::Backlog
+            }
+            _ => priority,
+        }
     }
 
     /// Queues a change. Returns whether this subscription carries it.
@@ -268,16 +299,22 @@ impl Outbound {
         }
     }
 
+    /// Moves what the backlog has of `chunk` to the live channel.
+    pub fn promote_chunk(&mut self, chunk: ChunkId) {
+        let range = chunk.get_range_from(0);
+        if self.backlog.intersect(chunk.log, range).next().is_some() {
+            self.queue_head(chunk);
+        }
+    }
+
     /// On an uplink or between batches, sends what is pending of `chunk` ahead of other evidence.
     pub fn prioritize_chunk(&mut self, chunk: ChunkId) {
         let has_queue = self.is_satellite_upload() || self.batch_interval_ms > 0;
         if !has_queue || self.urgent.len() >= MAX_LIVE_CHUNKS {
             return;
         }
-        let range = chunk.get_range_from(0);
-        let is_in_backlog = self.backlog.intersect(chunk.log, range).next().is_some();
-        if is_in_backlog || self.live.contains_key(&chunk) {
-            self.queue_live(chunk, chunk.log.get_chunk_length(), is_in_backlog);
+        self.promote_chunk(chunk);
+        if self.live.contains_key(&chunk) {
             self.urgent.insert(chunk);
         }
     }

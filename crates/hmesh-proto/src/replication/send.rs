@@ -69,13 +69,18 @@ impl Mesh {
         priority: Priority,
         urgency: Urgency,
     ) {
+        let is_recent = self.record_if_recent(change, priority);
         for ((_, connection), outbound) in self
             .subscriptions
             .outbound
             .range_mut(get_site_keys(change.chunk.log.site))
         {
-            if Some(*connection) != source && outbound.queue_change(change, priority, self.clock_ms)
-            {
+            if Some(*connection) == source {
+                continue;
+            }
+            let stream = change.chunk.log.stream;
+            let priority = outbound.select_priority(stream, priority, is_recent, self.clock_ms);
+            if outbound.queue_change(change, priority, self.clock_ms) {
                 if urgency != Urgency::Routine && priority == Priority::Live {
                     outbound.prioritize_chunk(change.chunk);
                 }

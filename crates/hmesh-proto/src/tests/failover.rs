@@ -1,0 +1,154 @@
+//! A vessel's uplink while its gateway or its mirror changes.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use super::*;
+use crate::wire::{Purpose, SyncMessage};
+
+const HISTORY_ENTRY_COUNT: u32 = 20_000;
+
+fn find_uplink_host(fleet: &mut Fleet, gateway: HostIndex) -> Option<HostIndex> {
+    let mesh = fleet.get_mesh(gateway);
+    Some(mesh.links.get(mesh.gateway.uplink?)?.address.port().into())
+}
+
+fn submit_history(fleet: &mut Fleet, host: HostIndex) {
+    let contributions = (0..HISTORY_ENTRY_COUNT)
+        .flat_map(|index| build_contributions(&build_key(LARGE_RULE, &index.to_string()), [index]));
+    fleet.submit_contributions(host, contributions.collect());
+}
+
+#[test]
+fn a_standby_gateway_replaces_mirrors_that_fail_together() {
+    let mut fleet = Fleet::start(&[("port", 8), ("vessel", 3)]);
+    let (mirrors, gateway, standby) = (0..3, 8, 9);
+    fleet.run_for(REPAIR_MS);
+    mirrors.clone().for_each(|mirror| fleet.stop_host(mirror));
+    fleet.run_for(TIMELY_MS);
+    fleet.stop_host(gateway);
+    fleet.run_until(TIMELY_MS, |fleet| {
+        find_uplink_host(fleet, standby).is_some()
+    });
+    let mirror = find_uplink_host(&mut fleet, standby).unwrap();
+    assert!(!mirrors.contains(&mirror), "host {mirror} is stopped");
+}
+
+#[test]
+fn a_mirror_without_the_history_answers_once_and_omits_it() {
+    let mut fleet = Fleet::start(&[("port", 5), ("vessel", 1)]);
+    let (monitor, gateway) = (3, 5);
+    submit_history(&mut fleet, gateway);
+    fleet.run_for(REPAIR_MS);
+
+    let covered_counts = Rc::new(RefCell::new(Vec::new()));
+    let recorded_counts = covered_counts.clone();
+    fleet.add_filter(monitor, move |_, payload| {
+        if let Payload::Message(Message::Sync(_, message)) = payload
+            && let SyncMessage::Subscribe { purpose, covered } = message
+            && *purpose == Purpose::Uplink
+        {
+            recorded_counts.borrow_mut().push(covered.count_entries());
+        }
+        true
+    });
+    let site = fleet.get_identity(gateway).site;
+    let (_, connection) = fleet.network.find_endpoints(gateway, monitor)[0];
+    for _ in 0..5 {
+        fleet.apply_input(gateway, |mesh, _| {
+            mesh.require_subscription((site, connection), Purpose::Uplink)
+        });
+        fleet.run_for(1000);
+    }
+    assert_eq!(*covered_counts.borrow(), [u64::from(HISTORY_ENTRY_COUNT)]);
+}
+
+/// Returns the list to which `sender` appends the priority of each piece of `stream` for host 0.
+fn record_priorities(
+    fleet: &mut Fleet,
+    sender: HostIndex,
+    stream: Stream,
+) -> Rc<RefCell<Vec<Priority>>> {
+    let priorities = Rc::new(RefCell::new(Vec::new()));
+    let recorded = priorities.clone();
+    fleet.add_filter(sender, move |recipient, payload| {
+        if let (Payload::Pieces(priority, pieces), 0) = (payload, recipient) {
+            let pieces = (pieces.iter()).filter(|piece| piece.chunk.log.stream == stream);
+            recorded.borrow_mut().extend(pieces.map(|_| *priority));
+        }
+        true
+    });
+    priorities
+}
+
+fn count_live(priorities: &[Priority]) -> usize {
+    let is_live = |priority: &&Priority| **priority == Priority::Live;
+    priorities.iter().filter(is_live).count()
+}
+
+fn submit_aged_events(
+    fleet: &mut Fleet,
+    host: HostIndex,
+    key: &Key,
+    event_ids: std::ops::Range<u32>,
+    age_ms: i64,
+) {
+    let mut contributions = build_contributions(key, event_ids);
+    for contribution in &mut contributions {
+        contribution.time_ms = fleet.now.unix_ms - age_ms;
+    }
+    fleet.submit_contributions(host, contributions);
+}
+
+/// Makes hosts 3 and 4 complete 40 episodes of an hour ago, and then a current one.
+fn submit_late_and_current_episodes(fleet: &mut Fleet) {
+    for index in 0..=40 {
+        let key = build_key(SMALL_RULE, &index.to_string());
+        let age_ms = i64::from(index < 40) * HOUR_MS;
+        submit_aged_events(fleet, 3, &key, 0..2, age_ms);
+        submit_aged_events(fleet, 4, &key, 2..3, age_ms);
+    }
+}
+
+#[test]
+fn a_burst_of_late_verdicts_leaves_the_live_channel_free() {
+    let mut fleet = Fleet::start(&[("port", 1), ("vessel", 4)]);
+    let priorities = record_priorities(&mut fleet, 1, Stream::Verdict);
+    submit_late_and_current_episodes(&mut fleet);
+    fleet.run_for(2000);
+    let priorities = priorities.borrow();
+    assert_eq!(priorities.len(), 41);
+    let live_count = count_live(&priorities);
+    assert!((2..=10).contains(&live_count), "{live_count} are live");
+}
+
+#[test]
+fn a_new_gateway_sends_recent_chunks_ahead_of_late_verdicts() {
+    let mut fleet = Fleet::start(&[("port", 1), ("vessel", 4)]);
+    let verdicts = record_priorities(&mut fleet, 2, Stream::Verdict);
+    let evidence = record_priorities(&mut fleet, 2, Stream::Evidence);
+    fleet.add_filter(1, |recipient, _| recipient != 0);
+    // This also seals the first evidence chunk of host 3.
+    submit_late_and_current_episodes(&mut fleet);
+    fleet.run_for(1000);
+    fleet.stop_host(1);
+    fleet.run_for(TIMELY_MS);
+    assert_eq!(*evidence.borrow(), [Priority::Live; 3]);
+    let verdicts = verdicts.borrow();
+    assert_eq!((verdicts.len(), count_live(&verdicts)), (41, 1));
+}
+
+#[test]
+fn a_gateway_waits_for_an_answer_although_a_better_mirror_is_connected() {
+    let mut fleet = Fleet::start(&[("port", 5), ("vessel", 1)]);
+    let (monitor, gateway) = (3, 5);
+    let site = fleet.get_identity(gateway).site;
+    let (_, connection) = fleet.network.find_endpoints(gateway, monitor)[0];
+    // Until a gateway knows the delegates, it subscribes at any seed.
+    fleet.apply_input(gateway, |mesh, _| {
+        mesh.gateway.uplink = Some(connection);
+        mesh.require_subscription((site, connection), Purpose::Uplink);
+    });
+    fleet.run_for(TIMELY_MS);
+    assert_eq!(find_uplink_host(&mut fleet, gateway), Some(monitor));
+}
