@@ -138,7 +138,7 @@ for originals (P1). A node that joined the core left its deferred chunks out of 
 | 81fe6cb | 200 nodes, seed 2967829406 | all 15 checks pass |
 | 81fe6cb | 1,000 nodes, seed 2931478082 | **P4 fails at 499 ms**; last late alert after 16 s |
 | 0b5d55d | the same, without the [sync backoff](shared-disk.md#backoff) | all 15 pass: 46 ms and 13 s |
-| 0b5d55d | 200 nodes, seed 2302009449 | all 15 pass; the slowest live alert took 17 s, which is not traced |
+| 0b5d55d | 200 nodes, seed 2302009449 | all 15 pass; the slowest live alert took 17 s ([likely cause](uplink.md#slow-alerts-after-faults)) |
 
 The check has gaps. It excuses a copy after any outage of its decider or origin, it inspects only the console's verdict for P1 and P3,
 and it ignores the isolation of single nodes for P3.

@@ -64,8 +64,42 @@ run to find, because the previous one hid it. I had blamed the backlog's size, b
 With seed 1799380161410, the p99 in the minute after the heal went from 8.4 s to 6.4, 6.0, 5.4 and 3.7 s over these
 revisions, and the slowest recovered alert from 68 s to 8.5 s.
 
+## Slow alerts after faults
+
+With seed 2302009449, one live alert of the 200-node promise check took 17 s. That run's logs were gone. Its plan heals a split
+vessel at 450 s, wipes the gateway at the same moment, and isolates the mirror at 462 s. Repeated with message traces, its slowest
+alert took 9.2 s, and that of seed 1041084722 took 7.8 s.
+
+I first suspected the failover's timers. But the test harness, which has no bandwidth limit, stayed within 4.2 s for 198
+combinations of two failures or returns. Most of the causes are bytes on a connection that starts at 16 kB/s.
+
+| cause | seen in a trace | fix |
+| --- | --- | --- |
+| The healed vessel decides hundreds of late episodes, and live verdicts precede all evidence. | 13 s without any evidence, on a saturated host | Verdicts of events over 10 s old join the backlog beyond two a second, in bursts of 8. |
+| A heal or a new uplink puts recent verdicts and sealed chunks into the backlog, with those verdicts. | only in a test | The last 10 s stay live. |
+| A new mirror answered with an empty coverage, and again at the start and the end of its transfer. Each answer restarts the upload. | 69 kB and 3 s until the live channel had caught up | It waits up to 300 ms for the other mirrors, and answers again only if its claim is outdated. |
+| All mirrors fail, and the standby keeps their links for 35 s. | 4.6 s on two dead links | The standby also keeps a link to an ordinary shore node. |
+| A new gateway abandoned a subscription for a better mirror just before the answer. | 0.8 s, once or twice | It waits 1.2 s for the answer. |
+
+The fixes were timed only together, on a shared host, in the `simulation` profile with traces. Each figure is one run.
+† marks a revision that still had one or both of the failed changes below.
+
+| figure | before | after |
+| --- | --- | --- |
+| promise check, seed 2302009449: slowest live alert | 17 s, 9.2 s | 5.2 s †, 4.2 s † |
+| `restart --kbit-s 64 --probe-rate 1`: maximum | 20, 26, 19 s | 11, 14, 13 s |
+| `flapping --kbit-s 64 --probe-rate 1`: maximum while connected | 1.6, 2.1, 1.2 s | 1.2, 1.5 s |
+| `outage --nodes 10`: the vessel's last verdict | 6.9 s | 6.7 s † |
+| `steady`: kbit/s up, down | 34.5, 2.5 | 33.0, 2.7 |
+| `idle`: kbit/s, both directions | 1.8 | 1.9 |
+
+Two changes failed. The search skipped addresses that already had a link, and the standby dialled its extra link at once. Both add
+handshakes when the link is busiest. Together, at 64 kbit/s, they raised the start-up from about 70 to 115 kB, and the maximum of
+`restart` to 49 s. The first was removed, and the standby now waits 30 s.
+
 ## Left
 
+- `restart` at 64 kbit/s still has a p99 of 9 to 12 s. The uplink averages about 60 kbit/s there; what fills it was not traced.
 - The tail under overload (8.4 s) was not traced.
 - After 24 hours the last verdict takes 20 to 26 s. Duplicate verdicts are the likely cause: a day's events are ingested in
   90 s, and standby deciders act before the first decider's verdict reaches them.
