@@ -122,3 +122,12 @@ None of the ways to restore the latch was built:
 - Skipping the lookup for recent events on two nodes brings back the false alert from an original that is dated ahead.
 - Announcing a hash of each range would commit an origin to its entries. That changes the wire format, and an answer would have to
   prove its chunks against the hash.
+
+## Two more false alerts
+
+A review reproduced both; each now has a test.
+
+- To tell the ring about a flood, an origin put its 64th event into the flood log, which lookups skip. The contract excuses only
+  nodes with more than 64. The 65th event now has that role, and is never withheld.
+- A site that had lost every disk raised an alert from resent events while a mirror restored their originals. The wait that lookups
+  replaced had covered that. It is back for backlogs that nobody announced, if all events predate the decider's start.

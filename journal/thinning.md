@@ -51,7 +51,7 @@ so a sole source that lacks only a digest has more than 64 events in that timesp
 | contributions published of an hour's flood | before | after |
 | --- | --- | --- |
 | `risk_score` as below | 199 | 203 |
-| `event_count`, threshold 10 | 84 | 196 |
+| `event_count`, threshold 10 | 84 | 197 |
 
 A second property test sends the flood to two nodes, and checks that no episode is lost and that every alert is
 permitted; 6,000 seeds pass. It caught two planted bugs: no digest at the newest time, and a tail of 8 events. It missed
@@ -144,6 +144,13 @@ The first version, which the fault runs and these benchmarks used, released the 
 property test requires every episode after one demand, and failed at seed 3,175: a difference outside the timespan hid the copies
 until the set was published. A set now takes the tail along whenever the tail's budget is full; 12,000 seeds pass.
 One benchmark of that version, based on commit ed4f4bf, gave 1.17 ×.
+
+One simulated alert took 5.3 s: a satellite packet was lost twice (2.9 s), and the owners then waited for their next check of the key.
+A site's first flood entry now causes a check at once.
+
+With a role holder killed 0.1 s before the demand, 15 of 271 alerts for a flooded vessel took over 5 s, and up to 7.2 s: every request was lost
+during the uplink's failover. A new link now gets the last 5 s of requests again, and a requested release takes its head along, which saves a
+round trip (about 0.7 s in the median). The slowest of the same 271 then took 4.9 s.
 
 ## Limits
 

@@ -208,6 +208,8 @@ impl Thinner {
             );
             return Admission::Publish;
         };
+        // The event that floods a window is published, which tells the ring about the flood.
+        let was_flooded = window.is_flooded;
         let is_oldest = window.record_event(get_event_id(contribution));
         let gap_ms = now_ms
             .saturating_sub(window.last_offer_ms)
@@ -217,8 +219,9 @@ impl Thinner {
         if window.oldest_events.len() > UNTRACKED_EVENT_COUNT && is_thinnable(&rule.plan) {
             let set_size = window.get_set_size();
             let may_grow = set_size < MAX_SET_SIZE && self.total_set_size < MAX_TOTAL_SET_SIZE;
-            let may_withhold =
-                !is_oldest && (window.tail.is_some() || self.tail_count < MAX_TAIL_COUNT);
+            let may_withhold = was_flooded
+                && !is_oldest
+                && (window.tail.is_some() || self.tail_count < MAX_TAIL_COUNT);
             let is_withheld = window.newest.get_or_insert_default().record_contribution(
                 &rule.plan,
                 leaf,
@@ -248,7 +251,7 @@ impl Thinner {
                 return Admission::Withhold;
             }
         }
-        if window.oldest_events.len() == FLOOD_EVENT_COUNT || window.follows_flood {
+        if window.is_flooded || window.follows_flood {
             Admission::PublishFlood
         } else {
             Admission::Publish

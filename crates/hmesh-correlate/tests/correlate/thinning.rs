@@ -259,7 +259,7 @@ fn a_withheld_event_is_a_source_if_another_node_has_every_published_one() {
     copies.retain(|fact| !fact.contribution.is_digest());
     copies.iter_mut().for_each(|fact| fact.source.node = 2);
     // Node 2's own event is evidence until just before, or just after, the first withheld event.
-    for (expiry_ms, expected_count) in [(64, 0), (65, 1)] {
+    for (expiry_ms, expected_count) in [(65, 0), (66, 1)] {
         let time_ms = START_MS + expiry_ms - 60_000;
         let own = Origins::new(&rules).acknowledge_event(2, time_ms, r#""kind":"a""#);
         let episodes = find_episodes(&rules, &[&origin.published, &copies, &own]);
@@ -329,18 +329,18 @@ fn thinning_delays_no_episode_during_a_flood_or_a_second_after_it() {
 }
 
 #[test]
-fn the_first_64_events_are_always_published() {
+fn the_first_65_events_are_always_published() {
     let rules = compile_rule("type: event_count, rules: [a], timespan: 1m, condition: {gte: 2}");
-    assert_eq!(flood_origin(&rules, 70, 1, |_| {}).published.len(), 64);
+    assert_eq!(flood_origin(&rules, 70, 1, |_| {}).published.len(), 65);
 }
 
 #[test]
 fn a_scanner_costs_three_sufficient_sets_a_window_at_any_rate() {
-    // A set has at least 64 events, and each of the two releases adds two digests.
+    // The first set has at least 65 events and a later one 64, and each of the two releases adds two digests.
     for (correlation, expected_count) in [
         (
             "type: event_count, rules: [a], timespan: 1h, condition: {gte: 10}",
-            3 * 64 + 4,
+            65 + 2 * 64 + 4,
         ),
         (
             "type: risk_score, rules: [a], weights: {a: 25}, half-life: 15m, timespan: 1h, condition: {gte: 100}",
@@ -427,7 +427,7 @@ fn count_demanded_contributions(
         origin.offer_fact(fact);
         origin.advance_clock(10);
     }
-    origin.published.len() - 64
+    origin.published.len() - 65
 }
 
 #[test]

@@ -48,7 +48,7 @@ pub struct Holding {
     pub backlog_active_ms: i64,
     /// The link that brought the latest live evidence.
     pub upstream: Option<ConnectionId>,
-    pub(super) release_relay: ReleaseRelay,
+    pub release_relay: ReleaseRelay,
     unindexed: Coverage,
     opened_ms: i64,
     needed_ms: i64,

@@ -26,6 +26,16 @@ impl Mesh {
                 Priority::Backlog => holding.backlog_active_ms = self.clock_ms,
                 Priority::Live if stream.is_evidence() => {
                     holding.upstream = source;
+                    // An episode waits for a requested release, and then for its head.
+                    if stream == Stream::Flood
+                        && (holding
+                            .release_relay
+                            .iter_open_requests(self.clock_ms)
+                            .next())
+                        .is_some()
+                    {
+                        urgency = Urgency::Significant;
+                    }
                     // Mirrors announce no backlog, but relay the last chunk of each log ahead of it.
                     if change.chunk.log.site != self.identity.site && self.logs.follows_gap(change)
                     {
@@ -34,6 +44,12 @@ impl Mesh {
                 }
                 Priority::Live => {}
             }
+        }
+        if (stream, priority) == (Stream::Evidence, Priority::Backlog)
+            && self.is_own_site(change.chunk.log.site)
+            && !self.lacks_announced_evidence()
+        {
+            self.tree.unannounced_backlog_ms = Some(self.clock_ms);
         }
         if stream.is_evidence() {
             let mut facts = std::mem::take(&mut self.logs.fact_buffer);

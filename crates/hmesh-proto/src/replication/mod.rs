@@ -160,6 +160,7 @@ impl Mesh {
         let mut covered = self.logs.select_covered(site, |log| {
             purpose.carries_stream(log.stream, is_dialled(connection))
         });
+        self.replay_release_requests((site, connection), purpose);
         let mut inbound = Inbound::new(purpose, self.clock_ms);
         let mut answer = None;
         if purpose == Purpose::Uplink {

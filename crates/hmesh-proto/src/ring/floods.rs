@@ -96,7 +96,11 @@ struct FloodedKey {
 impl FloodedKey {
     fn record_flood(&mut self, window: i64, fact: &Fact, clock_ms: i64) {
         let sites = self.windows.entry(window).or_default();
-        let flood = sites.entry(SiteId(fact.source.site)).or_default();
+        let flood = sites.entry(SiteId(fact.source.site)).or_insert_with(|| {
+            // A site's first request does not wait for the interval between checks.
+            self.due_ms = self.due_ms.min(clock_ms);
+            SiteFlood::default()
+        });
         flood.newest_event_ms = flood.newest_event_ms.max(fact.contribution.time_ms);
         flood.received_ms = clock_ms;
         // The origin may have started after the last request.

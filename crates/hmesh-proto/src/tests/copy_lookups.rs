@@ -352,3 +352,48 @@ fn stalled_evidence_is_announced_on_new_links_for_a_limited_time() {
         assert_eq!(fleet.get_mesh(1).lacks_announced_evidence(), is_announced);
     }
 }
+
+#[test]
+fn the_originals_of_a_node_with_64_events_are_found() {
+    let mut fleet = Fleet::start(&[("port", 4)]);
+    let key = fleet.find_key_decided_by(0, SMALL_RULE);
+    fleet.network.isolated = [3].into();
+    fleet.run_for(REPAIR_MS);
+    fleet.submit_events(3, &key, 0..64);
+    submit_fillers(&mut fleet, 3, 12_800);
+    fleet.run_for(4 * REPAIR_MS);
+    fleet.network.isolated.clear();
+    let backlog = ThrottledBacklog::install(&mut fleet, 3, 1);
+    backlog.wait_for_start(&mut fleet);
+    backlog.run_for(&mut fleet, 12_000);
+    fleet.submit_events(1, &key, 61..63);
+    fleet.submit_events(2, &key, 63..64);
+    backlog.run_for(&mut fleet, REPAIR_MS);
+    fleet.expect_no_alert(&key, 0);
+}
+
+#[test]
+fn copies_wait_for_the_originals_that_a_mirror_restores() {
+    // Only the event 3 is not a copy.
+    for last_event_id in [2, 3] {
+        let mut fleet = Fleet::start(&[("port-a", 3), ("port-b", 1)]);
+        let key = fleet.find_key_decided_by(0, SMALL_RULE);
+        fleet.submit_events(0, &key, 0..3);
+        submit_fillers(&mut fleet, 0, 2560);
+        fleet.run_for(REPAIR_MS);
+        for host in 0..3 {
+            fleet.stop_host(host);
+            fleet.hosts[host].storage = MemoryStorage::default();
+        }
+        let backlog = ThrottledBacklog::install(&mut fleet, 3, 1);
+        (0..3).for_each(|host| fleet.restart_host(host));
+        backlog.run_for(&mut fleet, 12_000);
+        fleet.submit_events(1, &key, 0..2);
+        fleet.submit_events(2, &key, last_event_id..last_event_id + 1);
+        backlog.run_for(&mut fleet, REPAIR_MS);
+        assert_eq!(
+            fleet.has_verified_alert(fleet.console, &key),
+            last_event_id == 3
+        );
+    }
+}

@@ -40,6 +40,8 @@ pub struct Tree {
     pub has_synchronized: bool,
     /// When a backlog last arrived.
     pub backlog_received_ms: i64,
+    /// When a backlog that nobody had announced last brought evidence of this site.
+    pub unannounced_backlog_ms: Option<i64>,
 }
 
 impl Mesh {

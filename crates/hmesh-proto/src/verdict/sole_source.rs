@@ -51,8 +51,17 @@ impl Mesh {
         match self.lacks_announced_evidence() {
             _ if is_flood(facts) => false,
             true => self.has_sole_source(site, facts),
-            false => self.may_have_sole_source(site, facts),
+            false => self.may_restore_originals(facts) || self.may_have_sole_source(site, facts),
         }
+    }
+
+    /// Whether `facts` predate this process, and a mirror may be restoring their originals to a site
+    /// that lost its disks. Such a backlog is not announced, and no member can answer a lookup.
+    fn may_restore_originals(&self, facts: &[Fact]) -> bool {
+        let started_unix_ms = self.unix_ms - self.clock_ms;
+        (self.tree.unannounced_backlog_ms)
+            .is_some_and(|received_ms| self.clock_ms - received_ms < BACKLOG_PAUSE_MS)
+            && (facts.iter()).all(|fact| fact.contribution.time_ms < started_unix_ms)
     }
 
     /// Tests a proven witness against the announced evidence that this node lacks or lacked.
