@@ -28,7 +28,15 @@ Chunks of 128 entries would halve the signatures, but double what a vessel resen
 The console also waited for its log's sync before it passed a verdict to SQLite, which syncs again. On a congested disk, each wait is up
 to two syncs. The first is gone, since the sites refill that log. Its own gain was not measured.
 
-[Performance](../docs/performance.md#one-machine) compares the two versions on 1,000 nodes.
+Two series of alternating runs on 1,000 nodes (`steady --duration-s 60 --match-percent 10`), each run with a new seed. A star marks
+runs in which the virtual CPUs waited for the host for about a tenth of the time.
+
+| commit | detection p99, s | acknowledgement p99, s |
+| --- | --- | --- |
+| 2a97909 | 9.1*, 3.8, 4.1 | 8.7*, 1.2, 1.0 |
+| 92b411d | 4.0, 3.3, 3.7 | 1.3, 0.8, 0.7 |
+| 2a97909 | 27*, 8.7, 3.5 | 14*, 3.4, 0.9 |
+| 378fbed | 9.9*, 3.3, 3.6 | 5.6*, 1.0, 0.6 |
 
 ## What it did not fix
 
@@ -36,5 +44,7 @@ I expected less CPU to end the [queue at the disk](shared-disk.md). It did not, 
 bounds: acknowledgement p99 was 1.4 s. A sync is three requests (data, inode and cache flush), so acknowledgements alone need 27,000 a second.
 The disk serves that in 0.2 ms each until segments and index runs add over 100 MB/s; then it falls to 14,000 and stays there.
 
-The slowest alerts cross a satellite in the first 12 s of the load, while the uplink's rate estimate grows from 64 kbit/s to the 210 that it needs.
+A run of 180 s still fails, at 6.4 s: the nodes then write 370 MB/s, and every class of alert is slow.
+
+In 60 s, the slowest alerts cross a satellite in the first 12 s of the load, while the uplink's rate estimate grows from 64 kbit/s to the 210 that it needs.
 With 14 of the 32 cores taken by other work, one run still failed at 6.2 s: the console listed nothing for about 5 s.

@@ -142,3 +142,16 @@ for originals (P1). A node that joined the core left its deferred chunks out of 
 
 The check has gaps. It excuses a copy after any outage of its decider or origin, it inspects only the console's verdict for P1 and P3,
 and it ignores the isolation of single nodes for P3.
+
+## After copy lookups and demanded releases
+
+At 378fbed. No run had a missed, false or duplicate alert.
+
+| run | result |
+| --- | --- |
+| 200 nodes, seed 2558715268 | all 15 checks pass; the slowest live alert took 3.7 s |
+| 1,000 nodes, seed 1741311150, beside two simulations of 30 GB each | **P4 fails at 984 ms, and P9 at 5.3 s**. 17 of the 18 slow alerts were decided within 1 s, and read in five bursts |
+| the same seed, with one simulation, paused during the heal | **P4 fails at 528 ms**; P9 passes. No fault hit a mirror, which the check also counts as a failure |
+
+In the last run, the disk's write throttle had a queue only in the 40 s after the heal, while the hypervisor withheld 4 to 6% of the CPU
+time. Earlier commits gave 126, 499 and 46 ms. No alternating runs were made, so a regression is not excluded.

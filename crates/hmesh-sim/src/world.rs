@@ -21,8 +21,8 @@ const QUERY_RETRY_MS: i64 = 8000;
 
 /// Half a chunk, so that every full chunk is sampled.
 const QUERY_STRIDE: usize = 32;
-/// Only a scanner of the whole fleet exceeds this.
-const MAX_QUERIES_PER_KEY: usize = 32;
+/// Counted over all nodes that are asked. Only the scanner of the 6,000-node fleet exceeds it.
+const MAX_QUERIES_PER_KEY: usize = 6400;
 
 enum WorldEvent {
     Boot(HostIndex),
@@ -112,21 +112,22 @@ impl<'a> World<'a> {
     /// Asks every node for the scores of a sample of each request that its site received.
     fn query_all_scores(&mut self) {
         let mut query_counts = BTreeMap::<_, usize>::new();
-        let mut admit_query = |event: &Event| {
+        let mut admit_query = |event: &Event, node_count: usize| {
             let query_count = query_counts.entry((event.rule, event.entity)).or_default();
-            *query_count += 1;
+            *query_count += node_count;
             *query_count <= MAX_QUERIES_PER_KEY
         };
         for index in 0..self.history.submissions.len() {
             let submission = &self.history.submissions[index];
+            let peers = self.scenario.topology.get_peers(submission.host);
             let events: Vec<_> = submission
                 .events
                 .iter()
                 .step_by(QUERY_STRIDE)
                 .copied()
-                .filter(&mut admit_query)
+                .filter(|event| admit_query(event, peers.len()))
                 .collect();
-            for peer in self.scenario.topology.get_peers(submission.host) {
+            for peer in peers {
                 events
                     .iter()
                     .for_each(|&event| self.query_score(peer, event));
