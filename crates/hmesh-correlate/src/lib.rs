@@ -19,6 +19,7 @@ mod prefetch;
 mod rule;
 mod rule_set;
 mod thinner;
+mod token_bucket;
 
 pub use engine::{Engine, Limits, ScanCursor, ScanQuery, Statistics};
 pub use evidence::*;
@@ -33,3 +34,4 @@ pub use prefetch::prefetch_value;
 pub use rule::{KeyError, Rule};
 pub use rule_set::{RuleSet, RuleSetError};
 pub use thinner::{Admission, DEMAND_LEASE_MS, Demand, Thinner};
+pub use token_bucket::{Rate, TokenBucket};

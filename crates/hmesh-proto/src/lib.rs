@@ -36,7 +36,6 @@ mod status;
 mod storage;
 #[cfg(test)]
 mod tests;
-mod token_bucket;
 mod tree;
 mod trust;
 mod verdict;

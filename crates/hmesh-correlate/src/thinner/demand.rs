@@ -8,8 +8,6 @@ use serde::{Deserialize, Serialize};
 pub const DEMAND_LEASE_MS: i64 = 150_000;
 /// About 1 MB.
 const MAX_DEMAND_COUNT: usize = 8192;
-/// A budget refills by two contributions a second, which is less than the reference load.
-const REFILL_INTERVAL_MS: i64 = 500;
 
 /// Selects the withheld events of one window that an undecided episode may need.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,25 +53,5 @@ impl DemandTable {
 
     pub fn remove_expired(&mut self, now_ms: i64) {
         self.0.retain(|_, (_, expiry_ms)| *expiry_ms > now_ms);
-    }
-}
-
-/// A token bucket of contributions, which one release may overdraw.
-#[derive(Default)]
-pub(super) struct ReleaseBudget {
-    spent_until_ms: i64,
-}
-
-impl ReleaseBudget {
-    pub fn is_full(&self, now_ms: i64) -> bool {
-        self.spent_until_ms <= now_ms
-    }
-
-    pub fn has_tokens(&self, burst_size: usize, now_ms: i64) -> bool {
-        self.spent_until_ms - now_ms < burst_size as i64 * REFILL_INTERVAL_MS
-    }
-
-    pub fn take_tokens(&mut self, count: usize, now_ms: i64) {
-        self.spent_until_ms = self.spent_until_ms.max(now_ms) + count as i64 * REFILL_INTERVAL_MS;
     }
 }

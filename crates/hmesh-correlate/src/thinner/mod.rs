@@ -21,12 +21,12 @@ use std::sync::Arc;
 use hmesh_rules::CorrelationKind as Kind;
 use smallvec::SmallVec;
 
+use self::demand::DemandTable;
 pub use self::demand::{DEMAND_LEASE_MS, Demand};
-use self::demand::{DemandTable, ReleaseBudget};
 use self::newest_set::NewestSet;
 use self::tail::Tail;
 use crate::plan::Plan;
-use crate::{Contribution, Episode, Key, RuleSet};
+use crate::{Contribution, Episode, Key, Rate, RuleSet, TokenBucket};
 
 /// A window is flooded once it has more distinct events than this.
 pub(crate) const FLOOD_EVENT_COUNT: usize = 64;
@@ -44,8 +44,10 @@ const MAX_WINDOW_COUNT: usize = 1 << 15;
 const PAUSE_LIMITS_MS: (i64, i64) = (700, 20_000);
 /// The shortest interval between a window's checks for a demand, and between its demanded releases.
 const DEMAND_INTERVAL_MS: i64 = 1000;
-/// The burst size of a [`ReleaseBudget`], in sets of at least [`FLOOD_EVENT_COUNT`] contributions.
+/// The burst size of a release budget, in sets of at least [`FLOOD_EVENT_COUNT`] contributions.
 const BURST_SET_COUNT: usize = 4;
+/// A budget refills by two contributions a second, which is less than the reference load.
+const REFILL_INTERVAL_MS: i64 = 500;
 /// A window is forgotten after one to two times this long without a contribution.
 const IDLE_TIMEOUT_MS: i64 = 30_000;
 
@@ -101,9 +103,9 @@ struct Window {
 #[derive(Default)]
 struct DemandState {
     next_release_ms: i64,
-    set_budget: ReleaseBudget,
+    set_budget: TokenBucket,
     /// Separate, so that a flood with copies cannot use up `set_budget`.
-    tail_budget: ReleaseBudget,
+    tail_budget: TokenBucket,
 }
 
 impl Window {
@@ -147,12 +149,14 @@ impl Window {
         now_ms: i64,
     ) -> Option<BTreeSet<Contribution>> {
         let state = (self.demand_state.as_ref()).filter(|state| state.next_release_ms <= now_ms)?;
-        let burst_size = BURST_SET_COUNT * self.get_set_size().max(FLOOD_EVENT_COUNT);
-        let is_set_due = state.set_budget.has_tokens(burst_size, now_ms)
-            && self.newest.as_ref()?.is_demanded(demand);
+        let rate = Rate {
+            interval_ms: REFILL_INTERVAL_MS,
+            burst: (BURST_SET_COUNT * self.get_set_size().max(FLOOD_EVENT_COUNT)) as i64,
+        };
+        let is_set_due =
+            state.set_budget.has_tokens(rate, now_ms) && self.newest.as_ref()?.is_demanded(demand);
         // Copies may show only once the set is published. Adding the tail saves a second request.
-        let may_release_tail = demand.has_copies
-            && state.tail_budget.has_tokens(burst_size, now_ms)
+        let may_release_tail = demand.has_copies && state.tail_budget.has_tokens(rate, now_ms)
             || is_set_due && state.tail_budget.is_full(now_ms);
         let is_tail_due = may_release_tail
             && self
@@ -170,7 +174,7 @@ impl Window {
         } else {
             &mut state.set_budget
         };
-        budget.take_tokens(released.len(), now_ms);
+        budget.overdraw_tokens(rate, released.len(), now_ms);
         Some(released)
     }
 }

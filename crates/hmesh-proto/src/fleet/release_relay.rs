@@ -4,12 +4,12 @@
 
 use std::collections::VecDeque;
 
+use hmesh_correlate::{Rate, TokenBucket};
 use hmesh_identity::{Role, SiteId};
 
 use super::is_shore_node;
 use crate::mesh::Mesh;
 use crate::replication::{SubscriptionKey, get_site_keys};
-use crate::token_bucket::{Rate, TokenBucket};
 use crate::wire::{Message, Purpose, ReleaseRequest};
 
 /// The requests that a node accepts for one site.

@@ -3,12 +3,12 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use hmesh_correlate::Rate;
 use hmesh_identity::Identity;
 
 use super::delivery_window::DeliveryWindow;
 use super::{Link, LinkKind, Links, MAX_LINKS, is_dialled};
 use crate::api::{ConnectionId, NetworkCommand, Scope};
-use crate::token_bucket::Rate;
 
 /// A handshake costs as much CPU as a hundred messages. The burst covers a new delegate's links.
 const SHORE_DIAL_RATE: Rate = Rate {

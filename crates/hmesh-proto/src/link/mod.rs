@@ -14,11 +14,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use hmesh_correlate::TokenBucket;
 use hmesh_identity::Identity;
 
 pub use self::state::{Link, LinkKind, Urgency};
 use crate::api::{ConnectionId, MAX_MESSAGE_BYTES, NetworkCommand};
-use crate::token_bucket::TokenBucket;
 use crate::wire::{Message, Priority};
 
 /// Several times the links of a delegate in a fleet of 55 sites.

@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use hmesh_correlate::{Rate, TokenBucket};
 use hmesh_identity::SiteId;
 use rustc_hash::FxHashMap;
 
 use super::is_within_range_limit;
 use crate::fleet::PresenceCursor;
 use crate::log::{Appended, ChunkId, Coverage, LogId, LogStore, Position, Stream};
-use crate::token_bucket::{Rate, TokenBucket};
 use crate::wire::{Priority, Purpose};
 
 /// Live chunks beyond this many join the backlog, which is stored as ranges.
