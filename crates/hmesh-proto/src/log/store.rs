@@ -290,7 +290,10 @@ impl LogStore {
     /// Passes all signed entries to storage, peers' evidence included.
     pub fn store_replicas(&mut self) {
         self.verify_sealed_chunks();
-        self.has_unstored_replicas = false;
+        // Every change that leaves a chunk unstored is recorded in one of the two.
+        if !std::mem::take(&mut self.has_unstored_replicas) && self.unstored.is_empty() {
+            return;
+        }
         for (id, chunk) in &mut self.chunks {
             if let Some(record) = chunk.take_unstored(*id) {
                 append_record(&mut *self.storage, self.peripheral_node, record);

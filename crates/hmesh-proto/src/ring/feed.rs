@@ -205,15 +205,16 @@ impl Mesh {
         priority: Priority,
         mut batch: &[u8],
     ) {
-        while !batch.is_empty() {
-            let Some(link) = self.links.get_mut(connection) else {
-                return;
-            };
+        let mut facts = std::mem::take(&mut self.logs.fact_buffer);
+        while !batch.is_empty()
+            && let Some(link) = self.links.get_mut(connection)
+        {
             let fact = link.flows[priority as usize].decoder.take_fact(&mut batch);
             let Some(fact) =
                 fact.filter(|fact| Position::from(fact.source).log.stream.is_evidence())
             else {
-                return self.reject_link(connection, "message_malformed");
+                self.reject_link(connection, "message_malformed");
+                break;
             };
             let is_requested = self.get_feed_link(SiteId(fact.source.site)) == Some(connection);
             match self.owner.as_mut().filter(|_| is_requested) {
@@ -221,17 +222,20 @@ impl Mesh {
                     self.decider
                         .late_arrivals
                         .record_arrival(&fact, priority, self.unix_ms);
-                    let is_recorded =
-                        (owner.flooded_keys).record_fact(&fact, &self.rules, self.clock_ms);
-                    owner.engine.insert(fact);
-                    if !is_recorded {
+                    if !(owner.flooded_keys).record_fact(&fact, &self.rules, self.clock_ms) {
                         self.count_drop("flooded_key_over_limit");
                     }
+                    facts.push(fact);
                 }
                 None => self.count_drop("fact_unsolicited"),
             }
             self.counters.feed_facts[priority as usize] += 1;
         }
+        if let Some(owner) = &mut self.owner {
+            owner.engine.insert_facts(&facts);
+        }
+        facts.clear();
+        self.logs.fact_buffer = facts;
         match priority {
             Priority::Live => self.collect_candidates(),
             Priority::Backlog => self.collect_backlog_candidates(),
