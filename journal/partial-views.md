@@ -131,3 +131,22 @@ A review reproduced both; each now has a test.
   nodes with more than 64. The 65th event now has that role, and is never withheld.
 - A site that had lost every disk raised an alert from resent events while a mirror restored their originals. The wait that lookups
   replaced had covered that. It is back for backlogs that nobody announced, if all events predate the decider's start.
+
+## Stalled positions without a time limit
+
+The 5-minute limit left a false alert. An 11-node test reproduced it after a stall of 10 minutes, with a restart and with a reconnection
+of the decider. A third case needed no long stall: a restarted decider that alone could not reach the origin dropped its positions, and
+no new link brought them back.
+
+| option | finding |
+| --- | --- |
+| only remove the limit | Not built. Each new link would put the positions in transit in the whole site, which defers deciders outside the core. |
+| do not relay announcements of positions that are stalled | Not built. A returning holder would not reach the nodes that had dropped them. |
+| keep the positions of dead origins | Not built. Every disk lost during a backlog would leave positions that nobody holds. |
+| a message for stalled positions, and a request for them when an origin returns (chosen) | All three cases pass. |
+
+A lookup also forgot positions if their only holder had timed out. It now forgets them only if every member has answered.
+
+The cost: positions that nobody holds can stay while their origin lives. That needs a feigned backlog, or an origin that loses its disk
+during a backlog and returns before it counts as dead. A decider forgets them after one lookup, which asks every member, and can learn
+them again on a new link.

@@ -286,7 +286,7 @@ impl<'a> Generator<'a> {
 
     fn generate_sync_message(&mut self, priority: Priority) -> SyncMessage {
         use Purpose::*;
-        match self.generate_value::<u8>() % 11 {
+        match self.generate_value::<u8>() % 13 {
             0 => SyncMessage::Subscribe {
                 purpose: self.choose_value(&[Tree, Mirror, Handoff, Uplink, Verdicts, Control]),
                 covered: self.generate_coverage(),
@@ -310,6 +310,8 @@ impl<'a> Generator<'a> {
             7 => SyncMessage::EvidenceFollows(self.generate_coverage()),
             8 => SyncMessage::Omit(self.generate_coverage()),
             9 => SyncMessage::Restore(self.generate_coverage()),
+            10 => SyncMessage::EvidenceStalled(self.generate_coverage()),
+            11 => SyncMessage::RequestStalled,
             _ => SyncMessage::RequestHeads {
                 hop_count: self.generate_value(),
                 chunks: self.generate_list(Self::generate_chunk),

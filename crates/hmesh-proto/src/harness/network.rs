@@ -83,6 +83,8 @@ impl Route {
 pub struct Network {
     /// One side of a network partition.
     pub isolated: BTreeSet<HostIndex>,
+    /// Two hosts that reach all others, but not each other.
+    pub cut_pair: Option<[HostIndex; 2]>,
     /// The last probes, each with its sender and recipient.
     pub recent_probes: Vec<(HostIndex, HostIndex, Vec<u8>)>,
     /// Inputs in flight, by arrival time and sending order.
@@ -120,6 +122,10 @@ impl Fleet {
             .get(recipient)
             .is_some_and(|host| host.mesh.is_some())
             && isolated.contains(&sender) == isolated.contains(&recipient)
+            && self
+                .network
+                .cut_pair
+                .is_none_or(|pair| pair != [sender, recipient] && pair != [recipient, sender])
     }
 
     fn queue_input(

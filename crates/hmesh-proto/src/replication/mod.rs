@@ -282,6 +282,10 @@ impl Mesh {
             SyncMessage::EvidenceFollows(positions) => {
                 self.handle_announced_positions(key, positions)
             }
+            SyncMessage::EvidenceStalled(positions) => {
+                self.handle_stalled_positions(key, positions)
+            }
+            SyncMessage::RequestStalled => self.handle_stalled_request(key),
             SyncMessage::Unsubscribe => {
                 self.subscriptions.inbound.remove(&key);
                 self.subscriptions.outbound.remove(&key);

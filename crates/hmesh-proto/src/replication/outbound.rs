@@ -49,6 +49,8 @@ pub struct Outbound {
     pub(super) unknown_logs: [BTreeSet<LogId>; 2],
     /// The next `EvidenceFollows`, which precedes all further live pieces.
     pub(super) unannounced: Coverage,
+    /// The same for the next `EvidenceStalled`.
+    pub(super) unannounced_stalled: Coverage,
     pub is_caught_up: [bool; 2],
     to_dialler: bool,
     live: BTreeMap<ChunkId, PendingChunk>,
@@ -115,6 +117,7 @@ impl Outbound {
             head_queue: VecDeque::new(),
             unknown_logs: [unknown.clone(), unknown],
             unannounced: Coverage::default(),
+            unannounced_stalled: Coverage::default(),
             is_caught_up: [false; 2],
             to_dialler,
             live: BTreeMap::new(),

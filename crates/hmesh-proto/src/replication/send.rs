@@ -133,6 +133,12 @@ impl Mesh {
             let message = SyncMessage::EvidenceFollows(std::mem::take(&mut outbound.unannounced));
             self.links.send(connection, Message::Sync(site, message));
         }
+        if !outbound.unannounced_stalled.is_empty() {
+            let positions = std::mem::take(&mut outbound.unannounced_stalled);
+            let message = SyncMessage::EvidenceStalled(positions);
+            self.links.send(connection, Message::Sync(site, message));
+            has_sent = true;
+        }
         let next_batch_ms = outbound.find_next_batch_ms(self.clock_ms);
         while let Some(link) = self
             .links

@@ -10,11 +10,11 @@ use crate::CHUNK_ENTRIES;
 use crate::wire::{Encoder, SiteMessage, SyncMessage};
 
 /// A leaf of the tree, so host 0 relays its backlog to hosts 1 and 2.
-const ORIGIN: HostIndex = 3;
+pub const ORIGIN: HostIndex = 3;
 /// How many of three events the origin acknowledges, and whether that leaves an episode.
-const CASES: [(u32, bool); 2] = [(3, false), (2, true)];
+pub const CASES: [(u32, bool); 2] = [(3, false), (2, true)];
 /// 100 s of a backlog that is throttled to one chunk per interval.
-const FILLER_COUNT: u32 = 200 * CHUNK_ENTRIES as u32;
+pub const FILLER_COUNT: u32 = 200 * CHUNK_ENTRIES as u32;
 
 /// Returns a fleet in which `ORIGIN` has acknowledged `event_ids` and then a long backlog while
 /// `isolated` were cut off, and a key for each of the deciders 0, 1 and 2. The cut has not healed.
@@ -36,7 +36,7 @@ fn acknowledge_during_cut(
     (fleet, keys)
 }
 
-fn heal_with_throttled_backlog(
+pub fn heal_with_throttled_backlog(
     fleet: &mut Fleet,
     sender: HostIndex,
     payload_count: usize,
@@ -48,7 +48,7 @@ fn heal_with_throttled_backlog(
 }
 
 /// Submits three events from `first_event_id` on to hosts 1 and 2.
-fn submit_witnesses(fleet: &mut Fleet, keys: &[Key], first_event_id: u32) {
+pub fn submit_witnesses(fleet: &mut Fleet, keys: &[Key], first_event_id: u32) {
     for key in keys {
         fleet.submit_events(1, key, first_event_id..first_event_id + 2);
         fleet.submit_events(2, key, first_event_id + 2..first_event_id + 3);
@@ -57,7 +57,7 @@ fn submit_witnesses(fleet: &mut Fleet, keys: &[Key], first_event_id: u32) {
 
 /// Expects alerts within a second if `is_episode`, and otherwise none within a minute.
 #[track_caller]
-fn check_alerts(fleet: &mut Fleet, backlog: &ThrottledBacklog, keys: &[Key], is_episode: bool) {
+pub fn check_alerts(fleet: &mut Fleet, backlog: &ThrottledBacklog, keys: &[Key], is_episode: bool) {
     backlog.run_for(fleet, if is_episode { 1000 } else { REPAIR_MS });
     for key in keys {
         assert_eq!(fleet.has_verified_alert(0, key), is_episode);
@@ -93,7 +93,7 @@ fn an_original_that_was_dated_ahead_is_not_taken_for_recent() {
 }
 
 /// Returns a counter of the copy requests that all nodes send.
-fn count_requests(fleet: &mut Fleet) -> Rc<Cell<usize>> {
+pub fn count_requests(fleet: &mut Fleet) -> Rc<Cell<usize>> {
     let request_count = Rc::new(Cell::new(0));
     for host in 0..fleet.console {
         let count = request_count.clone();
@@ -108,7 +108,7 @@ fn count_requests(fleet: &mut Fleet) -> Rc<Cell<usize>> {
 }
 
 /// Makes `ORIGIN` announce an entry that does not exist, in the log `epoch` of `claimed_origin`.
-fn feign_backlog(fleet: &mut Fleet, claimed_origin: HostIndex, epoch: u64) {
+pub fn feign_backlog(fleet: &mut Fleet, claimed_origin: HostIndex, epoch: u64) {
     let log = build_log_id(
         &fleet.get_credentials(claimed_origin),
         Stream::Evidence,
@@ -123,7 +123,7 @@ fn feign_backlog(fleet: &mut Fleet, claimed_origin: HostIndex, epoch: u64) {
 
 /// Returns the time from the submission of a witness for `key` to its alert on `host`, during which
 /// `action` runs every 10 ms.
-fn measure_delay_ms(
+pub fn measure_delay_ms(
     fleet: &mut Fleet,
     host: HostIndex,
     key: &Key,
@@ -234,18 +234,6 @@ fn a_feigned_backlog_delays_a_decision_by_at_most_one_timeout() {
 }
 
 #[test]
-fn stalled_evidence_that_no_member_holds_is_looked_up_once() {
-    let mut fleet = Fleet::start(&[("port", 4)]);
-    let request_count = count_requests(&mut fleet);
-    feign_backlog(&mut fleet, ORIGIN, 1);
-    fleet.run_for(REPAIR_MS);
-    let key = fleet.find_key_decided_by(0, SMALL_RULE);
-    assert!(measure_delay_ms(&mut fleet, 0, &key, |_| {}) < 100);
-    assert_eq!(request_count.get(), 3);
-    assert!(!fleet.get_mesh(0).lacks_announced_evidence());
-}
-
-#[test]
 fn a_feigned_backlog_does_not_block_deciders_outside_the_core() {
     for (is_backlog_feigned, expected_ms) in [(false, 0..TIMELY_MS), (true, 50_000..55_000)] {
         let mut fleet = Fleet::start(&[("port", 11)]);
@@ -314,43 +302,6 @@ fn an_open_link_to_an_isolated_origin_does_not_extend_the_connect_timeout() {
     fleet.network.isolated = [ORIGIN].into();
     let delay_ms = measure_delay_ms(&mut fleet, 0, &build_key(SMALL_RULE, "x"), |_| {});
     assert!((2000..2500).contains(&delay_ms), "{delay_ms} ms");
-}
-
-#[test]
-fn a_node_that_starts_during_a_stalled_backlog_looks_up_copies() {
-    // Outside the core, so only its parent has a subscription that is not caught up.
-    const PERIPHERAL_ORIGIN: HostIndex = 10;
-    const DECIDER: HostIndex = 4;
-    for (origin_event_count, is_episode) in CASES {
-        let mut fleet = Fleet::start(&[("port", 11)]);
-        let keys = [fleet.find_key_decided_by(DECIDER, SMALL_RULE)];
-        fleet.network.isolated = [PERIPHERAL_ORIGIN].into();
-        fleet.run_for(REPAIR_MS);
-        fleet.submit_events(PERIPHERAL_ORIGIN, &keys[0], 0..origin_event_count);
-        submit_fillers(&mut fleet, PERIPHERAL_ORIGIN, FILLER_COUNT);
-        fleet.run_for(REPAIR_MS);
-        let backlog = heal_with_throttled_backlog(&mut fleet, PERIPHERAL_ORIGIN, 0);
-        backlog.run_for(&mut fleet, 25_000);
-        fleet.restart_host(DECIDER);
-        backlog.run_for(&mut fleet, 10_000);
-        submit_witnesses(&mut fleet, &keys, 0);
-        check_alerts(&mut fleet, &backlog, &keys, is_episode);
-    }
-}
-
-#[test]
-fn stalled_evidence_is_announced_on_new_links_for_a_limited_time() {
-    for (stall_ms, is_announced) in [(REPAIR_MS, true), (6 * REPAIR_MS, false)] {
-        let mut fleet = Fleet::start(&[("port", 4)]);
-        feign_backlog(&mut fleet, ORIGIN, 1);
-        // The announcement at the first restart must not extend the limit.
-        for _ in 0..2 {
-            fleet.run_for(stall_ms / 2);
-            fleet.restart_host(1);
-        }
-        fleet.run_for(TIMELY_MS);
-        assert_eq!(fleet.get_mesh(1).lacks_announced_evidence(), is_announced);
-    }
 }
 
 #[test]

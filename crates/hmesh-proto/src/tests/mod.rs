@@ -19,6 +19,7 @@ mod releases;
 mod retention;
 mod sites;
 mod slow_backlog;
+mod stalled_backlogs;
 mod tree;
 mod uplink;
 mod verdicts;

@@ -39,6 +39,8 @@ pub struct CopyLookup {
     asked: BTreeSet<NodeId>,
     /// The time of the first request to each node that has yet to answer.
     pending_ms: BTreeMap<NodeId, i64>,
+    /// Whether a request has timed out.
+    is_incomplete: bool,
     started_ms: i64,
     next_round_ms: i64,
 }
@@ -60,6 +62,7 @@ impl Mesh {
             unsearched: self.select_announced_evidence(),
             asked: [self.identity.node].into(),
             pending_ms: BTreeMap::new(),
+            is_incomplete: false,
             started_ms: self.clock_ms,
             next_round_ms: self.clock_ms,
         })
@@ -84,8 +87,10 @@ impl Mesh {
             self.send_copy_requests(lookup);
         }
         if lookup.pending_ms.is_empty() {
-            // No live member holds these positions.
-            self.forget_stalled_evidence(&lookup.unsearched);
+            if !lookup.is_incomplete {
+                // No live member holds these positions.
+                self.forget_stalled_evidence(&lookup.unsearched);
+            }
             return None;
         }
         Some(self.clock_ms + POLL_INTERVAL_MS)
@@ -108,6 +113,7 @@ impl Mesh {
             false => has_elapsed(*asked_ms, CONNECT_TIMEOUT_MS),
         };
         let overdue: BTreeMap<_, _> = lookup.pending_ms.extract_if(.., is_overdue).collect();
+        lookup.is_incomplete |= !overdue.is_empty();
         // Just after a heal, the view lacks nodes that are reachable.
         let may_view_lag = !has_elapsed(started_ms, CONNECT_TIMEOUT_MS);
         lookup.retain_logs(|LogId { origin, .. }| {

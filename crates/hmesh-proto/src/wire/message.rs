@@ -99,6 +99,10 @@ pub enum SyncMessage {
     Restore(Coverage),
     /// Answers `Restore` on the backlog channel. Another `CaughtUp` follows.
     Restored,
+    /// Announced evidence that the sender lacks, and whose backlog may have stopped.
+    EvidenceStalled(Coverage),
+    /// Asks a tree neighbour for an `EvidenceStalled` with all that it lacks.
+    RequestStalled,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -299,7 +303,9 @@ impl Message {
             | Message::FeedReply(_, FeedReply::Verdict(priority, _)) => Some(*priority),
             Message::FeedReply(_, FeedReply::Checkpoint(_))
             | Message::Site(SiteMessage::Copies { .. })
-            | Message::Sync(_, SyncMessage::EvidenceFollows(_)) => Some(Priority::Live),
+            | Message::Sync(_, SyncMessage::EvidenceFollows(_) | SyncMessage::EvidenceStalled(_)) => {
+                Some(Priority::Live)
+            }
             Message::FeedReply(_, FeedReply::Loaded { .. })
             | Message::Sync(_, SyncMessage::Restored) => Some(Priority::Backlog),
             _ => None,
