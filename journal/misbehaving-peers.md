@@ -65,6 +65,21 @@ The tests for this found two faults that need no attacker:
 - A node that learned a site announced its new digest, and the peers answered with *their* sites, so the new one
   did not spread over existing links. Requesting fixes that.
 
+**A flood of copy requests.** One peer got answers to all of 1,000 requests of 512 contributions in 10 s, and now gets
+about 108. A limit on the server alone would be unsafe: a decider whose requests are dropped for 10 s ignores that origin's
+copies. So a decider paces itself, and waits without a timeout until it may send. The table gives the last alert of a burst, on
+four nodes in virtual time, where computation is free. One node holds a stalled backlog, and each episode comes with a decoy.
+
+| | 1,000 episodes of 3 events | 120 episodes of 480 events |
+| --- | --- | --- |
+| no limit | 280 ms | 30 ms |
+| server limit only | 280 ms | 232 honest requests dropped |
+| and pacing | 280 ms | 6,060 ms |
+| and a sample first (chosen) | 280 ms | 30 ms; 5,960 ms if the origin has copies of every sample |
+
+A "busy" answer that restarts the timeout was not built: a compromised origin could send it for ever. The CPU time of a unit
+of work on the real store is not measured. A request is charged after it has run, so one can still read 512 × 4,096 facts.
+
 **What one compromised node can still do.**
 
 - Raise an *unverified* alert, with a false sample or by feeding a witness of over 512 facts. In the second

@@ -18,7 +18,7 @@ pub const FILLER_COUNT: u32 = 200 * CHUNK_ENTRIES as u32;
 
 /// Returns a fleet in which `ORIGIN` has acknowledged `event_ids` and then a long backlog while
 /// `isolated` were cut off, and a key for each of the deciders 0, 1 and 2. The cut has not healed.
-fn acknowledge_during_cut(
+pub fn acknowledge_during_cut(
     site_size: usize,
     isolated: Range<HostIndex>,
     event_ids: Range<u32>,
@@ -346,5 +346,27 @@ fn copies_wait_for_the_originals_that_a_mirror_restores() {
             fleet.has_verified_alert(fleet.console, &key),
             last_event_id == 3
         );
+    }
+}
+
+#[test]
+fn originals_outside_the_sample_of_a_large_witness_are_found() {
+    // The sample has each node's oldest event, which excludes the event 1.
+    for (original_ids, is_episode) in [(&[0, 1, 2][..], false), (&[0, 2], true)] {
+        let mut fleet = Fleet::start(&[("port", 4)]);
+        let keys = [fleet.find_key_decided_by(0, LARGE_RULE)];
+        fleet.network.isolated = [ORIGIN].into();
+        fleet.run_for(REPAIR_MS);
+        for &id in original_ids {
+            fleet.submit_events(ORIGIN, &keys[0], id..id + 1);
+            fleet.submit_contributions(ORIGIN, build_fillers(id * 200..(id + 1) * 200));
+        }
+        fleet.run_for(REPAIR_MS);
+        fleet.suppress_own_verdicts(ORIGIN);
+        heal_with_throttled_backlog(&mut fleet, ORIGIN, 0).run_for(&mut fleet, 10_000);
+        submit_witnesses(&mut fleet, &keys, 0);
+        fleet.submit_events(ORIGIN, &keys[0], 3..480);
+        fleet.run_for(if is_episode { 1000 } else { REPAIR_MS });
+        assert_eq!(!fleet.list_alerts(0, &keys[0]).is_empty(), is_episode);
     }
 }

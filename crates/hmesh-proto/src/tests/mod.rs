@@ -8,6 +8,7 @@ mod batches;
 mod control;
 mod copies;
 mod copy_lookups;
+mod copy_requests;
 mod failover;
 mod feeds;
 mod keys;

@@ -6,6 +6,7 @@ use hmesh_correlate::{Episode, Source};
 use hmesh_identity::SiteId;
 
 use super::arrivals::LateArrivals;
+use super::copy_budget::{DeciderBudgets, ServerBudgets};
 use super::prover::Proving;
 
 /// Which evidence a decision uses.
@@ -38,6 +39,8 @@ pub struct Decider {
     queue: BTreeSet<(i64, CandidateKey)>,
     pub(super) mask_digest: u64,
     pub late_arrivals: LateArrivals,
+    pub(super) request_budgets: DeciderBudgets,
+    pub(super) answer_budgets: ServerBudgets,
 }
 
 impl Decider {

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hmesh_correlate::{Contribution, Fact};
 use hmesh_identity::NodeId;
 
+use super::copy_budget::count_request_units;
 use super::copy_server::MAX_ANSWER_BYTES;
 use crate::api::ConnectionId;
 use crate::link::LinkKind;
@@ -32,7 +33,7 @@ const POLL_INTERVAL_MS: i64 = 200;
 
 pub struct CopyLookup {
     id: u64,
-    contributions: Vec<Contribution>,
+    pub(super) contributions: Vec<Contribution>,
     /// The missing positions that no node has searched.
     unsearched: Coverage,
     /// This node, and those that have been sent a request.
@@ -80,18 +81,24 @@ impl Mesh {
             for node in lookup.pending_ms.keys() {
                 self.membership.check_member(*node, false);
             }
-            for node in self.choose_lookup_peers(lookup) {
-                lookup.asked.insert(node);
-                lookup.pending_ms.insert(node, self.clock_ms);
+            let nodes = self.choose_lookup_peers(lookup);
+            if nodes.is_empty() && lookup.pending_ms.is_empty() {
+                if !lookup.is_incomplete {
+                    // No live member holds these positions.
+                    self.forget_stalled_evidence(&lookup.unsearched);
+                }
+                return None;
+            }
+            let unit_count = count_request_units(&lookup.contributions, &lookup.unsearched);
+            let budgets = &mut self.decider.request_budgets;
+            for node in nodes {
+                if budgets.has_units(node, self.clock_ms) {
+                    budgets.charge_units(node, unit_count, self.clock_ms);
+                    lookup.asked.insert(node);
+                    lookup.pending_ms.insert(node, self.clock_ms);
+                }
             }
             self.send_copy_requests(lookup);
-        }
-        if lookup.pending_ms.is_empty() {
-            if !lookup.is_incomplete {
-                // No live member holds these positions.
-                self.forget_stalled_evidence(&lookup.unsearched);
-            }
-            return None;
         }
         Some(self.clock_ms + POLL_INTERVAL_MS)
     }
@@ -129,7 +136,14 @@ impl Mesh {
         let responsive: BTreeSet<_> = self.membership.view.order.iter().copied().collect();
         let unasked = (origins.union(&responsive)).filter(|node| !lookup.asked.contains(node));
         let mut nodes = rank_nodes(self.identity.node.0, unasked.copied());
-        nodes.sort_by_key(|node| (!origins.contains(node), !responsive.contains(node)));
+        nodes.sort_by_cached_key(|node| {
+            let has_units = self.decider.request_budgets.has_units(*node, self.clock_ms);
+            (
+                !origins.contains(node),
+                !responsive.contains(node),
+                !has_units,
+            )
+        });
         nodes.truncate((lookup.asked.len() - 1).max(1));
         nodes
     }
@@ -169,8 +183,11 @@ impl Mesh {
             let Some(lookup) = &mut proving.copy_lookup else {
                 return;
             };
-            if mesh.accept_copies(connection, batch).is_none() {
-                mesh.count_drop("copies_false");
+            match mesh.accept_copies(connection, batch) {
+                Some(chunk_count) => {
+                    (mesh.decider.request_budgets).charge_units(node, chunk_count, mesh.clock_ms)
+                }
+                None => mesh.count_drop("copies_false"),
             }
             lookup.retain_logs(|log| unsearched_logs.contains(&log));
             // If the size limit cut the answer, the next round asks for the remaining copies.
@@ -180,13 +197,16 @@ impl Mesh {
         });
     }
 
-    /// Logs, indexes and relays the pieces of `batch`. Returns `None` at a malformed or forged one.
-    fn accept_copies(&mut self, connection: ConnectionId, mut batch: &[u8]) -> Option<()> {
+    /// Logs, indexes and relays the pieces of `batch`. Returns their number, or `None` at a malformed
+    /// or forged one.
+    fn accept_copies(&mut self, connection: ConnectionId, mut batch: &[u8]) -> Option<usize> {
+        let mut piece_count = 0;
         let (mut decoder, unix_ms) = (Decoder::default(), self.unix_ms);
         while !batch.is_empty() {
             let piece = decoder
                 .take_piece(&mut batch)
                 .filter(|piece| self.is_signed_site_evidence(piece))?;
+            piece_count += 1;
             let get_time = |stream, entry: &[u8]| get_retention_time(stream, entry, unix_ms);
             match self.logs.accept_piece(&piece, get_time) {
                 Ok(change) if change.offsets.is_empty() && !change.has_new_head => {}
@@ -194,7 +214,7 @@ impl Mesh {
                 Err(refusal) => self.count_drop(refusal.get_reason()),
             }
         }
-        Some(())
+        Some(piece_count)
     }
 
     /// Whether `piece` starts an evidence chunk of this node's site, and a valid head covers all of it.

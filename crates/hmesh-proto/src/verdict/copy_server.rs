@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use hmesh_correlate::Contribution;
 
 use super::MAX_PROVEN_FACTS;
+use super::copy_budget::{ITEMS_PER_UNIT, count_request_units};
 use crate::api::ConnectionId;
 use crate::log::{Coverage, Piece, Position};
 use crate::mesh::Mesh;
@@ -14,7 +15,8 @@ use crate::wire::{Encoder, Message, Priority, SiteMessage};
 pub(super) const MAX_ANSWER_BYTES: usize = 256 << 10;
 
 impl Mesh {
-    /// Sends the chunks that hold one of `contributions` at one of `positions`.
+    /// Sends the chunks that hold one of `contributions` at one of `positions`. The decider repeats
+    /// a request that is dropped.
     pub(crate) fn handle_copy_request(
         &mut self,
         connection: ConnectionId,
@@ -22,6 +24,12 @@ impl Mesh {
         contributions: &[Contribution],
         mut positions: Coverage,
     ) {
+        let Some(node) = self.links.get_peer(connection).map(|peer| peer.node) else {
+            return;
+        };
+        if !self.decider.answer_budgets.has_units(node, self.clock_ms) {
+            return self.count_drop("copy_request_over_rate");
+        }
         let link = self.links.get(connection);
         if contributions.len() > MAX_PROVEN_FACTS
             || !contributions.iter().all(Contribution::is_within_limits)
@@ -29,11 +37,13 @@ impl Mesh {
         {
             return self.count_drop("copy_request_over_limit");
         }
-        // The decider repeats its request.
         if !self.is_indexed(self.identity.site) {
-            return;
+            return self.count_drop("copy_request_unindexed");
         }
-        let copies = self.load_copies(self.identity.site, &contributions.iter().collect());
+        let mut unit_count = count_request_units(contributions, &positions);
+        let (copies, read_count) =
+            self.load_copies(self.identity.site, &contributions.iter().collect());
+        unit_count += read_count / ITEMS_PER_UNIT;
         let (mut encoder, mut batch) = (Encoder::default(), Vec::new());
         let (mut sent_chunks, mut unsearched_logs) = (BTreeSet::new(), BTreeSet::new());
         for position in copies.iter().map(|copy| Position::from(copy.source)) {
@@ -42,15 +52,16 @@ impl Mesh {
             {
                 continue;
             }
-            if batch.len() < MAX_ANSWER_BYTES
-                && let Some(piece) = self.build_signed_piece(position)
-            {
+            let has_room = batch.len() < MAX_ANSWER_BYTES;
+            unit_count += usize::from(has_room);
+            if has_room && let Some(piece) = self.build_signed_piece(position) {
                 encoder.put_piece(&piece, &mut batch);
                 sent_chunks.insert(piece.chunk);
             } else {
                 unsearched_logs.insert(position.log);
             }
         }
+        (self.decider.answer_budgets).charge_units(node, unit_count, self.clock_ms);
         self.logs.retain_missing(&mut positions);
         unsearched_logs.extend(positions.iter_logs());
         let answer = SiteMessage::Copies {

@@ -4,6 +4,7 @@ mod arrivals;
 mod audit;
 mod candidate;
 mod completion;
+mod copy_budget;
 mod copy_lookup;
 mod copy_server;
 mod decider;

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use hmesh_correlate::{Contribution, Fact};
 use hmesh_identity::SiteId;
 
-use super::prover::{MAX_PROVEN_FACTS, Proving};
+use super::prover::{MAX_PROVEN_FACTS, Proving, select_sample};
 use crate::log::Position;
 use crate::mesh::Mesh;
 
@@ -24,6 +24,8 @@ const REORDERING_MS: i64 = 1000;
 const DATING_ENTRY_COUNT: u8 = 3;
 /// The facts read for one key and millisecond: 64 nodes' copies of all that an unflooded node has.
 const MAX_FACTS_PER_MS: usize = 4096;
+/// The lookup for a larger witness starts with a sample.
+const MAX_UNSAMPLED_FACTS: usize = 8;
 
 /// The result of the last two-source test of a proven witness.
 pub(super) enum SourceCheck {
@@ -74,8 +76,17 @@ impl Mesh {
         if may_have_new_copies && self.has_sole_source(self.identity.site, facts) {
             return SourceCheck::SoleSource;
         }
-        if proving.copy_lookup.is_none() {
-            proving.copy_lookup = self.start_copy_lookup(facts);
+        if proving.copy_lookup.is_some() || self.lacks_announced_evidence() {
+            // If a sample has no sole source, neither has the witness.
+            let sample = select_sample(facts, MAX_UNSAMPLED_FACTS);
+            let needs_all =
+                sample.len() == facts.len() || self.has_sole_source(self.identity.site, &sample);
+            let needed = if needs_all { facts } else { &sample };
+            if (proving.copy_lookup.as_ref())
+                .is_none_or(|lookup| lookup.contributions.len() < needed.len())
+            {
+                proving.copy_lookup = self.start_copy_lookup(needed);
+            }
         }
         (proving.copy_lookup.as_mut())
             .and_then(|lookup| self.advance_copy_lookup(lookup))
@@ -104,24 +115,28 @@ impl Mesh {
         })
     }
 
-    /// Returns every indexed fact of `site` that has one of `contributions`.
+    /// Returns every indexed fact of `site` that has one of `contributions`, and the number of facts
+    /// read.
     pub(super) fn load_copies(
         &mut self,
         site: SiteId,
         contributions: &BTreeSet<&Contribution>,
-    ) -> Vec<Fact> {
+    ) -> (Vec<Fact>, usize) {
         let Some(holding) = self.holdings.get_mut(&site) else {
-            return Vec::new();
+            return (Vec::new(), 0);
         };
         let queries: BTreeSet<_> = (contributions.iter())
             .map(|contribution| (&contribution.key, contribution.time_ms))
             .collect();
-        (queries.into_iter())
+        let mut read_count = 0;
+        let copies = (queries.into_iter())
             .flat_map(|(key, time_ms)| {
                 (holding.engine).load_facts(key, time_ms..time_ms + 1, MAX_FACTS_PER_MS)
             })
+            .inspect(|_| read_count += 1)
             .filter(|fact| contributions.contains(&fact.contribution))
-            .collect()
+            .collect();
+        (copies, read_count)
     }
 
     /// Only copies under a valid head count, so a forged one cancels nothing.
@@ -129,7 +144,7 @@ impl Mesh {
         let mut nodes: Option<BTreeSet<u64>> = None;
         let mut copies = Vec::new();
         for Fact { contribution, .. } in facts {
-            let mut equal = self.load_copies(site, &[contribution].into());
+            let (mut equal, _) = self.load_copies(site, &[contribution].into());
             equal.retain(|copy| {
                 (nodes.as_ref()).is_none_or(|nodes| nodes.contains(&copy.source.node))
             });
