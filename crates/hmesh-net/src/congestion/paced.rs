@@ -26,6 +26,10 @@ const MIN_PACING_RATE: f64 = 3500.0;
 /// The limit on unacknowledged data, as a multiple of bandwidth × base RTT.
 const FLIGHT_GAIN: f64 = 1.25;
 const STARTUP_GAIN: f64 = 2.0;
+/// In start-up, a sample of this many bandwidths raises the rate before the round ends. Jitter and
+/// delayed acknowledgements inflate a sample of a full link by less.
+const STARTUP_SAMPLE_GAIN: f64 = 1.5;
+const MIN_SAMPLE_SECONDS: f64 = 0.1;
 const PROBE_GAIN: f64 = 1.2;
 /// Just below 1, so that a tolerated queue drains and the base RTT stays true.
 const CRUISE_GAIN: f64 = 0.98;
@@ -67,6 +71,8 @@ impl ControllerFactory for PacedFactory {
             flight_limit_bytes: 2 * UNACKNOWLEDGED_BYTES,
             in_flight_bytes: 0,
             round: Round::new(now),
+            sample: RateSample::new(now, now),
+            rate_raised_at: now,
             previous_round_seconds: 0.0,
             was_saturated: false,
             ignored_round_count: 0,
@@ -102,6 +108,27 @@ impl Round {
     }
 }
 
+/// The acknowledgements of a part of a round.
+#[derive(Clone)]
+struct RateSample {
+    started_at: Instant,
+    /// The send time of the newest packet that was acknowledged before this sample.
+    first_sent_at: Instant,
+    last_sent_at: Instant,
+    acked_bytes: u64,
+}
+
+impl RateSample {
+    fn new(started_at: Instant, sent_at: Instant) -> Self {
+        Self {
+            started_at,
+            first_sent_at: sent_at,
+            last_sent_at: sent_at,
+            acked_bytes: 0,
+        }
+    }
+}
+
 /// Instants are on the `QuicClock`; seconds and rates (bytes per second) are real.
 #[derive(Clone)]
 struct PacedController {
@@ -115,6 +142,8 @@ struct PacedController {
     flight_limit_bytes: u64,
     in_flight_bytes: u64,
     round: Round,
+    sample: RateSample,
+    rate_raised_at: Instant,
     previous_round_seconds: f64,
     was_saturated: bool,
     /// How many more rounds say nothing about the link, because of an outage.
@@ -141,6 +170,45 @@ impl PacedController {
             .fold(f64::INFINITY, f64::min)
     }
 
+    fn estimate_queue_seconds(&self, rtt_seconds: f64) -> f64 {
+        rtt_seconds - self.get_base_rtt_seconds() - PACKET_BYTES as f64 / self.get_bandwidth()
+    }
+
+    fn apply_gain(&mut self, gain: f64) {
+        let bandwidth = self.get_bandwidth();
+        self.pacing_rate = (bandwidth * gain).max(MIN_PACING_RATE);
+        let flight_rate = self.pacing_rate.max(FLIGHT_GAIN * bandwidth);
+        self.flight_limit_bytes =
+            (flight_rate * self.get_base_rtt_seconds()) as u64 + UNACKNOWLEDGED_BYTES;
+    }
+
+    /// Lets start-up double the rate in each round trip. Whole rounds need two: one to send at the
+    /// new rate, and one to acknowledge that.
+    fn finish_sample(&mut self, now: Instant) {
+        let next = RateSample::new(now, self.sample.last_sent_at);
+        let sample = std::mem::replace(&mut self.sample, next);
+        let send_seconds = measure_seconds(sample.first_sent_at, sample.last_sent_at);
+        let delivery_rate =
+            sample.acked_bytes as f64 / measure_seconds(sample.started_at, now).max(send_seconds);
+        let queue_seconds = self.estimate_queue_seconds(measure_seconds(sample.last_sent_at, now));
+        if self.uncongested_round_count >= ROUNDS_BEFORE_STARTUP
+            && self.round_count > 0
+            && sample.acked_bytes > 2 * PACKET_BYTES
+            && sample.last_sent_at > self.rate_raised_at
+            && queue_seconds <= QUEUE_TOLERANCE_SECONDS
+            && delivery_rate >= STARTUP_SAMPLE_GAIN * self.get_bandwidth()
+        {
+            self.record_delivery_rate(delivery_rate.min(self.pacing_rate));
+            self.apply_gain(STARTUP_GAIN);
+            self.rate_raised_at = now;
+        }
+    }
+
+    fn record_delivery_rate(&mut self, delivery_rate: f64) {
+        self.delivery_rates[self.sample_count % BANDWIDTH_FILTER_ROUNDS] = delivery_rate;
+        self.sample_count += 1;
+    }
+
     fn finish_round(&mut self, now: Instant) {
         let round = std::mem::replace(&mut self.round, Round::new(now));
         let round_seconds = measure_seconds(round.started_at, now);
@@ -152,11 +220,9 @@ impl PacedController {
         }
         self.min_rtts_seconds[self.round_count % RTT_FILTER_ROUNDS] = round.min_rtt_seconds;
         self.round_count += 1;
-        let base_rtt_seconds = self.get_base_rtt_seconds();
 
         let previous_bandwidth = self.get_bandwidth();
-        let queue_seconds =
-            round.min_rtt_seconds - base_rtt_seconds - PACKET_BYTES as f64 / previous_bandwidth;
+        let queue_seconds = self.estimate_queue_seconds(round.min_rtt_seconds);
         let has_queue = queue_seconds > QUEUE_TOLERANCE_SECONDS;
         let has_heavy_loss = round.lost_bytes > 3 * PACKET_BYTES
             && round.lost_bytes as f64
@@ -167,8 +233,7 @@ impl PacedController {
             self.delivery_rates
                 .fill(delivery_rate.max(previous_bandwidth / 2.0));
         } else if self.was_saturated || delivery_rate > previous_bandwidth {
-            self.delivery_rates[self.sample_count % BANDWIDTH_FILTER_ROUNDS] = delivery_rate;
-            self.sample_count += 1;
+            self.record_delivery_rate(delivery_rate);
         }
         if self.was_saturated {
             self.uncongested_round_count = if has_queue || has_heavy_loss {
@@ -182,7 +247,13 @@ impl PacedController {
 
         let bandwidth = self.get_bandwidth();
         let gain = if self.uncongested_round_count >= ROUNDS_BEFORE_STARTUP {
-            STARTUP_GAIN
+            // The mesh's window can keep a slow link's queue full without saturating the start-up
+            // rate. A smaller round may only show a delayed acknowledgement.
+            if has_queue && round.acked_bytes >= UNACKNOWLEDGED_BYTES {
+                CRUISE_GAIN
+            } else {
+                STARTUP_GAIN
+            }
         } else if self.uncongested_round_count >= ROUNDS_BEFORE_PROBE {
             PROBE_GAIN
         } else if has_queue {
@@ -190,10 +261,7 @@ impl PacedController {
         } else {
             CRUISE_GAIN
         };
-        self.pacing_rate = (bandwidth * gain).max(MIN_PACING_RATE);
-        self.flight_limit_bytes = (self.pacing_rate.max(FLIGHT_GAIN * bandwidth) * base_rtt_seconds)
-            as u64
-            + UNACKNOWLEDGED_BYTES;
+        self.apply_gain(gain);
         tracing::trace!(
             bandwidth,
             delivery_rate,
@@ -223,6 +291,8 @@ impl Controller for PacedController {
         _app_limited: bool,
         _rtt: &RttEstimator,
     ) {
+        self.sample.acked_bytes += bytes;
+        self.sample.last_sent_at = self.sample.last_sent_at.max(sent);
         self.round.acked_bytes += bytes;
         self.round.min_rtt_seconds = self.round.min_rtt_seconds.min(measure_seconds(sent, now));
         self.round.is_complete |= sent > self.round.started_at;
@@ -244,6 +314,9 @@ impl Controller for PacedController {
         self.in_flight_bytes = in_flight;
         if self.round.is_complete {
             self.finish_round(now);
+        }
+        if measure_seconds(self.sample.started_at, now) >= MIN_SAMPLE_SECONDS {
+            self.finish_sample(now);
         }
     }
 

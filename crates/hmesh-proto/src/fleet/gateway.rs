@@ -10,12 +10,13 @@ use std::net::SocketAddr;
 
 use hmesh_identity::{NodeId, SiteId};
 
+use super::dial_schedule::{DialSchedule, UplinkLoad};
 use crate::api::ConnectionId;
 use crate::link::{Link, LinkKind};
 use crate::log::{ChunkId, Coverage};
 use crate::mesh::Mesh;
 use crate::placement::{REPLICA_COUNT, get_mirror_subject, rank_replicas};
-use crate::wire::{Message, Purpose};
+use crate::wire::{Message, Priority, Purpose};
 
 /// A shore site is passed over for [`SITE_BACKOFF_MS`] after this many failures in a row.
 const MAX_SITE_FAILURES: u32 = 2;
@@ -31,15 +32,14 @@ const FAST_SEARCH_MS: i64 = 4000;
 const SEARCH_INTERVAL_MS: i64 = 200;
 /// One handshake takes half a second of a 64 kbit/s link.
 const SLOW_SEARCH_INTERVAL_MS: i64 = 1000;
-/// A new standby dials its monitor link this late, so that the handshake does not slow the failover
-/// that has just happened.
-const STANDBY_MONITOR_DELAY_MS: i64 = 30_000;
 /// While a vessel starts, each node that becomes ready may rank first for a moment. It dials only
 /// once it has been ready this long, or all live members are ready.
 const STARTING_RANK_MS: i64 = 1500;
 /// A demoted gateway uploads this much longer than its successor needs to connect.
 const HANDOVER_OVERLAP_MS: i64 = 1000;
 const HANDOVER_TIMEOUT_MS: i64 = 15_000;
+/// A report that has crossed the tree looks up to this much newer than it is.
+const TREE_TRANSIT_MS: i64 = 200;
 /// Sending this many chunks takes at most 4 s at 64 kbit/s.
 const MAX_URGENT_CHUNKS: usize = 32;
 
@@ -60,8 +60,7 @@ pub struct Gateway {
     successor_connected_ms: Option<i64>,
     /// When this node was last not ready.
     starting_ms: i64,
-    /// When this node last had another rank than the second.
-    standby_start_ms: i64,
+    dial_schedule: DialSchedule,
     /// When this node last had an uplink or needed none.
     outage_start_ms: i64,
     reconciled_ms: i64,
@@ -81,10 +80,15 @@ impl Gateway {
     pub fn record_successor(&mut self, last_received_ms: i64) {
         if self
             .demoted_ms
-            .is_some_and(|demoted_ms| last_received_ms > demoted_ms)
+            .is_some_and(|demoted_ms| last_received_ms > demoted_ms + TREE_TRANSIT_MS)
         {
             self.successor_connected_ms.get_or_insert(last_received_ms);
         }
+    }
+
+    /// Whether this node uploads only until its successor does.
+    pub fn is_demoted(&self) -> bool {
+        self.demoted_ms.is_some()
     }
 
     pub fn record_urgent_chunk(&mut self, chunk: ChunkId) {
@@ -132,6 +136,15 @@ impl Mesh {
             .collect()
     }
 
+    /// Keeps the link to `address`, or dials it if the schedule allows. Returns it once established.
+    fn require_satellite_link(&mut self, address: SocketAddr) -> Option<ConnectionId> {
+        if !self.links.has_dialled(address) && !self.gateway.dial_schedule.admit_dial(self.clock_ms)
+        {
+            return None;
+        }
+        self.links.require_link(address, LinkKind::Satellite)
+    }
+
     /// Keeps a link to an ordinary node of the site of `mirror`. If all mirrors fail together, that
     /// node announces their successors, and can carry the uplink meanwhile.
     fn require_monitor_link(&mut self, mirror: ConnectionId) -> Option<ConnectionId> {
@@ -143,7 +156,7 @@ impl Mesh {
             !self.links.is_backed_off(*address) && !site.has_delegate_at(*address)
         };
         let address = site.config.seeds.iter().copied().find(is_usable)?;
-        self.links.require_link(address, LinkKind::Satellite)
+        self.require_satellite_link(address)
     }
 
     /// Whether this node must go on uploading although its `rank` is no longer the first. A gateway
@@ -218,15 +231,27 @@ impl Mesh {
         if self.is_handing_over(rank) { 0 } else { rank }
     }
 
+    fn get_uplink_load(&self) -> UplinkLoad {
+        let uplink = (self.gateway.uplink).filter(|_| self.get_uplink_last_received_ms().is_some());
+        match uplink.and_then(|uplink| self.links.get(uplink)) {
+            Some(link) if link.count_bytes_in_flight(Priority::Live) == 0 => UplinkLoad::Idle,
+            Some(link) if !link.is_live_congested() => UplinkLoad::Busy,
+            _ => UplinkLoad::Congested,
+        }
+    }
+
     /// Keeps the links of a node of `rank`. Returns the active ones to mirrors, and to any shore
     /// node.
     fn require_mirror_links(&mut self, rank: usize) -> (Vec<ConnectionId>, Vec<ConnectionId>) {
         let mut mirrors = Vec::new();
-        let mut shore_links = Vec::new();
+        let mut shore_links = self
+            .links
+            .find_links(|link, _| link.kind == LinkKind::Satellite);
+        self.gateway.dial_schedule.uplink_load = self.get_uplink_load();
+        self.gateway
+            .dial_schedule
+            .record_rank(rank, !shore_links.is_empty(), self.clock_ms);
         if rank <= 1 {
-            shore_links = self
-                .links
-                .find_links(|link, _| link.kind == LinkKind::Satellite);
             for link in shore_links
                 .iter()
                 .filter_map(|connection| self.links.get(*connection))
@@ -237,7 +262,7 @@ impl Mesh {
                 });
             }
             for address in self.select_mirror_addresses(REPLICA_COUNT - rank) {
-                mirrors.extend(self.links.require_link(address, LinkKind::Satellite));
+                mirrors.extend(self.require_satellite_link(address));
                 self.gateway.search_dials.retain(|dial| {
                     self.links
                         .get(*dial)
@@ -245,9 +270,7 @@ impl Mesh {
                 });
             }
         }
-        if rank != 1 {
-            self.gateway.standby_start_ms = self.clock_ms;
-        } else if self.clock_ms - self.gateway.standby_start_ms > STANDBY_MONITOR_DELAY_MS
+        if rank == 1
             && let Some(mirror) = mirrors.first()
         {
             self.require_monitor_link(*mirror);
@@ -329,9 +352,14 @@ impl Mesh {
                 self.close_link(dial, false);
             }
         }
+        let schedule = &mut self.gateway.dial_schedule;
+        schedule.is_searching = !is_satisfied
+            && !is_answering
+            && (responsive.is_none() || outage_ms > FALLBACK_MS / 2)
+            && schedule.may_search(self.clock_ms);
         if is_satisfied {
             self.gateway.outage_start_ms = self.clock_ms;
-        } else if !is_answering && (responsive.is_none() || outage_ms > FALLBACK_MS / 2) {
+        } else if schedule.is_searching {
             self.search_shore(outage_ms);
         }
     }

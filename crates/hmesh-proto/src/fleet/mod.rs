@@ -1,5 +1,6 @@
 //! Between sites: who is there, who holds whose logs, and how a vessel reaches the shore.
 
+mod dial_schedule;
 mod directory;
 mod gateway;
 mod holding;

@@ -18,6 +18,8 @@ const STALE_MS: i64 = 18_000;
 const MAX_SILENCE_MS: i64 = 6000;
 /// Ages do not include transit time, so a relayed copy looks slightly newer than its original.
 const TRANSIT_MS: i64 = 1000;
+/// Smaller changes of a backlog wait for the refresh. On a busy uplink, every pass sees one.
+const BACKLOG_RESOLUTION_ENTRIES: u64 = 1024;
 
 /// The time and digest of the last report sent on a subscription.
 #[derive(Default)]
@@ -85,7 +87,9 @@ impl Mesh {
     /// Spreads the gateway's report over the vessel's tree, so that every node can show the uplink.
     pub(crate) fn send_uplink_presence(&mut self) {
         let site = self.identity.site;
+        // While the tree changes, a demoted gateway's report would return to it as its successor's.
         if let Some(last_received_ms) = self.get_uplink_last_received_ms()
+            && !self.gateway.is_demoted()
             && let Some((presence, _)) = self.get_presence(site)
             && let Some(entry) = self.directory.sites.get_mut(&site)
         {
@@ -144,7 +148,10 @@ impl Mesh {
             let Some((presence, time_ms)) = self.get_presence(site) else {
                 continue;
             };
-            let digest = compute_digest(&presence);
+            let digest = compute_digest(&Presence {
+                backlog_entries: presence.backlog_entries / BACKLOG_RESOLUTION_ENTRIES,
+                ..presence.clone()
+            });
             let age_ms = u32::try_from(self.clock_ms - time_ms).unwrap_or(u32::MAX);
             let subscriptions = (self.subscriptions.outbound.range_mut(get_site_keys(site)))
                 .filter(|(_, outbound)| {

@@ -32,6 +32,11 @@ impl Links {
             .filter(|connection| self.get_peer(*connection).is_some())
     }
 
+    /// Whether this process has a dialled link to `address`, established or not.
+    pub fn has_dialled(&self, address: SocketAddr) -> bool {
+        self.dialled.contains_key(&address)
+    }
+
     /// Whether a dial to `address` is young enough to be waited for before another is tried.
     pub fn is_dial_recent(&self, address: SocketAddr) -> bool {
         let link = self
@@ -74,7 +79,7 @@ impl Links {
 
     /// Like [`Links::dial_link`], but respects the backoff and returns only an established link.
     pub fn require_link(&mut self, address: SocketAddr, kind: LinkKind) -> Option<ConnectionId> {
-        let needs_token = kind == LinkKind::Shore && !self.dialled.contains_key(&address);
+        let needs_token = kind == LinkKind::Shore && !self.has_dialled(address);
         if self.is_backed_off(address)
             || needs_token && !self.shore_dials.take_token(SHORE_DIAL_RATE, self.clock_ms)
         {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use super::delivery_window::DeliverySample;
 use super::{LOOPBACK, Link, LinkKind, Links, Urgency, is_dialled};
 use crate::api::ConnectionId;
 use crate::membership::MAX_SLACK_MS;
@@ -10,9 +11,6 @@ use crate::wire::{Message, Priority};
 const UNUSED_TIMEOUT_MS: i64 = 4000;
 /// A receiver acknowledges at once after this many bytes.
 const ACKNOWLEDGEMENT_BYTES: u64 = 24 << 10;
-/// A gateway keeps the live data of one round trip and this much more in flight, which covers the
-/// interval between acknowledgements and lets the window grow (journal/uplink.md).
-const LIVE_QUEUE_MS: i64 = 1500;
 /// A silent satellite link stays open this long, because replacing all of a vessel's connections
 /// after a short cut takes about 15 s of the spare capacity of a 64 kbit/s link.
 const STALL_TIMEOUT_MS: i64 = 12_000;
@@ -61,12 +59,12 @@ impl Links {
                     (*received).clamp(flow.acknowledged_bytes, flow.sent_bytes);
             }
             if let Some(window) = &mut link.delivery_window {
-                let total_bytes = link.flows.iter().map(|flow| flow.acknowledged_bytes).sum();
-                window.record_acknowledgement(
-                    total_bytes,
-                    self.clock_ms,
-                    link.handshake_ms + LIVE_QUEUE_MS,
-                );
+                let sample = DeliverySample {
+                    time_ms: self.clock_ms,
+                    sent_bytes: link.flows.iter().map(|flow| flow.sent_bytes).sum(),
+                    acknowledged_bytes: link.flows.iter().map(|flow| flow.acknowledged_bytes).sum(),
+                };
+                window.record_acknowledgement(sample, link.handshake_ms);
             }
         }
         link.awaiting_ms =

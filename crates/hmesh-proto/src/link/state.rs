@@ -61,7 +61,8 @@ impl LinkKind {
                 ..terrestrial
             },
             // The window is five bandwidth-delay products at 512 kbit/s, so that the stall behind
-            // a lost packet does not idle the link.
+            // a lost packet does not idle the link. A message is of use only once it is complete,
+            // which takes 130 ms at 64 kbit/s.
             LinkKind::Satellite => Profile {
                 dial_timeout_ms: 5000,
                 backoff_ms: 15_000,
@@ -69,7 +70,7 @@ impl LinkKind {
                 standby_ms: (10_000, 35_000),
                 linger_ms: 200,
                 window_bytes: [256 << 10; 2],
-                message_bytes: 4 << 10,
+                message_bytes: 1 << 10,
             },
         }
     }
@@ -191,6 +192,13 @@ impl Link {
         byte_count < window_bytes
             && (self.delivery_window.as_ref())
                 .is_none_or(|window| byte_count < factor * window.get_window_bytes())
+    }
+
+    /// Whether the live data in flight fills over half of a gateway's window.
+    pub fn is_live_congested(&self) -> bool {
+        (self.delivery_window.as_ref()).is_some_and(|window| {
+            2 * self.count_bytes_in_flight(Priority::Live) > window.get_window_bytes()
+        })
     }
 
     /// Whether the last flush may have stopped at a window, which may have been smaller then.

@@ -56,6 +56,8 @@ pub struct Outbound {
     live: BTreeMap<ChunkId, PendingChunk>,
     /// The chunks of `live` that precede its other evidence.
     urgent: BTreeSet<ChunkId>,
+    /// The logs in `urgent` take turns. Otherwise a congested link would serve only the first few.
+    last_urgent: Option<ChunkId>,
     /// The due time of each deferred head.
     deferred_heads_ms: FxHashMap<ChunkId, i64>,
     /// The same in order of time, including heads that have been sent since.
@@ -122,6 +124,7 @@ impl Outbound {
             to_dialler,
             live: BTreeMap::new(),
             urgent: BTreeSet::new(),
+            last_urgent: None,
             backlog: missing,
             held_by_peer,
             omitted: Coverage::default(),
@@ -361,6 +364,17 @@ impl Outbound {
         has_queued
     }
 
+    fn select_urgent_chunk(&mut self) -> Option<ChunkId> {
+        // A log's turn goes to its oldest chunk, so that the peer sees no gap.
+        let next = (self.last_urgent).and_then(|last| {
+            self.urgent
+                .range(last..)
+                .find(|chunk| chunk.log != last.log)
+        });
+        self.last_urgent = next.or(self.urgent.first()).copied();
+        self.last_urgent
+    }
+
     /// Removes the next chunk to send. The backlog goes stream by stream,
     /// and within a stream takes the newest chunk of each log in turn.
     pub fn pop_chunk(
@@ -371,9 +385,7 @@ impl Outbound {
         if priority == Priority::Live {
             let first = *self.live.keys().next()?;
             let chunk = if first.log.stream.is_evidence() {
-                self.urgent
-                    .first()
-                    .copied()
+                self.select_urgent_chunk()
                     .or(is_batch_due.then_some(first))?
             } else {
                 first
