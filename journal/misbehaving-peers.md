@@ -77,6 +77,10 @@ four nodes in virtual time, where computation is free. One node holds a stalled 
 | and pacing | 280 ms | 6,060 ms |
 | and a sample first (chosen) | 280 ms | 30 ms; 5,960 ms if the origin has copies of every sample |
 
+My first pacing charged the decider for every chunk of an answer and every announced range. A compromised origin controls both, and
+a test showed each delaying true alerts, by a wait that has no timeout. The decider's charge is now capped at one chunk per
+contribution and 2,000 ranges. So a server can drop honest requests whose real work stays above twice that charge at the full pace.
+
 A "busy" answer that restarts the timeout was not built: a compromised origin could send it for ever. The CPU time of a unit
 of work on the real store is not measured. A request is charged after it has run, so one can still read 512 × 4,096 facts.
 

@@ -150,3 +150,30 @@ A lookup also forgot positions if their only holder had timed out. It now forget
 The cost: positions that nobody holds can stay while their origin lives. That needs a feigned backlog, or an origin that loses its disk
 during a backlog and returns before it counts as dead. A decider forgets them after one lookup, which asks every member, and can learn
 them again on a new link.
+
+## What P1 leaves to a feigned backlog
+
+**The delay.** A node that feigned a backlog and answered nothing delayed every decision by 10,010 ms. Now it delays a decider's first,
+and the later ones by 2 to 2.5 s. A node that is not ready keeps the full timeout. Otherwise the lookups of the last 2 to 10 s of a long
+index rebuild would ignore an honest origin.
+
+That does not lower the worst case. A node that answers after 9.9 s still delays every decision. A budget of waiting time would stop
+it, and was not built: such a node is reachable, an overloaded honest origin looks the same, and P1 demands its copies.
+
+**The cancellation** is not closed. Take an honest node that acknowledged a witness's events long ago and has them in its backlog, and
+a compromised one that announces the same positions and signs the same entries when asked. The decider receives the same bytes from
+both. P1 forbids the alert in the first case, so the second has none either. Event times do not help, since an event may be dated ahead.
+
+Only a commitment that precedes the crossing separates the two, and it must be mandatory. None of these was built:
+
+| commitment | obstacle |
+| --- | --- |
+| the signed head of the log's last chunk | It covers that chunk only. Heads are not chained. |
+| the announcer hashes the backlog | It would read the whole backlog before its first live piece: up to 21 days for an empty neighbour. Each relay announces a different subset, which it does not hold. |
+| deciders poll the origins for one | New positions could follow each poll, so every decider would poll every origin more often than every 5 s. |
+| a Merkle mountain range over the log in each head | This would work. It changes heads, segments and proofs, needs the peaks of expired prefixes, and old logs have none. |
+
+Even then, copies that arrive before a decider sees the crossing hide the episode. So a cancellation is only made visible: the decider
+counts `witness_cancelled` and logs the origin, whose signed copies stay in its log. A test records this limit.
+
+`may_restore_originals` stays. A mirror's restore is not announced, and no member of the site could answer a lookup for it.

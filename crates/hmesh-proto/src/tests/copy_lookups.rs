@@ -7,7 +7,7 @@ use std::rc::Rc;
 use super::slow_backlog::*;
 use super::*;
 use crate::CHUNK_ENTRIES;
-use crate::wire::{Encoder, SiteMessage, SyncMessage};
+use crate::wire::{SiteMessage, SyncMessage};
 
 /// A leaf of the tree, so host 0 relays its backlog to hosts 1 and 2.
 pub const ORIGIN: HostIndex = 3;
@@ -121,6 +121,20 @@ pub fn feign_backlog(fleet: &mut Fleet, claimed_origin: HostIndex, epoch: u64) {
     }
 }
 
+/// Drops the answers of `ORIGIN` to copy requests while the returned flag is set, as it is at first.
+pub fn drop_answers(fleet: &mut Fleet) -> Rc<Cell<bool>> {
+    let is_dropping = Rc::new(Cell::new(true));
+    let flag = is_dropping.clone();
+    fleet.add_filter(ORIGIN, move |_, payload| {
+        !flag.get()
+            || !matches!(
+                payload,
+                Payload::Message(Message::Site(SiteMessage::Copies { .. }))
+            )
+    });
+    is_dropping
+}
+
 /// Returns the time from the submission of a witness for `key` to its alert on `host`, during which
 /// `action` runs every 10 ms.
 pub fn measure_delay_ms(
@@ -172,88 +186,6 @@ fn another_member_answers_for_an_origin_that_is_dead_or_has_lost_its_disk() {
             backlog.run_for(&mut fleet, 1000);
             check_alerts(&mut fleet, &backlog, &keys, is_episode);
         }
-    }
-}
-
-#[test]
-fn a_forged_copy_in_an_answer_cancels_nothing() {
-    for (signer, is_episode) in [(1, false), (ORIGIN, true)] {
-        let mut fleet = Fleet::start(&[("port", 4)]);
-        let key = fleet.find_key_decided_by(0, SMALL_RULE);
-        fleet.suppress_own_verdicts(ORIGIN);
-        let mut piece = sign_events(&fleet.get_credentials(1), &key, 2..3);
-        let entries = piece.entries.clone();
-        piece.head = sign_chunk(&fleet.get_credentials(signer), piece.chunk, entries).head;
-        fleet.add_filter(ORIGIN, move |_, payload| {
-            if let Payload::Message(Message::Site(SiteMessage::Copies { batch, .. })) = payload {
-                Encoder::default().put_piece(&piece, batch);
-            }
-            true
-        });
-        feign_backlog(&mut fleet, ORIGIN, 1);
-        fleet.run_for(500);
-        submit_witnesses(&mut fleet, std::slice::from_ref(&key), 0);
-        fleet.run_for(if is_episode { 100 } else { REPAIR_MS });
-        assert_eq!(fleet.has_verified_alert(0, &key), is_episode);
-        assert_eq!(fleet.count_drops(0, "copies_false"), u64::from(is_episode));
-    }
-}
-
-#[test]
-fn a_feigned_backlog_delays_a_decision_by_at_most_one_timeout() {
-    const DEAD_HOST: HostIndex = 4;
-    for (claimed_origin, is_announcer_silent, expected_ms) in [
-        (1, false, 0..100),
-        (ORIGIN, false, 0..100),
-        (DEAD_HOST, false, 2000..2500),
-        (1, true, 10_000..10_500),
-        (ORIGIN, true, 10_000..10_500),
-    ] {
-        let mut fleet = Fleet::start(&[("port", 5)]);
-        fleet.stop_host(DEAD_HOST);
-        fleet.run_for(REPAIR_MS);
-        let key = fleet.find_key_decided_by(0, SMALL_RULE);
-        fleet.suppress_own_verdicts(ORIGIN);
-        fleet.add_filter(ORIGIN, move |_, payload| {
-            !is_announcer_silent
-                || !matches!(
-                    payload,
-                    Payload::Message(Message::Site(SiteMessage::Copies { .. }))
-                )
-        });
-        feign_backlog(&mut fleet, claimed_origin, 1);
-        fleet.run_for(500);
-        let delay_ms = measure_delay_ms(&mut fleet, 0, &key, |fleet| {
-            feign_backlog(fleet, claimed_origin, fleet.now.monotonic_ms as u64 / 1000)
-        });
-        assert!(
-            expected_ms.contains(&delay_ms),
-            "origin {claimed_origin}: {delay_ms} ms"
-        );
-    }
-}
-
-#[test]
-fn a_feigned_backlog_does_not_block_deciders_outside_the_core() {
-    for (is_backlog_feigned, expected_ms) in [(false, 0..TIMELY_MS), (true, 50_000..55_000)] {
-        let mut fleet = Fleet::start(&[("port", 11)]);
-        let key = fleet.find_key_decided_by(0, SMALL_RULE);
-        let peripheral = (0..11)
-            .find(|host| !fleet.get_mesh(*host).membership.is_in_core())
-            .unwrap();
-        for host in (0..11).filter(|host| *host != peripheral) {
-            fleet.suppress_own_verdicts(host);
-        }
-        fleet.run_for(REPAIR_MS);
-        let announce_entry = |fleet: &mut Fleet| {
-            if is_backlog_feigned {
-                feign_backlog(fleet, ORIGIN, fleet.now.monotonic_ms as u64 / 1000);
-            }
-        };
-        announce_entry(&mut fleet);
-        fleet.run_for(1000);
-        let delay_ms = measure_delay_ms(&mut fleet, peripheral, &key, announce_entry);
-        assert!(expected_ms.contains(&delay_ms), "{delay_ms} ms");
     }
 }
 

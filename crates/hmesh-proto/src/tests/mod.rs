@@ -11,6 +11,7 @@ mod copy_lookups;
 mod copy_requests;
 mod failover;
 mod feeds;
+mod feigned_backlogs;
 mod keys;
 mod messages;
 mod partial_views;

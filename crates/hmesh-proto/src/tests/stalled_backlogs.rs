@@ -84,12 +84,7 @@ fn stalled_evidence_that_no_member_holds_is_looked_up_once() {
 fn stalled_evidence_outlasts_a_lookup_that_a_member_does_not_answer() {
     let mut fleet = Fleet::start(&[("port", 4)]);
     fleet.suppress_own_verdicts(ORIGIN);
-    fleet.add_filter(ORIGIN, |_, payload| {
-        !matches!(
-            payload,
-            Payload::Message(Message::Site(SiteMessage::Copies { .. }))
-        )
-    });
+    drop_answers(&mut fleet);
     feign_backlog(&mut fleet, 1, 1);
     fleet.run_for(REPAIR_MS);
     let key = fleet.find_key_decided_by(0, SMALL_RULE);

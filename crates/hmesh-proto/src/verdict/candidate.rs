@@ -8,6 +8,7 @@ use hmesh_identity::SiteId;
 use super::arrivals::LateArrivals;
 use super::copy_budget::{DeciderBudgets, ServerBudgets};
 use super::prover::Proving;
+use super::silent_nodes::SilentNodes;
 
 /// Which evidence a decision uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,6 +42,7 @@ pub struct Decider {
     pub late_arrivals: LateArrivals,
     pub(super) request_budgets: DeciderBudgets,
     pub(super) answer_budgets: ServerBudgets,
+    pub(super) silent_nodes: SilentNodes,
 }
 
 impl Decider {

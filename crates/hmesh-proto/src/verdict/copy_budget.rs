@@ -2,7 +2,8 @@
 //!
 //! A server drops the requests that exceed a peer's budget. A decider that gets no answer ends by
 //! ignoring the server's copies, so it paces itself to half of that budget. The other half covers
-//! what it does not count: repeated requests, and the facts that the server reads.
+//! what it does not count: repeated requests, and the facts that the server reads. The wait for the
+//! pace has no timeout, so the decider caps what a peer can add to a charge: ranges and chunks.
 
 use std::collections::BTreeMap;
 
@@ -13,14 +14,16 @@ use crate::log::Coverage;
 
 /// A unit of work is one index query, one chunk, or this many facts or ranges.
 pub(super) const ITEMS_PER_UNIT: usize = 128;
+/// Four ranges for each node of the largest site.
+const MAX_PACED_RANGES: usize = 2000;
 const BURST_MS: i64 = 4000;
 
 pub type ServerBudgets = CopyBudgets<4>;
 pub type DeciderBudgets = CopyBudgets<2>;
 
-/// Returns the work of a request that finds no fact.
+/// Returns what a decider charges itself for a request.
 pub(super) fn count_request_units(contributions: &[Contribution], positions: &Coverage) -> usize {
-    1 + contributions.len() + positions.iter().count() / ITEMS_PER_UNIT
+    1 + contributions.len() + positions.iter().take(MAX_PACED_RANGES).count() / ITEMS_PER_UNIT
 }
 
 /// One bucket for each node, so that further connections gain nothing. A bucket's clock counts

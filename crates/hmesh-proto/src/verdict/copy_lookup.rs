@@ -103,7 +103,7 @@ impl Mesh {
         Some(self.clock_ms + POLL_INTERVAL_MS)
     }
 
-    fn exclude_unreachable_origins(&self, lookup: &mut CopyLookup) {
+    fn exclude_unreachable_origins(&mut self, lookup: &mut CopyLookup) {
         let has_elapsed =
             |start_ms, timeout_ms| self.clock_ms - start_ms >= timeout_ms + self.links.slack_ms;
         let (responsive, started_ms) = (&self.membership.view.order, lookup.started_ms);
@@ -115,9 +115,24 @@ impl Mesh {
                     link.last_received_ms > started_ms || responsive.contains(&node)
                 })
         };
-        let is_overdue = |node: &NodeId, asked_ms: &mut i64| match is_connected(*node) {
-            true => has_elapsed(*asked_ms, ANSWER_TIMEOUT_MS),
-            false => has_elapsed(*asked_ms, CONNECT_TIMEOUT_MS),
+        let silent_nodes = &mut self.decider.silent_nodes;
+        let is_overdue = |node: &NodeId, asked_ms: &mut i64| {
+            if !is_connected(*node) {
+                return has_elapsed(*asked_ms, CONNECT_TIMEOUT_MS);
+            }
+            // A starting node may finish its index at any time.
+            let is_silent = silent_nodes.is_silent(*node, self.clock_ms)
+                && self.membership.view.get_ready().contains(node);
+            let timeout_ms = if is_silent {
+                CONNECT_TIMEOUT_MS
+            } else {
+                ANSWER_TIMEOUT_MS
+            };
+            let has_timed_out = has_elapsed(*asked_ms, timeout_ms);
+            if has_timed_out {
+                silent_nodes.record_timeout(*node, *asked_ms, self.clock_ms);
+            }
+            has_timed_out
         };
         let overdue: BTreeMap<_, _> = lookup.pending_ms.extract_if(.., is_overdue).collect();
         lookup.is_incomplete |= !overdue.is_empty();
@@ -172,6 +187,7 @@ impl Mesh {
         let Some(node) = self.links.get_peer(connection).map(|peer| peer.node) else {
             return;
         };
+        self.decider.silent_nodes.record_answer(node, self.clock_ms);
         let is_awaiting =
             |lookup: &CopyLookup| lookup.id == id && lookup.pending_ms.contains_key(&node);
         let mut keys = (self.decider)
@@ -185,7 +201,8 @@ impl Mesh {
             };
             match mesh.accept_copies(connection, batch) {
                 Some(chunk_count) => {
-                    (mesh.decider.request_budgets).charge_units(node, chunk_count, mesh.clock_ms)
+                    let unit_count = chunk_count.min(lookup.contributions.len());
+                    (mesh.decider.request_budgets).charge_units(node, unit_count, mesh.clock_ms)
                 }
                 None => mesh.count_drop("copies_false"),
             }

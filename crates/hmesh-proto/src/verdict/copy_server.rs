@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use hmesh_correlate::Contribution;
 
 use super::MAX_PROVEN_FACTS;
-use super::copy_budget::{ITEMS_PER_UNIT, count_request_units};
+use super::copy_budget::ITEMS_PER_UNIT;
 use crate::api::ConnectionId;
 use crate::log::{Coverage, Piece, Position};
 use crate::mesh::Mesh;
@@ -40,10 +40,10 @@ impl Mesh {
         if !self.is_indexed(self.identity.site) {
             return self.count_drop("copy_request_unindexed");
         }
-        let mut unit_count = count_request_units(contributions, &positions);
         let (copies, read_count) =
             self.load_copies(self.identity.site, &contributions.iter().collect());
-        unit_count += read_count / ITEMS_PER_UNIT;
+        let item_count = read_count + positions.iter().count();
+        let mut unit_count = 1 + contributions.len() + item_count / ITEMS_PER_UNIT;
         let (mut encoder, mut batch) = (Encoder::default(), Vec::new());
         let (mut sent_chunks, mut unsearched_logs) = (BTreeSet::new(), BTreeSet::new());
         for position in copies.iter().map(|copy| Position::from(copy.source)) {

@@ -14,6 +14,7 @@ mod proof_server;
 mod prover;
 mod reader;
 mod report;
+mod silent_nodes;
 mod sole_source;
 mod table;
 mod writer;

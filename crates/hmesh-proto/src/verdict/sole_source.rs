@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 
 use hmesh_correlate::{Contribution, Fact};
-use hmesh_identity::SiteId;
+use hmesh_identity::{NodeId, SiteId};
 
 use super::prover::{MAX_PROVEN_FACTS, Proving, select_sample};
 use crate::log::Position;
@@ -73,7 +73,16 @@ impl Mesh {
             return SourceCheck::Confirmed;
         }
         let may_have_new_copies = proving.is_from_partial_view || proving.copy_lookup.is_some();
-        if may_have_new_copies && self.has_sole_source(self.identity.site, facts) {
+        if may_have_new_copies && let Some(node) = self.find_sole_source(self.identity.site, facts)
+        {
+            // A compromised node can cause this too (P7), so the operator needs its name.
+            let origin = self.membership.get_name(node);
+            tracing::info!(
+                rule = proving.rule.name(),
+                origin,
+                "copies from one origin cancelled a witness"
+            );
+            self.count_drop("witness_cancelled");
             return SourceCheck::SoleSource;
         }
         if proving.copy_lookup.is_some() || self.lacks_announced_evidence() {
@@ -139,8 +148,12 @@ impl Mesh {
         (copies, read_count)
     }
 
-    /// Only copies under a valid head count, so a forged one cancels nothing.
     fn has_sole_source(&mut self, site: SiteId, facts: &[Fact]) -> bool {
+        self.find_sole_source(site, facts).is_some()
+    }
+
+    /// Only copies under a valid head count, so a forged one cancels nothing.
+    fn find_sole_source(&mut self, site: SiteId, facts: &[Fact]) -> Option<NodeId> {
         let mut nodes: Option<BTreeSet<u64>> = None;
         let mut copies = Vec::new();
         for Fact { contribution, .. } in facts {
@@ -149,13 +162,13 @@ impl Mesh {
                 (nodes.as_ref()).is_none_or(|nodes| nodes.contains(&copy.source.node))
             });
             if equal.is_empty() {
-                return false;
+                return None;
             }
             nodes = Some(equal.iter().map(|copy| copy.source.node).collect());
             copies.extend(equal);
         }
-        nodes.into_iter().flatten().any(|node| {
-            let mut own_copies = copies.iter().filter(|copy| copy.source.node == node);
+        nodes.into_iter().flatten().map(NodeId).find(|node| {
+            let mut own_copies = copies.iter().filter(|copy| copy.source.node == node.0);
             own_copies.all(|copy| self.is_authentic(copy))
         })
     }
