@@ -12,6 +12,7 @@ use quinn_proto::{
     ClientConfig, ConnectionHandle, DatagramEvent, Incoming, ServerConfig, Transmit,
 };
 
+use crate::congestion::suggest_bandwidth;
 use crate::connection::{Connection, Failure, LossProtection, SendPolicy};
 use crate::link::{Datagram, Link};
 use crate::pacer::Pacer;
@@ -150,6 +151,16 @@ impl Endpoint {
                     if let Err(failure) = connection.queue_message(channel, payload) {
                         self.fail_connection(now, handle, &failure);
                     }
+                }
+            }
+            NetworkCommand::SuggestRate {
+                connection,
+                bytes_per_second,
+            } => {
+                if let Some(handle) = self.handles.get(&connection)
+                    && let Some(connection) = self.connections.get(handle)
+                {
+                    suggest_bandwidth(connection.quic.congestion_state(), bytes_per_second);
                 }
             }
             NetworkCommand::Close { connection } => {

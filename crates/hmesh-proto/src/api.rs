@@ -68,6 +68,14 @@ pub enum NetworkCommand {
         /// The message.
         payload: Vec<u8>,
     },
+    /// Report a rate that the path has just carried for another connection, so that congestion
+    /// control can start from it. The driver may ignore this.
+    SuggestRate {
+        /// The connection.
+        connection: ConnectionId,
+        /// The delivered rate, headers included.
+        bytes_per_second: u64,
+    },
     /// Close a connection or abandon a dial. No `handle_closed` is expected.
     Close {
         /// The connection.

@@ -3,5 +3,5 @@
 mod paced;
 mod terrestrial;
 
-pub(crate) use paced::PacedFactory;
+pub(crate) use paced::{PacedFactory, suggest_bandwidth};
 pub(crate) use terrestrial::TerrestrialFactory;

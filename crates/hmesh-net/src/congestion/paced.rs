@@ -9,6 +9,7 @@
 
 use std::any::Any;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use quinn_proto::RttEstimator;
@@ -57,6 +58,19 @@ const UNACKNOWLEDGED_BYTES: u64 = SATELLITE_PACKETS_PER_ACK as u64 * PACKET_BYTE
 /// quinn also reports packets that hold only an acknowledgement, which the peer need not answer.
 const MAX_ACK_ONLY_BYTES: u64 = 48;
 
+/// Raises the bandwidth of `controller` at its next packet, if it is a paced one in start-up.
+pub(crate) fn suggest_bandwidth(controller: &dyn Controller, bytes_per_second: u64) {
+    if let Ok(paced) = controller
+        .clone_box()
+        .into_any()
+        .downcast::<PacedController>()
+    {
+        paced
+            .suggested_bandwidth
+            .store(bytes_per_second, Ordering::Relaxed);
+    }
+}
+
 pub(crate) struct PacedFactory;
 
 impl ControllerFactory for PacedFactory {
@@ -73,6 +87,7 @@ impl ControllerFactory for PacedFactory {
             round: Round::new(now),
             sample: RateSample::new(now, now),
             rate_raised_at: now,
+            suggested_bandwidth: Arc::default(),
             previous_round_seconds: 0.0,
             was_saturated: false,
             ignored_round_count: 0,
@@ -144,6 +159,8 @@ struct PacedController {
     round: Round,
     sample: RateSample,
     rate_raised_at: Instant,
+    /// Shared with clones, because quinn gives no mutable access to a controller.
+    suggested_bandwidth: Arc<AtomicU64>,
     previous_round_seconds: f64,
     was_saturated: bool,
     /// How many more rounds say nothing about the link, because of an outage.
@@ -191,14 +208,18 @@ impl PacedController {
         let delivery_rate =
             sample.acked_bytes as f64 / measure_seconds(sample.started_at, now).max(send_seconds);
         let queue_seconds = self.estimate_queue_seconds(measure_seconds(sample.last_sent_at, now));
-        if self.uncongested_round_count >= ROUNDS_BEFORE_STARTUP
-            && self.round_count > 0
-            && sample.acked_bytes > 2 * PACKET_BYTES
+        if sample.acked_bytes > 2 * PACKET_BYTES
             && sample.last_sent_at > self.rate_raised_at
             && queue_seconds <= QUEUE_TOLERANCE_SECONDS
             && delivery_rate >= STARTUP_SAMPLE_GAIN * self.get_bandwidth()
         {
-            self.record_delivery_rate(delivery_rate.min(self.pacing_rate));
+            self.raise_startup_rate(now, delivery_rate.min(self.pacing_rate));
+        }
+    }
+
+    fn raise_startup_rate(&mut self, now: Instant, delivery_rate: f64) {
+        if self.uncongested_round_count >= ROUNDS_BEFORE_STARTUP && self.round_count > 0 {
+            self.record_delivery_rate(delivery_rate);
             self.apply_gain(STARTUP_GAIN);
             self.rate_raised_at = now;
         }
@@ -274,6 +295,10 @@ impl PacedController {
 
 impl Controller for PacedController {
     fn on_sent(&mut self, now: Instant, bytes: u64, _last_packet_number: u64) {
+        let suggested_bandwidth = self.suggested_bandwidth.swap(0, Ordering::Relaxed) as f64;
+        if suggested_bandwidth > self.get_bandwidth() {
+            self.raise_startup_rate(now, suggested_bandwidth);
+        }
         self.last_sent_at = now;
         if bytes > MAX_ACK_ONLY_BYTES {
             self.unanswered_since.get_or_insert(now);

@@ -1,7 +1,7 @@
 use std::num::NonZeroU32;
 
 use hmesh_net::NetworkConfig;
-use hmesh_proto::Channel;
+use hmesh_proto::{Channel, NetworkCommand};
 
 use crate::connections::{ACCEPTED, LOSSLESS_LINK};
 use crate::uplink_scenario::UplinkScenario;
@@ -41,6 +41,36 @@ fn transfer_resumes_promptly_after_each_outage() {
     }
     .run_with_seed(1);
     assert!(result.goodput_percent >= 70.0, "{result:?}");
+}
+
+/// Returns the time in which a new connection delivers 100 kB at 512 kbit/s.
+fn measure_first_transfer_ms(bytes_per_second: u64) -> u128 {
+    let link = hmesh_net::LinkProfile {
+        loss_percent: 0.0,
+        ..UplinkScenario::new(512).link
+    };
+    let mut network =
+        VirtualNetwork::new(link, &NetworkConfig::default(), 0).connect_hosts(VESSEL, PORT);
+    let started_at = network.now;
+    let suggestion = NetworkCommand::SuggestRate {
+        connection: DIALLED,
+        bytes_per_second,
+    };
+    network.hosts[VESSEL]
+        .endpoint
+        .execute(started_at, suggestion);
+    network.send_message(VESSEL, DIALLED, Channel::Live, vec![0; 100_000]);
+    network.advance_ms(10_000);
+    (network.hosts[PORT].events[0].0 - started_at).as_millis()
+}
+
+#[test]
+fn start_up_doubles_the_rate_each_round_trip_and_a_suggested_rate_shortens_it() {
+    let [unaided_ms, aided_ms] = [0, 25_000].map(measure_first_transfer_ms);
+    assert!(
+        unaided_ms < 3500 && aided_ms < 2400,
+        "{unaided_ms} ms, and {aided_ms} ms with a suggestion"
+    );
 }
 
 #[test]

@@ -173,6 +173,7 @@ impl Fleet {
                     self.send_payload((sender, connection), payload);
                 }
             }
+            NetworkCommand::SuggestRate { .. } => {}
             NetworkCommand::Close { connection } => {
                 if let Some(Route { remote, .. }) =
                     self.network.routes.remove(&(sender, connection))

@@ -59,6 +59,17 @@ impl DeliveryWindow {
         }) {
             self.queue_expiry_ms = clock_ms + PEAK_LIFETIME_MS;
         }
+        self.update_growth(clock_ms);
+    }
+
+    /// Continues as if this link had just delivered `bytes_per_second`.
+    pub fn inherit_rate(&mut self, bytes_per_second: u64, round_trip_ms: i64, clock_ms: i64) {
+        let delivered_bytes = bytes_per_second * (round_trip_ms + LIVE_QUEUE_MS) as u64 / 1000;
+        (self.peak_bytes, self.peak_ms) = (self.peak_bytes.max(delivered_bytes), clock_ms);
+        self.update_growth(clock_ms);
+    }
+
+    fn update_growth(&mut self, clock_ms: i64) {
         self.growth_bytes = match clock_ms < self.queue_expiry_ms {
             true => 0,
             false => (2 * self.peak_bytes).min(MAX_GROWTH_BYTES),

@@ -1,7 +1,8 @@
-//! Flush deadlines, which bound each link's message rate under any load.
+//! Flush deadlines, which bound each link's message rate under any load, and an uplink's first rate.
 
+use super::state::SLOWEST_BYTES_PER_MS;
 use super::{Links, Urgency};
-use crate::api::ConnectionId;
+use crate::api::{ConnectionId, NetworkCommand};
 
 impl Links {
     pub fn schedule_flush(&mut self, connection: ConnectionId, urgency: Urgency) {
@@ -30,6 +31,20 @@ impl Links {
             let limit_ms = self.clock_ms + (Urgency::Significant as i64 + 1) * linger_ms;
             link.paced_until_ms =
                 (link.paced_until_ms.max(self.clock_ms) + linger_ms).min(limit_ms);
+        }
+    }
+
+    /// Starts the window and the congestion control of an uplink at its predecessor's rate.
+    pub fn inherit_rate(&mut self, connection: ConnectionId, bytes_per_second: u64) {
+        if let Some(link) = self.links.get_mut(&connection)
+            && let Some(window) = &mut link.delivery_window
+            && bytes_per_second > 1000 * SLOWEST_BYTES_PER_MS as u64
+        {
+            window.inherit_rate(bytes_per_second, link.handshake_ms, self.clock_ms);
+            self.commands.push_back(NetworkCommand::SuggestRate {
+                connection,
+                bytes_per_second,
+            });
         }
     }
 

@@ -14,7 +14,7 @@ use crate::wire::{Decoder, Encoder, Message, Priority};
 const STREAM_TIMEOUT_MS: i64 = 10_000;
 /// A heal changes the tree several times, and each change discards a window on most links.
 const PERIPHERAL_BACKLOG_WINDOW_BYTES: u64 = 32 << 10;
-const SLOWEST_BYTES_PER_MS: i64 = 8;
+pub(super) const SLOWEST_BYTES_PER_MS: i64 = 8;
 /// How long a gateway waits for a reply or an acknowledgement, in addition to one round trip.
 const GATEWAY_REPLY_TIMEOUT_MS: i64 = 1400;
 

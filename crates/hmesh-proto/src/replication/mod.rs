@@ -247,7 +247,11 @@ impl Mesh {
                     Outbound::new(purpose, !is_dialled(connection), site, &covered, &self.logs);
                 if outbound.is_satellite_upload() {
                     outbound.head_deferral_ms = self.config.uplink_signature_interval_ms.into();
-                    for chunk in self.subscriptions.recent_chunks.iter(self.clock_ms) {
+                    let recent_chunks = &self.subscriptions.recent_chunks;
+                    let bytes_per_second =
+                        recent_chunks.estimate_upload_rate(&covered, self.clock_ms);
+                    self.links.inherit_rate(connection, bytes_per_second);
+                    for chunk in recent_chunks.iter_live(self.clock_ms) {
                         outbound.promote_chunk(chunk);
                     }
                     for chunk in &self.gateway.urgent_chunks {

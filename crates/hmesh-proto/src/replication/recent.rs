@@ -5,21 +5,40 @@
 
 use std::collections::VecDeque;
 
-use crate::log::{Appended, ChunkId, Stream};
+use crate::log::{Appended, CHUNK_ENTRIES, ChunkId, Coverage, Stream};
 use crate::mesh::Mesh;
 use crate::wire::Priority;
 
 /// Covers a change of gateway that is followed by a change of mirror.
 const RECENT_MS: i64 = 10_000;
 /// Twice the verdicts and sealed chunks of [`RECENT_MS`] at the reference load.
-const MAX_RECENT_CHUNKS: usize = 80;
+const MAX_LIVE_CHUNKS: usize = 80;
+/// What a 512 kbit/s link carries in [`RECENT_MS`].
+const MAX_RECENT_CHUNKS: usize = 640;
+/// What a sealed chunk of the smallest contributions costs a busy uplink, headers included.
+const UPLOADED_CHUNK_BYTES: u64 = 16 * CHUNK_ENTRIES;
 
 /// The latest verdicts and sealed evidence chunks of this node's vessel, with their arrival times.
 #[derive(Default)]
 pub(super) struct RecentChunks(VecDeque<(i64, ChunkId)>);
 
 impl RecentChunks {
-    pub(super) fn iter(&self, clock_ms: i64) -> impl Iterator<Item = ChunkId> {
+    /// Iterates over the chunks that a new uplink sends on the live channel.
+    pub(super) fn iter_live(&self, clock_ms: i64) -> impl Iterator<Item = ChunkId> {
+        self.iter(clock_ms).take(MAX_LIVE_CHUNKS)
+    }
+
+    /// Returns the bytes per second that the previous uplink needed to deliver the recent evidence
+    /// in a mirror's coverage `covered`.
+    pub(super) fn estimate_upload_rate(&self, covered: &Coverage, clock_ms: i64) -> u64 {
+        let uploaded = self.iter(clock_ms).filter(|chunk| {
+            chunk.log.stream.is_evidence()
+                && covered.contains_range(chunk.log, &chunk.get_range_from(0))
+        });
+        uploaded.count() as u64 * UPLOADED_CHUNK_BYTES * 1000 / RECENT_MS.unsigned_abs()
+    }
+
+    fn iter(&self, clock_ms: i64) -> impl Iterator<Item = ChunkId> {
         (self.0.iter())
             .take_while(move |(arrived_ms, _)| clock_ms - arrived_ms < RECENT_MS)
             .map(|(_, chunk)| *chunk)
@@ -45,5 +64,31 @@ impl Mesh {
             chunks.truncate(MAX_RECENT_CHUNKS);
         }
         is_recent
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::log::LogId;
+
+    #[test]
+    fn the_upload_rate_counts_only_recent_chunks_that_the_mirror_holds() {
+        let log = LogId {
+            site: Default::default(),
+            stream: Stream::Evidence,
+            origin: Default::default(),
+            epoch: 1,
+        };
+        let arrivals = (0..400)
+            .rev()
+            .map(|index| (index as i64 * 50, ChunkId { log, index }));
+        let chunks = RecentChunks(arrivals.collect());
+        let covered: Coverage = [(log, 0..351 * CHUNK_ENTRIES + 1)].into_iter().collect();
+        assert_eq!(
+            chunks.estimate_upload_rate(&covered, 20_000),
+            15 * UPLOADED_CHUNK_BYTES
+        );
+        assert_eq!(chunks.estimate_upload_rate(&covered, 28_000), 0);
     }
 }

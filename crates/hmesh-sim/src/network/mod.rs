@@ -189,6 +189,7 @@ impl Network {
                     }
                 }
             }
+            NetworkCommand::SuggestRate { .. } => {}
             NetworkCommand::Close { connection } => {
                 let Some(&id) = self.endpoint_ids.get(&(host, connection)) else {
                     return;
