@@ -58,16 +58,18 @@ const UNACKNOWLEDGED_BYTES: u64 = SATELLITE_PACKETS_PER_ACK as u64 * PACKET_BYTE
 /// quinn also reports packets that hold only an acknowledgement, which the peer need not answer.
 const MAX_ACK_ONLY_BYTES: u64 = 48;
 
-/// Raises the bandwidth of `controller` at its next packet, if it is a paced one in start-up.
+/// Makes a paced `controller` start up from `bytes_per_second` at its next packet, unless it has
+/// measured more. That also ends an estimate from a time when it shared the link with another uplink.
 pub(crate) fn suggest_bandwidth(controller: &dyn Controller, bytes_per_second: u64) {
     if let Ok(paced) = controller
         .clone_box()
         .into_any()
         .downcast::<PacedController>()
     {
-        paced
-            .suggested_bandwidth
-            .store(bytes_per_second, Ordering::Relaxed);
+        paced.suggested_bandwidth.store(
+            bytes_per_second.max(INITIAL_BANDWIDTH as u64),
+            Ordering::Relaxed,
+        );
     }
 }
 
@@ -268,13 +270,7 @@ impl PacedController {
 
         let bandwidth = self.get_bandwidth();
         let gain = if self.uncongested_round_count >= ROUNDS_BEFORE_STARTUP {
-            // The mesh's window can keep a slow link's queue full without saturating the start-up
-            // rate. A smaller round may only show a delayed acknowledgement.
-            if has_queue && round.acked_bytes >= UNACKNOWLEDGED_BYTES {
-                CRUISE_GAIN
-            } else {
-                STARTUP_GAIN
-            }
+            STARTUP_GAIN
         } else if self.uncongested_round_count >= ROUNDS_BEFORE_PROBE {
             PROBE_GAIN
         } else if has_queue {
@@ -297,6 +293,7 @@ impl Controller for PacedController {
     fn on_sent(&mut self, now: Instant, bytes: u64, _last_packet_number: u64) {
         let suggested_bandwidth = self.suggested_bandwidth.swap(0, Ordering::Relaxed) as f64;
         if suggested_bandwidth > self.get_bandwidth() {
+            self.uncongested_round_count = ROUNDS_BEFORE_STARTUP;
             self.raise_startup_rate(now, suggested_bandwidth);
         }
         self.last_sent_at = now;

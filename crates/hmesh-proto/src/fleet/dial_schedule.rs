@@ -4,8 +4,12 @@
 //! their retransmission timeout, and the uplink with them (journal/uplink.md). So links are dialled
 //! one at a time, unless the gateway is searching for a shore node that answers.
 
+/// The rank of a node that is not ready.
+pub(super) const STARTING_RANK: usize = usize::MAX;
 /// How long a gateway without links waits for its first handshake before it searches.
 const FIRST_HANDSHAKE_TIMEOUT_MS: i64 = 1500;
+/// The same for a restarted gateway. Its predecessor is still uploading, and may have filled the link.
+const HANDOVER_HANDSHAKE_TIMEOUT_MS: i64 = 4000;
 /// The duration of a handshake at 64 kbit/s.
 const IDLE_INTERVAL_MS: i64 = 1000;
 /// Leaves a 64 kbit/s link enough capacity for the reference load.
@@ -34,18 +38,25 @@ pub(super) struct DialSchedule {
     /// Whether the gateway is searching, which lifts the limit.
     pub(super) is_searching: bool,
     pub(super) uplink_load: UplinkLoad,
+    /// Whether a node of the vessel has recently reported a working uplink.
+    pub(super) has_uplink_report: bool,
 }
 
 impl DialSchedule {
     /// Records this node's `rank` for the uplink, and whether it has an established shore link.
     pub(super) fn record_rank(&mut self, rank: usize, has_link: bool, clock_ms: i64) {
-        if self.rank.replace(rank) == Some(rank) {
+        let former_rank = self.rank.replace(rank);
+        if former_rank == Some(rank) {
             return;
         }
         self.interval_start_ms = Some(clock_ms);
         if rank == 0 && !has_link {
             self.interval_start_ms = None;
-            self.search_start_ms = clock_ms + FIRST_HANDSHAKE_TIMEOUT_MS;
+            self.search_start_ms = clock_ms
+                + match former_rank {
+                    Some(STARTING_RANK) if self.has_uplink_report => HANDOVER_HANDSHAKE_TIMEOUT_MS,
+                    _ => FIRST_HANDSHAKE_TIMEOUT_MS,
+                };
         }
     }
 

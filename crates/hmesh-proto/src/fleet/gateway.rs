@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 
 use hmesh_identity::{NodeId, SiteId};
 
-use super::dial_schedule::{DialSchedule, UplinkLoad};
+use super::dial_schedule::{DialSchedule, STARTING_RANK, UplinkLoad};
 use crate::api::ConnectionId;
 use crate::link::{Link, LinkKind};
 use crate::log::{ChunkId, Coverage};
@@ -26,8 +26,9 @@ const FALLBACK_MS: i64 = 2000;
 /// A working uplink is kept this long even if a better mirror answers, because each change repeats
 /// the entries that are unsigned or in flight.
 const MIN_UPLINK_LIFETIME_MS: i64 = 60_000;
-/// The same until the mirror has answered, which takes a round trip that a change would repeat.
-const MIN_UNANSWERED_LIFETIME_MS: i64 = 1200;
+/// How long a gateway waits for a mirror's answer before it changes mirrors or searches. At
+/// 64 kbit/s, the packets that its predecessor left in the link's queue add up to 0.9 s.
+const ANSWER_TIMEOUT_MS: i64 = 1600;
 const FAST_SEARCH_MS: i64 = 4000;
 const SEARCH_INTERVAL_MS: i64 = 200;
 /// One handshake takes half a second of a 64 kbit/s link.
@@ -35,8 +36,7 @@ const SLOW_SEARCH_INTERVAL_MS: i64 = 1000;
 /// While a vessel starts, each node that becomes ready may rank first for a moment. It dials only
 /// once it has been ready this long, or all live members are ready.
 const STARTING_RANK_MS: i64 = 1500;
-/// A demoted gateway uploads this much longer than its successor needs to connect.
-const HANDOVER_OVERLAP_MS: i64 = 1000;
+/// A demoted gateway uploads at most this long while its successor connects.
 const HANDOVER_TIMEOUT_MS: i64 = 15_000;
 /// A report that has crossed the tree looks up to this much newer than it is.
 const TREE_TRANSIT_MS: i64 = 200;
@@ -56,8 +56,8 @@ pub struct Gateway {
     pub urgent_chunks: VecDeque<ChunkId>,
     /// Since when another node has ranked first while this one uploads.
     demoted_ms: Option<i64>,
-    /// When that node first reported an uplink of its own.
-    successor_connected_ms: Option<i64>,
+    /// Whether that node has reported an uplink of its own.
+    has_successor: bool,
     /// When this node was last not ready.
     starting_ms: i64,
     dial_schedule: DialSchedule,
@@ -78,12 +78,8 @@ impl Gateway {
     /// Records a report that the tree's root heard the shore at `last_received_ms`. One from before
     /// the demotion is this node's own.
     pub fn record_successor(&mut self, last_received_ms: i64) {
-        if self
-            .demoted_ms
-            .is_some_and(|demoted_ms| last_received_ms > demoted_ms + TREE_TRANSIT_MS)
-        {
-            self.successor_connected_ms.get_or_insert(last_received_ms);
-        }
+        self.has_successor |= (self.demoted_ms)
+            .is_some_and(|demoted_ms| last_received_ms > demoted_ms + TREE_TRANSIT_MS);
     }
 
     /// Whether this node uploads only until its successor does.
@@ -165,14 +161,11 @@ impl Mesh {
         let is_demoted = rank > 0 && self.get_uplink_last_received_ms().is_some();
         let gateway = &mut self.gateway;
         if !is_demoted {
-            (gateway.demoted_ms, gateway.successor_connected_ms) = (None, None);
+            (gateway.demoted_ms, gateway.has_successor) = (None, false);
             return false;
         }
         let demoted_ms = *gateway.demoted_ms.get_or_insert(self.clock_ms);
-        self.clock_ms - demoted_ms < HANDOVER_TIMEOUT_MS
-            && (gateway.successor_connected_ms).is_none_or(|successor_connected_ms| {
-                self.clock_ms - successor_connected_ms < HANDOVER_OVERLAP_MS
-            })
+        self.clock_ms - demoted_ms < HANDOVER_TIMEOUT_MS && !gateway.has_successor
     }
 
     /// Suspends a stalled uplink or resumes a suspended one, and returns the uplink that works.
@@ -226,13 +219,19 @@ impl Mesh {
         let rank = if self.membership.is_ready() && is_rank_stable {
             self.get_role_index()
         } else {
-            usize::MAX
+            STARTING_RANK
         };
         if self.is_handing_over(rank) { 0 } else { rank }
     }
 
     fn get_uplink_load(&self) -> UplinkLoad {
-        let uplink = (self.gateway.uplink).filter(|_| self.get_uplink_last_received_ms().is_some());
+        let uplink = self.gateway.uplink.filter(|connection| {
+            let outbound = self
+                .subscriptions
+                .outbound
+                .get(&(self.identity.site, *connection));
+            outbound.is_some_and(|outbound| outbound.is_caught_up[Priority::Live as usize])
+        });
         match uplink.and_then(|uplink| self.links.get(uplink)) {
             Some(link) if link.count_bytes_in_flight(Priority::Live) == 0 => UplinkLoad::Idle,
             Some(link) if !link.is_live_congested() => UplinkLoad::Busy,
@@ -247,6 +246,8 @@ impl Mesh {
         let mut shore_links = self
             .links
             .find_links(|link, _| link.kind == LinkKind::Satellite);
+        self.gateway.dial_schedule.has_uplink_report = (self.get_uplink_presence())
+            .is_some_and(|(_, time_ms)| self.is_presence_fresh(time_ms));
         self.gateway.dial_schedule.uplink_load = self.get_uplink_load();
         self.gateway
             .dial_schedule
@@ -293,9 +294,13 @@ impl Mesh {
                 .get(*connection)
                 .map(|link| link.last_received_ms)
         };
+        let silence_ms = (shore_links.iter().filter_map(get_last_received_ms))
+            .fold(outage_ms, |silence_ms, time_ms| {
+                silence_ms.min(self.clock_ms - time_ms)
+            });
         let min_lifetime_ms = match self.get_uplink_last_received_ms() {
             Some(_) => MIN_UPLINK_LIFETIME_MS,
-            None => MIN_UNANSWERED_LIFETIME_MS,
+            None => ANSWER_TIMEOUT_MS,
         };
         let is_recent = |connection: &ConnectionId| {
             self.subscriptions
@@ -355,7 +360,7 @@ impl Mesh {
         let schedule = &mut self.gateway.dial_schedule;
         schedule.is_searching = !is_satisfied
             && !is_answering
-            && (responsive.is_none() || outage_ms > FALLBACK_MS / 2)
+            && (responsive.is_none() || silence_ms > ANSWER_TIMEOUT_MS)
             && schedule.may_search(self.clock_ms);
         if is_satisfied {
             self.gateway.outage_start_ms = self.clock_ms;

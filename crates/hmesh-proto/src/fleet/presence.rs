@@ -66,7 +66,7 @@ impl Mesh {
     }
 
     /// On a vessel, returns its gateway's report, dated when the gateway last heard the shore.
-    fn get_uplink_presence(&self) -> Option<(Presence, i64)> {
+    pub(super) fn get_uplink_presence(&self) -> Option<(Presence, i64)> {
         self.get_received_presence(self.identity.site)
     }
 

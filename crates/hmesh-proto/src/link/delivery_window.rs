@@ -65,8 +65,10 @@ impl DeliveryWindow {
     /// Continues as if this link had just delivered `bytes_per_second`.
     pub fn inherit_rate(&mut self, bytes_per_second: u64, round_trip_ms: i64, clock_ms: i64) {
         let delivered_bytes = bytes_per_second * (round_trip_ms + LIVE_QUEUE_MS) as u64 / 1000;
-        (self.peak_bytes, self.peak_ms) = (self.peak_bytes.max(delivered_bytes), clock_ms);
-        self.update_growth(clock_ms);
+        if delivered_bytes > self.get_measured_bytes() {
+            (self.peak_bytes, self.peak_ms) = (delivered_bytes, clock_ms);
+            self.update_growth(clock_ms);
+        }
     }
 
     fn update_growth(&mut self, clock_ms: i64) {
@@ -76,7 +78,11 @@ impl DeliveryWindow {
         };
     }
 
-    /// Returns the most bytes that were recently acknowledged within one period, plus the growth.
+    /// Returns the most bytes that were recently acknowledged within one period.
+    pub fn get_measured_bytes(&self) -> u64 {
+        self.peak_bytes.max(MIN_WINDOW_BYTES)
+    }
+
     pub fn get_window_bytes(&self) -> u64 {
         (self.peak_bytes + self.growth_bytes).max(MIN_WINDOW_BYTES)
     }

@@ -11,6 +11,8 @@ use crate::wire::{Message, Priority};
 const UNUSED_TIMEOUT_MS: i64 = 4000;
 /// A receiver acknowledges at once after this many bytes.
 const ACKNOWLEDGEMENT_BYTES: u64 = 24 << 10;
+/// The same over a satellite: a third of a gateway's smallest window.
+const SATELLITE_ACKNOWLEDGEMENT_BYTES: u64 = 4 << 10;
 /// A silent satellite link stays open this long, because replacing all of a vessel's connections
 /// after a short cut takes about 15 s of the spare capacity of a 64 kbit/s link.
 const STALL_TIMEOUT_MS: i64 = 12_000;
@@ -92,7 +94,11 @@ impl Links {
         link.flows[priority as usize].received_bytes += byte_count as u64;
         link.unacknowledged_bytes += byte_count as u64;
         link.received_data_ms = self.clock_ms;
-        if link.unacknowledged_bytes >= ACKNOWLEDGEMENT_BYTES {
+        let limit_bytes = match link.kind {
+            LinkKind::Satellite => SATELLITE_ACKNOWLEDGEMENT_BYTES,
+            _ => ACKNOWLEDGEMENT_BYTES,
+        };
+        if link.unacknowledged_bytes >= limit_bytes {
             self.send_heartbeat(connection);
         }
     }
@@ -134,7 +140,9 @@ impl Links {
             // Other messages carry no acknowledgement, and a lost one must be repeated.
             let is_receiving =
                 self.clock_ms - link.received_data_ms < ACKNOWLEDGEMENT_REPEAT_DURATION_MS;
-            let repeat_ms = if is_receiving {
+            let repeat_ms = if is_mirror && link.unacknowledged_bytes > 0 {
+                MIRROR_HEARTBEAT_INTERVAL_MS
+            } else if is_receiving {
                 ACKNOWLEDGEMENT_REPEAT_INTERVAL_MS
             } else {
                 profile.standby_ms.0
@@ -185,5 +193,26 @@ impl Links {
             }
         }
         expired
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::harness::Fleet;
+
+    #[test]
+    fn a_mirror_acknowledges_promptly_although_it_sends_other_messages() {
+        let mut fleet = Fleet::start(&[("port", 1), ("vessel", 1)]);
+        let links = &mut fleet.get_mesh(0).links;
+        let uplink = links.find_links(|link, _| link.kind == LinkKind::Satellite)[0];
+        for (byte_count, delay_ms) in [(100, 400), (4096, 0)] {
+            links.send_heartbeat(uplink);
+            links.acknowledge_bytes(uplink, Priority::Live, byte_count);
+            links.clock_ms += delay_ms;
+            links.send(uplink, Message::Sites(Vec::new()));
+            links.send_heartbeats(|_| true);
+            assert_eq!(links.get(uplink).unwrap().unacknowledged_bytes, 0);
+        }
     }
 }

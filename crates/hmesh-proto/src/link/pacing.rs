@@ -1,6 +1,5 @@
 //! Flush deadlines, which bound each link's message rate under any load, and an uplink's first rate.
 
-use super::state::SLOWEST_BYTES_PER_MS;
 use super::{Links, Urgency};
 use crate::api::{ConnectionId, NetworkCommand};
 
@@ -38,7 +37,6 @@ impl Links {
     pub fn inherit_rate(&mut self, connection: ConnectionId, bytes_per_second: u64) {
         if let Some(link) = self.links.get_mut(&connection)
             && let Some(window) = &mut link.delivery_window
-            && bytes_per_second > 1000 * SLOWEST_BYTES_PER_MS as u64
         {
             window.inherit_rate(bytes_per_second, link.handshake_ms, self.clock_ms);
             self.commands.push_back(NetworkCommand::SuggestRate {

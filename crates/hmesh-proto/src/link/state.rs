@@ -14,7 +14,7 @@ use crate::wire::{Decoder, Encoder, Message, Priority};
 const STREAM_TIMEOUT_MS: i64 = 10_000;
 /// A heal changes the tree several times, and each change discards a window on most links.
 const PERIPHERAL_BACKLOG_WINDOW_BYTES: u64 = 32 << 10;
-pub(super) const SLOWEST_BYTES_PER_MS: i64 = 8;
+const SLOWEST_BYTES_PER_MS: i64 = 8;
 /// How long a gateway waits for a reply or an acknowledgement, in addition to one round trip.
 const GATEWAY_REPLY_TIMEOUT_MS: i64 = 1400;
 
@@ -194,10 +194,10 @@ impl Link {
                 .is_none_or(|window| byte_count < factor * window.get_window_bytes())
     }
 
-    /// Whether the live data in flight fills over half of a gateway's window.
+    /// Whether the live data in flight fills over half of a gateway's measured window.
     pub fn is_live_congested(&self) -> bool {
         (self.delivery_window.as_ref()).is_some_and(|window| {
-            2 * self.count_bytes_in_flight(Priority::Live) > window.get_window_bytes()
+            2 * self.count_bytes_in_flight(Priority::Live) > window.get_measured_bytes()
         })
     }
 

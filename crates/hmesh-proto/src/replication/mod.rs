@@ -252,7 +252,7 @@ impl Mesh {
                         recent_chunks.estimate_upload_rate(&covered, self.clock_ms);
                     self.links.inherit_rate(connection, bytes_per_second);
                     for chunk in recent_chunks.iter_live(self.clock_ms) {
-                        outbound.promote_chunk(chunk);
+                        outbound.prioritize_chunk(chunk);
                     }
                     for chunk in &self.gateway.urgent_chunks {
                         outbound.prioritize_chunk(*chunk);

@@ -306,7 +306,7 @@ impl Outbound {
     }
 
     /// Moves what the backlog has of `chunk` to the live channel.
-    pub fn promote_chunk(&mut self, chunk: ChunkId) {
+    fn promote_chunk(&mut self, chunk: ChunkId) {
         let range = chunk.get_range_from(0);
         if self.backlog.intersect(chunk.log, range).next().is_some() {
             self.queue_head(chunk);

@@ -23,7 +23,7 @@ const UPLOADED_CHUNK_BYTES: u64 = 16 * CHUNK_ENTRIES;
 pub(super) struct RecentChunks(VecDeque<(i64, ChunkId)>);
 
 impl RecentChunks {
-    /// Iterates over the chunks that a new uplink sends on the live channel.
+    /// Iterates over the chunks that a new uplink sends first.
     pub(super) fn iter_live(&self, clock_ms: i64) -> impl Iterator<Item = ChunkId> {
         self.iter(clock_ms).take(MAX_LIVE_CHUNKS)
     }

@@ -152,3 +152,22 @@ fn a_gateway_waits_for_an_answer_although_a_better_mirror_is_connected() {
     fleet.run_for(TIMELY_MS);
     assert_eq!(find_uplink_host(&mut fleet, gateway), Some(monitor));
 }
+
+#[test]
+fn a_demoted_gateway_uploads_without_reporting_until_its_successor_has_an_uplink() {
+    let mut fleet = Fleet::start(&[("port", 1), ("vessel", 12)]);
+    let (gateway, standby) = (1, 2);
+    fleet.stop_host(gateway);
+    fleet.run_for(8000);
+    fleet.restart_host(gateway);
+    fleet.add_filter(gateway, |recipient, _| recipient != 0);
+    fleet.run_until(REPAIR_MS, |fleet| {
+        fleet.get_mesh(standby).gateway.is_demoted()
+    });
+    let site = fleet.get_identity(standby).site;
+    let demoted_ms = fleet.get_mesh(standby).clock_ms;
+    fleet.run_for(8000);
+    assert_eq!(find_uplink_host(&mut fleet, standby), Some(0));
+    let (_, report_ms) = fleet.get_mesh(standby).get_contact(site);
+    assert!(report_ms.unwrap() <= demoted_ms);
+}
