@@ -9,6 +9,7 @@ mod announcement;
 mod backlog_source;
 mod change;
 mod digests;
+mod duplicate_verdicts;
 mod expected;
 mod hot_keys;
 mod outbound;

@@ -6,6 +6,7 @@ use hmesh_correlate::{Rate, TokenBucket};
 use hmesh_identity::SiteId;
 use rustc_hash::FxHashMap;
 
+use super::duplicate_verdicts::DuplicateVerdicts;
 use super::is_within_range_limit;
 use crate::fleet::PresenceCursor;
 use crate::log::{Appended, ChunkId, Coverage, LogId, LogStore, Position, Stream};
@@ -63,6 +64,7 @@ pub struct Outbound {
     /// The same in order of time, including heads that have been sent since.
     head_queue: VecDeque<(i64, ChunkId)>,
     backlog: Coverage,
+    pub(super) duplicate_verdicts: DuplicateVerdicts,
     /// Positions that the peer held at the subscription and this node lacked. They are not relayed.
     held_by_peer: Coverage,
     /// Positions that the peer takes from another neighbour. They do not join `backlog`.
@@ -126,6 +128,7 @@ impl Outbound {
             urgent: BTreeSet::new(),
             last_urgent: None,
             backlog: missing,
+            duplicate_verdicts: DuplicateVerdicts::default(),
             held_by_peer,
             omitted: Coverage::default(),
             last_backlog_log: None,
@@ -153,6 +156,7 @@ impl Outbound {
         let chunks = self.live.iter().zip(self.live.keys().skip(1));
         let full_chunks = chunks.filter(|((chunk, _), next)| chunk.log == next.log);
         self.backlog.count_entries()
+            + self.duplicate_verdicts.postponed.len() as u64
             + full_chunks
                 .map(|((chunk, pending), _)| {
                     u64::from(chunk.log.get_chunk_length() - pending.offset)
@@ -163,7 +167,9 @@ impl Outbound {
     pub fn has_pending(&self, priority: Priority) -> bool {
         match priority {
             Priority::Live => !self.live.is_empty(),
-            Priority::Backlog => !self.backlog.is_empty(),
+            Priority::Backlog => {
+                !self.backlog.is_empty() || !self.duplicate_verdicts.postponed.is_empty()
+            }
         }
     }
 
@@ -373,6 +379,21 @@ impl Outbound {
         });
         self.last_urgent = next.or(self.urgent.first()).copied();
         self.last_urgent
+    }
+
+    /// Removes a postponed verdict if the backlog has no other verdict.
+    pub fn pop_duplicate_verdict(&mut self, priority: Priority) -> Option<(ChunkId, PendingChunk)> {
+        let chunk = self.duplicate_verdicts.postponed.pop_if(|_| {
+            priority == Priority::Backlog
+                && (self.backlog.iter_logs().next()).is_none_or(|log| !log.stream.is_verdict())
+        })?;
+        Some((
+            chunk,
+            PendingChunk {
+                offset: 0,
+                with_head: true,
+            },
+        ))
     }
 
     /// Removes the next chunk to send. The backlog goes stream by stream,

@@ -21,7 +21,8 @@ fn take_piece(
     logs: &mut LogStore,
 ) -> Option<Piece> {
     loop {
-        let (id, pending) = outbound.pop_chunk(priority, is_batch_due)?;
+        let duplicate = outbound.pop_duplicate_verdict(priority);
+        let (id, pending) = duplicate.or_else(|| outbound.pop_chunk(priority, is_batch_due))?;
         let expiry_ms = logs.get_retention_start_ms();
         let piece = logs.read_chunk(id, |chunk| {
             (chunk.entry_count > 0
@@ -29,6 +30,11 @@ fn take_piece(
             .then(|| chunk.build_piece(id, pending.offset))
         });
         let Some(mut piece) = piece else { continue };
+        let may_postpone =
+            priority == Priority::Backlog && duplicate.is_none() && outbound.is_satellite_upload();
+        if may_postpone && outbound.duplicate_verdicts.postpone_if_duplicate(&piece) {
+            continue;
+        }
         if piece.head.is_some() && outbound.unknown_logs[priority as usize].remove(&id.log) {
             piece.certificate = logs
                 .get_origin(id.log)

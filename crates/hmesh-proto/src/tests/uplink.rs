@@ -231,3 +231,46 @@ fn a_new_gateway_sends_the_head_of_a_chunk_that_is_longer_on_the_mirror() {
     fleet.expect_alert(&key, 15_000);
     assert_eq!(select_evidence(&mut fleet, 0).count_entries(), 5);
 }
+
+#[test]
+fn a_backlog_has_one_verdict_of_every_episode_before_any_duplicate() {
+    const EPISODE_COUNT: usize = 20;
+    let mut fleet = start_fleet();
+    fleet.network.isolated = VESSEL.collect();
+    fleet.run_for(40_000);
+    for index in 0..EPISODE_COUNT {
+        let key = build_key(SMALL_RULE, &index.to_string());
+        fleet.submit_events(2, &key, 0..2);
+        fleet.submit_events(3, &key, 2..3);
+    }
+    fleet.run_for(TIMELY_MS);
+    let site = fleet.get_identity(VESSEL.start).site;
+    fleet.apply_input(VESSEL.start, |mesh, _| {
+        let mut held = (mesh.logs).select_held(site, |log| log.stream == Stream::Verdict);
+        while let Some((chunk, _)) = held.pop_chunk() {
+            let verdict = mesh.logs.read_entry(chunk.get_position(0)).unwrap();
+            mesh.append_entries(site, Stream::Verdict, [verdict.clone(), verdict]);
+        }
+    });
+    fleet.run_for(15_000);
+
+    let episodes = Arc::new(std::sync::Mutex::new(Vec::new()));
+    let recorded = episodes.clone();
+    fleet.add_filter(VESSEL.start, move |recipient, payload| {
+        if let (Payload::Pieces(_, pieces), 0) = (payload, recipient) {
+            let entries = pieces.iter().flat_map(|piece| piece.entries.iter());
+            let verdicts = entries.filter_map(crate::verdict::Verdict::decode);
+            recorded
+                .lock()
+                .unwrap()
+                .extend(verdicts.map(|verdict| verdict.body.get_episode().get_id()));
+        }
+        true
+    });
+    fleet.network.isolated.clear();
+    fleet.run_for(REPAIR_MS);
+    let episodes = episodes.lock().unwrap();
+    assert_eq!(episodes.len(), 3 * EPISODE_COUNT);
+    let first_episodes = std::collections::BTreeSet::from_iter(&episodes[..EPISODE_COUNT]);
+    assert_eq!(first_episodes.len(), EPISODE_COUNT);
+}
