@@ -29,6 +29,9 @@ const MIN_UPLINK_LIFETIME_MS: i64 = 60_000;
 /// How long a gateway waits for a mirror's answer before it changes mirrors or searches. At
 /// 64 kbit/s, the packets that its predecessor left in the link's queue add up to 0.9 s.
 const ANSWER_TIMEOUT_MS: i64 = 1600;
+/// The same while the shore is heard. That allows for a lost answer, but must end: a peer beyond a
+/// one-way cut sends heartbeats too.
+const LATE_ANSWER_TIMEOUT_MS: i64 = 2800;
 const FAST_SEARCH_MS: i64 = 4000;
 const SEARCH_INTERVAL_MS: i64 = 200;
 /// One handshake takes half a second of a 64 kbit/s link.
@@ -281,48 +284,79 @@ impl Mesh {
         (mirrors, shore_links)
     }
 
-    pub(crate) fn reconcile_gateway(&mut self) {
-        let rank = self.update_gateway_rank();
-        let (mirrors, shore_links) = self.require_mirror_links(rank);
-        let current = self.review_uplink(rank == 0);
-        self.gateway.reconciled_ms = self.clock_ms;
+    /// Whether `connection` was dialled during this outage. Unlike a heartbeat, its handshake proves
+    /// that the peer hears this node.
+    fn is_dialled_since_outage(&self, connection: ConnectionId) -> bool {
+        (self.links.get(connection))
+            .is_some_and(|link| link.opened_ms >= self.gateway.outage_start_ms)
+    }
+
+    /// Whether the subscription on the uplink `connection` is too young to be replaced.
+    fn is_uplink_recent(&self, connection: ConnectionId) -> bool {
+        let inbound = self
+            .subscriptions
+            .inbound
+            .get(&(self.identity.site, connection));
+        inbound
+            .zip(self.links.get(connection))
+            .is_some_and(|(inbound, link)| {
+                let min_lifetime_ms = match self.get_uplink_last_received_ms() {
+                    Some(_) => MIN_UPLINK_LIFETIME_MS,
+                    None if link.last_received_ms > inbound.started_ms => LATE_ANSWER_TIMEOUT_MS,
+                    None => ANSWER_TIMEOUT_MS,
+                };
+                self.clock_ms - inbound.started_ms < min_lifetime_ms
+            })
+    }
+
+    /// Returns the best link for the uplink, and whether it has been heard since the last failure.
+    fn select_uplink(
+        &self,
+        current: Option<ConnectionId>,
+        mirrors: &[ConnectionId],
+        shore_links: &[ConnectionId],
+    ) -> Option<(ConnectionId, bool)> {
         let outage_ms = self.clock_ms - self.gateway.outage_start_ms;
-        // What broke the uplink may have broken the warm links too, so a link that has been heard
-        // since comes first, even if its peer is no mirror.
         let get_last_received_ms = |connection: &ConnectionId| {
             self.links
                 .get(*connection)
                 .map(|link| link.last_received_ms)
         };
-        let silence_ms = (shore_links.iter().filter_map(get_last_received_ms))
-            .fold(outage_ms, |silence_ms, time_ms| {
-                silence_ms.min(self.clock_ms - time_ms)
-            });
-        let min_lifetime_ms = match self.get_uplink_last_received_ms() {
-            Some(_) => MIN_UPLINK_LIFETIME_MS,
-            None => ANSWER_TIMEOUT_MS,
-        };
-        let is_recent = |connection: &ConnectionId| {
-            self.subscriptions
-                .inbound
-                .get(&(self.identity.site, *connection))
-                .is_some_and(|inbound| self.clock_ms - inbound.started_ms < min_lifetime_ms)
-        };
-        let has_received_since_failure =
-            |connection: &ConnectionId| get_last_received_ms(connection) >= self.gateway.failed_ms;
         let may_fall_back = outage_ms > FALLBACK_MS || self.gateway.failed_ms.is_some();
+        let needs_handshake = outage_ms > LATE_ANSWER_TIMEOUT_MS
+            && self.get_uplink_last_received_ms().is_none()
+            && current.is_some_and(|current| !self.is_dialled_since_outage(current));
         let choices = [
-            current.filter(|connection| mirrors.contains(connection) || is_recent(connection)),
-            mirrors.into_iter().rev().max_by_key(get_last_received_ms),
+            (shore_links.iter().copied())
+                .find(|connection| needs_handshake && self.is_dialled_since_outage(*connection)),
+            current.filter(|connection| {
+                mirrors.contains(connection) || self.is_uplink_recent(*connection)
+            }),
+            mirrors
+                .iter()
+                .copied()
+                .rev()
+                .max_by_key(get_last_received_ms),
             current,
-            shore_links
-                .into_iter()
-                .max_by_key(get_last_received_ms)
+            (shore_links.iter().copied().max_by_key(get_last_received_ms))
                 .filter(|_| may_fall_back),
         ];
-        let mut choices = choices.into_iter().flatten().filter(|_| rank == 0);
-        let responsive = choices.clone().find(has_received_since_failure);
-        let uplink = responsive.or(choices.next());
+        let mut choices = choices.into_iter().flatten();
+        // What broke the uplink may have broken the warm links too, so a link that has been heard
+        // since comes first, even if its peer is no mirror.
+        let responsive = (choices.clone())
+            .find(|connection| get_last_received_ms(connection) >= self.gateway.failed_ms);
+        Some((responsive.or(choices.next())?, responsive.is_some()))
+    }
+
+    pub(crate) fn reconcile_gateway(&mut self) {
+        let rank = self.update_gateway_rank();
+        let (mirrors, shore_links) = self.require_mirror_links(rank);
+        let current = self.review_uplink(rank == 0);
+        self.gateway.reconciled_ms = self.clock_ms;
+        let (uplink, is_responsive) = (self.select_uplink(current, &mirrors, &shore_links))
+            .filter(|_| rank == 0)
+            .unzip();
         if let Some(replaced) = current.filter(|_| current != uplink) {
             self.end_subscription((self.identity.site, replaced));
         }
@@ -334,19 +368,38 @@ impl Mesh {
             );
         }
         self.gateway.uplink = uplink;
-        let mut is_satisfied = rank != 0;
         if let Some(connection) = uplink {
             self.require_subscription((self.identity.site, connection), Purpose::Uplink);
             self.require_monitor_link(connection);
-            is_satisfied = self
-                .subscriptions
-                .outbound
-                .contains_key(&(self.identity.site, connection));
         }
+        let is_satisfied = rank != 0 || self.get_uplink_last_received_ms().is_some();
+        self.reconcile_search(
+            is_satisfied,
+            uplink.filter(|_| is_responsive == Some(true)),
+            &shore_links,
+        );
+    }
+
+    /// Starts or ends the search. `responsive` is the uplink if it has been heard since the last failure.
+    fn reconcile_search(
+        &mut self,
+        is_satisfied: bool,
+        responsive: Option<ConnectionId>,
+        shore_links: &[ConnectionId],
+    ) {
+        let outage_ms = self.clock_ms - self.gateway.outage_start_ms;
+        let is_answer_overdue = !is_satisfied && outage_ms > LATE_ANSWER_TIMEOUT_MS;
+        let has_received_within = |connection: ConnectionId, period_ms: i64| {
+            (self.links.get(connection))
+                .is_some_and(|link| self.clock_ms - link.last_received_ms < period_ms)
+                && (!is_answer_overdue || self.is_dialled_since_outage(connection))
+        };
         // Once the shore answers, further handshakes would only delay the subscription.
-        let is_answering = responsive
-            .and_then(|connection| self.links.get(connection))
-            .is_some_and(|link| self.clock_ms - link.last_received_ms < FALLBACK_MS);
+        let is_answering =
+            responsive.is_some_and(|uplink| has_received_within(uplink, FALLBACK_MS));
+        let is_shore_silent = outage_ms > ANSWER_TIMEOUT_MS
+            && !(shore_links.iter())
+                .any(|connection| has_received_within(*connection, ANSWER_TIMEOUT_MS));
         self.gateway.search_dials.retain(|dial| {
             self.links
                 .get(*dial)
@@ -360,7 +413,7 @@ impl Mesh {
         let schedule = &mut self.gateway.dial_schedule;
         schedule.is_searching = !is_satisfied
             && !is_answering
-            && (responsive.is_none() || silence_ms > ANSWER_TIMEOUT_MS)
+            && (responsive.is_none() || is_shore_silent)
             && schedule.may_search(self.clock_ms);
         if is_satisfied {
             self.gateway.outage_start_ms = self.clock_ms;
