@@ -1,9 +1,9 @@
 //! A rule pack together with its compiled alerting correlations.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hmesh_rules::{RuleError, RulePack, RuleSource};
+use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::encoding::serialize_value;
@@ -19,7 +19,7 @@ pub struct RuleSet {
     pack: RulePack,
     sources: Vec<RuleSource>,
     rules: Vec<Arc<Rule>>,
-    rules_by_id: BTreeMap<RuleId, Arc<Rule>>,
+    rules_by_id: FxHashMap<RuleId, Arc<Rule>>,
     version: u64,
 }
 
@@ -28,7 +28,7 @@ impl RuleSet {
     pub fn compile(sources: &[RuleSource]) -> Result<Self, RuleSetError> {
         let pack = RulePack::compile(sources)?;
         let mut rules = Vec::new();
-        let mut rules_by_id = BTreeMap::new();
+        let mut rules_by_id = FxHashMap::default();
         for correlation in pack
             .correlations()
             .iter()

@@ -38,6 +38,7 @@ mod storage;
 mod tests;
 mod tree;
 mod trust;
+pub mod varint;
 mod verdict;
 mod wire;
 

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use super::reader::Store;
 use super::summary::{Layout, Summary};
 use crate::encoding::serialize_value;
-use crate::{Contribution, Direction, Extent, MAX_SPILLED_VALUES, Rule, Selection, VALID_TIMES_MS};
+use crate::{Direction, Extent, Fact, MAX_SPILLED_VALUES, Rule, Selection, VALID_TIMES_MS};
 
 /// Up to this many inserts into a period without a summary, evaluating their keys is cheaper.
 const MISSES_BEFORE_REBUILD: u32 = 64;
@@ -68,6 +68,17 @@ pub(super) enum Assessment {
     Possible,
 }
 
+/// A fact on its way through the filters.
+pub(super) struct Insert<'a> {
+    pub fact: &'a Fact,
+    pub key_hash: u64,
+    /// `None` for a digest, which has no weight.
+    pub leaf: Option<usize>,
+    pub period_index: i64,
+    /// The event times at which the fact may complete an episode.
+    pub times: Option<RangeInclusive<i64>>,
+}
+
 pub(super) struct Bounds {
     pub rule: Arc<Rule>,
     layout: Layout,
@@ -101,7 +112,20 @@ impl Bounds {
         }
     }
 
-    /// Starts loading what [`Self::add`] reads for `key_hashes` at about `time_ms`.
+    /// Returns `None` if `fact` gives no evidence to the rule.
+    #[inline]
+    pub fn prepare_insert<'a>(&self, key_hash: u64, fact: &'a Fact) -> Option<Insert<'a>> {
+        let leaf = self.rule.plan.find_leaf(&fact.contribution);
+        (leaf.is_some() || fact.contribution.is_digest()).then(|| Insert {
+            fact,
+            key_hash,
+            leaf,
+            period_index: fact.contribution.time_ms.div_euclid(self.rule.horizon_ms()),
+            times: None,
+        })
+    }
+
+    /// Starts loading what [`Self::add_inserts`] reads for `key_hashes` at about `time_ms`.
     pub fn prefetch_cells(&self, time_ms: i64, key_hashes: &[u64]) {
         let period_index = time_ms.div_euclid(self.rule.horizon_ms());
         for (_, period) in self.periods.range(period_index - 1..=period_index) {
@@ -109,19 +133,14 @@ impl Bounds {
         }
     }
 
-    /// Counts `contribution`, which the index does not hold yet. Returns the event times at which
-    /// it may complete an episode. `leaf` is `None` for a digest, which has no weight.
-    #[inline]
-    pub fn add(
+    /// Counts `inserts`, which are of one period and not yet in the index, and sets their `times`.
+    pub fn add_inserts(
         &mut self,
         store: &mut Store,
         insert_count: u64,
-        key_hash: u64,
-        leaf: Option<usize>,
-        contribution: &Contribution,
-    ) -> Option<RangeInclusive<i64>> {
-        let (time_ms, horizon_ms) = (contribution.time_ms, self.rule.horizon_ms());
-        let period_index = time_ms.div_euclid(horizon_ms);
+        inserts: &mut [Insert<'_>],
+    ) {
+        let (period_index, horizon_ms) = (inserts[0].period_index, self.rule.horizon_ms());
         let mut periods = self
             .periods
             .range_mut(period_index - 1..=period_index + 1)
@@ -131,44 +150,50 @@ impl Bounds {
         else {
             (period_index - 1..=period_index + 1)
                 .for_each(|period_index| self.create_period(store, period_index));
-            return self.add(store, insert_count, key_hash, leaf, contribution);
+            return self.add_inserts(store, insert_count, inserts);
         };
         (previous.last_use, current.last_use, next.last_use) =
             (insert_count, insert_count, insert_count);
-        current.newest_ms = current.newest_ms.max(time_ms);
-        if let Some(leaf) = leaf
-            && !matches!(current.state, State::Missing { .. })
-        {
-            self.allocation_count += usize::from(current.summary.add(
-                &self.rule.plan,
-                &self.layout,
-                &previous.summary,
-                key_hash,
-                leaf,
-                &contribution.value,
-            ));
+        for insert in &mut *inserts {
+            let (contribution, key_hash) = (&insert.fact.contribution, insert.key_hash);
+            let time_ms = contribution.time_ms;
+            current.newest_ms = current.newest_ms.max(time_ms);
+            if let Some(leaf) = insert.leaf
+                && !matches!(current.state, State::Missing { .. })
+            {
+                self.allocation_count += usize::from(current.summary.add(
+                    &self.rule.plan,
+                    &self.layout,
+                    &previous.summary,
+                    key_hash,
+                    leaf,
+                    &contribution.value,
+                ));
+            }
+            let may_hold_now = may_hold(&self.layout, previous, current, key_hash);
+            let may_hold_next = may_contain(&self.layout, next, key_hash)
+                && may_hold(&self.layout, current, next, key_hash);
+            let first_ms = if may_hold_now {
+                time_ms
+            } else {
+                (period_index + 1) * horizon_ms
+            };
+            let last_ms = if may_hold_next {
+                next.newest_ms.min(time_ms + horizon_ms - 1)
+            } else {
+                current.newest_ms
+            };
+            insert.times = (first_ms <= last_ms).then_some(first_ms..=last_ms);
         }
-        let may_hold_now = may_hold(&self.layout, previous, current, key_hash);
-        let may_hold_next = may_contain(&self.layout, next, key_hash)
-            && may_hold(&self.layout, current, next, key_hash);
-        let first_ms = if may_hold_now {
-            time_ms
-        } else {
-            (period_index + 1) * horizon_ms
-        };
-        let last_ms = if may_hold_next {
-            next.newest_ms.min(time_ms + horizon_ms - 1)
-        } else {
-            current.newest_ms
-        };
         if [previous, current, next]
             .iter()
             .any(|period| matches!(period.state, State::Missing { .. }))
         {
-            (period_index - 1..=period_index + 1)
-                .for_each(|period_index| self.record_miss(store, period_index));
+            for _ in inserts {
+                (period_index - 1..=period_index + 1)
+                    .for_each(|period_index| self.record_miss(store, period_index));
+            }
         }
-        (first_ms <= last_ms).then_some(first_ms..=last_ms)
     }
 
     /// Tells whether the key can have an episode in `window`.

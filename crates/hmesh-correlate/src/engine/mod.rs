@@ -22,18 +22,20 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Range, RangeInclusive};
 
 use backfill::Backfill;
-use bounds::{Assessment, Bounds};
+use bounds::{Assessment, Bounds, Insert};
 use reader::{Store, select_key};
 pub use scan::{ScanCursor, ScanQuery};
 use smallvec::SmallVec;
 use watch::{Status, Watch, WatchTable, select_windows};
 
-use crate::{Direction, Episode, Fact, Key, RuleId};
+use crate::{Direction, Episode, Fact, Key, Rule, RuleId};
 
 /// Beyond this many, candidates are emitted without waiting for their bounds to be rebuilt.
 const MAX_WAITING_CANDIDATES: usize = 1 << 16;
-/// The number of inserts whose bounds are prefetched together.
-const FACTS_PER_BATCH: usize = 64;
+/// The number of inserts of one rule whose bounds are prefetched together.
+const FACTS_PER_GROUP: usize = 32;
+/// The number of inserts that are sorted by rule, between two checks of the memory budgets.
+const FACTS_PER_BATCH: usize = 512;
 
 /// The limits of an engine's caches and of its work per call. None of them changes a result.
 #[derive(Clone, Copy, Debug)]
@@ -113,56 +115,70 @@ impl Engine {
     /// Like [`insert`](Self::insert) for each of `facts`, but faster.
     pub fn insert_facts(&mut self, facts: &[Fact]) {
         for batch in facts.chunks(FACTS_PER_BATCH) {
-            let mut valid: SmallVec<[&Fact; FACTS_PER_BATCH]> = (batch.iter())
-                .filter(|fact| fact.contribution.is_within_limits())
-                .collect();
-            self.statistics.rejected_facts += (batch.len() - valid.len()) as u64;
-            // The facts of one rule take the same branches, which the processor can then predict.
-            valid.sort_by_key(|fact| fact.contribution.key.rule);
-            let mut key_hashes = SmallVec::<[u64; FACTS_PER_BATCH]>::new();
-            for group in valid
-                .chunk_by(|left, right| left.contribution.key.rule == right.contribution.key.rule)
-            {
-                let (start, first) = (key_hashes.len(), &group[0].contribution);
-                key_hashes.extend(group.iter().map(|fact| fact.contribution.key.get_hash()));
-                if let Some(bounds) = self.bounds.get(&first.key.rule) {
-                    bounds.prefetch_cells(first.time_ms, &key_hashes[start..]);
-                }
-            }
-            for (fact, key_hash) in valid.iter().zip(&key_hashes) {
-                self.store_fact(*key_hash, fact);
-            }
+            self.insert_batch(batch);
         }
     }
 
-    #[inline]
-    fn store_fact(&mut self, key_hash: u64, fact: &Fact) {
-        self.statistics.inserted_facts += 1;
-        let has_allocated = self.update_filters(key_hash, fact).unwrap_or(false);
-        self.store.index.insert(key_hash, fact);
-        if has_allocated {
+    fn insert_batch(&mut self, facts: &[Fact]) {
+        let valid = facts
+            .iter()
+            .filter(|fact| fact.contribution.is_within_limits());
+        let mut hashed = Vec::with_capacity(facts.len());
+        hashed.extend(valid.map(|fact| (fact.contribution.key.get_hash(), fact)));
+        self.statistics.inserted_facts += hashed.len() as u64;
+        self.statistics.rejected_facts += (facts.len() - hashed.len()) as u64;
+        // The facts of one rule share their lookups in the filters, and take the same branches.
+        let mut by_rule = hashed.clone();
+        let get_rule = |(_, fact): &(u64, &Fact)| fact.contribution.key.rule;
+        by_rule.sort_by_key(get_rule);
+        let mut is_eviction_due = false;
+        for group in by_rule.chunk_by(|left, right| get_rule(left) == get_rule(right)) {
+            for group in group.chunks(FACTS_PER_GROUP) {
+                is_eviction_due |= self.update_filters(get_rule(&group[0]), group);
+            }
+        }
+        // Consecutive facts of one log share their lookups in the index.
+        for (key_hash, fact) in hashed {
+            self.store.index.insert(key_hash, fact);
+        }
+        if is_eviction_due {
             self.evict_bounds();
         }
         self.evict_watches_if_due();
     }
 
-    /// Returns whether the bounds have grown enough to check their budget.
-    #[inline]
-    fn update_filters(&mut self, key_hash: u64, fact: &Fact) -> Option<bool> {
-        let contribution = &fact.contribution;
-        let (key, time_ms, insert_count) = (
-            &contribution.key,
-            contribution.time_ms,
-            self.statistics.inserted_facts,
-        );
-        let bounds = self.bounds.get_mut(&key.rule)?;
-        let leaf = bounds.rule.plan.find_leaf(contribution);
-        if leaf.is_none() && !contribution.is_digest() {
-            return None;
+    /// Passes `facts` of `rule`, each after its key hash, through the filters. Returns whether the
+    /// bounds have grown enough to check their budget.
+    fn update_filters(&mut self, rule: RuleId, facts: &[(u64, &Fact)]) -> bool {
+        let Some(bounds) = self.bounds.get_mut(&rule) else {
+            return false;
+        };
+        let key_hashes: SmallVec<[u64; FACTS_PER_GROUP]> =
+            facts.iter().map(|(key_hash, _)| *key_hash).collect();
+        bounds.prefetch_cells(facts[0].1.contribution.time_ms, &key_hashes);
+        let mut inserts = SmallVec::<[Insert<'_>; FACTS_PER_GROUP]>::new();
+        for &(key_hash, fact) in facts {
+            if let Some(insert) = bounds.prepare_insert(key_hash, fact) {
+                inserts.push(insert);
+            }
         }
-        let times = bounds.add(&mut self.store, insert_count, key_hash, leaf, contribution);
-        let has_allocated = bounds.allocation_count > bounds.list_usage().len() / 8;
-        let (plan, timespan_ms) = (&bounds.rule.plan, bounds.rule.timespan_ms());
+        for group in inserts.chunk_by_mut(|left, right| left.period_index == right.period_index) {
+            bounds.add_inserts(&mut self.store, self.statistics.inserted_facts, group);
+        }
+        let is_eviction_due = bounds.allocation_count > bounds.list_usage().len() / 8;
+        let rule = bounds.rule.clone();
+        for insert in &inserts {
+            self.update_watches(&rule, insert);
+        }
+        is_eviction_due
+    }
+
+    #[inline]
+    fn update_watches(&mut self, rule: &Rule, insert: &Insert<'_>) {
+        let &Insert { fact, leaf, .. } = insert;
+        let contribution = &fact.contribution;
+        let (key, time_ms) = (&contribution.key, contribution.time_ms);
+        let (plan, timespan_ms) = (&rule.plan, rule.timespan_ms());
         let watches = self.watches.get_watches(key);
         if !watches.is_empty() {
             let units = leaf.map_or(0, |leaf| {
@@ -172,11 +188,11 @@ impl Engine {
                 watches,
                 &get_windows(time_ms..=time_ms + plan.root().horizon_ms - 1, timespan_ms),
             ) {
-                watch.last_use = insert_count;
+                watch.last_use = self.statistics.inserted_facts;
                 watch.record_insert(time_ms, units, fact.source.node);
             }
         }
-        if let Some(times) = times {
+        if let Some(times) = insert.times.clone() {
             let windows = get_windows(times.clone(), timespan_ms);
             let watches = select_windows(watches, &windows);
             if watches.len() as i64 <= windows.end() - windows.start()
@@ -185,7 +201,6 @@ impl Engine {
                 self.enqueue_times(key, time_ms, times, timespan_ms);
             }
         }
-        Some(has_allocated)
     }
 
     /// Queues the episodes that a change at `time_ms` may have completed at one of `times`.

@@ -110,7 +110,7 @@ impl Mesh {
 
     /// Retracts discarded provisional facts, which makes every window that they affect a candidate.
     /// Masking them is not enough: a masked copy still takes part in the two-source test.
-    fn retract_discarded_facts(&mut self) {
+    pub(crate) fn retract_discarded_facts(&mut self) {
         for fact in std::mem::take(&mut self.logs.discarded_facts) {
             if let Some(holding) = self.holdings.get_mut(&SiteId(fact.source.site)) {
                 holding.engine.retract_fact(&fact);

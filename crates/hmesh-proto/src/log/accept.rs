@@ -7,7 +7,8 @@ use crate::trust::may_write_log;
 pub const MAX_CONTROL_BYTES: usize = 6 << 20;
 /// The size limit of any other entry.
 pub const MAX_ENTRY_BYTES: usize = 96 << 10;
-/// Checking the heads of this many sealed chunks takes about 10 ms.
+/// Checking the heads of this many sealed chunks takes about 10 ms. At this number, the logs of the
+/// oldest are checked.
 const MAX_UNCHECKED_CHUNKS: usize = 1024;
 
 /// Why a piece was not accepted.
@@ -69,7 +70,7 @@ impl LogStore {
             return Err(Refusal::Malformed);
         }
         if self.newly_sealed.len() >= MAX_UNCHECKED_CHUNKS {
-            self.verify_sealed_chunks();
+            self.verify_with_sealed_chunks(self.newly_sealed[..MAX_UNCHECKED_CHUNKS / 16].to_vec());
         }
         // The usual piece continues a cached chunk, whose log has been admitted already.
         if !self.trust.has_revocations()
@@ -145,9 +146,9 @@ impl LogStore {
         {
             return Err(self.refuse_expired(piece));
         }
-        for entry in piece.entries.iter().skip((old_count - piece.offset).into()) {
-            chunk.push_entry(entry, get_time(stream, entry));
-        }
+        chunk.append_entries(&piece.entries, old_count - piece.offset, |entry| {
+            get_time(stream, entry)
+        });
         let new_head = piece
             .head
             .filter(|head| head.entry_count > chunk.get_signed_count());

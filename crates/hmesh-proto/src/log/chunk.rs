@@ -5,7 +5,7 @@ use std::ops::Range;
 use hmesh_identity::{Certificate, PublicKey, SignedMessage};
 
 use super::entries::split_entries;
-use super::merkle::{Hash, Head, compute_root, hash_leaves};
+use super::merkle::{Head, Leaves, compute_root, hash_leaves};
 use super::{CHUNK_ENTRIES, ChunkId, Entries};
 use crate::storage::{Record, TimeRange};
 
@@ -31,6 +31,8 @@ pub struct Chunk {
     /// The number of entries that storage holds.
     pub stored_count: u8,
     pub times: TimeRange,
+    /// When the chunk entered the cache.
+    pub opened_ms: i64,
     pub last_use_ms: i64,
     /// The byte offset of each entry in `entries`, and of their end.
     byte_offsets: [u32; CHUNK_ENTRIES as usize + 1],
@@ -61,6 +63,7 @@ impl Chunk {
                 .as_ref()
                 .map_or(TimeRange::EMPTY, |record| record.times),
             entries: record.map(|record| record.entries).unwrap_or_default(),
+            opened_ms: 0,
             last_use_ms: 0,
         }
     }
@@ -68,10 +71,7 @@ impl Chunk {
     /// Returns a well-formed piece that starts at offset 0 as an unchecked chunk without times.
     pub fn from_piece(piece: &Piece) -> Chunk {
         let mut chunk = Chunk::from_record(None);
-        piece
-            .entries
-            .iter()
-            .for_each(|entry| chunk.push_entry(entry, 0));
+        chunk.append_entries(&piece.entries, 0, |_| 0);
         chunk.head = piece.head;
         chunk
     }
@@ -109,6 +109,35 @@ impl Chunk {
         self.times = self.times.merge(TimeRange::from_time(time_ms));
     }
 
+    /// Appends `entries` except the first `skipped_count`. The chunk must have room for them.
+    pub fn append_entries(
+        &mut self,
+        entries: &Entries,
+        skipped_count: u8,
+        get_time: impl Fn(&[u8]) -> i64,
+    ) {
+        if self.entry_count == 0 {
+            self.entries = Entries::with_capacity(CHUNK_ENTRIES);
+        }
+        let bytes = &entries.as_bytes()[entries.get_byte_offset(skipped_count.into())..];
+        self.entries
+            .append_encoded(bytes, entries.count().saturating_sub(skipped_count.into()));
+        let end = self.entries.as_bytes().len();
+        for (entry, remainder) in split_entries(bytes) {
+            self.entry_count += 1;
+            self.byte_offsets[usize::from(self.entry_count)] = (end - remainder.len()) as u32;
+            self.times = self.times.merge(TimeRange::from_time(get_time(entry)));
+        }
+    }
+
+    fn copy_entries(&self, offsets: Range<u8>) -> Entries {
+        let [start, end] = [offsets.start, offsets.end]
+            .map(|offset| self.byte_offsets[usize::from(offset)] as usize);
+        let mut entries = Entries::default();
+        entries.append_encoded(&self.entries.as_bytes()[start..end], offsets.len() as u64);
+        entries
+    }
+
     fn get_bytes_from(&self, offset: u8) -> &[u8] {
         &self.entries.as_bytes()
             [self.byte_offsets[usize::from(offset.min(self.entry_count))] as usize..]
@@ -119,7 +148,8 @@ impl Chunk {
         split_entries(self.get_bytes_from(offset)).map(|(entry, _)| entry)
     }
 
-    pub fn hash_leaves(&self, entry_count: u8) -> Vec<Hash> {
+    pub fn hash_leaves(&self, entry_count: u8) -> Leaves {
+        self.entries.prefetch_bytes();
         hash_leaves(self.entries.iter().take(entry_count.into()))
     }
 
@@ -156,8 +186,7 @@ impl Chunk {
             .head
             .filter(|head| head.entry_count > self.stored_count)?;
         let offset = std::mem::replace(&mut self.stored_count, head.entry_count);
-        let mut entries = Entries::from_bytes(self.get_bytes_from(offset).to_vec());
-        entries.truncate((head.entry_count - offset).into());
+        let entries = self.copy_entries(offset..head.entry_count);
         let first_sequence = id.get_position(offset).sequence;
         Some(Record {
             log: id.log,
@@ -168,12 +197,31 @@ impl Chunk {
         })
     }
 
+    /// Like [`Self::take_unstored`], but moves the entries if storage has none of them.
+    pub fn into_unstored(mut self, id: ChunkId) -> Option<Record> {
+        let Some(head) = self
+            .head
+            .filter(|head| self.stored_count == 0 && head.entry_count > 0)
+        else {
+            return self.take_unstored(id);
+        };
+        self.entries.truncate(head.entry_count.into());
+        self.entries.trim_capacity();
+        Some(Record {
+            log: id.log,
+            first_sequence: id.get_position(0).sequence,
+            entries: self.entries,
+            signature: head.signature,
+            times: self.times,
+        })
+    }
+
     pub fn build_piece(&self, id: ChunkId, offset: u8) -> Piece {
         // On the wire, an offset past the last entry would name the next chunk.
         let offset = offset
             .min(self.entry_count)
             .min(id.log.get_chunk_length() - 1);
-        let entries = Entries::from_bytes(self.get_bytes_from(offset).to_vec());
+        let entries = self.copy_entries(offset..self.entry_count);
         Piece {
             chunk: id,
             offset,

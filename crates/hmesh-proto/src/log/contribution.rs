@@ -36,10 +36,33 @@ pub fn get_contribution_time(entry: &[u8]) -> Option<i64> {
 /// Returns the fact of the contribution `entry` at `position`.
 #[inline]
 pub(super) fn decode_fact(position: Position, entry: &[u8]) -> Option<Fact> {
+    let view = ContributionView::decode(entry)?;
+    let contribution = Contribution {
+        key: Key {
+            rule: view.rule,
+            entity: copy_suffix(entry, view.entity.len()),
+        },
+        matched_rule: view.matched_rule,
+        time_ms: view.time_ms,
+        fingerprint: view.fingerprint,
+        value: copy_suffix(&entry[..entry.len() - view.entity.len()], view.value.len()),
+    };
     Some(Fact {
-        contribution: ContributionView::decode(entry)?.into(),
+        contribution,
         source: position.into(),
     })
+}
+
+/// Copies the last `length` of `bytes`. Up to 16 take one load and a shift instead of `memcpy`.
+#[inline(always)]
+fn copy_suffix(bytes: &[u8], length: usize) -> CompactBytes {
+    match bytes.last_chunk() {
+        Some(last) if length <= last.len() => {
+            let suffix = u128::from_le_bytes(*last).unbounded_shr(8 * (last.len() - length) as u32);
+            CompactBytes::from_buf_and_len(suffix.to_le_bytes(), length)
+        }
+        _ => CompactBytes::from_vec(bytes[bytes.len() - length..].to_vec()),
+    }
 }
 
 impl<'a> ContributionView<'a> {
@@ -115,6 +138,20 @@ impl From<ContributionView<'_>> for Contribution {
             time_ms: view.time_ms,
             fingerprint: view.fingerprint,
             value: CompactBytes::from_slice(view.value),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn suffixes_of_every_length_are_copied() {
+        let bytes: Vec<u8> = (1..40).collect();
+        for start in 0..=bytes.len() {
+            assert_eq!(
+                super::copy_suffix(&bytes, bytes.len() - start)[..],
+                bytes[start..]
+            );
         }
     }
 }

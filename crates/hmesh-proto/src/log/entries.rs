@@ -1,29 +1,47 @@
 //! Consecutive log entries in one buffer.
 
-use serde::{Deserialize, Serialize};
+use hmesh_correlate::prefetch_value;
+use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::varint::{put_varint, take_bytes};
 
 const USUAL_CONTRIBUTION_BYTES: usize = 36;
+const CACHE_LINE_BYTES: usize = 64;
 
 /// A sequence of opaque entries, each prefixed with its length as a varint.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Entries(#[serde(with = "serde_bytes")] Vec<u8>);
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Entries {
+    #[serde(with = "serde_bytes")]
+    bytes: Vec<u8>,
+    #[serde(skip)]
+    entry_count: u64,
+}
+
+impl<'de> Deserialize<'de> for Entries {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        serde_bytes::deserialize(deserializer).map(Entries::from_bytes)
+    }
+}
 
 impl Entries {
     /// Returns an empty sequence with room for `contribution_count` contributions of the usual size.
     pub(crate) fn with_capacity(contribution_count: u64) -> Self {
-        Entries(Vec::with_capacity(
+        Entries::from_bytes(Vec::with_capacity(
             contribution_count as usize * USUAL_CONTRIBUTION_BYTES,
         ))
     }
 
     /// Wraps the result of [`Entries::as_bytes`]. Iteration ends at the first malformed entry.
     pub fn from_bytes(bytes: Vec<u8>) -> Self {
-        Entries(bytes)
+        Entries {
+            entry_count: split_entries(&bytes).count() as u64,
+            bytes,
+        }
     }
 
     /// Returns the encoded entries. Concatenating two encodings concatenates their entries.
     pub fn as_bytes(&self) -> &[u8] {
-        &self.0
+        &self.bytes
     }
 
     /// Appends one entry.
@@ -35,40 +53,67 @@ impl Entries {
     #[inline]
     pub(crate) fn push_parts<const PART_COUNT: usize>(&mut self, parts: [&[u8]; PART_COUNT]) {
         let length: usize = parts.iter().map(|part| part.len()).sum();
-        crate::encoding::encode_into(&length, &mut self.0);
+        put_varint(length as u64, &mut self.bytes);
+        self.entry_count += 1;
         for part in parts {
             if !part.is_empty() {
-                self.0.extend_from_slice(part);
+                self.bytes.extend_from_slice(part);
             }
         }
     }
 
     /// Appends all entries of `other`.
     pub fn append(&mut self, other: &Entries) {
-        self.0.extend_from_slice(&other.0);
+        self.append_encoded(&other.bytes, other.entry_count);
+    }
+
+    /// Appends `bytes`, which encode exactly `entry_count` entries.
+    pub(super) fn append_encoded(&mut self, bytes: &[u8], entry_count: u64) {
+        self.bytes.extend_from_slice(bytes);
+        self.entry_count += entry_count;
+    }
+
+    /// Frees the capacity that exceeds the length by more than a quarter.
+    pub(super) fn trim_capacity(&mut self) {
+        self.bytes
+            .shrink_to(self.bytes.len() + self.bytes.len() / 4);
+    }
+
+    /// Starts loading the entries into the processor's cache.
+    pub fn prefetch_bytes(&self) {
+        self.bytes
+            .iter()
+            .step_by(CACHE_LINE_BYTES)
+            .for_each(prefetch_value);
     }
 
     /// Iterates over the entries.
     pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
-        split_entries(&self.0).map(|(entry, _)| entry)
+        split_entries(&self.bytes).map(|(entry, _)| entry)
     }
 
-    /// Counts the entries, in linear time.
+    /// Returns the number of entries.
     pub fn count(&self) -> u64 {
-        self.iter().count() as u64
+        self.entry_count
     }
 
     /// Keeps the first `entry_count` entries.
     pub fn truncate(&mut self, entry_count: u64) {
-        self.0.truncate(self.get_byte_offset(entry_count));
+        if entry_count < self.entry_count {
+            self.bytes.truncate(self.get_byte_offset(entry_count));
+            self.entry_count = entry_count;
+        }
     }
 
     /// Returns a copy without the first `entry_count` entries.
     pub fn copy_from(&self, entry_count: u64) -> Entries {
-        Entries(self.0[self.get_byte_offset(entry_count)..].to_vec())
+        Entries {
+            bytes: self.bytes[self.get_byte_offset(entry_count)..].to_vec(),
+            entry_count: self.entry_count.saturating_sub(entry_count),
+        }
     }
 
-    fn get_byte_offset(&self, entry_count: u64) -> usize {
+    pub(super) fn get_byte_offset(&self, entry_count: u64) -> usize {
         self.iter_ends()
             .take(entry_count as usize)
             .last()
@@ -77,7 +122,7 @@ impl Entries {
 
     /// Iterates over the byte offset at which each entry ends.
     pub(super) fn iter_ends(&self) -> impl Iterator<Item = usize> {
-        split_entries(&self.0).map(|(_, remainder)| self.0.len() - remainder.len())
+        split_entries(&self.bytes).map(|(_, remainder)| self.bytes.len() - remainder.len())
     }
 }
 
@@ -85,11 +130,7 @@ impl Entries {
 #[inline]
 pub(super) fn split_entries(mut remainder: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
     std::iter::from_fn(move || {
-        let entry;
-        (entry, remainder) = match remainder {
-            [length @ ..0x80, rest @ ..] => rest.split_at_checked(usize::from(*length))?,
-            _ => postcard::take_from_bytes(remainder).ok()?,
-        };
+        let entry = take_bytes(&mut remainder)?;
         Some((entry, remainder))
     })
 }

@@ -15,6 +15,8 @@ use crate::encoding::encode;
 
 /// A BLAKE3 hash.
 pub type Hash = [u8; 32];
+/// The leaf hashes of one chunk.
+pub type Leaves = SmallVec<[Hash; CHUNK_ENTRIES as usize]>;
 
 const LEAF_KEY: &[u8; 32] = b"hmesh merkle leaf, version 1    ";
 const BRANCH_KEY: &[u8; 32] = b"hmesh merkle branch, version 1  ";
@@ -62,13 +64,13 @@ fn encode_leaf(entry: &[u8], block: &mut Block) {
     }
 }
 
-pub fn hash_leaves<'a>(entries: impl IntoIterator<Item = &'a [u8]>) -> Vec<Hash> {
+pub fn hash_leaves<'a>(entries: impl IntoIterator<Item = &'a [u8]>) -> Leaves {
     let mut blocks = SmallVec::<[Block; CHUNK_ENTRIES as usize]>::new();
     for (index, entry) in entries.into_iter().enumerate() {
         blocks.push([0; _]);
         encode_leaf(entry, &mut blocks[index]);
     }
-    let mut leaves = vec![Hash::default(); blocks.len()];
+    let mut leaves = Leaves::from_elem(Hash::default(), blocks.len());
     hash_blocks(LEAF_KEY, &blocks, &mut leaves);
     leaves
 }

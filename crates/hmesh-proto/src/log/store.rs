@@ -21,6 +21,9 @@ const SEALED_CACHE_MS: i64 = 2000;
 /// A busy origin seals several chunks in this time, whose heads are cheaper to check together.
 const UNCHECKED_CACHE_MS: i64 = 7000;
 const OPEN_CACHE_MS: i64 = 120_000;
+/// A busy origin fills a chunk in this time. A checkpoint leaves younger replaceable chunks in the
+/// cache, because only a whole chunk can bypass the WAL.
+const CHUNK_FILL_MS: i64 = 3000;
 
 /// A change to one chunk.
 pub struct Appended {
@@ -42,8 +45,10 @@ pub struct LogStore {
     pub discarded_facts: Vec<Fact>,
     /// The chunks that were cut back, until peers have been asked for them again.
     pub truncated_chunks: BTreeSet<ChunkId>,
-    /// An empty vector to reuse for [`Self::read_facts_into`].
+    /// An empty vector to reuse for the facts of one message.
     pub fact_buffer: Vec<Fact>,
+    /// New facts of one site that wait to be indexed together. Empty between messages.
+    pub pending_facts: Vec<Fact>,
     /// This node and its site, while the site's core holds the replicas that durability relies on.
     pub peripheral_node: Option<(SiteId, NodeId)>,
     pub signature_check_count: u64,
@@ -79,6 +84,7 @@ impl LogStore {
             discarded_facts: Vec::new(),
             truncated_chunks: BTreeSet::new(),
             fact_buffer: Vec::new(),
+            pending_facts: Vec::new(),
             peripheral_node: None,
             signature_check_count: 0,
             false_signature_count: 0,
@@ -123,7 +129,8 @@ impl LogStore {
     /// Returns a chunk, empty if it is not held, and keeps it in the cache.
     pub(super) fn open_chunk(&mut self, id: ChunkId) -> &mut Chunk {
         if !self.chunks.contains_key(&id) {
-            let chunk = self.load_chunk(id);
+            let mut chunk = self.load_chunk(id);
+            chunk.opened_ms = self.clock_ms;
             self.chunks.insert(id, chunk);
         }
         let chunk = self
@@ -289,13 +296,23 @@ impl LogStore {
 
     /// Passes all signed entries to storage, peers' evidence included.
     pub fn store_replicas(&mut self) {
+        self.store_replicas_opened_before(i64::MAX);
+    }
+
+    /// Like [`Self::store_replicas`], but omits the open replaceable chunks from `opened_ms` on.
+    fn store_replicas_opened_before(&mut self, opened_ms: i64) {
         self.verify_sealed_chunks();
         // Every change that leaves a chunk unstored is recorded in one of the two.
         if !std::mem::take(&mut self.has_unstored_replicas) && self.unstored.is_empty() {
             return;
         }
         for (id, chunk) in &mut self.chunks {
-            if let Some(record) = chunk.take_unstored(*id) {
+            if chunk.opened_ms >= opened_ms
+                && !chunk.is_sealed(*id)
+                && is_replaceable(id.log, self.peripheral_node)
+            {
+                self.has_unstored_replicas = true;
+            } else if let Some(record) = chunk.take_unstored(*id) {
                 append_record(&mut *self.storage, self.peripheral_node, record);
             }
         }
@@ -317,7 +334,7 @@ impl LogStore {
                 .filter(|chunk| !is_signed(chunk))
                 .count()
                 > MAX_CACHED_CHUNKS / 2;
-        let idle = self.find_chunks(|id, chunk| {
+        let mut idle = self.find_chunks(|id, chunk| {
             let is_open = !chunk.is_sealed(id) && chunk.entry_count > 0;
             let lifetime_ms = if is_open {
                 OPEN_CACHE_MS
@@ -330,18 +347,18 @@ impl LogStore {
                 || (is_full && is_signed(chunk))
                 || has_too_many_unsigned
         });
-        if idle.iter().any(|id| !self.chunks[id].is_head_verified()) {
-            self.verify_sealed_chunks();
-            self.verify_chunks(idle.iter().copied());
-        }
+        // Storage inserts faster in this order.
+        idle.sort_unstable();
+        let unverified = idle.iter().filter(|id| !self.chunks[id].is_head_verified());
+        self.verify_with_sealed_chunks(unverified.copied().collect());
         for id in idle {
-            let mut chunk = self
+            let chunk = self
                 .chunks
                 .remove(&id)
                 .expect("verification keeps the chunk cached");
             self.held
                 .remove(id.log, id.get_range(chunk.get_unsigned_offsets()));
-            if let Some(record) = chunk.take_unstored(id) {
+            if let Some(record) = chunk.into_unstored(id) {
                 append_record(&mut *self.storage, self.peripheral_node, record);
             }
         }
@@ -363,7 +380,7 @@ impl LogStore {
     pub fn expire_chunks(&mut self, expiry_ms: i64, evidence_expiry_ms: i64, undelivered_ms: i64) {
         self.evidence_expiry_ms = evidence_expiry_ms;
         self.retention_start_ms = expiry_ms;
-        self.store_replicas();
+        self.store_replicas_opened_before(self.clock_ms - CHUNK_FILL_MS);
         let Discarded {
             expired,
             damaged: mut lost,
@@ -397,16 +414,19 @@ impl LogStore {
     }
 }
 
+/// Whether the site's core holds the durable replicas of `log`, and this node is outside it.
+fn is_replaceable(log: LogId, peripheral_node: Option<(SiteId, NodeId)>) -> bool {
+    log.stream.is_evidence()
+        && peripheral_node.is_some_and(|(site, node)| log.site == site && log.origin != node)
+}
+
 #[inline]
 fn append_record(
     storage: &mut dyn Storage,
     peripheral_node: Option<(SiteId, NodeId)>,
     record: Record,
 ) {
-    let log = record.log;
-    if log.stream.is_evidence()
-        && peripheral_node.is_some_and(|(site, node)| log.site == site && log.origin != node)
-    {
+    if is_replaceable(record.log, peripheral_node) {
         storage.append_replaceable(record);
     } else {
         storage.append(record);

@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 
 use hmesh_identity::{PublicKey, SIGNATURES_PER_BATCH, verify_batch};
+use rustc_hash::FxHashSet;
 
 use super::contribution::decode_fact;
 use super::{ChunkId, Coverage, LogStore, Position, Proof};
@@ -43,8 +44,9 @@ impl LogStore {
     pub(super) fn verify_chunks(&mut self, ids: impl IntoIterator<Item = ChunkId>) {
         let is_unverified = |id: &ChunkId| !self.open_chunk(*id).is_head_verified();
         let mut unverified: Vec<_> = ids.into_iter().filter(is_unverified).collect();
-        // A batch decompresses and multiplies each distinct key only once.
+        // A batch multiplies each distinct key only once.
         unverified.sort_unstable();
+        unverified.dedup();
         for batch in unverified.chunks(SIGNATURES_PER_BATCH) {
             let build_message = |id: &ChunkId| {
                 let key = self.get_origin(id.log)?.public_key;
@@ -66,6 +68,17 @@ impl LogStore {
 
     pub(super) fn verify_sealed_chunks(&mut self) {
         let mut ids = std::mem::take(&mut self.newly_sealed);
+        ids.retain(|id| self.is_cached(*id));
+        self.verify_chunks(ids);
+    }
+
+    /// Checks `ids`, and the sealed chunks of their logs, which cost less in the same batch.
+    pub(super) fn verify_with_sealed_chunks(&mut self, mut ids: Vec<ChunkId>) {
+        let logs: FxHashSet<_> = ids.iter().map(|id| id.log).collect();
+        ids.extend(
+            self.newly_sealed
+                .extract_if(.., |id| logs.contains(&id.log)),
+        );
         ids.retain(|id| self.is_cached(*id));
         self.verify_chunks(ids);
     }

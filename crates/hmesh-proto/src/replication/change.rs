@@ -3,13 +3,15 @@
 use crate::api::ConnectionId;
 use crate::fleet::is_vessel_node;
 use crate::link::Urgency;
-use crate::log::{Appended, Stream};
+use crate::log::{Appended, LogId, Position, Stream};
 use crate::mesh::Mesh;
 use crate::wire::Priority;
 
 /// A contribution with at least this share of its threshold travels ahead of the pace: few of them
 /// make an episode.
 const SIGNIFICANT_SHARE: f64 = 1.0 / 32.0;
+/// The engine is faster with many facts of each rule. This many take 50 KB.
+const MAX_PENDING_FACTS: usize = 448;
 
 impl Mesh {
     /// Applies and forwards a change to a log, made by this node or received from `source`.
@@ -19,6 +21,21 @@ impl Mesh {
         source: Option<ConnectionId>,
         priority: Priority,
     ) {
+        self.apply_change(change, source, priority);
+        self.index_pending_facts();
+    }
+
+    /// Like [`Self::handle_change`], but the caller must call [`Self::index_pending_facts`] after
+    /// its last change.
+    pub(super) fn apply_change(
+        &mut self,
+        change: &Appended,
+        source: Option<ConnectionId>,
+        priority: Priority,
+    ) {
+        if !self.can_extend_pending_facts(change.chunk.log) {
+            self.index_pending_facts();
+        }
         let stream = change.chunk.log.stream;
         let mut urgency = Urgency::Routine;
         if let Some(holding) = self.holdings.get_mut(&change.chunk.log.site) {
@@ -52,11 +69,12 @@ impl Mesh {
             self.tree.unannounced_backlog_ms = Some(self.clock_ms);
         }
         if stream.is_evidence() {
-            let mut facts = std::mem::take(&mut self.logs.fact_buffer);
+            let mut facts = std::mem::take(&mut self.logs.pending_facts);
+            let pending_count = facts.len();
             self.logs
                 .read_facts_into(change.chunk, change.offsets.clone(), &mut facts);
             let may_be_urgent = stream == Stream::Evidence && priority == Priority::Live;
-            for fact in &facts {
+            for fact in &facts[pending_count..] {
                 if may_be_urgent
                     && self
                         .rules
@@ -88,9 +106,7 @@ impl Mesh {
                         .record_arrival(fact, priority, self.unix_ms);
                 }
             }
-            self.index_facts(change.chunk.log, &facts);
-            facts.clear();
-            self.logs.fact_buffer = facts;
+            self.logs.pending_facts = facts;
             if urgency == Urgency::Significant && is_vessel_node(&self.identity) {
                 self.gateway.record_urgent_chunk(change.chunk);
             }
@@ -110,5 +126,30 @@ impl Mesh {
         }
         self.forward_change(change, source, priority, urgency);
         self.schedule_sync(crate::durability::REPLICA_SYNC_MS);
+    }
+
+    /// Whether the new entries of `log` can be indexed together with the pending facts.
+    fn can_extend_pending_facts(&self, log: LogId) -> bool {
+        let classify_log = |log: LogId| (log.site, log.origin == self.identity.node);
+        let facts = &self.logs.pending_facts;
+        log.stream.is_evidence()
+            && self.logs.discarded_facts.is_empty()
+            && facts.len() < MAX_PENDING_FACTS
+            && facts.first().is_none_or(|fact| {
+                classify_log(Position::from(fact.source).log) == classify_log(log)
+            })
+    }
+
+    /// Indexes the pending facts, and then retracts the facts that were discarded after them.
+    pub(super) fn index_pending_facts(&mut self) {
+        let discarded_facts = std::mem::take(&mut self.logs.discarded_facts);
+        let mut facts = std::mem::take(&mut self.logs.pending_facts);
+        if let Some(first) = facts.first() {
+            self.index_facts(Position::from(first.source).log, &facts);
+        }
+        facts.clear();
+        self.logs.pending_facts = facts;
+        self.logs.discarded_facts = discarded_facts;
+        self.retract_discarded_facts();
     }
 }

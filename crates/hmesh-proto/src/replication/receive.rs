@@ -3,7 +3,7 @@
 use super::{SubscriptionKey, get_site_keys};
 use crate::api::ConnectionId;
 use crate::link::is_dialled;
-use crate::log::{ChunkId, Coverage, Piece, Refusal, Stream, get_contribution_time};
+use crate::log::{ChunkId, Coverage, Entries, Piece, Refusal, Stream, get_contribution_time};
 use crate::mesh::Mesh;
 use crate::placement::TREE_FANOUT;
 use crate::ring::Settlement;
@@ -43,22 +43,26 @@ impl Mesh {
         if priority == Priority::Backlog {
             self.tree.backlog_received_ms = self.clock_ms;
         }
-        while !batch.is_empty() {
-            let Some(link) = self.links.get_mut(connection) else {
-                return;
+        let mut entries = Entries::default();
+        while !batch.is_empty()
+            && let Some(link) = self.links.get_mut(connection)
+        {
+            let decoder = &mut link.flows[priority as usize].decoder;
+            let Some(mut piece) = decoder.take_piece_into(&mut batch, entries) else {
+                self.index_pending_facts();
+                return self.reject_link(connection, "message_malformed");
             };
-            match link.flows[priority as usize].decoder.take_piece(&mut batch) {
-                Some(piece) => self.handle_piece(connection, priority, piece),
-                None => return self.reject_link(connection, "message_malformed"),
-            }
+            self.handle_piece(connection, priority, &mut piece);
+            entries = piece.entries;
             if self.logs.is_cache_full() {
                 self.logs.evict_chunks(self.clock_ms);
                 self.schedule_sync(100);
             }
         }
+        self.index_pending_facts();
     }
 
-    fn handle_piece(&mut self, connection: ConnectionId, priority: Priority, mut piece: Piece) {
+    fn handle_piece(&mut self, connection: ConnectionId, priority: Priority, piece: &mut Piece) {
         let log = piece.chunk.log;
         let key = (log.site, connection);
         let inbound = self.subscriptions.inbound.get(&key);
@@ -81,13 +85,13 @@ impl Mesh {
             None => return self.count_drop("record_unsigned"),
         }
         let unix_ms = self.unix_ms;
-        match self.logs.accept_piece(&piece, |stream, entry| {
+        match self.logs.accept_piece(piece, |stream, entry| {
             get_retention_time(stream, entry, unix_ms)
         }) {
             Ok(change) if change.offsets.is_empty() && !change.has_new_head => {
                 self.counters.duplicate_records += 1
             }
-            Ok(change) => self.handle_change(&change, Some(connection), priority),
+            Ok(change) => self.apply_change(&change, Some(connection), priority),
             Err(refusal) => {
                 self.count_drop(refusal.get_reason());
                 match refusal {

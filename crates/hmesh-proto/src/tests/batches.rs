@@ -1,4 +1,4 @@
-//! Heads that are checked in batches.
+//! Chunks that are checked, indexed and stored in batches.
 
 use hmesh_identity::SIGNATURES_PER_BATCH;
 
@@ -40,5 +40,49 @@ fn a_false_sealed_chunk_is_neither_stored_nor_proven_and_costs_no_other_chunk() 
             let is_proven = !logs.build_proof([chunk.get_position(0)]).chunks.is_empty();
             assert_eq!([is_stored, is_proven], [chunk.index != false_index; 2]);
         }
+    }
+}
+
+#[test]
+fn a_false_entry_that_the_same_message_replaces_is_not_counted() {
+    let mut fleet = Fleet::start(&[("port", 2)]);
+    let origin = fleet.get_credentials(0);
+    let key = build_key(LARGE_RULE, "target");
+    let mut forged = sign_events(&origin, &key, 0..3);
+    forged.entries = encode_contributions(&build_contributions(&key, [0, 1, 9]));
+    let pieces = vec![
+        sign_events(&origin, &key, 0..1),
+        forged,
+        sign_events(&origin, &key, 0..3),
+    ];
+    fleet.inject_payload(0, 1, Payload::Pieces(Priority::Live, pieces));
+    fleet.run_for(100);
+    let mesh = fleet.get_mesh(1);
+    assert_eq!(mesh.logs.false_signature_count, 1);
+    assert_eq!(mesh.get_score(&key, START_MS + 9).unwrap().score, 3.0);
+}
+
+#[test]
+fn a_checkpoint_omits_an_open_chunk_only_if_it_is_new_and_replaceable() {
+    for (is_peripheral, age_ms, expected_stored) in
+        [(true, 0, false), (true, 4000, true), (false, 0, true)]
+    {
+        let mut fleet = Fleet::start(&[("port", 2)]);
+        let piece = sign_events(
+            &fleet.get_credentials(1),
+            &build_key(LARGE_RULE, "target"),
+            0..3,
+        );
+        let mesh = fleet.get_mesh(0);
+        let logs = &mut mesh.logs;
+        logs.peripheral_node = is_peripheral.then_some((mesh.identity.site, mesh.identity.node));
+        logs.evict_chunks(HOUR_MS);
+        assert!(logs.accept_piece(&piece, |_, _| START_MS).is_ok());
+        logs.evict_chunks(HOUR_MS + age_ms);
+        logs.expire_chunks(0, 0, 0);
+        assert_eq!(
+            logs.storage.read_chunk(piece.chunk.log, 0).is_some(),
+            expected_stored
+        );
     }
 }

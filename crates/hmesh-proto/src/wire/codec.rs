@@ -15,23 +15,37 @@ use serde::{Deserialize, Serialize};
 use super::compression::{Compressor, Decompressor};
 use crate::encoding::encode_into;
 use crate::log::{CHUNK_ENTRIES, ChunkId, ContributionView, Entries, LogId, Piece, Position};
+use crate::varint::{put_signed_varint, put_varint, take_signed_varint, take_varint};
 
 /// At this size a dictionary starts again.
 const MAX_DICTIONARY_SIZE: usize = 4096;
+const USUAL_SHAPES_PER_CHUNK: usize = 28;
 const HAS_HEAD: u64 = 1;
 const HAS_CERTIFICATE: u64 = 2;
 const IS_COMPRESSED: u64 = 4;
 const FLAG_BITS: u32 = 3;
 
 /// The parts of a contribution that repeat.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Shape {
     rule: RuleId,
     matched_rule: u32,
-    value_length: usize,
+    value_length: u16,
     /// The entity's first byte, which is a type tag.
     entity_tag: Option<u8>,
-    entity_tail_length: usize,
+    entity_tail_length: u16,
+}
+
+impl Shape {
+    /// Returns a distinct key for each shape, which is cheap to hash and compare.
+    #[inline]
+    fn pack_fields(self) -> (u64, u64) {
+        let tag = self.entity_tag.map_or(256, u64::from);
+        (
+            u64::from(self.rule.0) << 32 | u64::from(self.matched_rule),
+            tag << 32 | u64::from(self.value_length) << 16 | u64::from(self.entity_tail_length),
+        )
+    }
 }
 
 #[inline]
@@ -41,21 +55,22 @@ fn take_value<T: DeserializeOwned>(input: &mut &[u8]) -> Option<T> {
     Some(value)
 }
 
-/// Writes the reference to `value` and returns the state that the dictionary keeps for it.
+/// Writes the reference to `value` and returns the state that the dictionary keeps for its `key`.
 #[inline]
-fn put_reference<'a, T: Copy + Eq + Hash + Serialize, State: Default>(
-    dictionary: &'a mut FxHashMap<T, (usize, State)>,
-    value: T,
+fn put_reference<'a, Key: Eq + Hash, State: Default>(
+    dictionary: &'a mut FxHashMap<Key, (usize, State)>,
+    key: Key,
+    value: impl Serialize,
     output: &mut Vec<u8>,
 ) -> &'a mut State {
     let end_index = dictionary.len();
-    if end_index == MAX_DICTIONARY_SIZE && !dictionary.contains_key(&value) {
+    if end_index == MAX_DICTIONARY_SIZE && !dictionary.contains_key(&key) {
         dictionary.clear();
     }
     let new_index = dictionary.len();
-    match dictionary.entry(value) {
+    match dictionary.entry(key) {
         Entry::Occupied(entry) => {
-            encode_into(&entry.get().0, output);
+            put_varint(entry.get().0 as u64, output);
             &mut entry.into_mut().1
         }
         Entry::Vacant(entry) => {
@@ -70,7 +85,7 @@ fn take_reference<'a, T: DeserializeOwned, State: Default>(
     dictionary: &'a mut Vec<(T, State)>,
     input: &mut &[u8],
 ) -> Option<&'a mut (T, State)> {
-    let index: usize = take_value(input)?;
+    let index = usize::try_from(take_varint(input)?).ok()?;
     if index != dictionary.len() {
         return dictionary.get_mut(index);
     }
@@ -88,7 +103,7 @@ pub struct Encoder {
     compressor: Option<Box<Compressor>>,
     /// The state is the sequence number after the last entry sent.
     logs: FxHashMap<LogId, (usize, u64)>,
-    shapes: FxHashMap<Shape, (usize, ())>,
+    shapes: FxHashMap<(u64, u64), (usize, ())>,
     time_ms: i64,
 }
 
@@ -129,22 +144,26 @@ impl Encoder {
     }
 
     fn put_position(&mut self, position: Position, entry_count: u64, output: &mut Vec<u8>) {
-        let expected = put_reference(&mut self.logs, position.log, output);
+        let expected = put_reference(&mut self.logs, position.log, position.log, output);
         encode_into(&(position.sequence.wrapping_sub(*expected) as i64), output);
         *expected = position.sequence + entry_count;
     }
 
+    #[inline(always)]
     fn put_contribution(&mut self, contribution: ContributionView, output: &mut Vec<u8>) {
         let entity_tail = contribution.entity.get(1..).unwrap_or_default();
         let shape = Shape {
             rule: contribution.rule,
             matched_rule: contribution.matched_rule,
-            value_length: contribution.value.len(),
+            value_length: contribution.value.len() as u16,
             entity_tag: contribution.entity.first().copied(),
-            entity_tail_length: entity_tail.len(),
+            entity_tail_length: entity_tail.len() as u16,
         };
-        put_reference(&mut self.shapes, shape, output);
-        encode_into(&contribution.time_ms.wrapping_sub(self.time_ms), output);
+        match self.shapes.get(&shape.pack_fields()) {
+            Some(&(index, ())) => put_varint(index as u64, output),
+            None => *put_reference(&mut self.shapes, shape.pack_fields(), shape, output),
+        }
+        put_signed_varint(contribution.time_ms.wrapping_sub(self.time_ms), output);
         self.time_ms = contribution.time_ms;
         output.extend_from_slice(&contribution.fingerprint.to_le_bytes());
         if !contribution.value.is_empty() {
@@ -167,10 +186,15 @@ pub struct Decoder {
 
 impl Decoder {
     pub fn take_piece(&mut self, input: &mut &[u8]) -> Option<Piece> {
+        self.take_piece_into(input, Entries::default())
+    }
+
+    /// Like [`Self::take_piece`], but reuses the memory of `entries`.
+    pub fn take_piece_into(&mut self, input: &mut &[u8], mut entries: Entries) -> Option<Piece> {
         let header: u64 = take_value(input)?;
         let entry_count = header >> FLAG_BITS;
         let first = self.take_position(entry_count, input)?;
-        let mut entries = Entries::with_capacity(entry_count);
+        entries.truncate(0);
         for _ in 0..entry_count {
             if first.log.stream.is_evidence() {
                 self.take_contribution(input, &mut entries)?;
@@ -242,10 +266,10 @@ impl Decoder {
     /// Appends the signed form of the next contribution to `entries`.
     fn take_contribution(&mut self, input: &mut &[u8], entries: &mut Entries) -> Option<()> {
         let (shape, ()) = *take_reference(&mut self.shapes, input)?;
-        self.time_ms = self.time_ms.wrapping_add(take_value(input)?);
+        self.time_ms = self.time_ms.wrapping_add(take_signed_varint(input)?);
         let fingerprint = u32::from_le_bytes(input.split_off(..4)?.try_into().ok()?);
-        let value = input.split_off(..shape.value_length)?;
-        let entity_tail = input.split_off(..shape.entity_tail_length)?;
+        let value = input.split_off(..usize::from(shape.value_length))?;
+        let entity_tail = input.split_off(..usize::from(shape.entity_tail_length))?;
         let prefix = ContributionView {
             rule: shape.rule,
             matched_rule: shape.matched_rule,
@@ -271,7 +295,7 @@ impl Decoder {
 /// files store the result, so a change of the encoding is a change of their format.
 pub fn pack_contributions(entries: &Entries) -> Option<Vec<u8>> {
     let mut encoder = Encoder::default();
-    encoder.shapes.reserve(CHUNK_ENTRIES as usize);
+    encoder.shapes.reserve(USUAL_SHAPES_PER_CHUNK);
     let mut output = Vec::with_capacity(entries.as_bytes().len());
     for entry in entries.iter() {
         encoder.put_contribution(ContributionView::decode(entry)?, &mut output);

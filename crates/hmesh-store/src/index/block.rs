@@ -5,9 +5,9 @@
 //! is its distance from the previous time, and its body. All of this is postcard.
 
 use hmesh_correlate::{Position, RuleId, hash_key};
-use hmesh_proto::encoding::encode_into;
-use serde::Deserialize;
-use serde_bytes::Bytes;
+use hmesh_proto::varint::{
+    put_bytes, put_signed_varint, put_varint, take_bytes, take_signed_varint, take_varint,
+};
 
 const BLOCK_BYTES: usize = 4096;
 /// The usual content of a block of frequent keys.
@@ -23,18 +23,10 @@ pub(super) struct Record<'a> {
     pub body: &'a [u8],
 }
 
-/// Decodes one value from the start of `bytes`, and advances past it.
-#[inline]
-pub(super) fn take_value<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
-    let (value, rest) = postcard::take_from_bytes(bytes).ok()?;
-    *bytes = rest;
-    Some(value)
-}
-
 /// Returns the body of the first of `facts`, and moves `position` from the previous fact to it.
 #[inline]
 pub(super) fn take_fact<'a>(facts: &mut &'a [u8], position: &mut Position) -> Option<&'a [u8]> {
-    let (delta_ms, body) = take_value(facts)?;
+    let (delta_ms, body) = (take_varint(facts)?, take_bytes(facts)?);
     position.time_ms = position.time_ms.wrapping_add_unsigned(delta_ms);
     Some(body)
 }
@@ -65,19 +57,17 @@ impl BlockBuilder {
         self.first_key.get_or_insert(record.sort_key);
         if self.facts.is_empty()
             || self.positions[0].key_hash != position.key_hash
-            || self.entity != record.entity
+            || !self.entity.iter().eq(record.entity)
         {
             self.close_group();
             record.entity.clone_into(&mut self.entity);
             self.positions = [position; 2];
         }
-        encode_into(
-            &(
-                position.time_ms.abs_diff(self.positions[1].time_ms),
-                Bytes::new(record.body),
-            ),
+        put_varint(
+            position.time_ms.abs_diff(self.positions[1].time_ms),
             &mut self.facts,
         );
+        put_bytes(record.body, &mut self.facts);
         self.positions[1] = position;
     }
 
@@ -97,24 +87,19 @@ impl BlockBuilder {
             && !self.facts.is_empty()
         {
             let [first_ms, last_ms] = self.positions.map(|position| position.time_ms);
-            let group = (
-                Bytes::new(&self.entity),
-                first_ms - block_start.time_ms,
-                last_ms - first_ms,
-                Bytes::new(&self.facts),
-            );
-            encode_into(&group, &mut self.groups);
+            put_bytes(&self.entity, &mut self.groups);
+            put_signed_varint(first_ms - block_start.time_ms, &mut self.groups);
+            put_signed_varint(last_ms - first_ms, &mut self.groups);
+            put_bytes(&self.facts, &mut self.groups);
             self.facts.clear();
         }
     }
 
-    /// Returns the first key and the content, unless the block is empty, and starts the next block.
-    pub fn take_block(&mut self) -> Option<(SortKey, Vec<u8>)> {
+    /// Moves the block to the end of `output`, and returns its first key unless it is empty.
+    pub fn drain_into(&mut self, output: &mut Vec<u8>) -> Option<SortKey> {
         self.close_group();
-        Some((
-            self.first_key.take()?,
-            std::mem::replace(&mut self.groups, Vec::with_capacity(2 * BLOCK_BYTES)),
-        ))
+        output.append(&mut self.groups);
+        self.first_key.take()
     }
 }
 
@@ -132,7 +117,10 @@ pub(super) fn iterate_groups(
     mut block: &[u8],
 ) -> impl Iterator<Item = Group<'_>> {
     std::iter::from_fn(move || {
-        let (entity, offset_ms, span_ms, facts): (_, i64, i64, _) = take_value(&mut block)?;
+        let entity = take_bytes(&mut block)?;
+        let offset_ms = take_signed_varint(&mut block)?;
+        let span_ms = take_signed_varint(&mut block)?;
+        let facts = take_bytes(&mut block)?;
         let first = Position {
             key_hash: hash_key(rule, entity),
             time_ms: block_start.time_ms.wrapping_add(offset_ms),

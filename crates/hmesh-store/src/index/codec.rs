@@ -9,11 +9,10 @@ use std::hash::Hash;
 
 use hmesh_correlate::{CompactBytes, Fact, RuleId, Source};
 use hmesh_proto::encoding::encode_into;
+use hmesh_proto::varint::{put_varint, take_varint};
 use rustc_hash::FxBuildHasher;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-
-use super::block::take_value;
 
 /// Two days of the logs of 6,000 nodes that restart daily, in 1.5 MB.
 const MAX_DICTIONARY_ENTRIES: usize = 16_383;
@@ -26,22 +25,25 @@ struct Dictionary<T> {
     indexes: HashMap<T, u32, FxBuildHasher>,
     #[serde(skip)]
     free_indexes: Vec<u32>,
+    /// The index of the value that was encoded last. Consecutive facts usually share it.
+    #[serde(skip)]
+    last_index: u32,
 }
 
 impl<T: Copy + Eq + Hash + Serialize + DeserializeOwned> Dictionary<T> {
     #[inline]
     fn encode_value(&mut self, value: T, time_ms: i64, output: &mut Vec<u8>) {
-        let Some(index) = self
-            .indexes
-            .get(&value)
-            .copied()
-            .or_else(|| self.allocate_index(value))
-        else {
-            return encode_into(&(0u32, value), output);
-        };
-        let (_, newest_ms) = self.entries[index as usize].get_or_insert((value, time_ms));
+        if !matches!(self.entries.get(self.last_index as usize), Some(Some((last, _))) if *last == value)
+        {
+            let known_index = self.indexes.get(&value).copied();
+            let Some(index) = known_index.or_else(|| self.allocate_index(value)) else {
+                return encode_into(&(0u32, value), output);
+            };
+            self.last_index = index;
+        }
+        let (_, newest_ms) = self.entries[self.last_index as usize].get_or_insert((value, time_ms));
         *newest_ms = time_ms.max(*newest_ms);
-        encode_into(&(index + 1), output);
+        put_varint(u64::from(self.last_index) + 1, output);
     }
 
     fn allocate_index(&mut self, value: T) -> Option<u32> {
@@ -56,9 +58,13 @@ impl<T: Copy + Eq + Hash + Serialize + DeserializeOwned> Dictionary<T> {
 
     #[inline]
     fn decode_value(&self, bytes: &mut &[u8]) -> Option<T> {
-        match take_value::<u32>(bytes)?.checked_sub(1) {
+        match take_varint(bytes)?.checked_sub(1) {
             Some(index) => self.entries.get(index as usize)?.map(|(value, _)| value),
-            None => take_value(bytes),
+            None => {
+                let value;
+                (value, *bytes) = postcard::take_from_bytes(bytes).ok()?;
+                Some(value)
+            }
         }
     }
 
@@ -103,7 +109,7 @@ impl Codec {
             contribution.time_ms,
             output,
         );
-        encode_into(&source.sequence, output);
+        put_varint(source.sequence, output);
         output.extend_from_slice(&contribution.value);
     }
 
@@ -161,7 +167,7 @@ impl Decoder<'_> {
             site,
             node,
             log,
-            sequence: take_value(&mut body)?,
+            sequence: take_varint(&mut body)?,
         };
         contribution.value.clear();
         if !body.is_empty() {

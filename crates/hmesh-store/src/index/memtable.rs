@@ -1,5 +1,7 @@
 //! The newest facts, unsorted, chained by the leading bits of their key hash.
 
+use std::io;
+
 use hmesh_correlate::{Fact, Position, RuleId, Selection, prefetch_value};
 
 use super::block::Record;
@@ -10,7 +12,11 @@ const BUCKET_BITS: u32 = 11;
 const END_OF_CHAIN: u32 = u32::MAX;
 /// How many entries ahead a flush prefetches their bytes.
 const PREFETCH_DISTANCE: usize = 16;
+/// The bits of an abbreviated sort key that hold the rule and the leading bits of the key hash.
+const KEY_PREFIX_BITS: u32 = 28;
 
+/// Aligned, so that one prefetch loads all of it.
+#[repr(align(32))]
 struct Entry {
     rule: RuleId,
     position: Position,
@@ -105,33 +111,58 @@ impl Memtable {
         Some(())
     }
 
-    /// Returns the distinct records in order.
-    pub fn sort_records(&mut self) -> impl Iterator<Item = Record<'_>> {
-        self.reset_chains();
-        let bytes = &self.bytes;
-        self.entries
-            .sort_unstable_by_key(|entry| (entry.rule, entry.position));
-        let is_same_key = |left: &Entry, right: &Entry| {
-            (left.rule, left.position) == (right.rule, right.position)
-        };
-        for entries in self.entries.chunk_by_mut(is_same_key) {
-            entries.sort_unstable_by_key(|entry| entry.get_record(bytes));
-        }
-        let duplicates = self.entries.chunk_by(move |left, right| {
-            is_same_key(left, right) && left.get_record(bytes) == right.get_record(bytes)
-        });
-        let mut upcoming = self.entries.iter().skip(PREFETCH_DISTANCE);
-        duplicates.map(move |entries| {
-            if let Some(entry) = upcoming.nth(entries.len() - 1) {
-                prefetch_value(&bytes[entry.offset as usize]);
+    /// Calls `visit` with the distinct records in order, until it fails.
+    pub fn visit_sorted_records(
+        &self,
+        mut visit: impl FnMut(Record<'_>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        // Integers sort several times faster than entries. Their low bits are the entry's index.
+        let index_mask = self.entries.len().next_power_of_two() as u64 - 1;
+        let mut order: Vec<u64> = (self.abbreviate_sort_keys().enumerate())
+            .map(|(index, sort_key)| sort_key & !index_mask | index as u64)
+            .collect();
+        order.sort_unstable();
+        let get_entry = move |item: &u64| &self.entries[(item & index_mask) as usize];
+        let get_record = move |item: &u64| get_entry(item).get_record(&self.bytes);
+        let get_key = |item: &u64| (get_entry(item).rule, get_entry(item).position.key_hash);
+        let (mut unvisited, mut previous) = (&mut order[..], None);
+        while let Some(&first) = unvisited.first() {
+            let has_prefix = |item: &&u64| (*item ^ first).leading_zeros() >= KEY_PREFIX_BITS;
+            let length = unvisited.iter().take_while(has_prefix).count();
+            for window in unvisited.windows(2 * PREFETCH_DISTANCE + 1).take(length) {
+                prefetch_value(get_entry(&window[2 * PREFETCH_DISTANCE]));
+                prefetch_value(&self.bytes[get_entry(&window[PREFETCH_DISTANCE]).offset as usize]);
             }
-            entries[0].get_record(bytes)
-        })
+            let group;
+            (group, unvisited) = unvisited.split_at_mut(length);
+            // Where the abbreviations are ambiguous, the records decide.
+            let has_one_key = group[1..]
+                .iter()
+                .all(|item| get_key(item) == get_key(&first));
+            for ties in group.chunk_by_mut(|left, right| !has_one_key || left ^ right <= index_mask)
+            {
+                ties.sort_unstable_by_key(get_record);
+                for record in ties.iter().map(get_record) {
+                    if previous.replace(record) != Some(record) {
+                        visit(record)?;
+                    }
+                }
+            }
+        }
+        Ok(())
     }
 
-    fn reset_chains(&mut self) {
-        self.chain_heads.fill(END_OF_CHAIN);
-        self.chained_count = 0;
+    /// Returns for each entry the leading bits of its rule's rank and key hash, and then of its time.
+    fn abbreviate_sort_keys(&self) -> impl Iterator<Item = u64> {
+        let extent = self.extents.get_total();
+        let time_shift = (extent.newest_ms.abs_diff(extent.oldest_ms) | 1).leading_zeros();
+        let rank_shift = (self.extents.count_rules() as u32).leading_zeros();
+        self.entries.iter().map(move |entry| {
+            let (Ok(rank) | Err(rank)) = self.extents.find_rule(entry.rule);
+            let key = ((rank as u64) << 32 | entry.position.key_hash >> 32) << rank_shift;
+            let time = entry.position.time_ms.abs_diff(extent.oldest_ms) << time_shift;
+            key & !(u64::MAX >> KEY_PREFIX_BITS) | time >> KEY_PREFIX_BITS
+        })
     }
 
     /// Removes all facts, and keeps the memory that a similar number needs.
@@ -141,7 +172,8 @@ impl Memtable {
         self.entries.clear();
         self.bytes.clear();
         self.extents = Extents::default();
-        self.reset_chains();
+        self.chain_heads.fill(END_OF_CHAIN);
+        self.chained_count = 0;
     }
 
     pub fn get_fact_count(&self) -> usize {

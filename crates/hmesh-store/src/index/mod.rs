@@ -170,10 +170,13 @@ impl DiskIndex {
             return Ok(());
         }
         let written = RunWriter::create(&mut self.files).and_then(|mut writer| {
-            self.state
-                .memtable
-                .sort_records()
-                .for_each(|record| writer.push_record(record));
+            self.state.memtable.visit_sorted_records(|record| {
+                writer.push_record(record);
+                if writer.is_buffer_full() {
+                    writer.write_buffer(&mut self.files)?;
+                }
+                Ok(())
+            })?;
             writer.finish(&mut self.files)
         });
         let run = written.inspect_err(|_| self.remove_unused_files())?;

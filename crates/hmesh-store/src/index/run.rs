@@ -18,8 +18,8 @@ use crate::FileSystem;
 const BLOCKS_PER_DIRECTORY: usize = 64;
 /// A large run is synced in steps of this size, because acknowledgements queue behind each sync.
 const SYNC_INTERVAL_BYTES: u64 = 4 << 20;
-/// A merge writes its output in parts of this size, which stay in the processor's cache.
-const MERGE_BUFFER_BYTES: usize = 240 << 10;
+/// A run is written in parts of this size, which stay in the processor's cache.
+const WRITE_BUFFER_BYTES: usize = 240 << 10;
 
 /// The extent of each rule's facts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -51,9 +51,18 @@ impl Extents {
             .fold(Extent::default(), Extent::merge)
     }
 
+    pub fn count_rules(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Returns the rank of `rule` among the rules, as a binary search does.
     #[inline]
-    fn find_rule(&self, rule: RuleId) -> Result<usize, usize> {
-        self.0.binary_search_by_key(&rule, |(rule, _)| *rule)
+    pub fn find_rule(&self, rule: RuleId) -> Result<usize, usize> {
+        match self.0.last() {
+            // A run is written in the order of its rules.
+            Some((last, _)) if *last == rule => Ok(self.0.len() - 1),
+            _ => self.0.binary_search_by_key(&rule, |(rule, _)| *rule),
+        }
     }
 }
 
@@ -299,6 +308,7 @@ impl RunWriter {
                 name,
                 ..Run::default()
             },
+            buffer: Vec::with_capacity(WRITE_BUFFER_BYTES.next_power_of_two()),
             ..Self::default()
         })
     }
@@ -329,12 +339,18 @@ impl RunWriter {
     }
 
     pub fn is_buffer_full(&self) -> bool {
-        self.buffer.len() >= MERGE_BUFFER_BYTES
+        self.buffer.len() >= WRITE_BUFFER_BYTES
     }
 
     fn append_bytes(&mut self, first_key: SortKey, bytes: &[u8]) -> Handle {
-        let offset = self.written_length + self.buffer.len() as u64;
+        let start = self.buffer.len();
         self.buffer.extend_from_slice(bytes);
+        self.build_handle(first_key, start)
+    }
+
+    /// Returns the handle of the buffered bytes from `start` on.
+    fn build_handle(&self, first_key: SortKey, start: usize) -> Handle {
+        let (offset, bytes) = (self.written_length + start as u64, &self.buffer[start..]);
         Handle {
             first_key,
             offset,
@@ -344,8 +360,9 @@ impl RunWriter {
     }
 
     fn close_block(&mut self) {
-        if let Some((first_key, bytes)) = self.block.take_block() {
-            let handle = self.append_bytes(first_key, &bytes);
+        let start = self.buffer.len();
+        if let Some(first_key) = self.block.drain_into(&mut self.buffer) {
+            let handle = self.build_handle(first_key, start);
             self.directory.push(handle.encode());
             self.run.block_count += 1;
         }
