@@ -9,7 +9,7 @@ use super::catalog::{Catalog, PREFIX};
 use super::frame::{FORMAT_VERSION, FrameWriter};
 use super::memtable::Memtable;
 use super::segment::{Class, Fragment, SegmentFrame};
-use super::wal::Manifest;
+use super::wal::{Manifest, Wal};
 use super::{ChunkId, FileId, format_file_name, remove_obsolete_file};
 use crate::SyncHandle;
 
@@ -68,8 +68,8 @@ impl Flush {
             .is_ok_and(|handle| handle.get_result().is_none())
     }
 
-    /// Moves the chunks of a finished flush from `memtable` to `catalog`. Returns false if it failed.
-    pub fn commit(self, memtable: &mut Memtable, catalog: &mut Catalog) -> bool {
+    /// Moves the chunks of a finished flush from `memtable` to `catalog`, unless it failed.
+    pub fn commit(self, memtable: &mut Memtable, catalog: &mut Catalog, wal: &mut Wal) {
         let result = self.sync.and_then(|handle| match handle.get_result() {
             Some(Err(error)) => Err(io::Error::new(error.kind(), error.to_string())),
             _ => self.lengths.iter().try_for_each(|(&id, &length)| {
@@ -77,7 +77,13 @@ impl Flush {
             }),
         });
         match &result {
-            Ok(()) => memtable.drop_flushed(&self.chunks, self.revision),
+            Ok(()) => {
+                wal.is_manifest_stale = true;
+                // Otherwise the WAL file still holds every flushed chunk that a sync must cover.
+                if memtable.drop_flushed(&self.chunks, self.revision) {
+                    wal.refresh_manifest();
+                }
+            }
             Err(error) => {
                 tracing::error!(%error, "cannot write a segment");
                 for &id in self.lengths.keys() {
@@ -88,7 +94,6 @@ impl Flush {
                 }
             }
         }
-        result.is_ok()
     }
 }
 
@@ -143,6 +148,7 @@ fn encode_records(
         });
     }
     let mut compressor = zstd::bulk::Compressor::new(COMPRESSION_LEVEL)?;
+    let mut upcoming = records.iter().skip(1);
     for log_records in records.chunk_by(|left, right| left.log == right.log) {
         let log = log_records[0].log;
         let table = catalog
@@ -155,6 +161,9 @@ fn encode_records(
             writer.push_frame(&SegmentFrame::Certificate(log, certificate.clone()));
         }
         for record in log_records {
+            if let Some(next) = upcoming.next() {
+                next.entries.prefetch_bytes();
+            }
             let previous = if record.starts_chunk() {
                 None
             } else {

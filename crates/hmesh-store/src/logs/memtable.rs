@@ -1,5 +1,6 @@
 //! The in-memory copy of everything that is in no segment yet. The WAL is its durable form.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::ops::Range;
@@ -28,7 +29,8 @@ struct OpenChunk {
 struct OpenLog {
     certificate: Certificate,
     is_in_wal: bool,
-    is_in_segment: bool,
+    /// The revision of the last flush that took a chunk of the log.
+    flushed_revision: Option<u64>,
 }
 
 #[derive(Default)]
@@ -56,7 +58,7 @@ impl Memtable {
             OpenLog {
                 certificate,
                 is_in_wal: false,
-                is_in_segment: false,
+                flushed_revision: None,
             },
         );
     }
@@ -181,22 +183,27 @@ impl Memtable {
         flushable.map(|(id, chunk)| (*id, &chunk.record))
     }
 
-    /// Drops those of the `flushed` chunks that have not changed since `revision`.
-    pub fn drop_flushed(&mut self, flushed: &[ChunkId], revision: u64) {
-        for id in flushed {
-            if self
-                .chunks
-                .get(id)
-                .is_some_and(|chunk| chunk.revision <= revision)
+    /// Drops those of the `flushed` chunks that have not changed since `revision`. Returns whether
+    /// the next WAL batch would have held one of them.
+    pub fn drop_flushed(&mut self, flushed: &[ChunkId], revision: u64) -> bool {
+        let mut has_unlogged_chunk = false;
+        for &id in flushed {
+            if let Entry::Occupied(entry) = self.chunks.entry(id)
+                && entry.get().revision <= revision
             {
-                self.chunks.remove(id);
+                let chunk = entry.remove();
+                has_unlogged_chunk |=
+                    chunk.unlogged_sequence.is_some() && !chunk.is_excluded_from_wal;
                 self.logs
                     .entry(id.0)
-                    .and_modify(|open_log| open_log.is_in_segment = true);
+                    .and_modify(|open_log| open_log.flushed_revision = Some(revision));
             }
         }
+        // A log in this flush is probably still growing, and would load its certificate again.
         self.logs.retain(|&log, open_log| {
-            !open_log.is_in_segment
+            open_log
+                .flushed_revision
+                .is_none_or(|flushed| flushed == revision)
                 || self
                     .chunks
                     .range((log, 0)..(log, u64::MAX))
@@ -205,6 +212,7 @@ impl Memtable {
         });
         self.flushed_revision = revision;
         self.update_oldest_evidence();
+        has_unlogged_chunk
     }
 
     pub fn update_oldest_evidence(&mut self) {

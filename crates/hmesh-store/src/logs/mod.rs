@@ -1,8 +1,8 @@
 //! Durable storage of signed logs. `docs/formats.md` specifies the files.
 //!
 //! New records enter a memtable, and each sync appends the changes to the WAL. A flush copies full
-//! and idle chunks to segments, compressed and with one signature each. Then a new WAL file starts
-//! with a snapshot of the remainder.
+//! and idle chunks to segments, compressed and with one signature each. By the next expiry pass, a
+//! new WAL file starts with a snapshot of the remainder.
 //!
 //! Invariants:
 //!

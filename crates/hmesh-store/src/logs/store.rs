@@ -246,10 +246,8 @@ impl Store {
             self.wal.finish_sync(error.is_none());
             (self.pending_sync, self.sync_error) = (None, error);
         }
-        if let Some(flush) = self.flush.take_if(|flush| flush.is_finished())
-            && flush.commit(&mut self.memtable, &mut self.catalog)
-        {
-            self.wal.request_rotation([]);
+        if let Some(flush) = self.flush.take_if(|flush| flush.is_finished()) {
+            flush.commit(&mut self.memtable, &mut self.catalog, &mut self.wal);
         }
     }
 
@@ -334,6 +332,7 @@ impl Storage for Store {
 
     fn persist_replaceable(&mut self) {
         self.memtable.end_exclusions(u64::MAX);
+        self.wal.refresh_manifest();
     }
 
     fn read_chunk(&mut self, log: LogId, chunk_index: u64) -> Option<Record> {
@@ -362,6 +361,7 @@ impl Storage for Store {
         };
         self.finish_pending_writes();
         self.memtable.end_old_exclusions();
+        self.wal.refresh_manifest();
         for result in [
             self.expire_chunks(get_limit_ms),
             self.scrub_segments(),

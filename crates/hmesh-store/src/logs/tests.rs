@@ -477,6 +477,29 @@ fn a_replaceable_chunk_is_durable_on_request() {
 }
 
 #[test]
+fn flushed_replaceable_chunks_start_no_wal_file_until_an_expiry_pass_or_a_request() {
+    let triggers: [fn(&mut Store); 2] = [Store::persist_replaceable, |store| {
+        drop(store.expire(i64::MIN, i64::MIN))
+    }];
+    for trigger in triggers {
+        let log = create_log(0, Stream::Evidence);
+        let mut fixture = Fixture::open(Arc::default());
+        for index in 0..40 {
+            fixture
+                .store
+                .append_replaceable(create_chunk(log, index, 2));
+            fixture.sync_store().unwrap();
+        }
+        assert_eq!(list_file_ids(&*fixture.disk, "wal-").unwrap(), [1]);
+        trigger(&mut fixture.store);
+        fixture.sync_store().unwrap();
+        fixture.disk.lose_power(UnsyncedWrites::Drop);
+        let recovered = Fixture::open(fixture.disk).read_all_chunks();
+        assert!((0..35).all(|index| recovered[&(log, index)] == create_chunk(log, index, 2)));
+    }
+}
+
+#[test]
 fn a_newer_format_version_is_refused() {
     let disk = Arc::new(MemoryFileSystem::default());
     let mut writer = frame::FrameWriter::new(0);

@@ -147,6 +147,8 @@ pub struct Wal {
     last_id: FileId,
     current: Option<CurrentFile>,
     is_rotation_due: bool,
+    /// Whether a flush has been committed since the last snapshot.
+    pub is_manifest_stale: bool,
     /// Files that the next snapshot supersedes.
     obsolete_files: Vec<String>,
     /// Files that the snapshot in `current` supersedes, once it is durable.
@@ -170,6 +172,7 @@ impl Wal {
             last_id: ids.last().copied().unwrap_or(0),
             current: None,
             is_rotation_due: false,
+            is_manifest_stale: false,
             obsolete_files: names,
             superseded_files: Vec::new(),
         };
@@ -180,6 +183,11 @@ impl Wal {
     pub fn request_rotation(&mut self, obsolete_files: impl IntoIterator<Item = String>) {
         self.is_rotation_due = true;
         self.obsolete_files.extend(obsolete_files);
+    }
+
+    /// Makes the next write a snapshot if the manifest lacks a committed flush.
+    pub fn refresh_manifest(&mut self) {
+        self.is_rotation_due |= self.is_manifest_stale;
     }
 
     pub fn get_length(&self) -> u64 {
@@ -223,6 +231,7 @@ impl Wal {
         memtable: &mut Memtable,
         manifest: Manifest,
     ) -> io::Result<Arc<SyncMarker>> {
+        self.is_manifest_stale = false;
         self.last_id += 1;
         let name = format_file_name(PREFIX, self.last_id);
         self.file_system.create_file(&name)?;
