@@ -84,6 +84,21 @@ contribution and 2,000 ranges. So a server can drop honest requests whose real w
 A "busy" answer that restarts the timeout was not built: a compromised origin could send it for ever. The CPU time of a unit
 of work on the real store is not measured. A request is charged after it has run, so one can still read 512 × 4,096 facts.
 
+**Refusals instead of pacing.** A review replaced the pacing and the sample. With requests padded to about 85 times the decider's
+estimate, 131 of 600 decoys raised a false alert; now none does. The server sends a refusal, and a refusal restarts the timeout while
+the decider's requests, each at the most that a server charges, exceed the limit. One range query replaces a witness's queries for
+single milliseconds. So the 120 episodes take 30 ms with copies of every sample too, and a witness has one timeout instead of two. A
+request is repeated only after a refusal or on a new link; before, a slow origin got it again every 0.5 s.
+
+| not built | why |
+| --- | --- |
+| charge only the decider's estimate | A peer that logs 4,096 facts in one millisecond would get 33 times the work. |
+| let every refusal or answer restart the timeout | A compromised origin could delay a single episode for ever. |
+| queue requests at the server | The queue needs a bound, and so refusals too. |
+
+The cost: the most that a server charges is 362 units for 3 contributions. So a compromised origin can refuse for as long as a decider starts
+over 11 such lookups a second, and until that debt has drained. It could already cancel those episodes, but only with signed copies.
+
 **What one compromised node can still do.**
 
 - Raise an *unverified* alert, with a false sample or by feeding a witness of over 512 facts. In the second

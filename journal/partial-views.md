@@ -177,3 +177,30 @@ Even then, copies that arrive before a decider sees the crossing hide the episod
 counts `witness_cancelled` and logs the origin, whose signed copies stay in its log. A test records this limit.
 
 `may_restore_originals` stays. A mirror's restore is not announced, and no member of the site could answer a lookup for it.
+
+## A review of the stalled positions
+
+An answer named the logs, not the positions, that it had not searched. So one lost position made a decider forget all stalled positions of that
+log, and a four-node test raised a false alert. An answer now lists the searched positions.
+
+A timeout during an index rebuild also marked an origin as silent, so pending lookups would have ended the moment that it became ready. It
+now sends refusals, which count as replies. The harness cannot prolong a rebuild, so that fault was found by reading.
+
+Positions that nobody holds made a decider ask all members again and again: it forgot only stalled ones, and only if its lookup outlasted every
+timeout before another decider's verdict. It now records in each round who has denied them, until they are announced anew or a holder answers.
+The table gives the copy requests, and the slowest alert, for 30 episodes a second apart on 250 nodes in virtual time.
+
+| | before | recorded at a lookup's end | recorded in each round (chosen) |
+| --- | --- | --- | --- |
+| heal of 84 nodes, stalled backlogs, a wipe every 5 s; nothing lost | 55 (160 ms) | 55 (160 ms) | 55 (160 ms) |
+| one lost position, stalled | 4,230 (180 ms) | 4,230 (180 ms) | 4,495 (180 ms) |
+| and a wipe every 5 s, the reference churn | 5,960 (200 ms) | 5,409 (200 ms) | 5,075 (190 ms) |
+| and a wipe every second | 29,419 (1,520 ms) | 26,214 (1,520 ms) | 28,373 (330 ms) |
+| the same on 60 nodes | 2,942 with the record disabled | 2,942 | 770 |
+| one lost position, in transit throughout | 7,916 (180 ms) | 4,534 (180 ms) | 3,202 (180 ms) |
+
+Each process that decides still asks all members once, and I take that for the cause of the fourth row. A message that retracts the positions
+in the whole site would end it. That was not built: one decider that cannot reach the only holder would make all others forget them.
+
+The record has a narrow risk. The origin must have lost its disk, and the last holder must pass the entries to a node that has denied them, and
+then die before any lookup reaches it.

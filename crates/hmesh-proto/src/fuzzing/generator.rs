@@ -320,7 +320,7 @@ impl<'a> Generator<'a> {
     }
 
     fn generate_site_message(&mut self) -> SiteMessage {
-        match self.generate_value::<u8>() % 7 {
+        match self.generate_value::<u8>() % 8 {
             0 => SiteMessage::Suspect {
                 suspect: self.generate_node(),
                 accuser: self.generate_node(),
@@ -346,9 +346,13 @@ impl<'a> Generator<'a> {
                 SiteMessage::Copies {
                     id: self.generate_number(),
                     batch: batch.into(),
-                    unsearched_logs: self.generate_list(Self::generate_log).into_iter().collect(),
+                    searched: self.generate_coverage(),
                 }
             }
+            6 => SiteMessage::CopiesRefused {
+                id: self.generate_number(),
+                is_over_rate: self.generate_number().is_multiple_of(2),
+            },
             _ => SiteMessage::Summary(self.generate_coverage()),
         }
     }

@@ -140,8 +140,11 @@ impl Mesh {
             SiteMessage::Copies {
                 id,
                 batch,
-                unsearched_logs,
-            } => self.handle_copies(connection, id, &batch, &unsearched_logs),
+                searched,
+            } => self.handle_copies(connection, id, &batch, &searched),
+            SiteMessage::CopiesRefused { id, is_over_rate } => {
+                self.handle_copy_refusal(connection, id, is_over_rate)
+            }
         }
     }
 }

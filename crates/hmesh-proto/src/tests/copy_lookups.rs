@@ -282,8 +282,7 @@ fn copies_wait_for_the_originals_that_a_mirror_restores() {
 }
 
 #[test]
-fn originals_outside_the_sample_of_a_large_witness_are_found() {
-    // The sample has each node's oldest event, which excludes the event 1.
+fn the_originals_of_a_large_witness_are_found() {
     for (original_ids, is_episode) in [(&[0, 1, 2][..], false), (&[0, 2], true)] {
         let mut fleet = Fleet::start(&[("port", 4)]);
         let keys = [fleet.find_key_decided_by(0, LARGE_RULE)];
@@ -301,4 +300,34 @@ fn originals_outside_the_sample_of_a_large_witness_are_found() {
         fleet.run_for(if is_episode { 1000 } else { REPAIR_MS });
         assert_eq!(!fleet.list_alerts(0, &keys[0]).is_empty(), is_episode);
     }
+}
+
+#[test]
+fn an_origin_keeps_the_full_timeout_throughout_a_long_index_rebuild() {
+    let (mut fleet, keys) = acknowledge_during_cut(4, 3..4, 0..3);
+    let backlog = heal_with_throttled_backlog(&mut fleet, ORIGIN, 0);
+    let is_rebuilding = Rc::new(Cell::new(true));
+    let flag = is_rebuilding.clone();
+    fleet.add_filter(ORIGIN, move |_, payload| {
+        if let Payload::Message(Message::Site(message)) = payload
+            && let SiteMessage::Copies { id, .. } = *message
+            && flag.get()
+        {
+            *message = SiteMessage::CopiesRefused {
+                id,
+                is_over_rate: false,
+            };
+        }
+        true
+    });
+    // A lookup of each decider times out.
+    let episodes =
+        Vec::from_iter((0..20).map(|index| build_key(SMALL_RULE, &format!("episode-{index}"))));
+    submit_witnesses(&mut fleet, &episodes, 0);
+    backlog.run_for(&mut fleet, 12_000);
+    assert!(episodes.iter().all(|key| fleet.has_verified_alert(0, key)));
+    submit_witnesses(&mut fleet, &keys, 0);
+    backlog.run_for(&mut fleet, TIMELY_MS);
+    is_rebuilding.set(false);
+    check_alerts(&mut fleet, &backlog, &keys, false);
 }

@@ -1,4 +1,4 @@
-//! The limit on one peer's copy requests, which an honest decider stays below.
+//! The limit on one peer's copy requests, which only delays an honest decider.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -102,8 +102,46 @@ fn a_burst_of_episodes_is_not_delayed() {
 }
 
 #[test]
-fn a_decider_paces_a_burst_that_the_origin_would_drop() {
-    // These are the sample, so each lookup goes on to the whole witness.
+fn a_burst_of_large_witnesses_is_not_delayed_by_copies_of_their_oldest_events() {
     let delay_ms = measure_burst_delay_ms(LARGE_RULE, 120, &[0, 240]);
-    assert!(delay_ms < 3 * TIMELY_MS, "{delay_ms} ms");
+    assert!(delay_ms < 1000, "{delay_ms} ms");
+}
+
+#[test]
+fn requests_that_the_limit_delays_beyond_the_timeout_cause_no_false_alert() {
+    const DECOY_COUNT: u32 = 600;
+    let mut fleet = Fleet::start(&[("port", 4)]);
+    fleet.network.isolated = [ORIGIN].into();
+    fleet.run_for(REPAIR_MS);
+    let mut decoys = Vec::new();
+    for index in 0..DECOY_COUNT {
+        let key = build_key(SMALL_RULE, &format!("decoy-{index}"));
+        // One chunk for each decoy, so that no answer serves another lookup.
+        let mut contributions = build_contributions(&key, 0..3);
+        contributions.extend(build_fillers(index * 61..(index + 1) * 61));
+        fleet.submit_contributions(ORIGIN, contributions);
+        decoys.push(key);
+    }
+    fleet.run_for(REPAIR_MS);
+    heal_with_throttled_backlog(&mut fleet, ORIGIN, 0).run_for(&mut fleet, 10_000);
+    for host in 0..ORIGIN {
+        // Stands for work that a decider cannot predict: many facts or chunks for each contribution.
+        let padding = build_fillers(100_000..100_340);
+        fleet.add_filter(host, move |_, payload| {
+            if let Payload::Message(Message::Site(SiteMessage::RequestCopies {
+                contributions,
+                ..
+            })) = payload
+            {
+                contributions.extend_from_slice(&padding);
+            }
+            true
+        });
+    }
+    submit_witnesses(&mut fleet, &decoys, 0);
+    fleet.run_for(REPAIR_MS);
+    assert!(fleet.count_drops(ORIGIN, OVER_RATE) > 0);
+    let has_alert = |key: &&Key| !fleet.list_alerts(0, key).is_empty();
+    assert_eq!(decoys.iter().filter(has_alert).count(), 0);
+    assert_eq!(fleet.get_mesh(0).decider.count_candidates(), 0);
 }

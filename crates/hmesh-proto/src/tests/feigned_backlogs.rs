@@ -1,6 +1,11 @@
 //! What a compromised node gains by announcing a backlog that does not exist.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
 use super::copy_lookups::*;
+use super::slow_backlog::submit_fillers;
 use super::*;
 use crate::wire::{Encoder, SiteMessage, SyncMessage};
 
@@ -152,21 +157,19 @@ fn padded_answers_and_announcements_do_not_exhaust_the_budget_of_a_decider() {
         let mut fleet = Fleet::start(&[("port", 4)]);
         fleet.suppress_own_verdicts(ORIGIN);
         let credentials = fleet.get_credentials(ORIGIN);
+        let log = build_log_id(&credentials, Stream::Evidence, 1);
         let piece = sign_events(&credentials, &build_key(LARGE_RULE, "padding"), 0..1);
         fleet.add_filter(ORIGIN, move |_, payload| {
             if let Payload::Message(Message::Site(SiteMessage::Copies {
-                batch,
-                unsearched_logs,
-                ..
+                batch, searched, ..
             })) = payload
             {
                 let mut encoder = Encoder::default();
                 (0..piece_count).for_each(|_| encoder.put_piece(&piece, batch));
-                unsearched_logs.clear();
+                searched.insert(log, 0..2 * range_count);
             }
             true
         });
-        let log = build_log_id(&credentials, Stream::Evidence, 1);
         let positions = (0..range_count).map(|index| (log, 2 * index..2 * index + 1));
         let message = Message::Sync(log.site, SyncMessage::EvidenceFollows(positions.collect()));
         fleet.inject_payload(ORIGIN, 0, Payload::Message(message));
@@ -174,6 +177,60 @@ fn padded_answers_and_announcements_do_not_exhaust_the_budget_of_a_decider() {
         for key in find_keys_of_first_host(&mut fleet, 40) {
             let delay_ms = measure_delay_ms(&mut fleet, 0, &key, |_| {});
             assert!(delay_ms < 200, "{piece_count} pieces: {delay_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn a_large_witness_takes_one_request_and_so_one_timeout() {
+    let mut fleet = Fleet::start(&[("port", 4)]);
+    let key = fleet.find_key_decided_by(0, LARGE_RULE);
+    fleet.network.isolated = [ORIGIN].into();
+    fleet.run_for(REPAIR_MS);
+    // Copies of the oldest event of each source.
+    fleet.submit_contributions(ORIGIN, build_contributions(&key, [0, 240]));
+    submit_fillers(&mut fleet, ORIGIN, FILLER_COUNT);
+    fleet.run_for(REPAIR_MS);
+    heal_with_throttled_backlog(&mut fleet, ORIGIN, 0).run_for(&mut fleet, 10_000);
+    fleet.suppress_own_verdicts(ORIGIN);
+    let ids = Rc::new(RefCell::new(BTreeSet::new()));
+    let recorded_ids = ids.clone();
+    fleet.add_filter(0, move |_, payload| {
+        if let Payload::Message(Message::Site(SiteMessage::RequestCopies { id, .. })) = payload {
+            recorded_ids.borrow_mut().insert(*id);
+        }
+        true
+    });
+    fleet.submit_events(1, &key, 0..240);
+    fleet.submit_events(2, &key, 240..480);
+    fleet.run_until(TIMELY_MS, |fleet| !fleet.list_alerts(0, &key).is_empty());
+    assert_eq!(ids.borrow().len(), 1);
+}
+
+#[test]
+fn refusals_that_the_rate_limit_cannot_explain_do_not_extend_the_timeout() {
+    for rule in [SMALL_RULE, LARGE_RULE] {
+        let mut fleet = Fleet::start(&[("port", 4)]);
+        let key = fleet.find_key_decided_by(0, rule);
+        fleet.suppress_own_verdicts(ORIGIN);
+        fleet.add_filter(ORIGIN, |_, payload| {
+            if let Payload::Message(Message::Site(message)) = payload
+                && let SiteMessage::Copies { id, .. } = *message
+            {
+                *message = SiteMessage::CopiesRefused {
+                    id,
+                    is_over_rate: true,
+                };
+            }
+            true
+        });
+        feign_backlog(&mut fleet, ORIGIN, 1);
+        fleet.run_for(500);
+        fleet.submit_events(1, &key, 3..get_rule(&key).threshold() as u32);
+        submit_witnesses(&mut fleet, std::slice::from_ref(&key), 0);
+        for (duration_ms, alert_count) in [(9500, 0), (1500, 1)] {
+            fleet.run_for(duration_ms);
+            assert_eq!(fleet.list_alerts(0, &key).len().min(1), alert_count);
         }
     }
 }

@@ -3,7 +3,7 @@
 use super::copy_lookups::*;
 use super::slow_backlog::*;
 use super::*;
-use crate::wire::SiteMessage;
+use crate::wire::{SiteMessage, SyncMessage};
 
 const SITE_SIZE: usize = 11;
 /// Outside the core, so only its parent has a subscription that is not caught up.
@@ -115,4 +115,73 @@ fn the_stalled_evidence_of_a_dead_origin_is_dropped() {
     fleet.restart_host(ORIGIN);
     fleet.run_for(TIMELY_MS);
     assert!((0..4).all(|host| !fleet.get_mesh(host).lacks_announced_evidence()));
+}
+
+#[test]
+fn a_lookup_forgets_only_the_part_of_a_log_that_no_member_holds() {
+    let (mut fleet, keys) = acknowledge_during_cut(4, 3..4, 0..3);
+    let backlog = heal_with_throttled_backlog(&mut fleet, ORIGIN, 0);
+    let log = (fleet.get_mesh(ORIGIN).logs.held.iter_logs())
+        .find(|log| log.stream == Stream::Evidence)
+        .unwrap();
+    let lost = SyncMessage::EvidenceFollows([(log, 100_000..100_001)].into_iter().collect());
+    fleet.inject_payload(ORIGIN, 0, Payload::Message(Message::Sync(log.site, lost)));
+    // A subscription that is not caught up keeps the positions in transit at host 0, the parent.
+    backlog.run_for(&mut fleet, 10_000);
+    for index in 0..20 {
+        let key = build_key(SMALL_RULE, &format!("episode-{index}"));
+        measure_delay_ms(&mut fleet, 0, &key, |_| {});
+    }
+    submit_witnesses(&mut fleet, &keys[1..], 0);
+    check_alerts(&mut fleet, &backlog, &keys[1..], false);
+}
+
+/// Decides 30 episodes, one a second, while an entry that no member holds is announced, and runs
+/// `disturb` before each. Returns the number of copy requests and the longest delay.
+fn measure_unheld_entry(site_size: usize, disturb: impl Fn(&mut Fleet, usize)) -> (usize, i64) {
+    let mut fleet = Fleet::start(&[("port", site_size)]);
+    fleet.run_for(10_000);
+    feign_backlog(&mut fleet, ORIGIN, 1);
+    fleet.run_for(10_000);
+    let request_count = count_requests(&mut fleet);
+    let mut max_delay_ms = 0;
+    for index in 0..30 {
+        disturb(&mut fleet, index);
+        let key = build_key(SMALL_RULE, &format!("episode-{index}"));
+        max_delay_ms = max_delay_ms.max(measure_delay_ms(&mut fleet, 0, &key, |_| {}));
+        fleet.run_for(1000);
+    }
+    (request_count.get(), max_delay_ms)
+}
+
+/// Stops a node outside the core, and starts the previous one with an empty disk.
+fn wipe_next_host(fleet: &mut Fleet, index: usize) {
+    let [previous, next] = [index, index + 1].map(|index| 9 + index % (fleet.console - 9));
+    fleet.hosts[previous].storage = MemoryStorage::default();
+    fleet.restart_host(previous);
+    fleet.stop_host(next);
+}
+
+/// Stands for the long backlog after a heal, during which no announcement stalls.
+fn keep_in_transit(fleet: &mut Fleet, _: usize) {
+    feign_backlog(fleet, ORIGIN, 1);
+    fleet.run_for(300);
+    for host in 0..fleet.console {
+        let mesh = fleet.get_mesh(host);
+        (mesh.holdings.values_mut()).for_each(|holding| holding.backlog_active_ms = mesh.clock_ms);
+    }
+}
+
+#[test]
+fn each_decider_asks_all_members_only_once_for_an_entry_that_none_holds() {
+    const NODE_COUNT: usize = 60;
+    const CORE_SIZE: usize = 9;
+    for disturb in [wipe_next_host, keep_in_transit] {
+        let (request_count, delay_ms) = measure_unheld_entry(NODE_COUNT, disturb);
+        assert!(
+            request_count < 2 * CORE_SIZE * NODE_COUNT,
+            "{request_count} requests"
+        );
+        assert!(delay_ms < TIMELY_MS, "{delay_ms} ms");
+    }
 }

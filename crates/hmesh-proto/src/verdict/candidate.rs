@@ -6,7 +6,7 @@ use hmesh_correlate::{Episode, Source};
 use hmesh_identity::SiteId;
 
 use super::arrivals::LateArrivals;
-use super::copy_budget::{DeciderBudgets, ServerBudgets};
+use super::copy_budget::CopyBudgets;
 use super::prover::Proving;
 use super::silent_nodes::SilentNodes;
 
@@ -40,8 +40,8 @@ pub struct Decider {
     queue: BTreeSet<(i64, CandidateKey)>,
     pub(super) mask_digest: u64,
     pub late_arrivals: LateArrivals,
-    pub(super) request_budgets: DeciderBudgets,
-    pub(super) answer_budgets: ServerBudgets,
+    pub(super) request_budgets: CopyBudgets,
+    pub(super) answer_budgets: CopyBudgets,
     pub(super) silent_nodes: SilentNodes,
 }
 

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hmesh_correlate::{Contribution, Fact};
 use hmesh_identity::NodeId;
 
-use super::copy_budget::count_request_units;
+use super::copy_budget::count_max_units;
 use super::copy_server::MAX_ANSWER_BYTES;
 use crate::api::ConnectionId;
 use crate::link::LinkKind;
@@ -24,34 +24,32 @@ use crate::wire::{Decoder, Message, Priority, SiteMessage};
 /// A node that completes no handshake or answers no ping in this time is unreachable, so P1 lets its
 /// copies be ignored.
 const CONNECT_TIMEOUT_MS: i64 = 2000;
-/// The same for a connected node, which does not answer while it rebuilds its index.
+/// The same for a connected node, which refuses requests while it rebuilds its index.
 const ANSWER_TIMEOUT_MS: i64 = 10_000;
 /// The interval between rounds while a request is unanswered.
 const ROUND_INTERVAL_MS: i64 = 500;
 /// How soon a lookup notices that the backlog itself has arrived.
 const POLL_INTERVAL_MS: i64 = 200;
 
-pub struct CopyLookup {
-    id: u64,
-    pub(super) contributions: Vec<Contribution>,
-    /// The missing positions that no node has searched.
-    unsearched: Coverage,
-    /// This node, and those that have been sent a request.
-    asked: BTreeSet<NodeId>,
-    /// The time of the first request to each node that has yet to answer.
-    pending_ms: BTreeMap<NodeId, i64>,
-    /// Whether a request has timed out.
-    is_incomplete: bool,
-    started_ms: i64,
-    next_round_ms: i64,
+/// A request that a node has yet to answer in full.
+struct PendingRequest {
+    /// The start of the timeout.
+    asked_ms: i64,
+    /// The established link on which a reply is due. Without one, the next round repeats the request.
+    connection: Option<ConnectionId>,
 }
 
-impl CopyLookup {
-    fn retain_logs(&mut self, predicate: impl Fn(LogId) -> bool) {
-        self.unsearched = (self.unsearched.iter())
-            .filter(|(log, _)| predicate(*log))
-            .collect();
-    }
+pub struct CopyLookup {
+    id: u64,
+    contributions: Vec<Contribution>,
+    /// The missing positions that no node has searched.
+    unsearched: Coverage,
+    /// This node, and those that have been sent a request or have denied `unsearched` before.
+    asked: BTreeSet<NodeId>,
+    pending: BTreeMap<NodeId, PendingRequest>,
+    timed_out: BTreeSet<NodeId>,
+    started_ms: i64,
+    next_round_ms: i64,
 }
 
 impl Mesh {
@@ -62,8 +60,8 @@ impl Mesh {
             contributions: facts.iter().map(|fact| fact.contribution.clone()).collect(),
             unsearched: self.select_announced_evidence(),
             asked: [self.identity.node].into(),
-            pending_ms: BTreeMap::new(),
-            is_incomplete: false,
+            pending: BTreeMap::new(),
+            timed_out: BTreeSet::new(),
             started_ms: self.clock_ms,
             next_round_ms: self.clock_ms,
         })
@@ -76,27 +74,38 @@ impl Mesh {
         if lookup.unsearched.is_empty() {
             return None;
         }
-        if lookup.pending_ms.is_empty() || lookup.next_round_ms <= self.clock_ms {
+        if lookup.pending.is_empty() || lookup.next_round_ms <= self.clock_ms {
             lookup.next_round_ms = self.clock_ms + ROUND_INTERVAL_MS + self.links.slack_ms;
-            for node in lookup.pending_ms.keys() {
+            for node in lookup.pending.keys() {
                 self.membership.check_member(*node, false);
             }
+            lookup.asked.extend(
+                self.get_denying_nodes(&lookup.unsearched)
+                    .into_iter()
+                    .flatten(),
+            );
+            let mut denying_nodes = &lookup.asked - &lookup.timed_out;
+            denying_nodes.retain(|node| !lookup.pending.contains_key(node));
+            // In each round, because another decider's verdict may end the lookup.
+            self.record_denial(&lookup.unsearched, denying_nodes);
             let nodes = self.choose_lookup_peers(lookup);
-            if nodes.is_empty() && lookup.pending_ms.is_empty() {
-                if !lookup.is_incomplete {
+            if nodes.is_empty() && lookup.pending.is_empty() {
+                if lookup.timed_out.is_empty() {
                     // No live member holds these positions.
                     self.forget_stalled_evidence(&lookup.unsearched);
                 }
                 return None;
             }
-            let unit_count = count_request_units(&lookup.contributions, &lookup.unsearched);
+            let unit_count = count_max_units(&lookup.contributions, &lookup.unsearched);
             let budgets = &mut self.decider.request_budgets;
             for node in nodes {
-                if budgets.has_units(node, self.clock_ms) {
-                    budgets.charge_units(node, unit_count, self.clock_ms);
-                    lookup.asked.insert(node);
-                    lookup.pending_ms.insert(node, self.clock_ms);
-                }
+                budgets.charge_units(node, unit_count, self.clock_ms);
+                lookup.asked.insert(node);
+                let request = PendingRequest {
+                    asked_ms: self.clock_ms,
+                    connection: None,
+                };
+                lookup.pending.insert(node, request);
             }
             self.send_copy_requests(lookup);
         }
@@ -116,32 +125,31 @@ impl Mesh {
                 })
         };
         let silent_nodes = &mut self.decider.silent_nodes;
-        let is_overdue = |node: &NodeId, asked_ms: &mut i64| {
+        let is_overdue = |node: &NodeId, request: &mut PendingRequest| {
             if !is_connected(*node) {
-                return has_elapsed(*asked_ms, CONNECT_TIMEOUT_MS);
+                return has_elapsed(request.asked_ms, CONNECT_TIMEOUT_MS);
             }
-            // A starting node may finish its index at any time.
-            let is_silent = silent_nodes.is_silent(*node, self.clock_ms)
-                && self.membership.view.get_ready().contains(node);
-            let timeout_ms = if is_silent {
+            let timeout_ms = if silent_nodes.is_silent(*node, self.clock_ms) {
                 CONNECT_TIMEOUT_MS
             } else {
                 ANSWER_TIMEOUT_MS
             };
-            let has_timed_out = has_elapsed(*asked_ms, timeout_ms);
+            let has_timed_out = has_elapsed(request.asked_ms, timeout_ms);
             if has_timed_out {
-                silent_nodes.record_timeout(*node, *asked_ms, self.clock_ms);
+                silent_nodes.record_timeout(*node, request.asked_ms, self.clock_ms);
             }
             has_timed_out
         };
-        let overdue: BTreeMap<_, _> = lookup.pending_ms.extract_if(.., is_overdue).collect();
-        lookup.is_incomplete |= !overdue.is_empty();
+        let overdue: BTreeMap<_, _> = lookup.pending.extract_if(.., is_overdue).collect();
+        lookup.timed_out.extend(overdue.keys());
         // Just after a heal, the view lacks nodes that are reachable.
         let may_view_lag = !has_elapsed(started_ms, CONNECT_TIMEOUT_MS);
-        lookup.retain_logs(|LogId { origin, .. }| {
-            !overdue.contains_key(&origin)
-                && (may_view_lag || is_connected(origin) || responsive.contains(&origin))
-        });
+        lookup.unsearched = (lookup.unsearched.iter())
+            .filter(|(LogId { origin, .. }, _)| {
+                !overdue.contains_key(origin)
+                    && (may_view_lag || is_connected(*origin) || responsive.contains(origin))
+            })
+            .collect();
     }
 
     /// Prefers responsive origins, then other origins. The remaining members may hold the logs of an
@@ -151,30 +159,69 @@ impl Mesh {
         let responsive: BTreeSet<_> = self.membership.view.order.iter().copied().collect();
         let unasked = (origins.union(&responsive)).filter(|node| !lookup.asked.contains(node));
         let mut nodes = rank_nodes(self.identity.node.0, unasked.copied());
-        nodes.sort_by_cached_key(|node| {
-            let has_units = self.decider.request_budgets.has_units(*node, self.clock_ms);
-            (
-                !origins.contains(node),
-                !responsive.contains(node),
-                !has_units,
-            )
-        });
+        nodes.sort_by_cached_key(|node| (!origins.contains(node), !responsive.contains(node)));
         nodes.truncate((lookup.asked.len() - 1).max(1));
         nodes
     }
 
-    /// Repeats unanswered requests too, since a link may have failed with one.
-    fn send_copy_requests(&mut self, lookup: &CopyLookup) {
-        let nodes = lookup.pending_ms.keys();
-        for address in nodes.filter_map(|node| self.membership.get_address(*node)) {
-            let request = SiteMessage::RequestCopies {
-                id: lookup.id,
-                contributions: lookup.contributions.clone(),
-                positions: lookup.unsearched.clone(),
+    /// Sends each pending request unless a reply to it is due on the current link.
+    fn send_copy_requests(&mut self, lookup: &mut CopyLookup) {
+        for (node, pending) in &mut lookup.pending {
+            let Some(address) = self.membership.get_address(*node) else {
+                continue;
             };
             let connection = self.links.dial_link(address, LinkKind::Site);
-            self.links.send(connection, Message::Site(request));
+            if pending.connection != Some(connection) {
+                // During a handshake, the link's queue may overflow.
+                pending.connection = self.links.get_peer(connection).map(|_| connection);
+                let request = SiteMessage::RequestCopies {
+                    id: lookup.id,
+                    contributions: lookup.contributions.clone(),
+                    positions: lookup.unsearched.clone(),
+                };
+                self.links.send(connection, Message::Site(request));
+            }
         }
+    }
+
+    /// Calls `update` with the lookup `id` and the peer of `connection`, if that owes it an answer.
+    fn handle_copy_reply(
+        &mut self,
+        connection: ConnectionId,
+        id: u64,
+        update: impl FnOnce(&mut Mesh, &mut CopyLookup, NodeId),
+    ) {
+        let Some(node) = self.links.get_peer(connection).map(|peer| peer.node) else {
+            return;
+        };
+        self.decider.silent_nodes.record_answer(node, self.clock_ms);
+        let is_awaiting =
+            |lookup: &CopyLookup| lookup.id == id && lookup.pending.contains_key(&node);
+        let mut keys = (self.decider)
+            .find_proving(|proving| proving.copy_lookup.as_ref().is_some_and(is_awaiting));
+        if let Some(key) = keys.pop() {
+            self.update_proving(key, |mesh, proving| {
+                if let Some(lookup) = &mut proving.copy_lookup {
+                    update(mesh, lookup, node);
+                }
+            });
+        }
+    }
+
+    pub(crate) fn handle_copy_refusal(
+        &mut self,
+        connection: ConnectionId,
+        id: u64,
+        is_over_rate: bool,
+    ) {
+        self.handle_copy_reply(connection, id, |mesh, lookup, node| {
+            lookup.pending.entry(node).and_modify(|request| {
+                request.connection = None;
+                if is_over_rate && !mesh.decider.request_budgets.has_units(node, mesh.clock_ms) {
+                    request.asked_ms = mesh.clock_ms;
+                }
+            });
+        });
     }
 
     pub(crate) fn handle_copies(
@@ -182,48 +229,30 @@ impl Mesh {
         connection: ConnectionId,
         id: u64,
         batch: &[u8],
-        unsearched_logs: &BTreeSet<LogId>,
+        searched: &Coverage,
     ) {
-        let Some(node) = self.links.get_peer(connection).map(|peer| peer.node) else {
-            return;
-        };
-        self.decider.silent_nodes.record_answer(node, self.clock_ms);
-        let is_awaiting =
-            |lookup: &CopyLookup| lookup.id == id && lookup.pending_ms.contains_key(&node);
-        let mut keys = (self.decider)
-            .find_proving(|proving| proving.copy_lookup.as_ref().is_some_and(is_awaiting));
-        let Some(key) = keys.pop() else {
-            return;
-        };
-        self.update_proving(key, |mesh, proving| {
-            let Some(lookup) = &mut proving.copy_lookup else {
-                return;
-            };
-            match mesh.accept_copies(connection, batch) {
-                Some(chunk_count) => {
-                    let unit_count = chunk_count.min(lookup.contributions.len());
-                    (mesh.decider.request_budgets).charge_units(node, unit_count, mesh.clock_ms)
-                }
-                None => mesh.count_drop("copies_false"),
+        self.handle_copy_reply(connection, id, |mesh, lookup, node| {
+            if mesh.accept_copies(connection, batch).is_none() {
+                mesh.count_drop("copies_false");
             }
-            lookup.retain_logs(|log| unsearched_logs.contains(&log));
-            // If the size limit cut the answer, the next round asks for the remaining copies.
+            lookup.unsearched.subtract(searched);
+            mesh.cancel_denial(searched);
             if batch.len() < MAX_ANSWER_BYTES {
-                lookup.pending_ms.remove(&node);
+                lookup.pending.remove(&node);
+            } else if let Some(request) = lookup.pending.get_mut(&node) {
+                // The size limit cut the answer, so the next round asks for the remaining copies.
+                request.connection = None;
             }
         });
     }
 
-    /// Logs, indexes and relays the pieces of `batch`. Returns their number, or `None` at a malformed
-    /// or forged one.
-    fn accept_copies(&mut self, connection: ConnectionId, mut batch: &[u8]) -> Option<usize> {
-        let mut piece_count = 0;
+    /// Logs, indexes and relays the pieces of `batch`. Returns `None` at a malformed or forged one.
+    fn accept_copies(&mut self, connection: ConnectionId, mut batch: &[u8]) -> Option<()> {
         let (mut decoder, unix_ms) = (Decoder::default(), self.unix_ms);
         while !batch.is_empty() {
             let piece = decoder
                 .take_piece(&mut batch)
                 .filter(|piece| self.is_signed_site_evidence(piece))?;
-            piece_count += 1;
             let get_time = |stream, entry: &[u8]| get_retention_time(stream, entry, unix_ms);
             match self.logs.accept_piece(&piece, get_time) {
                 Ok(change) if change.offsets.is_empty() && !change.has_new_head => {}
@@ -231,7 +260,7 @@ impl Mesh {
                 Err(refusal) => self.count_drop(refusal.get_reason()),
             }
         }
-        Some(piece_count)
+        Some(())
     }
 
     /// Whether `piece` starts an evidence chunk of this node's site, and a valid head covers all of it.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use hmesh_correlate::Contribution;
 
 use super::MAX_PROVEN_FACTS;
-use super::copy_budget::ITEMS_PER_UNIT;
+use super::copy_budget::{count_max_units, count_request_units};
 use crate::api::ConnectionId;
 use crate::log::{Coverage, Piece, Position};
 use crate::mesh::Mesh;
@@ -16,7 +16,7 @@ pub(super) const MAX_ANSWER_BYTES: usize = 256 << 10;
 
 impl Mesh {
     /// Sends the chunks that hold one of `contributions` at one of `positions`. The decider repeats
-    /// a request that is dropped.
+    /// a request that is refused.
     pub(crate) fn handle_copy_request(
         &mut self,
         connection: ConnectionId,
@@ -27,25 +27,28 @@ impl Mesh {
         let Some(node) = self.links.get_peer(connection).map(|peer| peer.node) else {
             return;
         };
-        if !self.decider.answer_budgets.has_units(node, self.clock_ms) {
-            return self.count_drop("copy_request_over_rate");
-        }
-        let link = self.links.get(connection);
         if contributions.len() > MAX_PROVEN_FACTS
             || !contributions.iter().all(Contribution::is_within_limits)
-            || !link.is_some_and(|link| link.has_window(Priority::Live))
         {
             return self.count_drop("copy_request_over_limit");
         }
-        if !self.is_indexed(self.identity.site) {
-            return self.count_drop("copy_request_unindexed");
+        let is_over_rate = !self.decider.answer_budgets.has_units(node, self.clock_ms)
+            || !(self.links.get(connection)).is_some_and(|link| link.has_window(Priority::Live));
+        if is_over_rate || !self.is_indexed(self.identity.site) {
+            let refusal = SiteMessage::CopiesRefused { id, is_over_rate };
+            self.links.send(connection, Message::Site(refusal));
+            return self.count_drop(if is_over_rate {
+                "copy_request_over_rate"
+            } else {
+                "copy_request_unindexed"
+            });
         }
-        let (copies, read_count) =
+        let (copies, mut unit_count) =
             self.load_copies(self.identity.site, &contributions.iter().collect());
-        let item_count = read_count + positions.iter().count();
-        let mut unit_count = 1 + contributions.len() + item_count / ITEMS_PER_UNIT;
+        unit_count += count_request_units(contributions, &positions);
         let (mut encoder, mut batch) = (Encoder::default(), Vec::new());
-        let (mut sent_chunks, mut unsearched_logs) = (BTreeSet::new(), BTreeSet::new());
+        let (mut sent_chunks, mut unsearched) = (BTreeSet::new(), positions.clone());
+        self.logs.retain_missing(&mut unsearched);
         for position in copies.iter().map(|copy| Position::from(copy.source)) {
             if !positions.contains(position)
                 || sent_chunks.contains(&position.get_chunk()) && !self.logs.is_unsigned(position)
@@ -58,16 +61,16 @@ impl Mesh {
                 encoder.put_piece(&piece, &mut batch);
                 sent_chunks.insert(piece.chunk);
             } else {
-                unsearched_logs.insert(position.log);
+                unsearched.insert_position(position);
             }
         }
+        unit_count = unit_count.min(count_max_units(contributions, &positions));
         (self.decider.answer_budgets).charge_units(node, unit_count, self.clock_ms);
-        self.logs.retain_missing(&mut positions);
-        unsearched_logs.extend(positions.iter_logs());
+        positions.subtract(&unsearched);
         let answer = SiteMessage::Copies {
             id,
             batch: batch.into(),
-            unsearched_logs,
+            searched: positions,
         };
         self.links.send(connection, Message::Site(answer));
     }

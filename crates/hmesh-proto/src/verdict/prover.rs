@@ -20,10 +20,10 @@ pub const MAX_PROVEN_FACTS: usize = 512;
 const SAMPLE_NODES: usize = 4;
 pub(super) const PROOF_TIMEOUT_MS: i64 = HEAD_WAIT_MS + 500;
 
-/// Returns all `facts` if they are at most `max_count`; otherwise the oldest fact of a few nodes,
-/// whose heads are the likeliest to have arrived.
-pub(super) fn select_sample(facts: &[Fact], max_count: usize) -> Vec<Fact> {
-    if facts.len() <= max_count {
+/// Returns all `facts` if they are few; otherwise the oldest fact of a few nodes, whose
+/// heads are the likeliest to have arrived.
+fn select_proven_facts(facts: &[Fact]) -> Vec<Fact> {
+    if facts.len() <= MAX_PROVEN_FACTS {
         return facts.to_vec();
     }
     let mut sorted: Vec<&Fact> = facts.iter().collect();
@@ -55,7 +55,7 @@ pub struct Proving {
 
 impl Proving {
     pub fn new(rule: Arc<Rule>, witness: Witness, rank_wait_ms: i64, clock_ms: i64) -> Self {
-        let facts = select_sample(&witness.facts, MAX_PROVEN_FACTS);
+        let facts = select_proven_facts(&witness.facts);
         Proving {
             rule,
             witness,

@@ -1,5 +1,5 @@
-//! Remembers which nodes have answered no copy request for a whole timeout, so that each of them
-//! delays one decision by that timeout instead of all.
+//! Remembers which nodes have neither answered nor refused a copy request for a whole timeout, so
+//! that each of them delays one decision by that timeout instead of all.
 
 use std::collections::BTreeMap;
 

@@ -12,7 +12,8 @@ use std::collections::BTreeSet;
 use hmesh_correlate::{Contribution, Fact};
 use hmesh_identity::{NodeId, SiteId};
 
-use super::prover::{MAX_PROVEN_FACTS, Proving, select_sample};
+use super::copy_budget::ITEMS_PER_UNIT;
+use super::prover::{MAX_PROVEN_FACTS, Proving};
 use crate::log::Position;
 use crate::mesh::Mesh;
 
@@ -23,9 +24,9 @@ const REORDERING_MS: i64 = 1000;
 /// The newest of this many entries dates the start of a chunk, since any one may be a late event.
 const DATING_ENTRY_COUNT: u8 = 3;
 /// The facts read for one key and millisecond: 64 nodes' copies of all that an unflooded node has.
-const MAX_FACTS_PER_MS: usize = 4096;
-/// The lookup for a larger witness starts with a sample.
-const MAX_UNSAMPLED_FACTS: usize = 8;
+pub(super) const MAX_FACTS_PER_MS: usize = 4096;
+/// The facts that a range query may read for each query of one millisecond that it replaces.
+const MAX_RANGE_FACTS_PER_TIME: usize = 16;
 
 /// The result of the last two-source test of a proven witness.
 pub(super) enum SourceCheck {
@@ -85,17 +86,8 @@ impl Mesh {
             self.count_drop("witness_cancelled");
             return SourceCheck::SoleSource;
         }
-        if proving.copy_lookup.is_some() || self.lacks_announced_evidence() {
-            // If a sample has no sole source, neither has the witness.
-            let sample = select_sample(facts, MAX_UNSAMPLED_FACTS);
-            let needs_all =
-                sample.len() == facts.len() || self.has_sole_source(self.identity.site, &sample);
-            let needed = if needs_all { facts } else { &sample };
-            if (proving.copy_lookup.as_ref())
-                .is_none_or(|lookup| lookup.contributions.len() < needed.len())
-            {
-                proving.copy_lookup = self.start_copy_lookup(needed);
-            }
+        if proving.copy_lookup.is_none() {
+            proving.copy_lookup = self.start_copy_lookup(facts);
         }
         (proving.copy_lookup.as_mut())
             .and_then(|lookup| self.advance_copy_lookup(lookup))
@@ -124,8 +116,8 @@ impl Mesh {
         })
     }
 
-    /// Returns every indexed fact of `site` that has one of `contributions`, and the number of facts
-    /// read.
+    /// Returns every indexed fact of `site` that has one of `contributions`, and the units of work
+    /// spent.
     pub(super) fn load_copies(
         &mut self,
         site: SiteId,
@@ -134,18 +126,32 @@ impl Mesh {
         let Some(holding) = self.holdings.get_mut(&site) else {
             return (Vec::new(), 0);
         };
-        let queries: BTreeSet<_> = (contributions.iter())
+        let times: BTreeSet<_> = (contributions.iter())
             .map(|contribution| (&contribution.key, contribution.time_ms))
             .collect();
-        let mut read_count = 0;
-        let copies = (queries.into_iter())
-            .flat_map(|(key, time_ms)| {
-                (holding.engine).load_facts(key, time_ms..time_ms + 1, MAX_FACTS_PER_MS)
-            })
-            .inspect(|_| read_count += 1)
-            .filter(|fact| contributions.contains(&fact.contribution))
-            .collect();
-        (copies, read_count)
+        let (mut copies, mut unit_count) = (Vec::new(), 0);
+        let mut load_facts = |key, times_ms, limit| {
+            let facts = holding.engine.load_facts(key, times_ms, limit);
+            unit_count += 1 + facts.len() / ITEMS_PER_UNIT;
+            facts
+        };
+        let is_copy = |fact: &Fact| contributions.contains(&fact.contribution);
+        for key_times in Vec::from_iter(times).chunk_by(|left, right| left.0 == right.0) {
+            // One query for the whole period is cheaper, unless the key has many other facts in it.
+            if let [(key, first_ms), .., (_, last_ms)] = *key_times {
+                let limit = key_times.len() * MAX_RANGE_FACTS_PER_TIME;
+                let facts = load_facts(key, first_ms..last_ms + 1, limit);
+                if facts.len() < limit {
+                    copies.extend(facts.into_iter().filter(is_copy));
+                    continue;
+                }
+            }
+            for &(key, time_ms) in key_times {
+                let facts = load_facts(key, time_ms..time_ms + 1, MAX_FACTS_PER_MS);
+                copies.extend(facts.into_iter().filter(is_copy));
+            }
+        }
+        (copies, unit_count)
     }
 
     fn has_sole_source(&mut self, site: SiteId, facts: &[Fact]) -> bool {

@@ -1,7 +1,6 @@
 //! Messages between two connected processes. Each is a version byte and a postcard value, so
 //! variants may only be appended.
 
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::ops::Range;
 
@@ -12,7 +11,7 @@ use serde_bytes::ByteBuf;
 
 use crate::api::{Channel, LineKey, RequestId};
 use crate::encoding::{decode_versioned, encode_versioned};
-use crate::log::{ChunkId, Coverage, LogId, Position, Proof};
+use crate::log::{ChunkId, Coverage, Position, Proof};
 
 /// One of the two flow-controlled channels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,8 +129,14 @@ pub enum SiteMessage {
         id: u64,
         /// Signed pieces, in the encoding of a new `Encoder`.
         batch: ByteBuf,
-        /// The logs whose requested positions may hold further copies.
-        unsearched_logs: BTreeSet<LogId>,
+        /// The requested positions that hold no further copy.
+        searched: Coverage,
+    },
+    /// The decider must repeat the request `id`.
+    CopiesRefused {
+        id: u64,
+        /// Whether the reason is the decider's earlier requests, not an incomplete index.
+        is_over_rate: bool,
     },
 }
 
