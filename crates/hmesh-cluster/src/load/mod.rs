@@ -7,6 +7,7 @@
 
 mod attacks;
 mod check;
+mod event_client;
 mod events;
 mod faults;
 mod inspection;

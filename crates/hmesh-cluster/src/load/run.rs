@@ -37,7 +37,7 @@ pub fn run_load(cluster: &Cluster, plan: Plan) -> anyhow::Result<Record> {
         "the cluster must run the rules that `hmesh load rules` writes"
     );
     let mut record = Record::new(&plan, cluster.share.machine);
-    let sender = Arc::new(Sender::new(plan, cluster.get_token())?);
+    let sender = Arc::new(Sender::new(plan, cluster.get_token()));
     let plan = &sender.plan;
     let (nodes, console) = cluster.split_console(cluster.get_local_members());
     let get_own_cpu_ms = || {

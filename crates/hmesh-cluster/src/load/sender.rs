@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use reqwest::StatusCode;
 
+use super::event_client::EventClient;
 use super::events::{Filler, render_head, render_tail};
 use super::plan::{Plan, Stream};
 use super::record::{SenderRecord, update_checksum};
@@ -29,7 +30,6 @@ pub(super) struct Sender {
     pub(super) plan: Plan,
     token: String,
     filler: Filler,
-    http: reqwest::Client,
 }
 
 /// Consecutive batches of one node.
@@ -42,23 +42,19 @@ pub(super) struct Request {
 }
 
 impl Sender {
-    pub(super) fn new(plan: Plan, token: &str) -> anyhow::Result<Self> {
-        Ok(Self {
+    pub(super) fn new(plan: Plan, token: &str) -> Self {
+        Self {
             filler: Filler::new(&mut plan.get_random(Stream::Filler, 0, 0)),
             plan,
             token: token.to_owned(),
-            http: reqwest::Client::builder()
-                .no_proxy()
-                .timeout(REQUEST_TIMEOUT)
-                .build()?,
-        })
+        }
     }
 
     /// Sends all batches of `record.node`.
     pub(super) async fn send_batches(&self, record: &mut SenderRecord) -> anyhow::Result<()> {
         let member = &self.plan.layout.members[record.node];
-        let url: reqwest::Url =
-            format!("{}/v1/events", self.plan.layout.get_url(record.node)).parse()?;
+        let mut client =
+            EventClient::new(self.plan.layout.get_http_address(record.node), &self.token);
         while record.sent_batch_count < self.plan.get_batch_count() {
             let first_batch = record.sent_batch_count;
             tokio::time::sleep(get_remaining_time(
@@ -68,7 +64,7 @@ impl Sender {
             let due_batches = first_batch..self.plan.count_due_batches(record.node, get_unix_ms());
             let request = self.build_request(due_batches, record);
             if request.event_count > 0 {
-                self.send_request(&url, request, record)
+                self.send_request(&mut client, request, record)
                     .await
                     .with_context(|| member.name.clone())?;
             }
@@ -125,27 +121,18 @@ impl Sender {
 
     async fn send_request(
         &self,
-        url: &reqwest::Url,
+        client: &mut EventClient,
         request: Request,
         record: &mut SenderRecord,
     ) -> anyhow::Result<()> {
-        let body = bytes::Bytes::from(request.body);
+        let body = request.body;
         let reply = loop {
             if get_unix_ms() > self.plan.get_end_ms() + DRAIN_TIMEOUT_MS {
                 bail!("events are unacknowledged {DRAIN_TIMEOUT_MS} ms after the end of the load");
             }
-            let attempt = async {
-                let response = self
-                    .http
-                    .post(url.clone())
-                    .bearer_auth(&self.token)
-                    .body(body.clone())
-                    .send()
-                    .await?;
-                reqwest::Result::Ok((response.status(), response.bytes().await?))
-            };
+            let attempt = tokio::time::timeout(REQUEST_TIMEOUT, client.post_events(&body));
             record.request_count += 1;
-            match attempt.await {
+            match attempt.await.unwrap_or_else(|error| Err(error.into())) {
                 Ok((StatusCode::OK, reply)) => break reply,
                 Ok((StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE, _)) => {
                     record.refused_count += 1

@@ -39,7 +39,7 @@ pub(super) fn ingest_backlog(
         cluster.get_layout().clone(),
         cut_ms - outage_s * 1_000,
     )?;
-    let sender = Sender::new(plan, cluster.get_token())?;
+    let sender = Sender::new(plan, cluster.get_token());
     let send_events = |node| {
         let client = cluster.get_client(node).with_timeout(REQUEST_TIMEOUT);
         let mut record = SenderRecord {

@@ -105,7 +105,7 @@ pub(super) fn print_traffic(samples: &[Sample]) {
 /// second, without any headers.
 pub(super) fn print_log_shipping(plan: Plan) -> anyhow::Result<()> {
     const DURATION_S: usize = 10;
-    let sender = Sender::new(plan, "")?;
+    let sender = Sender::new(plan, "");
     let plan = &sender.plan;
     let batches_per_s = (1_000 / plan.options.batch_ms) as usize;
     for (label, includes_filler) in [("all logs", true), ("matching events", false)] {
