@@ -1,9 +1,10 @@
 //! Parsing and verification of certificates.
 
+use std::borrow::Cow;
 use std::fmt;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use x509_parser::oid_registry::OID_SIG_ED25519;
 use x509_parser::prelude::{AttributeTypeAndValue, FromDer, X509Certificate};
 
@@ -17,8 +18,21 @@ const MAX_CERTIFICATE_BYTES: usize = 1536;
 const PEM_TAG: &str = "CERTIFICATE";
 
 /// Unverified DER: a certificate, followed by that of its site authority if one issued it.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Certificate(Arc<[u8]>);
+
+// The derived implementations would process each byte separately.
+impl Serialize for Certificate {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for Certificate {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        serde_bytes::deserialize(deserializer).map(|bytes: Cow<'de, [u8]>| Self(bytes.into()))
+    }
+}
 
 impl Certificate {
     /// Wraps `bytes` without checking them.

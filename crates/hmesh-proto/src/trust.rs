@@ -3,17 +3,23 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hmesh_identity::{Certificate, Identity, PublicKey, Role, TrustRoot, Uplink};
-use rustc_hash::FxHashMap;
+use hmesh_identity::{
+    Certificate, Identity, PublicKey, Role, SignedMessage, TrustRoot, Uplink, verify_batch,
+};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::log::{Coverage, FLEET_SCOPE, LogId, Position, Stream};
 
 /// Above the size of a fleet; reaching it only costs repeated verification.
 const MAX_CACHED_CERTIFICATES: usize = 20_000;
+/// The signatures of about 50 verdicts.
+const MAX_CACHED_SIGNATURES: usize = 400;
 
 pub struct Trust {
     root: TrustRoot,
     identities: FxHashMap<Certificate, Arc<Identity>>,
+    /// The hashes of recently verified messages, with their keys and signatures.
+    valid_signatures: FxHashSet<[u8; 32]>,
     /// The positions that remain valid, by revoked key.
     revocations: BTreeMap<PublicKey, Coverage>,
 }
@@ -23,6 +29,7 @@ impl Trust {
         Trust {
             root,
             identities: FxHashMap::default(),
+            valid_signatures: FxHashSet::default(),
             revocations: BTreeMap::new(),
         }
     }
@@ -39,6 +46,25 @@ impl Trust {
         self.identities
             .insert(identity.certificate.clone(), identity.clone());
         Some(identity)
+    }
+
+    /// Returns whether all signatures in `batch` are valid. Recent ones are not checked again.
+    pub fn verify_signatures(&mut self, mut batch: Vec<SignedMessage>) -> bool {
+        let mut hashes = Vec::with_capacity(batch.len());
+        batch.retain(|signed| {
+            let parts = [&signed.key.0[..], &signed.signature.0, &signed.message];
+            let hash: [u8; 32] = blake3::hash(&parts.concat()).into();
+            hashes.push(hash);
+            !self.valid_signatures.contains(&hash)
+        });
+        let is_valid = verify_batch(&batch);
+        if is_valid {
+            if self.valid_signatures.len() + hashes.len() > MAX_CACHED_SIGNATURES {
+                self.valid_signatures.clear();
+            }
+            self.valid_signatures.extend(hashes);
+        }
+        is_valid
     }
 
     /// Revokes `key` for every position except those before the ends in `retained`. Several
@@ -92,4 +118,33 @@ pub fn may_write_log(identity: &Identity, log: LogId) -> bool {
         _ => identity.role == Role::Node && identity.site == log.site,
     };
     is_permitted && identity.node == log.origin && log.epoch < LogId::EPOCH_LIMIT
+}
+
+#[cfg(test)]
+mod tests {
+    use hmesh_identity::{Authority, PrivateKey};
+
+    use super::*;
+
+    #[test]
+    fn a_cached_signature_is_valid_only_for_its_key_and_message() {
+        let mut trust = Trust::new(Authority::from_seed([1; 32], "fleet").trust_root().clone());
+        let key = PrivateKey::from_seed([2; 32]);
+        let valid = SignedMessage {
+            key: key.public_key(),
+            message: vec![1],
+            signature: key.sign(&[1]),
+        };
+        let alterations: [fn(&mut SignedMessage); 3] = [
+            |signed| signed.key.0[0] ^= 1,
+            |signed| signed.message.push(0),
+            |signed| signed.signature.0[0] ^= 1,
+        ];
+        for alter_message in alterations.repeat(2) {
+            assert!(trust.verify_signatures(vec![valid.clone()]));
+            let mut altered = valid.clone();
+            alter_message(&mut altered);
+            assert!(!trust.verify_signatures(vec![valid.clone(), altered]));
+        }
+    }
 }

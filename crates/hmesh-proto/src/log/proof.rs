@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hmesh_correlate::Fact;
-use hmesh_identity::{Certificate, Identity, SignedMessage, verify_batch};
+use hmesh_identity::{Certificate, Identity, SignedMessage};
 use serde::{Deserialize, Serialize};
 
 use super::contribution::{decode_fact, get_contribution_time};
@@ -153,6 +153,6 @@ impl Proof {
                 });
             }
         }
-        verify_batch(&batch).then_some(facts)
+        trust.verify_signatures(batch).then_some(facts)
     }
 }
