@@ -10,6 +10,7 @@ use quinn_proto::{ConnectionError, Dir, Event, StreamEvent, StreamId};
 
 use crate::framing::{MessageDecoder, SendQueue};
 use crate::pacer::Pacer;
+use crate::packet_arena::PacketArena;
 use crate::quic_settings::{PACKET_BYTES, QuicClock, STREAM_COUNT};
 use crate::tls::get_peer_identity;
 use crate::{Datagram, TransportEvent};
@@ -235,6 +236,8 @@ impl Connection {
         &mut self,
         now: Instant,
         wan_pacer: &mut Option<Pacer>,
+        buffer: &mut Vec<u8>,
+        arena: &mut PacketArena,
         mut send_datagram: impl FnMut(Datagram),
     ) -> Option<Instant> {
         let wan_pacer = if self.scope == Scope::Wan {
@@ -243,14 +246,10 @@ impl Connection {
             &mut None
         };
         let mut needs_ping = false;
-        let mut buffer = Vec::new();
         loop {
             let (has_live_data, release_time) = self.fill_packet(now, wan_pacer);
-
-            let Some(transmit) = self
-                .quic
-                .poll_transmit(self.clock.to_quic(now), 1, &mut buffer)
-            else {
+            buffer.clear();
+            let Some(transmit) = self.quic.poll_transmit(self.clock.to_quic(now), 1, buffer) else {
                 if std::mem::take(&mut needs_ping) {
                     self.quic.ping();
                     continue;
@@ -262,7 +261,7 @@ impl Connection {
                 return timeout.into_iter().chain(release_time).min();
             };
             self.unsent_bytes = self.unsent_bytes.saturating_sub(transmit.size);
-            let datagram = Datagram::from_transmit(&transmit, std::mem::take(&mut buffer));
+            let datagram = Datagram::from_transmit(&transmit, arena.copy_packet(buffer));
             let is_last_handshake_flight =
                 self.is_established && datagram.payload[0] & LONG_HEADER_BIT != 0;
             let protection = if is_last_handshake_flight
@@ -297,8 +296,8 @@ impl Connection {
         }
     }
 
-    /// Hands QUIC one packet of the stream data that the pacers allow. Returns whether that includes
-    /// `Control` or `Live` data, and when the pacers will release more.
+    /// Hands QUIC one packet of the stream data that the pacers allow, or all of it inside a site.
+    /// Returns whether that includes `Control` or `Live` data, and when the pacers will release more.
     fn fill_packet(&mut self, now: Instant, wan_pacer: &Option<Pacer>) -> (bool, Option<Instant>) {
         if let Some(pacer) = &mut self.policy.link_pacer
             && let Some(bits_per_second) = self.quic.congestion_state().metrics().pacing_rate
@@ -322,14 +321,15 @@ impl Connection {
             let mut stream =
                 self.quic
                     .send_stream(StreamId::new(self.quic.side(), Dir::Uni, index as u64));
-            let written_bytes = queue.drain_into(
-                PACKET_CONTENT_BYTES.saturating_sub(self.unsent_bytes),
-                |chunk| {
-                    stream
-                        .write_chunks(&mut [chunk])
-                        .map_or(0, |written| written.bytes)
-                },
-            );
+            let limit_bytes = match self.scope {
+                Scope::Site => usize::MAX,
+                Scope::Wan => PACKET_CONTENT_BYTES.saturating_sub(self.unsent_bytes),
+            };
+            let written_bytes = queue.drain_into(limit_bytes, |chunk| {
+                stream
+                    .write_chunks(&mut [chunk])
+                    .map_or(0, |written| written.bytes)
+            });
             self.unsent_bytes += written_bytes;
             has_live_data |= written_bytes > 0 && STREAM_CHANNELS[index] != Channel::Backlog;
         }

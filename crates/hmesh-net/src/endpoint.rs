@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
-use bytes::Bytes;
 use hmesh_identity::{Credentials, Identity, Uplink};
 use hmesh_proto::{ConnectionId, NetworkCommand, Scope};
 use quinn_proto::{
@@ -16,6 +15,7 @@ use crate::congestion::suggest_bandwidth;
 use crate::connection::{Connection, Failure, LossProtection, SendPolicy};
 use crate::link::{Datagram, Link};
 use crate::pacer::Pacer;
+use crate::packet_arena::PacketArena;
 use crate::quic_settings::{
     PathHint, PathKind, QuicClock, build_endpoint_config, build_transport_config,
 };
@@ -28,6 +28,8 @@ const PROBE_SCOPES: [Scope; 2] = [Scope::Site, Scope::Wan];
 const MAX_CONNECTIONS: usize = 2048;
 /// From this many connections on, a caller must prove its address first, at the cost of a round trip.
 const ADDRESS_VALIDATION_CONNECTIONS: usize = MAX_CONNECTIONS / 2;
+/// One send with segmentation offload, whose packets are then joined without a copy.
+const SEND_BLOCK_BYTES: usize = 1 << 16;
 
 /// Something that the mesh must learn.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -83,6 +85,9 @@ pub struct Endpoint {
     pending: BTreeSet<ConnectionHandle>,
     timers: BTreeSet<(Instant, ConnectionHandle)>,
     wan_pacer: Option<Pacer>,
+    /// Where QUIC builds each packet, before it is copied to `arena`.
+    packet_buffer: Vec<u8>,
+    arena: PacketArena,
     events: VecDeque<TransportEvent>,
     pub(crate) link: Link,
 }
@@ -113,7 +118,7 @@ impl Endpoint {
             quic: quinn_proto::Endpoint::new(
                 Arc::new(build_endpoint_config(credentials)),
                 Some(server_configs[0].clone()),
-                false,
+                true,
                 Some(seed),
             ),
             client_config: ClientConfig::new(Arc::new(client_tls)),
@@ -126,6 +131,8 @@ impl Endpoint {
             wan_pacer: config
                 .max_wan_kbit_s
                 .map(|kbit_s| Pacer::from_kbit_s(now, kbit_s)),
+            packet_buffer: Vec::new(),
+            arena: PacketArena::new(SEND_BLOCK_BYTES),
             events: VecDeque::new(),
             link: Link::new(config)?,
         })
@@ -184,7 +191,7 @@ impl Endpoint {
                     Datagram {
                         remote: address,
                         local_ip: None,
-                        payload,
+                        payload: self.arena.copy_packet(&payload),
                     },
                 );
             }
@@ -253,27 +260,25 @@ impl Endpoint {
         let Datagram {
             remote,
             local_ip,
-            mut payload,
+            payload,
         } = datagram;
         if let Some(&scope) = payload
             .first()
             .and_then(|&marker| PROBE_SCOPES.get(usize::from(marker)))
         {
-            payload.remove(0);
             self.link.set_scope(remote, scope);
             self.events.push_back(TransportEvent::Probe {
                 address: remote,
-                payload,
+                payload: payload[1..].to_vec(),
             });
         } else {
             let mut response = Vec::new();
-            let packet = Bytes::from(payload).into();
             let transmit = match self.quic.handle(
                 self.clock.to_quic(now),
                 remote,
                 local_ip,
                 None,
-                packet,
+                payload,
                 &mut response,
             ) {
                 Some(DatagramEvent::ConnectionEvent(handle, packet)) => {
@@ -295,7 +300,7 @@ impl Endpoint {
             };
             if let Some(transmit) = transmit {
                 self.link
-                    .send_datagram(now, Datagram::from_transmit(&transmit, response));
+                    .send_datagram(now, Datagram::from_transmit(&transmit, response[..].into()));
             }
         }
         self.link.count_received(remote, wire_bytes);
@@ -467,9 +472,13 @@ impl Endpoint {
                 return;
             }
         }
-        connection.deadline = connection.transmit(now, &mut self.wan_pacer, |datagram| {
-            self.link.send_datagram(now, datagram)
-        });
+        connection.deadline = connection.transmit(
+            now,
+            &mut self.wan_pacer,
+            &mut self.packet_buffer,
+            &mut self.arena,
+            |datagram| self.link.send_datagram(now, datagram),
+        );
         self.timers
             .extend(connection.deadline.map(|deadline| (deadline, handle)));
     }

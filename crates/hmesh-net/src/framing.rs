@@ -5,6 +5,9 @@ use std::collections::VecDeque;
 use bytes::{Buf, Bytes};
 use hmesh_proto::MAX_MESSAGE_BYTES;
 
+/// Above the size of a usual batch of entries.
+const MAX_PREALLOCATED_BYTES: usize = 20 << 10;
+
 /// Framed messages that the QUIC stream has not taken yet.
 #[derive(Default)]
 pub(crate) struct SendQueue {
@@ -54,7 +57,8 @@ impl SendQueue {
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct InvalidLength;
 
-/// Reassembles messages. Memory grows with the bytes received, not with the announced length.
+/// Reassembles messages. Beyond [`MAX_PREALLOCATED_BYTES`], memory grows with the bytes received, not
+/// with the announced length.
 #[derive(Default)]
 pub(crate) struct MessageDecoder {
     /// The incomplete prefix while `message_bytes` is `None`, then the incomplete message.
@@ -79,7 +83,7 @@ impl MessageDecoder {
             match postcard::from_bytes::<usize>(&self.buffer) {
                 Ok(length) if length <= MAX_MESSAGE_BYTES => {
                     self.message_bytes = Some(length);
-                    self.buffer.clear();
+                    self.buffer = Vec::with_capacity(length.min(MAX_PREALLOCATED_BYTES));
                 }
                 Err(postcard::Error::DeserializeUnexpectedEnd) => {}
                 _ => return Err(InvalidLength),

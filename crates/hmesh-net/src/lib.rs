@@ -12,6 +12,7 @@ mod framing;
 mod link;
 mod metrics;
 mod pacer;
+mod packet_arena;
 mod quic_settings;
 mod tls;
 mod transport;

@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 use std::time::Instant;
 
+use bytes::BytesMut;
 use hmesh_proto::Scope;
 
 use crate::emulation::Shaper;
@@ -20,11 +21,11 @@ pub struct Datagram {
     /// The local address that the peer knows, which matters on a host with several.
     pub local_ip: Option<IpAddr>,
     /// The UDP payload.
-    pub payload: Vec<u8>,
+    pub payload: BytesMut,
 }
 
 impl Datagram {
-    pub(crate) fn from_transmit(transmit: &quinn_proto::Transmit, payload: Vec<u8>) -> Self {
+    pub(crate) fn from_transmit(transmit: &quinn_proto::Transmit, payload: BytesMut) -> Self {
         Self {
             remote: transmit.destination,
             local_ip: transmit.src_ip,
@@ -144,7 +145,7 @@ impl Link {
     pub(crate) fn poll_inbound(&mut self, now: Instant) -> Option<Datagram> {
         loop {
             let datagram = self.inbound.pop_due(now)?;
-            match self.shaper.as_ref()?.find_remote_site(datagram.remote) {
+            match self.shaper.as_mut()?.find_remote_site(datagram.remote) {
                 Ok(_) => return Some(datagram),
                 Err(reason) => self.drop_inbound(&datagram, reason),
             }

@@ -8,7 +8,8 @@ use hmesh_identity::Credentials;
 use hmesh_proto::Scope;
 use quinn_proto::congestion::{BbrConfig, ControllerFactory, CubicConfig, NewRenoConfig};
 use quinn_proto::{
-    AckFrequencyConfig, EndpointConfig, RandomConnectionIdGenerator, TransportConfig,
+    AckFrequencyConfig, EndpointConfig, MtuDiscoveryConfig, RandomConnectionIdGenerator,
+    TransportConfig,
 };
 
 use crate::CongestionControl;
@@ -16,6 +17,8 @@ use crate::congestion::{PacedFactory, TerrestrialFactory};
 
 /// The UDP payload of a full packet: QUIC's minimum, which also fits the tunnels of satellite providers.
 pub(crate) const PACKET_BYTES: u64 = 1200;
+/// The same inside a site, once a probe of this size has passed: Ethernet's limit over IPv6.
+const SITE_PACKET_BYTES: u16 = 1452;
 /// An acknowledgement waits this long for a packet in the other direction before it travels alone.
 pub(crate) const ACK_DELAY: Duration = Duration::from_millis(600);
 /// This many packets are acknowledged without delay, and so is a gap.
@@ -154,6 +157,14 @@ pub(crate) fn build_transport_config(
         .datagram_receive_buffer_size(Some(HEARTBEAT_BUFFER_BYTES))
         .datagram_send_buffer_size(HEARTBEAT_BUFFER_BYTES)
         .mtu_discovery_config(None);
+    if kind == PathKind::Site {
+        let mut discovery = MtuDiscoveryConfig::default();
+        // A single probe instead of a binary search, because most connections last only 20 s.
+        discovery
+            .upper_bound(SITE_PACKET_BYTES)
+            .minimum_change(SITE_PACKET_BYTES - PACKET_BYTES as u16);
+        config.mtu_discovery_config(Some(discovery));
+    }
     if kind == PathKind::Satellite {
         // Tolerates 20 ms of reordering at 700 ms; the default of 9/8 delays every repair by 90 ms.
         config.time_threshold(1.03);

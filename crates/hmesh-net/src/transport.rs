@@ -10,16 +10,22 @@ use std::time::{Duration, Instant};
 use hmesh_identity::Credentials;
 use hmesh_proto::NetworkCommand;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
+use rustix::io::Errno;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::time::Sleep;
 
+use crate::packet_arena::PacketArena;
 use crate::{Datagram, Endpoint, NetworkConfig, TransportError, TransportEvent, TransportMetrics};
 
 /// A limit, not an allocation: it absorbs bursts while the process waits for a core.
 const SOCKET_BUFFER_BYTES: usize = 2 << 20;
 /// Receive offload may join datagrams up to this size.
 const RECEIVE_BUFFER_BYTES: usize = 1 << 16;
+/// A read that leaves a buffer unused has emptied the socket, so no further read must confirm that.
+const RECEIVE_BUFFER_COUNT: usize = 2;
+/// One packet, because QUIC retains those that arrive out of order.
+const RECEIVE_BLOCK_BYTES: usize = 1500;
 /// Bounds the work of one poll, so that inbound traffic cannot starve timers or the caller.
 const MAX_DATAGRAMS_PER_POLL: usize = 256;
 /// The limit of one send with segmentation offload: the largest UDP payload over IPv4 and IPv6.
@@ -43,7 +49,7 @@ fn append_segments(
         {
             return Some(next);
         }
-        first.payload.extend_from_slice(&next.payload);
+        first.payload.unsplit(next.payload);
     }
 }
 
@@ -54,7 +60,10 @@ pub struct Transport {
     socket: AsyncFd<UdpSocket>,
     socket_state: UdpSocketState,
     local_address: SocketAddr,
-    receive_buffer: Vec<u8>,
+    receive_buffers: [Vec<u8>; RECEIVE_BUFFER_COUNT],
+    arena: PacketArena,
+    /// Whether a command, or an acknowledgement that has waited once already, is queued.
+    is_flush_due: bool,
     timer: Pin<Box<Sleep>>,
 }
 
@@ -79,7 +88,9 @@ impl Transport {
             // SAFETY: `socket` owns its descriptor, and is never replaced inside the `AsyncFd`.
             socket: unsafe { AsyncFd::register_with_interest(socket, Interest::READABLE) }?,
             socket_state,
-            receive_buffer: vec![0; RECEIVE_BUFFER_BYTES],
+            receive_buffers: std::array::from_fn(|_| vec![0; RECEIVE_BUFFER_BYTES]),
+            arena: PacketArena::new(RECEIVE_BLOCK_BYTES),
+            is_flush_due: false,
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
         })
     }
@@ -92,6 +103,7 @@ impl Transport {
     /// Queues `command`. Messages queued before the next [`Self::next_event`] share packets.
     pub fn execute(&mut self, command: NetworkCommand) {
         self.endpoint.execute(Instant::now(), command);
+        self.is_flush_due = true;
     }
 
     /// Sends, receives and runs timers until there is an event. Cancelling it loses nothing.
@@ -118,6 +130,7 @@ impl Transport {
     /// Sends what is queued now, instead of in the next [`Self::next_event`].
     pub fn flush(&mut self) {
         let now = Instant::now();
+        self.is_flush_due = false;
         self.endpoint.advance(now);
         let mut next = self.endpoint.poll_datagram(now);
         while let Some(mut datagram) = next {
@@ -139,10 +152,11 @@ impl Transport {
                 src_ip: datagram.local_ip,
             };
             // A full buffer or a missing route is a loss, which QUIC and the probes recover from.
-            if self
+            // An MTU probe may exceed the interface's limit.
+            if let Err(error) = self
                 .socket_state
                 .try_send(self.socket.get_ref().into(), &transmit)
-                .is_err()
+                && Errno::from_io_error(&error) != Some(Errno::MSGSIZE)
             {
                 self.endpoint.link.metrics.count_drop("send_error");
             }
@@ -155,13 +169,21 @@ impl Transport {
         }
         // Reading comes before the timers: after a stall, the socket holds what they were waiting for.
         self.receive_datagrams(context);
+        if !self.is_flush_due
+            && let Some(event) = self.endpoint.poll_event()
+        {
+            // QUIC's acknowledgement shares a packet with the caller's reply.
+            self.is_flush_due = true;
+            return Poll::Ready(event);
+        }
         self.flush();
         if let Some(event) = self.endpoint.poll_event() {
             return Poll::Ready(event);
         }
         if let Some(deadline) = self.endpoint.poll_timeout() {
             if self.timer.deadline() != deadline.into() {
-                self.timer.as_mut().reset(deadline.into());
+                // After `Sleep::reset` to a later time, the runtime would still wake at the earlier one.
+                self.timer.set(tokio::time::sleep_until(deadline.into()));
             }
             if self.timer.as_mut().poll(context).is_ready() {
                 context.waker().wake_by_ref();
@@ -177,37 +199,38 @@ impl Transport {
             let Poll::Ready(Ok(mut readiness)) = self.socket.poll_read_ready(context) else {
                 return;
             };
-            let mut metadata = [RecvMeta::default()];
-            let buffers = &mut [IoSliceMut::new(&mut self.receive_buffer)];
-            match readiness.try_io(|socket| {
+            let mut metadata = [RecvMeta::default(); RECEIVE_BUFFER_COUNT];
+            let mut buffers = self
+                .receive_buffers
+                .each_mut()
+                .map(|buffer| IoSliceMut::new(buffer));
+            let filled_count = match readiness.try_io(|socket| {
                 self.socket_state
-                    .recv(socket.get_ref().into(), buffers, &mut metadata)
+                    .recv(socket.get_ref().into(), &mut buffers, &mut metadata)
             }) {
-                Ok(Ok(_)) => {
-                    let [
-                        RecvMeta {
-                            addr: mut remote,
-                            len,
-                            stride,
-                            dst_ip: local_ip,
-                            ..
-                        },
-                    ] = metadata;
-                    datagram_count += len.saturating_sub(1) / stride.max(1);
-                    remote.set_ip(remote.ip().to_canonical());
-                    for payload in self.receive_buffer[..len].chunks(stride.max(1)) {
-                        self.endpoint.handle_datagram(
-                            Instant::now(),
-                            Datagram {
-                                remote,
-                                local_ip,
-                                payload: payload.to_vec(),
-                            },
-                        );
-                    }
+                Ok(Ok(filled_count)) => filled_count,
+                Ok(Err(_)) => {
+                    self.endpoint.link.metrics.count_drop("receive_error");
+                    continue;
                 }
-                Ok(Err(_)) => _ = self.endpoint.link.metrics.count_drop("receive_error"),
-                Err(_would_block) => {}
+                Err(_would_block) => continue,
+            };
+            if filled_count < RECEIVE_BUFFER_COUNT.min(quinn_udp::BATCH_SIZE) {
+                readiness.clear_ready();
+            }
+            let now = Instant::now();
+            for (buffer, metadata) in buffers.iter().zip(&metadata).take(filled_count) {
+                let mut remote = metadata.addr;
+                remote.set_ip(remote.ip().to_canonical());
+                for packet in buffer[..metadata.len].chunks(metadata.stride.max(1)) {
+                    datagram_count += 1;
+                    let datagram = Datagram {
+                        remote,
+                        local_ip: metadata.dst_ip,
+                        payload: self.arena.copy_packet(packet),
+                    };
+                    self.endpoint.handle_datagram(now, datagram);
+                }
             }
         }
         context.waker().wake_by_ref();
@@ -231,7 +254,7 @@ mod tests {
             expected.extend((0..random.random_range(1..80)).map(|byte| Datagram {
                 remote,
                 local_ip: None,
-                payload: vec![byte; length],
+                payload: vec![byte; length][..].into(),
             }));
         }
         for max_segment_count in [1, 64] {
@@ -248,7 +271,7 @@ mod tests {
                 let segments = joined.payload.chunks(segment_bytes);
                 largest_count = largest_count.max(segments.len());
                 restored.extend(segments.map(|payload| Datagram {
-                    payload: payload.to_vec(),
+                    payload: payload.into(),
                     ..joined
                 }));
             }

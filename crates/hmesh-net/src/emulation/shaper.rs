@@ -35,6 +35,8 @@ type DropReason = &'static str;
 pub(crate) struct Shaper {
     control: LinkEmulation,
     local: Member,
+    /// The last lookup of an address. Most datagrams have the peer of the previous one.
+    last_lookup: (SocketAddr, Option<Member>),
     random: SmallRng,
 }
 
@@ -55,6 +57,7 @@ impl Shaper {
         Ok(Self {
             control,
             local,
+            last_lookup: (local_address, Some(local)),
             random,
         })
     }
@@ -91,10 +94,13 @@ impl Shaper {
     /// Returns the index of the site of `address` if that is another site of the topology, and an
     /// error if a network partition separates it from this process.
     pub(crate) fn find_remote_site(
-        &self,
+        &mut self,
         address: SocketAddr,
     ) -> Result<Option<usize>, DropReason> {
-        match self.control.find_member(address) {
+        if self.last_lookup.0 != address {
+            self.last_lookup = (address, self.control.find_member(address));
+        }
+        match self.last_lookup.1 {
             Some(remote) if !self.control.are_connected(self.local, remote) => {
                 Err("emulated_partition")
             }

@@ -303,6 +303,25 @@ fn unanswered_dial_is_closed() {
 }
 
 #[test]
+fn site_packets_exceed_1200_bytes_only_while_the_path_carries_them() {
+    for limits_bytes in [[1472, 1372], [1372, 1372]] {
+        let mut network = VirtualNetwork::lossless();
+        network.max_payload_bytes = limits_bytes[0];
+        network = network.connect_hosts(PORT, PORT + 1);
+        for limit_bytes in limits_bytes {
+            network.max_payload_bytes = limit_bytes;
+            let before = network.hosts[PORT + 1].endpoint.get_metrics().site;
+            network.send_message(PORT, DIALLED, Channel::Live, vec![1; 100 * 1200]);
+            network.advance_ms(3000);
+            assert_eq!(network.take_messages(PORT + 1).len(), 1);
+            let after = network.hosts[PORT + 1].endpoint.get_metrics().site;
+            let packet_count = after.received_packets - before.received_packets;
+            assert_eq!(packet_count < 100, limit_bytes == 1472, "{packet_count}");
+        }
+    }
+}
+
+#[test]
 fn random_datagrams_do_not_disturb_a_connection() {
     let mut network = VirtualNetwork::lossless().connect_hosts(PORT, PORT + 1);
     let mut random = rand::rngs::SmallRng::seed_from_u64(1);

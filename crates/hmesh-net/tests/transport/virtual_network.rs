@@ -32,6 +32,8 @@ pub struct VirtualNetwork {
     pub hosts: Vec<Host>,
     /// The largest random delay that is added to a datagram.
     pub jitter: Duration,
+    /// Larger UDP payloads are dropped.
+    pub max_payload_bytes: usize,
     random: SmallRng,
     _directory: tempfile::TempDir,
 }
@@ -96,6 +98,7 @@ impl VirtualNetwork {
             now,
             hosts: (0..addresses.len()).map(build_host).collect(),
             jitter: Duration::ZERO,
+            max_payload_bytes: usize::MAX,
             random: SmallRng::seed_from_u64(seed.into()),
             _directory: directory,
         }
@@ -207,6 +210,7 @@ impl VirtualNetwork {
                 .hosts
                 .iter_mut()
                 .find(|host| host.config.listen == datagram.remote)
+                && datagram.payload.len() <= self.max_payload_bytes
             {
                 host.endpoint
                     .handle_datagram(self.now, Datagram { remote, ..datagram });
