@@ -215,7 +215,8 @@ impl Driver {
                 // A timer would round up to its next tick.
                 shared.has_outputs.notify_one();
             } else if timer.deadline() != deadline {
-                timer.as_mut().reset(deadline);
+                // After `Sleep::reset` to a later time, the runtime would still wake at the earlier one.
+                timer.set(tokio::time::sleep_until(deadline));
             }
             // A mesh with deferred work, or a busy socket, must not starve the request handlers.
             reschedule_task().await;

@@ -1,6 +1,6 @@
 //! Flush deadlines, which bound each link's message rate under any load, and an uplink's first rate.
 
-use super::{Links, Urgency};
+use super::{LinkKind, Links, Urgency};
 use crate::api::{ConnectionId, NetworkCommand};
 
 impl Links {
@@ -8,9 +8,13 @@ impl Links {
         let Some(link) = self.links.get(&connection) else {
             return;
         };
+        let linger_ms = link.get_linger_ms();
+        let due_ms = link.paced_until_ms - urgency as i64 * linger_ms;
+        // Sending early saves a timer's wake-up, and the next message repays the advance.
+        let is_nearly_due = link.kind == LinkKind::Site && due_ms - self.clock_ms <= linger_ms / 2;
         self.schedule_flush_at(
             connection,
-            link.paced_until_ms - urgency as i64 * link.get_linger_ms(),
+            if is_nearly_due { self.clock_ms } else { due_ms },
         );
     }
 
