@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use super::duplicate_verdicts::DuplicateVerdicts;
 use super::is_within_range_limit;
 use crate::fleet::PresenceCursor;
+use crate::link::Urgency;
 use crate::log::{Appended, ChunkId, Coverage, LogId, LogStore, Position, Stream};
 use crate::wire::{Priority, Purpose};
 
@@ -28,6 +29,12 @@ const EAGER_HEAD_RATE: Rate = Rate {
 const LATE_VERDICT_RATE: Rate = Rate {
     interval_ms: 500,
     burst: 8,
+};
+
+/// Significant changes beyond this rate wait for the next batch. The core decides without that delay.
+const UNBATCHED_CHANGE_RATE: Rate = Rate {
+    interval_ms: 1000,
+    burst: 16,
 };
 
 /// A chunk that is to be sent from `offset` to its end.
@@ -71,6 +78,7 @@ pub struct Outbound {
     omitted: Coverage,
     last_backlog_log: Option<LogId>,
     eager_heads: TokenBucket,
+    unbatched_changes: TokenBucket,
     late_verdicts: TokenBucket,
 }
 
@@ -133,6 +141,7 @@ impl Outbound {
             omitted: Coverage::default(),
             last_backlog_log: None,
             eager_heads: TokenBucket::default(),
+            unbatched_changes: TokenBucket::default(),
             late_verdicts: TokenBucket::default(),
         };
         for chunk in recent_chunks {
@@ -207,6 +216,18 @@ impl Outbound {
                 Priority::Backlog
             }
             _ => priority,
+        }
+    }
+
+    /// Returns `urgency`, or `Routine` for a change that exceeds [`UNBATCHED_CHANGE_RATE`].
+    pub fn limit_urgency(&mut self, urgency: Urgency, clock_ms: i64) -> Urgency {
+        let is_batched = urgency == Urgency::Significant
+            && self.batch_interval_ms > 0
+            && !(self.unbatched_changes).take_token(UNBATCHED_CHANGE_RATE, clock_ms);
+        if is_batched {
+            Urgency::Routine
+        } else {
+            urgency
         }
     }
 

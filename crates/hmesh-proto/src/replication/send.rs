@@ -87,13 +87,14 @@ impl Mesh {
             let stream = change.chunk.log.stream;
             let priority = outbound.select_priority(stream, priority, is_recent, self.clock_ms);
             if outbound.queue_change(change, priority, self.clock_ms) {
-                if urgency != Urgency::Routine && priority == Priority::Live {
+                let granted = outbound.limit_urgency(urgency, self.clock_ms);
+                if granted != Urgency::Routine && priority == Priority::Live {
                     outbound.prioritize_chunk(change.chunk);
                 }
                 if urgency == Urgency::Significant {
                     outbound.queue_eager_head(change.chunk, self.clock_ms);
                 }
-                schedule_flush(&mut self.links, *connection, outbound, urgency);
+                schedule_flush(&mut self.links, *connection, outbound, granted);
             }
         }
     }

@@ -1,6 +1,7 @@
 //! The cost and the delay of the broadcast outside a site's core.
 
 use std::cell::Cell;
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 
 use super::*;
@@ -20,6 +21,16 @@ fn start_site() -> (Fleet, HostIndex, HostIndex) {
 
 #[test]
 fn routine_evidence_leaves_the_core_once_a_second_and_causes_no_graft() {
+    assert_message_count(|entity| build_key(LARGE_RULE, entity), 29..=33);
+}
+
+#[test]
+fn frequent_significant_evidence_adds_one_burst_and_one_message_a_second() {
+    assert_message_count(|entity| build_key(SMALL_RULE, entity), 29..=33 + 16 + 30);
+}
+
+/// Submits 20 contributions a second for 30 s, and counts the messages to a node outside the core.
+fn assert_message_count(build_key: fn(&str) -> Key, expected: RangeInclusive<usize>) {
     let (mut fleet, root, leaf) = start_site();
     let message_count = Rc::new(Cell::new(0));
     for host in 0..SITE_SIZE {
@@ -32,16 +43,13 @@ fn routine_evidence_leaves_the_core_once_a_second_and_causes_no_graft() {
         });
     }
     for index in 0..600 {
-        fleet.submit_events(root, &build_key(LARGE_RULE, &format!("user-{index}")), 0..1);
+        fleet.submit_events(root, &build_key(&format!("user-{index}")), 0..1);
         fleet.run_for(50);
     }
     fleet.run_until(1500, |fleet| {
         fleet.get_mesh(leaf).counters.merged_contributions == 600
     });
-    assert!(
-        (29..=33).contains(&message_count.get()),
-        "{message_count:?}"
-    );
+    assert!(expected.contains(&message_count.get()), "{message_count:?}");
     for host in 0..SITE_SIZE {
         assert_eq!(fleet.get_mesh(host).counters.grafts, 0, "host {host}");
     }
@@ -55,6 +63,23 @@ fn a_significant_contribution_does_not_wait_for_a_batch() {
         fleet.run_until(100, |fleet| {
             fleet.get_mesh(leaf).counters.merged_contributions == count
         });
+    }
+}
+
+#[test]
+fn a_copy_is_no_second_source_while_its_original_waits_for_a_batch() {
+    let (mut fleet, root, leaf) = start_site();
+    let keys = Vec::from_iter((0..60).map(|index| build_key(SMALL_RULE, &format!("user-{index}"))));
+    for key in &keys {
+        fleet.submit_events(root, key, 0..2);
+    }
+    for index in 0..keys.len() {
+        fleet.submit_events(root, &keys[index], 2..3);
+        fleet.run_for(100);
+        fleet.submit_events(leaf, &keys[index.saturating_sub(2)], 2..3);
+    }
+    for key in &keys {
+        fleet.expect_no_alert(key, 100);
     }
 }
 

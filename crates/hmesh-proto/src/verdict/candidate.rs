@@ -28,6 +28,8 @@ pub struct Candidate {
     /// The sites whose unproven copies are ignored, because they failed an audit.
     pub suspect_sites: BTreeSet<SiteId>,
     pub created_ms: i64,
+    /// The part of the wait by rank that precedes the next evaluation.
+    pub prior_wait_ms: i64,
     /// When the last attempt that failed began.
     pub attempted_ms: i64,
     /// `None` while the episode exists only with masked evidence.

@@ -103,10 +103,15 @@ impl Mesh {
             return;
         }
 
-        let candidate = self.decider.take_candidate(&key).unwrap_or(Candidate {
+        let mut candidate = self.decider.take_candidate(&key).unwrap_or(Candidate {
             created_ms: self.clock_ms,
             ..Default::default()
         });
+        if level == Level::Site {
+            // The next batch may hold the original of a copy.
+            candidate.prior_wait_ms = (self.get_batch_delay_ms() - RANK_WAIT_MS).max(0);
+        }
+        let due_ms = due_ms + candidate.prior_wait_ms;
         self.decider.put_candidate(key, candidate, Some(due_ms));
     }
 
@@ -167,6 +172,7 @@ impl Mesh {
     /// Takes the next step with a candidate, and puts it back unless it is finished.
     fn advance_candidate(&mut self, key: CandidateKey, mut candidate: Candidate) {
         let (level, episode) = &key;
+        let prior_wait_ms = std::mem::take(&mut candidate.prior_wait_ms);
         let ring_rank = self.get_ring_rank(&episode.key);
         let rule = self
             .rules
@@ -245,7 +251,7 @@ impl Mesh {
             // A site has hundreds of standbys, so each keeps its witness and proves it only in turn.
             Finding::Found(witness) if *level == Level::Site => {
                 candidate.proving = Some(Proving::new(rule, witness, 0, self.clock_ms));
-                Some(self.clock_ms + self.compute_site_wait_ms(episode))
+                Some(self.clock_ms + (self.compute_site_wait_ms(episode) - prior_wait_ms).max(0))
             }
             // Ring owners all fetch their proofs at once, and wait by rank afterwards.
             Finding::Found(witness) => {
