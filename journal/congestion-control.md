@@ -82,6 +82,25 @@ The first two rows come from one revision, which also acknowledged every fourth 
   queue, and becomes a start-up after four rounds. That costs 0.2 s of live p99 at 64 kbit/s (1.5–1.8 s before), and raised
   the goodput with half the link taken at times from 73–80% to 86–87%.
 
+## A faster start-up
+
+Start-up doubled the rate every second round, because a round acknowledges what the previous one sent. A sample of 100 ms or more
+that shows 1.5 times the bandwidth and no queue now raises the rate at once. The table above predates this. Simulated again:
+
+| link, kbit/s | figure | before | after |
+| --- | --- | --- | --- |
+| 512, first 30 s | goodput | 79–81% | 83–85% |
+| 512, first 30 s | live p99 | 1,060–1,172 ms | 930–1,459 ms |
+| 512 | live maximum | 1,335–1,491 ms | 1,470–2,035 ms |
+| 64, first 30 s | goodput, live p99 | 84–88%, 1,707–2,707 ms | the same |
+
+A new uplink also passes its predecessor's rate to the controller ([uplink](uplink.md)). With 25 kB/s, the first 100 kB take 2.2
+instead of 3.2 s (simulated). The suggestion is at least 64 kbit/s: a connection that had shared the link during a handover kept an
+estimate of half the link, and used it at the next failover.
+
+Slowing down in start-up at any queue, even in a round that was not saturated, failed. The lower rate made the next round count as
+saturated, and the queue of a handshake then halved the estimate at 64 kbit/s. It is in c75e92f.
+
 ## Trade-offs left
 
 One lost packet costs a round trip, and at 1% loss that sets the p99. `duplicate_live_packets` removes it (360 instead of

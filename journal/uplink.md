@@ -97,12 +97,60 @@ Two changes failed. The search skipped addresses that already had a link, and th
 handshakes when the link is busiest. Together, at 64 kbit/s, they raised the start-up from about 70 to 115 kB, and the maximum of
 `restart` to 49 s. The first was removed, and the standby now waits 30 s.
 
+## A change of gateway, and a busy start
+
+Message traces of `restart` at 64 kbit/s and with 10% matching showed these causes. I had expected the congestion controller
+to be the main one at 10%. The mirror's late acknowledgements mattered as much, and at first I took their stalls for packet loss.
+
+| cause | seen in a trace | fix |
+| --- | --- | --- |
+| The new gateway, the new standby and the returning gateway dial all their links at once, at about 4 kB each. | 11 handshakes in 18 s, and a queue of 0.9 s | One dial at a time, spaced by the uplink's load. |
+| That queue delays the mirror's answer, which starts a search and changes mirrors. | 7.4 s until the returning gateway had an answer | Only a silent shore or an answer 2.8 s overdue starts a search. |
+| A demoted gateway takes its own report, echoed by the changing tree, for its successor's. | it stopped 7.4 s too early | It reports nothing while demoted. The overlap of 1 s was then removed. |
+| Each alert that a mirror sends down postpones its heartbeat, which carries the acknowledgement. | the 12 kB window idle for 1.4 s | It acknowledges every 4 kB or 400 ms. |
+| The rate and the window doubled every two or three round trips. | 6 s to reach 50 kB/s | Both grow in every round trip. |
+| A new uplink measures the link from 64 kbit/s. | 4 s to catch up; 1 s with the fix | It starts at the rate that the mirror's coverage of the last 10 s implies. |
+| Urgent chunks go in the order of their logs, in 4 kB messages, and before the chunks of the gap. | the oldest probes arrived last, after 6 to 7.6 s | Logs take turns, in 1 kB messages, and the gap is urgent. |
+| Every change of the backlog's size sends a report. | two a second | Changes under 1,024 entries usually wait for the refresh. |
+
+The changes were timed in groups, not singly. These are the maxima of single runs, which packet loss moves by seconds.
+
+| revision adds | `restart` at 64 kbit/s | `restart` with 10% |
+| --- | --- | --- |
+| nothing | 13.1 s | 12.2 s |
+| spaced dials, the handover, faster growth, small messages, fewer reports | 5.3 s | 6.4 s |
+| turns | 7.2 s | |
+| the inherited rate | | 7.6 s; 2.7 s at the second kill |
+| an urgent gap | 5.0 s | 6.0 s |
+| prompt acknowledgements | 9.9 s, after a needless search | 4.7 s; 4.0 s at the second kill |
+| a search only after silence, no overlap | 4.8, 5.0 s; 2.6, 2.7 s at the second kill | |
+
+The final runs alternated, with new seeds. The old build was a release build, the new one had the `simulation` profile.
+
+| maximum, s | before | after |
+| --- | --- | --- |
+| `restart` at 64 kbit/s | 9.6, 8.3, 7.5 | 5.3, 5.4, 5.0 |
+| `restart` with 10% | 11.5, 11.8, 11.6 | 4.4, 6.1, 3.7 |
+| `bench steady` with 10%, first 15 s, over the satellite | 4.4, 2.2, 3.3 | 1.4, 1.6, 2.0 |
+| `flood --nodes 8` at 64 kbit/s | 3.5, 5.2 | 4.2, 3.9, 3.4 |
+| `flapping --nodes 8` at 64 kbit/s: connected; from the heal | 0.7; 6.4 | 0.8; 7.4 |
+
+The later search has a cost when several mirrors fail. In 800 simulated seeds, 5 alerts took over 5 s instead of 4, and the slowest
+10.2 instead of 7.4 s. Over the first 600, the p99 near a fault rose from 1.1 to 1.4 s. Seed 7100490 also showed that heartbeats
+across a one-way cut cancelled the search (7.8 s). After 2.8 s, only a link with a new handshake now counts as answering.
+
+## Duplicate verdicts after 24 hours
+
+The vessel had written 973 verdicts for 222 episodes: a day's events are ingested in two minutes, and standby deciders act before
+the first verdict reaches them. Sending one verdict of each episode first cut the last alert from 26.6 to 13.2 s (one run each).
+The duplicates follow, since the gateway checks no verdict. The median stayed at 8.5 to 8.7 s. By estimate, 222 verdicts of 1.4 kB
+need 5 s of the link, so 10 s is within its capacity if reconnecting and start-up take under 5 s.
+
 ## Left
 
-- `restart` at 64 kbit/s still has a p99 of 9 to 12 s. The uplink averages about 60 kbit/s there; what fills it was not traced.
-- The tail under overload (8.4 s) was not traced.
-- After 24 hours the last verdict takes 20 to 26 s. Duplicate verdicts are the likely cause: a day's events are ingested in
-  90 s, and standby deciders act before the first decider's verdict reaches them.
-- Every new connection measures the link from 64 kbit/s again, which costs about 3 s at each change of gateway or mirror.
+- A gateway that fails in the first seconds of the load still costs 4 to 6 s. No rate is known then, and each log's certificate
+  crosses the link uncompressed. Passing certificates through the verdicts' zstd stream was not tried.
+- The tail under overload (8.4 s with 50 nodes) was not traced.
+- The remaining 13 s after 24 hours were not traced.
 - Repeating unacknowledged packets only for urgent messages was not built. With the built-in rules nearly every contribution is
   urgent, so it would cost as much as `duplicate_live_packets`, and the p99 is 1.6 to 1.7 s without it.
