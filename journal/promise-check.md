@@ -155,3 +155,13 @@ At 378fbed. No run had a missed, false or duplicate alert.
 
 In the last run, the disk's write throttle had a queue only in the 40 s after the heal, while the hypervisor withheld 4 to 6% of the CPU
 time. Earlier commits gave 126, 499 and 46 ms. No alternating runs were made, so a regression is not excluded.
+
+## Faults that follow a role
+
+Two runs of one seed differ in their plans only by the roles read at the start, and only one of them hit a mirror. The other roles go by rank, and return to
+their initial holders. An uplink may start at any shore node that answers, and moves to the best mirror after 60 s, so the plan can aim at
+nodes that never hold the role again. A fault now moves to a current holder, under the plan's rules for recovery and wipes. The check
+demands half of each role's planned faults, where one used to suffice.
+
+In an idle fleet of 200 nodes on four cores, both uplinks had left their initial mirrors 80 s after the start. In a 480 s run of 24 nodes whose
+uplinks were displaced before the plan, 5 of 6 faults hit a mirror, 3 of them after moving. The 1,000-node run has not been repeated.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::RECONNECT_MS;
 use super::options::{LoadOptions, Scenario};
-use super::roles::{Role, fetch_roles, plan_role_faults};
+use super::roles::{Role, plan_role_faults};
 use crate::time::sleep_until;
 use crate::{Cluster, Layout, get_unix_ms};
 
@@ -31,7 +31,7 @@ pub(super) enum FaultKind {
 pub(super) struct Fault {
     pub(super) member: usize,
     pub(super) kind: FaultKind,
-    /// The role that the fault is aimed at. In a record, only if the member still held it.
+    /// The role that the fault is aimed at. In a record, only if the member held it then.
     pub(super) role: Option<Role>,
     pub(super) period_ms: Range<i64>,
 }
@@ -195,10 +195,6 @@ impl Fault {
     /// Causes and ends the fault on schedule, and returns it with its actual period.
     pub(super) fn execute(&self, cluster: &Cluster) -> anyhow::Result<Self> {
         let members = &[self.member];
-        let role = self.role.filter(|role| {
-            sleep_until(self.period_ms.start);
-            fetch_roles(cluster, self.member).is_ok_and(|roles| roles.contains(role))
-        });
         let begin = || {
             cluster.require_process(self.member)?;
             match self.kind {
@@ -219,7 +215,6 @@ impl Fault {
         };
         Ok(Self {
             period_ms: execute_outage(&self.period_ms, begin, end)?,
-            role,
             ..*self
         })
     }

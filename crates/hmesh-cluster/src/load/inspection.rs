@@ -8,6 +8,7 @@ use anyhow::ensure;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
+use super::faults::Fault;
 use super::monitor::POLL_TIMEOUT;
 use super::plan::Plan;
 use super::rules::{CORRELATIONS, find_listing};
@@ -99,7 +100,7 @@ pub(super) fn collect_node_alerts(
 
 /// Returns the keys, as rule and entity, for which `node` is queried: those of its own events
 /// and of one peer's, sampled, but complete around the faults of either node.
-pub(super) fn select_keys(plan: &Plan, node: usize) -> BTreeSet<(usize, u32)> {
+pub(super) fn select_keys(plan: &Plan, faults: &[Fault], node: usize) -> BTreeSet<(usize, u32)> {
     let site_nodes = plan.layout.get_site_nodes(plan.layout.get_site_index(node));
     let origins = [
         node,
@@ -109,8 +110,7 @@ pub(super) fn select_keys(plan: &Plan, node: usize) -> BTreeSet<(usize, u32)> {
             site_nodes.start
         },
     ];
-    let faults = plan
-        .faults
+    let faults = faults
         .iter()
         .filter(|fault| origins.contains(&fault.member));
     faults
@@ -126,7 +126,11 @@ pub(super) fn select_keys(plan: &Plan, node: usize) -> BTreeSet<(usize, u32)> {
 }
 
 /// Queries every node for the keys of [`select_keys`].
-pub(super) fn collect_scores(cluster: &Cluster, plan: &Plan) -> anyhow::Result<Vec<ObservedScore>> {
+pub(super) fn collect_scores(
+    cluster: &Cluster,
+    plan: &Plan,
+    faults: &[Fault],
+) -> anyhow::Result<Vec<ObservedScore>> {
     let end_time = Timestamp::from_millisecond(plan.get_end_ms())?;
     let replies = map_parallel(&Vec::from_iter(plan.layout.get_nodes()), |node| {
         let fetch_score = |(rule, entity): (usize, u32)| {
@@ -144,7 +148,7 @@ pub(super) fn collect_scores(cluster: &Cluster, plan: &Plan) -> anyhow::Result<V
                 score,
             })
         };
-        select_keys(plan, node)
+        select_keys(plan, faults, node)
             .into_iter()
             .map(fetch_score)
             .collect::<anyhow::Result<Vec<_>>>()

@@ -22,6 +22,7 @@ mod resources;
 mod roles;
 mod rules;
 mod run;
+mod schedule;
 mod sender;
 #[cfg(test)]
 mod tests;

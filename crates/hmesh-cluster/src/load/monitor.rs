@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use anyhow::ensure;
 
-use super::faults::{FaultKind, is_disturbed};
+use super::faults::FaultKind;
 use super::plan::Plan;
 use super::record::{ObservedAlert, Sample};
+use super::schedule::Schedule;
 use crate::parallel::map_parallel;
 use crate::time::sleep_until;
 use crate::{Cluster, Process, get_unix_ms, sum_metric};
@@ -101,17 +102,13 @@ pub(super) fn sample_resources(cluster: &Cluster, plan: &Plan) -> Vec<Sample> {
 
 /// Waits until each local node has seen its whole site, apart from nodes with a planned fault,
 /// and returns that time.
-pub(super) fn wait_for_membership(cluster: &Cluster, plan: &Plan) -> anyhow::Result<i64> {
-    let layout = &plan.layout;
+pub(super) fn wait_for_membership(cluster: &Cluster, schedule: &Schedule) -> anyhow::Result<i64> {
+    let layout = cluster.get_layout();
     let deadline_ms = get_unix_ms() + MEMBERSHIP_TIMEOUT_MS;
     let (mut pending, _) = cluster.split_console(cluster.get_local_members());
     loop {
         let now_ms = get_unix_ms();
-        let active_faults = plan
-            .faults
-            .iter()
-            .filter(|fault| is_disturbed(&(now_ms..now_ms), &fault.period_ms));
-        let absent: Vec<usize> = active_faults.map(|fault| fault.member).collect();
+        let absent = schedule.list_disturbed_members(now_ms);
         let is_whole = |node| {
             let site_nodes = layout.get_site_nodes(layout.get_site_index(node));
             let expected_count = site_nodes.filter(|peer| !absent.contains(peer)).count();

@@ -65,16 +65,8 @@ pub(super) fn check_promises(
         .map(|(id, copies)| format!("{} served {id}", plan.layout.members[copies[0].node].name));
     let recovered = get_class("recovered");
     let packet_ratio = report.resources.scanner_packet_ratio;
-    let hit_roles = Vec::from_iter(record.faults.iter().filter_map(|fault| fault.role));
-    let held_roles = plan.options.node_roles.concat();
     vec![
-        PromiseCheck::new(
-            "faults at role holders",
-            hit_roles.len(),
-            (ROLES.iter())
-                .filter(|role| held_roles.contains(role) && !hit_roles.contains(role))
-                .map(|role| format!("no fault hit a {role:?}")),
-        ),
+        check_role_faults(plan, record),
         PromiseCheck::new(
             "P1 no false alert",
             alerts.len(),
@@ -130,6 +122,26 @@ pub(super) fn check_promises(
         ),
         check_latency("P9 detection during the scan", "planted_during_scanner"),
     ]
+}
+
+/// Each role must get at least half of the faults planned for it, and at least one.
+fn check_role_faults(plan: &Plan, record: &Record) -> PromiseCheck {
+    let held_roles = plan.options.node_roles.concat();
+    let find_violation = |role| {
+        let [planned_count, hit_count] = [&plan.faults, &record.faults].map(|faults| {
+            faults
+                .iter()
+                .filter(|fault| fault.role == Some(role))
+                .count()
+        });
+        (held_roles.contains(&role) && hit_count < planned_count.div_ceil(2).max(1))
+            .then(|| format!("{hit_count} of {planned_count} planned faults hit a {role:?}"))
+    };
+    PromiseCheck::new(
+        "faults at role holders",
+        record.faults.iter().filter_map(|fault| fault.role).count(),
+        ROLES.into_iter().filter_map(find_violation),
+    )
 }
 
 /// Describes a source of `alert` that its decider was not allowed to count.

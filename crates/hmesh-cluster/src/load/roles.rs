@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::faults::{Cut, DOWNTIME_MS, Fault, FaultKind, is_disturbed, is_free, may_lack_contact};
 use super::options::LoadOptions;
 use crate::parallel::map_parallel;
-use crate::{Cluster, Layout};
+use crate::{Client, Cluster, Layout};
 
 /// Isolations are three rounds or more apart, which is longer than any downtime.
 const ROUND_MS: i64 = 12_000;
@@ -38,8 +38,8 @@ struct RolesReply {
 }
 
 /// Returns the roles that `node` holds now, in its own view.
-pub(super) fn fetch_roles(cluster: &Cluster, node: usize) -> anyhow::Result<Vec<Role>> {
-    let reply: RolesReply = cluster.get_client(node).get_json("/v1/roles")?;
+pub(super) fn fetch_roles(client: &Client) -> anyhow::Result<Vec<Role>> {
+    let reply: RolesReply = client.get_json("/v1/roles")?;
     let is_held = |role: &Role| match role {
         Role::TreeRoot => reply.tree_root,
         Role::Gateway => reply.gateway,
@@ -57,12 +57,13 @@ pub(super) fn fetch_fleet_roles(cluster: &Cluster) -> anyhow::Result<Vec<Vec<Rol
         "the scenario `promises` needs a cluster on one machine"
     );
     let nodes = Vec::from_iter(layout.get_nodes());
-    map_parallel(&nodes, |node| fetch_roles(cluster, node))
+    map_parallel(&nodes, |node| fetch_roles(&cluster.get_client(node)))
         .into_iter()
         .collect()
 }
 
 /// Appends one round after another to `faults`. Sixteen rounds pair each role with each kind.
+/// The members are the initial holders; [`super::schedule::Schedule`] follows a role that has moved.
 pub(super) fn plan_role_faults(
     options: &LoadOptions,
     layout: &Layout,

@@ -10,6 +10,7 @@ use super::options::Scenario;
 use super::plan::Plan;
 use super::record::{Record, SenderRecord};
 use super::rules::build_rule_sources;
+use super::schedule::Schedule;
 use super::sender::Sender;
 use crate::parallel::{join_thread, map_chunks_parallel};
 use crate::{Cluster, Process, get_unix_ms};
@@ -48,6 +49,7 @@ pub fn run_load(cluster: &Cluster, plan: Plan) -> anyhow::Result<Record> {
     let initial_cpu_ms = get_own_cpu_ms();
     let drained_ms = OnceLock::new();
 
+    let schedule = &Schedule::new(plan);
     let inspects_nodes = plan.options.scenario == Scenario::Promises;
     let mut results = Vec::new();
     std::thread::scope(|scope| {
@@ -55,16 +57,12 @@ pub fn run_load(cluster: &Cluster, plan: Plan) -> anyhow::Result<Record> {
         let alerts = console.map(|_| scope.spawn(|| follow_alerts(cluster, plan, &drained_ms)));
         let node_alerts =
             inspects_nodes.then(|| scope.spawn(|| collect_node_alerts(cluster, plan, &drained_ms)));
-        let cut = plan
-            .cut
-            .as_ref()
-            .map(|cut| scope.spawn(|| (cut.execute(cluster), wait_for_membership(cluster, plan))));
-        let local_faults = plan
-            .faults
-            .iter()
-            .filter(|fault| cluster.is_local(fault.member));
-        let faults: Vec<_> = local_faults
-            .map(|fault| scope.spawn(|| fault.execute(cluster)))
+        let cut = plan.cut.as_ref().map(|cut| {
+            scope.spawn(|| (cut.execute(cluster), wait_for_membership(cluster, schedule)))
+        });
+        let faults: Vec<_> = (0..plan.faults.len())
+            .filter(|&index| cluster.is_local(plan.faults[index].member))
+            .map(|index| scope.spawn(move || schedule.execute_fault(cluster, index)))
             .collect();
 
         for (sender_record, result) in run_senders(&sender, &nodes) {
@@ -89,7 +87,9 @@ pub fn run_load(cluster: &Cluster, plan: Plan) -> anyhow::Result<Record> {
         }
     });
     if inspects_nodes {
-        results.push(collect_scores(cluster, plan).map(|scores| record.scores = scores));
+        results.push(
+            collect_scores(cluster, plan, &record.faults).map(|scores| record.scores = scores),
+        );
     }
     let crashes = cluster
         .get_local_members()

@@ -24,7 +24,7 @@ const NODE_ALERT: NodeAlert = NodeAlert {
 };
 const DETECTION_MS: i64 = 400;
 
-fn build_plan(preset: &str, arguments: &str) -> Plan {
+pub(super) fn build_plan(preset: &str, arguments: &str) -> Plan {
     let mut options = LoadOptions::parse_from(format!("load {arguments} --seed 1").split(' '));
     let layout = build_layout(preset, 1);
     options.node_roles = layout
@@ -167,7 +167,7 @@ fn build_promises_record(plan: &Plan) -> Record {
     let mut record = build_perfect_record(plan);
     let (oracle, _) = replay_senders(plan, &record, &Outages::new(plan, &record)).unwrap();
     let is_in_site = |node: u32| plan.layout.get_site_index(node as usize) == 0;
-    for (rule, entity) in select_keys(plan, 0) {
+    for (rule, entity) in select_keys(plan, &plan.faults, 0) {
         let score = *oracle
             .get_score_range(rule, &entity, plan.get_end_ms(), is_in_site)
             .end();
@@ -208,6 +208,11 @@ fn each_promise_check_fails_on_a_record_that_violates_it() {
         let failed = checks.iter().filter(|check| !check.violations.is_empty());
         assert_eq!(Vec::from_iter(failed.map(|check| check.name)), expected);
     };
+    assert_failures(&["faults at role holders"], &|record| {
+        let faults = record.faults.iter_mut();
+        let hits = faults.filter(|fault| fault.role == Some(Role::RingOwner));
+        hits.skip(1).for_each(|fault| fault.role = None);
+    });
     assert_failures(&["faults at role holders"], &|record| {
         record
             .faults
