@@ -85,3 +85,52 @@ revision also paces the reporting of verdicts, so the gain is not this change's 
 Much of the remaining cost is per origin and message. Routine evidence now leaves the core once a second instead of five times,
 and other nodes store it only in whole chunks or at a checkpoint. In a site of 250 at 10%, the median node went from 3.51 to 3.12%
 of a core (one run each). Their scores lag by up to a second more. [The shared disk](shared-disk.md) has the steps.
+
+## Wake-ups, packets and verdicts
+
+At 10%, a node's event loop slept about 41 times a second, and each wake-up starts with cold caches. `strace` showed timers that
+fired at deadlines long since moved, a flush timer shortly after a request, and two packets in reply to one batch. And 5% of the
+load's contributions are significant, so evidence still left the core about five times a second.
+
+Runs in sequence were too noisy: in a site of 250 the median node fell from 2.64 to 2.42%, while the profile had 3% more samples.
+So both binaries ran at once on the same 11 cores, each with a site of 160 in tmpfs, for 30 s. The one that starts first costs
+about 12% more in unchanged functions, for an unknown reason, so the order alternated. The last two rows of the second table
+were added after these runs.
+
+| | before | after |
+| --- | --- | --- |
+| median node at 10%, % of a core | 1.83, 1.83, 1.87, 1.73 | 1.70, 1.67, 1.70, 1.57 |
+| busiest node | 6.87, 6.86, 7.00, 6.26 | 6.73, 6.50, 6.56, 6.13 |
+| load generator | 46, 46, 43, 38 | 30, 30, 28, 24 |
+| median node's sleeps a second | 40–43 | 32–33 |
+| median node's sent packets a second | 17.0–18.4 | 13.4–13.9 |
+| samples of all processes, four pairs | 98,551 | 85,808 (by pair 6, 22, 3 and 19% fewer) |
+| samples of parsing and matching, which did not change | 3,358 | 3,356 |
+| median node at 1%, % of a core | 0.83, 0.87 | 0.80, 0.83 |
+
+The changes were not run one by one. These are the samples of the functions that each affects, in the same four pairs.
+
+| change | functions | before | after |
+| --- | --- | --- | --- |
+| the generator writes HTTP to a socket instead of using reqwest | the generator | 10,942 | 6,916 |
+| one significant change a second precedes the batch, in bursts of 16 | `route_message`, `flush_links` | 27,533 | 24,254 |
+| [larger packets, shared buffers and acknowledgements](transport.md#packets-inside-a-site) | `poll_next_event` | 12,041 | 11,278 |
+| timers are replaced instead of reset; a flush goes up to half a linger early | `epoll_wait` | 3,871 | 3,131 |
+| a cache of the last 400 signatures in proofs | `report_verdicts`, `is_decided` | 3,008 | 2,575 |
+| certificates are decoded as byte strings | | | not measured |
+| the emulation caches its last address lookup | | | not measured |
+
+Batching all significant evidence was no cheaper within the noise, and delayed it in quiet sites too. Either variant let a node
+outside the core take a copy for a second source while the original waited for its batch. P1 permits that alert, but it was new for
+significant evidence. Those nodes now evaluate after 1 s instead of 0.3 s, and wait 0.7 s less by rank.
+
+Left out, with their shares of node CPU in a profile of 1,000 nodes:
+
+| option | finding |
+| --- | --- |
+| trusting a sampled verdict's score outside the core | 1.2%, but a false sample could then cancel the standbys |
+| checking a verdict's log head in its proof's batch | at most 1%; verdict entries would have to be provisional |
+| buffering the matched lines | 0.5%, but a killed process would lose lines |
+| larger SQLite commits | the commit is a quarter of the store's 1.8% |
+| an incremental Merkle root when signing | the signature is most of the 1.2% |
+| `timerfd`, since tokio's timer wheel wakes once more before a distant deadline | Linux only; the gain was not measured |

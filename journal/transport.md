@@ -54,3 +54,18 @@ A relay process would add a hop and two wake-ups to every packet, and `tc netem`
 one control file. A capped link is one atomic word, the time at which it becomes idle, so all processes of a vessel
 share its rate and its 2 s queue without a lock that a paused process could hold. The receiver applies the delay and its
 own site's cap, so that the shore side may run on another machine.
+
+## Packets inside a site
+
+A batch of evidence is about 80 packets. Each was allocated separately, above the size of glibc's thread cache, and quinn got
+the stream one packet at a time, which only a pacer needs. The receiver sent QUIC's acknowledgement, handled the batch, and then
+sent a heartbeat, so the sender woke twice.
+
+- A site connection writes whole messages to quinn, and packets are parts of one reused block.
+- The caller handles received messages before the acknowledgement leaves, so that one packet carries both replies.
+- A read has two buffers. If one stays unused, the call that would return `EAGAIN` is skipped.
+- One MTU probe raises the payload from 1,200 to 1,452 bytes. quinn's binary search would add several probes to each of the
+  repair connections, which last 20 s. Jumbo frames were not tried, because the gain on loopback would not carry over to most LANs.
+
+Together with the [other changes of that step](replication-cost.md#wake-ups-packets-and-verdicts), the busiest node of 160 went
+from about 1,000 to 770 packets a second, but the transport's CPU time fell by only 6%. I had expected a quarter.
