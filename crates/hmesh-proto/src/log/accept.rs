@@ -72,12 +72,8 @@ impl LogStore {
         if self.newly_sealed.len() >= MAX_UNCHECKED_CHUNKS {
             self.verify_with_sealed_chunks(self.newly_sealed[..MAX_UNCHECKED_CHUNKS / 16].to_vec());
         }
-        // The usual piece continues a cached chunk, whose log has been admitted already.
-        if !self.trust.has_revocations()
-            && self.chunks.get(&piece.chunk).is_some_and(|chunk| {
-                chunk.verified_head.is_some() || chunk.entry_count > chunk.stored_count
-            })
-        {
+        // The usual piece belongs to a log that has been admitted already.
+        if !self.trust.has_revocations() && self.origins.contains_key(&piece.chunk.log) {
             return self.extend_chunk(piece, false, get_time);
         }
         let log = piece.chunk.log;

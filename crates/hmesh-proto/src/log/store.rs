@@ -54,7 +54,7 @@ pub struct LogStore {
     pub signature_check_count: u64,
     pub false_signature_count: u64,
     pub(super) clock_ms: i64,
-    pub(super) chunks: FxHashMap<ChunkId, Chunk>,
+    pub(super) chunks: FxHashMap<ChunkId, Box<Chunk>>,
     pub(super) origins: FxHashMap<LogId, Arc<Identity>>,
     /// Positions refused as expired, which are not asked for again.
     pub(super) expired: Coverage,
@@ -131,7 +131,7 @@ impl LogStore {
         if !self.chunks.contains_key(&id) {
             let mut chunk = self.load_chunk(id);
             chunk.opened_ms = self.clock_ms;
-            self.chunks.insert(id, chunk);
+            self.chunks.insert(id, Box::new(chunk));
         }
         let chunk = self
             .chunks
