@@ -131,7 +131,9 @@ impl Memtable {
             let length = unvisited.iter().take_while(has_prefix).count();
             for window in unvisited.windows(2 * PREFETCH_DISTANCE + 1).take(length) {
                 prefetch_value(get_entry(&window[2 * PREFETCH_DISTANCE]));
-                prefetch_value(&self.bytes[get_entry(&window[PREFETCH_DISTANCE]).offset as usize]);
+                let record = get_record(&window[PREFETCH_DISTANCE]);
+                record.entity.first().inspect(|byte| prefetch_value(*byte));
+                record.body.last().inspect(|byte| prefetch_value(*byte));
             }
             let group;
             (group, unvisited) = unvisited.split_at_mut(length);
@@ -184,5 +186,39 @@ impl Memtable {
         self.entries.capacity() * size_of::<Entry>()
             + self.bytes.capacity()
             + size_of_val(&self.chain_heads[..])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn records_with_equal_abbreviations_are_sorted_and_distinct() {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        for (rule_count, time_shift) in [(1, 0), (4, 0), (5, 50)] {
+            let (mut memtable, mut codec) = (Memtable::default(), Codec::default());
+            for _ in 0..5000 {
+                let mut fact = Fact::default();
+                fact.contribution.key.rule = RuleId(random.random_range(0..rule_count));
+                fact.contribution.time_ms =
+                    (random.random_range(-1..2) << time_shift) + random.random_range(0..3);
+                fact.contribution.fingerprint = random.random_range(0..3);
+                memtable.insert(&mut codec, 1 << random.random_range(0..64), &fact);
+            }
+            let entries = memtable.entries.iter();
+            let mut expected: BTreeSet<_> = entries
+                .map(|entry| entry.get_record(&memtable.bytes))
+                .collect();
+            let result = memtable.visit_sorted_records(|record| {
+                assert_eq!(Some(record), expected.pop_first());
+                Ok(())
+            });
+            assert!(result.is_ok() && expected.is_empty());
+        }
     }
 }
