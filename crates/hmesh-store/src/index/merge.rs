@@ -6,9 +6,9 @@ use super::Files;
 use super::cursor::Cursor;
 use super::run::{Run, RunWriter};
 
-/// The number of runs that one merge takes in each tier. A fact is copied once per tier, and then
-/// rests in a run of about 7 million facts.
-const FAN_INS: [usize; 2] = [8, 32];
+const FAN_IN: usize = 8;
+/// A fact is copied this often, and then rests in a run of about 13 million facts.
+const TIER_COUNT: u32 = 3;
 /// An expired fact stays at most this long, whatever else its run holds.
 const MAX_EXPIRY_DELAY_MS: i64 = 2 * 86_400_000;
 
@@ -18,10 +18,9 @@ pub(super) enum MergeError {
 }
 
 /// Returns `None` for a run that is too large to be merged again.
-pub(super) fn get_tier(run: &Run, memtable_capacity: usize) -> Option<usize> {
+pub(super) fn get_tier(run: &Run, memtable_capacity: usize) -> Option<u32> {
     let relative_size = 2 * run.extents.get_total().fact_count / memtable_capacity as u64;
-    (0..FAN_INS.len())
-        .find(|&tier| relative_size < FAN_INS[..=tier].iter().product::<usize>() as u64)
+    Some(relative_size.max(1).ilog(FAN_IN as u64)).filter(|tier| *tier < TIER_COUNT)
 }
 
 /// Returns the oldest runs of a full tier, or else one whose time range is a quarter expired.
@@ -31,18 +30,19 @@ pub(super) fn choose_inputs(
     expiry_ms: i64,
 ) -> Option<Vec<&Run>> {
     let select_tier = |tier| {
-        let in_tier = runs
-            .iter()
-            .filter(|run| get_tier(run, memtable_capacity) == Some(tier));
-        let inputs: Vec<_> = in_tier.take(FAN_INS[tier]).collect();
-        (inputs.len() == FAN_INS[tier]).then_some(inputs)
+        runs.iter()
+            .filter(|run| get_tier(run, memtable_capacity) == Some(tier))
+            .take(FAN_IN)
+            .collect()
     };
     let is_partly_expired = |run: &&Run| {
         let extent = run.extents.get_total();
         extent.oldest_ms + ((extent.newest_ms - extent.oldest_ms) / 4).min(MAX_EXPIRY_DELAY_MS)
             < expiry_ms
     };
-    let full_tier = (0..FAN_INS.len()).find_map(select_tier);
+    let full_tier = (0..TIER_COUNT)
+        .map(select_tier)
+        .find(|inputs: &Vec<_>| inputs.len() == FAN_IN);
     full_tier.or_else(|| Some(vec![runs.iter().find(is_partly_expired)?]))
 }
 

@@ -50,9 +50,7 @@ pub(crate) const MEMTABLE_FACTS: usize = 1 << 15;
 /// While writes fail, the memtable grows to this many times its usual size.
 const MAX_MEMTABLE_OVERFLOW: usize = 16;
 /// Beyond this many runs that await a merge, `insert` merges, because the caller does not keep up.
-const MAX_UNMERGED_RUNS: usize = 56;
-/// A page of one key may exceed its size by this factor, if the key is spread over many runs.
-const MAX_PAGE_OVERFLOW: f64 = 4.0;
+const MAX_UNMERGED_RUNS: usize = 40;
 
 /// An [`EvidenceIndex`] in files.
 pub struct DiskIndex {
@@ -236,7 +234,6 @@ impl DiskIndex {
                 .fact_count
         };
         let total_count: u64 = runs.iter().map(get_fact_count).sum();
-        let run_count = runs.iter().filter(|run| get_fact_count(run) > 0).count();
         let is_single_key = selection.positions.start.key_hash == selection.positions.end.key_hash;
         let mut boundary = None;
         let mut page = selection.clone();
@@ -244,7 +241,7 @@ impl DiskIndex {
             // A page of one key comes from few runs, as runs follow each other in time. A page of
             // many keys comes from all of them.
             let share = if is_single_key {
-                (MAX_PAGE_OVERFLOW / run_count as f64).min(1.0)
+                1.0
             } else {
                 get_fact_count(run) as f64 / total_count as f64
             };
