@@ -48,3 +48,51 @@ A run of 180 s still fails, at 6.4 s: the nodes then write 370 MB/s, and every c
 
 In 60 s, the slowest alerts cross a satellite in the first 12 s of the load, while the uplink's rate estimate grows from 64 kbit/s to the 210 that it needs.
 With 14 of the 32 cores taken by other work, one run still failed at 6.2 s: the console listed nothing for about 5 s.
+
+## A second pass
+
+The goal was 15% of a site's CPU. The result is about 9%, so it is missed.
+
+Alternating runs differed by 20% with the host's other work, and shares of a profile moved too. So both versions ran at the same
+time on the same 11 cores: two sites of 170 nodes at 14% matching (7,900 contributions a second), for 70 s, with data in tmpfs.
+
+| three pairs | before | after |
+| --- | --- | --- |
+| all samples, thousands | 106.6, 107.4, 109.4 | 96.7, 98.2, 100.2 |
+| median node, % of a core | 2.40, 2.44, 2.45 | 2.15, 2.20, 2.25 |
+| median node, MB | 31.8, 32.1, 32.0 | 30.8, 30.8, 30.9 |
+| acknowledgement p99, ms | 209, 236, 488 | 119, 148, 316 |
+| slowest of about 87 detections, ms | 606, 490, 1,054 | 713, 666, 1,266 |
+| WAL files that the median node started | 7, 7, 7 | 2, 2, 2 |
+| mean MB that a process wrote (the last two pairs) | 22.0, 22.5 | 21.2, 22.2 |
+
+The changes were not run one by one. These are the samples of the changed functions in the second pair, in % of all samples
+before. Ingest and transport, which did not change, went from 13.0 to 12.9.
+
+| change | functions | before | after |
+| --- | --- | --- | --- |
+| Decompressed keys are cached, and the transcript hashes only challenges and signatures | `verify_batch` | 8.8 | 7.3 |
+| The facts of a message are indexed together, so that each rule looks up its periods once for 32 facts | `insert_facts` without the index | 7.6 | 5.4 |
+| A flush sorts 64-bit abbreviations; a dictionary remembers its last value | index insert and flush | 6.0 | 4.7 |
+| Evicted chunks are moved, in order; a flush prefetches them, and keeps the certificates of growing logs; packed shape keys | `Storage::append` | 4.6 | 3.3 |
+| Inline varints and packed shape keys | `put_piece` | 1.8 | 1.0 |
+| Inline varints and one buffer for a message's pieces | `Decoder::take_piece` | 1.6 | 1.2 |
+| Inline varints, and a binary search for a cursor's rank | merge | 2.8 | 2.5 |
+| A piece is appended with one copy; entries know their count; chunks are boxed | `extend_chunk` | 3.7 | 3.4 |
+| The same | taking a piece to send | 1.0 | 1.2 |
+
+Heads are now checked for the logs of the oldest chunks, instead of 1,024 at once.
+
+A flush used to start a new WAL file, to list the new segment bytes. That is needed only for chunks that are in no WAL, so it now
+waits for the next checkpoint. At this load a crash outside the core therefore loses up to a minute of peers' evidence
+instead of about 15 s, both by arithmetic. A checkpoint also leaves out peers' open chunks of the last 3 s there, which adds as
+much to the limit of about two minutes. The bytes hardly fell: segments and index runs are most of them.
+
+| what failed | finding |
+| --- | --- |
+| The sort of abbreviations, at first | 8% slower than sorting entries. It compared keys in a pass without prefetches, and half of the entries spanned two cache lines |
+| No fast bins in glibc (`mxfast=0`) | 36,728 samples against 36,597 |
+| [Two merge tiers](evidence-index.md) | a fifth fewer index bytes, but more files and slower searches |
+
+Every function of this path now has under 2% of the samples by itself, except point decompression. In those that were annotated,
+the samples follow a load from memory.

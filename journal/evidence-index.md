@@ -34,3 +34,21 @@ of each fact's 800.
   profile is flat: no function has over 8%.
 - A range read began at the last block of the previous rule, and returned its facts under the wrong rule. Only
   the tests that scan a whole index showed it.
+
+## Two tiers instead of three
+
+Each tier writes every fact once more, so fan-ins of 8 and 32 were tried against 8, 8 and 8. The runs are
+`correlation_benchmark --hours 12` (36 million facts) with timespans of 1, 2 and 6 hours, side by side on a busy host.
+
+| | 8, 8, 8 | 8, 32 |
+| --- | --- | --- |
+| written, GB | 1.95, 1.96, 1.96 | 1.56, 1.56, 1.57 |
+| merges and commits, ns a fact | 270, 297, 306 | 274, 272, 266 |
+| searches, ns a fact | 138, 138, 151 | 163, 171, 192 |
+| peak process memory, MB | 13.5, 17.6, 19.9 | 14.6, 16.6, 19.9 |
+
+The first version took 5 MB more, and its longest search 49 ms instead of 12: a page of one key may take its full size from
+every run. The table's version limits that to four pages in all.
+
+It was not kept. It leaves up to 38 runs unmerged, which fails the test that bounds the number of files, and a store caches only
+64 descriptors for all its indexes. The commit is "Merge index runs in two tiers instead of three".
