@@ -1,20 +1,25 @@
-//! The real file system: page-cache I/O on the caller's thread, fsyncs on two disk threads.
+//! The real file system: page-cache I/O on the caller's thread, fsyncs and direct I/O on two disk
+//! threads.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Weak, mpsc};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 
+use super::direct::DirectFile;
 use super::{FileSystem, SyncCallback, SyncKind};
 
 const LOCK_FILE_NAME: &str = "lock";
 /// Descriptors of files with unsynced writes stay open beyond this limit, because the kernel may
 /// discard the write-back error of a closed file.
 const MAX_CACHED_DESCRIPTORS: usize = 64;
+/// What a sync's callback appends to a WAL file is written after this idle time, without a sync.
+const IDLE_WRITE_DELAY: Duration = Duration::from_secs(3);
 
 /// A directory on disk, locked against other processes until this value is dropped.
 pub struct DiskFileSystem {
@@ -27,6 +32,7 @@ pub struct DiskFileSystem {
 
 struct State {
     descriptors: BTreeMap<String, Descriptor>,
+    wal_files: BTreeMap<String, Arc<DirectFile>>,
     access_count: u64,
     /// Incremented by each creation, rename and removal.
     directory_version: u64,
@@ -38,15 +44,20 @@ struct Descriptor {
     is_dirty: bool,
 }
 
+enum OpenFile {
+    Cached(Arc<File>),
+    Direct(Arc<DirectFile>),
+}
+
 enum Job {
     Sync {
-        files: io::Result<Vec<Arc<File>>>,
+        files: io::Result<Vec<OpenFile>>,
         /// The version that must be durable; 0 for none.
         directory_version: u64,
         on_complete: SyncCallback,
     },
     /// Closing the last descriptor of a removed file frees its blocks, which is slow.
-    Close(Arc<File>),
+    Close(OpenFile),
 }
 
 impl DiskFileSystem {
@@ -84,6 +95,7 @@ impl DiskFileSystem {
         }
         let state = State {
             descriptors: BTreeMap::new(),
+            wal_files: BTreeMap::new(),
             access_count: 0,
             directory_version: 1,
         };
@@ -94,6 +106,26 @@ impl DiskFileSystem {
             background_jobs: spawn_disk_thread("disk-background", directory)?,
             _lock: lock,
         })
+    }
+
+    fn create_descriptor(&self, name: &str) -> io::Result<File> {
+        let file = OpenOptions::new()
+            .write(true)
+            .create_new(true)
+            .mode(0o600)
+            .open(self.directory.join(name))?;
+        let mut state = self.state.lock();
+        state.descriptors.remove(name);
+        state.directory_version += 1;
+        Ok(file)
+    }
+
+    /// Like [`get_file`](Self::get_file), but also returns WAL files.
+    fn get_writable_file(&self, name: &str, is_dirty: Option<bool>) -> io::Result<OpenFile> {
+        if let Some(file) = self.state.lock().wal_files.get(name) {
+            return Ok(OpenFile::Direct(file.clone()));
+        }
+        self.get_file(name, is_dirty).map(OpenFile::Cached)
     }
 
     /// Returns a descriptor for `name`, and sets its dirty flag to `is_dirty` if given.
@@ -145,9 +177,20 @@ fn spawn_disk_thread(name: &str, directory: &Path) -> io::Result<mpsc::Sender<Jo
     Ok(sender)
 }
 
+fn receive_job(jobs: &mpsc::Receiver<Job>, wal_file: &Weak<DirectFile>) -> Option<Job> {
+    jobs.recv_timeout(IDLE_WRITE_DELAY).ok().or_else(|| {
+        if let Some(file) = wal_file.upgrade() {
+            // The next sync repeats a failed write, and reports the error.
+            let _ = file.write_tail();
+        }
+        jobs.recv().ok()
+    })
+}
+
 fn run_jobs(directory: &File, jobs: mpsc::Receiver<Job>) {
     let mut synced_directory_version = 0;
-    for job in jobs {
+    let mut last_wal_file = Weak::new();
+    while let Some(job) = receive_job(&jobs, &last_wal_file) {
         match job {
             Job::Close(file) => drop(file),
             Job::Sync {
@@ -155,7 +198,13 @@ fn run_jobs(directory: &File, jobs: mpsc::Receiver<Job>) {
                 directory_version,
                 on_complete,
             } => on_complete(files.and_then(|files| {
-                files.iter().try_for_each(|file| file.sync_data())?;
+                files.iter().try_for_each(|file| match file {
+                    OpenFile::Cached(file) => file.sync_data(),
+                    OpenFile::Direct(file) => {
+                        last_wal_file = Arc::downgrade(file);
+                        file.sync_data()
+                    }
+                })?;
                 if directory_version > synced_directory_version {
                     directory.sync_all()?;
                     synced_directory_version = directory_version;
@@ -178,19 +227,21 @@ impl FileSystem for DiskFileSystem {
     }
 
     fn create_file(&self, name: &str) -> io::Result<()> {
-        OpenOptions::new()
-            .write(true)
-            .create_new(true)
-            .mode(0o600)
-            .open(self.directory.join(name))?;
-        let mut state = self.state.lock();
-        state.descriptors.remove(name);
-        state.directory_version += 1;
+        self.create_descriptor(name).map(drop)
+    }
+
+    fn create_wal_file(&self, name: &str) -> io::Result<()> {
+        let file = Arc::new(DirectFile::new(self.create_descriptor(name)?)?);
+        self.state.lock().wal_files.insert(name.to_owned(), file);
         Ok(())
     }
 
     fn append(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        self.get_file(name, Some(true))?.write_all(bytes)
+        match self.get_writable_file(name, Some(true))? {
+            OpenFile::Cached(mut file) => file.write_all(bytes)?,
+            OpenFile::Direct(file) => file.append(bytes),
+        }
+        Ok(())
     }
 
     fn read_at(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
@@ -214,11 +265,12 @@ impl FileSystem for DiskFileSystem {
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        let file = self.get_file(name, None)?;
+        let file = self.get_writable_file(name, None)?;
         fs::remove_file(self.directory.join(name))?;
         let mut state = self.state.lock();
         state.directory_version += 1;
         state.descriptors.remove(name);
+        state.wal_files.remove(name);
         submit_job(&self.background_jobs, Job::Close(file));
         Ok(())
     }
@@ -226,7 +278,7 @@ impl FileSystem for DiskFileSystem {
     fn sync(&self, kind: SyncKind, names: &[String], on_complete: SyncCallback) {
         let files = names
             .iter()
-            .map(|name| self.get_file(name, Some(false)))
+            .map(|name| self.get_writable_file(name, Some(false)))
             .collect();
         let current_version = self.state.lock().directory_version;
         let (jobs, directory_version) = match kind {

@@ -1,5 +1,6 @@
 //! A flat directory of append-only files, on a real disk or in memory.
 
+mod direct;
 mod disk;
 mod memory;
 #[cfg(test)]
@@ -35,6 +36,12 @@ pub trait FileSystem: Send + Sync {
 
     /// Creates the empty file `name`. Fails if it exists.
     fn create_file(&self, name: &str) -> io::Result<()>;
+
+    /// Creates the empty file `name` for frequent, small, urgent syncs. Only a later process may read
+    /// it. That may find zeros after the content, and lack the unsynced appends after a mere crash.
+    fn create_wal_file(&self, name: &str) -> io::Result<()> {
+        self.create_file(name)
+    }
 
     /// Appends `bytes` to `name`. After an error, a prefix of `bytes` may have been appended.
     fn append(&self, name: &str, bytes: &[u8]) -> io::Result<()>;

@@ -83,3 +83,36 @@ fn an_urgent_sync_completes_while_a_background_sync_is_blocked() {
     disk.sync(SyncKind::Urgent, &["wal".into()], Box::new(send_result));
     assert!(matches!(results.recv(), Ok(Ok(Ok(())))));
 }
+
+#[test]
+fn a_synced_wal_file_holds_every_append_and_then_zeros() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = DiskFileSystem::open(directory.path()).unwrap();
+    disk.create_wal_file("wal").unwrap();
+    let mut expected = Vec::new();
+    let mut append_bytes = |length: usize| {
+        let bytes = Vec::from_iter((0..length).map(|index| (1 + (index + length) % 251) as u8));
+        disk.append("wal", &bytes).unwrap();
+        expected.extend(bytes);
+        expected.clone()
+    };
+    // Each pair is appended before and during a sync. The totals include block boundaries.
+    for (length, concurrent_length) in [
+        (1, 0),
+        (4095, 0),
+        (0, 13),
+        (4083, 1),
+        (20_000, 5000),
+        (7, 0),
+    ] {
+        let synced = append_bytes(length);
+        let (sender, results) = std::sync::mpsc::channel();
+        let send_result = move |result| sender.send(result).unwrap();
+        disk.sync(SyncKind::Urgent, &["wal".into()], Box::new(send_result));
+        let appended = append_bytes(concurrent_length);
+        results.recv().unwrap().unwrap();
+        let mut content = std::fs::read(directory.path().join("wal")).unwrap();
+        while content.pop_if(|byte| *byte == 0).is_some() {}
+        assert!(content == synced || content == appended, "{length}");
+    }
+}

@@ -52,7 +52,8 @@ pub struct Recovered {
 }
 
 fn read_wal(file_system: &dyn FileSystem, name: &str) -> io::Result<Recovered> {
-    let mut reader = FrameReader::new(file_system, name, 0..file_system.get_length(name)?);
+    let length = file_system.get_length(name)?;
+    let mut reader = FrameReader::new(file_system, name, 0..length);
     let mut recovered = Recovered::default();
     let mut damaged_offsets = Vec::new();
     let mut first_index_after_damage = usize::MAX;
@@ -79,8 +80,13 @@ fn read_wal(file_system: &dyn FileSystem, name: &str) -> io::Result<Recovered> {
             Some(frame) => recovered.frames.push(frame),
         }
     }
-    if let Some(offset) = damaged_offsets.first() {
-        tracing::warn!(file = name, offset, "ignoring a torn write");
+    if let Some(&offset) = damaged_offsets.first() {
+        let mut remainder = vec![0; (length - offset) as usize];
+        file_system.read_at(name, offset, &mut remainder)?;
+        // Zeros pad the last block.
+        if remainder.iter().any(|&byte| byte != 0) {
+            tracing::warn!(file = name, offset, "ignoring a torn write");
+        }
     }
     // A state value may describe earlier records, so it must not outlive them in a torn batch.
     let torn_frames = first_index_after_damage.min(recovered.frames.len())..;
@@ -234,7 +240,7 @@ impl Wal {
         self.is_manifest_stale = false;
         self.last_id += 1;
         let name = format_file_name(PREFIX, self.last_id);
-        self.file_system.create_file(&name)?;
+        self.file_system.create_wal_file(&name)?;
         let mut writer = FrameWriter::new(0);
         writer.push_frame(&WalFrame::Header {
             version: FORMAT_VERSION,
