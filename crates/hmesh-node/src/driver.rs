@@ -24,6 +24,9 @@ use crate::ingest::LineStore;
 
 /// Transport events that are handled before outputs and timers get a turn.
 const MAX_EVENTS_PER_TURN: usize = 256;
+/// A turn that takes this long, as on a contended host, takes no further transport events, and the
+/// other sockets are polled before the next.
+const LONG_TURN: Duration = Duration::from_millis(15);
 /// The sleep when the mesh has no deadline.
 const MAX_SLEEP_MS: i64 = 3_600_000;
 
@@ -207,11 +210,15 @@ impl Driver {
                 () = shared.has_outputs.notified() => {}
                 () = &mut timer => {}
             }
-            let Some(deadline_ms) = self.run_turn(&mut shared.state.lock(), event, message) else {
+            let turn_limit = Instant::now() + LONG_TURN;
+            let Some(deadline_ms) =
+                self.run_turn(&mut shared.state.lock(), turn_limit, event, message)
+            else {
                 return self.transport.shut_down();
             };
             let deadline = shared.clock.origin + Duration::from_millis(deadline_ms as u64);
-            if deadline <= Instant::now() {
+            let turn_end = Instant::now();
+            if deadline <= turn_end {
                 // A timer would round up to its next tick.
                 shared.has_outputs.notify_one();
             } else if timer.deadline() != deadline {
@@ -219,7 +226,11 @@ impl Driver {
                 timer.set(tokio::time::sleep_until(deadline));
             }
             // A mesh with deferred work, or a busy socket, must not starve the request handlers.
-            reschedule_task().await;
+            if turn_end < turn_limit {
+                reschedule_task().await;
+            } else {
+                tokio::task::yield_now().await;
+            }
         }
     }
 
@@ -228,12 +239,15 @@ impl Driver {
     fn run_turn(
         &mut self,
         state: &mut State,
+        turn_limit: Instant,
         first_event: Option<TransportEvent>,
         mut first_message: Option<DriverMessage>,
     ) -> Option<i64> {
         let now = self.handle.0.clock.get_now();
         let mesh = &mut state.mesh;
-        let received = std::iter::from_fn(|| self.transport.try_next_event());
+        let received = std::iter::from_fn(|| {
+            (Instant::now() < turn_limit).then(|| self.transport.try_next_event())?
+        });
         for event in first_event
             .into_iter()
             .chain(received)
