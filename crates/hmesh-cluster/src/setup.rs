@@ -19,6 +19,8 @@ use crate::parallel::map_parallel;
 use crate::ports::reserve_ports;
 use crate::topology::Topology;
 
+/// From this many processes on a machine, they can saturate its CPU and its disk.
+const SHARED_HOST_PROCESS_COUNT: usize = 600;
 /// The number of addresses of each shore site in a configuration file.
 const SEED_COUNT: usize = 8;
 
@@ -194,6 +196,7 @@ impl Cluster {
         };
         let mut table = toml::Table::try_from(NodeConfig {
             rules_directory,
+            shared_host: layout.members.len() / layout.machines.len() >= SHARED_HOST_PROCESS_COUNT,
             mesh,
             network,
             http,
@@ -202,6 +205,7 @@ impl Cluster {
         if member.site.is_none() {
             // The console has all of a node's other settings.
             table.remove("ingest");
+            table.remove("shared_host");
         }
         write_private_file(&self.get_config_path(index), table.to_string().as_bytes())
     }

@@ -23,6 +23,11 @@ pub struct NodeConfig {
     pub credentials_directory: PathBuf,
     /// Holds Sigma rules. Without it the node uses the built-in pack.
     pub rules_directory: Option<PathBuf>,
+    /// Confines the node to four CPUs and lowers its event loop's priority, so that syncs and the
+    /// site's core stay prompt on a saturated host. Off, because on a node's own host it would only
+    /// favour other programs. Turn it on where hundreds of nodes share a host (journal/shared-disk.md).
+    #[serde(default)]
+    pub shared_host: bool,
     /// Protocol settings.
     #[serde(default)]
     pub mesh: MeshConfig,
@@ -47,6 +52,7 @@ impl NodeConfig {
             data_directory,
             credentials_directory,
             rules_directory: None,
+            shared_host: false,
             mesh: MeshConfig::default(),
             network: NetworkConfig::default(),
             http: HttpConfig::default(),

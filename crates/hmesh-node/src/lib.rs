@@ -12,6 +12,7 @@ mod metrics;
 mod node;
 mod process;
 mod service;
+mod shared_host;
 mod tls;
 
 pub use driver::MeshHandle;

@@ -10,9 +10,13 @@ use crate::config::NodeConfig;
 use crate::ingest::Ingestor;
 use crate::input::start_input;
 use crate::service::{Service, ServiceConfig};
+use crate::shared_host::{adjust_priority, restrict_affinity};
 
 /// Runs a node until SIGTERM or SIGINT. Call it inside [`crate::run_process`].
 pub async fn run_node(config: NodeConfig) -> anyhow::Result<()> {
+    if config.shared_host {
+        restrict_affinity().context("shared_host: cannot set the CPU affinity")?;
+    }
     let retention_ms = config.mesh.get_retention_ms();
     let mut service = Service::start(ServiceConfig {
         role: Role::Node,
@@ -25,6 +29,9 @@ pub async fn run_node(config: NodeConfig) -> anyhow::Result<()> {
         alert_store: StoreOptions::for_node(retention_ms),
         matched_lines_mib: config.ingest.matched_lines_mib,
     })?;
+    if config.shared_host {
+        tokio::spawn(adjust_priority(service.mesh.clone()));
+    }
     let ingestor = Arc::new(Ingestor::new(
         &config.ingest,
         retention_ms,

@@ -205,3 +205,20 @@ fn syslog_over_tls_requires_a_client_certificate_and_sends_no_session_ticket() {
     assert_eq!(ticket_count, 0);
     fleet.wait_for_score(1);
 }
+
+#[test]
+fn shared_host_lowers_the_priority_of_the_event_loop_but_not_of_the_disk_thread() {
+    let fleet = start_single_node();
+    fleet.edit_config(|config| config.shared_host = true);
+    let node = spawn_node(&fleet);
+    fleet.wait_for_score(0);
+    let disk_thread = std::fs::read_dir(format!("/proc/{}/task", node.0.id()))
+        .unwrap()
+        .flatten()
+        .find(|task| std::fs::read(task.path().join("comm")).is_ok_and(|name| name == b"disk\n"))
+        .and_then(|task| Pid::from_raw(task.file_name().to_str()?.parse().ok()?))
+        .unwrap();
+    let get_nice = |thread| rustix::process::getpriority_process(thread).unwrap();
+    assert_eq!(get_nice(Some(disk_thread)), get_nice(None));
+    assert!(get_nice(Some(Pid::from_child(&node.0))) >= (get_nice(None) + 5).min(19));
+}

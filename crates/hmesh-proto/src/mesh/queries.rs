@@ -92,6 +92,11 @@ impl Mesh {
             .map_or(0, |owner| owner.iter_partitions().count())
     }
 
+    /// Whether this node is ready, and outside its site's core.
+    pub fn is_peripheral(&self) -> bool {
+        self.membership.is_ready() && !self.membership.is_in_core()
+    }
+
     /// Returns this node's roles.
     pub fn get_roles(&self) -> Roles {
         let is_first = self.membership.is_ready() && self.get_role_index() == 0;
