@@ -20,6 +20,7 @@ pub async fn run_console(config: ConsoleConfig) -> anyhow::Result<()> {
         http: config.http,
         matched_lines_mib: 0,
     })?;
+    tokio::spawn(service.alerts.clone().run_checkpoints());
     let console_name = service.mesh.run_query(|mesh| mesh.get_status()).node;
     let mut outputs = Vec::new();
     for output_config in &config.outputs {

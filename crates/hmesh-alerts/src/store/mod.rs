@@ -10,6 +10,7 @@
 //! A node defers commits until somebody reads, because its verdict log already holds the verdicts
 //! durably: after a crash the mesh reports again whatever the coverage lacks.
 
+mod checkpoint;
 mod corruption;
 mod coverage;
 mod database;
@@ -47,6 +48,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 pub struct StoreOptions {
     commit_delay: Duration,
     cache_kib: i64,
+    /// The length of the WAL at which a commit also runs a checkpoint.
+    checkpoint_page_count: u32,
     /// With 0, reads use the write connection.
     max_idle_readers: usize,
     retention_ms: Option<i64>,
@@ -58,6 +61,8 @@ impl StoreOptions {
         Self {
             commit_delay: Duration::from_secs(60),
             cache_kib: 256,
+            // All nodes of a site store the same verdicts, and may share a disk.
+            checkpoint_page_count: rand::random_range(500..2000),
             max_idle_readers: 0,
             retention_ms: Some(retention_ms),
         }
@@ -68,6 +73,8 @@ impl StoreOptions {
         Self {
             commit_delay: Duration::ZERO,
             cache_kib: 32 * 1024,
+            // Reached only if no background checkpoint ends between two commits.
+            checkpoint_page_count: 16_384,
             max_idle_readers: 4,
             retention_ms: None,
         }
@@ -293,6 +300,7 @@ impl Shared {
     fn open(path: &Path, options: StoreOptions) -> Result<Self, StoreError> {
         database::create_private_file(path)?;
         let mut writer = database::open_connection(path, options.cache_kib)?;
+        writer.pragma_update(None, "wal_autocheckpoint", options.checkpoint_page_count)?;
         // SQLite recovers a commit that a killed process wrote but did not sync. A checkpoint syncs
         // the WAL first, so it has that effect even if it then fails on a full disk.
         if let Err(error) = writer.pragma_update(None, "wal_checkpoint", "PASSIVE") {
