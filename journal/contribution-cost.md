@@ -81,6 +81,8 @@ before. Ingest and transport, which did not change, went from 13.0 to 12.9.
 | A piece is appended with one copy; entries know their count; chunks are boxed | `extend_chunk` | 3.7 | 3.4 |
 | The same | taking a piece to send | 1.0 | 1.2 |
 
+The key cache (a16e0ec) was removed afterwards. It needed our own copy of the library's batch equation, which 1.5% does not justify.
+
 Heads are now checked for the logs of the oldest chunks, instead of 1,024 at once.
 
 A flush used to start a new WAL file, to list the new segment bytes. That is needed only for chunks that are in no WAL, so it now
