@@ -21,7 +21,7 @@ impl AlertStore {
         }
     }
 
-    async fn run_checkpoint(&self) -> Result<(), StoreError> {
+    pub(crate) async fn run_checkpoint(&self) -> Result<(), StoreError> {
         self.run_blocking(|shared| {
             let connection = database::open_connection(&shared.path, CACHE_KIB)?;
             connection.pragma_update(None, "wal_checkpoint", "PASSIVE")

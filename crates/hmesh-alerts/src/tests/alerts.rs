@@ -264,3 +264,17 @@ async fn the_database_and_its_wal_are_private_to_their_owner() {
         assert_eq!(mode & 0o777, 0o600, "{name}");
     }
 }
+
+#[tokio::test]
+async fn a_background_checkpoint_moves_alerts_into_the_database_file() {
+    let (directory, server) = TestServer::start_console().await;
+    submit_alert(&server.store, 0, build_alert("a", 1));
+    server.store.flush().await.unwrap();
+    server.store.run_checkpoint().await.unwrap();
+    let copy_directory = tempfile::tempdir().unwrap();
+    let [source, destination] =
+        [&directory, &copy_directory].map(|parent| parent.path().join("alerts.sqlite"));
+    std::fs::copy(source, destination).unwrap();
+    let copy = TestServer::start(copy_directory.path(), StoreOptions::for_console()).await;
+    assert_eq!(copy.list_field("alerts", "", "sequence").await, [1]);
+}
