@@ -19,6 +19,7 @@ pub async fn run_console(config: ConsoleConfig) -> anyhow::Result<()> {
         network: config.network,
         http: config.http,
         matched_lines_mib: 0,
+        uses_direct_io: false,
     })?;
     tokio::spawn(service.alerts.clone().run_checkpoints());
     let console_name = service.mesh.run_query(|mesh| mesh.get_status()).node;

@@ -23,9 +23,10 @@ pub struct NodeConfig {
     pub credentials_directory: PathBuf,
     /// Holds Sigma rules. Without it the node uses the built-in pack.
     pub rules_directory: Option<PathBuf>,
-    /// Confines the node to four CPUs and lowers its event loop's priority, so that syncs and the
-    /// site's core stay prompt on a saturated host. Off, because on a node's own host it would only
-    /// favour other programs. Turn it on where hundreds of nodes share a host (journal/shared-disk.md).
+    /// Confines the node to four CPUs, lowers its event loop's priority and writes its WAL with
+    /// direct I/O, so that syncs and the site's core stay prompt on a saturated host. Off, because
+    /// on a node's own host it would only favour other programs. Turn it on where hundreds of nodes
+    /// share a host (journal/shared-disk.md).
     #[serde(default)]
     pub shared_host: bool,
     /// Protocol settings.

@@ -28,6 +28,7 @@ pub async fn run_node(config: NodeConfig) -> anyhow::Result<()> {
         http: config.http,
         alert_store: StoreOptions::for_node(retention_ms),
         matched_lines_mib: config.ingest.matched_lines_mib,
+        uses_direct_io: config.shared_host,
     })?;
     if config.shared_host {
         tokio::spawn(adjust_priority(service.mesh.clone()));

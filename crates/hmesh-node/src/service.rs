@@ -45,6 +45,8 @@ pub struct ServiceConfig {
     pub alert_store: StoreOptions,
     /// The disk budget for matched lines; 0 for a console.
     pub matched_lines_mib: u32,
+    /// See [`DiskFileSystem::uses_direct_io`].
+    pub uses_direct_io: bool,
 }
 
 /// A mesh member whose driver is running, and whose HTTP port is bound but not yet served.
@@ -83,7 +85,8 @@ impl Service {
         );
         let rules = load_rules(config.rules_directory.as_deref())?;
         // This locks the directory, so it precedes everything else that writes there.
-        let file_system = Arc::new(DiskFileSystem::open(&config.data_directory.join("mesh"))?);
+        let mut file_system = DiskFileSystem::open(&config.data_directory.join("mesh"))?;
+        file_system.uses_direct_io = config.uses_direct_io;
         let server = Server::bind(&config.http, &config.data_directory)?;
         let transport = Transport::bind(&config.network, &credentials)?;
         let mesh_address = transport.local_address();
@@ -97,8 +100,8 @@ impl Service {
             move |token, result| _ = sync_sender.send(DriverMessage::Synced(token, result));
         let describe_directory = || format!("data directory {}", config.data_directory.display());
         let store_options = hmesh_store::StoreOptions::default().with_jitter(identity.node.0);
-        let storage =
-            Store::open(file_system, store_options, on_synced).with_context(describe_directory)?;
+        let storage = Store::open(Arc::new(file_system), store_options, on_synced)
+            .with_context(describe_directory)?;
         let alerts = AlertStore::open(&config.data_directory, config.alert_store)
             .with_context(describe_directory)?;
         let lines = LineStore::open(

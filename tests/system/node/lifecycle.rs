@@ -222,3 +222,17 @@ fn shared_host_lowers_the_priority_of_the_event_loop_but_not_of_the_disk_thread(
     assert_eq!(get_nice(Some(disk_thread)), get_nice(None));
     assert!(get_nice(Some(Pid::from_child(&node.0))) >= (get_nice(None) + 5).min(19));
 }
+
+#[test]
+fn shared_host_loses_no_acknowledged_event_in_a_crash() {
+    let fleet = start_single_node();
+    fleet.edit_config(|config| config.shared_host = true);
+    let node = spawn_node(&fleet);
+    fleet.wait_for_score(0);
+    for index in 0..50 {
+        assert_eq!(send_request(fleet.build_post(format_failure(index))).0, 200);
+    }
+    drop(node);
+    let _node = spawn_node(&fleet);
+    fleet.wait_for_score(50);
+}

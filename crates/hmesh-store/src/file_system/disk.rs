@@ -23,6 +23,10 @@ const IDLE_WRITE_DELAY: Duration = Duration::from_secs(3);
 
 /// A directory on disk, locked against other processes until this value is dropped.
 pub struct DiskFileSystem {
+    /// Writes WAL files with direct I/O, which sustains more syncs on a disk that hundreds of
+    /// processes share (journal/shared-disk.md). Off, because a crash can then lose the last sync's
+    /// marker, without which later corruption of that batch looks like a torn write.
+    pub uses_direct_io: bool,
     directory: PathBuf,
     state: Mutex<State>,
     urgent_jobs: mpsc::Sender<Job>,
@@ -100,6 +104,7 @@ impl DiskFileSystem {
             directory_version: 1,
         };
         Ok(Self {
+            uses_direct_io: false,
             directory: directory.to_owned(),
             state: Mutex::new(state),
             urgent_jobs: spawn_disk_thread("disk", directory)?,
@@ -231,6 +236,9 @@ impl FileSystem for DiskFileSystem {
     }
 
     fn create_wal_file(&self, name: &str) -> io::Result<()> {
+        if !self.uses_direct_io {
+            return self.create_file(name);
+        }
         let file = Arc::new(DirectFile::new(self.create_descriptor(name)?)?);
         self.state.lock().wal_files.insert(name.to_owned(), file);
         Ok(())

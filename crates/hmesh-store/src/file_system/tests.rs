@@ -87,7 +87,8 @@ fn an_urgent_sync_completes_while_a_background_sync_is_blocked() {
 #[test]
 fn a_synced_wal_file_holds_every_append_and_then_zeros() {
     let directory = tempfile::tempdir().unwrap();
-    let disk = DiskFileSystem::open(directory.path()).unwrap();
+    let mut disk = DiskFileSystem::open(directory.path()).unwrap();
+    disk.uses_direct_io = true;
     disk.create_wal_file("wal").unwrap();
     let mut expected = Vec::new();
     let mut append_bytes = |length: usize| {
