@@ -204,3 +204,8 @@ in the whole site would end it. That was not built: one decider that cannot reac
 
 The record has a narrow risk. The origin must have lost its disk, and the last holder must pass the entries to a node that has denied them, and
 then die before any lookup reaches it.
+
+**The record was removed.** A denial is true only when it is sent. In a 20-node test, an origin denied its entries and then held them
+again while they stayed in transit. The decider skipped it 10 s later, and raised a false alert. An expiry would only shorten that
+period, and was not built. Without the record, 60 nodes send 4,132 requests with a wipe every second (slowest alert 1,150 ms), and
+1,801 with the position in transit (180 ms). The test's limit of 1,080 requests was removed with the record. The code is in 5bff62b.

@@ -23,7 +23,6 @@ const ANNOUNCEMENT_TIMEOUT_MS: i64 = 3000;
 const PRUNING_INTERVAL_MS: i64 = 500;
 /// How long new stalled positions are kept although their origin seems dead.
 const VIEW_LAG_MS: i64 = 2000;
-const MIN_DENYING_NODES: usize = 16;
 
 /// The evidence of this node's site that tree neighbours have announced.
 #[derive(Default)]
@@ -36,10 +35,6 @@ pub struct AnnouncedEvidence {
     stalled_ms: i64,
     /// The dead members whose stalled positions this node has dropped.
     dead_origins: BTreeSet<NodeId>,
-    /// The positions for which a recent copy lookup had found no holder.
-    denied: Coverage,
-    /// The members that lack all of `denied`.
-    denying_nodes: BTreeSet<NodeId>,
     next_pruning_ms: i64,
 }
 
@@ -57,27 +52,6 @@ impl Mesh {
 
     pub(crate) fn forget_stalled_evidence(&mut self, positions: &Coverage) {
         self.subscriptions.announced.stalled.subtract(positions);
-    }
-
-    /// Records that `nodes` hold none of `positions`, so that a copy lookup need not ask them again
-    /// while those are in transit, or after a new link has brought them back as stalled.
-    /// A lookup that has asked few members may just not have met a holder, and evicts no record.
-    pub(crate) fn record_denial(&mut self, positions: &Coverage, nodes: BTreeSet<NodeId>) {
-        let announced = &mut self.subscriptions.announced;
-        if nodes.len() >= MIN_DENYING_NODES {
-            (announced.denied, announced.denying_nodes) = (positions.clone(), nodes);
-        }
-    }
-
-    /// Records that `positions` have a holder, from which any member may receive them.
-    pub(crate) fn cancel_denial(&mut self, positions: &Coverage) {
-        self.subscriptions.announced.denied.subtract(positions);
-    }
-
-    /// Returns the members that are known to hold none of `positions`.
-    pub(crate) fn get_denying_nodes(&self, positions: &Coverage) -> Option<&BTreeSet<NodeId>> {
-        let announced = &self.subscriptions.announced;
-        (announced.denied.is_superset(positions)).then_some(&announced.denying_nodes)
     }
 
     /// Whether tree neighbours have announced all unflooded evidence of `positions`.
@@ -155,7 +129,6 @@ impl Mesh {
             return self.count_drop("announcement_over_limit");
         }
         announced.positions.extend(positions.iter());
-        self.cancel_denial(&positions);
         if let Some(holding) = self.holdings.get_mut(&site) {
             holding.backlog_active_ms = self.clock_ms;
         }

@@ -1,5 +1,8 @@
 //! Every decider learns of a stalled backlog, however long ago that was announced.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use super::copy_lookups::*;
 use super::slow_backlog::*;
 use super::*;
@@ -136,6 +139,33 @@ fn a_lookup_forgets_only_the_part_of_a_log_that_no_member_holds() {
     check_alerts(&mut fleet, &backlog, &keys[1..], false);
 }
 
+#[test]
+fn a_member_that_lacked_an_entry_is_asked_again_by_the_next_lookup() {
+    const NODE_COUNT: usize = 20;
+    let (mut fleet, keys) = acknowledge_during_cut(NODE_COUNT, 3..4, 0..3);
+    (1..NODE_COUNT).for_each(|host| fleet.suppress_own_verdicts(host));
+    let backlog = heal_with_throttled_backlog(&mut fleet, ORIGIN, 0);
+    // Simulates an empty disk, until a holder that is otherwise unreachable has refilled it.
+    let is_empty = Rc::new(Cell::new(true));
+    let flag = is_empty.clone();
+    fleet.add_filter(ORIGIN, move |_, payload| {
+        if let Payload::Message(Message::Site(SiteMessage::Copies {
+            batch, searched, ..
+        })) = payload
+            && flag.get()
+        {
+            (*batch, *searched) = Default::default();
+        }
+        true
+    });
+    backlog.run_for(&mut fleet, 10_000);
+    measure_delay_ms(&mut fleet, 0, &build_key(SMALL_RULE, "episode"), |_| {});
+    is_empty.set(false);
+    backlog.run_for(&mut fleet, 10_000);
+    submit_witnesses(&mut fleet, &keys[..1], 0);
+    check_alerts(&mut fleet, &backlog, &keys[..1], false);
+}
+
 /// Decides 30 episodes, one a second, while an entry that no member holds is announced, and runs
 /// `disturb` before each. Returns the number of copy requests and the longest delay.
 fn measure_unheld_entry(site_size: usize, disturb: impl Fn(&mut Fleet, usize)) -> (usize, i64) {
@@ -173,15 +203,12 @@ fn keep_in_transit(fleet: &mut Fleet, _: usize) {
 }
 
 #[test]
-fn each_decider_asks_all_members_only_once_for_an_entry_that_none_holds() {
-    const NODE_COUNT: usize = 60;
-    const CORE_SIZE: usize = 9;
+fn an_entry_that_no_member_holds_makes_no_alert_late() {
     for disturb in [wipe_next_host, keep_in_transit] {
-        let (request_count, delay_ms) = measure_unheld_entry(NODE_COUNT, disturb);
+        let (request_count, delay_ms) = measure_unheld_entry(60, disturb);
         assert!(
-            request_count < 2 * CORE_SIZE * NODE_COUNT,
-            "{request_count} requests"
+            delay_ms < TIMELY_MS,
+            "{delay_ms} ms, {request_count} requests"
         );
-        assert!(delay_ms < TIMELY_MS, "{delay_ms} ms");
     }
 }

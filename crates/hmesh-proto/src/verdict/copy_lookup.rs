@@ -44,10 +44,11 @@ pub struct CopyLookup {
     contributions: Vec<Contribution>,
     /// The missing positions that no node has searched.
     unsearched: Coverage,
-    /// This node, and those that have been sent a request or have denied `unsearched` before.
+    /// This node, and those that have been sent a request.
     asked: BTreeSet<NodeId>,
     pending: BTreeMap<NodeId, PendingRequest>,
-    timed_out: BTreeSet<NodeId>,
+    /// Whether a request has timed out.
+    is_incomplete: bool,
     started_ms: i64,
     next_round_ms: i64,
 }
@@ -61,7 +62,7 @@ impl Mesh {
             unsearched: self.select_announced_evidence(),
             asked: [self.identity.node].into(),
             pending: BTreeMap::new(),
-            timed_out: BTreeSet::new(),
+            is_incomplete: false,
             started_ms: self.clock_ms,
             next_round_ms: self.clock_ms,
         })
@@ -79,18 +80,9 @@ impl Mesh {
             for node in lookup.pending.keys() {
                 self.membership.check_member(*node, false);
             }
-            lookup.asked.extend(
-                self.get_denying_nodes(&lookup.unsearched)
-                    .into_iter()
-                    .flatten(),
-            );
-            let mut denying_nodes = &lookup.asked - &lookup.timed_out;
-            denying_nodes.retain(|node| !lookup.pending.contains_key(node));
-            // In each round, because another decider's verdict may end the lookup.
-            self.record_denial(&lookup.unsearched, denying_nodes);
             let nodes = self.choose_lookup_peers(lookup);
             if nodes.is_empty() && lookup.pending.is_empty() {
-                if lookup.timed_out.is_empty() {
+                if !lookup.is_incomplete {
                     // No live member holds these positions.
                     self.forget_stalled_evidence(&lookup.unsearched);
                 }
@@ -141,7 +133,7 @@ impl Mesh {
             has_timed_out
         };
         let overdue: BTreeMap<_, _> = lookup.pending.extract_if(.., is_overdue).collect();
-        lookup.timed_out.extend(overdue.keys());
+        lookup.is_incomplete |= !overdue.is_empty();
         // Just after a heal, the view lacks nodes that are reachable.
         let may_view_lag = !has_elapsed(started_ms, CONNECT_TIMEOUT_MS);
         lookup.unsearched = (lookup.unsearched.iter())
@@ -236,7 +228,6 @@ impl Mesh {
                 mesh.count_drop("copies_false");
             }
             lookup.unsearched.subtract(searched);
-            mesh.cancel_denial(searched);
             if batch.len() < MAX_ANSWER_BYTES {
                 lookup.pending.remove(&node);
             } else if let Some(request) = lookup.pending.get_mut(&node) {
