@@ -146,6 +146,10 @@ the first verdict reaches them. Sending one verdict of each episode first cut th
 The duplicates follow, since the gateway checks no verdict. The median stayed at 8.5 to 8.7 s. By estimate, 222 verdicts of 1.4 kB
 need 5 s of the link, so 10 s is within its capacity if reconnecting and start-up take under 5 s.
 
+Strict priority let one node block a true verdict: it logs a false one for that episode, and then keeps the backlog filled. With 200
+verdicts of that node, the true one was the 214th chunk. The oldest duplicate now goes after at most 32 other chunks have been read.
+By estimate, that adds 30 verdicts (0.7 s) to the run above, which was not repeated.
+
 ## Left
 
 - A gateway that fails in the first seconds of the load still costs 4 to 6 s. No rate is known then, and each log's certificate

@@ -1,9 +1,9 @@
-//! Orders an uplink's backlog so that one verdict of every episode precedes the second of any.
+//! Orders an uplink's backlog so that the first verdict of each episode has priority.
 //!
 //! Overloaded nodes decide an episode several times (journal/uplink.md). The duplicates still
 //! precede the evidence, because the first verdict has not been checked and may be false.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use crate::log::{ChunkId, Piece, Stream};
 use crate::verdict::Verdict;
@@ -12,11 +12,15 @@ use crate::verdict::Verdict;
 const MAX_SENT_EPISODES: usize = 16_384;
 /// Also bounds the chunks that one flush reads without sending them.
 const MAX_POSTPONED_CHUNKS: usize = 2048;
+/// Without this limit, a false verdict followed by a stream of others would block the true one.
+const MAX_OVERTAKING_CHUNKS: usize = 32;
 
 #[derive(Default)]
 pub(super) struct DuplicateVerdicts {
     sent_episodes: BTreeSet<[u8; 16]>,
-    pub(super) postponed: Vec<ChunkId>,
+    pub(super) postponed: VecDeque<ChunkId>,
+    /// The chunks that have overtaken the front of `postponed`.
+    overtaking_count: usize,
 }
 
 impl DuplicateVerdicts {
@@ -37,5 +41,16 @@ impl DuplicateVerdicts {
         });
         self.postponed.extend(is_duplicate.then_some(piece.chunk));
         is_duplicate
+    }
+
+    /// Removes the oldest postponed verdict if it is due. Call it once for each backlog chunk.
+    pub(super) fn pop_due_chunk(&mut self, has_other_verdicts: bool) -> Option<ChunkId> {
+        self.postponed.front()?;
+        if has_other_verdicts && self.overtaking_count < MAX_OVERTAKING_CHUNKS {
+            self.overtaking_count += 1;
+            return None;
+        }
+        self.overtaking_count = 0;
+        self.postponed.pop_front()
     }
 }

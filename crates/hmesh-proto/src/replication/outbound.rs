@@ -402,12 +402,14 @@ impl Outbound {
         self.last_urgent
     }
 
-    /// Removes a postponed verdict if the backlog has no other verdict.
+    /// Removes a postponed verdict if one is due on the channel of `priority`.
     pub fn pop_duplicate_verdict(&mut self, priority: Priority) -> Option<(ChunkId, PendingChunk)> {
-        let chunk = self.duplicate_verdicts.postponed.pop_if(|_| {
-            priority == Priority::Backlog
-                && (self.backlog.iter_logs().next()).is_none_or(|log| !log.stream.is_verdict())
-        })?;
+        if priority != Priority::Backlog {
+            return None;
+        }
+        let has_other_verdicts =
+            (self.backlog.iter_logs().next()).is_some_and(|log| log.stream.is_verdict());
+        let chunk = self.duplicate_verdicts.pop_due_chunk(has_other_verdicts)?;
         Some((
             chunk,
             PendingChunk {

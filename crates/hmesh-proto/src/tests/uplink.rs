@@ -274,3 +274,46 @@ fn a_backlog_has_one_verdict_of_every_episode_before_any_duplicate() {
     let first_episodes = std::collections::BTreeSet::from_iter(&episodes[..EPISODE_COUNT]);
     assert_eq!(first_episodes.len(), EPISODE_COUNT);
 }
+
+#[test]
+fn a_node_with_many_verdicts_cannot_postpone_a_duplicate_until_after_all_of_them() {
+    const EPISODE_COUNT: usize = 200;
+    let mut fleet = start_fleet();
+    fleet.network.isolated = VESSEL.collect();
+    fleet.run_for(40_000);
+    let mut keys = (0..).map(|index| build_key(SMALL_RULE, &format!("user-{index}")));
+    for decider in [2; 2].into_iter().chain([1; EPISODE_COUNT]) {
+        let name = fleet.get_identity(decider).name.clone();
+        let key = keys
+            .find(|key| fleet.get_mesh(1).get_owners(key).site_deciders[0] == name)
+            .unwrap();
+        fleet.submit_events(2, &key, 0..2);
+        fleet.submit_events(3, &key, 2..3);
+        fleet.run_for(100);
+    }
+    let (site, honest_node) = (fleet.get_identity(2).site, fleet.get_identity(2).node);
+    let honest_chunk = fleet.apply_input(1, |mesh, _| {
+        let log = (mesh.logs.held.iter_logs())
+            .find(|log| log.stream == Stream::Verdict && log.origin == honest_node)
+            .unwrap();
+        let chunk = crate::log::ChunkId { log, index: 0 };
+        // The uplink reads only the episode, so a false verdict would have the same effect.
+        let verdict = mesh.logs.read_entry(chunk.get_position(0)).unwrap();
+        mesh.append_entries(site, Stream::Verdict, [verdict]);
+        chunk
+    });
+    fleet.run_for(15_000);
+
+    let chunks = Arc::new(std::sync::Mutex::new(Vec::new()));
+    let recorded = chunks.clone();
+    fleet.add_filter(VESSEL.start, move |recipient, payload| {
+        if let (Payload::Pieces(_, pieces), 0) = (payload, recipient) {
+            (recorded.lock().unwrap()).extend(pieces.iter().map(|piece| piece.chunk));
+        }
+        true
+    });
+    fleet.network.isolated.clear();
+    fleet.run_for(REPAIR_MS);
+    let index = (chunks.lock().unwrap().iter()).position(|chunk| *chunk == honest_chunk);
+    assert!(index.is_some_and(|index| index < 50), "{index:?}");
+}
