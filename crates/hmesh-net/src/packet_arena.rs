@@ -18,6 +18,9 @@ impl PacketArena {
     }
 
     pub(crate) fn copy_packet(&mut self, packet: &[u8]) -> BytesMut {
+        if packet.len() > self.block_bytes {
+            return packet.into();
+        }
         if !self.free.try_reclaim(self.block_bytes) && self.free.capacity() < packet.len() {
             self.free = BytesMut::with_capacity(self.block_bytes);
         }
@@ -38,5 +41,13 @@ mod tests {
         let packets = expected.each_ref().map(|packet| arena.copy_packet(packet));
         assert_eq!(packets[0].as_ptr(), address);
         assert_eq!(packets, expected);
+    }
+
+    #[test]
+    fn an_oversized_packet_does_not_enlarge_the_block_that_later_packets_retain() {
+        let mut arena = PacketArena::new(1500);
+        arena.copy_packet(&[0; 60_000]);
+        let packet = arena.copy_packet(&[0; 40]);
+        assert_eq!(packet.capacity() + arena.free.capacity(), 1500);
     }
 }
