@@ -322,6 +322,19 @@ fn site_packets_exceed_1200_bytes_only_while_the_path_carries_them() {
 }
 
 #[test]
+fn a_message_of_any_size_arrives_after_the_path_mtu_shrinks() {
+    for message_bytes in [
+        1400, 2830, 3000, 5000, 8000, 12_000, 20_000, 50_000, 500_000,
+    ] {
+        let mut network = VirtualNetwork::lossless().connect_hosts(PORT, PORT + 1);
+        network.max_payload_bytes = 1372;
+        network.send_message(PORT, DIALLED, Channel::Live, vec![1; message_bytes]);
+        network.advance_ms(3000);
+        assert_eq!(network.take_messages(PORT + 1).len(), 1, "{message_bytes}");
+    }
+}
+
+#[test]
 fn random_datagrams_do_not_disturb_a_connection() {
     let mut network = VirtualNetwork::lossless().connect_hosts(PORT, PORT + 1);
     let mut random = rand::rngs::SmallRng::seed_from_u64(1);

@@ -83,6 +83,41 @@ fn a_copy_is_no_second_source_while_its_original_waits_for_a_batch() {
     }
 }
 
+#[test]
+fn batched_significant_evidence_is_decided_in_time_when_the_whole_core_fails() {
+    const NODE_COUNT: usize = 100;
+    const CORE_SIZE: usize = 9;
+    for failure_delay_ms in [0, 500] {
+        let mut fleet = Fleet::start(&[("port", NODE_COUNT)]);
+        fleet.run_for(10_000);
+        (0..CORE_SIZE).for_each(|host| fleet.suppress_own_verdicts(host));
+        let mut event_count = 0;
+        let mut submit_load = |fleet: &mut Fleet| {
+            event_count += 1;
+            fleet.submit_events(50, &build_key(SMALL_RULE, &event_count.to_string()), 0..1);
+        };
+        for _ in 0..40 {
+            submit_load(&mut fleet);
+            fleet.run_for(50);
+        }
+        let key = build_key(SMALL_RULE, "episode");
+        fleet.submit_events(NODE_COUNT - 1, &key, 0..2);
+        fleet.submit_events(NODE_COUNT - 2, &key, 2..3);
+        let start_ms = fleet.now.monotonic_ms;
+        fleet.run_for(failure_delay_ms);
+        for host in 0..CORE_SIZE {
+            assert!(fleet.get_mesh(host).membership.is_in_core());
+            fleet.stop_host(host);
+        }
+        fleet.run_until(REPAIR_MS, |fleet| {
+            submit_load(fleet);
+            fleet.has_verified_alert(NODE_COUNT - 1, &key)
+        });
+        let delay_ms = fleet.now.monotonic_ms - start_ms;
+        assert!(delay_ms < TIMELY_MS, "{delay_ms} ms");
+    }
+}
+
 /// A longer pause would end a decider's wait for the originals of copies.
 #[test]
 fn a_backlog_does_not_wait_for_a_batch() {
