@@ -261,6 +261,8 @@ impl Store {
 
     fn start_flush_if_due(&mut self) {
         if self.accepted_bytes - self.flushed_bytes >= self.options.flush_bytes
+            // Without a durable manifest, recovery would trust unsynced segment bytes.
+            && self.synced_bytes > 0
             && self.flush.is_none()
             && self.sync_error.is_none()
         {

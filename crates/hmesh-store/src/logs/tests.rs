@@ -334,6 +334,19 @@ fn a_disk_that_fills_during_a_sync_marker_loses_no_batch() {
 }
 
 #[test]
+fn chunks_recovered_after_a_crash_before_the_first_sync_survive_a_power_loss() {
+    let log = create_log(0, Stream::Evidence);
+    let mut fixture = Fixture::open(Arc::default());
+    (0..10).for_each(|index| fixture.store.append(create_chunk(log, index, 1)));
+    fixture.disk.kill_process();
+    let mut fixture = Fixture::open(fixture.disk);
+    let expected = fixture.read_all_chunks();
+    fixture.sync_store().unwrap();
+    fixture.disk.lose_power(UnsyncedWrites::Drop);
+    assert_eq!(Fixture::open(fixture.disk).read_all_chunks(), expected);
+}
+
+#[test]
 fn scrubbing_reports_damage_that_no_read_has_found() {
     let mut fixture = create_populated_fixture();
     let expected = fixture.read_all_chunks();
