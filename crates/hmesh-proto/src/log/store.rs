@@ -398,6 +398,9 @@ impl LogStore {
                 chunk.stored_count = 0;
                 self.held.insert(id.log, range);
                 self.unstored.insert(*id);
+            }
+            // Storage deletes a certificate with the last stored chunk of its log.
+            if lost.get_last_range(id.log).is_some() {
                 cached_logs.insert(id.log);
             }
         }
@@ -430,5 +433,35 @@ fn append_record(
         storage.append_replaceable(record);
     } else {
         storage.append(record);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::harness::*;
+
+    #[test]
+    fn expiry_stores_the_certificate_of_a_log_whose_last_chunk_is_only_cached() {
+        let mut fleet = Fleet::start(&[("port", 2)]);
+        let origin = fleet.hosts[1].credentials.clone();
+        let old_piece = sign_events(&origin, &build_key(LARGE_RULE, "target"), 0..64);
+        let log = old_piece.chunk.log;
+        let new_chunk = ChunkId { log, index: 1 };
+        let new_piece = sign_chunk(&origin, new_chunk, old_piece.entries.clone());
+        let mesh = fleet.get_mesh(0);
+        let logs = &mut mesh.logs;
+        logs.peripheral_node = Some((mesh.identity.site, mesh.identity.node));
+        assert!(logs.accept_piece(&old_piece, |_, _| START_MS - 1).is_ok());
+        logs.evict_chunks(logs.clock_ms + OPEN_CACHE_MS);
+        // A disk store deletes the certificate with the log's last segment. `MemoryStorage` does not.
+        let old_record = logs.storage.read_chunk(log, 0).unwrap();
+        logs.storage = Box::new(MemoryStorage::default());
+        logs.storage.append(old_record);
+
+        assert!(logs.accept_piece(&new_piece, |_, _| START_MS).is_ok());
+        logs.expire_chunks(START_MS, START_MS, START_MS);
+        assert!(!logs.holds_chunk(old_piece.chunk) && logs.holds_chunk(new_chunk));
+        assert!(logs.storage.load_certificate(log).is_some());
     }
 }
