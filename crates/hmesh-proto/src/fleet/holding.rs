@@ -118,10 +118,8 @@ impl Mesh {
         }
     }
 
-    /// Indexes `facts`, which are new entries of `log`.
+    /// Indexes `facts`, which are new entries of `log` or, if that is a peer's, of its site's peers.
     pub(crate) fn index_facts(&mut self, log: LogId, facts: &[Fact]) {
-        // A fact may be authentic and just discarded, so its retraction must precede its restoration.
-        self.retract_discarded_facts();
         self.counters.merged_contributions += facts.len() as u64;
         if log.origin != self.identity.node {
             let newest_ms = facts.iter().map(|fact| fact.contribution.time_ms).max();

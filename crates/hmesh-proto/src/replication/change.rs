@@ -132,6 +132,7 @@ impl Mesh {
     fn can_extend_pending_facts(&self, log: LogId) -> bool {
         let classify_log = |log: LogId| (log.site, log.origin == self.identity.node);
         let facts = &self.logs.pending_facts;
+        // A fact may be authentic and just discarded, so its retraction must precede its restoration.
         log.stream.is_evidence()
             && self.logs.discarded_facts.is_empty()
             && facts.len() < MAX_PENDING_FACTS
@@ -142,14 +143,12 @@ impl Mesh {
 
     /// Indexes the pending facts, and then retracts the facts that were discarded after them.
     pub(super) fn index_pending_facts(&mut self) {
-        let discarded_facts = std::mem::take(&mut self.logs.discarded_facts);
         let mut facts = std::mem::take(&mut self.logs.pending_facts);
         if let Some(first) = facts.first() {
             self.index_facts(Position::from(first.source).log, &facts);
         }
         facts.clear();
         self.logs.pending_facts = facts;
-        self.logs.discarded_facts = discarded_facts;
         self.retract_discarded_facts();
     }
 }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::compression::{Compressor, Decompressor};
 use crate::encoding::encode_into;
 use crate::log::{CHUNK_ENTRIES, ChunkId, ContributionView, Entries, LogId, Piece, Position};
-use crate::varint::{put_signed_varint, put_varint, take_signed_varint, take_varint};
+use crate::varint::{put_signed_varint, put_varint, take_bytes, take_signed_varint, take_varint};
 
 /// At this size a dictionary starts again.
 const MAX_DICTIONARY_SIZE: usize = 4096;
@@ -199,8 +199,7 @@ impl Decoder {
             if first.log.stream.is_evidence() {
                 self.take_contribution(input, &mut entries)?;
             } else {
-                let length: usize = take_value(input)?;
-                let bytes = input.split_off(..length)?;
+                let bytes = take_bytes(input)?;
                 if header & IS_COMPRESSED == 0 {
                     entries.push(bytes);
                 } else {
