@@ -5,91 +5,54 @@
 
 use std::net::SocketAddr;
 
-use anyhow::{Context, ensure};
-use bytes::Buf;
-use reqwest::StatusCode;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::client::conn::http1::{SendRequest, handshake};
+use hyper::header::{AUTHORIZATION, HOST};
+use hyper::{Request, StatusCode};
+use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
-
-const MAX_HEADER_COUNT: usize = 16;
-const USUAL_RESPONSE_BYTES: usize = 512;
 
 pub(super) struct EventClient {
     address: SocketAddr,
-    /// The request head up to the value of `content-length`.
-    head_prefix: String,
+    authorization: String,
     /// `None` during a request, so that a failed or cancelled one closes its connection.
-    idle_stream: Option<TcpStream>,
+    idle_sender: Option<SendRequest<Full<Bytes>>>,
 }
 
 impl EventClient {
     pub(super) fn new(address: SocketAddr, token: &str) -> Self {
         Self {
             address,
-            head_prefix: format!(
-                "POST /v1/events HTTP/1.1\r\nauthorization: Bearer {token}\r\naccept: */*\r\n\
-                 host: {address}\r\ncontent-length: "
-            ),
-            idle_stream: None,
+            authorization: format!("Bearer {token}"),
+            idle_sender: None,
         }
     }
 
     /// Returns the status and the body of the response.
-    pub(super) async fn post_events(
-        &mut self,
-        body: &[u8],
-    ) -> anyhow::Result<(StatusCode, Vec<u8>)> {
-        let mut stream = match self.idle_stream.take() {
-            Some(stream) => stream,
-            None => {
-                let stream = TcpStream::connect(self.address).await?;
-                stream.set_nodelay(true)?;
-                stream
-            }
-        };
-        let head = format!("{}{}\r\n\r\n", self.head_prefix, body.len());
-        let mut request = Buf::chain(head.as_bytes(), body);
-        stream.write_all_buf(&mut request).await?;
-        let mut received = Vec::with_capacity(USUAL_RESPONSE_BYTES);
-        loop {
-            let byte_count = stream.read_buf(&mut received).await?;
-            ensure!(byte_count > 0, "connection closed before the response");
-            if let Some((status, reply)) = parse_response(&received)? {
-                // A node may close the connection after a refusal.
-                self.idle_stream = status.is_success().then_some(stream);
-                return Ok((status, reply.to_vec()));
-            }
-        }
+    pub(super) async fn post_events(&mut self, body: Bytes) -> anyhow::Result<(StatusCode, Bytes)> {
+        let request = Request::post("/v1/events")
+            .header(HOST, self.address.to_string())
+            .header(AUTHORIZATION, &self.authorization)
+            .body(Full::new(body))?;
+        let mut sender = self.acquire_sender().await?;
+        let (head, reply) = sender.send_request(request).await?.into_parts();
+        let reply = reply.collect().await?.to_bytes();
+        self.idle_sender = Some(sender);
+        Ok((head.status, reply))
     }
-}
 
-/// Returns the status and the body, or `None` while `received` is incomplete.
-fn parse_response(received: &[u8]) -> anyhow::Result<Option<(StatusCode, &[u8])>> {
-    let mut headers = [httparse::EMPTY_HEADER; MAX_HEADER_COUNT];
-    let mut response = httparse::Response::new(&mut headers);
-    let httparse::Status::Complete(head_bytes) = response.parse(received)? else {
-        return Ok(None);
-    };
-    let status = StatusCode::from_u16(response.code.unwrap_or_default())?;
-    let length = (response.headers.iter())
-        .find(|header| header.name.eq_ignore_ascii_case("content-length"))
-        .context("response has no content-length")?;
-    let body_bytes: usize = str::from_utf8(length.value)?.parse()?;
-    let body = received[head_bytes..].get(..body_bytes);
-    Ok(body.map(|body| (status, body)))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_response_is_complete_only_with_its_last_byte() {
-        let response = b"HTTP/1.1 429 Too Many Requests\r\nContent-Length: 2\r\n\r\n{}";
-        for length in 0..response.len() {
-            assert_eq!(parse_response(&response[..length]).unwrap(), None);
+    /// Returns `idle_sender`, or connects if there is none or the node has closed its connection.
+    async fn acquire_sender(&mut self) -> anyhow::Result<SendRequest<Full<Bytes>>> {
+        if let Some(mut sender) = self.idle_sender.take()
+            && sender.ready().await.is_ok()
+        {
+            return Ok(sender);
         }
-        let expected = (StatusCode::TOO_MANY_REQUESTS, &b"{}"[..]);
-        assert_eq!(parse_response(response).unwrap(), Some(expected));
+        let stream = TcpStream::connect(self.address).await?;
+        stream.set_nodelay(true)?;
+        let (sender, connection) = handshake(TokioIo::new(stream)).await?;
+        tokio::spawn(connection);
+        Ok(sender)
     }
 }

@@ -125,12 +125,12 @@ impl Sender {
         request: Request,
         record: &mut SenderRecord,
     ) -> anyhow::Result<()> {
-        let body = request.body;
+        let body = bytes::Bytes::from(request.body);
         let reply = loop {
             if get_unix_ms() > self.plan.get_end_ms() + DRAIN_TIMEOUT_MS {
                 bail!("events are unacknowledged {DRAIN_TIMEOUT_MS} ms after the end of the load");
             }
-            let attempt = tokio::time::timeout(REQUEST_TIMEOUT, client.post_events(&body));
+            let attempt = tokio::time::timeout(REQUEST_TIMEOUT, client.post_events(body.clone()));
             record.request_count += 1;
             match attempt.await.unwrap_or_else(|error| Err(error.into())) {
                 Ok((StatusCode::OK, reply)) => break reply,
