@@ -24,8 +24,7 @@ use crate::ingest::LineStore;
 
 /// Transport events that are handled before outputs and timers get a turn.
 const MAX_EVENTS_PER_TURN: usize = 256;
-/// A turn that takes this long, as on a contended host, takes no further transport events, and the
-/// other sockets are polled before the next.
+/// After a turn that takes this long, as on a contended host, the other sockets are polled.
 const LONG_TURN: Duration = Duration::from_millis(15);
 /// The sleep when the mesh has no deadline.
 const MAX_SLEEP_MS: i64 = 3_600_000;
@@ -210,10 +209,8 @@ impl Driver {
                 () = shared.has_outputs.notified() => {}
                 () = &mut timer => {}
             }
-            let turn_limit = Instant::now() + LONG_TURN;
-            let Some(deadline_ms) =
-                self.run_turn(&mut shared.state.lock(), turn_limit, event, message)
-            else {
+            let turn_start = Instant::now();
+            let Some(deadline_ms) = self.run_turn(&mut shared.state.lock(), event, message) else {
                 return self.transport.shut_down();
             };
             let deadline = shared.clock.origin + Duration::from_millis(deadline_ms as u64);
@@ -226,7 +223,7 @@ impl Driver {
                 timer.set(tokio::time::sleep_until(deadline));
             }
             // A mesh with deferred work, or a busy socket, must not starve the request handlers.
-            if turn_end < turn_limit {
+            if turn_end - turn_start < LONG_TURN {
                 reschedule_task().await;
             } else {
                 tokio::task::yield_now().await;
@@ -239,15 +236,12 @@ impl Driver {
     fn run_turn(
         &mut self,
         state: &mut State,
-        turn_limit: Instant,
         first_event: Option<TransportEvent>,
         mut first_message: Option<DriverMessage>,
     ) -> Option<i64> {
         let now = self.handle.0.clock.get_now();
         let mesh = &mut state.mesh;
-        let received = std::iter::from_fn(|| {
-            (Instant::now() < turn_limit).then(|| self.transport.try_next_event())?
-        });
+        let received = std::iter::from_fn(|| self.transport.try_next_event());
         for event in first_event
             .into_iter()
             .chain(received)
