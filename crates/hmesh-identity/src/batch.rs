@@ -114,6 +114,28 @@ mod tests {
     }
 
     #[test]
+    fn batch_and_single_checks_agree_on_non_canonical_encodings() {
+        // The identity point with y = p + 1 is valid.
+        let mut identity = [0xff; 32];
+        (identity[0], identity[31]) = (0xee, 0x7f);
+        // The scalar 0 with the group order added is not.
+        let mut group_order = (-Scalar::ONE).to_bytes();
+        group_order[0] += 1;
+        for (response, expected) in [([0; 32], true), (group_order, false)] {
+            let mut messages = sign_messages(2);
+            messages[0].key = PublicKey(identity);
+            messages[0]
+                .signature
+                .0
+                .copy_from_slice([identity, response].as_flattened());
+            assert_eq!(
+                [verify_batch(&messages), messages[0].verify()],
+                [expected; 2]
+            );
+        }
+    }
+
+    #[test]
     fn batch_and_single_checks_agree_on_points_of_small_order() {
         let mut messages = sign_messages(2);
         for key in EIGHT_TORSION {

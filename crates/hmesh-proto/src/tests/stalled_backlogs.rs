@@ -204,11 +204,15 @@ fn keep_in_transit(fleet: &mut Fleet, _: usize) {
 
 #[test]
 fn an_entry_that_no_member_holds_makes_no_alert_late() {
+    const NODE_COUNT: usize = 60;
+    /// For each of 30 episodes, the first three deciders ask each member once.
+    const MAX_REQUEST_COUNT: usize = 30 * 3 * NODE_COUNT;
     for disturb in [wipe_next_host, keep_in_transit] {
-        let (request_count, delay_ms) = measure_unheld_entry(60, disturb);
+        let (request_count, delay_ms) = measure_unheld_entry(NODE_COUNT, disturb);
         assert!(
-            delay_ms < TIMELY_MS,
-            "{delay_ms} ms, {request_count} requests"
+            request_count <= MAX_REQUEST_COUNT,
+            "{request_count} requests"
         );
+        assert!(delay_ms < TIMELY_MS, "{delay_ms} ms");
     }
 }
