@@ -134,3 +134,5 @@ Left out, with their shares of node CPU in a profile of 1,000 nodes:
 | larger SQLite commits | the commit is a quarter of the store's 1.8% |
 | an incremental Merkle root when signing | the signature is most of the 1.2% |
 | `timerfd`, since tokio's timer wheel wakes once more before a distant deadline | Linux only; the gain was not measured |
+
+The generator's own HTTP client (297c935) was later replaced by hyper's connection type, which is shorter. Its cost was not profiled again.

@@ -72,7 +72,7 @@ failed with it: acknowledgement p99 was 499 ms, and p50 reached 409 ms during th
 can wait for two pauses of 200 ms. Without it, that seed passed at 46 ms. Two other things changed: verdict reports were paced by the
 neighbours' slack, and 251 idle processes of an earlier run, which had used one core, were stopped.
 
-## What remains
+## Single remedies
 
 At 10%, p99 is still above 250 ms on one disk. Without the backoff, it is 52 ms on tmpfs, and 71 ms on that disk with
 `--batch-ms 250`. I took the rate of syncs for the only limit, but a later run with that interval gave 1.9 s. A C program with 1,000 threads and no other work gets 10,000 syncs a second
@@ -94,3 +94,64 @@ and a heap that is never trimmed each used 2.57%. The profile is flat: index 9%,
 
 What is left is to do less outside the core, such as [holding only part of the site's evidence](broadcast-or-owners.md). Postponing
 those nodes' index would pass a run of one minute, but only by leaving the work undone.
+
+## Two remedies together
+
+That conclusion was wrong. The C program had lacked CPU contention. With 1,000 further threads that used 85% of the cores in bursts
+of 3 ms, it showed the same queue, at times without any bulk writes. My explanation is that a thread holds its slot in the throttle while it
+waits for a core. These runs had 9,000 syncs a second, 300 MB/s of bulk writes, and one stall of up to 120 ms to start the queue:
+
+| WAL write | busy threads | p99, ms (runs of 6 to 8 s) |
+| --- | --- | --- |
+| buffered, preallocated | nice 0 | 3,730, 2,394, 5,575 |
+| direct | nice 0 | 2,456, 2,449, 3,551 |
+| buffered | nice 19 | 231, 291 |
+| direct | a time slice of 20 ms | 502, 1,918 |
+| direct | nice 10 | 138, 162 |
+
+I had tried direct I/O and nice only separately. In the product, with direct I/O, one run each of 55 to 100 s at 10%:
+
+| nice of the core, relays, leaves | CPUs of a node | detection p99, s | acknowledgement p50, p99, ms |
+| --- | --- | --- | --- |
+| 0, 0, 0 | all | 3.3 | 146, 626 |
+| 8, 8, 8 | all | 3.6 | 7, 544 |
+| 0, 6, 10 | all | 4.8; 8.2 | 14, 2,289; 37, 2,156 |
+| 5, 12, 16 | all | 2.7 | 6, 1,764 |
+| 10, 10, 10 | all, with a tenth of the CPU time withheld | 17 | 774, 6,596 |
+| 10, 10, 10 | all but the disk interrupt's | 6.0 | 4, 633 |
+| 10, 10, 10 | one for the disk threads | 8.6 | 12, 888 |
+| 10, 10, 10 with `SCHED_BATCH` | all | 7.2 | 8, 1,143 |
+| 10, 10, 10 | four | 2.6 | 8, 572 |
+
+The median was cured, but not the tail. The slow alerts showed two other causes. The console listed decided alerts 7 s late during a queue,
+probably in SQLite's checkpoint, which now runs beside the commits. And each vessel stalled a minute after its start, when its gateway moved
+to another mirror and [measured the link again](uplink.md).
+
+The tail went away with about a fifth less CPU ([contributions](contribution-cost.md), [messages](replication-cost.md)). The same build
+polls the HTTP sockets after every long turn; that change and the checkpoint were not measured alone. Runs of 50 s:
+
+| nice | CPUs | detection p99, s | acknowledgement p99, ms |
+| --- | --- | --- | --- |
+| 0, 0, 0 | all | 1.9 | 29 |
+| 5, 8, 10 | 2; 4; 8 | 2.0; 1.8; 1.9 | 40; 30; 72 |
+| 5, 12, 16 | 4 | 2.1 | 40 |
+| 10, 10, 10, with up to 16% of the CPU time withheld | 4 | 3.5 | 833 |
+
+So priority and affinity gain nothing while the host has spare CPU. `shared_host` keeps them (nice 5 and 10, four CPUs) for when it has
+none, on the evidence of the single runs above. Direct I/O belongs to that switch too. As the default it failed a test: the `Synced`
+marker then waits for the next batch, so after a crash a corrupt last record was reported as a torn write.
+
+Alternating runs of 60 s, each with a new seed:
+
+| | 10ee7f2 | 83e5587 |
+| --- | --- | --- |
+| detection p99, s | 3.3, 3.5, 4.9 | 1.8, 2.0, 1.9 |
+| acknowledgement p99, ms | 1,124, 629, 725 | 27, 44, 54 |
+| median node, % of a core | 2.51, 2.36, 2.36 | 1.87, 1.90, 1.95 |
+| median node, MB | 30 | 32 to 33 |
+
+The promise check's seed 1741311150, which had failed P4 at 528 and 984 ms, passed with 11 ms at 128f752. New seeds passed at 83e5587:
+2855381861 with 1,000 nodes and 1167055784 with 200.
+
+A run of 280 s still had an acknowledgement p99 of 4.1 s. It reached the index's second merge tier, and the hypervisor withheld
+260 CPU seconds. I did not separate the two.
