@@ -206,12 +206,17 @@ fn syslog_over_tls_requires_a_client_certificate_and_sends_no_session_ticket() {
     fleet.wait_for_score(1);
 }
 
-#[test]
-fn shared_host_lowers_the_priority_of_the_event_loop_but_not_of_the_disk_thread() {
+fn start_shared_host_node() -> (Fleet, ChildGuard) {
     let fleet = start_single_node();
     fleet.edit_config(|config| config.shared_host = true);
     let node = spawn_node(&fleet);
     fleet.wait_for_score(0);
+    (fleet, node)
+}
+
+#[test]
+fn shared_host_lowers_the_priority_of_the_event_loop_but_not_of_the_disk_thread() {
+    let (_fleet, node) = start_shared_host_node();
     let disk_thread = std::fs::read_dir(format!("/proc/{}/task", node.0.id()))
         .unwrap()
         .flatten()
@@ -225,10 +230,7 @@ fn shared_host_lowers_the_priority_of_the_event_loop_but_not_of_the_disk_thread(
 
 #[test]
 fn shared_host_loses_no_acknowledged_event_in_a_crash() {
-    let fleet = start_single_node();
-    fleet.edit_config(|config| config.shared_host = true);
-    let node = spawn_node(&fleet);
-    fleet.wait_for_score(0);
+    let (fleet, node) = start_shared_host_node();
     for index in 0..50 {
         assert_eq!(send_request(fleet.build_post(format_failure(index))).0, 200);
     }

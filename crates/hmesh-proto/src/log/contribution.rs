@@ -35,7 +35,7 @@ pub fn get_contribution_time(entry: &[u8]) -> Option<i64> {
 
 /// Returns the fact of the contribution `entry` at `position`.
 #[inline]
-pub(super) fn decode_fact(position: Position, entry: &[u8]) -> Option<Fact> {
+pub fn decode_fact(position: Position, entry: &[u8]) -> Option<Fact> {
     let view = ContributionView::decode(entry)?;
     let contribution = Contribution {
         key: Key {
@@ -122,22 +122,6 @@ impl<'a> From<&'a Contribution> for ContributionView<'a> {
             time_ms: contribution.time_ms,
             value: &contribution.value,
             entity: &contribution.key.entity,
-        }
-    }
-}
-
-impl From<ContributionView<'_>> for Contribution {
-    #[inline]
-    fn from(view: ContributionView<'_>) -> Self {
-        Contribution {
-            key: Key {
-                rule: view.rule,
-                entity: CompactBytes::from_slice(view.entity),
-            },
-            matched_rule: view.matched_rule,
-            time_ms: view.time_ms,
-            fingerprint: view.fingerprint,
-            value: CompactBytes::from_slice(view.value),
         }
     }
 }

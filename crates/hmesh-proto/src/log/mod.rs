@@ -19,7 +19,7 @@ mod verification;
 
 pub use accept::{MAX_CONTROL_BYTES, MAX_ENTRY_BYTES, Refusal};
 pub use chunk::{Chunk, Piece};
-pub use contribution::{ContributionView, get_contribution_time, is_valid_time};
+pub use contribution::{ContributionView, decode_fact, get_contribution_time, is_valid_time};
 pub use coverage::Coverage;
 pub use entries::Entries;
 pub use id::{CHUNK_ENTRIES, ChunkId, FLEET_SCOPE, LogId, Position, Stream};

@@ -44,7 +44,7 @@ impl LogStore {
     pub(super) fn verify_chunks(&mut self, ids: impl IntoIterator<Item = ChunkId>) {
         let is_unverified = |id: &ChunkId| !self.open_chunk(*id).is_head_verified();
         let mut unverified: Vec<_> = ids.into_iter().filter(is_unverified).collect();
-        // A batch multiplies each distinct key only once.
+        // A batch decompresses and multiplies each distinct key only once.
         unverified.sort_unstable();
         unverified.dedup();
         for batch in unverified.chunks(SIGNATURES_PER_BATCH) {
@@ -67,9 +67,8 @@ impl LogStore {
     }
 
     pub(super) fn verify_sealed_chunks(&mut self) {
-        let mut ids = std::mem::take(&mut self.newly_sealed);
-        ids.retain(|id| self.is_cached(*id));
-        self.verify_chunks(ids);
+        let ids = std::mem::take(&mut self.newly_sealed);
+        self.verify_with_sealed_chunks(ids);
     }
 
     /// Checks `ids`, and the sealed chunks of their logs, which cost less in the same batch.

@@ -31,7 +31,7 @@ use hmesh_correlate::{Contribution, Key};
 use hmesh_identity::Credentials;
 
 use crate::harness::*;
-use crate::log::{ContributionView, Piece, Position, Proof};
+use crate::log::{Piece, Position, Proof, decode_fact};
 use crate::wire::{FeedReply, Message, Priority};
 use crate::{Alert, ControlCommand, ControlError, Entries, Stream, VerdictOutcome, sign_control};
 
@@ -64,8 +64,12 @@ fn sign_verdict_log(origin: &Credentials, epoch: u64, verdict: &[u8]) -> Piece {
 
 /// Applies `alter` to the contributions of `piece`, and leaves its head as it is.
 fn alter_contributions(piece: &mut Piece, alter: impl FnMut(&mut Contribution)) {
-    let views = piece.entries.iter().filter_map(ContributionView::decode);
-    let mut contributions: Vec<Contribution> = views.map(Into::into).collect();
+    let position = piece.chunk.get_position(piece.offset);
+    let facts = piece
+        .entries
+        .iter()
+        .filter_map(|entry| decode_fact(position, entry));
+    let mut contributions: Vec<Contribution> = facts.map(|fact| fact.contribution).collect();
     contributions.iter_mut().for_each(alter);
     piece.entries = encode_contributions(&contributions);
 }

@@ -14,7 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use super::compression::{Compressor, Decompressor};
 use crate::encoding::encode_into;
-use crate::log::{CHUNK_ENTRIES, ChunkId, ContributionView, Entries, LogId, Piece, Position};
+use crate::log::{
+    CHUNK_ENTRIES, ChunkId, ContributionView, Entries, LogId, Piece, Position, decode_fact,
+};
 use crate::varint::{put_signed_varint, put_varint, take_bytes, take_signed_varint, take_varint};
 
 /// At this size a dictionary starts again.
@@ -234,16 +236,13 @@ impl Decoder {
     }
 
     pub fn take_fact(&mut self, input: &mut &[u8]) -> Option<Fact> {
-        let source = self.take_position(1, input)?.into();
+        let position = self.take_position(1, input)?;
         let mut entry = std::mem::take(&mut self.fact_entry);
         entry.truncate(0);
         self.take_contribution(input, &mut entry)?;
-        let contribution = ContributionView::decode(entry.iter().next()?)?.into();
+        let fact = decode_fact(position, entry.iter().next()?);
         self.fact_entry = entry;
-        Some(Fact {
-            contribution,
-            source,
-        })
+        fact
     }
 
     fn take_position(&mut self, entry_count: u64, input: &mut &[u8]) -> Option<Position> {
@@ -313,6 +312,7 @@ pub fn unpack_contributions(mut input: &[u8]) -> Option<Entries> {
 
 #[cfg(test)]
 mod tests {
+    use hmesh_correlate::{Contribution, Key};
     use hmesh_identity::{NodeId, SiteId};
     use rand::{Rng, SeedableRng};
 
@@ -332,13 +332,16 @@ mod tests {
                 epoch: 5,
             };
             let bytes: [u8; 24] = random.random();
-            let contribution = ContributionView {
-                rule: RuleId(random.random_range(0..100)),
+            let rule = RuleId(random.random_range(0..100));
+            let contribution = Contribution {
                 matched_rule: 7,
                 fingerprint: random.random(),
                 time_ms: random.random_range(0..1 << 42),
-                value: &bytes[..random.random_range(0..9)],
-                entity: &bytes[random.random_range(0..=24)..],
+                value: bytes[..random.random_range(0..9)].into(),
+                key: Key {
+                    rule,
+                    entity: bytes[random.random_range(0..=24)..].into(),
+                },
             };
             let source = Position {
                 log,
@@ -346,7 +349,7 @@ mod tests {
             }
             .into();
             let fact = Fact {
-                contribution: contribution.into(),
+                contribution,
                 source,
             };
             let mut encoded = Vec::new();

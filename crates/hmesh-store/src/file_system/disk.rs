@@ -183,6 +183,9 @@ fn spawn_disk_thread(name: &str, directory: &Path) -> io::Result<mpsc::Sender<Jo
 }
 
 fn receive_job(jobs: &mpsc::Receiver<Job>, wal_file: &Weak<DirectFile>) -> Option<Job> {
+    if wal_file.strong_count() == 0 {
+        return jobs.recv().ok();
+    }
     jobs.recv_timeout(IDLE_WRITE_DELAY).ok().or_else(|| {
         if let Some(file) = wal_file.upgrade() {
             // The next sync repeats a failed write, and reports the error.
