@@ -42,7 +42,7 @@ impl Context {
         };
         let mut entries = entries.into_iter().map(add_time).peekable();
         while entries.peek().is_some() {
-            let known_end = self.log_ends.get(&(site, stream)).copied();
+            let known_end = self.get_log_end(site, stream);
             let mut end = known_end
                 .filter(|end| self.logs.can_append_at(*end))
                 .unwrap_or_else(|| {
@@ -66,6 +66,11 @@ impl Context {
             let history = &mut self.logs.history;
             history.oldest_appended_ms = history.oldest_appended_ms.min(oldest_ms);
         }
+    }
+
+    /// Returns the position after the last entry of this node's open log of `stream`.
+    pub fn get_log_end(&self, site: SiteId, stream: Stream) -> Option<Position> {
+        self.log_ends.get(&(site, stream)).copied()
     }
 
     /// Makes the next entry of `stream` start a new log, and returns the old one.

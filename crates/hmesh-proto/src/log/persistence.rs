@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use hmesh_identity::{NodeId, SiteId};
 
-use super::{Chunk, LogId, LogStore};
+use super::{Chunk, ChunkId, LogId, LogStore};
 use crate::storage::{Discarded, Storage, StoredPiece};
 
 /// Twice the open chunks of a full site and several mirrors.
@@ -53,6 +53,21 @@ impl LogStore {
                 append_piece(&mut *self.storage, self.peripheral_node, piece);
             }
         }
+    }
+
+    /// Makes the next sync store the chunk `id` of this node's own log again, since the stored copy
+    /// may have undetected damage. Returns false, and does not, unless an intact copy has `entry`.
+    pub fn rewrite_entry(&mut self, id: ChunkId, entry: &[u8]) -> bool {
+        if !self.holds_chunk(id) || !self.verify_chunk(id) {
+            return false;
+        }
+        let chunk = self.open_chunk(id);
+        let has_entry = chunk.iter_from(0).any(|held| held == entry);
+        if has_entry {
+            chunk.stored_count = 0;
+            self.unstored.insert(id);
+        }
+        has_entry
     }
 
     /// Passes all signed entries to storage, peers' evidence included.
@@ -186,7 +201,6 @@ impl LogStore {
 mod tests {
     use super::*;
     use crate::harness::*;
-    use crate::log::ChunkId;
 
     #[test]
     fn a_log_whose_certificate_is_lost_is_accepted_again() {

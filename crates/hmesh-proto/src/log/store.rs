@@ -12,7 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::history::RetainedHistory;
 use super::merkle::Head;
 use super::read_retry::UnreadableChunks;
-use super::{Chunk, ChunkId, Coverage, LogId, Position, derive_facts, is_unknown_kind};
+use super::{Chunk, ChunkId, Coverage, LogId, Position, Stream, derive_facts, is_unknown_kind};
 use crate::storage::Storage;
 use crate::trust::Trust;
 
@@ -324,6 +324,11 @@ impl LogStore {
             &chunk.hash_leaves(chunk.entry_count),
         ));
         chunk.verified_head = chunk.head;
+        // Undetected damage in a stored prefix would also cost the events that continue it, and no
+        // peer may have those when they are acknowledged.
+        if id.log.stream.is_evidence() || id.log.stream == Stream::Withheld {
+            chunk.stored_count = 0;
+        }
         let offsets = end.get_offset()..chunk.entry_count;
         self.record_growth(id, offsets.clone());
         self.unstored.insert(id);

@@ -6,12 +6,13 @@ mod withheld;
 use hmesh_correlate::{Admission, Observation, ObservationThinner};
 use hmesh_identity::Uplink;
 use rand::Rng;
+use rustc_hash::FxHashSet;
 
 use self::repeat_filter::RepeatFilter;
 use self::withheld::WithheldLogs;
 use crate::api::{Output, SubmissionId, SubmitError};
 use crate::context::Context;
-use crate::log::{Stream, encode_observation};
+use crate::log::{Position, Stream, encode_observation};
 
 pub struct Origin {
     thinner: ObservationThinner,
@@ -61,14 +62,20 @@ impl Origin {
             return Ok(submission);
         }
         context.counters.submitted_contributions += observations.len() as u64;
-        // A repeat still waits for the next sync, which its first copy may need.
         let storage = context.logs.storage.get_status();
         self.repeat_filter
             .record_damage(storage.corrupt_record_count);
         let (mut unflooded, mut flooded, mut withheld) = (Vec::new(), Vec::new(), Vec::new());
+        let mut hashes =
+            FxHashSet::with_capacity_and_hasher(observations.len(), Default::default());
         for observation in observations {
             let entry = encode_observation(observation);
-            if self.repeat_filter.insert(&entry) {
+            let hash = self.repeat_filter.hash_entry(&entry);
+            // A repeat waits for the next sync too, which stores its first copy again.
+            if hashes.insert(hash)
+                && !(self.repeat_filter.find_chunk(hash))
+                    .is_some_and(|chunk| context.logs.rewrite_entry(chunk, &entry))
+            {
                 match self
                     .thinner
                     .offer_observation(observation, context.clock_ms)
@@ -83,11 +90,23 @@ impl Origin {
             }
         }
         context.counters.withheld_contributions += withheld.len() as u64;
-        let site = context.identity.site;
-        context.append_entries(site, Stream::Evidence, unflooded);
-        context.append_entries(site, Stream::Flood, flooded);
-        context.append_entries(site, Stream::Withheld, withheld);
+        self.log_entries(context, Stream::Evidence, unflooded);
+        self.log_entries(context, Stream::Flood, flooded);
+        self.log_entries(context, Stream::Withheld, withheld);
         Ok(context.acknowledge_after_sync())
+    }
+
+    /// Appends `entries` to the log of `stream`, and records their chunks in the repeat filter.
+    fn log_entries(&mut self, context: &mut Context, stream: Stream, entries: Vec<Vec<u8>>) {
+        let filter = &mut self.repeat_filter;
+        let hashes = Vec::from_iter(entries.iter().map(|entry| filter.hash_entry(entry)));
+        let site = context.identity.site;
+        context.append_entries(site, stream, entries);
+        if let Some(Position { log, sequence: end }) = context.get_log_end(site, stream) {
+            for (sequence, hash) in (end.saturating_sub(hashes.len() as u64)..).zip(hashes) {
+                filter.insert(hash, Position { log, sequence }.get_chunk());
+            }
+        }
     }
 
     /// Publishes the withheld observations that have become necessary.

@@ -3,24 +3,31 @@
 //! A repeat never changes a score, but logging it costs every node of the site and the uplink.
 //! Shippers repeat most after an outage, when both are busiest.
 
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Origin;
 use crate::context::Context;
-use crate::log::{LogId, Position, Stream};
+use crate::log::{ChunkId, LogId, Position, Stream};
 
-/// Fills a table of 295 kB, in over two hours at the reference load.
+/// Fills a table of 360 kB, in over two hours at the reference load.
 const GENERATION_SIZE: usize = 28_672;
 /// Over an hour at the reference load.
 const MAX_RECOVERED_CHUNKS: usize = 224;
 
-/// Holds 64-bit hashes, which collide far less often than the fingerprints of events.
+#[derive(Default)]
+struct Generation {
+    /// Maps the hash of an entry to an index in `chunks`. A `u64` key would add padding.
+    chunk_indexes: FxHashMap<[u8; 8], u16>,
+    chunks: Vec<ChunkId>,
+}
+
+/// Maps the hashes of entries to the chunks that hold them.
 pub struct RepeatFilter {
     /// Random, so that collisions differ between nodes and runs.
     seed: u64,
     /// The current generation and the one before.
-    generations: [FxHashSet<u64>; 2],
+    generations: [Generation; 2],
     corrupt_record_count: u64,
 }
 
@@ -42,15 +49,31 @@ impl RepeatFilter {
         }
     }
 
-    /// Records `entry`, and returns whether it is new.
-    pub fn insert(&mut self, entry: &[u8]) -> bool {
-        let hash = xxh3_64_with_seed(entry, self.seed);
+    pub fn hash_entry(&self, entry: &[u8]) -> u64 {
+        xxh3_64_with_seed(entry, self.seed)
+    }
+
+    /// Returns the chunk in which the entry with `hash` was last logged.
+    pub fn find_chunk(&self, hash: u64) -> Option<ChunkId> {
+        self.generations.iter().find_map(|generation| {
+            let index = generation.chunk_indexes.get(&hash.to_le_bytes())?;
+            Some(generation.chunks[usize::from(*index)])
+        })
+    }
+
+    /// Records that `chunk` holds the entry with `hash`.
+    pub fn insert(&mut self, hash: u64, chunk: ChunkId) {
         let [current, previous] = &mut self.generations;
-        if current.len() == GENERATION_SIZE {
+        if current.chunk_indexes.len().max(current.chunks.len()) == GENERATION_SIZE {
             std::mem::swap(current, previous);
-            current.clear();
+            current.chunk_indexes.clear();
+            current.chunks.clear();
         }
-        !previous.contains(&hash) && current.insert(hash)
+        if current.chunks.last() != Some(&chunk) {
+            current.chunks.push(chunk);
+        }
+        let index = (current.chunks.len() - 1) as u16;
+        current.chunk_indexes.insert(hash.to_le_bytes(), index);
     }
 }
 
@@ -79,7 +102,8 @@ impl Origin {
                 continue;
             }
             logs.visit_entries(chunk, offsets, |_, entry| {
-                _ = self.repeat_filter.insert(entry)
+                let hash = self.repeat_filter.hash_entry(entry);
+                self.repeat_filter.insert(hash, chunk);
             });
         }
     }
@@ -91,9 +115,24 @@ mod tests {
     use crate::harness::{Fleet, LARGE_RULE, build_key};
 
     fn count_new(filter: &mut RepeatFilter, times_ms: std::ops::Range<usize>) -> usize {
-        times_ms
-            .filter(|time_ms| filter.insert(&time_ms.to_le_bytes()))
-            .count()
+        let log = LogId {
+            site: hmesh_identity::SiteId::from_name("port"),
+            stream: Stream::Evidence,
+            origin: hmesh_identity::NodeId(1),
+            epoch: 0,
+        };
+        let insert_entry = |time_ms: &usize| {
+            let sequence = *time_ms as u64;
+            let chunk = Position { log, sequence }.get_chunk();
+            let hash = filter.hash_entry(&time_ms.to_le_bytes());
+            let known_chunk = filter.find_chunk(hash);
+            match known_chunk {
+                Some(known_chunk) => assert_eq!(known_chunk, chunk),
+                None => filter.insert(hash, chunk),
+            }
+            known_chunk.is_none()
+        };
+        times_ms.filter(insert_entry).count()
     }
 
     #[test]

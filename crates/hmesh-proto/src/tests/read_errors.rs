@@ -165,31 +165,53 @@ fn paused_reports_wait_in_the_log() {
     fleet.expect_alert(&key, TIMELY_MS);
 }
 
-#[test]
-#[should_panic(expected = "an acknowledged repeat is on no disk")]
-fn a_node_without_peers_stores_the_repeat_of_a_damaged_event() {
-    let key = build_key(LARGE_RULE, "target");
-    let is_stored_after_repeat = |is_damaged: bool| {
-        let mut fleet = Fleet::start(&[("port", 1)]);
-        fleet.submit_events(0, &key, 0..1);
-        fleet.run_for(1000);
-        let storage = fleet.hosts[0].storage.clone();
-        for ((log, _), record) in &mut storage.lock_content().chunks {
-            if is_damaged && log.stream.is_evidence() {
-                record.entries = encode_contributions(&build_contributions(&key, 7..8));
-            }
+/// Replaces the entries of each chunk that host 0 has stored of its own events, without a report.
+fn damage_own_chunks(fleet: &mut Fleet, key: &Key) {
+    for ((log, _), record) in &mut fleet.hosts[0].storage.lock_content().chunks {
+        if log.stream.is_evidence() || log.stream == crate::log::Stream::Withheld {
+            let event_ids = 9000..9000 + record.entries.count() as u32;
+            record.entries = encode_contributions(&build_contributions(key, event_ids));
         }
-        fleet.submit_events(0, &key, 0..1);
+    }
+}
+
+fn is_event_stored(fleet: &Fleet, key: &Key, event_id: u32) -> bool {
+    let expected = encode_contributions(&build_contributions(key, event_id..event_id + 1));
+    let content = fleet.hosts[0].storage.lock_content();
+    let mut entries = (content.chunks.values()).flat_map(|record| record.entries.iter());
+    entries.any(|entry| Some(entry) == expected.iter().next())
+}
+
+#[test]
+fn a_node_without_peers_stores_the_repeat_of_a_damaged_event() {
+    let key = build_key(SMALL_RULE, "target");
+    // Event 0 is published, and event 150 is withheld.
+    for (event_id, delay_ms) in [(0, 1000), (150, 1000), (0, EVICTION_MS), (150, EVICTION_MS)] {
+        let mut fleet = Fleet::start(&[("port", 1)]);
+        fleet.submit_events(0, &key, 0..300);
+        fleet.run_for(delay_ms);
+        assert!(is_event_stored(&fleet, &key, event_id));
+        damage_own_chunks(&mut fleet, &key);
+        fleet.submit_events(0, &key, event_id..event_id + 1);
         fleet.run_for(1000);
-        let expected = encode_contributions(&build_contributions(&key, 0..1));
-        let content = storage.lock_content();
-        (content.chunks.values()).any(|record| record.entries == expected)
-    };
-    assert!(is_stored_after_repeat(false));
-    assert!(
-        is_stored_after_repeat(true),
-        "an acknowledged repeat is on no disk"
-    );
+        assert!(
+            is_event_stored(&fleet, &key, event_id),
+            "an acknowledged repeat is on no disk: event_id={event_id} delay_ms={delay_ms}"
+        );
+    }
+}
+
+#[test]
+fn a_node_whose_last_peer_has_just_stopped_acknowledges_no_event_into_a_damaged_chunk() {
+    let key = build_key(LARGE_RULE, "target");
+    let mut fleet = Fleet::start(&[("port", 2)]);
+    fleet.submit_events(0, &key, 0..2);
+    fleet.run_for(1000);
+    fleet.stop_host(1);
+    damage_own_chunks(&mut fleet, &key);
+    fleet.submit_events(0, &key, 2..3);
+    fleet.run_for(100);
+    assert!((0..3).all(|event_id| is_event_stored(&fleet, &key, event_id)));
 }
 
 #[test]

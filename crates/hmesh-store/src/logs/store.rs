@@ -243,7 +243,12 @@ impl Store {
         };
         // After an error, an older segment still has the certificate, and its expiry copies it.
         _ = self.cache_certificate(log);
-        self.accepted_bytes += record.entries.as_bytes().len() as u64 + RECORD_OVERHEAD_BYTES;
+        // An origin replaces its open chunk at each sync, which adds only the growth to the memtable.
+        let replaced_length = (self.memtable.get_record((log, record.get_chunk_index())))
+            .filter(|_| record.starts_chunk())
+            .map_or(0, |replaced| replaced.entries.as_bytes().len());
+        let added_length = (record.entries.as_bytes().len()).saturating_sub(replaced_length);
+        self.accepted_bytes += added_length as u64 + RECORD_OVERHEAD_BYTES;
         self.memtable.insert_record(record, end_sequence);
     }
 
