@@ -1,12 +1,15 @@
 # T212: two kinds of rotation are read again
 - Class: W
-- State: open
+- State: fixed
 - Found by: the tester of the last fixes, a model
-- Test: expected to fail: `crates/hmesh-node/src/input/file/tests.rs`: `a_copytruncate_copy_that_the_pattern_matches_is_not_read_again`. The case with a restart has no test
-- Rerun: `rotation_reread` fails
-- Cost: none known
-- Remaining: lines without a zone count twice if such a rotation is read again after a change of time zone
+- Test: `crates/hmesh-node/src/input/file/tests.rs`: `a_copytruncate_copy_that_the_pattern_matches_is_not_read_again`, `a_copy_is_not_read_again_at_any_step_of_copytruncate`, `a_restart_does_not_read_a_finished_rotation_again`, `a_rotation_that_is_newer_than_its_idle_log_is_not_read_again`
+- Rerun: `rotation_reread` failed before and passes now
+- Cost: the offsets file also lists finished rotations, usually two for each log, with the new field `is_finished`
 
-A `copytruncate` copy that `path` matches is opened from its start before the truncation is seen; 0.1 did that too. And after two compressed rotations between polls, a restart within five minutes reads the finished one again, because only the first still has a checkpoint; before T53's fix that file was lost.
+Lines without a zone count twice if they are read again after a change of time zone. A `copytruncate` copy that `path` matches was opened from its
+start before the truncation was seen. And a restart read a finished rotation again if any checkpoint of its log was older, as after two quick
+rotations, or after late writes to the rotation of an idle log.
 
-Lines that are read again are deduplicated, unless they now get another time. No fix was attempted.
+A file that is named as a rotation of an open file, and is a prefix of it, is now left for a later poll. After the truncation, the open file's
+checkpoint resumes in it. If the copy lacks the last lines, one of the 64 previous checkpoints does. A finished rotation keeps its checkpoint
+while a scan could open it.

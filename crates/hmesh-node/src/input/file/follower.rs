@@ -4,6 +4,9 @@
 //! file (to `copytruncate`, or to a rotation while the node was down), the directory is searched for
 //! a file with the same content, and the rest of that file is read. So is every rotation that was
 //! written since the checkpoint, compressed or not.
+//!
+//! Lines without a zone get other times if they are read again after a change of zone. So a file
+//! that is a copy of known content is followed from the end of that content.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self};
@@ -15,13 +18,16 @@ use super::content::Content;
 use super::reader::{
     CommittedOffset, DeviceInode, FileReader, LineSink, Progress, get_file_id, get_modified_ns,
 };
-use super::rotation::DirectoryCache;
+use super::rotation::{DirectoryCache, is_rotated_path};
 use crate::driver::get_unix_ms;
 
 /// How long a writer may take to reopen its log after a rotation.
 const ROTATION_GRACE_TIME: Duration = Duration::from_secs(300);
 /// The coarsest of common file systems.
 const MODIFICATION_TIME_RESOLUTION_MS: i64 = 2000;
+/// A compressor may give an old rotation a new modification time. So this many finished rotations of
+/// each log keep their checkpoints, however old they are.
+const MIN_FINISHED_COUNT: usize = 2;
 
 pub struct Follower<S, F> {
     pattern: String,
@@ -29,6 +35,14 @@ pub struct Follower<S, F> {
     readers: Vec<FileReader<S>>,
     /// Checkpoints that have no reader.
     orphans: Vec<CommittedOffset>,
+    /// The checkpoints of closed rotations, the last closed first.
+    finished: Vec<CommittedOffset>,
+    /// Earlier checkpoints of the files that the last poll found truncated. A copy lacks the lines
+    /// that were written between the two steps of `copytruncate`.
+    before_truncation: Vec<CommittedOffset>,
+    /// Each log with a rotation that is a prefix of it, as during `copytruncate`. Each poll tries
+    /// these rotations again.
+    deferred_rotations: BTreeSet<(PathBuf, PathBuf)>,
     /// The paths that failed in the last poll. Each is logged when it starts to fail.
     pub failed_paths: BTreeSet<PathBuf>,
     /// The failures of the poll in progress.
@@ -46,11 +60,16 @@ fn get_scan_time_ns() -> i64 {
 
 impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
     pub fn new(pattern: String, checkpoints: Vec<CommittedOffset>, create_sink: F) -> Self {
+        let (finished, orphans) =
+            (checkpoints.into_iter()).partition(|checkpoint| checkpoint.is_finished);
         Self {
             pattern,
             create_sink,
             readers: Vec::new(),
-            orphans: checkpoints,
+            orphans,
+            finished,
+            before_truncation: Vec::new(),
+            deferred_rotations: BTreeSet::new(),
             failed_paths: BTreeSet::new(),
             failures: Vec::new(),
             missing_count: 0,
@@ -60,7 +79,11 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
 
     pub fn get_checkpoints(&self) -> Vec<CommittedOffset> {
         let followed = self.readers.iter().map(|reader| &reader.checkpoint);
-        followed.chain(&self.orphans).cloned().collect()
+        followed
+            .chain(&self.orphans)
+            .chain(&self.finished)
+            .cloned()
+            .collect()
     }
 
     /// Opens new and rotated files. Returns whether it opened any.
@@ -99,14 +122,49 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
                 }
             }
         }
+        let deferred = std::mem::take(&mut self.deferred_rotations).into_iter();
+        let mut rotations = Vec::from_iter(
+            (deferred.filter(|(_, rotated_path)| rotated_path.exists()))
+                .map(|paths| (paths, i64::MIN)),
+        );
         for (path, known_ns) in known_times_ns {
-            for rotated_path in directories.list_rotations(&path) {
-                if let Err(error) = self.open_rotation(&path, &rotated_path, known_ns, now) {
-                    self.failures.push((rotated_path, error));
-                }
+            let rotated_paths = directories.list_rotations(&path).into_iter();
+            rotations
+                .extend(rotated_paths.map(|rotated_path| ((path.clone(), rotated_path), known_ns)));
+        }
+        for ((path, rotated_path), known_ns) in rotations {
+            if let Err(error) = self.open_rotation(&path, &rotated_path, known_ns, now) {
+                self.failures.push((rotated_path, error));
             }
         }
+        self.before_truncation.clear();
+        self.remove_old_checkpoints();
         self.readers.len() > previous_count
+    }
+
+    /// Forgets the finished rotations that no scan would open again.
+    fn remove_old_checkpoints(&mut self) {
+        if self.finished.is_empty() {
+            return;
+        }
+        let mut known_times_ns = BTreeMap::new();
+        for FileReader { checkpoint, .. } in &self.readers {
+            for path in checkpoint.list_paths() {
+                let known_ns = known_times_ns.entry(path).or_insert(i64::MAX);
+                *known_ns = checkpoint.modified_ns.min(*known_ns);
+            }
+        }
+        let mut counts = BTreeMap::new();
+        self.finished.retain(|checkpoint| {
+            let Some((path, known_ns)) =
+                (checkpoint.list_paths()).find_map(|path| known_times_ns.get_key_value(path))
+            else {
+                return false;
+            };
+            let count = counts.entry(*path).or_insert(0);
+            *count += 1;
+            *count <= MIN_FINISHED_COUNT || checkpoint.modified_ns >= *known_ns
+        });
     }
 
     /// Reads one block of each open file. Returns whether more input is available.
@@ -117,10 +175,18 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
             let is_closing = reader.is_compressed()
                 || (!reader.is_matched && now >= reader.changed_at + ROTATION_GRACE_TIME);
             match reader.read_block(now, is_closing) {
-                Ok(Progress::AtEnd) => return !is_closing,
+                Ok(Progress::AtEnd) if is_closing => {
+                    let mut checkpoint = reader.checkpoint.clone();
+                    checkpoint.is_finished = true;
+                    self.finished.retain(|other| *other != checkpoint);
+                    self.finished.insert(0, checkpoint);
+                    return false;
+                }
+                Ok(Progress::AtEnd) => {}
                 Ok(Progress::Behind) => is_behind = true,
                 Ok(Progress::Truncated) => {
                     self.orphans.push(reader.checkpoint.clone());
+                    (self.before_truncation).extend(reader.list_recent_checkpoints());
                     return false;
                 }
                 // The shutdown interrupted it, and its checkpoint is about to be saved.
@@ -167,7 +233,8 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
         })
     }
 
-    /// Follows `rotated_path`, a rotation of `path`, unless it is older than `known_ns`.
+    /// Follows `rotated_path`, a rotation of `path`, unless it is older than `known_ns`, which is
+    /// `i64::MIN` for a deferred rotation.
     fn open_rotation(
         &mut self,
         path: &Path,
@@ -177,8 +244,19 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
     ) -> io::Result<()> {
         let metadata = fs::metadata(rotated_path)?;
         if get_modified_ns(&metadata) >= known_ns && !self.is_followed(get_file_id(&metadata)) {
+            let (mut content, is_deferred) = (Content::open(rotated_path)?, known_ns == i64::MIN);
+            for reader in &mut self.readers {
+                if reader.is_matched
+                    && reader.checkpoint.has_path(path)
+                    && (reader.has_prefix(&mut content)?
+                        || (is_deferred && reader.is_truncated()?))
+                {
+                    (self.deferred_rotations).insert((path.to_owned(), rotated_path.to_owned()));
+                    return Ok(());
+                }
+            }
             if !self.resume_copy(path, rotated_path, now)? {
-                self.read_from_start(path, Content::open(rotated_path)?, now)?;
+                self.read_from_start(path, content, now)?;
             }
             // Otherwise the next scan would take this for another rotation.
             if let Some(reader) = self.readers.last_mut() {
@@ -188,24 +266,66 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
         Ok(())
     }
 
-    /// If `rotated_path` is a copy of an open rotation of `path`, as compression makes one, follows
+    /// If `rotated_path` is a copy of a known rotation of `path`, as compression makes one, follows
     /// it from the end of their common content and returns true.
     fn resume_copy(&mut self, path: &Path, rotated_path: &Path, now: Instant) -> io::Result<bool> {
         let mut checkpoints = Vec::new();
         for reader in &mut self.readers {
-            let has_path = reader.checkpoint.list_paths().any(|name| name == path);
-            if has_path && !reader.is_matched && !reader.is_compressed() {
+            if reader.checkpoint.has_path(path) && !reader.is_matched && !reader.is_compressed() {
                 // The open file may have grown since the copy was made.
                 checkpoints.extend([reader.read_end_offset()?, reader.checkpoint.clone()]);
             }
         }
+        let closed = self.finished.iter().chain(&self.before_truncation);
+        checkpoints.extend(
+            closed
+                .filter(|checkpoint| checkpoint.has_path(path))
+                .cloned(),
+        );
+        self.resume_longest(rotated_path, checkpoints, now)
+    }
+
+    /// Follows `path` from the last of `checkpoints` that was taken in its content, if any was.
+    fn resume_longest(
+        &mut self,
+        path: &Path,
+        mut checkpoints: Vec<CommittedOffset>,
+        now: Instant,
+    ) -> io::Result<bool> {
+        checkpoints.sort_by_key(|checkpoint| std::cmp::Reverse(checkpoint.offset));
         checkpoints.dedup();
         for checkpoint in checkpoints {
-            if self.add_reader(Content::open(rotated_path)?, &checkpoint, now)? {
+            if self.add_reader(Content::open(path)?, &checkpoint, now)? {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// Follows `path`, which the pattern matches. The copy of an open file is left for a later poll,
+    /// since `copytruncate` may be in progress and that file's checkpoint will then resume in it.
+    fn open_new_file(&mut self, path: &Path, now: Instant) -> io::Result<()> {
+        let mut content = Content::open(path)?;
+        if content.is_compressed() {
+            return Ok(());
+        }
+        let is_original = |checkpoint: &CommittedOffset| {
+            (checkpoint.list_paths()).any(|log_path| is_rotated_path(path, log_path))
+        };
+        for reader in &mut self.readers {
+            // In this order, a truncation between the two reads is noticed.
+            if is_original(&reader.checkpoint)
+                && (reader.has_prefix(&mut content)? || reader.is_truncated()?)
+            {
+                return Ok(());
+            }
+        }
+        let mut checkpoints = self.before_truncation.clone();
+        checkpoints.retain(is_original);
+        if !self.resume_longest(path, checkpoints, now)? {
+            self.read_from_start(path, content, now)?;
+        }
+        Ok(())
     }
 
     /// Returns the checkpoints of the open files that the pattern has stopped matching.
@@ -228,13 +348,8 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
             };
             let result = fs::metadata(&path).and_then(|metadata| {
                 let id = get_file_id(&metadata);
-                if metadata.is_file()
-                    && matched_ids.insert(id)
-                    && !followed_ids.contains(&id)
-                    && let content = Content::open(&path)?
-                    && !content.is_compressed()
-                {
-                    self.read_from_start(&path, content, now)?;
+                if metadata.is_file() && matched_ids.insert(id) && !followed_ids.contains(&id) {
+                    self.open_new_file(&path, now)?;
                 }
                 Ok(())
             });

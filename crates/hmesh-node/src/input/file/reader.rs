@@ -1,5 +1,6 @@
 //! Reads one growing file, a block of whole lines at a time.
 
+use std::collections::VecDeque;
 use std::fs::Metadata;
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -26,6 +27,8 @@ const FINAL_LINE_DELAY: Duration = Duration::from_secs(2);
 const STALLED_WRITER_DELAY: Duration = Duration::from_secs(3600);
 /// A buffered writer leaves a file at a multiple of this length.
 const WRITER_BUFFER_BYTES: u64 = 4096;
+/// At four polls a second, this covers the time between the two steps of `copytruncate`.
+const MAX_RECENT_OFFSETS: usize = 64;
 
 /// Receives the lines of one file.
 pub trait LineSink {
@@ -56,6 +59,9 @@ pub struct CommittedOffset {
     /// The length of the first content that was found. A file with another length has a writer.
     #[serde(default)]
     first_length: u64,
+    /// Whether the file is a rotation that was read to its end and closed.
+    #[serde(default)]
+    pub is_finished: bool,
 }
 
 impl CommittedOffset {
@@ -71,6 +77,7 @@ impl CommittedOffset {
             signature: xxh3_64(&[]),
             modified_ns: get_modified_ns(&metadata),
             first_length: metadata.len(),
+            is_finished: false,
         })
     }
 
@@ -89,6 +96,10 @@ impl CommittedOffset {
     /// link, or points the link at a new file that is named after the link.
     pub fn list_paths(&self) -> impl Iterator<Item = &PathBuf> {
         [&self.path].into_iter().chain(&self.link_path)
+    }
+
+    pub fn has_path(&self, path: &Path) -> bool {
+        self.list_paths().any(|name| name == path)
     }
 }
 
@@ -127,6 +138,8 @@ pub struct FileReader<S> {
     is_wait_logged: bool,
     /// Whether the present unterminated line was tried, and gave no evidence.
     is_final_line_tried: bool,
+    /// The offsets and signatures at which the last blocks started, the newest first.
+    recent_offsets: VecDeque<(u64, u64)>,
 }
 
 impl<S: LineSink> FileReader<S> {
@@ -162,6 +175,7 @@ impl<S: LineSink> FileReader<S> {
                 inode: metadata.ino(),
                 created_at: metadata.created().ok(),
                 modified_ns: get_modified_ns(&metadata),
+                is_finished: false,
                 ..checkpoint.clone()
             },
             changed_at: now,
@@ -171,6 +185,7 @@ impl<S: LineSink> FileReader<S> {
             length: metadata.len(),
             is_wait_logged: false,
             is_final_line_tried: false,
+            recent_offsets: VecDeque::new(),
         }))
     }
 
@@ -182,12 +197,35 @@ impl<S: LineSink> FileReader<S> {
     /// Returns the position at the present end of the file, which must not be compressed.
     pub fn read_end_offset(&mut self) -> io::Result<CommittedOffset> {
         let offset = self.content.get_metadata()?.len();
-        let bytes = (self.content).read_range(offset.saturating_sub(SIGNATURE_BYTES)..offset)?;
         Ok(CommittedOffset {
             offset,
-            signature: compute_signature(&bytes),
+            signature: read_signature(&mut self.content, offset)?,
             ..self.checkpoint.clone()
         })
+    }
+
+    /// Returns the checkpoints before the last blocks, the newest first.
+    pub fn list_recent_checkpoints(&self) -> impl Iterator<Item = CommittedOffset> {
+        (self.recent_offsets.iter()).map(|&(offset, signature)| CommittedOffset {
+            offset,
+            signature,
+            ..self.checkpoint.clone()
+        })
+    }
+
+    /// Returns whether this file starts with the content of `other`, and neither is compressed.
+    pub fn has_prefix(&mut self, other: &mut Content) -> io::Result<bool> {
+        let length = other.get_metadata()?.len();
+        Ok(!self.is_compressed()
+            && !other.is_compressed()
+            && read_signature(&mut self.content, length)? == read_signature(other, length)?)
+    }
+
+    /// Returns whether the next [`Self::read_block`] will find that the content has changed.
+    pub fn is_truncated(&mut self) -> io::Result<bool> {
+        let checkpoint = &self.checkpoint;
+        Ok(!self.content.is_compressed()
+            && read_signature(&mut self.content, checkpoint.offset)? != checkpoint.signature)
     }
 
     /// Returns whether the unterminated last `line` counts as complete, and logs a long wait once.
@@ -267,6 +305,8 @@ impl<S: LineSink> FileReader<S> {
         bytes.drain(..prefix_length + skipped_length);
         // A final line without evidence is read again if it grows. One with evidence counts once.
         if self.sink.ingest_lines(bytes)? || !is_final_line {
+            self.recent_offsets.truncate(MAX_RECENT_OFFSETS - 1);
+            (self.recent_offsets).push_front((offset, self.checkpoint.signature));
             self.checkpoint.offset += consumed_length as u64;
             self.checkpoint.signature = signature;
         }
@@ -280,6 +320,11 @@ impl<S: LineSink> FileReader<S> {
 
 fn get_whole_lines_length(bytes: &[u8]) -> usize {
     memchr::memrchr(b'\n', bytes).map_or(0, |index| index + 1)
+}
+
+fn read_signature(content: &mut Content, offset: u64) -> io::Result<u64> {
+    let bytes = content.read_range(offset.saturating_sub(SIGNATURE_BYTES)..offset)?;
+    Ok(compute_signature(&bytes))
 }
 
 /// Returns the signature of the offset at which `bytes` end.

@@ -55,6 +55,13 @@ fn strip_compression_suffix(name: &str) -> Option<&str> {
         .find_map(|suffix| name.strip_suffix(suffix))
 }
 
+/// Returns whether `path` is beside `log_path`, and is named as its uncompressed rotation.
+pub fn is_rotated_path(path: &Path, log_path: &Path) -> bool {
+    let [name, log_name] = [path, log_path].map(|path| path.file_name().unwrap_or_default());
+    is_rotated_name(&name.to_string_lossy(), &log_name.to_string_lossy())
+        && path.parent() == log_path.parent()
+}
+
 /// Returns whether `name` is `log_name` with a number or a date, after or before its extension.
 fn is_rotated_name(name: &str, log_name: &str) -> bool {
     let (stem, extension) = log_name.split_at(log_name.rfind('.').unwrap_or(log_name.len()));

@@ -114,7 +114,9 @@ fn a_renamed_file_is_read_until_its_writer_reopens() {
     fixture.append_text("a.log", "three\n");
     assert_eq!(fixture.poll_after(1), "two\nthree\n");
     assert_eq!(fixture.poll_after(1000), "");
-    assert_eq!(fixture.follower.unwrap().get_checkpoints().len(), 1);
+    let checkpoints = fixture.follower.unwrap().get_checkpoints();
+    let states = Vec::from_iter(checkpoints.iter().map(|checkpoint| checkpoint.is_finished));
+    assert_eq!(states, [false, true]);
 }
 
 #[test]
@@ -333,7 +335,6 @@ fn the_compressed_copy_of_an_open_file_is_not_read_again() {
 }
 
 #[test]
-#[should_panic(expected = "the copy is read again")]
 fn a_copytruncate_copy_that_the_pattern_matches_is_not_read_again() {
     let read_after_rotation = |copy_name: &str| {
         let mut fixture = Fixture::new();
@@ -343,4 +344,95 @@ fn a_copytruncate_copy_that_the_pattern_matches_is_not_read_again() {
     };
     assert_eq!(read_after_rotation("a.log.1"), "");
     assert_eq!(read_after_rotation("a.1.log"), "", "the copy is read again");
+}
+
+#[test]
+fn a_copy_is_not_read_again_at_any_step_of_copytruncate() {
+    for (name, late_text, is_restarted) in [
+        ("a.1.log", "", false),
+        ("a.1.log", "", true),
+        ("a.1.log", "late\n", false),
+        ("a.log.1", "", true),
+        ("a.log.1", "late\n", true),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.append_text("a.log", "two\n");
+        assert_eq!(fixture.poll_after(1), "two\n");
+        for text in ["", "on", "e\ntwo\n"] {
+            fixture.append_text(name, text);
+            if is_restarted {
+                fixture.restart_follower();
+            }
+            assert_eq!(fixture.poll_after(1), "");
+        }
+        fixture.append_text("a.log", late_text);
+        assert_eq!(fixture.poll_after(1), late_text);
+        fs::write(fixture.get_path("a.log"), "three\n").unwrap();
+        assert_eq!(fixture.poll_after(1), "three\n");
+        fixture.restart_follower();
+        assert_eq!(fixture.poll_after(1000), "");
+    }
+}
+
+#[test]
+fn a_matching_file_with_the_name_of_a_rotation_is_read_once_it_differs() {
+    let mut fixture = Fixture::new();
+    fixture.append_text("a.1.log", "one\n");
+    assert_eq!(fixture.poll_after(1), "");
+    fixture.append_text("a.1.log", "other\n");
+    assert_eq!(fixture.poll_after(1), "one\nother\n");
+}
+
+#[test]
+fn a_restart_does_not_read_a_finished_rotation_again() {
+    let mut fixture = Fixture::new();
+    // The writer of the first file has not reopened its log, so that file stays open.
+    fs::rename(fixture.get_path("a.log"), fixture.get_path("a.log.9")).unwrap();
+    for number in 1..5 {
+        fixture.append_text("a.log", &format!("{number}\n"));
+        fixture.compress_log(&format!("a.log.{number}.gz"));
+    }
+    assert_eq!(fixture.poll_after(1), "1\n2\n3\n4\n");
+    for seconds in [1, 1, 1000, 1] {
+        fixture.restart_follower();
+        assert_eq!(fixture.poll_after(1) + &fixture.poll_after(seconds), "");
+    }
+}
+
+#[test]
+fn a_rotation_that_is_newer_than_its_idle_log_is_not_read_again() {
+    let mut fixture = Fixture::new();
+    fs::rename(fixture.get_path("a.log"), fixture.get_path("a.log.1")).unwrap();
+    fixture.append_text("a.log", "");
+    fixture.append_text("a.log.1", "late\n");
+    assert_eq!(fixture.poll_after(1) + &fixture.poll_after(1000), "late\n");
+    fixture.restart_follower();
+    assert_eq!(fixture.poll_after(1) + &fixture.poll_after(1000), "");
+    assert_eq!(fixture.follower.unwrap().missing_count, 0);
+}
+
+#[test]
+fn the_checkpoints_of_old_rotations_are_removed() {
+    let mut fixture = Fixture::new();
+    for number in 1..10 {
+        let rotated_path = fixture.get_path(&format!("a.log.{number}"));
+        fs::rename(fixture.get_path("a.log"), &rotated_path).unwrap();
+        let modified = std::time::UNIX_EPOCH + Duration::from_secs(number);
+        (File::open(rotated_path).unwrap().set_modified(modified)).unwrap();
+        let line = format!("{number}\n");
+        fixture.append_text("a.log", &line);
+        assert_eq!(fixture.poll_after(1) + &fixture.poll_after(1000), line);
+    }
+    assert_eq!(fixture.poll_after(1), "");
+    assert_eq!(fixture.follower.unwrap().get_checkpoints().len(), 3);
+}
+
+#[test]
+fn an_empty_rotation_is_read_once_its_writer_appends_to_it() {
+    let mut fixture = Fixture::new();
+    fixture.append_text("a.log.1", "");
+    fixture.restart_follower();
+    assert_eq!(fixture.poll_after(1), "");
+    fixture.append_text("a.log.1", "late\n");
+    assert_eq!(fixture.poll_after(1), "late\n");
 }
