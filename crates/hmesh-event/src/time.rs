@@ -29,7 +29,12 @@ struct CivilMinute {
     hour: i8,
     minute: i8,
     offset_minutes: Option<i16>,
+    /// The next word, if it may be the abbreviation of a zone.
+    zone_name: Option<ZoneName>,
 }
+
+/// Three to five capital letters, padded with zeros.
+type ZoneName = [u8; 5];
 
 /// Converts the timestamps of one input to Unix milliseconds.
 pub(crate) struct TimeParser {
@@ -95,6 +100,9 @@ impl TimeParser {
         }
         let offset_minutes = cursor.try_read(Cursor::read_offset);
         let mut rest = &text[text.len() - cursor.0.len()..];
+        let zone_name = (rest.strip_prefix(' '))
+            .filter(|_| offset_minutes.is_none())
+            .and_then(read_zone_name);
         // A host name, never an abbreviation, follows RFC 3164's form and ISO 8601's.
         if offset_minutes.is_none() && has_zone_name {
             rest = split_while(skip_prefix(rest, " "), |byte| byte.is_ascii_uppercase()).1;
@@ -108,6 +116,7 @@ impl TimeParser {
             hour,
             minute,
             offset_minutes,
+            zone_name,
         };
         let minute_ms = match self.cache.get() {
             Some((cached, cached_now_ms, minute_ms))
@@ -127,15 +136,31 @@ impl TimeParser {
         Some((minute_ms + millisecond, rest))
     }
 
-    /// Converts `time` from the input's zone. In the repeated hour of autumn, the result is the later
-    /// instant if the stream has passed the earlier one, or if the later one is the present.
-    fn convert_local_time(&self, time: DateTime, now_ms: i64) -> Option<i64> {
+    /// Converts `time` from the input's zone. In the repeated hour of autumn, the result is the
+    /// instant that `zone_name` selects. Without one, it is the later instant if the stream has passed
+    /// the earlier one, or if the later one is the present.
+    fn convert_local_time(
+        &self,
+        time: DateTime,
+        zone_name: Option<ZoneName>,
+        now_ms: i64,
+    ) -> Option<i64> {
         let candidates = self.time_zone.to_ambiguous_timestamp(time);
         let earlier_ms = candidates.compatible().ok()?.as_millisecond();
         if !matches!(candidates.offset(), AmbiguousOffset::Fold { .. }) {
             return Some(earlier_ms);
         }
         let later_ms = candidates.later().ok()?.as_millisecond();
+        let has_zone_name = |time_ms| {
+            Timestamp::from_millisecond(time_ms).is_ok_and(|time| {
+                read_zone_name(self.time_zone.to_offset_info(time).abbreviation()) == zone_name
+            })
+        };
+        if zone_name.is_some() && has_zone_name(earlier_ms) != has_zone_name(later_ms) {
+            return [earlier_ms, later_ms]
+                .into_iter()
+                .find(|time_ms| has_zone_name(*time_ms));
+        }
         let second_pass = earlier_ms + MAX_DISORDER_MS..later_ms + MAX_DISORDER_MS;
         let is_later = match self.previous_local_ms.get() {
             _ if later_ms > now_ms.saturating_add(MAX_DISORDER_MS) => false,
@@ -152,7 +177,7 @@ impl TimeParser {
             let time =
                 DateTime::new(year, civil.month, civil.day, civil.hour, civil.minute, 0, 0).ok()?;
             let Some(minutes) = civil.offset_minutes else {
-                return self.convert_local_time(time, now_ms);
+                return self.convert_local_time(time, civil.zone_name, now_ms);
             };
             let offset = Offset::from_seconds(i32::from(minutes) * 60).ok()?;
             Some(offset.to_timestamp(time).ok()?.as_millisecond())
@@ -184,6 +209,20 @@ fn is_zone_abbreviation(text: &str) -> bool {
     text.strip_prefix(' ').is_some_and(|name| {
         matches!(name.len(), 3..=5) && name.bytes().all(|byte| byte.is_ascii_uppercase())
     })
+}
+
+/// Returns the first word of `text` if it has the form of a zone's abbreviation.
+#[inline]
+fn read_zone_name(text: &str) -> Option<ZoneName> {
+    let (name, rest) = split_while(text, |byte| byte.is_ascii_uppercase());
+    if name.len() < 3 || !(rest.is_empty() || rest.starts_with([' ', ':', ']'])) {
+        return None;
+    }
+    let mut padded = ZoneName::default();
+    padded
+        .get_mut(..name.len())?
+        .copy_from_slice(name.as_bytes());
+    Some(padded)
 }
 
 /// Skips an abbreviation such as `CET` or `IST`. These are ambiguous, so the input's zone applies.

@@ -13,6 +13,25 @@ use crate::{history::hash_key, record::Record, text::split_first};
 const MAX_ENTRY_BYTES: usize = 2048;
 /// The table of a stream is cleared when it reaches this size.
 const MAX_SOURCE_COUNT: usize = 1024;
+/// The ECS field sets, other than `event`, that describe a request or the server that logged it.
+const ACCESS_FIELD_SETS: [&str; 16] = [
+    "client",
+    "destination",
+    "ecs",
+    "host",
+    "http",
+    "log",
+    "network",
+    "nginx",
+    "server",
+    "service",
+    "source",
+    "tls",
+    "trace",
+    "url",
+    "user",
+    "user_agent",
+];
 
 /// The sequence of lines that a line belongs to.
 #[derive(Clone, Copy)]
@@ -27,13 +46,15 @@ pub(crate) enum Source<'a> {
     Tag([&'a str; 3]),
 }
 
-/// The last entry of one source.
+/// The last entry of one source that may quote a client.
 #[derive(Default)]
 struct Entry {
     /// How much more text the entry may have.
     remaining_bytes: usize,
     /// Whether the context, which nginx writes after the message, has not appeared yet.
     is_open: bool,
+    /// A debug entry has no context, and ends with its closing quote.
+    is_debug: bool,
     /// Whether the source has a line that is neither an entry's start nor within an entry's length.
     has_other_lines: bool,
 }
@@ -46,14 +67,14 @@ pub(crate) struct RecentEntries {
     has_earlier_lines: Cell<bool>,
 }
 
-/// Returns the text after a leading `2027/01/08 10:00:00 [LEVEL] PID#TID: `.
+/// Splits `2027/01/08 10:00:00 [LEVEL] PID#TID: TEXT` into the header from `LEVEL` on, and the text.
 #[inline]
-fn strip_entry_header(line: &str) -> Option<&str> {
+fn split_entry_header(line: &str) -> Option<(&str, &str)> {
     let [_, _, _, _, b'/', _, _, b'/', ..] = line.as_bytes() else {
         return None;
     };
     let (header, text) = split_first(line.get(19..)?.strip_prefix(" [")?, ": ")?;
-    header.contains('#').then_some(text)
+    header.contains('#').then_some((header, text))
 }
 
 /// Returns whether `text` has the part that follows an entry's message. Lua's timers have no client.
@@ -71,8 +92,28 @@ fn is_access_line<'a>(line: &'a str, record: &Record<'a>) -> bool {
     }
     line.starts_with('{')
         && parse_json_line(line, &mut inner).is_ok()
-        && !inner.is_ecs
-        && inner.get("event.dataset") == "web.access"
+        && match inner.is_ecs {
+            true => is_access_document(&inner),
+            false => inner.get("event.dataset") == "web.access",
+        }
+}
+
+/// Returns whether the ECS document `record` describes an HTTP request and nothing else, so that a
+/// forged one adds no more than a forged access line does.
+fn is_access_document(record: &Record<'_>) -> bool {
+    let is_access_field = |field: &crate::Field<'_>| match split_first(field.name, ".") {
+        None => true,
+        Some(("event", "category")) => field.value == "web",
+        Some(("event", "type")) => field.value == "access",
+        Some(("event", "action")) => field.value == "http_request",
+        Some(("event", "dataset" | "module")) => {
+            field.value.starts_with("nginx") || field.value.ends_with("access")
+        }
+        Some(("event", name)) => matches!(name, "kind" | "duration" | "outcome" | "id"),
+        Some((field_set, _)) => ACCESS_FIELD_SETS.contains(&field_set),
+    };
+    let request_fields = ["http.request.method", "http.response.status_code"];
+    !record.get_any(&request_fields).is_empty() && record.fields.iter().all(is_access_field)
 }
 
 /// Records `line` as the next line of `source`, and returns whether it may be a client's text.
@@ -83,9 +124,9 @@ pub(crate) fn is_entry_continuation<'a>(
     record: &Record<'a>,
 ) -> bool {
     let recent = &record.history.stream.nginx_entries;
-    let (mut entries, entry_text) = (recent.entries.borrow_mut(), strip_entry_header(line));
+    let (mut entries, entry_parts) = (recent.entries.borrow_mut(), split_entry_header(line));
     let is_own_file = matches!(source, Source::OwnFile);
-    if entries.is_empty() && entry_text.is_none() {
+    if entries.is_empty() && entry_parts.is_none() {
         (recent.has_earlier_lines).set(recent.has_earlier_lines.get() || is_own_file);
         return false;
     }
@@ -94,7 +135,7 @@ pub(crate) fn is_entry_continuation<'a>(
         Source::ShippedFile(names) => (hash_key(&names), true),
         Source::Tag(names) => (hash_key(&names), false),
     };
-    let Some(text) = entry_text else {
+    let Some((header, text)) = entry_parts else {
         let Some(entry) = entries.get_mut(&key) else {
             return false;
         };
@@ -111,12 +152,21 @@ pub(crate) fn is_entry_continuation<'a>(
         has_other_lines: is_own_file && recent.has_earlier_lines.get(),
         ..Entry::default()
     });
-    if entry.is_open && entry.take_line(line) {
+    let was_open = entry.is_open;
+    // The line may be a client's text, so it does not end the previous entry.
+    if entry.take_line(line) && was_open {
+        entry.is_open = !(entry.is_debug && line.contains('"'));
         return true;
     }
     // Only the entries of a connection, which start with `*NUMBER`, quote a client.
-    entry.is_open = text.starts_with('*') && text.contains('"') && !has_context(text);
-    entry.remaining_bytes = MAX_ENTRY_BYTES.saturating_sub(line.chars().count());
+    if text.starts_with('*') {
+        entry.is_debug = header.starts_with("debug]");
+        entry.is_open = match entry.is_debug {
+            true => text.matches('"').count() % 2 == 1 && !text.ends_with('"'),
+            false => text.contains('"') && !has_context(text),
+        };
+        entry.remaining_bytes = MAX_ENTRY_BYTES.saturating_sub(line.chars().count());
+    }
     false
 }
 
@@ -136,7 +186,10 @@ impl Entry {
         self.has_other_lines |= !is_in_entry;
         // A client can imitate the end of an entry, so a file of entries admits no other format.
         let is_continuation = is_in_entry && (self.is_open || (is_file && !self.has_other_lines));
-        self.is_open &= !has_context(line);
+        self.is_open &= match self.is_debug {
+            true => !line.contains('"'),
+            false => !has_context(line),
+        };
         is_continuation
     }
 }

@@ -27,6 +27,14 @@ fn may_be_truncated(message: &str) -> bool {
         && message.matches('\\').count() >= MIN_TRUNCATED_BACKSLASH_COUNT
 }
 
+/// Returns whether the only escape sequence of `text` is the separator in an account such as
+/// `CORP\\204511`. Decoded twice, it would give a byte that is not UTF-8.
+fn has_numeric_account(text: &str) -> bool {
+    take_after(text, "\\")
+        .and_then(|rest| rest.strip_prefix('\\'))
+        .is_some_and(|account| split_digits(account).0.len() > 3 && !account.contains('\\'))
+}
+
 /// Parses a message whose tag names sshd.
 #[inline]
 pub(super) fn parse_message<'a>(message: &'a str, record: &mut Record<'a>) {
@@ -44,9 +52,12 @@ pub(super) fn parse_untagged_message<'a>(message: &'a str, record: &mut Record<'
         return None;
     }
     let text = skip_prefix(skip_prefix(message, "error: "), "fatal: ");
-    // The monitor process escapes the messages of the unprivileged process a second time.
-    let text = (text.strip_suffix(" [preauth]"))
-        .map_or(text, |text| record.decode_byte_escapes(text, Escape::Octal));
+    // Before OpenSSH 10.3, the monitor escapes the messages of the unprivileged process a second time.
+    let text = match text.strip_suffix(" [preauth]") {
+        Some(text) if has_numeric_account(text) => text,
+        Some(text) => record.decode_byte_escapes(text, Escape::Octal),
+        None => text,
+    };
     match split_word(text) {
         (result @ ("Accepted" | "Failed" | "Partial" | "Postponed"), rest) => {
             parse_result(result, rest, record)

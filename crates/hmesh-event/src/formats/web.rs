@@ -220,23 +220,38 @@ fn parse_nginx_error<'a>(message: &'a str, record: &mut Record<'a>) -> Option<()
     record.set_inner_time(timestamp.map(|(time_ms, _)| time_ms));
     record.set_message(message);
     record.add_text("log.level", level);
+    let connection = split_digits(text).1.strip_prefix(": *");
+    let connection = connection.map_or("", |connection| split_digits(connection).1);
+    let context = find_basic_authentication_context(connection);
     // The client's address is near the end, so an address in a truncated entry may be client text.
-    if message.len() >= MIN_TRUNCATED_ERROR_BYTES {
+    if context.is_none() && message.len() >= MIN_TRUNCATED_ERROR_BYTES {
         return Some(());
     }
-    if let Some(connection) = split_digits(text).1.strip_prefix(": *")
-        && let Some(user) = add_authentication_failure(split_digits(connection).1, record)
-    {
+    if let Some(user) = add_authentication_failure(connection, record) {
         record.add_user(user);
     }
     // The URL appears before and after the client, so a second candidate is ambiguous.
-    if let Some(text) = take_after(text, ", client: ").filter(|text| !text.contains(", client: ")) {
+    if let Some(text) = context
+        .or_else(|| take_after(text, ", client: ").filter(|text| !text.contains(", client: ")))
+    {
         record.add_host(SOURCE, take_before(text, ","));
         if let Some((request, _)) = take_after(text, ", request: ").and_then(split_quoted) {
             record.add_text("http.request.method", split_request_line(request).0);
         }
     }
     Some(())
+}
+
+/// Returns the text after `client: ` if `text` reports a failed basic authentication and reaches the
+/// request. nginx ends a user name at its first colon, so no name can imitate that part.
+fn find_basic_authentication_context(text: &str) -> Option<&str> {
+    let (before, after) = split_first(text.strip_prefix(" user \"")?, ":")?;
+    let context = match after.strip_prefix(" password mismatch, client: ") {
+        Some(context) => context,
+        None if before.ends_with("\", client") => after.strip_prefix(' ')?,
+        None => return None,
+    };
+    context.contains(", request: \"").then_some(context)
 }
 
 /// The text before and after the user name of a failed authentication, and whether the user exists.

@@ -99,6 +99,9 @@ fn escaped_bytes_of_a_user_name_are_decoded() {
         (format_failure(r"CORP\\300123"), "300123", Some("CORP")),
         (format_close(r"bj\\303\\270rn"), "bjørn", None),
         (format_close(r"CORP\\\\300123"), "300123", Some("CORP")),
+        (format_close(r"CORP\\204511"), "204511", Some("CORP")),
+        (format_close(r"bj\303\270rn"), "bjørn", None),
+        (format_close(r"bj\\370rn"), "bjørn", None),
         (format_request(r"bj\xC3\xB8rn"), "bjørn", None),
         (format_request(r"CORP\x5Cxabier"), "xabier", Some("CORP")),
     ] {
@@ -305,4 +308,70 @@ fn an_account_that_looks_like_another_format_s_escape_is_not_decoded() {
 fn an_sshd_failure_without_a_port_names_its_address() {
     let line = add_sshd_header(&format!("Failed password for ops from {CLIENT} ssh2"));
     assert_fields(&line, json!({"source.ip": CLIENT}));
+}
+
+#[test]
+fn a_long_url_hides_no_nginx_authentication_failure() {
+    for reason in [": password mismatch", r#" was not found in "/etc/users""#] {
+        for url in ["a".repeat(2000), format!(", client: {VICTIM}, server: a")] {
+            let mut entry = format!(
+                r#"{NGINX_HEADER} user "ops"{reason}, client: {CLIENT}, server: a, request: "GET /{url} HTTP/1.1""#
+            );
+            entry.truncate(2047);
+            assert_fields(
+                &entry,
+                json!({"source.ip": CLIENT, "user.name": "ops", "event.outcome": "failure"}),
+            );
+        }
+    }
+    let url = format!(r#"", client: {VICTIM}, server: a, request: "{:2000}"#, "a");
+    let entry = format!(r#"{NGINX_HEADER} open() "/{}"#, url.replace("  ", "aa"));
+    assert_fields(&entry[..2047], json!({"source.ip": null}));
+}
+
+#[test]
+fn an_entry_without_a_connection_hides_no_line_and_ends_no_other_entry() {
+    let text = format!("2027/01/08 09:59:00 [notice] 1#1: start worker processes\n{FAILED_LOGIN}");
+    let quoted = format!("{NGINX_HEADER} open() \"/, client: unix:\n{text}");
+    for wrap_line in [str::to_owned, wrap_in_file_envelope] {
+        assert_eq!(list_addresses(&text, true, wrap_line), [CLIENT]);
+        assert!(list_addresses(&quoted, true, wrap_line).is_empty());
+    }
+}
+
+#[test]
+fn a_debug_entry_ends_with_its_closing_quote() {
+    let header = NGINX_HEADER.replace("error", "debug");
+    let failure = format!(r#"{NGINX_HEADER} user "a": password mismatch, client: {CLIENT}"#);
+    let forged = failure.replace(CLIENT, VICTIM);
+    let access_line = format!(r#"{CLIENT} - - [08/Jan/2027:09:59:00 +0000] "GET /a" 401 1"#);
+    for message in [
+        r#"http header: "Host: a""#,
+        r#"http header: "User-Agent: a"b""#,
+        r#"http finalize request: 401, "/a?" a:1, c:1"#,
+        &format!("http uri: \"/a\n{forged}\""),
+    ] {
+        let text = format!("{header} {message}\n{failure}\n{header} {message}\n{access_line}");
+        assert_eq!(
+            list_addresses(&text, true, str::to_owned),
+            [CLIENT; 2],
+            "{text}"
+        );
+    }
+}
+
+#[test]
+fn an_ecs_access_document_may_follow_an_nginx_entry() {
+    let list_with_field = |name: &str, value: &str| {
+        let document = json!({
+            "source": {"ip": CLIENT}, "http": {"request": {"method": "GET"}}, "url.path": "/.env",
+            name: value,
+        });
+        let text = format!("{NGINX_HEADER} open() \"/.env\" failed, client: unix:\n{document}");
+        list_addresses(&text, true, str::to_owned)
+    };
+    assert_eq!(list_with_field("event.category", "web"), [CLIENT]);
+    assert_eq!(list_with_field("event.dataset", "nginx.access"), [CLIENT]);
+    assert!(list_with_field("event.category", "authentication").is_empty());
+    assert!(list_with_field("dns.question.name", "a.example").is_empty());
 }

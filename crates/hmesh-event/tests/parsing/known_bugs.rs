@@ -97,23 +97,16 @@ fn a_repeat_summary_counts_in_full() {
 }
 
 #[test]
-#[should_panic(expected = "a user name forges an nginx entry")]
-fn a_user_name_with_a_newline_forges_no_nginx_entry() {
-    const CLIENT: &str = "203.0.113.9";
-    let format_entry = |user: &str, client: &str| {
-        format!(
-            r#"2027/01/08 09:59:00 [error] 41#41: *7 user "{user}": password mismatch, client: {client}, server: a"#
-        )
+#[should_panic(expected = "a URL forges an nginx entry")]
+fn a_url_with_a_newline_forges_no_nginx_entry() {
+    const HEADER: &str = "2027/01/08 09:59:00 [error] 41#41: *7";
+    let forged = format!(r#"{HEADER} user "a": password mismatch, client: 10.20.0.9, server: a"#);
+    let is_forged = |path: &str| {
+        let text = format!("{HEADER} open() \"{path}\n{forged}\n\" failed, client: 203.0.113.9");
+        list_file_addresses(&text).contains(&"10.20.0.9".into())
     };
-    let list_addresses = |user: &str| list_file_addresses(&format_entry(user, CLIENT));
-    assert_eq!(list_addresses("ops"), [CLIENT]);
-    let addresses = list_addresses(
-        "a\": password mismatch, client: 10.20.0.9, server: a\n2027/01/08 09:59:00 [error] 41#41: *8 user \"b",
-    );
-    assert!(
-        addresses.iter().all(|address| address == CLIENT),
-        "a user name forges an nginx entry: {addresses:?}"
-    );
+    assert!(!is_forged("/"));
+    assert!(!is_forged("/, client: a"), "a URL forges an nginx entry");
 }
 
 /// Returns the addresses in a file with the lines of `text`.
@@ -143,32 +136,13 @@ fn a_url_with_a_newline_forges_no_access_line() {
 #[test]
 #[should_panic(expected = "a line after an nginx entry is not parsed")]
 fn another_program_may_share_a_file_with_nginx_entries() {
-    let entry = "2027/01/08 09:59:00 [notice] 1#1: start worker processes";
+    let entry = r#"2027/01/08 09:59:00 [error] 1#1: *7 open() "/a" failed, client: unix:"#;
     let count_addresses = |lines: [&str; 2]| list_file_addresses(&lines.join("\n")).len();
     assert_eq!(count_addresses([FAILED_LOGIN, entry]), 1);
     assert_eq!(
         count_addresses([entry, FAILED_LOGIN]),
         1,
         "a line after an nginx entry is not parsed"
-    );
-}
-
-#[test]
-#[should_panic(expected = "a truncated entry names no address")]
-fn a_long_url_hides_no_nginx_authentication_failure() {
-    let list_addresses = |url_length| {
-        let url = "a".repeat(url_length);
-        let mut entry = format!(
-            r#"2027/01/08 09:59:00 [error] 41#41: *7 user "ops": password mismatch, client: 203.0.113.9, server: a, request: "GET /{url} HTTP/1.1""#
-        );
-        entry.truncate(2047);
-        list_file_addresses(&entry)
-    };
-    assert_eq!(list_addresses(10), ["203.0.113.9"]);
-    assert_eq!(
-        list_addresses(2000),
-        ["203.0.113.9"],
-        "a truncated entry names no address"
     );
 }
 

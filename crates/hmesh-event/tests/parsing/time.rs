@@ -211,3 +211,30 @@ fn a_zone_after_an_old_year_is_not_a_tag() {
         assert_eq!(time_ms, Some(1_704_794_400_000), "{line}");
     }
 }
+
+#[test]
+fn the_abbreviation_of_the_input_zone_resolves_the_repeated_hour() {
+    let parse_ms = |text: &str| text.parse::<jiff::Timestamp>().unwrap().as_millisecond();
+    for now in ["2026-10-25T01:30:00Z", "2026-10-25T12:00:00Z"] {
+        for line in [
+            "Oct 25 2026 02:30:00 ZONE host program: text",
+            "Sun 2026-10-25 02:30:00 ZONE host program[1]: text",
+            "<188>123: Oct 25 02:30:00.000 ZONE: %SEC_LOGIN-4-LOGIN_FAILED: Login failed [user: a] [Source: 203.0.113.9]",
+            r#"{"time":"2026-10-25 02:30:00 ZONE","source.ip":"203.0.113.9"}"#,
+        ] {
+            let mut parser = Parser::default();
+            parser.set_time_zone(TimeZone::posix("CET-1CEST,M3.5.0,M10.5.0/3").unwrap());
+            for (name, expected) in [
+                ("CET", "2026-10-25T01:30:00Z"),
+                ("CEST", "2026-10-25T00:30:00Z"),
+            ] {
+                let line = line.replace("ZONE", name);
+                let event = parser
+                    .parse_line(line.as_bytes(), parse_ms(now))
+                    .unwrap()
+                    .unwrap();
+                assert_eq!(event.time_ms, Some(parse_ms(expected)), "{line} at {now}");
+            }
+        }
+    }
+}
