@@ -42,6 +42,14 @@ struct Recording {
     replies: BTreeMap<String, BTreeMap<String, Value>>,
 }
 
+/// All fixtures have the same keys, and store the ports of their recording. If another fixture's
+/// fleet had leased one of those, the two would join. So only the holder of this lock runs a fleet.
+fn lock_fixtures() -> fs::File {
+    let lock_file = fs::File::open(DIRECTORY).unwrap();
+    lock_file.lock().unwrap();
+    lock_file
+}
+
 /// Returns a stopped fleet whose retention period reaches back to `event_time`. Its keys derive from
 /// fixed seeds, so that a fixture needs no key files.
 fn create_fleet(event_time: Timestamp) -> Fleet {
@@ -137,10 +145,7 @@ fn wait_for_reply(fleet: &Fleet, name: &str, path: &str, expected: &Value) {
 fn check_fixture(fixture_directory: &Path, keeps_store_id: bool) {
     let json = fs::read(fixture_directory.join(RECORDING_FILE)).unwrap();
     let recording: Recording = serde_json::from_slice(&json).unwrap();
-    // All fixtures have the same keys, and store the ports of their recording. If another fixture's
-    // fleet had leased one of those, the two would join.
-    let lock_file = fs::File::open(DIRECTORY).unwrap();
-    lock_file.lock().unwrap();
+    let _lock_file = lock_fixtures();
     let fleet = create_fleet(recording.event_time);
     let check_replies = |name: &str| {
         for (path, expected) in &recording.replies[name] {
@@ -204,4 +209,10 @@ fn data_directories_of_format_version_1_open_without_loss() {
 #[test]
 fn data_directories_of_format_version_2_open_without_loss() {
     check_fixture(&Path::new(DIRECTORY).join("v2"), false);
+}
+
+/// The fixture `v2` predates the release, which added encodings to format version 2.
+#[test]
+fn data_directories_of_release_0_2_0_open_without_loss() {
+    check_fixture(&Path::new(DIRECTORY).join("v2-0.2.0"), false);
 }

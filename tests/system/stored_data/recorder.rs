@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 
 use super::{
     DIRECTORY, NODE, PEER, PENDING_ADDRESS, RECORDING_FILE, Recording, check_fixture,
-    copy_directory, count_entries, create_fleet, read_chunks, wait_for_reply,
+    copy_directory, count_entries, create_fleet, lock_fixtures, read_chunks, wait_for_reply,
 };
 use crate::harness::{Fleet, RECOVERY_TIMEOUT, expect_success};
 
@@ -84,6 +84,7 @@ fn fetch_replies(fleet: &Fleet, name: &str, paths: &[String]) -> BTreeMap<String
 #[ignore = "writes a new fixture to target/tmp/stored_data"]
 fn record_fixture() {
     let event_time: Timestamp = "2025-01-08T10:00:00Z".parse().unwrap();
+    let lock_file = lock_fixtures();
     let fleet = create_fleet(event_time);
     let get_data_directory = |name| fleet.cluster.get_data_directory(fleet.find_member(name));
     let mesh_directory = get_data_directory(NODE).join("mesh");
@@ -186,5 +187,6 @@ fn record_fixture() {
         replies,
     });
     fs::write(output_directory.join(RECORDING_FILE), json.unwrap()).unwrap();
+    drop(lock_file);
     check_fixture(&output_directory, false);
 }
