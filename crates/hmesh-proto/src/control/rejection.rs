@@ -7,11 +7,11 @@ use std::sync::Arc;
 
 use hmesh_identity::{Identity, PublicKey};
 
-use super::revocation::{is_signed_under, read_revocations};
+use super::revocation::{is_known_ashore, is_signed_under, read_revocations};
 use super::{Control, ControlCommand, decode_record};
 use crate::api::ConnectionId;
 use crate::context::Context;
-use crate::directory::is_shore_node;
+use crate::directory::{is_shore_node, is_vessel_node};
 use crate::link::is_dialled;
 use crate::wire::Message;
 
@@ -99,6 +99,9 @@ impl Control {
 
     /// Handles a message on a connection without a link. Of a revoked peer's messages, only a valid
     /// operator's revocation of the signer of the peer's own revocation is applied.
+    ///
+    /// A stolen key may have revoked that operator on board too. So a vessel also accepts a revoked
+    /// operator from a shore node that it has dialled, until the shore has applied that node's revocation.
     pub fn handle_rejected_message(
         &mut self,
         context: &mut Context,
@@ -115,9 +118,13 @@ impl Control {
             return;
         };
         let peer = rejection.peer.clone();
+        let accepts_revoked_signer = is_vessel_node(&context.identity)
+            && is_shore_node(&peer)
+            && is_dialled(connection)
+            && !is_known_ashore(&self.records, |key| is_signed_under(&peer, key));
         let is_answer = decode_revocation(context, &record).is_some_and(|(key, signer)| {
             is_signed_under(&rejection.signer, key)
-                && !context.logs.trust.is_revoked(&signer)
+                && (accepts_revoked_signer || !context.logs.trust.is_revoked(&signer))
                 && !context.is_expired(&signer)
         });
         if is_answer {

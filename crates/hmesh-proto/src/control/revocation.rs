@@ -12,6 +12,7 @@ use super::precedence::{Revocation, collect_retained, select_revocations};
 use super::record::{ControlCommand, export_record, sign_control};
 use super::{HeldRecord, Records};
 use crate::context::Context;
+use crate::directory::is_shore_node;
 use crate::encoding::compute_hash;
 use crate::log::{Coverage, LogId, Position, Stream};
 use crate::trust::Trust;
@@ -161,6 +162,18 @@ fn has_site_answered(records: &Records, key: PublicKey, site: SiteId) -> bool {
     })
 }
 
+/// Whether a shore node is known to have applied the revocation of a key that `is_selected` accepts.
+pub fn is_known_ashore(records: &Records, is_selected: impl Fn(PublicKey) -> bool) -> bool {
+    records.values().any(|record| match record.command {
+        ControlCommand::Retain { public_key, .. } => {
+            is_shore_node(&record.signer) && is_selected(public_key)
+        }
+        // No node answers a revocation of release 0.1.
+        ControlCommand::Revoke { public_key, .. } => is_selected(public_key),
+        _ => false,
+    })
+}
+
 impl HistoryKnowledge {
     /// Whether this node has received nothing that the key signed after the new `revocation` had
     /// reached its site.
@@ -215,7 +228,12 @@ pub fn sign_held_history(
         let is_new = new_logs.contains(&revocation.log);
         let is_first_of_site =
             is_new && context.is_own_site(site) && !has_site_answered(records, key, site);
-        if is_first_of_site {
+        let is_first_ashore = is_new
+            && is_shore_node(&context.identity)
+            && (context.directory.sites.get(&site))
+                .is_some_and(|site| site.config.uplink == Uplink::Terrestrial)
+            && !is_known_ashore(records, |other| other == key);
+        if is_first_of_site || is_first_ashore {
             answers.entry(key).or_default();
         }
         let candidates = if !is_new {

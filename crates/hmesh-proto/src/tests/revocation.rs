@@ -525,3 +525,54 @@ fn a_revoked_vessel_node_pauses_its_dials_once_the_shore_has_refused_it() {
     fleet.run_for(120_000);
     assert_eq!(fleet.count_drops(0, "peer_revoked"), rejection_count);
 }
+
+#[test]
+fn a_vessel_returns_after_a_stolen_key_has_revoked_the_operator_and_its_peers_on_board() {
+    for targets in [&[0, 1][..], &[2, 3], &[0, 1, 2, 3]] {
+        let mut fleet = Fleet::start(&[("port", 2), ("vessel", 2)]);
+        let stolen = issue_credentials(&AUTHORITY, "stolen", "office", Role::Operator);
+        fleet.network.isolated = [2, 3].into();
+        fleet.run_for(REPAIR_MS);
+        let command = build_revocation(stolen.identity(), true);
+        fleet.submit_command(fleet.console, command).unwrap();
+        let mut identities = vec![OPERATOR.identity().clone()];
+        identities.extend(targets.iter().map(|host| fleet.get_identity(*host).clone()));
+        for identity in &identities {
+            let command = build_revocation(identity, true);
+            let record = sign_control(&stolen, fleet.now.unix_ms, command);
+            (fleet.apply_input(3, |mesh, now| mesh.submit_control(now, &record))).unwrap();
+            fleet.run_for(TIMELY_MS);
+        }
+        fleet.network.isolated.clear();
+        fleet.run_for(30_000);
+        let key = build_key(SMALL_RULE, "target");
+        fleet.submit_events(2, &key, 0..2);
+        fleet.submit_events(3, &key, 2..3);
+        fleet.run_for(REPAIR_MS);
+        assert!(
+            fleet.has_verified_alert(fleet.console, &key),
+            "the vessel stays cut off after the revocation of {targets:?}"
+        );
+    }
+}
+
+#[test]
+fn a_vessel_accepts_no_counter_revocation_from_a_node_that_was_revoked_ashore() {
+    // The revoked node is alone in its site, and nothing of it is retained.
+    let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 1), ("vessel", 1)]);
+    let stolen = issue_credentials(&AUTHORITY, "stolen", "office", Role::Operator);
+    let command = build_revocation(stolen.identity(), true);
+    fleet.submit_command(fleet.console, command).unwrap();
+    revoke_at_console(&mut fleet, 0, false);
+    let command = build_revocation(OPERATOR.identity(), true);
+    let record = sign_control(&stolen, fleet.now.unix_ms, command);
+    let piece = crate::control::decode_record(&record).unwrap().0;
+    let logs = &mut fleet.get_mesh(0).context.logs;
+    logs.accept_revoked_record(&piece).unwrap();
+    fleet.restart_host(0);
+    fleet.stop_host(1);
+    let rejection_count = fleet.count_drops(2, "peer_revoked");
+    fleet.run_for(60_000);
+    assert!(fleet.count_drops(2, "peer_revoked") > rejection_count);
+    assert!(!(fleet.get_mesh(2).context.logs.trust).is_revoked(OPERATOR.identity()));
+}
