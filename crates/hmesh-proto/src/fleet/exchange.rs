@@ -17,6 +17,8 @@ use crate::wire::{Message, Reach, ServerList, SiteRecord};
 const MAX_SERVERS: usize = 128;
 const GOSSIPED_CONTACTS: usize = 4;
 const SITES_STATE: &str = "sites";
+/// True from a console's start without verdicts until it has caught up.
+const REFILLING_STATE: &str = "refilling";
 
 pub fn load_directory(context: &mut Context) {
     if context.identity.role == Role::Node {
@@ -30,9 +32,21 @@ pub fn load_directory(context: &mut Context) {
     for record in context.load_state::<Vec<SiteRecord>>(SITES_STATE) {
         accept_site(context, record);
     }
-    context.directory.is_console_ready = context.identity.role == Role::Console
-        && (context.directory.sites.is_empty()
-            || (context.logs.held.iter_logs()).any(|log| log.stream.is_verdict()));
+    if context.identity.role == Role::Console {
+        let is_refilling = context.load_state::<bool>(REFILLING_STATE)
+            || !(context.logs.held.iter_logs()).any(|log| log.stream.is_verdict());
+        context.directory.is_console_ready = context.directory.sites.is_empty() || !is_refilling;
+        if !context.directory.is_console_ready {
+            context.store_state(REFILLING_STATE, &true);
+        }
+    }
+}
+
+/// Records that this console has caught up, so that it is also ready after a restart.
+pub(super) fn finish_refill(context: &mut Context) {
+    if !std::mem::replace(&mut context.directory.is_console_ready, true) {
+        context.store_state_after_sync(REFILLING_STATE, &false);
+    }
 }
 
 /// Returns false if the site is new and `record` does not certify it.

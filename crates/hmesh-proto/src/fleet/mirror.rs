@@ -2,6 +2,7 @@
 
 use hmesh_identity::SiteId;
 
+use super::exchange::finish_refill;
 use crate::context::Context;
 use crate::encoding::compute_hash;
 use crate::link::{get_site_keys, is_dialled};
@@ -155,6 +156,7 @@ pub fn reconcile_console(context: &mut Context, replicator: &mut Replicator) {
     let mut subscriptions = (replicator.iter_inbound(..).map(|(_, inbound)| inbound))
         .filter(|inbound| inbound.purpose == Purpose::Verdicts)
         .peekable();
-    context.directory.is_console_ready |=
-        subscriptions.peek().is_some() && subscriptions.all(Inbound::is_caught_up);
+    if subscriptions.peek().is_some() && subscriptions.all(Inbound::is_caught_up) {
+        finish_refill(context);
+    }
 }

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::LineKey;
+use crate::wire::SyncMessage;
 
 fn start_fleet() -> Fleet {
     Fleet::start(&[("port", 5), ("vessel-a", 3), ("vessel-b", 2)])
@@ -100,6 +101,49 @@ fn an_empty_console_is_ready_only_once_it_has_caught_up() {
     fleet.network.isolated.clear();
     fleet.run_until(10_000, |fleet| fleet.get_mesh(console).get_status().ready);
     assert_eq!(fleet.get_mesh(console).context.logs.held.iter().count(), 1);
+}
+
+#[test]
+fn a_console_that_restarts_during_its_refill_is_not_ready() {
+    let mut fleet = start_fleet();
+    let console = fleet.console;
+    // The port and a vessel decide one episode each.
+    for host in [0, 5] {
+        let key = build_key(SMALL_RULE, &format!("user-{host}"));
+        fleet.submit_events(host, &key, 0..2);
+        fleet.submit_events(host + 1, &key, 2..3);
+    }
+    fleet.run_for(REPAIR_MS);
+    fleet.stop_host(console);
+    fleet.hosts[console].storage = MemoryStorage::default();
+    let is_stalled = std::rc::Rc::new(std::cell::Cell::new(true));
+    let vessel = fleet.get_identity(5).site;
+    for host in 0..5 {
+        let is_stalled = is_stalled.clone();
+        fleet.add_filter(host, move |recipient, payload| {
+            let is_delayed = match payload {
+                Payload::Pieces(_, pieces) => pieces[0].chunk.log.site == vessel,
+                Payload::Message(Message::Sync(_, SyncMessage::CaughtUp { .. })) => true,
+                _ => false,
+            };
+            !(is_stalled.get() && recipient == console && is_delayed)
+        });
+    }
+    fleet.restart_host(console);
+    fleet.run_for(TIMELY_MS);
+    fleet.network.isolated = [console].into();
+    fleet.restart_host(console);
+    fleet.run_for(10_000);
+    assert_eq!(fleet.get_mesh(console).context.logs.held.count_entries(), 1);
+    assert!(!fleet.get_mesh(console).get_status().ready);
+
+    is_stalled.set(false);
+    fleet.network.isolated.clear();
+    fleet.run_until(30_000, |fleet| fleet.get_mesh(console).get_status().ready);
+    fleet.run_for(REPAIR_MS);
+    fleet.network.isolated = [console].into();
+    fleet.restart_host(console);
+    assert!(fleet.get_mesh(console).get_status().ready);
 }
 
 #[test]
