@@ -58,7 +58,7 @@ pub enum Action {
 /// What an incident held when it was closed. Anything else reopens it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CloseScope {
-    /// The alerts that no earlier annotation has closed, and those of all earlier state annotations.
+    /// Its alerts, and those of all earlier state annotations. Release 0.2.0 omitted the closed ones.
     pub alert_ids: BTreeSet<String>,
     pub sites: BTreeSet<String>,
     /// Includes the original names of renamed rules.

@@ -190,12 +190,10 @@ pub fn build_state_actions(
         return Ok(vec![build_action(None)]);
     }
     let annotations = list_annotations(connection, incident.id)?;
-    let closed = merge_scopes(&annotations);
     let mut alert_ids: BTreeSet<String> = connection
         .prepare_cached(SELECT_ALERTS)?
         .query_map([incident.id], |row| row.get(1))?
         .collect::<Result<_>>()?;
-    alert_ids.retain(|alert_id| !closed.alert_ids.contains(alert_id));
     for annotation in annotations {
         if matches!(annotation.action, Action::SetState { .. }) {
             alert_ids.insert(annotation.alert_id);
@@ -203,7 +201,7 @@ pub fn build_state_actions(
     }
     let mut detection_rules = incident.detection_rules.clone();
     detection_rules.extend(incident.original_detection_rules.values().cloned());
-    // Earlier closes expire with their alerts, so each close repeats the sites and rules.
+    // Earlier closes expire with their alerts, so each close repeats the alerts, sites and rules.
     let mut lists =
         [&alert_ids, &incident.sites, &detection_rules].map(|list| list.iter().cloned().peekable());
     let mut actions = Vec::new();

@@ -494,6 +494,29 @@ async fn a_second_close_applies_without_the_alerts_that_have_expired() {
 }
 
 #[tokio::test]
+async fn a_second_close_covers_an_alert_that_outlives_the_anchor_of_the_first() {
+    // A verdict expires with the newest one in its chunk, so an older alert can outlive a later one.
+    let [older, mut anchor, later] =
+        [("a", 1), ("b", 1), ("a", 2)].map(|(user_name, window)| build_alert(user_name, window));
+    (anchor.entity, anchor.event_time.0) = (older.entity.clone(), older.event_time.0 + 1);
+    let (_directory, first) = TestServer::start_console().await;
+    submit_alert(&first.store, 0, older.clone());
+    submit_alert(&first.store, 1, anchor);
+    assert_eq!(first.put_state(1, "closed", 2).await, 200);
+    submit_alert(&first.store, 2, later.clone());
+    assert_eq!(first.put_state(1, "closed", 3).await, 200);
+
+    let (_directory, second) = TestServer::start_console().await;
+    submit_alert(&second.store, 0, older);
+    submit_alert(&second.store, 2, later);
+    copy_annotations(&first, &second).await;
+    assert_eq!(
+        second.list_field("incidents", "", "state").await,
+        ["closed"]
+    );
+}
+
+#[tokio::test]
 async fn a_close_ends_an_earlier_acknowledgement_that_its_console_had_not_received() {
     // The acknowledgement names the alert of `last_window`, which may not be the one that a close names.
     for last_window in [1, 2, 3] {
