@@ -18,7 +18,7 @@ const SCHEMA_VERSION: i64 = 2;
 /// An open, checked database.
 pub struct Database {
     pub path: PathBuf,
-    options: AlertStoreOptions,
+    pub options: AlertStoreOptions,
     /// The identifier of the numbering that clients see.
     pub store_id: String,
     /// Whether `store_id` is the stored one. A full disk may have refused it.
@@ -43,6 +43,13 @@ impl Database {
         }
         check_pages(&writer)?;
         initialize_schema(&mut writer)?;
+        // The index is a second copy for a repair. A full disk must not prevent the start.
+        let sql = "CREATE INDEX IF NOT EXISTS outputs_copy ON outputs (name, last_sequence)";
+        if options.has_outputs
+            && let Err(error) = writer.execute_batch(sql)
+        {
+            tracing::warn!(%error, ?path, "cannot copy the outputs' progress");
+        }
         Ok(Self {
             store_id: get_store_id(&writer)?,
             is_store_id_durable: true,
@@ -121,8 +128,12 @@ pub fn check_pages(connection: &Connection) -> Result<()> {
     if report == "ok" {
         return Ok(());
     }
-    let error = ffi::Error::new(ffi::SQLITE_CORRUPT);
-    Err(rusqlite::Error::SqliteFailure(error, Some(report)))
+    Err(build_corruption_error(report))
+}
+
+/// Returns an error that makes the store repair itself.
+pub fn build_corruption_error(message: String) -> rusqlite::Error {
+    rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_CORRUPT), Some(message))
 }
 
 pub fn generate_store_id() -> String {

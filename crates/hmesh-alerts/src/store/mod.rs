@@ -41,11 +41,12 @@ use parking_lot::{Mutex, RwLock};
 use rusqlite::Connection;
 use tokio::sync::{Notify, watch};
 
-use self::database::{Database, run_transaction};
+use self::database::{Database, build_corruption_error, run_transaction};
 pub use self::error::StoreError;
 use self::expiry::ExpiryLimits;
 pub use self::outbox::{Outbox, OutboxEntry};
 use self::queue::{MAX_BATCH_VERDICTS, Queue};
+use self::rollback::{ClockStepDetector, RUNTIME_DIRECTORY};
 use self::verdicts::PendingVerdict;
 pub use self::verdicts::StoredAlert;
 
@@ -67,9 +68,12 @@ pub struct AlertStoreOptions {
     max_idle_readers: usize,
     limits: Option<ExpiryLimits>,
     stores_proofs: bool,
+    has_outputs: bool,
     /// Whether incidents are followed only while somebody reads them. Nobody reads most nodes.
     follows_on_demand: bool,
     pub(crate) read_clock: fn() -> Timestamp,
+    /// A directory that a rollback of the data directory's file system does not affect.
+    pub(crate) runtime_directory: Option<&'static Path>,
 }
 
 impl AlertStoreOptions {
@@ -87,8 +91,10 @@ impl AlertStoreOptions {
                 max_bytes,
             }),
             stores_proofs: false,
+            has_outputs: false,
             follows_on_demand: true,
             read_clock,
+            runtime_directory: RUNTIME_DIRECTORY.as_deref(),
         }
     }
 
@@ -102,8 +108,10 @@ impl AlertStoreOptions {
             max_idle_readers: 4,
             limits: None,
             stores_proofs: true,
+            has_outputs: true,
             follows_on_demand: false,
             read_clock,
+            runtime_directory: RUNTIME_DIRECTORY.as_deref(),
         }
     }
 }
@@ -123,6 +131,7 @@ struct Shared {
     is_damaged: AtomicBool,
     /// When the stored uptime last advanced.
     uptime_updated_at: Mutex<Instant>,
+    clock_steps: Mutex<ClockStepDetector>,
     queue: Mutex<Queue>,
     incident_reads: Notify,
     new_annotations: Notify,
@@ -273,7 +282,7 @@ impl AlertStore {
             counters: vec![
                 build_counter(
                     "alerts_stored",
-                    "Alerts ever stored under this store_id",
+                    "The highest sequence of an alert in this store",
                     &self.0.alert_count,
                 ),
                 build_counter(
@@ -344,10 +353,13 @@ impl AlertStore {
         &self,
         query: impl FnOnce(&Connection) -> rusqlite::Result<T> + Send + 'static,
     ) -> Result<(String, T), StoreError> {
-        self.run_blocking(|shared, database| {
-            // Stored alerts stay readable on a full disk. The writer logs the failure.
-            let _ = shared.commit_pending(database);
-            Ok((database.store_id.clone(), database.read(query)?))
+        self.spawn_job(|shared| {
+            shared.check_clock_step();
+            shared.use_database(|database| {
+                // Stored alerts stay readable on a full disk. The writer logs the failure.
+                let _ = shared.commit_pending(database);
+                Ok((database.store_id.clone(), database.read(query)?))
+            })
         })
         .await
     }
@@ -397,6 +409,7 @@ impl Shared {
             database: RwLock::new(Some(database)),
             is_damaged: false.into(),
             uptime_updated_at: Mutex::new(Instant::now()),
+            clock_steps: Mutex::new(ClockStepDetector::new(options.read_clock)),
             queue: Mutex::default(),
             incident_reads: Notify::new(),
             new_annotations: Notify::new(),
@@ -425,6 +438,17 @@ impl Shared {
             self.advance_revision();
         }
         result
+    }
+
+    /// Changes the `store_id` if this process may have been resumed from a snapshot of its machine.
+    fn check_clock_step(&self) {
+        let mut detector = self.clock_steps.lock();
+        if detector.detect_step(self.options.read_clock)
+            && let Some(database) = self.database.write().as_mut()
+        {
+            database.replace_store_id(0);
+            self.advance_revision();
+        }
     }
 
     fn repair_database(&self) -> Result<(), StoreError> {
@@ -491,6 +515,9 @@ impl Shared {
             std::mem::replace(&mut *self.uptime_updated_at.lock(), Instant::now()).elapsed();
         let (alert_count, quarantined_count, evicted_count) =
             run_transaction(writer, |transaction| {
+                if verdicts::get_last_sequence(transaction)? < self.alert_count.load(Relaxed) {
+                    return Err(build_corruption_error("the file was rolled back".into()));
+                }
                 expiry::advance_uptime(transaction, elapsed)?;
                 verdicts::store_verdicts(transaction, batch, self.options.stores_proofs)?;
                 let evicted_count = match self.options.limits {

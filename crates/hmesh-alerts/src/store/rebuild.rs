@@ -179,15 +179,30 @@ fn salvage_database(path: &Path, new: &Connection) -> Result<()> {
     Ok(())
 }
 
-/// Copies the outputs' progress. Its rows have no checksums of their own, so all its pages must be intact.
+/// Copies the outputs' progress. Its rows have no checksums of their own, so each table needs one
+/// B-tree whose pages are all intact: its own, or its index.
 fn salvage_outputs(path: &Path, new: &Connection) -> Result<()> {
     let old = open_with_vfs(path, CHECKED_VFS)?;
+    let copy_table = |table: &str, [first, second]: [&str; 2], insert: &str| {
+        copy_rows(&old, first, new, insert).or_else(|_| {
+            new.execute_batch(&format!("DELETE FROM {table}"))?;
+            copy_rows(&old, second, new, insert)
+        })
+    };
     // The mesh reports lost alerts again, and they get the sequences after the last salvaged one.
     let insert = "INSERT INTO outputs SELECT ?, min(?, last_sequence) FROM metadata";
-    copy_rows(&old, "SELECT * FROM outputs", new, insert)?;
+    let selects = [
+        "SELECT name, last_sequence FROM outputs INDEXED BY sqlite_autoindex_outputs_1",
+        "SELECT name, last_sequence FROM outputs INDEXED BY outputs_copy",
+    ];
+    copy_table("outputs", selects, insert)?;
     let insert = "INSERT INTO outbox SELECT ?1, ?2, ?3 FROM alerts WHERE sequence = ?3";
-    let select = "SELECT output, failure_count, sequence FROM outbox";
-    copy_rows(&old, select, new, insert)
+    // SQLite would read `failure_count` from the table. With 1, a withdrawal is sent too.
+    let selects = [
+        "SELECT output, failure_count, sequence FROM outbox INDEXED BY sqlite_autoindex_outbox_1",
+        "SELECT output, 1, sequence FROM outbox INDEXED BY sqlite_autoindex_outbox_2",
+    ];
+    copy_table("outbox", selects, insert)
 }
 
 /// Returns the readable rows of `table`. It scans from both ends, because a scan stops at a page

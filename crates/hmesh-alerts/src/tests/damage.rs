@@ -2,11 +2,14 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
+use hmesh_proto::Timestamp;
 use rand::{Rng, SeedableRng};
 use serde_json::Value;
 
 use super::{DAY_MS, TestServer};
+use crate::store::read_clock;
 use crate::testing::{build_alert, build_position, submit_alert};
 use crate::{AlertStore, AlertStoreOptions, Outbox, StoredAlert};
 
@@ -172,6 +175,9 @@ async fn a_restored_backup_keeps_its_coverage_and_gets_a_new_store_id() {
         original["store_id"]
     );
     check_alerts(&restored, &original).await;
+    // The lost alert's incident id names no other incident.
+    submit_alert(&restored.store, 0, build_alert("after-restore", 1));
+    assert_eq!(restored.put_state(41, "closed", 99).await, 404);
 }
 
 #[tokio::test]
@@ -274,34 +280,119 @@ async fn a_rollback_that_keeps_the_inodes_reuses_no_sequence() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "an output sends delivered alerts again")]
+async fn a_rollback_of_the_file_system_changes_the_store_id_and_reuses_no_incident_id() {
+    let [directory, runtime_directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let mut options = AlertStoreOptions::for_console();
+    options.runtime_directory = Some(runtime_directory.path().to_owned().leak());
+    let path = directory.path().join("data");
+    let server = TestServer::start(&path, options).await;
+    // The hard link keeps the file's inode and creation time, as a snapshot of the file system does.
+    let (snapshot, name) = (copy_store(&path), "alerts.sqlite.sequence");
+    fs::remove_file(snapshot.path().join(name)).unwrap();
+    fs::hard_link(path.join(name), snapshot.path().join(name)).unwrap();
+    submit_alert(&server.store, 0, build_alert("a", 1));
+    let store_id = server.get_json("/v1/alerts").await["store_id"].take();
+    fs::rename(&path, directory.path().join("former")).unwrap();
+    fs::rename(snapshot.path(), &path).unwrap();
+
+    let restored = TestServer::start(&path, options).await;
+    submit_alert(&restored.store, 1, build_alert("b", 1));
+    let new_store_id = restored.get_json("/v1/alerts").await["store_id"].take();
+    assert_ne!(new_store_id, store_id);
+    assert_eq!(restored.put_state(1, "closed", 9).await, 404);
+    let restarted = TestServer::start(&path, options).await;
+    assert_eq!(
+        restarted.get_json("/v1/alerts").await["store_id"],
+        new_store_id
+    );
+}
+
+#[tokio::test]
+async fn a_rollback_under_a_running_store_assigns_no_sequence_again() {
+    let (_directory, server) = start_filled_server().await;
+    let sql = "DELETE FROM alerts WHERE sequence = 40; DELETE FROM incidents WHERE id = 40;
+               UPDATE metadata SET last_sequence = 39";
+    let rollback = (server.store).write(|transaction| transaction.execute_batch(sql));
+    rollback.await.unwrap();
+    submit_alert(&server.store, 0, build_alert("after-rollback", 1));
+    assert!(server.store.flush().await.is_err() && server.store.is_damaged());
+
+    let (sender, mut refill_requests) = tokio::sync::mpsc::unbounded_channel();
+    tokio::spawn(server.store.run_writer(move || sender.send(()).unwrap()));
+    refill_requests.recv().await.unwrap();
+    let sequences = server.list_field("alerts", "after=39", "sequence").await;
+    assert_eq!(sequences, [41]);
+}
+
+#[tokio::test]
+async fn a_forward_step_of_the_clock_changes_the_store_id() {
+    static STEP_MS: AtomicI64 = AtomicI64::new(0);
+    let directory = tempfile::tempdir().unwrap();
+    let mut options = AlertStoreOptions::for_console();
+    options.read_clock = || Timestamp(read_clock().0 + STEP_MS.load(Relaxed));
+    let server = TestServer::start(directory.path(), options).await;
+    let mut store_id = server.get_json("/v1/alerts").await["store_id"].take();
+    for (step_ms, is_changed) in [(0, false), (DAY_MS, true), (0, false), (-DAY_MS, false)] {
+        STEP_MS.fetch_add(step_ms, Relaxed);
+        let next_id = server.get_json("/v1/alerts").await["store_id"].take();
+        assert_eq!(next_id != store_id, is_changed, "{step_ms}");
+        store_id = next_id;
+    }
+}
+
+#[tokio::test]
 async fn damage_in_the_output_queues_repeats_no_delivery() {
+    let (directory, server) = start_filled_server().await;
+    let outbox = Outbox::new(server.store.clone(), "siem".to_owned());
+    let mut delivered = outbox.load_entries(100).await.unwrap();
+    let failed = vec![delivered.remove(4)];
+    outbox.record_results(delivered, failed).await.unwrap();
+    server.store.run_checkpoint().await.unwrap();
+    let list_pages = |connection: &rusqlite::Connection| {
+        let query = "SELECT name, rootpage FROM sqlite_schema
+                     WHERE name = 'incidents' OR tbl_name IN ('outputs', 'outbox')";
+        let mut select = connection.prepare(query)?;
+        select.query_map([], |row| row.try_into())?.collect()
+    };
+    let pages: Vec<(String, u32)> = server.store.read(list_pages).await.unwrap();
+    assert_eq!(pages.len(), 5);
+    for (name, page_number) in pages {
+        let copy = copy_store(directory.path());
+        fs::remove_file(copy.path().join("alerts.sqlite-wal")).unwrap();
+        let path = copy.path().join("alerts.sqlite");
+        flip_bit(&path, u64::from(page_number) * 4096 * 8 - 1);
+        let repaired = TestServer::start(copy.path(), AlertStoreOptions::for_console()).await;
+        assert!(copy.path().join("alerts.sqlite.corrupt").exists());
+        let outbox = Outbox::new(repaired.store.clone(), "siem".to_owned());
+        let entries = outbox.load_entries(100).await.unwrap();
+        let sequences = entries.iter().map(|entry| entry.stored.sequence);
+        assert_eq!(Vec::from_iter(sequences), [5], "{name}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "an output sends delivered alerts again")]
+async fn damage_in_both_copies_of_the_outputs_progress_repeats_no_delivery() {
     let (directory, server) = start_filled_server().await;
     let outbox = Outbox::new(server.store.clone(), "siem".to_owned());
     let delivered = outbox.load_entries(100).await.unwrap();
     outbox.record_results(delivered, Vec::new()).await.unwrap();
     server.store.run_checkpoint().await.unwrap();
-    let count_pending_after_damage = async |table: &'static str| {
+    let copy = copy_store(directory.path());
+    fs::remove_file(copy.path().join("alerts.sqlite-wal")).unwrap();
+    for name in ["outputs", "outputs_copy"] {
         let find_page = move |connection: &rusqlite::Connection| {
             let query = "SELECT rootpage FROM sqlite_schema WHERE name = ?";
-            connection.query_row(query, [table], |row| row.get::<_, u32>(0))
+            connection.query_row(query, [name], |row| row.get::<_, u32>(0))
         };
         let page_number = u64::from(server.store.read(find_page).await.unwrap());
-        let copy = copy_store(directory.path());
-        fs::remove_file(copy.path().join("alerts.sqlite-wal")).unwrap();
         let path = copy.path().join("alerts.sqlite");
         flip_bit(&path, page_number * 4096 * 8 - 1);
-        let repaired = TestServer::start(copy.path(), AlertStoreOptions::for_console()).await;
-        assert!(copy.path().join("alerts.sqlite.corrupt").exists());
-        let outbox = Outbox::new(repaired.store.clone(), "siem".to_owned());
-        outbox.load_entries(100).await.unwrap().len()
-    };
-    assert_eq!(count_pending_after_damage("incidents").await, 0);
-    assert_eq!(
-        count_pending_after_damage("outputs").await,
-        0,
-        "an output sends delivered alerts again"
-    );
+    }
+    let repaired = TestServer::start(copy.path(), AlertStoreOptions::for_console()).await;
+    let outbox = Outbox::new(repaired.store.clone(), "siem".to_owned());
+    let entries = outbox.load_entries(100).await.unwrap();
+    assert!(entries.is_empty(), "an output sends delivered alerts again");
 }
 
 #[tokio::test]
