@@ -20,8 +20,9 @@ pub struct Arguments {
     /// A directory that holds the fleet's public certificate, fleet.pem
     #[arg(long, value_name = "DIR")]
     credentials_directory: PathBuf,
-    /// The rules that were in use [default: the built-in pack, or that of release 0.1]
-    #[arg(long, value_name = "DIR")]
+    /// The rules that were in use: a directory, or a file from GET /v1/control/rules
+    /// [default: the built-in pack, or that of release 0.1]
+    #[arg(long, value_name = "PATH")]
     rules: Option<PathBuf>,
     /// A file from GET /v1/control/revocations [default: revocations are not checked]
     #[arg(long, value_name = "FILE")]
@@ -36,15 +37,25 @@ fn read_export(path: &Path) -> anyhow::Result<Vec<u8>> {
     Ok(bytes)
 }
 
-fn check_proof(arguments: &Arguments, rule_sources: &[RuleSource]) -> anyhow::Result<Alert> {
+/// Only a published pack has the original names of renamed rules.
+fn read_rules(path: &Path) -> anyhow::Result<RuleSet> {
+    if path.is_file()
+        && let Ok(sources) = serde_json::from_slice::<Vec<RuleSource>>(&read_export(path)?)
+        && !sources.is_empty()
+    {
+        return Ok(RuleSet::compile_published(&sources)?);
+    }
+    Ok(RuleSet::compile(&read_sources(path)?)?)
+}
+
+fn check_proof(arguments: &Arguments, rules: &RuleSet) -> anyhow::Result<Alert> {
     let trust_root = hmesh_credentials::read_trust_root(&arguments.credentials_directory)?;
-    let rules = RuleSet::compile(rule_sources)?;
     let trust = match &arguments.revocations {
         Some(path) => import_revocations(&trust_root, &read_export(path)?)
             .with_context(|| format!("{} holds no valid revocations", path.display()))?,
         None => Trust::new(trust_root),
     };
-    verify_proof(trust, &read_export(&arguments.file)?, Some(&rules))
+    verify_proof(trust, &read_export(&arguments.file)?, Some(rules))
         .with_context(|| format!("{} is not a valid proof", arguments.file.display()))
 }
 
@@ -52,10 +63,10 @@ fn check_proof(arguments: &Arguments, rule_sources: &[RuleSource]) -> anyhow::Re
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let check_with_builtin = |name| {
         let sources = get_builtin_sources(name).expect("the pack is compiled in");
-        check_proof(&arguments, &sources)
+        check_proof(&arguments, &RuleSet::compile(&sources)?)
     };
     let alert = match &arguments.rules {
-        Some(directory) => check_proof(&arguments, &read_sources(directory)?)?,
+        Some(path) => check_proof(&arguments, &read_rules(path)?)?,
         None => match check_with_builtin("builtin-0.1")? {
             alert if alert.verified => alert,
             _ => check_with_builtin("builtin")?,
@@ -83,4 +94,25 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         println!("the decider or a source has been revoked since, and this evidence was retained");
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_published_pack_is_read_with_its_original_names() {
+        let build_sources = |name: &str| {
+            let text = format!(
+                "{{title: t, name: {name}, detection: {{selection: {{a: b}}, condition: selection}}}}"
+            );
+            let path = "rules.yml".into();
+            [RuleSource { path, text }]
+        };
+        let pack = hmesh_rules::continue_pack(&build_sources("old"), &build_sources("new"), 1);
+        let file = tempfile::NamedTempFile::new().unwrap();
+        serde_json::to_writer(&file, &pack.unwrap().sources).unwrap();
+        let rules = read_rules(file.path()).unwrap();
+        assert_eq!(rules.pack().detection_original_names(), ["old"]);
+    }
 }

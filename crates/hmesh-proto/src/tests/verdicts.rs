@@ -359,7 +359,16 @@ fn a_verdict_under_the_largest_rule_is_small_and_verified_by_whoever_has_had_the
 
 /// Signs a verdict under `sources` after a rename of the small rule and of its detection rule. Returns
 /// whether the renamed files verify it, with `extra_text` added.
-fn is_verified_after_rename(mut sources: Vec<RuleSource>, extra_text: &str) -> bool {
+fn is_verified_after_rename(sources: Vec<RuleSource>, extra_text: &str) -> bool {
+    is_verified_under_name(sources, "logon", extra_text)
+}
+
+/// Like [`is_verified_after_rename`], where the detection rule gets `detection_name`.
+fn is_verified_under_name(
+    mut sources: Vec<RuleSource>,
+    detection_name: &str,
+    extra_text: &str,
+) -> bool {
     let mut fleet = Fleet::start(&[("port", 2)]);
     let key = build_key(SMALL_RULE, "target");
     fleet.submit_events(0, &key, 0..2);
@@ -368,12 +377,13 @@ fn is_verified_after_rename(mut sources: Vec<RuleSource>, extra_text: &str) -> b
     let mut definition = RuleSet::compile(&sources).unwrap().rules()[0]
         .definition()
         .clone();
-    (definition.name, definition.rules[0].name) = ("renamed".into(), "logon".into());
+    (definition.name, definition.rules[0].name) = ("renamed".into(), detection_name.into());
     body.rule = hmesh_correlate::Rule::new(definition).unwrap().into();
     let verdict = body.sign(&fleet.get_credentials(0));
 
     let text = &mut sources[0].text;
-    *text = (text.replace("login", "logon")).replace("name: small", "name: renamed") + extra_text;
+    *text = (text.replace("login", detection_name)).replace("name: small", "name: renamed")
+        + extra_text;
     let trust = crate::Trust::new(AUTHORITY.trust_root().clone());
     let rules = RuleSet::compile(&sources).unwrap();
     verify_proof(trust, &verdict, Some(&rules))
@@ -388,6 +398,11 @@ fn a_rule_directory_verifies_a_proof_under_original_names_that_select_no_other_r
     let other_rule =
         "---\ntitle: login\ndetection: {selection: {event.code: 1}, condition: selection}\n";
     assert!(!is_verified_after_rename(sources, other_rule));
+}
+
+#[test]
+fn a_rule_directory_verifies_a_proof_under_a_large_rule_that_alone_was_renamed() {
+    assert!(is_verified_under_name(build_largest_pack(3), "login", ""));
 }
 
 #[test]

@@ -10,7 +10,7 @@ use hmesh_identity::{Identity, Role, SignedMessage};
 
 use super::signed_rule::{
     RuleDigest, compute_directory_digest, compute_undated_digest, is_former_builtin_rule,
-    list_rule_digests,
+    list_rule_digests, restore_original_name,
 };
 use super::{Verdict, VerdictBody};
 use crate::alert::{Alert, Timestamp};
@@ -264,7 +264,10 @@ pub fn verify_proof(
         (verdict.undated_rule_digest).unwrap_or_else(|| compute_undated_digest(&verdict.body.rule));
     let directory_digest = (rules.filter(|_| !verdict.has_rule_summary()))
         .map(|rules| compute_directory_digest(&verdict.body.rule, rules));
-    let listed_rule = (rules.iter().flat_map(|rules| rules.rules())).find(|rule| {
+    let renamed_rule = (rules.filter(|_| verdict.has_rule_summary()))
+        .and_then(|rules| restore_original_name(&verdict.body.rule, rules));
+    let mut candidates = (rules.iter().flat_map(|rules| rules.rules())).chain(&renamed_rule);
+    let listed_rule = candidates.find(|rule| {
         [Some(undated_digest), directory_digest].contains(&Some(compute_undated_digest(rule)))
             || list_rule_digests(rule).any(|digest| digest == verdict.rule_digest)
     });

@@ -186,6 +186,13 @@ pub fn compute_undated_digest(rule: &Rule) -> RuleDigest {
     blake3::hash(&encode_json(&definition)).into()
 }
 
+/// Returns the rule of `rules` with the name of `summary`, under the original name in `summary`.
+pub fn restore_original_name(summary: &Rule, rules: &RuleSet) -> Option<Arc<Rule>> {
+    let mut definition = rules.find_rule(summary.name())?.definition().clone();
+    (definition.original_name).clone_from(&summary.definition().original_name);
+    Rule::new(definition).ok().map(Arc::new)
+}
+
 /// Like [`compute_undated_digest`], as if nothing had been renamed: a rule directory records no original
 /// names either. One that is a detection rule of `rules` stays, since it selects that rule's events.
 pub fn compute_directory_digest(rule: &Rule, rules: &RuleSet) -> RuleDigest {
