@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use hmesh_console::ApiClient;
-use hmesh_credentials::{read_credentials, read_identity, record_revocation};
+use hmesh_credentials::{Registry, read_credentials, read_identity, record_revocation};
 use hmesh_identity::{Credentials, Identity, NodeId, Role, TrustRoot};
 use hmesh_proto::{ControlCommand, Position, sign_control};
 use reqwest::Method;
@@ -145,6 +145,9 @@ pub struct RevokeArguments {
     /// For a site authority: a node that it enrolled, whose history stays valid. Repeatable
     #[arg(long, value_name = "NAME", conflicts_with = "void_history")]
     keep_history_of: Vec<String>,
+    /// The authority that must renew nothing under this key, if CERTIFICATE is not in its directory
+    #[arg(long = "ca", env = "HMESH_CA", value_name = "DIR")]
+    authority_directory: Option<PathBuf>,
     #[command(flatten)]
     operator: OperatorArguments,
 }
@@ -210,10 +213,14 @@ pub fn revoke_key(arguments: RevokeArguments) -> anyhow::Result<()> {
             Ok(Submission::new(command, summary))
         })?;
     // The authority's directory may be read-only, and the revocation is in force all the same.
-    if let Some(identity) = revoked
-        && let Err(error) = record_revocation(&arguments.certificate, &identity)
-    {
-        eprintln!("warning: `hmesh ca renew` will not know of this revocation: {error}");
+    if let Some(identity) = revoked {
+        let record_in =
+            |directory: PathBuf| Registry::open(&directory)?.record_revocation(&identity);
+        let results = (arguments.authority_directory.map(record_in).into_iter())
+            .chain([record_revocation(&arguments.certificate, &identity)]);
+        for error in results.filter_map(Result::err) {
+            eprintln!("warning: `hmesh ca renew` will not know of this revocation: {error}");
+        }
     }
     Ok(())
 }

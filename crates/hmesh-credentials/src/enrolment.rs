@@ -154,6 +154,11 @@ impl Registry {
         self.store_certificate(&certificate, &subject.name, output_directory)
     }
 
+    /// Records the revocation of `identity`, so that this authority renews nothing under its key.
+    pub fn record_revocation(&self, identity: &Identity) -> Result<(), EnrolmentError> {
+        write_revocation(&self.revoked_directory, identity)
+    }
+
     /// Creates a site authority in `output_directory`.
     pub fn delegate_site(
         &self,
@@ -286,12 +291,17 @@ pub fn record_revocation(
     if let Some(issued_directory) = path.ancestors().nth(2)
         && issued_directory.ends_with(ISSUED_DIRECTORY)
     {
-        write_certificate(
+        write_revocation(
             &issued_directory.with_file_name(REVOKED_DIRECTORY),
-            &format!("{}.pem", identity.public_key),
-            &identity.certificate,
+            identity,
         )?;
     }
+    Ok(())
+}
+
+fn write_revocation(revoked_directory: &Path, identity: &Identity) -> Result<(), EnrolmentError> {
+    let file_name = format!("{}.pem", identity.public_key);
+    write_certificate(revoked_directory, &file_name, &identity.certificate)?;
     Ok(())
 }
 

@@ -48,9 +48,16 @@ fn a_certificate_of_a_revoked_site_authority_is_not_renewed() {
         "issued/vessel/site-ca-{:.8}.pem",
         issuer.public_key.to_string()
     ));
+    let assert_refused = || {
+        let certificate = node.join("certificate.pem");
+        let result = fleet.renew_certificate(&certificate, NEVER_EXPIRES_MS, &node);
+        assert!(matches!(result, Err(EnrolmentError::KeyRevoked(_))));
+    };
     record_revocation(&issued, &issuer).unwrap();
-    let result = fleet.renew_certificate(&node.join("certificate.pem"), NEVER_EXPIRES_MS, &node);
-    assert!(matches!(result, Err(EnrolmentError::KeyRevoked(_))));
+    assert_refused();
+    std::fs::remove_dir_all(ca.join("revoked")).unwrap();
+    fleet.record_revocation(&issuer).unwrap();
+    assert_refused();
 }
 
 #[test]
