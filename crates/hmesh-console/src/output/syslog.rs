@@ -221,6 +221,21 @@ async fn wait_until_closed(stream: &TcpStream) -> anyhow::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+    #[tokio::test]
+    async fn an_address_that_does_not_answer_hides_no_other() {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let silent = socket.listen(0).unwrap();
+        let receiver = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let addresses = [&silent, &receiver].map(|listener| listener.local_addr().unwrap());
+        // This fills the accept queue, after which Linux drops each SYN.
+        let _queued = TcpStream::connect(addresses[0]).await.unwrap();
+        let stream = super::connect_stream(&addresses).await.unwrap();
+        assert_eq!(stream.peer_addr().unwrap(), addresses[1]);
+    }
+
     #[test]
     fn a_host_is_decoded_to_an_address_or_an_ascii_name() {
         for (host, expected) in [

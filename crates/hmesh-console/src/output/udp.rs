@@ -34,7 +34,7 @@ pub async fn send_datagrams(
     Err(DeliveryFailure { error, kind })
 }
 
-async fn send_to_address(address: SocketAddr, datagrams: &[String]) -> io::Result<()> {
+async fn connect_socket(address: SocketAddr) -> io::Result<UdpSocket> {
     let (local_ip, level, option): (IpAddr, _, _) = match address {
         SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED.into(), libc::SOL_IP, libc::IP_RECVERR),
         SocketAddr::V6(_) => (
@@ -47,12 +47,21 @@ async fn send_to_address(address: SocketAddr, datagrams: &[String]) -> io::Resul
     // Without this option, Linux hides "host unreachable" and "network unreachable".
     enable_option(&socket, level, option)?;
     socket.connect(address).await?;
+    Ok(socket)
+}
+
+async fn send_to_address(address: SocketAddr, datagrams: &[String]) -> io::Result<()> {
+    let socket = connect_socket(address).await?;
     for burst in datagrams.chunks(BURST_SIZE) {
         for datagram in burst {
             socket.send(datagram.as_bytes()).await?;
         }
         tokio::time::sleep(BURST_INTERVAL).await;
     }
+    wait_for_error(&socket).await
+}
+
+async fn wait_for_error(socket: &UdpSocket) -> io::Result<()> {
     _ = tokio::time::timeout(ICMP_TIMEOUT, socket.ready(Interest::ERROR)).await;
     socket.take_error()?.map_or(Ok(()), Err)
 }
@@ -84,6 +93,29 @@ mod tests {
 
         let failure = send_datagrams(&addresses[..1], &datagrams).await.err();
         assert!(failure.unwrap().kind == FailureKind::Unavailable(RETRY_DELAY));
+    }
+
+    /// "Host unreachable" needs a network namespace. It differs from "port unreachable" in that it
+    /// arrives after 3 s, and only on a socket with an error queue.
+    #[tokio::test]
+    async fn an_error_after_three_seconds_reaches_the_error_queue_and_fails_the_batch() {
+        let closed = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+        let address = closed.local_addr().unwrap();
+        closed.connect(address).await.unwrap();
+        let socket = connect_socket(address).await.unwrap();
+        // Tokio fires timers in the order of their deadlines, and this branch is polled first.
+        let send_late = async {
+            tokio::time::sleep(Duration::from_millis(3100)).await;
+            socket.send(b"alert").await.unwrap();
+            socket.ready(Interest::ERROR).await.unwrap();
+        };
+        socket.writable().await.unwrap();
+        let ((), result) = tokio::join!(biased; send_late, wait_for_error(&socket));
+        assert!(result.is_err());
+        let (descriptor, buffer) = (socket.as_raw_fd(), std::ptr::null_mut());
+        // SAFETY: the descriptor is open, and the call writes no bytes.
+        let length = unsafe { libc::recv(descriptor, buffer, 0, libc::MSG_ERRQUEUE) };
+        assert_eq!(length, 0, "{}", io::Error::last_os_error());
     }
 
     #[tokio::test]
