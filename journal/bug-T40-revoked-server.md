@@ -10,3 +10,7 @@
 The server checked the operator's key, and not its own. It now refuses every command while its certificate is revoked or expired.
 
 Two other commands could not take effect, and now fail: `hmesh retire` of a certificate that is no node's, and `--keep-history-of` with one that is no site authority's.
+
+The rest has no fix. The server cannot refuse: while it is cut off, it has the same state and inputs whether or not it has been revoked, and a valid one must accept commands. Its peers cannot fetch the
+command after the heal either. They receive the same bytes if a thief, who has taken the machine together with an operator key that nobody has missed, submitted it there. That is the case for which a
+server is revoked, and its revocation must deny the thief a way in (`a_revoked_peer_can_deliver_only_a_valid_revocation_of_the_operator_that_revoked_it`). If the server reaches any peer that is cut off with it, that peer delivers the command.
