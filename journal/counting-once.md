@@ -29,6 +29,7 @@ the only record of the attempts.
   excluded when entities are formed instead (`Event::is_entity`).
 - **ECS JSON is not cleaned.** Its sender has chosen the fields, and scores must be predictable from them.
 - **An envelope's identity is its inner line.** A shipper that reads a file again writes new timestamps and
-  agent ids, so hashing the envelope would count the line twice. Equal lines from a shipper count once.
+  agent ids, so hashing the envelope would count the line twice. Equal lines from a shipper count once,
+  unless it states their positions ([J10](bug-J10-equal-lines-and-caps.md)).
 - **Equal lines in a file** get an occurrence number from a bounded table of recent matching lines. An
   eviction repeats a number, which can only undercount.

@@ -54,6 +54,16 @@ impl Decimal {
         Self::parse(&format!("{number:e}"))
     }
 
+    /// Returns the sum of `numbers`, truncated to the significant digits of the greatest.
+    pub fn compute_sum(numbers: &[Self]) -> Self {
+        let positive = numbers.iter().filter(|number| number.mantissa > 0);
+        let magnitude = positive.map(|number| number.get_magnitude()).max();
+        let scale = MAX_SIGNIFICANT_DIGITS as i32 - 1 - magnitude.unwrap_or(0);
+        let units: u128 = numbers.iter().map(|number| number.to_units(scale).0).sum();
+        (Self::parse(&format!("{units}e{}", -scale)).or_else(|| Self::from_f64(f64::MAX)))
+            .expect("f64::MAX is finite")
+    }
+
     /// Packs the number into a token of [`crate::Contribution::value`].
     pub fn to_token(self) -> u128 {
         self.mantissa << EXPONENT_BITS | (self.exponent + MAX_EXPONENT) as u128
@@ -82,6 +92,16 @@ impl Decimal {
             (self.mantissa.saturating_mul(power), true)
         } else {
             (self.mantissa / power, self.mantissa.is_multiple_of(power))
+        }
+    }
+}
+
+impl std::fmt::Display for Decimal {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let nearest = convert_units_to_f64(self.mantissa, -self.exponent);
+        match Self::from_f64(nearest) == Some(*self) {
+            true => nearest.fmt(formatter),
+            false => write!(formatter, "{}e{}", self.mantissa, self.exponent),
         }
     }
 }

@@ -1,12 +1,14 @@
 //! Turns events into observations.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hmesh_event::{CanonicalValue, Collector, Event, canonicalize_value};
 use hmesh_rules::MatchState;
 
+use crate::decimal::Decimal;
 use crate::derivation::{MAX_COMBINATIONS, SITE_FIELD, UPLINK_FIELD};
-use crate::plan::Field;
+use crate::plan::{Field, Token};
 use crate::{
     Contribution, MAX_OBSERVATION_BYTES, Observation, ObservationOrigin, ObservedField, RuleSet,
     Value, hash_name,
@@ -28,6 +30,8 @@ pub struct Extractor {
     match_state: MatchState,
     /// By detection rule. `None` if no alerting correlation lists it.
     recordings: Vec<Option<Recording>>,
+    /// The tags of the fields that rules only sum, ascending.
+    amount_tags: Vec<u32>,
     site_name: String,
     is_satellite: bool,
     /// The number of events that had more array elements than count, since the caller last reset it.
@@ -60,6 +64,7 @@ impl Extractor {
                 .iter()
                 .map(plan_recording)
                 .collect(),
+            amount_tags: list_amount_tags(&rules),
             rules,
             match_state: MatchState::default(),
             site_name: String::new(),
@@ -106,7 +111,18 @@ impl Extractor {
         for recording in recordings.take(MAX_DETECTIONS) {
             observation.detections.push(recording.detection_id);
             for (tag, name) in &recording.fields {
-                if observation.fields.iter().all(|field| field.tag != *tag) {
+                if observation.fields.iter().any(|field| field.tag == *tag) {
+                    continue;
+                }
+                if self.amount_tags.binary_search(tag).is_ok()
+                    && let Some(value) = sum_array(event, name)
+                {
+                    observation.fields.push(ObservedField {
+                        tag: *tag,
+                        is_entity: false,
+                        value,
+                    });
+                } else {
                     let values = event.get_all(name).take(MAX_COMBINATIONS + 1);
                     observation.fields.extend(values.map(|value| ObservedField {
                         tag: *tag,
@@ -175,6 +191,34 @@ impl Extractor {
         }
         output.extend(facts.into_iter().map(|fact| fact.contribution));
     }
+}
+
+/// Returns the tags of the fields that `rules` sum, and neither group by nor count, ascending.
+fn list_amount_tags(rules: &RuleSet) -> Vec<u32> {
+    let mut is_amount_by_tag = BTreeMap::new();
+    for leaf in rules.rules().iter().flat_map(|rule| &rule.plan.leaves) {
+        for (index, field) in leaf.fields.iter().enumerate() {
+            let is_in_tuple =
+                |token: &Token| matches!(token, Token::Tuple(indexes) if indexes.contains(&index));
+            let is_amount = !leaf.entity.contains(&index) && !leaf.tokens.iter().any(is_in_tuple);
+            for (tag, _) in &field.tags {
+                *is_amount_by_tag.entry(*tag).or_insert(true) &= is_amount;
+            }
+        }
+    }
+    is_amount_by_tag.retain(|_, is_amount| *is_amount);
+    is_amount_by_tag.into_keys().collect()
+}
+
+/// Returns the sum of the non-negative numbers in the field `name`, if it has several values.
+///
+/// Release 0.2.0 derives no amount from several values, and would refuse a verdict that rests on
+/// one. So the observation has the sum as its only value.
+fn sum_array(event: &Event<'_>, name: &str) -> Option<Value> {
+    event.get_all(name).nth(1)?;
+    let numbers = Vec::from_iter(event.get_all(name).filter_map(Decimal::parse));
+    let sum = (!numbers.is_empty()).then(|| Decimal::compute_sum(&numbers))?;
+    Some(Value::new(&CanonicalValue::Text(sum.to_string().into())))
 }
 
 /// Keeps every field's first value before any second one, and short values before long ones, so

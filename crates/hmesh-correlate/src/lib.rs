@@ -32,6 +32,7 @@ mod versions;
 pub use engine::{Engine, Limits, ScanCursor, ScanQuery, Statistics};
 pub use evidence::*;
 pub use extractor::Extractor;
+pub use hmesh_event::RepeatSummary;
 pub use hmesh_rules::{Correlation, RuleSource};
 pub use index::{
     Direction, EvidenceIndex, Extent, IndexPosition, IndexUsage, IndexedRule, MAX_SPILLED_VALUES,

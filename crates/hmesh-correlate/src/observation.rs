@@ -4,7 +4,7 @@ use std::fmt;
 
 use hmesh_event::CanonicalValue;
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::CompactBytes;
 use crate::encoding::{decode_value, encode_entity};
@@ -36,6 +36,15 @@ pub struct Observation {
 }
 
 impl Observation {
+    /// Returns a hash of the fingerprint and the values. It tells the original lines of events apart
+    /// whose sender gave them one `event.id`. Nodes store it, so it is frozen.
+    pub fn compute_line_fingerprint(&self) -> u32 {
+        let hash_field = |seed: u64, field: &ObservedField| {
+            xxh3_64_with_seed(field.value.as_bytes(), seed ^ u64::from(field.tag))
+        };
+        self.fields.iter().fold(self.fingerprint.into(), hash_field) as u32
+    }
+
     /// Returns an upper bound of the length of the log entry.
     pub fn get_size_bytes(&self) -> usize {
         let field_bytes: usize = self.fields.iter().map(ObservedField::get_size_bytes).sum();

@@ -9,8 +9,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{
     CanonicalValue, Collector, MAX_FUTURE_MS, TimeError,
     entity::{canonicalize_host, is_entity, normalize_number},
-    fingerprint::{Content, OccurrenceCounter, combine_hash},
+    fingerprint::{Content, Occurrence, OccurrenceCounter, combine_hash, compute_fingerprint},
     is_derived_field,
+    repeats::{LogPosition, MatchedLine, RecentLines, RepeatSummary},
 };
 
 /// The JSON type of a field's value.
@@ -68,6 +69,12 @@ pub struct Event<'a> {
     pub time_ms: Option<i64>,
     /// How many events the line stands for: 5 for `message repeated 5 times`, and usually 1.
     pub repeat_count: u32,
+    /// Whether the line states more events than [`crate::MAX_REPEAT_COUNT`].
+    pub exceeds_repeat_limit: bool,
+    pub(crate) is_repeat_summary: bool,
+    pub(crate) log_key: u64,
+    pub(crate) position: Option<LogPosition>,
+    pub(crate) recent_lines: &'a RecentLines,
     pub(crate) line: &'a str,
     pub(crate) fields: &'a [Field<'a>],
     pub(crate) content: Content<'a>,
@@ -75,7 +82,7 @@ pub struct Event<'a> {
     pub(crate) is_ecs: bool,
     pub(crate) unrecognised_program: Option<&'a str>,
     pub(crate) occurrence_counter: Option<&'a RefCell<OccurrenceCounter>>,
-    pub(crate) occurrence: &'a OnceCell<u32>,
+    pub(crate) occurrence: &'a OnceCell<Occurrence>,
     pub(crate) collector: Option<Collector<'a>>,
     pub(crate) arena: &'a Bump,
 }
@@ -178,29 +185,66 @@ impl<'a> Event<'a> {
     /// times and fingerprints are the same event. If the parser counts equal lines, only lines for
     /// which this is called are counted.
     pub fn get_fingerprints(&self) -> impl ExactSizeIterator<Item = u32> + Clone + use<> {
-        let hash = self.content.compute_hash();
-        let first_occurrence = u64::from(self.get_occurrence(hash));
-        (0..self.repeat_count)
-            .map(move |index| combine_hash(hash, first_occurrence + u64::from(index)) as u32)
+        let first = self.get_occurrence();
+        (0..self.repeat_count).map(move |index| {
+            compute_fingerprint(
+                first.content_hash,
+                u64::from(first.number) + u64::from(index),
+            )
+        })
     }
 
-    /// Counts this line once, and returns how many equal events preceded it in its file.
-    pub(crate) fn get_occurrence(&self, content_hash: u64) -> u32 {
-        let Some(counter) = self.occurrence_counter else {
-            return 0;
-        };
+    /// Counts this line once among the equal lines of its log.
+    pub(crate) fn get_occurrence(&self) -> Occurrence {
         *self.occurrence.get_or_init(|| {
-            let hash = match self.content {
-                Content::Document(_) if self.content.get_event_id().is_some() => return 0,
+            let mut occurrence = Occurrence {
+                content_hash: self.content.compute_hash(),
+                number: 0,
+                follows_eviction: false,
+            };
+            let time_ms = self.time_ms.unwrap_or(0);
+            let hash_line = || match self.content {
                 Content::Document(_) => xxh3_64(self.line.as_bytes()),
                 Content::Message { .. } => {
-                    combine_hash(content_hash, self.time_ms.unwrap_or(0).cast_unsigned())
+                    combine_hash(occurrence.content_hash, time_ms.cast_unsigned())
                         ^ u64::from(self.continuation_index)
                 }
             };
-            counter
-                .borrow_mut()
-                .add_occurrences(hash, self.repeat_count)
+            if let Some(counter) = self.occurrence_counter {
+                if self.content.get_event_id().is_none() {
+                    let mut counter = counter.borrow_mut();
+                    let number = counter.add_occurrences(hash_line(), time_ms, self.repeat_count);
+                    occurrence.follows_eviction = number == 0 && counter.has_evicted(time_ms);
+                    occurrence.number = number;
+                }
+            } else if let (Some(position), Content::Message { .. }) = (self.position, self.content)
+            {
+                let key = combine_hash(hash_line(), position.log_hash);
+                occurrence.number =
+                    (self.recent_lines).add_occurrences(key, position.offset, self.repeat_count);
+            }
+            occurrence
+        })
+    }
+
+    /// Returns whether this line may have the fingerprint of an earlier equal line of its file,
+    /// because the table of equal lines was full.
+    pub fn follows_eviction(&self) -> bool {
+        self.get_occurrence().follows_eviction
+    }
+
+    /// Records that this line matched a rule. If it is a syslog summary that may stand for events of
+    /// earlier seconds, returns what is known of them.
+    pub fn record_match(&self) -> Option<RepeatSummary> {
+        matches!(self.content, Content::Message { .. }).then_some(())?;
+        let occurrence = self.get_occurrence();
+        self.recent_lines.record_match(MatchedLine {
+            log_key: self.log_key,
+            content_hash: occurrence.content_hash,
+            time_ms: self.time_ms?,
+            first_occurrence: occurrence.number,
+            repeat_count: self.repeat_count,
+            is_summary: self.is_repeat_summary,
         })
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Fingerprints are stored in signed logs and compared across releases, so these hashes are frozen.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -115,24 +115,55 @@ pub(crate) fn combine_hash(content_hash: u64, number: u64) -> u64 {
     xxh3_64(&(u128::from(number) << 64 | u128::from(content_hash)).to_le_bytes())
 }
 
+/// Returns the fingerprint of the equal line number `occurrence` of one second.
+pub(crate) fn compute_fingerprint(content_hash: u64, occurrence: u64) -> u32 {
+    combine_hash(content_hash, occurrence) as u32
+}
+
+/// The identity of a line's first event within its second.
+#[derive(Clone, Copy)]
+pub(crate) struct Occurrence {
+    pub content_hash: u64,
+    /// The number of equal events that precede it in its log.
+    pub number: u32,
+    /// Whether `number` may be too low, because other lines of that time have been evicted.
+    pub follows_eviction: bool,
+}
+
+#[derive(Default)]
+struct Generation {
+    counts: BTreeMap<u64, u32>,
+    times_ms: Option<RangeInclusive<i64>>,
+}
+
 /// Numbers the equal lines of one file. Equal lines have equal timestamps and are therefore close
 /// together, so two generations of recent lines suffice. Eviction can only undercount.
 #[derive(Default)]
 pub(crate) struct OccurrenceCounter {
-    current: BTreeMap<u64, u32>,
-    previous: BTreeMap<u64, u32>,
+    current: Generation,
+    previous: Generation,
+    /// The times of the generation that was evicted last.
+    evicted_times_ms: Option<RangeInclusive<i64>>,
 }
 
 impl OccurrenceCounter {
-    /// Counts `repeat_count` occurrences of `hash`, and returns how many preceded them.
-    pub fn add_occurrences(&mut self, hash: u64, repeat_count: u32) -> u32 {
-        if self.current.len() >= GENERATION_LINE_COUNT {
-            self.previous = std::mem::take(&mut self.current);
+    /// Counts `repeat_count` occurrences of `hash` at `time_ms`, and returns how many preceded them.
+    pub fn add_occurrences(&mut self, hash: u64, time_ms: i64, repeat_count: u32) -> u32 {
+        if self.current.counts.len() >= GENERATION_LINE_COUNT {
+            let evicted = std::mem::replace(&mut self.previous, std::mem::take(&mut self.current));
+            self.evicted_times_ms = evicted.times_ms;
         }
-        let count = self
-            .current
-            .entry(hash)
-            .or_insert_with(|| self.previous.remove(&hash).unwrap_or(0));
+        let Generation { counts, times_ms } = &mut self.current;
+        let (oldest_ms, newest_ms) =
+            (times_ms.take()).map_or((time_ms, time_ms), RangeInclusive::into_inner);
+        *times_ms = Some(oldest_ms.min(time_ms)..=newest_ms.max(time_ms));
+        let count =
+            (counts.entry(hash)).or_insert_with(|| self.previous.counts.remove(&hash).unwrap_or(0));
         std::mem::replace(count, count.saturating_add(repeat_count))
+    }
+
+    /// Returns whether the last eviction may have removed a line of `time_ms`.
+    pub fn has_evicted(&self, time_ms: i64) -> bool {
+        (self.evicted_times_ms.as_ref()).is_some_and(|times_ms| times_ms.contains(&time_ms))
     }
 }

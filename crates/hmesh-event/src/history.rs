@@ -6,6 +6,7 @@ use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::formats::{dns::RecentLookups, nginx_entries::RecentEntries, zeek};
+use crate::repeats::RecentLines;
 
 /// A [`KeySet`] is cleared when it reaches this size.
 const MAX_KEY_COUNT: usize = 65_536;
@@ -91,6 +92,7 @@ pub(crate) struct StreamState {
     pub refused_queries: KeySet,
     pub bind_lookups: RecentLookups,
     pub nginx_entries: RecentEntries,
+    pub recent_lines: RecentLines,
     /// Identifies the sender of the current line, in a stream that has several.
     pub sender: u64,
     last_lines: RefCell<Vec<(u64, String)>>,
@@ -104,11 +106,13 @@ impl StreamState {
             refused_queries,
             bind_lookups,
             nginx_entries,
+            recent_lines,
             sender,
             last_lines,
         } = self;
         (*zeek_schema, *refused_queries, *nginx_entries) = Default::default();
         bind_lookups.clear();
+        recent_lines.clear();
         *sender = 0;
         last_lines
             .get_mut()

@@ -15,6 +15,7 @@ mod json;
 mod lines;
 mod parser;
 mod record;
+mod repeats;
 mod syslog;
 mod text;
 mod time;
@@ -29,6 +30,7 @@ pub use history::SharedHistory;
 pub use jiff::tz::TimeZone;
 pub use lines::LineReader;
 pub use parser::{Parser, ParserOptions};
+pub use repeats::RepeatSummary;
 pub use time::{WrittenTime, parse_written_time};
 pub use unrecognised::UnrecognisedCounts;
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bumpalo::Bump;
 
 use crate::{
-    Event, MAX_JSON_DEPTH, MAX_LINE_BYTES, ParseError, TimeZone,
+    Event, MAX_JSON_DEPTH, MAX_LINE_BYTES, MAX_REPEAT_COUNT, ParseError, TimeZone,
     fingerprint::{Content, OccurrenceCounter},
     formats::{
         self,
@@ -106,7 +106,8 @@ impl Parser {
     pub fn replay_line(&mut self, line: &[u8]) {
         let now_ms = jiff::Timestamp::now().as_millisecond();
         if let Ok(Some(event)) = self.parse_line(line, now_ms) {
-            event.get_occurrence(event.content.compute_hash());
+            event.get_occurrence();
+            event.record_match();
         }
     }
 
@@ -201,7 +202,12 @@ impl Parser {
                 Content::Document(_) => record.time_ms,
                 Content::Message { .. } => record.time_ms.map(floor_to_second),
             },
-            repeat_count: record.repeat_count,
+            repeat_count: record.repeat_count.min(MAX_REPEAT_COUNT),
+            exceeds_repeat_limit: record.repeat_count > MAX_REPEAT_COUNT,
+            is_repeat_summary: record.is_repeat_summary,
+            log_key: record.log_key,
+            position: record.position,
+            recent_lines: &self.history.stream.recent_lines,
             line,
             fields,
             content,

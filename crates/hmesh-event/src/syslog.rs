@@ -295,6 +295,7 @@ pub(crate) fn unwrap_repeated_message<'a>(message: &'a str, record: &mut Record<
         return message;
     };
     record.multiply_repeat_count(count);
+    record.is_repeat_summary = true;
     inner.strip_suffix(']').unwrap_or(inner).trim_ascii()
 }
 
@@ -310,6 +311,7 @@ pub(crate) fn resolve_last_message<'a>(
 ) {
     let stream = &record.history.stream;
     let log_key = stream.get_log_key(origin, header.host);
+    record.log_key = log_key;
     let Some(count) = skip_prefix(header.message, "--- ").strip_prefix("last message repeated ")
     else {
         return stream.set_last_line(log_key, line);
@@ -320,6 +322,7 @@ pub(crate) fn resolve_last_message<'a>(
     let previous = parse_header(record.arena.alloc_str(&previous), record);
     if ["", "syslogd", previous.program].contains(&header.program) {
         record.multiply_repeat_count(count);
+        record.is_repeat_summary = true;
         *header = Header {
             time_ms: header.time_ms,
             ..previous

@@ -64,6 +64,9 @@ pub struct AlertEvidence {
     pub fields: BTreeMap<String, String>,
     /// With `time`, identifies the original line at `node`.
     pub fingerprint: u32,
+    /// Identifies that line among those with an equal `fingerprint`. Release 0.2.0 stored none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub line_fingerprint: Option<u32>,
     /// Whether a valid signature of `node` covers the contribution, and no revocation voids it.
     pub verified: bool,
     /// The time from the event to its arrival at the decider if that exceeds a minute, and
@@ -77,6 +80,7 @@ impl AlertEvidence {
     pub fn describe_observation(&mut self, rule: &Rule, observation: &Observation) {
         // The fact's fingerprint also hashes the values that the rule sums.
         self.fingerprint = observation.fingerprint;
+        self.line_fingerprint = Some(observation.compute_line_fingerprint());
         self.host = observation.host.as_ref().map(ToString::to_string);
         let fields = rule.describe_fields(observation);
         let counted_fields = &rule.definition().counted_fields;

@@ -14,7 +14,6 @@ use serde_json::json;
 
 use super::shippers::find_example;
 use super::{ADDRESS, NODE, build_file_input, build_listener, start_single_node};
-use crate::entities::wait_for_json;
 use crate::harness::{ChildGuard, Fleet, RECOVERY_TIMEOUT, read_test_rules};
 
 const PAIR: [&str; 2] = [NODE, "port-01-002"];
@@ -60,42 +59,6 @@ fn equal_lines_in_the_files_of_two_web_servers_are_two_events() {
     let score = fleet.get_score(NODE, ADDRESS);
     assert!(score == 1.0 || score == 2.0, "score={score}");
     assert_eq!(score, 2.0, "equal lines of two web servers count once");
-}
-
-#[test]
-#[should_panic(expected = "an alert shows the lines of another entity")]
-fn events_that_share_an_id_show_their_own_lines() {
-    let fleet = Fleet::start(&[("port", 1, 2)]);
-    let time = Timestamp::now();
-    let send_attack = |address| {
-        for (node, event_ids) in PAIR.into_iter().zip([0..5, 5..10]) {
-            let lines = event_ids.map(|id| build_failure(address, id, time).to_string());
-            let lines = Vec::from_iter(lines);
-            fleet.get_client(node).post_events(&lines).unwrap();
-        }
-        fleet
-            .wait_for_alert("console", address, RECOVERY_TIMEOUT)
-            .id
-    };
-    let count_own_lines = |alert_id: &str, address| {
-        let path = format!("/v1/alerts/{alert_id}/lines");
-        let reply = wait_for_json(&fleet, "console", &path, |reply| {
-            (reply["lines"].as_array())
-                .is_some_and(|items| items.iter().all(|item| item["status"] == "found"))
-        });
-        let items = reply["lines"].as_array().unwrap().iter();
-        items
-            .filter(|item| item["line"].as_str().unwrap().contains(address))
-            .count()
-    };
-    let first_id = send_attack(CONTROL_ADDRESS);
-    assert_eq!(count_own_lines(&first_id, CONTROL_ADDRESS), 10);
-    let second_id = send_attack(ADDRESS);
-    assert_eq!(
-        count_own_lines(&first_id, CONTROL_ADDRESS) + count_own_lines(&second_id, ADDRESS),
-        20,
-        "an alert shows the lines of another entity"
-    );
 }
 
 #[test]

@@ -7,7 +7,7 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use futures_util::future::try_join_all;
-use hmesh_proto::LineKey;
+use hmesh_proto::{AlertEvidence, LineKey};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout_at};
 use super::{ApiError, ApiState, LineFetcher, MAX_LIMIT, compute_deadline, resolve_limit};
 use crate::store::verdicts::ProofLocation;
 use crate::store::{StoredAlert, quarantine, verdicts};
-use crate::{LineIntegrity, OriginalLine};
+use crate::{LineIntegrity, MeshView, OriginalLine};
 
 const MAX_KEYS_PER_REQUEST: usize = 64;
 
@@ -87,6 +87,33 @@ pub async fn get_proof(State(state): State<ApiState>, id: AlertId) -> Result<Vec
     }
 }
 
+/// Returns the lines of `items`, which have one origin, or fewer if that becomes unreachable.
+async fn fetch_origin_lines(
+    fetcher: &LineFetcher,
+    mesh: &dyn MeshView,
+    items: Vec<&AlertEvidence>,
+) -> Result<Vec<Option<String>>, ApiError> {
+    let origin = (items[0].site.as_str(), items[0].node.as_str());
+    let build_key = |item: &AlertEvidence, line_fingerprint: Option<u32>| LineKey {
+        time_ms: item.time.0,
+        fingerprint: line_fingerprint.unwrap_or(item.fingerprint),
+    };
+    let keys = (items.iter()).map(|item| build_key(item, item.line_fingerprint));
+    let mut lines = fetcher.fetch_lines(mesh, origin, keys.collect()).await?;
+    // Release 0.2.0 stored a line under its event's fingerprint alone.
+    let missing: Vec<_> = (0..lines.len())
+        .filter(|index| lines[*index].is_none() && items[*index].line_fingerprint.is_some())
+        .collect();
+    let keys = missing.iter().map(|index| build_key(items[*index], None));
+    let older_lines = fetcher.fetch_lines(mesh, origin, keys.collect()).await?;
+    let answered_count = missing.get(older_lines.len()).copied();
+    for (index, line) in missing.into_iter().zip(older_lines) {
+        lines[index] = line;
+    }
+    lines.truncate(answered_count.unwrap_or(lines.len()));
+    Ok(lines)
+}
+
 /// Asks all origins concurrently, and returns one item per item of the alert's `evidence`.
 pub async fn fetch_lines(
     State(state): State<ApiState>,
@@ -107,12 +134,8 @@ pub async fn fetch_lines(
         .flat_map(|indexes| indexes.chunks(MAX_KEYS_PER_REQUEST))
         .collect();
     let answers = try_join_all(batches.iter().map(|indexes| {
-        let origin = &evidence[indexes[0]];
-        let keys = indexes.iter().map(|index| LineKey {
-            time_ms: evidence[*index].time.0,
-            fingerprint: evidence[*index].fingerprint,
-        });
-        fetcher.fetch_lines(&*state.mesh, (&origin.site, &origin.node), keys.collect())
+        let items = indexes.iter().map(|index| &evidence[*index]).collect();
+        fetch_origin_lines(&fetcher, &*state.mesh, items)
     }))
     .await?;
     let mut lines = vec![json!({"status": "unreachable"}); evidence.len()];

@@ -215,6 +215,25 @@ async fn lines_are_returned_in_evidence_order_with_their_status() {
 }
 
 #[tokio::test]
+async fn a_line_without_a_stored_line_fingerprint_is_found_by_its_event() {
+    let (_directory, server) = TestServer::start_console().await;
+    let mut alert = build_alert("a", 1);
+    alert.evidence = Vec::from(
+        [(1, 3), (5, 2), (4, 6)].map(|(fingerprint, line_fingerprint)| AlertEvidence {
+            fingerprint,
+            line_fingerprint: Some(line_fingerprint),
+            ..alert.evidence[0].clone()
+        }),
+    );
+    submit_alert(&server.store, 0, alert.clone());
+    let path = format!("/v1/alerts/{}/lines", alert.id);
+    let lines = &server.get_json(&path).await["lines"];
+    assert_eq!(lines[0]["line"], "port-01-001 3");
+    assert_eq!(lines[1]["line"], "port-01-001 5");
+    assert_eq!(lines[2], json!({"status": "not_kept"}));
+}
+
+#[tokio::test]
 async fn bad_requests_get_a_json_error_that_names_the_cause() {
     let (_directory, server) = TestServer::start_console().await;
     for (path, expected_status, expected_text) in [

@@ -11,6 +11,7 @@ mod eviction;
 mod lifecycle;
 mod partial;
 mod reader;
+mod repeats;
 mod scan;
 mod search;
 mod shortfall;

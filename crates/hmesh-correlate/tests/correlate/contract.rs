@@ -62,7 +62,7 @@ fn sums_take_numeric_strings_and_ignore_other_values() {
         "true",
         "null",
         r#""many""#,
-        "[1,2]",
+        r#"[-1,"many"]"#,
     ]
     .map(|value| format!(r#""kind":"ab","bytes":{value}"#));
     assert_eq!(
@@ -75,7 +75,6 @@ fn sums_take_numeric_strings_and_ignore_other_values() {
 }
 
 #[test]
-#[should_panic(expected = "an array adds nothing to a sum")]
 fn a_sum_takes_the_numbers_in_an_array() {
     let compute_sum = |values: [&str; 2]| {
         evaluate_events(
@@ -84,11 +83,43 @@ fn a_sum_takes_the_numbers_in_an_array() {
         )
     };
     assert_eq!(compute_sum(["1", "2"]), Some(3.0));
-    assert_eq!(
-        compute_sum(["1", "[1,1]"]),
-        Some(3.0),
-        "an array adds nothing to a sum"
-    );
+    let long_array = format!("{:?}", [0.002; 1000]);
+    for array in [
+        "[1,1]",
+        r#"[0.1,"1.9",-4,true,0]"#,
+        "[2,1e-40]",
+        &long_array,
+    ] {
+        assert_eq!(compute_sum(["1", array]), Some(3.0), "{array}");
+    }
+    assert_eq!(compute_sum(["1", r#"[1,"0.99999999999999999999"]"#]), None);
+    assert!(compute_sum(["0", "[1e308,1e308]"]).is_some());
+}
+
+/// Returns the scores of a count and a sum of `bytes`, for the events `[1,2]` and `3`.
+fn count_and_sum_array() -> [f64; 2] {
+    let rules = ["value_count", "value_sum"].map(|kind| {
+        let condition = "condition: {gte: 9, field: bytes}";
+        format_rule(
+            kind,
+            &format!("type: {kind}, rules: [a], timespan: 1h, {condition}"),
+        )
+    });
+    let rules = try_compile_rules(&rules.concat()).unwrap();
+    let events = [r#""kind":"a","bytes":[1,2]"#, r#""kind":"a","bytes":3"#];
+    let mut engine = create_engine(&rules, &acknowledge_events(&rules, &events));
+    [0, 1].map(|index| {
+        let key = rules.rules()[index].build_key(&[]).unwrap();
+        engine.get_score(&key, START_MS, &|_| true).score
+    })
+}
+
+#[test]
+#[should_panic(expected = "a counted array adds nothing to a sum")]
+fn a_sum_takes_an_array_whose_values_another_rule_counts() {
+    let [value_count, sum] = count_and_sum_array();
+    assert_eq!(value_count, 3.0);
+    assert_eq!(sum, 6.0, "a counted array adds nothing to a sum");
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod naive;
 mod nesting;
 mod outlines;
 mod properties;
+mod repeats;
 mod sources;
 mod support;
 mod thinning;

@@ -3,8 +3,12 @@
 use super::nginx_entries::{Source, is_entry_continuation};
 use super::{MessageKind, parse_syslog_message, suricata, web, windows, zeek};
 use crate::{
-    BODY_FIELD, OBSERVED_TIME_FIELD, ParseError, ValueKind, is_derived_field, json,
+    BODY_FIELD, OBSERVED_TIME_FIELD, ParseError, ValueKind,
+    entity::canonicalize_host,
+    history::hash_key,
+    is_derived_field, json,
     record::Record,
+    repeats::LogPosition,
     syslog::{self, Header},
     text::{skip_prefix, take_before},
 };
@@ -57,6 +61,44 @@ const PID_FIELDS: &[&str] = &[
     "pid",
     "PID",
 ];
+
+/// Where an envelope states the position of its line.
+struct PositionFields {
+    offset: &'static str,
+    /// The names of the machine that has the log.
+    machine: &'static [&'static str],
+    /// These identify the log. The first two are required.
+    log: [&'static str; 3],
+}
+
+const BEATS_POSITION: PositionFields = PositionFields {
+    offset: "log.offset",
+    machine: &["agent.hostname", "agent.name"],
+    log: ["agent.id", "log.file.path", "log.file.inode"],
+};
+const JOURNAL_POSITION: PositionFields = PositionFields {
+    offset: "__REALTIME_TIMESTAMP",
+    machine: &["_HOSTNAME"],
+    log: ["_MACHINE_ID", "_BOOT_ID", "_TRANSPORT"],
+};
+
+/// Returns the position that `envelope` states, unless `header` names another machine. A relay's
+/// log can have two copies of such a line.
+fn read_position(
+    fields: &PositionFields,
+    header: &Header<'_>,
+    envelope: &Record<'_>,
+) -> Option<LogPosition> {
+    let offset = envelope.get(fields.offset).parse().ok()?;
+    let machine = envelope.get_any(fields.machine);
+    let [first, second, third] = fields.log.map(|name| envelope.get(name));
+    let is_local = canonicalize_host(header.get_host())
+        .is_none_or(|host| Some(host) == canonicalize_host(machine));
+    (is_local && !first.is_empty() && !second.is_empty()).then(|| LogPosition {
+        log_hash: hash_key(&[machine, first, second, third]),
+        offset,
+    })
+}
 
 /// Parses a line that starts with `{`.
 pub(crate) fn parse_json_line<'a>(
@@ -201,6 +243,7 @@ fn map_journal_entry(record: &mut Record<'_>) -> Option<()> {
     if parse_syslog_message(&mut header, &mut inner) == MessageKind::Text {
         inner.add_text("message", header.message);
     }
+    inner.position = read_position(&JOURNAL_POSITION, &header, record);
     record.merge_nested(inner);
     Some(())
 }
@@ -253,5 +296,6 @@ fn unwrap_line<'a>(line: &'a str, record: &mut Record<'a>) -> Option<Record<'a>>
             || !record.get_any(TAG_FIELDS).is_empty();
     header.inherit_missing_parts(&envelope_header);
     parse_syslog_message(&mut header, &mut inner);
+    inner.position = read_position(&BEATS_POSITION, &header, record);
     (is_syslog || inner.unrecognised_program.is_none()).then_some(inner)
 }

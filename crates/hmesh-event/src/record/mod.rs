@@ -11,15 +11,22 @@ use bumpalo::{
 pub(crate) use self::ecs::{DESTINATION, FirewallAction, SOURCE};
 pub(crate) use self::escapes::Escape;
 use crate::{
-    Field, MAX_REPEAT_COUNT, ValueKind, entity::is_placeholder, fingerprint::Content,
-    history::History, is_derived_field, json::LayoutCache, text::split_digits, time::TimeParser,
+    Field, ValueKind, entity::is_placeholder, fingerprint::Content, history::History,
+    is_derived_field, json::LayoutCache, repeats::LogPosition, text::split_digits,
+    time::TimeParser,
 };
 
 pub(crate) struct Record<'a> {
     pub arena: &'a Bump,
     pub fields: ArenaVec<'a, Field<'a>>,
     pub time_ms: Option<i64>,
+    /// Not yet limited to [`crate::MAX_REPEAT_COUNT`].
     pub repeat_count: u32,
+    /// Whether a syslog daemon wrote the line in place of the repeats of its previous line.
+    pub is_repeat_summary: bool,
+    /// Identifies the line's log within the stream.
+    pub log_key: u64,
+    pub position: Option<LogPosition>,
     /// What identifies the event, or `None` if `fields` are a document as it was sent.
     pub content: Option<Content<'a>>,
     /// Not 0 if `content` is that of an earlier line, which began the event. Lines with different
@@ -57,6 +64,9 @@ impl<'a> Record<'a> {
             fields,
             time_ms: None,
             repeat_count: 1,
+            is_repeat_summary: false,
+            log_key: 0,
+            position: None,
             content: None,
             continuation_index: 0,
             wrapper_count: 0,
@@ -89,7 +99,7 @@ impl<'a> Record<'a> {
             self.remove_overridden_fields(old_count);
             std::mem::swap(&mut self.fields, &mut inner.fields);
         }
-        inner.repeat_count = (inner.repeat_count * self.repeat_count).min(MAX_REPEAT_COUNT);
+        inner.repeat_count = inner.repeat_count.saturating_mul(self.repeat_count);
         *self = inner;
     }
 
@@ -231,10 +241,7 @@ impl<'a> Record<'a> {
     /// Multiplies the repeat count by the positive number at the start of `text`, if there is one.
     pub fn multiply_repeat_count(&mut self, text: &str) {
         if let Ok(factor @ 1..) = split_digits(text).0.parse::<u32>() {
-            self.repeat_count = self
-                .repeat_count
-                .saturating_mul(factor)
-                .min(MAX_REPEAT_COUNT);
+            self.repeat_count = self.repeat_count.saturating_mul(factor);
         }
     }
 }

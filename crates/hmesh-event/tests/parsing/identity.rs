@@ -306,3 +306,109 @@ fn copies_in_one_connection_count_once_whatever_header_a_relay_wrote() {
         );
     }
 }
+
+const ACCESS_LINE: &str =
+    r#"203.0.113.9 - - [08/Jan/2027:09:59:00 +0000] "POST /login HTTP/1.1" 401 1"#;
+
+fn collect_fingerprints(lines: &[String], count_equal_lines: bool) -> BTreeSet<u32> {
+    let mut parser = Parser::new(ParserOptions {
+        count_equal_lines,
+        ..ParserOptions::default()
+    });
+    let get_fingerprints = |line: &String| parse_event(&mut parser, line).get_fingerprints();
+    lines.iter().flat_map(get_fingerprints).collect()
+}
+
+fn format_beat(line: &str, machine: &str, path: &str, offset: u64) -> String {
+    json!({
+        "message": line, "host.name": machine, "agent": {"id": machine, "name": machine},
+        "log": {"offset": offset, "file.path": path},
+    })
+    .to_string()
+}
+
+fn format_journal_entry(machine: &str, offset: u64) -> String {
+    json!({
+        "MESSAGE": ACCESS_LINE, "SYSLOG_IDENTIFIER": "nginx", "_HOSTNAME": machine,
+        "_MACHINE_ID": machine, "_BOOT_ID": "1",
+        "__REALTIME_TIMESTAMP": (1_799_402_340_000_000 + offset).to_string(),
+    })
+    .to_string()
+}
+
+#[test]
+fn equal_lines_at_different_positions_of_a_shipped_log_count_as_in_the_file() {
+    let offsets = [0, 80, 0, 80, 160, 160];
+    for (line, envelopes) in [
+        (
+            ACCESS_LINE,
+            offsets.map(|offset| format_beat(ACCESS_LINE, "web-1", "a.log", offset)),
+        ),
+        (
+            DATED_LOGIN,
+            offsets.map(|offset| format_beat(DATED_LOGIN, "crane-7.fleet", "a.log", offset)),
+        ),
+        (
+            ACCESS_LINE,
+            offsets.map(|offset| format_journal_entry("web-1", offset)),
+        ),
+    ] {
+        let expected = collect_fingerprints(&vec![line.to_owned(); 3], true);
+        assert_eq!(collect_fingerprints(&envelopes, false), expected, "{line}");
+        // Any part may be sent again, to any node.
+        for first_resent in 0..envelopes.len() {
+            assert!(collect_fingerprints(&envelopes[first_resent..], false).is_subset(&expected));
+        }
+    }
+}
+
+#[test]
+fn offsets_that_restart_within_a_second_add_no_event() {
+    let lines = [80, 160, 0, 80].map(|offset| format_beat(ACCESS_LINE, "web-1", "a.log", offset));
+    let expected = collect_fingerprints(&vec![ACCESS_LINE.to_owned(); 2], true);
+    assert_eq!(collect_fingerprints(&lines, false), expected);
+}
+
+#[test]
+fn positions_separate_no_lines_of_two_logs_or_of_another_machine() {
+    let format_access = |machine, path, offset| format_beat(ACCESS_LINE, machine, path, offset);
+    for lines in [
+        [
+            format_access("web-1", "a.log", 0),
+            format_access("web-1", "b.log", 80),
+        ],
+        [
+            format_access("web-1", "a.log", 0),
+            format_access("relay", "a.log", 80),
+        ],
+        // The file was shortened at its start, and read again.
+        [
+            format_access("web-1", "a.log", 80),
+            format_access("web-1", "a.log", 0),
+        ],
+        [0, 80].map(|offset| format_access("", "a.log", offset)),
+        [0, 80].map(|offset| format_beat(DATED_LOGIN, "relay", "a.log", offset)),
+        [
+            format_journal_entry("web-1", 0),
+            format_journal_entry("relay", 80),
+        ],
+    ] {
+        assert_eq!(collect_fingerprints(&lines, false).len(), 1, "{lines:?}");
+    }
+}
+
+#[test]
+fn a_line_reports_that_its_equal_lines_may_have_been_evicted() {
+    let mut parser = Parser::new(ParserOptions {
+        count_equal_lines: true,
+        ..ParserOptions::default()
+    });
+    let mut follows_eviction = |second: u32, number: u32| {
+        let line = format!("Jan  8 09:59:{second:02} a b: {number}");
+        parse_event(&mut parser, &line).follows_eviction()
+    };
+    assert!(!(0..1 << 16).any(|number| follows_eviction(0, number)));
+    assert!(!follows_eviction(1, 0));
+    assert!(follows_eviction(0, 0));
+    assert!(!follows_eviction(0, 1 << 15));
+}

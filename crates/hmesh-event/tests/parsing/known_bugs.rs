@@ -30,20 +30,6 @@ fn format_summary(second: u32, repeat_count: u32) -> String {
 }
 
 #[test]
-#[should_panic(expected = "a repeat summary and its full copies count twice")]
-fn a_repeat_summary_adds_nothing_to_its_full_copies() {
-    let full = Vec::from_iter((0..6).map(format_failure));
-    let reduced = [format_failure(0), format_summary(5, 5)];
-    assert_eq!(count_events(&[&full, &full]), 6);
-    assert_eq!(count_events(&[&reduced, &reduced]), 6);
-    assert_eq!(
-        count_events(&[&full, &reduced]),
-        6,
-        "a repeat summary and its full copies count twice"
-    );
-}
-
-#[test]
 #[should_panic(expected = "equal messages of two hosts count once")]
 fn equal_messages_of_two_hosts_on_two_connections_are_two_events() {
     let lines = ["crane-7", "crane-8"].map(|host| FAILED_LOGIN.replace("crane-7", host));

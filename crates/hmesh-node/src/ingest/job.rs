@@ -10,6 +10,7 @@ use super::deferred::{DeferredBuffer, SkewDirection};
 use super::lines::LineBuffer;
 use super::report::{Reason, Rejection, Report};
 use super::time_check::TimeCheck;
+use super::{DropReason, Ingestor};
 
 /// A step ends at this many observations, which the mesh merges in a few milliseconds.
 pub const SUBMISSION_OBSERVATIONS: usize = 2048;
@@ -47,6 +48,7 @@ impl Job {
     /// Processes records until the batch ends, a submission is full, or `time_limit` has passed.
     pub fn run_step(
         &mut self,
+        ingestor: &Ingestor,
         extractor: &mut Extractor,
         lines: &mut LineBuffer,
         time_limit: Duration,
@@ -97,9 +99,24 @@ impl Job {
                 }
                 self.report.accepted += 1;
                 extractor.extract_observations(&event, &mut self.observations);
-                if let extracted @ [_, ..] = &self.observations[first_index..] {
+                if let extracted @ [_, ..] = &mut self.observations[first_index..] {
                     self.report.contribution_count += extracted.len() as u64;
-                    lines.push_line(event.line(), extracted);
+                    if event.exceeds_repeat_limit {
+                        ingestor.count_drop(DropReason::RepeatLimit);
+                    }
+                    if event.follows_eviction() {
+                        ingestor.count_drop(DropReason::EqualLineLimit);
+                    }
+                    if let Some(summary) = event.record_match() {
+                        (ingestor.mesh)
+                            .run_query(|mesh| mesh.identify_repeats(&summary, extracted));
+                        unclocked_bytes += CLOCK_INTERVAL_BYTES;
+                    }
+                    for simultaneous in
+                        extracted.chunk_by(|left, right| left.time_ms == right.time_ms)
+                    {
+                        lines.push_line(event.line(), simultaneous);
+                    }
                 }
                 Ok(())
             };

@@ -104,8 +104,9 @@ impl LineBuffer {
     /// Adds `line`, which yielded `observations`: at least one, all with the same time.
     pub fn push_line(&mut self, line: &str, observations: &[Observation]) {
         let time_ms = observations[0].time_ms;
-        let mut fingerprints: SmallVec<[u32; 8]> =
-            observations.iter().map(|item| item.fingerprint).collect();
+        let mut fingerprints: SmallVec<[u32; 8]> = (observations.iter())
+            .flat_map(|item| [item.fingerprint, item.compute_line_fingerprint()])
+            .collect();
         fingerprints.sort_unstable();
         fingerprints.dedup();
         let line = &line[..line.floor_char_boundary(MAX_STORED_LINE_BYTES)];

@@ -172,7 +172,7 @@ impl Ingestor {
     fn run_step(&self, job: &mut Job, rules: Arc<RuleSet>, time_limit: Duration) {
         let mut extractor = self.take_extractor(rules);
         let mut lines = self.lines.create_buffer();
-        job.run_step(&mut extractor, &mut lines, time_limit);
+        job.run_step(self, &mut extractor, &mut lines, time_limit);
         for _ in 0..std::mem::take(&mut extractor.capped_event_count) {
             self.count_drop(DropReason::ArrayLimit);
         }

@@ -29,10 +29,12 @@ pub enum DropReason {
     RotatedFileMissing,
     PartialLine,
     ArrayLimit,
+    RepeatLimit,
+    EqualLineLimit,
 }
 
 /// Every reason is exported from the start, so that Prometheus sees its first increase.
-const DROP_LABELS: [(DropReason, &str); 11] = [
+const DROP_LABELS: [(DropReason, &str); 13] = [
     (DropReason::OverCapacity, "over_capacity"),
     (DropReason::Disk, "disk"),
     (DropReason::UdpQueueFull, "udp_queue_full"),
@@ -44,6 +46,8 @@ const DROP_LABELS: [(DropReason, &str); 11] = [
     (DropReason::RotatedFileMissing, "rotated_file_missing"),
     (DropReason::PartialLine, "partial_line"),
     (DropReason::ArrayLimit, "array_limit"),
+    (DropReason::RepeatLimit, "repeat_limit"),
+    (DropReason::EqualLineLimit, "equal_line_limit"),
 ];
 
 #[derive(Default)]

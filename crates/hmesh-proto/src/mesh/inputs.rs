@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use hmesh_correlate::Observation;
+use hmesh_correlate::{Observation, ObservationOrigin, RepeatSummary};
 use hmesh_identity::{Identity, NodeId, Role, SiteId};
 
 use super::Mesh;
@@ -195,6 +195,19 @@ impl Mesh {
         self.advance_clock(now);
         self.lookups
             .finish_request(&mut self.context, request, Some(LookupAnswer::Lines(lines)));
+    }
+
+    /// Applies [`hmesh_correlate::Engine::identify_repeats`] with the evidence of this site.
+    pub fn identify_repeats(&mut self, summary: &RepeatSummary, repeats: &mut [Observation]) {
+        let identity = &self.context.identity;
+        let origin = ObservationOrigin {
+            site_name: &identity.site_name,
+            is_satellite: is_vessel_node(identity),
+            ..ObservationOrigin::default()
+        };
+        if let Some(engine) = self.replicas.get_engine(&identity.site) {
+            engine.identify_repeats(summary, &origin, repeats);
+        }
     }
 
     /// Logs `observations`. [`crate::Output::Acknowledged`] follows when they are

@@ -1,0 +1,135 @@
+//! A syslog summary of repeated messages, beside the full copies of another path.
+
+use hmesh_correlate::*;
+use hmesh_event::{Parser, ParserOptions};
+
+use crate::support::*;
+
+const RULES: &str = "
+title: failure
+name: failure
+logsource: {product: test}
+detection: {selection: {event.outcome: failure}, condition: selection}
+---
+title: main
+name: main
+correlation: {type: event_count, rules: [failure], group-by: [source.ip], timespan: 1h, condition: {gte: 9}}
+";
+const MESSAGE: &str = "Failed password for ops from 203.0.113.9 port 4022 ssh2";
+
+fn format_failure(second: u32) -> String {
+    format!("Jan  8 00:00:{second:02} crane-7 sshd[41]: {MESSAGE}")
+}
+
+fn format_summary(second: u32, repeat_count: u32) -> String {
+    let summary = format!("message repeated {repeat_count} times: [ {MESSAGE}]");
+    format_failure(second).replace(MESSAGE, &summary)
+}
+
+/// Returns the score after each of `streams` has reached another node of one site, in order.
+fn compute_score(streams: &[&[String]], is_file: bool) -> Score {
+    let rules = try_compile_rules(RULES).unwrap();
+    let (mut engine, mut extractor) = (create_engine(&rules, &[]), Extractor::new(rules.clone()));
+    let mut origin = ObservationOrigin::default();
+    for (node, lines) in (1..).zip(streams) {
+        (origin.source.node, origin.source.log) = (node, node);
+        let mut parser = Parser::new(ParserOptions {
+            count_equal_lines: is_file,
+            ..ParserOptions::default()
+        });
+        for line in *lines {
+            let event = parser
+                .parse_line(line.as_bytes(), START_MS)
+                .unwrap()
+                .unwrap();
+            let (mut observations, mut facts) = (Vec::new(), Vec::new());
+            extractor.extract_observations(&event, &mut observations);
+            if let Some(summary) = event.record_match() {
+                engine.identify_repeats(&summary, &origin, &mut observations);
+            }
+            for observation in &observations {
+                origin.source.sequence += 1;
+                rules.derive_facts(observation, &origin, &mut facts);
+            }
+            facts.into_iter().for_each(|fact| engine.insert(fact));
+        }
+    }
+    let key = rules.rules()[0].build_key(&["203.0.113.9"]).unwrap();
+    engine.get_score(&key, START_MS + 60_000, &|_| true)
+}
+
+#[test]
+fn a_repeat_summary_adds_nothing_to_earlier_full_copies() {
+    let full = Vec::from_iter((0..6).map(format_failure));
+    let bsd_summary = "Jan  8 00:00:30 crane-7 last message repeated 5 times".to_owned();
+    for summaries in [
+        vec![format_summary(5, 5)],
+        vec![format_summary(2, 2), format_summary(5, 3)],
+        vec![bsd_summary],
+    ] {
+        let reduced = [&full[..1], &summaries].concat();
+        for is_file in [false, true] {
+            for copy_count in 0..=full.len() {
+                let score = compute_score(&[&full[..copy_count], &reduced, &reduced], is_file);
+                assert_eq!(score.score, 6.0, "{copy_count} copies of {reduced:?}");
+                assert_eq!(score.sources.len(), 1, "{copy_count} copies of {reduced:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_repeat_summary_that_is_sent_again_adds_nothing() {
+    let full = Vec::from_iter((0..6).map(format_failure));
+    let reduced = [
+        format_failure(0),
+        format_summary(5, 5),
+        format_summary(5, 5),
+    ];
+    for copy_count in 0..=full.len() {
+        let score = compute_score(&[&full[..copy_count], &reduced, &reduced[2..]], false);
+        assert_eq!(score.score, 6.0, "{copy_count} copies");
+    }
+    assert_eq!(compute_score(&[&full, &reduced[2..]], false).score, 6.0);
+}
+
+#[test]
+fn a_repeat_summary_matches_the_equal_lines_of_a_file() {
+    let full = [0, 0, 1, 1, 1, 2].map(format_failure);
+    let reduced = [format_failure(0), format_summary(2, 5)];
+    assert_eq!(compute_score(&[&full, &reduced], true).score, 6.0);
+}
+
+#[test]
+fn a_repeat_summary_stands_for_no_other_event() {
+    let reduced = [format_failure(10), format_summary(15, 5)];
+    for other in [
+        format_failure(9),
+        format_failure(16),
+        format_failure(12).replace("crane-7", "crane-8"),
+        format_failure(12).replace("4022", "4023"),
+    ] {
+        let score = compute_score(&[std::slice::from_ref(&other), &reduced], false);
+        assert_eq!(score.score, 7.0, "{other}");
+    }
+    // Without the previous line in its stream, the interval of a summary is unknown.
+    let score = compute_score(&[&reduced[..1], &reduced[1..]], false);
+    assert_eq!(score.score, 6.0);
+    let two_runs = [format_failure(9), format_failure(15), format_summary(15, 5)];
+    assert_eq!(compute_score(&[&two_runs], true).score, 7.0);
+    // Over the network, the first repeat equals the line before it.
+    assert_eq!(compute_score(&[&two_runs], false).score, 6.0);
+}
+
+#[test]
+#[should_panic(expected = "a repeat summary and its later full copies count twice")]
+fn full_copies_add_nothing_to_an_earlier_repeat_summary() {
+    let full = Vec::from_iter((0..6).map(format_failure));
+    let reduced = [format_failure(0), format_summary(5, 5)];
+    assert_eq!(compute_score(&[&full, &reduced], false).score, 6.0);
+    assert_eq!(
+        compute_score(&[&reduced, &full], false).score,
+        6.0,
+        "a repeat summary and its later full copies count twice"
+    );
+}

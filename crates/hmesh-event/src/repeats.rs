@@ -1,0 +1,120 @@
+//! What a stream's earlier lines say about the repeats of a message.
+
+use std::{cell::RefCell, collections::BTreeMap};
+
+use crate::fingerprint::compute_fingerprint;
+
+/// Keys with one slot replace each other, and the earlier line is then unknown.
+const SLOT_COUNT: usize = 256;
+
+/// A direct-mapped cache, which allocates at its first use.
+#[derive(Default)]
+struct SlotTable<T>(RefCell<Vec<T>>);
+
+impl<T: Clone + Default> SlotTable<T> {
+    fn update_slot<R>(&self, key: u64, update: impl FnOnce(&mut T) -> R) -> R {
+        let mut slots = self.0.borrow_mut();
+        slots.resize(SLOT_COUNT, T::default());
+        update(&mut slots[key as usize % SLOT_COUNT])
+    }
+}
+
+/// The position that a shipper states for a line of its own machine.
+#[derive(Clone, Copy)]
+pub(crate) struct LogPosition {
+    /// A hash of what identifies the machine and the file or journal.
+    pub log_hash: u64,
+    /// Increases with each line of the log, and is equal in every copy of a line.
+    pub offset: u64,
+}
+
+#[derive(Clone, Default)]
+struct PositionedLines {
+    key: u64,
+    greatest_offset: u64,
+    event_count: u32,
+}
+
+/// The last line of a log that matched a rule.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct MatchedLine {
+    pub log_key: u64,
+    pub content_hash: u64,
+    pub time_ms: i64,
+    pub first_occurrence: u32,
+    pub repeat_count: u32,
+    pub is_summary: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct RecentLines {
+    positioned: SlotTable<PositionedLines>,
+    matched: SlotTable<MatchedLine>,
+}
+
+impl RecentLines {
+    pub fn clear(&mut self) {
+        self.positioned.0.get_mut().clear();
+        self.matched.0.get_mut().clear();
+    }
+
+    /// Counts `repeat_count` events at `offset` among the equal lines `key` of one log, and returns
+    /// how many preceded them. A line at no greater offset is a retry, and gets 0. So the numbers in
+    /// use never exceed those of a node that reads the log itself.
+    pub fn add_occurrences(&self, key: u64, offset: u64, repeat_count: u32) -> u32 {
+        self.positioned.update_slot(key, |lines| {
+            if lines.key != key {
+                *lines = PositionedLines::default();
+            } else if offset <= lines.greatest_offset {
+                return 0;
+            }
+            (lines.key, lines.greatest_offset) = (key, offset);
+            let end = lines.event_count.saturating_add(repeat_count);
+            std::mem::replace(&mut lines.event_count, end)
+        })
+    }
+
+    /// Records `line`. If it is a summary that may stand for events of earlier seconds, returns what
+    /// is known of them.
+    pub fn record_match(&self, line: MatchedLine) -> Option<RepeatSummary> {
+        let previous =
+            (self.matched).update_slot(line.log_key, |slot| std::mem::replace(slot, line));
+        line.is_summary.then_some(())?;
+        let is_equal =
+            (previous.log_key, previous.content_hash) == (line.log_key, line.content_hash);
+        let is_earlier = previous.time_ms < line.time_ms;
+        let may_be_resent = line.first_occurrence == 0 && (!is_equal || previous.is_summary);
+        let previous = Some(previous).filter(|_| is_equal && is_earlier);
+        (previous.is_some() || may_be_resent).then_some(RepeatSummary { line, previous })
+    }
+}
+
+/// The events that a line such as `message repeated 5 times` stands for. They lie between the
+/// previous line of its log and its own time.
+#[derive(Clone, Copy, Debug)]
+pub struct RepeatSummary {
+    line: MatchedLine,
+    previous: Option<MatchedLine>,
+}
+
+impl RepeatSummary {
+    /// The time of the previous line, if it is in the summary's stream.
+    pub fn get_start_ms(&self) -> Option<i64> {
+        Some(self.previous?.time_ms)
+    }
+
+    /// Returns each fingerprint that a full copy of a repeat can have, and its earliest time.
+    pub fn collect_copy_fingerprints(&self) -> BTreeMap<u32, i64> {
+        let list_fingerprints = |first: u64, from_ms: i64| {
+            (first..first + u64::from(self.line.repeat_count))
+                .map(move |number| (compute_fingerprint(self.line.content_hash, number), from_ms))
+        };
+        let Some(previous) = self.previous else {
+            return list_fingerprints(0, i64::MIN).collect();
+        };
+        let next = u64::from(previous.first_occurrence) + u64::from(previous.repeat_count);
+        let mut fingerprints = BTreeMap::from_iter(list_fingerprints(0, previous.time_ms + 1));
+        fingerprints.extend(list_fingerprints(next, previous.time_ms));
+        fingerprints
+    }
+}

@@ -1,0 +1,82 @@
+//! Which lines are one event, and which line an event shows.
+
+use jiff::Timestamp;
+use serde_json::json;
+
+use super::{ADDRESS, NODE, format_failure_at, start_single_node};
+use crate::entities::wait_for_json;
+use crate::harness::{Fleet, RECOVERY_TIMEOUT};
+
+fn build_failure(address: &str, event_id: usize, time: Timestamp) -> serde_json::Value {
+    json!({
+        "@timestamp": time.as_millisecond(), "event.id": event_id.to_string(), "source.ip": address,
+        "event.category": "authentication", "event.outcome": "failure",
+    })
+}
+
+fn format_summary(time: Timestamp, port: usize, repeat_count: u32) -> String {
+    let prefix = format!("message repeated {repeat_count} times: [ Failed");
+    format_failure_at(time, port).replace("Failed", &prefix) + "]"
+}
+
+#[test]
+fn events_that_share_an_id_show_their_own_lines() {
+    let fleet = Fleet::start(&[("port", 1, 2)]);
+    let time = Timestamp::now();
+    let send_attack = |address| {
+        for (node, event_ids) in [NODE, "port-01-002"].into_iter().zip([0..5, 5..10]) {
+            let lines = event_ids.map(|id| build_failure(address, id, time).to_string());
+            let lines = Vec::from_iter(lines);
+            fleet.get_client(node).post_events(&lines).unwrap();
+        }
+        fleet
+            .wait_for_alert("console", address, RECOVERY_TIMEOUT)
+            .id
+    };
+    let count_own_lines = |alert_id: &str, address| {
+        let path = format!("/v1/alerts/{alert_id}/lines");
+        let reply = wait_for_json(&fleet, "console", &path, |reply| {
+            (reply["lines"].as_array())
+                .is_some_and(|items| items.iter().all(|item| item["status"] == "found"))
+        });
+        let items = reply["lines"].as_array().unwrap().iter();
+        items
+            .filter(|item| item["line"].as_str().unwrap().contains(address))
+            .count()
+    };
+    let first_id = send_attack("203.0.113.10");
+    assert_eq!(count_own_lines(&first_id, "203.0.113.10"), 10);
+    let second_id = send_attack(ADDRESS);
+    assert_eq!(
+        count_own_lines(&first_id, "203.0.113.10") + count_own_lines(&second_id, ADDRESS),
+        20,
+        "an alert shows the lines of another entity"
+    );
+}
+
+#[test]
+fn a_repeat_summary_counts_once_beside_its_full_copies() {
+    let fleet = start_single_node();
+    let start_second = Timestamp::now().as_second() - 10;
+    let get_time = |offset: i64| Timestamp::from_second(start_second + offset).unwrap();
+    let full = Vec::from_iter((0..6).map(|offset| format_failure_at(get_time(offset), 1)));
+    let reduced = [full[0].clone(), format_summary(get_time(5), 1, 5)];
+    let client = fleet.get_client(NODE);
+    client.post_events(&full).unwrap();
+    assert_eq!(fleet.get_score(NODE, ADDRESS), 6.0);
+    client.post_events(&reduced).unwrap();
+    assert_eq!(fleet.get_score(NODE, ADDRESS), 6.0);
+}
+
+#[test]
+fn a_line_with_too_many_repeats_is_counted_as_a_drop() {
+    let fleet = start_single_node();
+    for (repeat_count, expected_count) in [(1000, 0.0), (1001, 1.0)] {
+        let line = format_summary(Timestamp::now(), 1, repeat_count);
+        fleet.get_client(NODE).post_events(&[line]).unwrap();
+        assert_eq!(
+            fleet.get_metric("hmesh_drops_total", "repeat_limit"),
+            expected_count
+        );
+    }
+}
