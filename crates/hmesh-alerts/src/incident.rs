@@ -287,6 +287,7 @@ impl Incident {
         }
         self.last_event_time = self.last_event_time.max(other.last_event_time);
         self.received_at = self.received_at.max(other.received_at);
+        self.reopen_reason = self.reopen_reason.take().or(other.reopen_reason);
         self.flags.extend(other.flags);
         extend_list(&mut self.rules, &other.rules);
         extend_list(&mut self.tags, &other.tags);

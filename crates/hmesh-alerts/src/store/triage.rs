@@ -97,10 +97,12 @@ pub fn apply_annotations(connection: &Connection, incident: &mut Incident) -> Re
             _ => {}
         }
     }
-    (incident.reopen_reason, incident.muted) = (None, false);
+    let previous_reason = incident.reopen_reason.take();
+    incident.muted = false;
     incident.state = match unclosed_state.or(chosen_state) {
         Some(IncidentState::Closed) => {
-            incident.reopen_reason = find_reopen_reason(connection, incident, &mut scope)?;
+            incident.reopen_reason =
+                find_reopen_reason(connection, incident, previous_reason, &mut scope)?;
             match incident.reopen_reason {
                 Some(_) => IncidentState::Open,
                 None => IncidentState::Closed,
@@ -135,12 +137,15 @@ fn are_all_alerts_muted(connection: &Connection, incident: &Incident) -> Result<
 }
 
 /// Names an alert, site or detection rule of `incident` that is outside `scope`. A muted or
-/// retroactive alert is no reason, and neither is its evidence.
+/// retroactive alert is no reason, and neither is its evidence, unless that is `previous_reason`.
 fn find_reopen_reason(
     connection: &Connection,
     incident: &Incident,
+    previous_reason: Option<String>,
     scope: &mut CloseScope,
 ) -> Result<Option<String>> {
+    let previous_reason = previous_reason
+        .filter(|previous| iter_new_activity(incident, scope).any(|reason| reason == *previous));
     let mutes = list_entity_mutes(connection, &incident.entity)?;
     let mut select = connection.prepare_cached(SELECT_ALERTS)?;
     let mut rows = select.query([incident.id])?;
@@ -157,20 +162,22 @@ fn find_reopen_reason(
             scope.detection_rules.insert(item.rule);
         }
     }
-    for (site, activity) in &incident.activity {
-        for (rule, _) in
-            (activity.last_event_times.iter()).filter(|(_, time)| **time >= scope.since)
-        {
+    Ok(previous_reason.or_else(|| iter_new_activity(incident, scope).next()))
+}
+
+/// Describes each site and detection rule of the events of `incident` that is outside `scope`.
+fn iter_new_activity(incident: &Incident, scope: &CloseScope) -> impl Iterator<Item = String> {
+    incident.activity.iter().flat_map(move |(site, activity)| {
+        let recent = (activity.last_event_times.iter()).filter(|(_, time)| **time >= scope.since);
+        recent.filter_map(move |(rule, _)| {
             if !scope.sites.contains(site) {
-                return Ok(Some(format!("new site {site}")));
+                return Some(format!("new site {site}"));
             }
             let original = incident.original_detection_rules.get(rule).unwrap_or(rule);
-            if !scope.detection_rules.contains(rule) && !scope.detection_rules.contains(original) {
-                return Ok(Some(format!("new detection rule {rule} in {site}")));
-            }
-        }
-    }
-    Ok(None)
+            (!scope.detection_rules.contains(rule) && !scope.detection_rules.contains(original))
+                .then(|| format!("new detection rule {rule} in {site}"))
+        })
+    })
 }
 
 /// Returns the actions that set the state of `incident`. Closing a large one takes several.

@@ -132,6 +132,41 @@ async fn a_retroactive_alert_in_an_existing_incident_reopens_nothing_and_goes_to
 }
 
 #[tokio::test]
+async fn a_retroactive_alert_does_not_close_an_incident_that_its_site_had_reopened() {
+    for (has_earlier_event, expected) in [(false, "closed"), (true, "open")] {
+        let (_directory, server) = TestServer::start_console().await;
+        submit_alert(&server.store, 0, build_alert("a", 1));
+        assert_eq!(server.put_state(1, "closed", 1).await, 200);
+        if has_earlier_event {
+            let evidence = SiteEvidence {
+                event_count: 1,
+                last_times_ms: [("login_failure".to_owned(), 2 * TIMESPAN_MS)].into(),
+                ..SiteEvidence::default()
+            };
+            let update = server.store.write(move |transaction| {
+                let incident = incidents::find_incident(transaction, 1)?.unwrap();
+                incidents::update_incident(transaction, &incident, |incident| {
+                    incident.add_evidence("port-02", evidence)
+                })
+            });
+            update.await.unwrap();
+        }
+        let mut alert = build_alert("a", 2);
+        (alert.retroactive, alert.evidence[0].site) = (true, "port-02".to_owned());
+        submit_alert(&server.store, 1, alert);
+        assert_eq!(
+            server.list_field("incidents", "", "state").await,
+            [expected]
+        );
+        assert_eq!(server.put_state(1, "closed", 2).await, 200);
+        assert_eq!(
+            server.list_field("incidents", "", "state").await,
+            ["closed"]
+        );
+    }
+}
+
+#[tokio::test]
 async fn a_mute_covers_one_entity_and_rule_until_its_date() {
     let (_directory, server) = TestServer::start_console().await;
     let build_future_alert =

@@ -146,6 +146,11 @@ async fn get_score(
     };
     let mut scores = Vec::new();
     for key in keys {
+        if (api.mesh).run_query(|mesh| mesh.is_score_before_rule(&key, at_ms)) {
+            return Err(ApiError::bad_request(
+                "at precedes the window in which the rule was published, so the rule has no score",
+            ));
+        }
         scores.push(
             fetch_score(&api.mesh, key, at_ms)
                 .await

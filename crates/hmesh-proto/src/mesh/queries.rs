@@ -108,17 +108,13 @@ impl Mesh {
     pub fn get_score(&mut self, key: &Key, at_ms: i64) -> Option<SiteScore> {
         let is_rejoining =
             !self.tree.has_synchronized() && self.context.membership.view.ready_count > 1;
-        let horizon_ms = self
-            .context
-            .rules
-            .get_rule(key.rule)
-            .map_or(0, |rule| rule.horizon_ms());
+        let start_ms = self.get_score_start_ms(key, at_ms);
+        let replica = self.replicas.get_replica(&self.context.identity.site)?;
         if is_rejoining
             || self.replicator.is_awaiting_evidence(&self.context)
-            || !self
-                .context
-                .logs
-                .has_history_from(at_ms.saturating_sub(horizon_ms))
+            || !self.context.logs.has_history_from(start_ms)
+            || !replica.derivation.is_derived(key.rule, start_ms)
+            || replica.derivation.is_omitted(key.rule, start_ms)
             || !self.context.membership.is_ready()
             || !self.replicas.is_indexed(self.context.identity.site)
         {
@@ -143,6 +139,19 @@ impl Mesh {
             score: score.score,
             sources,
         })
+    }
+
+    /// Returns the start of the evidence of the score of `key` at `at_ms`.
+    fn get_score_start_ms(&self, key: &Key, at_ms: i64) -> i64 {
+        let rule = self.context.rules.get_rule(key.rule);
+        at_ms.saturating_sub(rule.map_or(0, |rule| rule.horizon_ms()))
+    }
+
+    /// Whether the score of `key` at `at_ms` needs events that precede those that its rule counts here.
+    pub fn is_score_before_rule(&self, key: &Key, at_ms: i64) -> bool {
+        let start_ms = self.get_score_start_ms(key, at_ms);
+        (self.replicas.get_replica(&self.context.identity.site))
+            .is_some_and(|replica| replica.derivation.is_omitted(key.rule, start_ms))
     }
 
     /// Returns the archive to which this node would forward `lookup` about its own site.

@@ -178,6 +178,25 @@ fn a_new_correlation_counts_settled_evidence_and_that_of_a_cut_off_vessel() {
 }
 
 #[test]
+fn a_new_correlation_has_no_score_from_before_the_events_that_it_counts() {
+    let strict = format_count("strict", "login", 50);
+    let mut fleet = start_fleet(&[LOGIN, &strict]);
+    let times_ms = [fleet.now.unix_ms - 24 * HOUR_MS, fleet.now.unix_ms];
+    for time_ms in times_ms {
+        fleet.submit_login(0, "user", time_ms, "machine");
+        fleet.run_for(TIMELY_MS);
+    }
+    fleet.publish_documents(&[LOGIN, &strict, &format_count("new", "login", 3)]);
+    for rule in fleet.get_pack(0).rules() {
+        let key = rule.build_key(&["user"]).unwrap();
+        let mesh = fleet.get_mesh(0);
+        let scores = times_ms.map(|time_ms| Some(mesh.get_score(&key, time_ms)?.score));
+        let is_old_rule = rule.name() == "strict";
+        assert_eq!(scores, [is_old_rule.then_some(1.0), Some(1.0)]);
+    }
+}
+
+#[test]
 fn a_vessel_applies_a_late_pack_to_site_local_evidence_since_its_publication() {
     let format_local = |threshold| {
         format_count("count", "login", threshold)

@@ -1,0 +1,12 @@
+# T272: a new correlation's score is 0 for events from before its publication
+- Class: W
+- State: fixed
+- Found by: the core tester, a model
+- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `a_new_correlation_has_no_score_from_before_the_events_that_it_counts`
+- Rerun: RERUN
+- Cost: `/v1/score` answers 503 while a node indexes a new correlation, and 400 for a time before the window of its publication
+- Upgrade: `/v1/score` refuses those times instead of answering 0
+
+A node derives a new correlation's facts only as far back as its episodes can reach, and in the background. The score query
+tested neither, and answered from the incomplete index. It now tests both. Deriving the whole retention period at each publication
+would give those scores, but would make every node read all its logs for answers that no alert needs.
