@@ -3,7 +3,7 @@
 - State: fixed
 - Found by: the core tester, a model
 - Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `a_new_correlation_has_no_score_from_before_the_events_that_it_counts`
-- Rerun: RERUN
+- Rerun: `new_rule_score` got 200 and a score of 0 before. It now gets the 400 and ends there, as it expects a score
 - Cost: `/v1/score` answers 503 while a node indexes a new correlation, and 400 for a time before the window of its publication
 - Upgrade: `/v1/score` refuses those times instead of answering 0
 
