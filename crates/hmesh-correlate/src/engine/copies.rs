@@ -10,7 +10,7 @@ use super::partial::Partial;
 use super::reader::KeyReader;
 use super::search::prove_crossing;
 use super::watch::Partials;
-use crate::evaluator::split_by_event;
+use crate::evaluator::{KeyFact, evaluate_entries, split_by_event};
 use crate::{Direction, Episode, Fact, Finding, Provenance, Source, Witness};
 
 /// Bounds the queue of a caller that never calls [`Engine::poll_copied_episode`].
@@ -59,6 +59,50 @@ impl Engine {
                 .flatten()
                 .for_each(|copy| visit(copy.to_fact(&plan, &episode.key)));
         }
+    }
+
+    /// Returns `witness` with one more event of its evidence, if all its facts are of one site and
+    /// only other sites hold that event. A witness of over 32 events may omit all such events.
+    pub fn extend_witness_across_sites(
+        &mut self,
+        episode: &Episode,
+        witness: &Witness,
+        is_visible: &dyn Fn(&Source) -> bool,
+    ) -> Option<Witness> {
+        let site = witness.facts.first()?.source.site;
+        if witness.facts.iter().any(|fact| fact.source.site != site) {
+            return None;
+        }
+        let plan = self.find_bounds(episode)?.rule.plan.clone();
+        let mut reader = KeyReader {
+            store: &mut self.store,
+            plan: &plan,
+            key: &episode.key,
+            is_visible: &mut |source| is_visible(source),
+        };
+        let time_ms = witness.time_ms;
+        let mut times = time_ms + 1 - plan.root().horizon_ms..time_ms + 1;
+        while !times.is_empty() {
+            let page =
+                reader.read_entries(&mut times, Direction::Descending, reader.store.page_size);
+            let Some(event) = split_by_event(&page).rfind(|event| {
+                (event.iter()).all(|copy| copy.source.site != site && !copy.is_flood_marker())
+            }) else {
+                continue;
+            };
+            let facts = witness.facts.iter();
+            let mut entries = Vec::from_iter(facts.filter_map(|fact| KeyFact::new(&plan, fact)));
+            entries.extend_from_slice(event);
+            entries.sort();
+            return Some(Witness {
+                time_ms,
+                score: evaluate_entries(&plan, time_ms, &entries)?,
+                facts: (entries.iter().rev())
+                    .map(|entry| entry.to_fact(&plan, &episode.key))
+                    .collect(),
+            });
+        }
+        None
     }
 
     /// Returns the earliest witness of `episode` once a later fact adds a site or a host to those of

@@ -7,10 +7,11 @@
 //!
 //! A backlog arrives newest first, so it can bring a copy of an event before the original, which
 //! then looks like a second source. A decider asks nobody about that. It evaluates again while it
-//! knows of a backlog, for a bounded time, and then uses what it holds. Sources by host need no
-//! such wait, because no copy can undo them. A witness that names one host also waits briefly for
-//! live copies, and the ring leaves it to its site if it has only one. A witness that may lack copies
-//! gives way to a later one of the same window.
+//! knows of a backlog, for a bounded time, and then uses what it holds. Sources by host get no
+//! such wait: only a copy under another host name can refute them, and P2 must hold for attacks on
+//! two hosts. Any other witness also waits briefly for live copies, and the ring may leave it to its
+//! site if it has only one. A witness that may lack copies takes an event of another site, or gives
+//! way to a later one of the same window.
 
 mod arrivals;
 mod audit;
@@ -476,7 +477,8 @@ impl Decider {
             }
             let later = evaluate_visible(context, replicas, ring, *tier, |engine, is_visible| {
                 let is_usable = |source: &Source| is_visible(source) && is_provable(source);
-                engine.find_later_witness(episode, &witness, &is_usable)
+                (engine.extend_witness_across_sites(episode, &witness, &is_usable))
+                    .or_else(|| engine.find_later_witness(episode, &witness, &is_usable))
             });
             let Some(later) = later.flatten() else { break };
             witness = later;

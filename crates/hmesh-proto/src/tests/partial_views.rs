@@ -458,3 +458,45 @@ fn the_ring_decides_the_episodes_of_a_vessel_that_lost_its_disks_during_a_cut() 
         "the ring drops an emptied vessel's episodes of one host"
     );
 }
+
+/// A site sends `burst_size` events of one host and one time, and is cut off before its verdict has
+/// left. Then a port acknowledges one event without a host, dated `offset_ms` after them.
+fn has_alert_after_burst(name: &str, burst_size: u32, offset_ms: i64) -> bool {
+    let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 1), (name, 2)]);
+    let key = build_key(SMALL_RULE, "target");
+    let submit_events = |fleet: &mut Fleet, node, host: Option<&str>, time_ms, event_ids: std::ops::Range<u32>| {
+        let host = host.map(|name| Value::new(&hmesh_event::canonicalize_value("", name)));
+        let contributions = build_contributions(&key, event_ids);
+        let mut observations = Vec::from_iter(contributions.iter().map(build_observation));
+        for observation in &mut observations {
+            (observation.host, observation.time_ms) = (host.clone(), time_ms);
+        }
+        fleet.submit_observations(node, &observations);
+    };
+    fleet.run_for(REPAIR_MS);
+    (2..4).for_each(|host| fleet.suppress_own_verdicts(host));
+    submit_events(&mut fleet, 2, ONE_HOST, START_MS, 1..burst_size);
+    submit_events(&mut fleet, 3, ONE_HOST, START_MS, 100..101);
+    fleet.run_for(3000);
+    fleet.network.isolated = (2..4).collect();
+    fleet.run_for(REPAIR_MS);
+    assert!(!fleet.has_verified_alert(fleet.console, &key));
+    submit_events(&mut fleet, 0, None, START_MS + offset_ms, 0..1);
+    fleet.run_for(TIMELY_MS);
+    fleet.has_verified_alert(fleet.console, &key)
+}
+
+#[test]
+fn an_unreachable_sites_witness_of_one_host_hides_no_simultaneous_or_earlier_event() {
+    for name in ["vessel", "port-c"] {
+        // A witness lists all of the smaller burst, and only a part of the larger one.
+        for burst_size in [3, 60] {
+            for offset_ms in [1000, 0, -1000] {
+                assert!(
+                    has_alert_after_burst(name, burst_size, offset_ms),
+                    "site {name}, burst_size {burst_size}, offset_ms {offset_ms}"
+                );
+            }
+        }
+    }
+}
