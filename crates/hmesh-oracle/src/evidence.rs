@@ -45,6 +45,8 @@ pub struct Delivery {
     pub host: Host,
     /// The node that this copy was sent to.
     pub node: u32,
+    /// That node's site.
+    pub site: u32,
     /// When the node acknowledged it. `None` if the copy may count but need not: it was never
     /// acknowledged, or every disk that was promised to hold it has been lost.
     pub acknowledged_ms: Option<i64>,

@@ -230,13 +230,14 @@ impl<E: Ord + Clone> Oracle<E> {
         if alert.score > exact_score * (1.0 + ROUNDING_ERROR) {
             return Err(Violation::ScoreTooHigh(exact_score));
         }
-        if has_two_hosts(&events, |_| true) || has_shared_hostless_flood(&events) {
-            return Ok(());
-        }
         let is_known = |copy: &Delivery| {
             copy.is_acknowledged_by(alert.detected_ms - PROPAGATION_MS)
                 && is_known_to_decider(copy.node)
         };
+        let is_alias_known = |copy: &EventCopy| !copy.may_be_withheld && is_known(&copy.delivery);
+        if has_two_hosts(&events, |_| true, is_alias_known) || has_shared_hostless_flood(&events) {
+            return Ok(());
+        }
         find_single_source(&events, is_known)
             .map_or(Ok(()), |node| Err(Violation::SingleSource(node)))
     }
@@ -245,7 +246,9 @@ impl<E: Ord + Clone> Oracle<E> {
     pub fn find_optional_cause(&self, episode: &Episode<E>, time_ms: i64) -> OptionalCause {
         let copies = self.get_recent_copies(episode.rule, &episode.entity, time_ms);
         let events = merge_copies(copies, |_| true);
-        if !has_two_hosts(&events, |_| true) && find_single_source(&events, |_| true).is_some() {
+        if !has_two_hosts(&events, |_| true, |_| true)
+            && find_single_source(&events, |_| true).is_some()
+        {
             OptionalCause::CopyAsSecondSource
         } else if copies
             .iter()

@@ -92,19 +92,10 @@ impl Evaluator {
                     }
                 }
                 Input::Nested { rule, group_field } => {
-                    let (mask, mut groups) =
-                        (rule.get_detection_mask(), BTreeMap::<_, Vec<_>>::new());
-                    for event in events
-                        .iter()
-                        .filter(|event| event.matched_rules & mask != 0)
-                    {
-                        let group = group_field.map(|field| event.copies[0].delivery.values[field]);
-                        groups.entry(group).or_default().push(*event);
-                    }
                     let other_mask = (outer.inputs.iter().enumerate())
                         .filter(|(other, _)| is_ordered && *other != index)
                         .fold(0, |mask, (_, input)| mask | input.get_detection_mask());
-                    for group in groups.into_values() {
+                    for group in split_into_groups(rule, *group_field, events) {
                         let mut matching = group.clone();
                         self.retain_matching_times(rule, &mut matching);
                         for (position, event) in matching.iter().enumerate() {
@@ -136,6 +127,20 @@ impl Evaluator {
         matches.retain(|found| found.inputs != 0);
         matches.sort_by_key(|found| found.time_ms);
         matches
+    }
+
+    /// Returns the times at which a group of the correlation `rule` matches, ascending within each group.
+    pub fn list_inner_match_times(
+        self,
+        rule: &Rule,
+        group_field: Option<usize>,
+        events: &[Event],
+    ) -> Vec<i64> {
+        let groups = split_into_groups(rule, group_field, events).flat_map(|mut group| {
+            self.retain_matching_times(rule, &mut group);
+            group
+        });
+        groups.map(|event| event.time_ms).collect()
     }
 
     /// Returns those of `events` at `time_ms` that match a detection rule in `other_mask`, if `rule`
@@ -248,6 +253,20 @@ impl Evaluator {
         }
         count
     }
+}
+
+/// Returns the events of the inner correlation `rule`, by their value of `group_field`.
+fn split_into_groups<'a>(
+    rule: &Rule,
+    group_field: Option<usize>,
+    events: &[Event<'a>],
+) -> impl Iterator<Item = Vec<Event<'a>>> {
+    let (mask, mut groups) = (rule.get_detection_mask(), BTreeMap::<_, Vec<_>>::new());
+    for event in (events.iter()).filter(|event| event.matched_rules & mask != 0) {
+        let group = group_field.map(|field| event.copies[0].delivery.values[field]);
+        groups.entry(group).or_default().push(*event);
+    }
+    groups.into_values()
 }
 
 /// Returns how many of the listed rules `indexes` are matched in order by `simultaneous` matches,

@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::evidence::{EventCopy, merge_copies, select_interval};
+use crate::evidence::{Event, EventCopy, merge_copies, select_interval};
 use crate::score::Evaluator;
-use crate::sources::{has_shared_hostless_flood, has_two_hosts, may_have_one_node};
-use crate::{Episode, Kind, RequiredEpisode, Rule};
+use crate::sources::{
+    has_independent_site, has_shared_hostless_flood, has_two_hosts, may_have_one_node,
+};
+use crate::{Episode, Input, Kind, RequiredEpisode, Rule};
 
 /// Withheld events need not count after this many half-lives.
 const WITHHELD_HALF_LIFE_COUNT: i64 = 6;
@@ -101,6 +103,41 @@ impl Search<'_> {
         .or_else(|| self.bisect_times(interior, tolerance_ms, &|copy| self.is_counted(copy)))
     }
 
+    /// Whether the events of an inner correlation have two sources by themselves, at a match that
+    /// counts at `time_ms` or later. No flooded key is required to have them by node.
+    fn has_nested_sources(
+        &self,
+        events: &[Event],
+        time_ms: i64,
+        is_counted: &dyn Fn(&EventCopy) -> bool,
+    ) -> bool {
+        self.rule.inputs.iter().any(|input| {
+            let Input::Nested { rule, group_field } = input else {
+                return false;
+            };
+            let mask = rule.get_detection_mask();
+            let accepts_by_node =
+                self.accepts_by_node && !self.copies.iter().any(|copy| copy.is_flooded);
+            let is_inner =
+                |copy: &EventCopy| is_counted(copy) && copy.delivery.matched_rules & mask != 0;
+            let has_two_sources = |events: &[Event]| {
+                has_two_hosts(events, is_inner, |_| true)
+                    || accepts_by_node && !events.is_empty() && !may_have_one_node(events, &[])
+            };
+            let mut inner = events.to_vec();
+            inner.retain(|event| event.matched_rules & mask != 0);
+            let find_end = |end_ms| inner.partition_point(|event| event.time_ms <= end_ms);
+            has_two_sources(&inner)
+                && (Evaluator::with_tolerance(0).list_inner_match_times(rule, *group_field, &inner))
+                    .into_iter()
+                    .filter(|match_ms| *match_ms > time_ms - self.rule.timespan_ms)
+                    .any(|match_ms| {
+                        let start = find_end(match_ms - rule.get_horizon_ms());
+                        has_two_sources(&inner[start..find_end(match_ms)])
+                    })
+        })
+    }
+
     /// Returns the earliest time of one of `candidates` at which the condition holds with two sources.
     ///
     /// Trying each time in turn would be quadratic. Both tests are monotone in the set of events, so a
@@ -141,12 +178,18 @@ impl Search<'_> {
                 },
                 |copy| copy.is_flooded,
             );
-            !may_have_one_node(evidence, &floods) && !has_shared_hostless_flood(&floods)
+            let is_independent = || {
+                has_independent_site(evidence, &merge_copies(self.copies, |_| true), is_evidence)
+            };
+            (!may_have_one_node(evidence, &floods) || !floods.is_empty() && is_independent())
+                && !has_shared_hostless_flood(&floods)
         };
         let is_proven = evaluator
             .evaluate_events(rule, &events, first_ms..=last_ms)
             .1
-            && (has_two_hosts(evidence, is_evidence) || (self.accepts_by_node && has_two_nodes()));
+            && (has_two_hosts(evidence, is_evidence, |_| true)
+                || self.accepts_by_node && has_two_nodes()
+                || tolerance_ms == 0 && self.has_nested_sources(&events, first_ms, &is_evidence));
         if !is_proven || first_ms == last_ms {
             return is_proven.then_some(first_ms);
         }

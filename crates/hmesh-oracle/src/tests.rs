@@ -5,6 +5,7 @@ use rand::{Rng, SeedableRng};
 use crate::*;
 
 const TIMESPAN_MS: i64 = 1_000;
+const NODES_PER_SITE: u32 = 10;
 const EPISODE: Episode<()> = Episode {
     rule: 0,
     entity: (),
@@ -19,6 +20,7 @@ fn build_copy(event_id: u64, time_ms: i64, node: u32) -> Delivery {
         values: [0; FIELD_COUNT],
         host: Host::Missing,
         node,
+        site: node / NODES_PER_SITE,
         acknowledged_ms: Some(time_ms),
     }
 }
@@ -416,5 +418,66 @@ fn an_inner_episode_counts_once_and_its_last_event_serves_no_other_step() {
             ..build_copy(1, 1, 1)
         });
         assert_eq!(judge_episode(rule, &copies), expected, "{times_ms:?}");
+    }
+}
+
+#[test]
+fn the_hosts_of_one_events_copies_are_aliases() {
+    use Host::Name;
+    let rule = build_rule(Kind::EventCount, 1.0);
+    let renamed = [(1..3, 0, 0, Name(1)), (1..3, 0, 1, Name(2))];
+    assert_eq!(judge_episode(&rule, &build_copies(&renamed)), FORBIDDEN);
+    let behind_relay = [
+        (1..2, 0, 0, Name(1)),
+        (2..3, 0, 0, Name(3)),
+        (1..3, 0, 1, Name(2)),
+    ];
+    assert_eq!(judge_episode(&rule, &build_copies(&behind_relay)), REQUIRED);
+
+    let oracle = build_rule_oracle(rule, &build_copies(&renamed));
+    let alert = build_alert(2, 2.0, 60_000);
+    assert_eq!(oracle.check_alert(&alert, |_| false), Ok(()));
+}
+
+#[test]
+fn a_flood_stands_for_no_event_of_a_site_that_shares_none() {
+    let rule = build_rule(Kind::EventCount, 1.0);
+    let judge_after_flood = |node, times_ms| {
+        let runs = [(0..65, 0), (99..100, node), (times_ms, node)];
+        let runs = runs.map(|(times_ms, node)| (times_ms, 0, node, Host::Name(1)));
+        judge_episode(&rule, &build_copies(&runs))
+    };
+    assert_eq!(judge_after_flood(NODES_PER_SITE, 0..0), REQUIRED);
+    assert_eq!(judge_after_flood(NODES_PER_SITE, 0..1), OPTIONAL);
+    assert_eq!(judge_after_flood(1, 0..0), OPTIONAL);
+}
+
+#[test]
+fn an_inner_correlations_sources_count_for_as_long_as_its_match() {
+    let inner = Rule {
+        inputs: vec![Input::Detection(0)],
+        timespan_ms: 500,
+        ..build_rule(Kind::EventCount, 2.0)
+    };
+    let inner = Input::Nested {
+        rule: inner,
+        group_field: None,
+    };
+    let rule = Rule {
+        inputs: vec![inner, Input::Detection(1)],
+        ..build_rule(Kind::TemporalOrdered, 2.0)
+    };
+    // The first event precedes the outer timespan of the last one.
+    for (first_node, first_host, expected) in [
+        (1, Host::Name(2), REQUIRED),
+        (1, Host::Missing, REQUIRED),
+        (0, Host::Name(2), FORBIDDEN),
+    ] {
+        let copies = build_copies(&[
+            (-400..-399, 0, first_node, first_host),
+            (10..11, 0, 0, Host::Name(1)),
+            (900..901, 1, 0, Host::Name(1)),
+        ]);
+        assert_eq!(judge_episode(&rule, &copies), expected, "{copies:?}");
     }
 }

@@ -287,6 +287,7 @@ impl Event {
 
     pub(crate) fn build_delivery(
         &self,
+        topology: &Topology,
         host: HostIndex,
         has_second_pack: bool,
         acknowledged_ms: Option<i64>,
@@ -298,6 +299,7 @@ impl Event {
             values: [self.value, 0, 0],
             host: self.host,
             node: host as u32,
+            site: topology.get_site(host) as u32,
             acknowledged_ms,
         }
     }

@@ -17,6 +17,9 @@ use super::resources::summarize_resources;
 use super::trend::Trend;
 use crate::Alert;
 
+/// A decider must know a peer's copies this long after an outage of either: twice its wait for a backlog.
+const CATCH_UP_MS: i64 = 60_000;
+
 /// Checks the `records` of all machines of one load.
 pub fn check_records(records: Vec<Record>) -> anyhow::Result<Report> {
     let record = Record::merge(records)?;
@@ -185,7 +188,7 @@ pub(super) fn replay_senders(
                     history.add_delivery(
                         rule,
                         event.entity,
-                        workload.build_delivery(event, node, acknowledged_ms),
+                        workload.build_delivery(event, &plan.layout, node, acknowledged_ms),
                     );
                 }
             }
@@ -254,7 +257,7 @@ fn check_alert(
         members[node as usize].site == members[decider].site
             && [node as usize, decider].iter().all(|&member| {
                 outages
-                    .find_outage_end(member, &(plan.start_ms..detected_ms))
+                    .find_outage_end(member, &(detected_ms - CATCH_UP_MS..detected_ms))
                     .is_none()
             })
     };

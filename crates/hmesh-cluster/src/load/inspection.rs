@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use super::faults::Fault;
 use super::monitor::POLL_TIMEOUT;
 use super::plan::Plan;
-use crate::Cluster;
 use crate::parallel::map_parallel;
+use crate::{Alert, Cluster};
 
 const ALERT_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Away from faults, the keys of one batch in this many are queried.
@@ -50,15 +50,28 @@ struct AlertCursor {
     alert_ids: BTreeSet<String>,
 }
 
-/// Polls every node until `drained_ms` is set. Returns the alerts of this load by id.
+/// The copies of each alert by id, and one alert for each verdict.
+type ServedAlerts = (BTreeMap<String, Vec<NodeAlert>>, Vec<Alert>);
+
+/// Returns what identifies the verdict behind `alert`. An episode can have several.
+pub(super) fn get_verdict_id(alert: &Alert) -> (String, String, Timestamp) {
+    (
+        alert.id.clone(),
+        alert.detected_by.clone(),
+        alert.detected_at,
+    )
+}
+
+/// Polls every node until `drained_ms` is set. Returns the alerts of this load.
 pub(super) fn collect_node_alerts(
     cluster: &Cluster,
     plan: &Plan,
     drained_ms: &OnceLock<i64>,
-) -> anyhow::Result<BTreeMap<String, Vec<NodeAlert>>> {
+) -> anyhow::Result<ServedAlerts> {
     let nodes = Vec::from_iter(plan.layout.get_nodes());
     let mut cursors = vec![AlertCursor::default(); nodes.len()];
     let mut served = BTreeMap::<_, Vec<_>>::new();
+    let mut verdicts = BTreeMap::new();
     while drained_ms.get().is_none() {
         std::thread::sleep(ALERT_POLL_INTERVAL);
         let pages = map_parallel(&nodes, |node| {
@@ -86,15 +99,16 @@ pub(super) fn collect_node_alerts(
                 );
                 cursor.after = alert.sequence;
                 if alert.event_time.as_millisecond() >= plan.start_ms {
-                    served.entry(alert.id).or_default().push(NodeAlert {
+                    served.entry(alert.id.clone()).or_default().push(NodeAlert {
                         received_ms: alert.received_at.as_millisecond(),
                         node,
                     });
+                    verdicts.entry(get_verdict_id(&alert)).or_insert(alert);
                 }
             }
         }
     }
-    Ok(served)
+    Ok((served, verdicts.into_values().collect()))
 }
 
 /// Returns the keys, as rule and entity, for which `node` is queried: those of its own events

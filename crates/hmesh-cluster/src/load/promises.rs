@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hmesh_oracle::Oracle;
 use serde::Serialize;
 
+use super::inspection::get_verdict_id;
 use super::plan::Plan;
 use super::record::Record;
 use super::report::{DETECTION_LIMIT_MS, Distribution, Report, TIMELY_CLASS};
@@ -62,6 +63,10 @@ pub(super) fn check_promises(
     let lost_alerts = (record.node_alerts.iter())
         .filter(|(id, _)| !console_ids.contains(id))
         .map(|(id, copies)| format!("{} served {id}", plan.layout.members[copies[0].node].name));
+    // A console that completes a sampled proof adds sources that the decider did not count.
+    let verdicts = BTreeMap::from_iter(
+        (alerts.clone().chain(&record.node_verdicts)).map(|alert| (get_verdict_id(alert), alert)),
+    );
     let recovered = get_class("recovered");
     let packet_ratio = report.resources.scanner_packet_ratio;
     vec![
@@ -76,10 +81,8 @@ pub(super) fn check_promises(
         check_latency("P3 detection while cut off", "cut_off_decision"),
         PromiseCheck::new(
             "P3 no unreachable source",
-            alerts.len(),
-            alerts
-                .clone()
-                .filter_map(|alert| find_stale_source(plan, record, alert)),
+            verdicts.len(),
+            (verdicts.values()).filter_map(|alert| find_stale_source(plan, record, alert)),
         ),
         PromiseCheck::from_p99(
             "P4 acknowledgement",

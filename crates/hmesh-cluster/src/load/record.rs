@@ -15,7 +15,7 @@ use super::plan::Plan;
 use crate::{Alert, Layout};
 
 /// Starts a record file, and names its version. The rest is postcard, compressed with zstd.
-const FILE_HEADER: &[u8] = b"hmesh load record 5\n";
+const FILE_HEADER: &[u8] = b"hmesh load record 6\n";
 
 /// What happened to the batches of one node. They are sent and acknowledged in order.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -93,6 +93,8 @@ pub struct Record {
     pub(super) alerts: Vec<ObservedAlert>,
     /// The alerts that nodes served, by id.
     pub(super) node_alerts: BTreeMap<String, Vec<NodeAlert>>,
+    /// Each verdict behind `node_alerts`, once. Nodes list only the sources in its own proof.
+    pub(super) node_verdicts: Vec<Alert>,
     pub(super) scores: Vec<ObservedScore>,
     /// The CPU time of the load generator.
     pub(super) generator_cpu_ms: u64,
@@ -114,6 +116,7 @@ impl Record {
             membership_whole_ms: None,
             alerts: Vec::new(),
             node_alerts: BTreeMap::new(),
+            node_verdicts: Vec::new(),
             scores: Vec::new(),
             generator_cpu_ms: 0,
             errors: Vec::new(),

@@ -92,7 +92,7 @@ pub fn run_load(cluster: &Cluster, plan: Plan) -> anyhow::Result<Record> {
             results.push(alerts.map(|alerts| record.alerts = alerts));
         }
         if let Some(alerts) = node_alerts.map(join_thread) {
-            results.push(alerts.map(|alerts| record.node_alerts = alerts));
+            results.push(alerts.map(|alerts| (record.node_alerts, record.node_verdicts) = alerts));
         }
     });
     if inspects_nodes {

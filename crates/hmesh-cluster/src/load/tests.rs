@@ -277,7 +277,7 @@ fn each_promise_check_fails_on_a_record_that_violates_it() {
             }
         },
     );
-    assert_failures(&["P3 no unreachable source"], &|record| {
+    let add_unreachable_source = |record: &mut Record| {
         let (layout, cut) = (&plan.layout, plan.cut.as_ref().unwrap());
         let decider = layout
             .get_nodes()
@@ -291,6 +291,20 @@ fn each_promise_check_fails_on_a_record_that_violates_it() {
         alert.detected_by = layout.members[decider].name.clone();
         alert.detected_at = Timestamp::from_millisecond(cut.period_ms.end - 1).unwrap();
         alert.sources.push(layout.members[decider + 1].name.clone());
+    };
+    assert_failures(&["P3 no unreachable source"], &add_unreachable_source);
+    // Only the console's completion of the proof names that source.
+    assert_failures(&[], &|record| {
+        add_unreachable_source(record);
+        let mut verdict = record.alerts[0].alert.clone();
+        verdict.sources = vec![verdict.detected_by.clone()];
+        record.node_verdicts.push(verdict);
+    });
+    // The console lists another verdict of the episode.
+    assert_failures(&["P3 no unreachable source"], &|record| {
+        add_unreachable_source(record);
+        let verdict = std::mem::replace(&mut record.alerts[0], perfect.alerts[0].clone());
+        record.node_verdicts.push(verdict.alert);
     });
     assert_failures(&["P4 acknowledgement"], &|record| {
         for sender in &mut record.senders {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::events::{self, EntityCodec, Event, Signal};
 use super::rules::{CORRELATIONS, SOAK_TIMESPAN_MS, build_rule_sources, build_soak_correlations};
 use super::{attacks, production};
-use crate::{Alert, Topology};
+use crate::{Alert, Layout, Topology};
 
 /// The steps of an attack, with their values. Every step is necessary.
 pub(super) type Recipe = &'static [(Signal, u16)];
@@ -101,6 +101,7 @@ impl Workload {
     pub(super) fn build_delivery(
         self,
         event: &Event,
+        layout: &Layout,
         node: usize,
         acknowledged_ms: Option<i64>,
     ) -> Delivery {
@@ -111,6 +112,7 @@ impl Workload {
             values: [event.value.into(), 0, 0],
             host: Host::Name(event.host as u32),
             node: node as u32,
+            site: layout.get_site_index(node) as u32,
             acknowledged_ms,
         }
     }

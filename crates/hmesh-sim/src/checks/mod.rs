@@ -112,7 +112,8 @@ fn build_oracle(topology: &Topology, copies: impl Iterator<Item = EventCopy>) ->
         hmesh_oracle::History::new(rules.map(|build| RuleKind::ALL.map(build)).concat());
     for copy in copies {
         let EventCopy { event, host, .. } = copy;
-        let delivery = event.build_delivery(host, copy.has_second_pack, copy.acknowledged_ms);
+        let delivery =
+            event.build_delivery(topology, host, copy.has_second_pack, copy.acknowledged_ms);
         for rule_index in BTreeSet::from([event.rule as usize, event.rule.get_second_index()]) {
             history.add_delivery(rule_index, event.get_entity(topology, host), delivery);
         }

@@ -58,8 +58,12 @@ impl Pass {
                         for event in plan.generate_events(node, batch) {
                             for rule in workload.find_rules(&event) {
                                 if let Some(shard) = self.find_shard(rule, event.entity) {
-                                    let delivery =
-                                        workload.build_delivery(&event, node, acknowledged_ms);
+                                    let delivery = workload.build_delivery(
+                                        &event,
+                                        &plan.layout,
+                                        node,
+                                        acknowledged_ms,
+                                    );
                                     buffers[shard].push((rule, event.entity, delivery));
                                 }
                             }
