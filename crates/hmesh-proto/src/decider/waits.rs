@@ -89,7 +89,7 @@ fn is_left_to_site(context: &Context, witness: &Witness) -> bool {
     match get_received_site_status(context, vessel) {
         // A report omits the bytes in flight, which a failed link has lost.
         Some((site_status, time_ms)) if site_status.backlog_entries == 0 => {
-            !is_site_status_fresh(context, time_ms) && has_one_host(context, witness)
+            !is_site_status_fresh(context, time_ms) && !has_two_hosts(context, witness)
         }
         _ => !has_two_hosts(context, witness),
     }
@@ -114,21 +114,22 @@ pub(super) fn must_await_upload(context: &Context, replicas: &Replicas, witness:
         && !may_have_expired_copies(context, witness)
 }
 
-/// Whether `witness` names one host, and another copy of one of its events may be in transit.
+/// Whether another copy of an event of `witness` may be in transit, given that it names one host, or
+/// is of one other vessel and names no two.
 pub(super) fn must_await_copy(
     context: &Context,
     witness: &Witness,
     candidate: &mut Candidate,
 ) -> bool {
-    if !has_one_host(context, witness) {
+    let vessel = find_sole_vessel(context, witness).filter(|_| !has_two_hosts(context, witness));
+    if vessel.is_none() && !has_one_host(context, witness) {
         return false;
     }
     let found = &mut candidate.one_host_witness_ms;
     // A later witness means that copies have refuted the former one.
     found.take_if(|(time_ms, _)| *time_ms < witness.time_ms);
     let (_, found_ms) = *found.get_or_insert((witness.time_ms, context.clock_ms));
-    let report = find_sole_vessel(context, witness)
-        .and_then(|vessel| get_received_site_status(context, vessel));
+    let report = vessel.and_then(|vessel| get_received_site_status(context, vessel));
     context.clock_ms < found_ms + COPY_SKEW_MS
         || report.is_some_and(|(_, reported_ms)| reported_ms < found_ms + STATUS_INTERVAL_MS)
 }

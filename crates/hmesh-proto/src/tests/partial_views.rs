@@ -318,7 +318,6 @@ fn an_upload_that_lacks_the_originals_of_one_host_raises_no_alert_ashore() {
 }
 
 #[test]
-#[should_panic(expected = "an uploaded copy is a second source")]
 fn an_upload_that_lacks_originals_without_a_host_raises_no_alert_ashore() {
     let has_alert = has_alert_after_partial_upload(None, 0);
     assert!(!has_alert, "an uploaded copy is a second source");
@@ -464,15 +463,16 @@ fn the_ring_decides_the_episodes_of_a_vessel_that_lost_its_disks_during_a_cut() 
 fn has_alert_after_burst(name: &str, burst_size: u32, offset_ms: i64) -> bool {
     let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 1), (name, 2)]);
     let key = build_key(SMALL_RULE, "target");
-    let submit_events = |fleet: &mut Fleet, node, host: Option<&str>, time_ms, event_ids: std::ops::Range<u32>| {
-        let host = host.map(|name| Value::new(&hmesh_event::canonicalize_value("", name)));
-        let contributions = build_contributions(&key, event_ids);
-        let mut observations = Vec::from_iter(contributions.iter().map(build_observation));
-        for observation in &mut observations {
-            (observation.host, observation.time_ms) = (host.clone(), time_ms);
-        }
-        fleet.submit_observations(node, &observations);
-    };
+    let submit_events =
+        |fleet: &mut Fleet, node, host: Option<&str>, time_ms, event_ids: std::ops::Range<u32>| {
+            let host = host.map(|name| Value::new(&hmesh_event::canonicalize_value("", name)));
+            let contributions = build_contributions(&key, event_ids);
+            let mut observations = Vec::from_iter(contributions.iter().map(build_observation));
+            for observation in &mut observations {
+                (observation.host, observation.time_ms) = (host.clone(), time_ms);
+            }
+            fleet.submit_observations(node, &observations);
+        };
     fleet.run_for(REPAIR_MS);
     (2..4).for_each(|host| fleet.suppress_own_verdicts(host));
     submit_events(&mut fleet, 2, ONE_HOST, START_MS, 1..burst_size);
