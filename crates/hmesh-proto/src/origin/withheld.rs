@@ -19,6 +19,9 @@ use crate::verdict::{RuleDigest, compute_rule_digest};
 
 const STATE_NAME: &str = "withheld";
 const CHUNKS_PER_SLICE: usize = 16;
+/// Below this share of the disk budget, closed logs stay for the retention period. It is just below
+/// the range in which a node raises its floor.
+const KEPT_PERCENT: u64 = 75;
 
 #[derive(Default, Serialize, Deserialize)]
 struct ThinningCheckpoint {
@@ -203,7 +206,7 @@ impl WithheldLogs {
         // A wall clock that jumps ahead must not delete anything.
         let now_ms = context.unix_ms.min(context.clock.estimate_unix_ms());
         let has_room = context.logs.storage.get_status().used_bytes
-            < context.config.get_disk_budget_bytes() / 2;
+            < context.config.get_disk_budget_bytes() / 100 * KEPT_PERCENT;
         let outage_ms = i64::from(has_room) * context.config.get_retention_ms();
         let expiry_ms = match checkpoint.rule_version == context.rules.version() {
             true => now_ms - horizons_ms.max().unwrap_or(0) - outage_ms,

@@ -124,7 +124,7 @@ fn a_withheld_log_is_deleted_after_the_longest_timespan_and_the_longest_outage()
         for host in &mut fleet.hosts {
             host.config.retention_days = 1.0 / 24.0;
         }
-        fleet.hosts[0].config.disk_budget_mib = Some(if has_room { 1000 } else { 120 });
+        fleet.hosts[0].config.disk_budget_mib = Some(if has_room { 1000 } else { 92 });
         fleet.hosts[0].storage.lock_content().bytes_per_entry = 1 << 20;
         fleet.start_hosts();
         let key = build_key(SMALL_RULE, "target");
@@ -165,10 +165,15 @@ fn a_pack_that_arrives_after_a_long_outage_gets_the_withheld_events_since_its_pu
 }
 
 #[test]
-#[should_panic(expected = "the withheld events were deleted")]
 fn a_late_pack_gets_the_withheld_events_of_a_node_that_has_used_half_of_its_budget() {
+    assert!(has_alert_after_late_pack(120));
+}
+
+#[test]
+#[should_panic(expected = "the withheld events were deleted")]
+fn a_late_pack_gets_the_withheld_events_of_a_node_whose_budget_is_nearly_used() {
     assert!(
-        has_alert_after_late_pack(120),
+        has_alert_after_late_pack(92),
         "the withheld events were deleted"
     );
 }
