@@ -77,24 +77,3 @@ fn a_revocation_by_a_copy_of_the_certificate_prevents_a_renewal() {
         "the CA has renewed a key whose issuer is revoked"
     );
 }
-
-#[test]
-#[should_panic(expected = "two keys have one node id")]
-fn the_ca_and_a_site_authority_never_issue_one_node_id_twice() {
-    let directory = tempfile::tempdir().unwrap();
-    let [ca, site_ca, first, second] =
-        ["ca", "site-ca", "first", "second"].map(|name| directory.path().join(name));
-    let fleet = Registry::create_fleet(&ca, "fleet").unwrap();
-    (fleet.delegate_site("vessel", Uplink::Satellite, NEVER_EXPIRES_MS, &site_ca)).unwrap();
-    let site = Registry::open(&site_ca).unwrap();
-    let [first, second] = [(site, first), (fleet, second)].map(|(registry, output_directory)| {
-        let result = registry.enrol_subject(
-            &build_subject("node"),
-            None,
-            NEVER_EXPIRES_MS,
-            &output_directory,
-        );
-        result.ok().map(|identity| identity.node)
-    });
-    assert!(first != second, "two keys have one node id");
-}

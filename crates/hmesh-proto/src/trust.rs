@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hmesh_identity::{
-    Certificate, Identity, PublicKey, Role, SignedMessage, TrustRoot, Uplink, verify_batch,
+    Certificate, Identity, NodeId, PublicKey, Role, SignedMessage, TrustRoot, Uplink, verify_batch,
 };
 use hmesh_log::{ANNOTATION_SCOPE, Coverage, FLEET_SCOPE, LogId, Position, Stream};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -101,6 +101,20 @@ impl Trust {
         keys.into_iter()
             .flatten()
             .filter_map(|key| self.revocations.get(&key))
+    }
+}
+
+/// The first key seen for each node id. Authorities that do not know of each other can issue one
+/// name, and so one id, to several keys. Each of those keys is a source.
+#[derive(Default)]
+pub struct NodeKeys(BTreeMap<NodeId, PublicKey>);
+
+impl NodeKeys {
+    /// Records `identity`. Returns an id for its key if its node id was first seen with another key.
+    pub fn assign_alias(&mut self, identity: &Identity) -> Option<u64> {
+        let key = identity.public_key;
+        (*self.0.entry(identity.node).or_insert(key) != key)
+            .then(|| crate::encoding::compute_hash(&(identity.node, key)))
     }
 }
 

@@ -57,7 +57,7 @@ impl Engine {
                         .any(|copy| copy.source.node != event[0].source.node || copy.shows_flood())
                 })
                 .flatten()
-                .for_each(|copy| visit(copy.to_fact(&plan, &episode.key)));
+                .for_each(|copy| visit(reader.build_fact(copy)));
         }
     }
 
@@ -98,7 +98,7 @@ impl Engine {
                 time_ms,
                 score: evaluate_entries(&plan, time_ms, &entries)?,
                 facts: (entries.iter().rev())
-                    .map(|entry| entry.to_fact(&plan, &episode.key))
+                    .map(|entry| reader.build_fact(entry))
                     .collect(),
             });
         }

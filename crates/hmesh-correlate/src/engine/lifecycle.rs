@@ -74,6 +74,7 @@ impl Engine {
                 rules: rules.clone(),
                 retractions: checkpoint.retractions,
                 exclusion: None,
+                aliases: Default::default(),
                 page_size: (limits.search_facts / 16) as usize,
                 read_count: 0,
             },
@@ -185,6 +186,12 @@ impl Engine {
     /// take no part in the two-source test. Only [`Self::reevaluate_facts`] applies it to the past.
     pub fn set_exclusion(&mut self, is_excluded: impl Fn(&Source) -> bool + Send + 'static) {
         self.store.exclusion = Some(Box::new(is_excluded));
+    }
+
+    /// Makes the two-source tests take the log of `source` for one of the node `alias`. It must be
+    /// called before a fact of that log is inserted or evaluated. Results name the log's own node.
+    pub fn set_node_alias(&mut self, source: &Source, alias: u64) {
+        self.store.aliases.insert(source, alias);
     }
 
     /// Evaluates all stored facts again in the background, from one timespan before each rule's change.

@@ -218,7 +218,8 @@ impl Engine {
                 &get_windows(time_ms..=time_ms + plan.root().horizon_ms - 1, timespan_ms),
             ) {
                 watch.last_use = self.statistics.inserted_facts;
-                watch.record_insert(leaf, time_ms, units, fact.source.node);
+                let node = self.store.aliases.get_alias(&fact.source);
+                watch.record_insert(leaf, time_ms, units, node);
             }
         }
         if let Some(times) = insert.times.clone() {

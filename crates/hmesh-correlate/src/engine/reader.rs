@@ -18,6 +18,31 @@ pub(super) type Retractions = BTreeMap<FactId, RuleId>;
 
 pub(super) type SourceFilter = Box<dyn Fn(&Source) -> bool + Send>;
 
+/// The ids that the two-source tests use in place of [`Source::node`].
+#[derive(Default)]
+pub(super) struct NodeAliases {
+    by_log: BTreeMap<(u64, u64), u64>,
+    nodes: BTreeMap<u64, u64>,
+}
+
+impl NodeAliases {
+    pub fn insert(&mut self, source: &Source, alias: u64) {
+        self.by_log.insert((source.node, source.log), alias);
+        self.nodes.insert(alias, source.node);
+    }
+
+    /// Returns the alias of the log of `source`, or else its node.
+    #[inline]
+    pub fn get_alias(&self, source: &Source) -> u64 {
+        *(self.by_log.get(&(source.node, source.log))).unwrap_or(&source.node)
+    }
+
+    /// Reverses [`Self::get_alias`].
+    pub fn get_node(&self, alias: u64) -> u64 {
+        *self.nodes.get(&alias).unwrap_or(&alias)
+    }
+}
+
 pub(super) struct FactStore {
     pub index: Box<dyn EvidenceIndex>,
     /// The index holds the facts of these rules under their derivation ids, so that facts of
@@ -26,6 +51,7 @@ pub(super) struct FactStore {
     pub retractions: Retractions,
     /// Selects the facts that no evaluation reads. Bounds and scans still do.
     pub exclusion: Option<SourceFilter>,
+    pub aliases: NodeAliases,
     /// The facts to hold in memory at once: by default about 300 KB of entries.
     pub page_size: usize,
     /// The number of facts read so far, which is also the clock of work budgets.
@@ -137,6 +163,13 @@ pub(super) fn select_key(key: &Key, times: Range<i64>) -> Selection {
 }
 
 impl KeyReader<'_> {
+    /// Returns the stored fact of an entry from [`Self::read_entries`].
+    pub fn build_fact(&self, entry: &KeyFact) -> Fact {
+        let mut fact = entry.to_fact(self.plan, self.key);
+        fact.source.node = self.store.aliases.get_node(entry.source.node);
+        fact
+    }
+
     /// Removes some milliseconds from one end of `times`, and returns their entries, sorted.
     pub fn read_entries(
         &mut self,
@@ -153,6 +186,9 @@ impl KeyReader<'_> {
                 }
             });
         *times = selection.positions.start.time_ms..selection.positions.end.time_ms;
+        for entry in &mut entries {
+            entry.source.node = self.store.aliases.get_alias(&entry.source);
+        }
         // The stable sort merges the sorted runs of the index.
         entries.sort();
         entries

@@ -57,7 +57,7 @@ pub(super) fn build_witness(reader: &mut KeyReader<'_>, crossing: Crossing) -> O
         selected = entries;
     }
     let facts = (selected.iter().rev())
-        .map(|entry| entry.to_fact(plan, reader.key))
+        .map(|entry| reader.build_fact(entry))
         .collect();
     Some(Witness {
         time_ms,
@@ -119,9 +119,12 @@ pub(super) fn compute_score(reader: &mut KeyReader<'_>, time_ms: i64) -> Score {
     evaluator.advance_to(plan, time_ms);
     let pair = evaluator.find_host_pair(plan);
     cover.add_pair(pair.filter(|pair| pair[0].time_ms > time_ms - plan.root().timespan_ms));
+    let aliases = cover.select_nodes().into_iter();
+    let mut sources = Vec::from_iter(aliases.map(|alias| reader.store.aliases.get_node(alias)));
+    sources.sort_unstable();
     Score {
         score: evaluator.get_score(plan),
-        sources: cover.select_nodes().into_iter().collect(),
+        sources,
         is_episode,
     }
 }

@@ -31,11 +31,17 @@ fn select_proven_facts(facts: &[Fact]) -> Vec<Fact> {
     }
     let mut sorted: Vec<&Fact> = facts.iter().collect();
     sorted.sort_by_key(|fact| fact.contribution.time_ms);
-    let mut nodes = BTreeSet::new();
+    // The sources of a witness with one node id are keys, which have logs of their own.
+    let has_one_node = (facts.iter()).all(|fact| fact.source.node == facts[0].source.node);
+    let mut origins = BTreeSet::new();
     sorted
         .into_iter()
-        .filter(|fact| nodes.insert(fact.source.node))
-        .take(SAMPLE_NODES)
+        .filter(|fact| origins.insert((fact.source.node, has_one_node.then_some(fact.source.log))))
+        .take(if has_one_node {
+            MAX_PROVEN_FACTS
+        } else {
+            SAMPLE_NODES
+        })
         .cloned()
         .collect()
 }

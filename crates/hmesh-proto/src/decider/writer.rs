@@ -11,6 +11,7 @@ use crate::encoding::encode;
 use crate::log::{Proof, Stream};
 use crate::replicas::Replicas;
 use crate::ring::RingOwner;
+use crate::trust::Trust;
 use crate::verdict::VerdictBody;
 use crate::wire::Message;
 
@@ -19,7 +20,7 @@ const MAX_PROOF_BYTES: usize = 12 << 10;
 
 /// Returns `proof` if it is small; otherwise the smallest chunk proofs of two nodes, or one entry of
 /// each. Two entries, a key and a rule or its summary are far below [`crate::log::MAX_ENTRY_BYTES`].
-fn limit_proof_size(mut proof: Proof) -> Proof {
+fn limit_proof_size(mut proof: Proof, trust: &mut Trust) -> Proof {
     if encode(&proof).len() <= MAX_PROOF_BYTES {
         return proof;
     }
@@ -27,9 +28,11 @@ fn limit_proof_size(mut proof: Proof) -> Proof {
         .chunks
         .sort_by_key(|chunk| chunk.entries.as_bytes().len());
     let mut nodes = BTreeSet::new();
-    proof
-        .chunks
-        .retain(|chunk| nodes.len() < 2 && nodes.insert(chunk.chunk.log.origin));
+    proof.chunks.retain(|chunk| {
+        let origin = trust.verify_certificate(&proof.certificates[chunk.certificate_index]);
+        nodes.len() < 2
+            && origin.is_some_and(|origin| nodes.insert((origin.node, origin.public_key)))
+    });
     // Merging drops the certificates that are no longer used.
     let mut sample = Proof::default();
     sample.merge(proof);
@@ -61,7 +64,7 @@ impl Decider {
             .iter()
             .map(|fact| SiteId(fact.source.site))
             .collect();
-        let proof = limit_proof_size(proof);
+        let proof = limit_proof_size(proof, &mut context.logs.trust);
         let verdict = VerdictBody {
             rule: rule.clone(),
             key: episode.key.clone(),

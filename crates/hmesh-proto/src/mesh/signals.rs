@@ -127,6 +127,7 @@ impl Mesh {
         };
         (self.replicas).record_change(&self.context, change, source, priority);
         if stream.is_evidence() {
+            (self.replicas).record_signing_key(&mut self.context, change.chunk.log);
             let mut facts = std::mem::take(&mut self.context.logs.pending_facts);
             let pending_count = facts.len();
             self.context.logs.read_facts(

@@ -6,7 +6,7 @@ mod settlement_ledger;
 mod settlement_state;
 mod verdict_table;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hmesh_correlate::{Engine, Episode, Fact};
 use hmesh_identity::SiteId;
@@ -19,9 +19,10 @@ use crate::api::ConnectionId;
 use crate::context::{Context, Signal};
 use crate::directory::is_shore_node;
 use crate::encoding::{decode_versioned, encode_versioned};
-use crate::log::{Coverage, LogId, derive_facts};
+use crate::log::{Coverage, LogId, Position, derive_facts};
 use crate::storage::IndexName;
 use crate::timing::BACKLOG_PAUSE_MS;
+use crate::trust::NodeKeys;
 
 /// A mirror that nobody has needed for this long only offers what it holds.
 const IDLE_MS: i64 = 3000;
@@ -74,6 +75,9 @@ pub struct Replica {
     unindexed: Coverage,
     /// The revoked evidence, which `engine` excludes.
     excluded: Coverage,
+    node_keys: NodeKeys,
+    /// The evidence logs whose keys `node_keys` has seen.
+    keyed_logs: BTreeSet<LogId>,
     /// For each log of `unindexed`, the event time down to which it has been indexed.
     indexed_times_ms: BTreeMap<LogId, i64>,
     /// The index may have dropped facts below this time, although their entries are held.
@@ -188,6 +192,8 @@ impl Replicas {
             deferred_ms: 0,
             unindexed,
             excluded: Coverage::default(),
+            node_keys: NodeKeys::default(),
+            keyed_logs: BTreeSet::new(),
             indexed_times_ms: BTreeMap::new(),
             floor_ms: checkpoint.floor_ms.unwrap_or(i64::MIN),
             needed_ms: i64::MIN / 2,
@@ -201,6 +207,10 @@ impl Replicas {
             replica.engine.reevaluate_facts();
         }
         self.sites.insert(site, replica);
+        let evidence = (context.logs).select_held(site, |log| log.stream.is_evidence());
+        for log in evidence.iter_logs() {
+            self.record_signing_key(context, log);
+        }
         self.restore_expired_facts(context);
         self.verdicts.unlisted.extend(
             context
@@ -212,6 +222,22 @@ impl Replicas {
             context
                 .signals
                 .push_back(Signal::CandidateRecovered(episode));
+        }
+    }
+
+    /// Makes the evidence log `log` of this node's site another source than the logs that have its
+    /// node id and another key. It must be called before the log's facts are indexed.
+    pub fn record_signing_key(&mut self, context: &mut Context, log: LogId) {
+        if context.is_own_site(log.site)
+            && let Some(replica) = self.sites.get_mut(&log.site)
+            && !replica.keyed_logs.contains(&log)
+            && let Some(origin) = context.logs.get_origin(log)
+        {
+            replica.keyed_logs.insert(log);
+            if let Some(alias) = replica.node_keys.assign_alias(&origin) {
+                let source = Position { log, sequence: 0 }.into();
+                replica.engine.set_node_alias(&source, alias);
+            }
         }
     }
 

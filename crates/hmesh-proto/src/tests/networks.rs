@@ -422,6 +422,66 @@ fn two_processes_with_one_key_are_reported_and_a_moved_node_is_not() {
     }
 }
 
+/// Returns a fleet whose hosts 3 and 4 have one name and two keys.
+fn start_fleet_with_repeated_name() -> Fleet {
+    let mut fleet = Fleet::create(&[("port", 5)]);
+    let name = fleet.get_identity(3).name.clone();
+    fleet.hosts[4].credentials = AUTHORITY.issue_credentials(
+        &name,
+        "port",
+        hmesh_identity::Role::Node,
+        hmesh_identity::Uplink::Terrestrial,
+        [7; 32],
+        hmesh_identity::NEVER_EXPIRES_MS,
+    );
+    fleet.start_hosts();
+    fleet
+}
+
+#[test]
+fn two_keys_with_one_name_are_two_sources() {
+    for (rule, event_count) in [(SMALL_RULE, 3), (LARGE_RULE, 480), (HUGE_RULE, 900)] {
+        for is_restarted in [false, true] {
+            let mut fleet = start_fleet_with_repeated_name();
+            let key = build_key(rule, "target");
+            fleet.submit_events(3, &key, 0..1);
+            fleet.submit_events(4, &key, 1..event_count - 1);
+            fleet.run_for(REPAIR_MS);
+            if is_restarted {
+                restart_fleet_after(&mut fleet, 1000);
+            }
+            fleet.submit_events(4, &key, event_count - 1..event_count);
+            fleet.expect_alert(&key, REPAIR_MS);
+            let name = fleet.get_identity(3).name.clone();
+            for alert in fleet.list_alerts(fleet.console, &key) {
+                assert_eq!(alert.sources, [name.clone(), name.clone()]);
+            }
+        }
+    }
+}
+
+#[test]
+fn each_of_two_keys_with_one_name_is_one_source_across_restarts_and_copies() {
+    for (origin, other) in [(3, 4), (4, 3)] {
+        let mut fleet = start_fleet_with_repeated_name();
+        let key = build_key(SMALL_RULE, "target");
+        fleet.submit_events(3, &build_key(LARGE_RULE, "filler"), 0..1);
+        fleet.submit_events(origin, &key, 0..2);
+        fleet.submit_events(other, &key, 0..1);
+        fleet.run_for(REPAIR_MS);
+        fleet.restart_host(origin);
+        fleet.run_for(REPAIR_MS);
+        fleet.submit_events(origin, &key, 2..3);
+        fleet.run_for(REPAIR_MS);
+        restart_fleet_after(&mut fleet, 1000);
+        fleet.submit_events(origin, &key, 3..4);
+        fleet.run_for(REPAIR_MS);
+        assert!(fleet.hosts.iter().all(|host| host.outcomes.is_empty()));
+        fleet.submit_events(other, &key, 4..5);
+        fleet.expect_alert(&key, REPAIR_MS);
+    }
+}
+
 #[test]
 #[should_panic(expected = "the attack on the clones has no alert")]
 fn an_attack_that_spans_two_processes_with_one_key_alerts() {

@@ -16,7 +16,7 @@ use super::{Verdict, VerdictBody};
 use crate::alert::{Alert, Timestamp};
 use crate::encoding::decode;
 use crate::log::{Proof, ProvenFact};
-use crate::trust::Trust;
+use crate::trust::{NodeKeys, Trust};
 
 /// Why a verdict was not accepted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -64,7 +64,12 @@ impl VerdictBody {
 
     /// Whether `facts` prove the episode and the score.
     fn is_supported_by(&self, facts: &[ProvenFact]) -> bool {
-        let facts: Vec<Fact> = facts.iter().map(|proven| proven.fact.clone()).collect();
+        let mut keys = NodeKeys::default();
+        let facts = Vec::from_iter(facts.iter().map(|proven| {
+            let mut fact = proven.fact.clone();
+            fact.source.node = (keys.assign_alias(&proven.origin)).unwrap_or(fact.source.node);
+            fact
+        }));
         self.rule
             .evaluate_at(&self.key, self.time_ms, &facts)
             .is_some_and(|score| score >= self.score)
@@ -146,9 +151,10 @@ impl Verdict {
             .max(body.oldest_ms)..=body.time_ms;
         let is_sample = body.fact_count > facts.len() as u64
             && (facts.iter()).all(|proven| times_ms.contains(&proven.fact.contribution.time_ms));
+        let get_signer = |proven: &ProvenFact| (proven.origin.node, proven.origin.public_key);
         let is_plausible = body.score.is_finite()
             && body.score >= body.rule.threshold()
-            && (facts.iter()).any(|proven| proven.origin.node != facts[0].origin.node);
+            && (facts.iter()).any(|proven| get_signer(proven) != get_signer(&facts[0]));
         let fits_rule = body.key.rule == body.rule.id() && (is_complete || is_sample);
         if !(is_plausible && (fits_rule || has_rule_summary)) {
             return Err(VerdictError::Unsupported);
@@ -226,7 +232,11 @@ impl CheckedVerdict {
         ]
         .into_iter()
         .find_map(|(applies, reason)| applies.then(|| reason.to_owned()));
+        let signers = (facts.iter()).map(|proven| (&proven.origin.name, proven.origin.public_key));
         let mut alert = Alert {
+            sources: (BTreeSet::from_iter(signers).into_iter())
+                .map(|(name, _)| name.clone())
+                .collect(),
             detected_at: Timestamp(body.detected_ms),
             detected_by: self.decider.name.clone(),
             detected_in: self.decider.site_name.clone(),
