@@ -39,7 +39,7 @@ pub struct Candidate {
     pub backlog_deadline_ms: Option<i64>,
     /// When an evaluation last knew of a backlog.
     pub backlog_seen_ms: Option<i64>,
-    /// The time of the latest witness that names one host, and when it was first found.
+    /// The time of the latest witness that has awaited copies, and when it was first found.
     pub one_host_witness_ms: Option<(i64, i64)>,
     /// When the last attempt that failed began.
     pub attempted_ms: i64,

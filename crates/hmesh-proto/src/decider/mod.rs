@@ -9,9 +9,9 @@
 //! then looks like a second source. A decider asks nobody about that. It evaluates again while it
 //! knows of a backlog, for a bounded time, and then uses what it holds. Sources by host get no
 //! such wait: only a copy under another host name can refute them, and P2 must hold for attacks on
-//! two hosts. Any other witness also waits briefly for live copies, and the ring may leave it to its
-//! site if it has only one. A witness that may lack copies takes an event of another site, or gives
-//! way to a later one of the same window.
+//! two hosts. A witness that names one host also waits briefly for live copies. The ring may leave
+//! a witness without two hosts to its site, if it has only one. A witness that may lack copies takes
+//! an event of another site, or gives way to a later one of the same window.
 
 mod arrivals;
 mod audit;

@@ -115,14 +115,15 @@ pub(super) fn must_await_upload(context: &Context, replicas: &Replicas, witness:
 }
 
 /// Whether another copy of an event of `witness` may be in transit, given that it names one host, or
-/// is of one other vessel and names no two.
+/// that it names no two and has arrived from one vessel during a backlog.
 pub(super) fn must_await_copy(
     context: &Context,
     witness: &Witness,
     candidate: &mut Candidate,
 ) -> bool {
-    let vessel = find_sole_vessel(context, witness).filter(|_| !has_two_hosts(context, witness));
-    if vessel.is_none() && !has_one_host(context, witness) {
+    let vessel = find_sole_vessel(context, witness);
+    let follows_upload = vessel.is_some() && candidate.backlog_seen_ms.is_some();
+    if !(has_one_host(context, witness) || follows_upload && !has_two_hosts(context, witness)) {
         return false;
     }
     let found = &mut candidate.one_host_witness_ms;

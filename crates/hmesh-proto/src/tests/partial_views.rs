@@ -276,6 +276,22 @@ fn the_collector_that_missed_events_without_a_host_may_get_the_last_one_first() 
     assert!(!has_alert, "a copy in transit is a second source");
 }
 
+#[test]
+#[should_panic(expected = "a site ignores another site's copies")]
+fn a_collector_in_another_site_that_has_every_event_is_the_only_source() {
+    let has_alert = |full_node| {
+        let mut fleet = Fleet::start(&[("port-a", 3), ("port-b", 1)]);
+        submit_host_events(&mut fleet, full_node, ONE_HOST, 0..3);
+        fleet.run_for(REPAIR_MS);
+        submit_host_events(&mut fleet, 0, ONE_HOST, 0..2);
+        submit_host_events(&mut fleet, 1, ONE_HOST, 2..3);
+        fleet.run_for(REPAIR_MS);
+        fleet.has_verified_alert(fleet.console, &build_key(SMALL_RULE, "target"))
+    };
+    assert!(!has_alert(2));
+    assert!(!has_alert(3), "a site ignores another site's copies");
+}
+
 /// Uploads all of a vessel's evidence except the chunk with the origin's first event, and then cuts
 /// the link again.
 fn has_alert_after_partial_upload(host: Option<&str>, other_event: u32) -> bool {
