@@ -1,14 +1,20 @@
 # J18: checks were loosened after failures
 - Class: P
-- State: open
+- State: partly fixed
 - Found by: a model that read the journal
-- Test: none. These are gaps in the test tools, with no behaviour of the product to assert
-- Rerun: none
-- Cost: none
-- Remaining: the promise check excuses a copy as a second source after an outage of its decider or origin. It fails P3 on the production load, for a cause that is not confirmed
+- Test: `crates/hmesh-cluster/src/load/tests.rs`: `each_promise_check_fails_on_a_record_that_violates_it`; `crates/hmesh-oracle/src/tests.rs`: `the_hosts_of_one_events_copies_are_aliases`, `a_flood_stands_for_no_event_of_a_site_that_shares_none`, `an_inner_correlations_sources_count_for_as_long_as_its_match`
+- Rerun: RERUN
+- Cost: a load's record file has version 6, so `hmesh load check` reads no record of 0.2.0
+- Remaining: the promise check excuses a copy as a second source for 60 s after an outage of its decider or origin, and if those are in different sites. The oracle requires no nested sources by node for a flooded key
 
 The request limit of 0d84ac1 and a4451ac belonged to the copy lookups, which 0.2 removed. Nobody restored the probe wait of 9c11161, or
 reviewed the simulator's P3 check of 59fe1dc and 1e63706 again.
 
-The excuse for copies hid [T76](bug-T76-interrupted-backlog.md), which now has its own tests. Nested rules are compared with a naive evaluator
-in the property tests ([T57](bug-T57-nested-rules.md)). The [figures of 0.2](release-0.2-figures.md) describe the P3 failures: 9 of 4,564 alerts.
+The excuse for copies hid [T76](bug-T76-interrupted-backlog.md), which now has its own tests. It lasted for the rest of the run, and now ends after 60 s.
+
+The [P3 failures](release-0.2-figures.md) on the production load were the check's. With their seed, 0.2.0 failed again for 11 of 3,153 alerts. In all 11, the
+decider's own alert was a sample of 50 events, and named two nodes of its side. After the heal, the console had completed it to 123 to 152 events of
+both sides, as P3 allows. The check now reads every verdict that a node lists, and the console's alert only if no node listed its verdict.
+
+The oracle now has the clauses of [T79](bug-T79-flood-hides-host-with-same-label.md) and [T80](bug-T80-relay-renames-host.md), and requires the episodes whose
+two sources are among an inner correlation's events. No generated load gives one event two hosts, so only unit tests use T80's clause.

@@ -10,5 +10,7 @@
 Release 0.2 removed the copy lookups, whose refusals restarted a timeout. A feigned backlog now delays a decision by at most 30 s, or 50 s
 outside the core. Events of two hosts are two sources whoever holds copies.
 
-The rest was not attempted. Such a node signs the same entries as an honest collector that receives a copy of every line, and that must not
-raise an alert.
+The rest has no fix. Let A acknowledge events 1 and 2, and B event 3, with no two hosts among them. In one execution, the honest node C has
+received all three a moment earlier, because one host logs to C, and to A and B through a load balancer. P1 forbids an alert. In another, the events
+reach only A and B, and the compromised node C, whose owner has sent them, signs the same three entries at the same times. P6 needs an alert.
+Every node but C receives the same inputs in both.

@@ -11,3 +11,9 @@ The first decider acted at once on two sources by node, although the one event t
 
 A witness whose events all name one host is now evaluated again for 1 s. The wait starts again if copies move the witness to a later event,
 so a steady stream cannot outlast it. Events without a host get no such wait, which would come out of P2's 5 s for every alert of theirs.
+
+That wait was then tried for them. It fixed the race, but failed three of the simulator's failover tests, with alerts of up to 5,050 ms, and eight
+protocol tests. One of those, `an_echo_by_a_silent_first_decider_cancels_no_crossing_that_a_standby_has_seen`, requires the opposite answer for the same
+kind of entries: a compromised node could use the wait to sign copies. It was undone.
+
+No wait covers every delay. Until the late copy arrives, its execution equals one in which it never does, and P2 needs that one's alert within 5 s.

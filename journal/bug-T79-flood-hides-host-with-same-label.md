@@ -20,4 +20,8 @@ domain to the host would not have helped hosts with equal short names, or addres
 The published entries cannot decide the remaining cases. A collector that starts to receive during a flood publishes events
 that the other has withheld, and a second host with the same name publishes the same. Within a site that is most likely the
 redundant collector after a restart, and across sites a second host, so the test decides that way. An exact answer needs a
-request to the flooded node for the event, which reaches a vessel only while its link is up. That was not attempted.
+request to the flooded node for the event, which reaches a vessel only while its link is up. That was not attempted: it needs an index of
+withheld events, and a signed answer that 0.2.0 nodes neither give nor check.
+
+Applying the rule for sites to nodes was tried. It found the second host, but failed `a_collector_that_joins_a_flood_in_its_site_is_no_second_source`.
+The same false alert came with an address as the second collector's host. It was undone, as every restart of a redundant collector in a flood would alert.

@@ -22,3 +22,7 @@ A copy can now undo a pair of hosts. A decider does not wait for that, so that P
 The evaluator keeps the 8 newest distinct sets of copies with aliases, and enough single copies for a later event with three
 hosts. Beyond that it can miss a pair, and the test by node decides. The naive evaluator has the new clause without limits,
 and agrees on the seeded cases.
+
+Learning an alias from 32 shared events was tried. It removed the flood's false alert, but lost an attack on two hosts that had 40 equal lines, then a
+flood on one and three other lines on the second. A scanner of two web servers can do that, so it was undone. Only the flooded node could tell the cases
+apart, as in [T79](bug-T79-flood-hides-host-with-same-label.md).

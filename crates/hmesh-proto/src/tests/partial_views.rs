@@ -292,6 +292,26 @@ fn a_collector_in_another_site_that_has_every_event_is_the_only_source() {
     assert!(!has_alert(3), "a site ignores another site's copies");
 }
 
+#[test]
+#[should_panic(expected = "the copies of an unreachable node's events are two sources")]
+fn a_side_of_a_cut_takes_no_copy_for_a_second_source() {
+    let has_alert = |is_cut_off: bool| {
+        let mut fleet = Fleet::start(&[("port", 3)]);
+        fleet.network.isolated = is_cut_off.then_some(2).into_iter().collect();
+        submit_host_events(&mut fleet, 2, ONE_HOST, 0..3);
+        fleet.run_for(REPAIR_MS);
+        submit_host_events(&mut fleet, 0, ONE_HOST, 0..2);
+        submit_host_events(&mut fleet, 1, ONE_HOST, 2..3);
+        fleet.run_for(REPAIR_MS);
+        fleet.has_verified_alert(fleet.console, &build_key(SMALL_RULE, "target"))
+    };
+    assert!(!has_alert(false));
+    assert!(
+        !has_alert(true),
+        "the copies of an unreachable node's events are two sources"
+    );
+}
+
 /// Uploads all of a vessel's evidence except the chunk with the origin's first event, and then cuts
 /// the link again.
 fn has_alert_after_partial_upload(host: Option<&str>, other_event: u32) -> bool {
