@@ -3,19 +3,29 @@
 - State: open
 - Found by: the inputs tester, a model
 - Test: expected to fail: `tests/system/node/known_bugs.rs`: `equal_lines_in_the_files_of_two_web_servers_are_two_events`; `crates/hmesh-event/tests/parsing/known_bugs.rs`: `equal_lines_of_two_servers_behind_one_relay_are_two_events`
-- Rerun: `equal_access_lines` (a copy that loads the rules of 0.1, as the built-in pack has changed) still fails.
+- Rerun: `equal_access_lines` (a copy that loads the rules of 0.1, as the built-in pack has changed) still fails. It passed with the second attempt below, which was not kept
 - Cost: none
-- Remaining: equal lines of one second count once, unless one node reads them from one file. A scanner that probes several web servers in the same second is missed, unless the log format starts with `$server_addr`
+- Remaining: equal lines of one second count once, unless they are in one log ([J10](bug-J10-equal-lines-and-caps.md)). A scanner that probes several web servers in the same second is missed, unless the log format starts with `$server_addr`
 
-A line's identity is its message and second, because relays replace the host. Numbering the equal lines of one
-connection by host name and millisecond was tried and undone, because it counted relays' copies twice
-([T156](bug-T156-relay-copies.md)).
+A line's identity is its message and second. One sign separates equal lines without risk: different positions in one log. That is now used
+for shipped files and journals as well as for a node's own files. Each other sign also occurs among copies of one event:
 
-No choice of fingerprint can fix the case of the check. Server A's file line must equal its syslog copy, which `identity`
-requires. That copy must equal server B's file line, as the two files have the same bytes. So the two file lines are equal.
-Adding the node to a file line's identity would make every such copy count twice, and so would a replaced node that reads the
-file again. The brief puts "never inflate" first.
+| Sign | Two events | One event, with the same input at every node |
+| --- | --- | --- |
+| Own files of two nodes | two web servers | a web server, and a log server whose rsyslog writes `%msg%` to a file |
+| The same, with different earlier lines, paths or offsets | the same | that file also has other servers' lines, or is rotated at another time |
+| Two shippers, or two journals | two web servers | the same log server, with a shipper, or with the journal as its output |
+| Two host names, in two connections | two hosts | syslog-ng replaces the host with the previous hop's name (`host-replaced` in `identity.ndjson`, [T80](bug-T80-relay-renames-host.md)) |
+| Two host names or milliseconds, in one connection | two hosts behind a relay | an aggregator forwards two relays' copies ([T156](bug-T156-relay-copies.md)) |
+| The node's own host name in its own file | two servers | two log servers, each of which writes its own name |
 
-What is left to try is a change of the evaluator, which was not attempted: mark the copies that a node read from its own
-file, and count each message of a second as the larger of their sum and the number of other copies. It changes the log codec,
-witnesses, thinning and the oracle, and needs a way to recognise a file that two nodes read.
+**No fix exists.** In each row, both executions give every node the same bytes, through the same inputs, at the same times. Every node
+therefore answers alike in both, whatever its fingerprints and its evaluator are. One execution needs two events and two sources, and the
+other one of each. The brief puts "never inflate" first.
+
+**First attempt.** Numbering the equal lines of one connection by host name and millisecond counted relays' copies twice, and was undone (T156).
+
+**Second attempt.** A line without a header in a node's own file got a fingerprint of that node's own. `equal_access_lines` then passed: 10 of 10
+scanners alerted. `identity` failed in three cases, where a file's line also arrives over syslog. An evaluator that pairs files with network copies
+could repair those, but not the first row, which was then run. A real rsyslog copied one server's access log to a second node's file, and the two files
+were equal byte for byte. Four probes of that one server scored 176 instead of 88, and raised a false alert. Release 0.2.0 scores them 88.

@@ -7,5 +7,5 @@
 - Cost: see T50
 - Remaining: as for T50
 
-This file covers only the merging of equal messages. [T50](bug-T50-equal-lines-of-several-servers.md) has the cause, the failed attempt
-and what is left.
+This file covers only the merging of equal messages. [T50](bug-T50-equal-lines-of-several-servers.md) has the cause, the failed attempts,
+and the proof that a node cannot tell two hosts' equal messages from two relays' copies of one.

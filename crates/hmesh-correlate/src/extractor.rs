@@ -10,8 +10,8 @@ use crate::decimal::Decimal;
 use crate::derivation::{MAX_COMBINATIONS, SITE_FIELD, UPLINK_FIELD};
 use crate::plan::{Field, Token};
 use crate::{
-    Contribution, MAX_OBSERVATION_BYTES, Observation, ObservationOrigin, ObservedField, RuleSet,
-    Value, hash_name,
+    BusyKeys, Contribution, MAX_OBSERVATION_BYTES, Observation, ObservationOrigin, ObservedField,
+    RuleSet, Value, hash_name,
 };
 
 /// The detection ids may fill half of an observation.
@@ -36,6 +36,8 @@ pub struct Extractor {
     is_satellite: bool,
     /// The number of events that had more array elements than count, since the caller last reset it.
     pub capped_event_count: u64,
+    /// This worker's argument for [`crate::Engine::identify_repeats`].
+    pub busy_keys: BusyKeys,
 }
 
 impl Extractor {
@@ -70,6 +72,7 @@ impl Extractor {
             site_name: String::new(),
             is_satellite: false,
             capped_event_count: 0,
+            busy_keys: BusyKeys::default(),
         }
     }
 

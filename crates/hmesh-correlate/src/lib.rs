@@ -5,6 +5,7 @@
 //! into an [`Engine`], which stores them in an [`EvidenceIndex`] and finds the [`Episode`]s. A
 //! [`Witness`] proves an episode to anyone who has the [`Rule`].
 
+mod busy_keys;
 mod counter;
 mod decay;
 mod decimal;
@@ -29,6 +30,7 @@ mod thinning;
 mod token_bucket;
 mod versions;
 
+pub use busy_keys::BusyKeys;
 pub use engine::{Engine, Limits, ScanCursor, ScanQuery, Statistics};
 pub use evidence::*;
 pub use extractor::Extractor;

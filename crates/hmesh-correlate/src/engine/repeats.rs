@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use hmesh_event::RepeatSummary;
 
 use super::Engine;
+use crate::busy_keys::{BUSY_FACT_COUNT, BusyKeys};
 use crate::{Observation, ObservationOrigin};
 
 /// Bounds each of the two reads for one summary of a busy key.
@@ -25,6 +26,7 @@ impl Engine {
         &mut self,
         summary: &RepeatSummary,
         origin: &ObservationOrigin<'_>,
+        busy_keys: &mut BusyKeys,
         repeats: &mut [Observation],
     ) {
         let mut facts = Vec::new();
@@ -32,10 +34,17 @@ impl Engine {
         let Some(own) = facts.first().map(|fact| &fact.contribution) else {
             return;
         };
+        let key_hash = own.key.get_hash();
+        if busy_keys.contains(key_hash, own.time_ms) {
+            return;
+        }
         let amount_hash = own.fingerprint ^ repeats[0].fingerprint;
         let earliest_times_ms = summary.collect_copy_fingerprints();
         let mut load_copies = |times| -> BTreeSet<_> {
             let stored = self.load_facts(&own.key, times, MAX_READ_FACTS);
+            if stored.len() >= BUSY_FACT_COUNT {
+                busy_keys.insert(key_hash, own.time_ms);
+            }
             (stored.iter().map(|fact| &fact.contribution))
                 .filter(|copy| {
                     !copy.provenance.is_version_1()

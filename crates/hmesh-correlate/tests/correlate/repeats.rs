@@ -30,6 +30,7 @@ fn format_summary(second: u32, repeat_count: u32) -> String {
 fn compute_score(streams: &[&[String]], is_file: bool) -> Score {
     let rules = try_compile_rules(RULES).unwrap();
     let (mut engine, mut extractor) = (create_engine(&rules, &[]), Extractor::new(rules.clone()));
+    let mut busy_keys = BusyKeys::default();
     let mut origin = ObservationOrigin::default();
     for (node, lines) in (1..).zip(streams) {
         (origin.source.node, origin.source.log) = (node, node);
@@ -45,7 +46,7 @@ fn compute_score(streams: &[&[String]], is_file: bool) -> Score {
             let (mut observations, mut facts) = (Vec::new(), Vec::new());
             extractor.extract_observations(&event, &mut observations);
             if let Some(summary) = event.record_match() {
-                engine.identify_repeats(&summary, &origin, &mut observations);
+                engine.identify_repeats(&summary, &origin, &mut busy_keys, &mut observations);
             }
             for observation in &observations {
                 origin.source.sequence += 1;
@@ -119,6 +120,21 @@ fn a_repeat_summary_stands_for_no_other_event() {
     assert_eq!(compute_score(&[&two_runs], true).score, 7.0);
     // Over the network, the first repeat equals the line before it.
     assert_eq!(compute_score(&[&two_runs], false).score, 6.0);
+}
+
+#[test]
+fn a_busy_key_is_read_for_one_summary_of_a_minute() {
+    let format_run = |port: &str| {
+        let full = Vec::from_iter((0..6).map(format_failure));
+        let lines = [full, vec![format_failure(0), format_summary(5, 5)]].concat();
+        Vec::from_iter(lines.iter().map(|line| line.replace("4022", port)))
+    };
+    for (other_count, surplus_count) in [(200, 0), (300, 4)] {
+        let format_other = |port: u32| format_failure(2).replace("4022", &port.to_string());
+        let others = Vec::from_iter((10..10 + other_count).map(format_other));
+        let score = compute_score(&[&others, &format_run("1"), &format_run("2")], false);
+        assert_eq!(score.score, f64::from(other_count + 12 + surplus_count));
+    }
 }
 
 #[test]

@@ -108,8 +108,9 @@ impl Job {
                         ingestor.count_drop(DropReason::EqualLineLimit);
                     }
                     if let Some(summary) = event.record_match() {
-                        (ingestor.mesh)
-                            .run_query(|mesh| mesh.identify_repeats(&summary, extracted));
+                        (ingestor.mesh).run_query(|mesh| {
+                            mesh.identify_repeats(&summary, &mut extractor.busy_keys, extracted)
+                        });
                         unclocked_bytes += CLOCK_INTERVAL_BYTES;
                     }
                     for simultaneous in

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use hmesh_correlate::{Observation, ObservationOrigin, RepeatSummary};
+use hmesh_correlate::{BusyKeys, Observation, ObservationOrigin, RepeatSummary};
 use hmesh_identity::{Identity, NodeId, Role, SiteId};
 
 use super::Mesh;
@@ -198,7 +198,12 @@ impl Mesh {
     }
 
     /// Applies [`hmesh_correlate::Engine::identify_repeats`] with the evidence of this site.
-    pub fn identify_repeats(&mut self, summary: &RepeatSummary, repeats: &mut [Observation]) {
+    pub fn identify_repeats(
+        &mut self,
+        summary: &RepeatSummary,
+        busy_keys: &mut BusyKeys,
+        repeats: &mut [Observation],
+    ) {
         let identity = &self.context.identity;
         let origin = ObservationOrigin {
             site_name: &identity.site_name,
@@ -206,7 +211,7 @@ impl Mesh {
             ..ObservationOrigin::default()
         };
         if let Some(engine) = self.replicas.get_engine(&identity.site) {
-            engine.identify_repeats(summary, &origin, repeats);
+            engine.identify_repeats(summary, &origin, busy_keys, repeats);
         }
     }
 
