@@ -279,6 +279,17 @@ impl Store {
         Ok(record)
     }
 
+    /// Returns whether segments hold a readable copy of the whole chunk `record`, and its certificate.
+    fn is_intact_in_segments(&mut self, record: &StoredPiece) -> bool {
+        let id @ (log, _) = (record.log, record.get_chunk_index());
+        record.starts_chunk()
+            && self.memtable.get_record(id).is_none()
+            && self.get_stored_end(log, record.first_sequence)
+                == record.first_sequence.checked_add(record.entries.count())
+            && matches!(self.try_read_chunk(id), Ok(Some(stored)) if stored == *record)
+            && matches!(self.catalog.read_certificate(log), Ok(Some(_)))
+    }
+
     pub(super) fn remove_chunks(&mut self, log: LogId, sequences: Range<u64>) {
         self.coverage.remove(log, sequences.clone());
         self.memtable.remove_chunks(log, sequences);
@@ -362,6 +373,10 @@ impl Storage for Store {
 
     fn append(&mut self, record: StoredPiece) {
         self.finish_pending_writes();
+        // An origin stores a chunk again for each repeat of its events, which must not fill the disk.
+        if self.is_intact_in_segments(&record) {
+            return self.wal.refresh_manifest();
+        }
         self.insert_record(record);
         self.start_flush_if_due();
     }

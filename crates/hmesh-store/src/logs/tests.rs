@@ -353,6 +353,26 @@ fn chunks_recovered_after_a_crash_before_the_first_sync_survive_a_power_loss() {
 }
 
 #[test]
+fn an_equal_chunk_takes_space_again_only_if_its_stored_copy_is_damaged() {
+    let mut fixture = create_populated_fixture();
+    let expected = fixture.read_all_chunks();
+    let append_all_chunks = |fixture: &mut Fixture| {
+        for chunk in expected.values() {
+            fixture.append_synced(chunk.clone());
+        }
+        fixture.store.catalog.get_total_bytes()
+    };
+    let byte_counts = Vec::from_iter((0..20).map(|_| append_all_chunks(&mut fixture)));
+    assert_eq!(byte_counts[14], byte_counts[19]);
+    for name in fixture.disk.list_files("segment-").unwrap() {
+        fixture.disk.corrupt_byte(&name, 300).unwrap();
+    }
+    append_all_chunks(&mut fixture);
+    fixture.disk.lose_power(UnsyncedWrites::Drop);
+    assert_eq!(Fixture::open(fixture.disk).read_all_chunks(), expected);
+}
+
+#[test]
 fn scrubbing_reports_damage_that_no_read_has_found() {
     let mut fixture = create_populated_fixture();
     let expected = fixture.read_all_chunks();
