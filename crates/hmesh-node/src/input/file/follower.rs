@@ -28,6 +28,8 @@ const MODIFICATION_TIME_RESOLUTION_MS: i64 = 2000;
 /// A compressor may give an old rotation a new modification time. So this many finished rotations of
 /// each log keep their checkpoints, however old they are.
 const MIN_FINISHED_COUNT: usize = 2;
+/// How long a checkpoint waits for its log, whose file system may not be mounted yet.
+const MAX_MISSING_MS: i64 = 7 * 86_400_000;
 
 pub struct Follower<S, F> {
     pattern: String,
@@ -35,13 +37,15 @@ pub struct Follower<S, F> {
     readers: Vec<FileReader<S>>,
     /// Checkpoints that have no reader.
     orphans: Vec<CommittedOffset>,
+    /// Checkpoints that become orphans again once their log can be opened.
+    missing: Vec<CommittedOffset>,
     /// The checkpoints of closed rotations, the last closed first.
     finished: Vec<CommittedOffset>,
     /// Earlier checkpoints of the files that the last poll found truncated. A copy lacks the lines
     /// that were written between the two steps of `copytruncate`.
     before_truncation: Vec<CommittedOffset>,
-    /// Each log with a rotation that is a prefix of it, as during `copytruncate`. Each poll tries
-    /// these rotations again.
+    /// Each log with a rotation that could not be opened, or is a prefix of it as during
+    /// `copytruncate`. Each poll tries these rotations again.
     deferred_rotations: BTreeSet<(PathBuf, PathBuf)>,
     /// The paths that failed in the last poll. Each is logged when it starts to fail.
     pub failed_paths: BTreeSet<PathBuf>,
@@ -67,6 +71,7 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
             create_sink,
             readers: Vec::new(),
             orphans,
+            missing: Vec::new(),
             finished,
             before_truncation: Vec::new(),
             deferred_rotations: BTreeSet::new(),
@@ -81,6 +86,7 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
         let followed = self.readers.iter().map(|reader| &reader.checkpoint);
         followed
             .chain(&self.orphans)
+            .chain(&self.missing)
             .chain(&self.finished)
             .cloned()
             .collect()
@@ -88,7 +94,10 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
 
     /// Opens new and rotated files. Returns whether it opened any.
     pub fn open_files(&mut self, now: Instant) -> bool {
-        let (orphans, previous_count) = (std::mem::take(&mut self.orphans), self.readers.len());
+        let (mut orphans, previous_count) = (std::mem::take(&mut self.orphans), self.readers.len());
+        orphans.extend((self.missing).extract_if(.., |checkpoint| checkpoint.has_readable_path()));
+        let expiry_ms = get_unix_ms() - MAX_MISSING_MS;
+        (self.missing).retain(|checkpoint| checkpoint.missing_since_ms > Some(expiry_ms));
         let mut directories = DirectoryCache::default();
         // For each path, the time up to which its rotations are known.
         let mut known_times_ns = BTreeMap::new();
@@ -101,11 +110,18 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
         for mut checkpoint in orphans {
             // Release 0.1 stored the names of symbolic links.
             checkpoint.resolve_links();
-            if !self.resume_checkpoint(&checkpoint, &mut directories, now) && checkpoint.offset > 0
-            {
-                let (path, offset) = (checkpoint.path.display(), checkpoint.offset);
-                tracing::warn!(%path, offset, "cannot find a rotated file; any lines after the offset are lost");
-                self.missing_count += 1;
+            // A log that appears during the search must not make its failure final.
+            let is_readable = checkpoint.has_readable_path();
+            if !self.resume_checkpoint(&checkpoint, &mut directories, now) {
+                if checkpoint.offset > 0 && checkpoint.missing_since_ms.is_none() {
+                    let (path, offset) = (checkpoint.path.display(), checkpoint.offset);
+                    tracing::warn!(%path, offset, "cannot find a rotated file; any lines after the offset are lost unless it reappears");
+                    self.missing_count += 1;
+                }
+                if !is_readable {
+                    checkpoint.missing_since_ms.get_or_insert_with(get_unix_ms);
+                    self.missing.push(checkpoint.clone());
+                }
             }
             add_known_time(&checkpoint);
         }
@@ -134,6 +150,7 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
         }
         for ((path, rotated_path), known_ns) in rotations {
             if let Err(error) = self.open_rotation(&path, &rotated_path, known_ns, now) {
+                self.deferred_rotations.insert((path, rotated_path.clone()));
                 self.failures.push((rotated_path, error));
             }
         }
@@ -148,7 +165,8 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
             return;
         }
         let mut known_times_ns = BTreeMap::new();
-        for FileReader { checkpoint, .. } in &self.readers {
+        let followed = self.readers.iter().map(|reader| &reader.checkpoint);
+        for checkpoint in followed.chain(&self.missing) {
             for path in checkpoint.list_paths() {
                 let known_ns = known_times_ns.entry(path).or_insert(i64::MAX);
                 *known_ns = checkpoint.modified_ns.min(*known_ns);
@@ -174,7 +192,15 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
         self.readers.retain_mut(|reader| {
             let is_closing = reader.is_compressed()
                 || (!reader.is_matched && now >= reader.changed_at + ROTATION_GRACE_TIME);
-            match reader.read_block(now, is_closing) {
+            let start = (reader.is_matched && reader.checkpoint.offset == 0)
+                .then(|| reader.checkpoint.clone());
+            let result = reader.read_block(now, is_closing);
+            // No signature shows a truncation before offset 0, so the next scan looks for rotations.
+            self.orphans
+                .extend(start.filter(|start| {
+                    *start != reader.checkpoint && reader.is_modified_since(start)
+                }));
+            match result {
                 Ok(Progress::AtEnd) if is_closing => {
                     let mut checkpoint = reader.checkpoint.clone();
                     checkpoint.is_finished = true;
@@ -219,6 +245,10 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
         directories: &mut DirectoryCache,
         now: Instant,
     ) -> bool {
+        let is_same_file = |reader: &FileReader<S>| reader.checkpoint.has_same_inode(checkpoint);
+        if checkpoint.offset == 0 && self.readers.iter().any(is_same_file) {
+            return true;
+        }
         let mut try_path = |path: &PathBuf| {
             fs::metadata(path).is_ok_and(|metadata| {
                 metadata.is_file() && !self.is_followed(get_file_id(&metadata))
@@ -295,7 +325,8 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
         checkpoints.sort_by_key(|checkpoint| std::cmp::Reverse(checkpoint.offset));
         checkpoints.dedup();
         for checkpoint in checkpoints {
-            if self.add_reader(Content::open(path)?, &checkpoint, now)? {
+            // A compressed file that is damaged before this offset may have earlier lines.
+            if (self.add_reader(Content::open(path)?, &checkpoint, now)).unwrap_or(false) {
                 return Ok(true);
             }
         }

@@ -62,6 +62,9 @@ pub struct CommittedOffset {
     /// Whether the file is a rotation that was read to its end and closed.
     #[serde(default)]
     pub is_finished: bool,
+    /// The Unix time since which neither the file nor any file at `path` has been found.
+    #[serde(default)]
+    pub missing_since_ms: Option<i64>,
 }
 
 impl CommittedOffset {
@@ -78,6 +81,7 @@ impl CommittedOffset {
             modified_ns: get_modified_ns(&metadata),
             first_length: metadata.len(),
             is_finished: false,
+            missing_since_ms: None,
         })
     }
 
@@ -96,6 +100,16 @@ impl CommittedOffset {
     /// link, or points the link at a new file that is named after the link.
     pub fn list_paths(&self) -> impl Iterator<Item = &PathBuf> {
         [&self.path].into_iter().chain(&self.link_path)
+    }
+
+    /// Returns whether one of the names can be opened.
+    pub fn has_readable_path(&self) -> bool {
+        (self.list_paths()).any(|path| path.is_file() && Content::open(path).is_ok())
+    }
+
+    /// Returns whether `other` was taken in the same file, under the same name.
+    pub fn has_same_inode(&self, other: &Self) -> bool {
+        (self.inode, self.created_at, &self.path) == (other.inode, other.created_at, &other.path)
     }
 
     pub fn has_path(&self, path: &Path) -> bool {
@@ -176,6 +190,7 @@ impl<S: LineSink> FileReader<S> {
                 created_at: metadata.created().ok(),
                 modified_ns: get_modified_ns(&metadata),
                 is_finished: false,
+                missing_since_ms: None,
                 ..checkpoint.clone()
             },
             changed_at: now,
@@ -219,6 +234,12 @@ impl<S: LineSink> FileReader<S> {
         Ok(!self.is_compressed()
             && !other.is_compressed()
             && read_signature(&mut self.content, length)? == read_signature(other, length)?)
+    }
+
+    /// Returns false if the file still has the modification time of `checkpoint`.
+    pub fn is_modified_since(&self, checkpoint: &CommittedOffset) -> bool {
+        !(self.content.get_metadata())
+            .is_ok_and(|metadata| get_modified_ns(&metadata) == checkpoint.modified_ns)
     }
 
     /// Returns whether the next [`Self::read_block`] will find that the content has changed.

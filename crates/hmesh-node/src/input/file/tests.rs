@@ -436,3 +436,46 @@ fn an_empty_rotation_is_read_once_its_writer_appends_to_it() {
     fixture.append_text("a.log.1", "late\n");
     assert_eq!(fixture.poll_after(1), "late\n");
 }
+
+/// Dates `name` an hour back, so that the next write changes its modification time.
+fn backdate_file(fixture: &Fixture, name: &str) {
+    let time = std::time::SystemTime::now() - Duration::from_secs(3600);
+    (File::open(fixture.get_path(name))
+        .unwrap()
+        .set_modified(time))
+    .unwrap();
+}
+
+#[test]
+fn copytruncate_of_a_file_that_was_empty_at_the_last_poll_loses_no_line() {
+    for is_restarted in [false, true] {
+        let mut fixture = Fixture::new();
+        fixture.append_text("b.log", "");
+        backdate_file(&fixture, "b.log");
+        assert_eq!(fixture.poll_after(1), "");
+        fixture.append_text("b.log.1", "two\n");
+        fixture.append_text("b.log", "three\n");
+        if is_restarted {
+            fixture.follower.as_mut().unwrap().read_files(fixture.now);
+            fixture.restart_follower();
+        }
+        assert_eq!(fixture.poll_after(1), "three\ntwo\n");
+        assert_eq!(fixture.follower.unwrap().missing_count, 0);
+    }
+}
+
+#[test]
+fn a_checkpoint_waits_for_a_directory_that_appears_after_the_start() {
+    let mut fixture = Fixture::new();
+    fixture.append_text("a.log", "two\n");
+    let volume = tempfile::tempdir().unwrap();
+    fs::rename(fixture.get_path("a.log"), volume.path().join("a.log.1")).unwrap();
+    fs::write(volume.path().join("a.log"), "three\n").unwrap();
+    for _ in 0..2 {
+        fixture.restart_follower();
+        assert_eq!(fixture.poll_after(1) + &fixture.poll_after(1000), "");
+    }
+    fs::rename(volume.path(), fixture.directory.path()).unwrap();
+    assert_eq!(fixture.poll_after(1), "two\nthree\n");
+    assert_eq!(fixture.follower.unwrap().get_checkpoints().len(), 2);
+}

@@ -1,0 +1,12 @@
+# T290: a `copytruncate` while the node is behind loses a rotation, if the file was empty before
+- Class: L
+- State: fixed
+- Found by: the formats tester, a model
+- Test: `crates/hmesh-node/src/input/file/tests.rs`: `copytruncate_of_a_file_that_was_empty_at_the_last_poll_loses_no_line`
+- Rerun: `copytruncate_at_offset_zero` and its `full_disk` variant failed for the tester and pass now
+- Cost: one listing of the directory when an empty file gets its first line
+
+A truncation shows as a change of the bytes before the offset, and offset 0 has none. If the file had new lines again, nobody looked for the copy.
+
+When a file at offset 0 has changed, the next scan now reads every rotation since its previous modification time. That checkpoint is saved
+until then.
