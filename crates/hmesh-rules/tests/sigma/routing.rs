@@ -224,3 +224,30 @@ fn a_filter_sees_only_its_own_logsource_and_maps_its_fields() {
     let windows_pack = format_pack("product: windows", "source.ip");
     assert_matches(&windows_pack, &[&sshd, &firewall], &[&windows]);
 }
+
+#[test]
+fn dropbear_su_ios_and_unbound_match_only_their_own_sources() {
+    for (logsource, message) in [
+        (
+            "product: linux, service: auth",
+            "dropbear[1]: Bad password attempt for 'ops' from 203.0.113.9:7",
+        ),
+        (
+            "product: linux, service: auth",
+            "su: BAD SU ops to root on /dev/ttyp2",
+        ),
+        (
+            "category: firewall",
+            "12: %SEC-6-IPACCESSLOGP: list 101 denied tcp 203.0.113.9(7) -> 10.0.0.1(23), 1 packet",
+        ),
+        (
+            "category: dns",
+            "unbound: [1:0] info: 203.0.113.9 a.test. A IN",
+        ),
+    ] {
+        let line = format!("2027-01-08T09:59:00Z host {message}");
+        let format_rule = |logsource| format_routed_rule(logsource, "{event.dataset|exists: true}");
+        assert_matches(&format_rule(logsource), &[&line], &[]);
+        assert_matches(&format_rule("product: zeek, service: dns"), &[], &[&line]);
+    }
+}
