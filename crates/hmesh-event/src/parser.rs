@@ -150,8 +150,12 @@ impl Parser {
         }
         self.arena.reset();
         self.layouts.clear_if_stale();
-        let line = decode_line(line, &self.arena)?;
+        let (raw_line, line) = (line, decode_line(line, &self.arena)?);
+        let stream = &self.history.stream;
+        let deduct_trimmed_bytes =
+            || (stream.nginx_entries).deduct_trimmed_bytes(stream.sender, raw_line, line);
         if line.is_empty() {
+            deduct_trimmed_bytes();
             return Ok(None);
         }
         let mut record = Record::new(
@@ -165,7 +169,9 @@ impl Parser {
             true => Source::OwnFile,
             false => Source::Stream,
         };
-        if is_entry_continuation(source, line, &record) {
+        let is_continuation = is_entry_continuation(source, line, &record);
+        deduct_trimmed_bytes();
+        if is_continuation {
             record.add_text("message", line);
             record.set_message(line);
             record.unrecognised_program = Some("nginx");

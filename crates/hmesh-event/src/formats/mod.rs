@@ -27,7 +27,7 @@ use crate::{
     fingerprint::Content,
     record::Record,
     syslog::{self, Header},
-    text::{skip_prefix, split_before_any, split_last, take_after},
+    text::{skip_prefix, split_before_any, split_last, take_after, take_before},
 };
 
 /// The most headers and envelopes that are removed from one line.
@@ -234,6 +234,13 @@ fn parse_program_message<'a>(header: &mut Header<'a>, record: &mut Record<'a>) -
         (header.program, header.pid, header.message) = (program, pid, message);
         return parse_message(message, record);
     }
+    if is_host_name_as_tag(header)
+        && let Some((program, pid, message)) = syslog::split_tag(message)
+        && web::parse_error(message, record).is_some()
+    {
+        (header.program, header.pid, header.message) = (program, pid, message);
+        return Some(());
+    }
     if message.starts_with(['%', ':']) {
         return cisco::parse_message(header, record).or_else(|| web::parse_access(message, record));
     }
@@ -248,6 +255,13 @@ fn parse_program_message<'a>(header: &mut Header<'a>, record: &mut Record<'a>) -
         .or_else(|| packet_filter::parse_filterlog(message, record))
         // This is last because its prefix is free text. Another program may quote such a line.
         .or_else(|| packet_filter::parse_untagged_iptables(header, record))
+}
+
+/// Returns whether a relay may have taken the host name that nginx writes to `/dev/log` for the tag.
+/// [`normalize_header`] has removed such a tag if it equals the host.
+fn is_host_name_as_tag(header: &Header<'_>) -> bool {
+    let [tag, host] = [header.program, header.host].map(|name| take_before(name, "."));
+    !host.is_empty() && (tag.is_empty() || tag.eq_ignore_ascii_case(host))
 }
 
 /// Tries the formats that are written under arbitrary tags, and that their first bytes identify.

@@ -7,7 +7,11 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
 use super::{parse_json_line, web};
-use crate::{history::hash_key, record::Record, text::split_first};
+use crate::{
+    history::hash_key,
+    record::Record,
+    text::{split_first, take_after},
+};
 
 /// nginx truncates an entry at this length.
 const MAX_ENTRY_BYTES: usize = 2048;
@@ -46,6 +50,17 @@ pub(crate) enum Source<'a> {
     Tag([&'a str; 3]),
 }
 
+/// Determines the line at which an open entry ends.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum EntryKind {
+    #[default]
+    Other,
+    /// It has no context, and ends with its closing quote.
+    Debug,
+    /// It is open inside a user name, which has no colon. So it ends before another line with one.
+    UserName,
+}
+
 /// The last entry of one source that may quote a client.
 #[derive(Default)]
 struct Entry {
@@ -53,8 +68,7 @@ struct Entry {
     remaining_bytes: usize,
     /// Whether the context, which nginx writes after the message, has not appeared yet.
     is_open: bool,
-    /// A debug entry has no context, and ends with its closing quote.
-    is_debug: bool,
+    kind: EntryKind,
     /// Whether the source has a line that is neither an entry's start nor within an entry's length.
     has_other_lines: bool,
 }
@@ -65,6 +79,28 @@ pub(crate) struct RecentEntries {
     entries: RefCell<BTreeMap<u64, Entry>>,
     /// Whether the stream had a line before the first entry.
     has_earlier_lines: Cell<bool>,
+}
+
+impl RecentEntries {
+    /// Deducts the bytes of `raw_line` that the parser has trimmed or replaced in `line`.
+    #[inline]
+    pub fn deduct_trimmed_bytes(&self, sender: u64, raw_line: &[u8], line: &str) {
+        if let Some(entry) = self.entries.borrow_mut().get_mut(&sender) {
+            let raw_count = raw_line.strip_suffix(b"\n").unwrap_or(raw_line).len() + 1;
+            let deducted_count = if line.is_empty() {
+                0
+            } else {
+                count_bytes(line)
+            };
+            entry.take_bytes(raw_count.saturating_sub(deducted_count));
+        }
+    }
+}
+
+/// Returns the lowest length that `line` had with its newline. U+FFFD may replace a single byte.
+fn count_bytes(line: &str) -> usize {
+    let replaced_count = line.matches(char::REPLACEMENT_CHARACTER).count();
+    line.len() + 1 - replaced_count * (char::REPLACEMENT_CHARACTER.len_utf8() - 1)
 }
 
 /// Splits `2027/01/08 10:00:00 [LEVEL] PID#TID: TEXT` into the header from `LEVEL` on, and the text.
@@ -139,6 +175,8 @@ pub(crate) fn is_entry_continuation<'a>(
         let Some(entry) = entries.get_mut(&key) else {
             return false;
         };
+        entry.is_open &=
+            entry.kind != EntryKind::UserName || !line.contains(':') || has_context(line);
         let was_open = entry.is_open;
         let is_continuation = entry.add_other_line(line, is_file);
         drop(entries);
@@ -152,29 +190,33 @@ pub(crate) fn is_entry_continuation<'a>(
         has_other_lines: is_own_file && recent.has_earlier_lines.get(),
         ..Entry::default()
     });
-    let was_open = entry.is_open;
+    let was_open = entry.is_open && entry.kind != EntryKind::UserName;
     // The line may be a client's text, so it does not end the previous entry.
-    if entry.take_line(line) && was_open {
-        entry.is_open = !(entry.is_debug && line.contains('"'));
+    if entry.take_bytes(count_bytes(line)) && was_open {
+        entry.is_open = !(entry.kind == EntryKind::Debug && line.contains('"'));
         return true;
     }
+    entry.is_open = false;
     // Only the entries of a connection, which start with `*NUMBER`, quote a client.
     if text.starts_with('*') {
-        entry.is_debug = header.starts_with("debug]");
-        entry.is_open = match entry.is_debug {
-            true => text.matches('"').count() % 2 == 1 && !text.ends_with('"'),
-            false => text.contains('"') && !has_context(text),
+        entry.kind = match take_after(text, " ").unwrap_or("") {
+            _ if header.starts_with("debug]") => EntryKind::Debug,
+            message if message.starts_with("user \"") => EntryKind::UserName,
+            _ => EntryKind::Other,
         };
-        entry.remaining_bytes = MAX_ENTRY_BYTES.saturating_sub(line.chars().count());
+        entry.is_open = match entry.kind {
+            EntryKind::Debug => text.matches('"').count() % 2 == 1 && !text.ends_with('"'),
+            _ => text.contains('"') && !has_context(text),
+        };
+        entry.remaining_bytes = MAX_ENTRY_BYTES.saturating_sub(count_bytes(line));
     }
     false
 }
 
 impl Entry {
-    /// Returns whether `line` fits in the entry, and deducts its length.
-    fn take_line(&mut self, line: &str) -> bool {
-        // A character stands for at least one byte, also if it replaces invalid UTF-8.
-        let remaining_bytes = self.remaining_bytes.checked_sub(line.chars().count());
+    /// Returns whether `byte_count` more bytes fit in the entry, and deducts them.
+    fn take_bytes(&mut self, byte_count: usize) -> bool {
+        let remaining_bytes = self.remaining_bytes.checked_sub(byte_count);
         self.remaining_bytes = remaining_bytes.unwrap_or(0);
         self.is_open &= remaining_bytes.is_some();
         remaining_bytes.is_some()
@@ -182,13 +224,13 @@ impl Entry {
 
     /// Returns whether `line`, which does not look like an entry's start, may be part of the entry.
     fn add_other_line(&mut self, line: &str, is_file: bool) -> bool {
-        let is_in_entry = self.take_line(line);
+        let is_in_entry = self.take_bytes(count_bytes(line));
         self.has_other_lines |= !is_in_entry;
         // A client can imitate the end of an entry, so a file of entries admits no other format.
         let is_continuation = is_in_entry && (self.is_open || (is_file && !self.has_other_lines));
-        self.is_open &= match self.is_debug {
-            true => !line.contains('"'),
-            false => !has_context(line),
+        self.is_open &= match self.kind {
+            EntryKind::Debug => !line.contains('"'),
+            _ => !has_context(line),
         };
         is_continuation
     }

@@ -187,21 +187,38 @@ pub(super) fn parse_error<'a>(message: &'a str, record: &mut Record<'a>) -> Opti
 }
 
 /// Parses `[Thu Oct 13 12:24:49.880562 2022] [MODULE:LEVEL] [pid …] [client ADDRESS:PORT] TEXT`.
+/// Through syslog, the line has no time. Over HTTP/2, it has `remote` in place of `client`.
 fn parse_apache_error<'a>(message: &'a str, record: &mut Record<'a>) -> Option<()> {
-    let (time_ms, text) = record.split_timestamp(split_word(message.strip_prefix('[')?).1)?;
-    let text = text.strip_prefix("] [")?;
-    record.set_inner_time(Some(time_ms));
-    if let Some((before, client)) = split_first(text, " [client ") {
-        let (client, text) = split_first(client, "]").unwrap_or((client, ""));
-        // Apache 2.2 writes neither the process id nor the port.
-        let (host, port) = split_last(client, ":")
-            .filter(|_| before.contains("[pid "))
-            .unwrap_or((client, ""));
-        record.add_endpoint(SOURCE, host, port);
+    let (first_word, rest) = split_word(message.strip_prefix('[')?);
+    let text = if first_word.contains(':') && first_word.ends_with(']') && rest.starts_with("[pid ")
+    {
+        message
+    } else {
+        let (time_ms, text) = record.split_timestamp(rest)?;
+        let text = text.strip_prefix("] [")?;
+        record.set_inner_time(Some(time_ms));
+        text
+    };
+    // A client's text follows the peer and the message's code, and may imitate the peer.
+    let peer = text.match_indices(" [").find_map(|(index, _)| {
+        let (label, rest) = split_word(&text[index + 2..]);
+        matches!(label, "client" | "remote").then(|| (&text[..index], label, rest))
+    });
+    if let Some((before, label, peer)) = peer.filter(|(before, ..)| !before.contains(" AH")) {
+        let (peer, text) = split_first(peer, "]").unwrap_or((peer, ""));
         let text = text
             .strip_prefix(" AH")
             .map_or(text, |text| skip_prefix(split_digits(text).1, ":"));
-        if let Some(user) = add_authentication_failure(text, record) {
+        let user = add_authentication_failure(text, record);
+        // In mod_proxy's lines, `remote` is the backend.
+        if label == "client" || user.is_some() {
+            // Apache 2.2 writes neither the process id nor the port.
+            let (host, port) = split_last(peer, ":")
+                .filter(|_| before.contains("[pid "))
+                .unwrap_or((peer, ""));
+            record.add_endpoint(SOURCE, host, port);
+        }
+        if let Some(user) = user {
             record.add_escaped_user(user, Escape::Hexadecimal);
         }
     }

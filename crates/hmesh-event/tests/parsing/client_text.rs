@@ -375,3 +375,87 @@ fn an_ecs_access_document_may_follow_an_nginx_entry() {
     assert!(list_with_field("event.category", "authentication").is_empty());
     assert!(list_with_field("dns.question.name", "a.example").is_empty());
 }
+
+#[test]
+fn a_truncated_nginx_entry_hides_no_later_entry() {
+    let failure = format!(r#"{NGINX_HEADER} user "a": password mismatch, client: {CLIENT}"#);
+    let count_failures = |start: &str, filler: &str, wrap_line: fn(&str) -> String| {
+        let entry = format!("{NGINX_HEADER} {start} \"{}", filler.repeat(2048));
+        let text = format!(
+            "{}\n{failure}\n{failure}",
+            &entry[..entry.floor_char_boundary(2047)]
+        );
+        let mut parser = Parser::new(ParserOptions {
+            count_equal_lines: true,
+            ..ParserOptions::default()
+        });
+        let has_address = |line: &&str| {
+            let line = wrap_line(line);
+            let event = parser.parse_line(line.as_bytes(), crate::NOW_MS).unwrap();
+            event.is_some_and(|event| event.get("source.ip") == Some(CLIENT))
+        };
+        text.split('\n').filter(has_address).count()
+    };
+    for filler in ["a", "ж", "😀", "\u{fffd}", " ", "\n", "a\n"] {
+        assert_eq!(
+            count_failures("open()", filler, str::to_owned),
+            2,
+            "{filler:?}"
+        );
+        for wrap_line in [str::to_owned, wrap_in_file_envelope] {
+            assert_eq!(count_failures("user", filler, wrap_line), 2, "{filler:?}");
+        }
+    }
+    assert_eq!(count_failures("open()", "ж", wrap_in_file_envelope), 2);
+}
+
+#[test]
+fn the_peer_of_an_apache_error_precedes_the_user_name() {
+    for header in [
+        "[Fri Jan 08 09:59:00.110895 2027]",
+        "<139>1 2027-01-08T09:59:00Z web apache2 2805 - - ",
+    ] {
+        let format_line =
+            |text: String| format!("{header} [auth_basic:error] [pid 2805:tid 2850] {text}");
+        let message = format!("AH01618: user x [client {VICTIM}] user root not found: /p");
+        for label in ["client", "remote"] {
+            assert_fields(
+                &format_line(format!("[{label} {CLIENT}:40078] {message}")),
+                json!({"source.ip": CLIENT, "event.outcome": "failure"}),
+            );
+        }
+        for text in [
+            message,
+            format!("[remote {VICTIM}:80] AH01102: error reading status line"),
+        ] {
+            assert_fields(
+                &format_line(text),
+                json!({"source.ip": null, "event.dataset": "web.error"}),
+            );
+        }
+    }
+}
+
+#[test]
+fn an_nginx_entry_is_parsed_if_a_relay_took_the_host_name_for_the_tag() {
+    let entry = format!(r#"{NGINX_HEADER} user "a": password mismatch, client: {CLIENT}"#);
+    let get_identity = |line: &str| {
+        let mut parser = Parser::default();
+        let event = parse_event(&mut parser, line);
+        let address = event.get("source.ip").map(str::to_owned);
+        (address, event.time_ms, event.get_fingerprints().next())
+    };
+    let add_header = |tag| format!("<187>1 2027-01-08T09:59:00Z web {tag} - - -  nginx: {entry}");
+    for tag in ["web", "web.example.com"] {
+        assert_eq!(get_identity(&add_header(tag)), get_identity(&entry));
+    }
+    assert_eq!(get_identity(&add_header("other")).0, None);
+}
+
+#[test]
+fn the_thread_number_of_unbound_is_hexadecimal() {
+    assert_fields(
+        &format!("Jan  8 09:59:00 ns-1 unbound: [6228:d] info: {CLIENT} a.example. A IN"),
+        json!({"source.ip": CLIENT, "event.dataset": "unbound"}),
+    );
+}

@@ -132,6 +132,43 @@ fn another_program_may_share_a_file_with_nginx_entries() {
     );
 }
 
+#[test]
+#[should_panic(expected = "a shipped entry that ends in spaces hides the next entry")]
+fn a_truncated_url_of_spaces_hides_no_shipped_nginx_entry() {
+    const HEADER: &str = "2027/01/08 09:59:00 [error] 41#41: *7";
+    let count_addresses = |filler: &str| {
+        let mut entry = format!("{HEADER} open() \"/{}", filler.repeat(2048));
+        entry.truncate(2047);
+        let failure = format!(r#"{HEADER} user "a": password mismatch, client: 203.0.113.9"#);
+        let lines = [entry.trim_end(), &failure].map(|line| {
+            serde_json::json!({"log.file.path": "/error.log", "message": line}).to_string()
+        });
+        list_file_addresses(&lines.join("\n")).len()
+    };
+    assert_eq!(count_addresses("a"), 1);
+    assert_eq!(
+        count_addresses(" "),
+        1,
+        "a shipped entry that ends in spaces hides the next entry"
+    );
+}
+
+#[test]
+#[should_panic(expected = "an access line with nginx's host name counts twice")]
+fn an_access_line_counts_once_if_a_relay_took_the_host_name_for_the_tag() {
+    let line = r#"203.0.113.9 - - [08/Jan/2027:09:59:00 +0000] "GET /a HTTP/1.1" 404 1"#;
+    let count_with_header = |header: &str| {
+        let relayed = format!("<190>1 2027-01-08T09:59:00Z web {header} {line}");
+        count_events(&[&[line.into()], &[relayed]])
+    };
+    assert_eq!(count_with_header("nginx - - -"), 1);
+    assert_eq!(
+        count_with_header("web - - -  nginx:"),
+        1,
+        "an access line with nginx's host name counts twice"
+    );
+}
+
 /// Returns the UTC time of day of a line with `timestamp`, read at `now_ms` in Central Europe.
 fn parse_time_of_day(timestamp: &str, now_ms: i64) -> String {
     let mut parser = Parser::new(ParserOptions {

@@ -167,7 +167,7 @@ pub(super) fn parse_unbound<'a>(message: &'a str, record: &mut Record<'a>) -> Op
         .1
         .strip_prefix(':')?;
     let text = strip_any_prefix(
-        split_digits(thread).1,
+        thread.trim_start_matches(|character: char| character.is_ascii_hexdigit()),
         &["] info: ", "] query: ", "] reply: "],
     )?;
     let mut words = text.split(' ');
