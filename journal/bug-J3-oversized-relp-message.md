@@ -2,13 +2,21 @@
 - Class: L
 - State: partly fixed
 - Found by: a model that read the journal
-- Test: `tests/system/node/inputs.rs`: `an_oversized_relp_message_or_a_hint_blocks_no_later_message`; expected to fail: `tests/system/node/known_bugs.rs`: `a_beats_event_is_acknowledged_only_if_it_counts`
+- Test: `tests/system/node/inputs.rs`: `an_oversized_relp_message_or_a_hint_blocks_no_later_message`, `a_beats_event_with_a_long_value_counts_once`, `original_lines_are_synced_before_the_acknowledgement_and_a_failure_refuses_no_event`; expected to fail: `tests/system/node/known_bugs.rs`: `a_beats_event_is_acknowledged_only_if_it_counts`
 - Rerun: `input_edge_cases:relp_oversized` failed before and passes now
-- Cost: the client reconnects after such a message
-- Remaining: original lines are still not synced, so a power loss can remove recent ones, though no evidence. UDP outputs are not covered here. Beats has no negative acknowledgement, so its oversized events are only counted
+- Cost: a RELP client reconnects after such a message. Each acknowledgement waits for a second sync, which runs beside that of the WAL; not measured
+- Remaining: a Beats event that exceeds 1 MiB even without the middle of its long strings is acknowledged, dropped and counted. Rules do not see that middle. With `shared_host`, original lines are not synced
 
 A message over 1 MiB was skipped and answered `200 OK`, in the belief that a client would repeat it for ever. librelp's
 `scrsp.c` reports an error response and discards the frame, so the answer is now `500`. The existing test expected the wrong
 answer, and now expects this one.
 
-The loss of unsynced original lines has no test. It needs a real power loss, which CI cannot cause.
+A Beats event over 1 MiB was acknowledged and dropped. Each of its long strings now keeps about 16 KiB of its start and at least as much of its
+end, and the event counts. The cut is made as the bytes arrive, and is the same on every node.
+
+The rest has no fix. Beats has only a cumulative acknowledgement, and sends a window again until it gets one. Some event always exceeds a node's
+memory. Withholding its acknowledgement would stop every later event of that shipper for good.
+
+Original lines were never synced. They now are, before the acknowledgement, and so is a compressed segment before it replaces the original. A
+failure, or a sync of over 10 s, is counted and refuses no event. CI cannot cause a power loss, so the test shows only that the sync
+precedes the reply. `shared_host` is for hundreds of nodes on one disk, whose WALs already need all its syncs ([measurements](shared-disk.md)).

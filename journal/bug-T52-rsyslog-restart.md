@@ -16,3 +16,12 @@ The rest is in rsyslog 8.2302: it also loses the message that it is retrying at 
 mock server, these all lost at least one message: a window of 1 or 2, batches of 1, a checkpoint for each message, longer and
 shorter shutdown timeouts, a ruleset's queue, and sending each message three times. docs/inputs.md now first prints a file
 input for rsyslog's own files, which has no such loss.
+
+A second attempt read rsyslog's source and ran the check with three more configurations, each with batches of 1. `omrelp` with a window of 1 lost 1
+or 2 messages, and 100 after a hang. `omprog` with `confirmMessages`, and a program that confirms only what the node has acknowledged, lost 1 in
+all four cases, with a disk queue and with a saved memory queue.
+
+`omrelp.c` reports a message as committed as soon as librelp has taken it, and nothing saves librelp's unanswered frames. `action.c` marks a batch as
+committed before it commits it; rsyslog 8.2606 corrects that (29aaf6117), but its omrelp is the same. No behaviour of the node can help: if the node
+is down from before a message is logged until after rsyslog has stopped, no code of hmesh runs while that message exists. So a lossless path must
+leave rsyslog through a file, which the node or Filebeat reads.

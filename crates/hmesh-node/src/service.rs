@@ -146,7 +146,9 @@ impl Service {
             u64::from(config.matched_lines_mib) << 20,
             credentials.derive_secret("hmesh matched lines"),
         );
-        let lines = Arc::new(lines.with_context(describe_directory)?);
+        let mut lines = lines.with_context(describe_directory)?;
+        lines.skips_syncs = config.uses_direct_io;
+        let lines = Arc::new(lines);
 
         let has_host_names = config.mesh.has_host_names();
         let clock = Clock::start();

@@ -13,7 +13,7 @@ use super::{
     ADDRESS, NODE, build_file_input, build_listener, format_failure, format_failure_at,
     start_single_node,
 };
-use crate::harness::RECOVERY_TIMEOUT;
+use crate::harness::{Fleet, RECOVERY_TIMEOUT};
 
 #[test]
 fn a_message_acknowledged_over_relp_survives_a_kill() {
@@ -301,4 +301,51 @@ fn an_event_with_too_many_array_elements_is_counted_as_a_drop() {
             expected_count
         );
     }
+}
+
+/// Sends `event` as one window, and returns whether it is acknowledged.
+pub(super) fn send_beats_event(fleet: &Fleet, event: &serde_json::Value) -> bool {
+    let (event, one) = (event.to_string(), 1u32.to_be_bytes());
+    let length = (event.len() as u32).to_be_bytes();
+    let mut client = TcpStream::connect(fleet.get_input_address(InputKind::Beats)).unwrap();
+    client.set_read_timeout(Some(RECOVERY_TIMEOUT)).unwrap();
+    let frames: [&[u8]; 6] = [b"2W", &one, b"2J", &one, &length, event.as_bytes()];
+    client.write_all(&frames.concat()).unwrap();
+    // A response with sequence 0 is a keepalive.
+    let mut response = [0; 6];
+    while client.read_exact(&mut response).is_ok() {
+        if response[2..] == one {
+            return true;
+        }
+    }
+    false
+}
+
+#[test]
+fn a_beats_event_with_a_long_value_counts_once() {
+    let fleet = start_single_node();
+    fleet.restart_node(|config| config.inputs = vec![build_listener(InputKind::Beats)]);
+    let event =
+        serde_json::json!({"padding": "x".repeat(MAX_LINE_BYTES), "message": format_failure(1)});
+    assert!(send_beats_event(&fleet, &event) && send_beats_event(&fleet, &event));
+    assert!(wait_until(RECOVERY_TIMEOUT, || fleet
+        .get_score(NODE, ADDRESS)
+        == 1.0));
+    assert_eq!(
+        fleet.get_metric("hmesh_drops_total", "event_shortened"),
+        2.0
+    );
+}
+
+#[test]
+fn original_lines_are_synced_before_the_acknowledgement_and_a_failure_refuses_no_event() {
+    let fleet = start_single_node();
+    fleet.restart_node(|config| {
+        // Linux accepts writes to this device, and refuses to sync it.
+        let directory = config.data_directory.join("lines-v1");
+        fs::create_dir_all(&directory).unwrap();
+        std::os::unix::fs::symlink("/dev/null", directory.join("current")).unwrap();
+    });
+    (fleet.get_client(NODE).post_events(&[format_failure(1)])).unwrap();
+    assert!(fleet.get_metric("hmesh_drops_total", "matched_lines_write") >= 1.0);
 }

@@ -1,8 +1,8 @@
 //! Expected failures. Each test asserts the correct behaviour, after a control that holds.
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
 use std::path::Path;
 use std::process::Command;
 
@@ -12,6 +12,7 @@ use hmesh_node::config::{InputKind, NodeConfig};
 use jiff::Timestamp;
 use serde_json::json;
 
+use super::inputs::send_beats_event;
 use super::shippers::find_example;
 use super::{ADDRESS, NODE, build_file_input, build_listener, start_single_node};
 use crate::harness::{ChildGuard, Fleet, RECOVERY_TIMEOUT, read_test_rules};
@@ -66,25 +67,12 @@ fn equal_lines_in_the_files_of_two_web_servers_are_two_events() {
 fn a_beats_event_is_acknowledged_only_if_it_counts() {
     let fleet = start_single_node();
     fleet.restart_node(|config| config.inputs = vec![build_listener(InputKind::Beats)]);
-    let is_acknowledged = |address, padding_bytes| {
-        let mut event = build_failure(address, padding_bytes, Timestamp::now());
-        event["padding"] = "x".repeat(padding_bytes).into();
-        let (event, one) = (event.to_string(), 1u32.to_be_bytes());
-        let length = (event.len() as u32).to_be_bytes();
-        let mut client = TcpStream::connect(fleet.get_input_address(InputKind::Beats)).unwrap();
-        client.set_read_timeout(Some(RECOVERY_TIMEOUT)).unwrap();
-        let frames: [&[u8]; 6] = [b"2W", &one, b"2J", &one, &length, event.as_bytes()];
-        client.write_all(&frames.concat()).unwrap();
-        // A response with sequence 0 is a keepalive.
-        let mut response = [0; 6];
-        while client.read_exact(&mut response).is_ok() {
-            if response[2..] == one {
-                return true;
-            }
-        }
-        false
+    let is_acknowledged = |address, value_count| {
+        let mut event = build_failure(address, value_count, Timestamp::now());
+        event["padding"] = vec!["x".repeat(1024); value_count].into();
+        send_beats_event(&fleet, &event)
     };
-    let is_oversized_acknowledged = is_acknowledged(ADDRESS, MAX_LINE_BYTES);
+    let is_oversized_acknowledged = is_acknowledged(ADDRESS, MAX_LINE_BYTES / 1024);
     assert!(is_acknowledged(CONTROL_ADDRESS, 1));
     wait_for_control_score(&fleet, 1.0);
     assert!(

@@ -1,6 +1,6 @@
 //! The original lines of matched events, kept for analysts within a disk budget.
 //!
-//! The files are never synced: a power loss can lose recent lines, but no evidence. Lines are
+//! The files are synced while the observations are, before their acknowledgement. Lines are
 //! appended to `lines-v1/current`. When that is full it is renamed to `NUMBER_OLDEST_NEWEST`, with
 //! its range of event times, and compressed with zstd, which release 0.1 did not do. The lowest numbers
 //! are deleted to stay within the budget.
@@ -165,7 +165,13 @@ struct LineStoreState {
     /// Oldest first.
     sealed: VecDeque<LineSegment>,
     current: LineSegment,
-    current_file: Option<File>,
+    current_file: Option<Arc<File>>,
+    /// The number of appends since the start.
+    append_count: u64,
+    /// The segments that were sealed since the last sync began.
+    uncompressed: Vec<LineSegment>,
+    /// Whether a file was created or renamed since the last sync began.
+    has_new_names: bool,
 }
 
 impl LineStoreState {
@@ -176,11 +182,15 @@ impl LineStoreState {
 
 /// The files of matched lines.
 pub struct LineStore {
+    /// Whether a sync only compresses. Hundreds of nodes on one disk need all its syncs for evidence.
+    pub skips_syncs: bool,
     authenticator: Authenticator,
     directory: PathBuf,
     budget_bytes: u64,
     segment_bytes: u64,
     state: Mutex<LineStoreState>,
+    /// The number of appends that the last sync covered. It is locked during a sync.
+    synced_count: Arc<tokio::sync::Mutex<u64>>,
     free_lookup_slots: Semaphore,
     lookup_lock: tokio::sync::Mutex<()>,
 }
@@ -203,6 +213,7 @@ impl LineStore {
             });
         }
         let store = Self {
+            skips_syncs: false,
             authenticator: Authenticator::new(key),
             directory,
             budget_bytes,
@@ -211,7 +222,11 @@ impl LineStore {
                 sealed: sealed.into(),
                 current,
                 current_file: None,
+                append_count: 0,
+                uncompressed: Vec::new(),
+                has_new_names: false,
             }),
+            synced_count: Arc::default(),
             free_lookup_slots: Semaphore::new(MAX_QUEUED_LOOKUPS),
             lookup_lock: tokio::sync::Mutex::new(()),
         };
@@ -239,44 +254,102 @@ impl LineStore {
         }
         let state = &mut *self.state.lock();
         let get_current_path = || self.directory.join(CURRENT_FILE_NAME);
-        let mut file = match state.current_file.take() {
+        let file = match state.current_file.take() {
             Some(file) => file,
             None => {
                 fs::create_dir_all(&self.directory)?;
-                File::options()
-                    .append(true)
-                    .create(true)
-                    .mode(0o600)
-                    .open(get_current_path())?
+                let mut options = File::options();
+                options.append(true).create(true).mode(0o600);
+                state.has_new_names = true;
+                Arc::new(options.open(get_current_path())?)
             }
         };
-        file.write_all(&buffer.bytes)?;
+        (&*file).write_all(&buffer.bytes)?;
+        state.append_count += 1;
         state.current.times = state.current.times.merge(buffer.times);
         state.current.byte_count += buffer.bytes.len() as u64;
         if state.current.byte_count < self.segment_bytes {
             state.current_file = Some(file);
             return Ok(());
         }
-        let sealed_path = self.directory.join(state.current.get_file_name());
-        fs::rename(get_current_path(), &sealed_path)?;
-        // After an error the segment stays readable as it is.
-        if let Ok(byte_count) = self.compress_segment(&sealed_path) {
-            state.current.byte_count = byte_count;
-        }
+        fs::rename(
+            get_current_path(),
+            self.directory.join(state.current.get_file_name()),
+        )?;
+        state.has_new_names = true;
+        state.uncompressed.push(state.current);
         state.sealed.push_back(state.current);
         state.current = LineSegment::new(state.current.number + 1);
         self.evict_segments(state)
     }
 
-    /// Replaces the file at `path` with its compressed form, and returns the new length.
-    fn compress_segment(&self, path: &Path) -> io::Result<u64> {
+    /// Makes all earlier appends durable, off the event loop. Concurrent callers share one sync.
+    pub async fn sync_lines(self: &Arc<Self>) -> io::Result<()> {
+        let append_count = {
+            let state = self.state.lock();
+            if self.skips_syncs && state.uncompressed.is_empty() {
+                return Ok(());
+            }
+            state.append_count
+        };
+        let mut synced_count = self.synced_count.clone().lock_owned().await;
+        if *synced_count >= append_count {
+            return Ok(());
+        }
+        let store = self.clone();
+        tokio::task::spawn_blocking(move || {
+            *synced_count = store.sync_files()?;
+            Ok(())
+        })
+        .await?
+    }
+
+    /// Compresses the newly sealed segments and syncs all changes. Returns the appends that it covers.
+    fn sync_files(&self) -> io::Result<u64> {
+        let mut state = self.state.lock();
+        let (append_count, current_file) = (state.append_count, state.current_file.clone());
+        let segments = std::mem::take(&mut state.uncompressed);
+        let has_new_names = std::mem::take(&mut state.has_new_names);
+        drop(state);
+        let mut files = Vec::from_iter(current_file);
+        for segment in segments {
+            let path = self.directory.join(segment.get_file_name());
+            // After an error the segment stays readable as it is, unless it was evicted.
+            if self.compress_segment(&path, segment.number).is_err() {
+                files.extend(File::open(path).ok().map(Arc::new));
+            }
+        }
+        if self.skips_syncs {
+            return Ok(append_count);
+        }
+        files.iter().try_for_each(|file| file.sync_data())?;
+        if has_new_names {
+            for directory in self.directory.ancestors().take(2) {
+                File::open(directory)?.sync_all()?;
+            }
+        }
+        Ok(append_count)
+    }
+
+    /// Replaces the sealed segment `number`, which is at `path`, with its compressed form.
+    fn compress_segment(&self, path: &Path, number: u64) -> io::Result<()> {
         let bytes = zstd::bulk::compress(&fs::read(path)?, COMPRESSION_LEVEL)?;
         let temporary_path = self.directory.join(TEMPORARY_FILE_NAME);
         let mut options = File::options();
         options.write(true).create(true).truncate(true).mode(0o600);
-        options.open(&temporary_path)?.write_all(&bytes)?;
+        let mut file = options.open(&temporary_path)?;
+        file.write_all(&bytes)?;
+        if !self.skips_syncs {
+            file.sync_data()?;
+        }
+        let mut state = self.state.lock();
+        let Some(segment) = (state.sealed.iter_mut()).rfind(|segment| segment.number == number)
+        else {
+            return fs::remove_file(temporary_path);
+        };
         fs::rename(temporary_path, path)?;
-        Ok(bytes.len() as u64)
+        segment.byte_count = bytes.len() as u64;
+        Ok(())
     }
 
     /// Deletes the oldest segments until a full current one fits in the budget.
@@ -284,6 +357,7 @@ impl LineStore {
         while state.get_sealed_bytes() + self.segment_bytes > self.budget_bytes
             && let Some(oldest) = state.sealed.pop_front()
         {
+            (state.uncompressed).retain(|segment| segment.number != oldest.number);
             fs::remove_file(self.directory.join(oldest.get_file_name()))?;
         }
         Ok(())
@@ -390,6 +464,19 @@ mod tests {
     use super::*;
 
     fn append_line(store: &LineStore, time_ms: i64, fingerprint: u32, line: &str) -> LineKey {
+        let key = append_unsynced_line(store, time_ms, fingerprint, line);
+        if !store.state.lock().uncompressed.is_empty() {
+            store.sync_files().unwrap();
+        }
+        key
+    }
+
+    fn append_unsynced_line(
+        store: &LineStore,
+        time_ms: i64,
+        fingerprint: u32,
+        line: &str,
+    ) -> LineKey {
         let mut buffer = store.create_buffer();
         buffer.push_line(
             line,
@@ -429,6 +516,19 @@ mod tests {
             .acquire_many(MAX_QUEUED_LOOKUPS as u32)
             .await;
         assert_eq!(store.clone().find_lines(keys).await, []);
+    }
+
+    #[tokio::test]
+    async fn a_sync_reaches_the_file_of_an_earlier_append() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = Arc::new(LineStore::open(directory.path(), 1 << 20, [1; 32]).unwrap());
+        store.sync_lines().await.unwrap();
+        // Linux accepts writes to this device, and refuses to sync it.
+        fs::create_dir(&store.directory).unwrap();
+        std::os::unix::fs::symlink("/dev/null", store.directory.join(CURRENT_FILE_NAME)).unwrap();
+        append_unsynced_line(&store, 5, 1, "line");
+        let error = store.sync_lines().await.unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::InvalidInput);
     }
 
     #[test]

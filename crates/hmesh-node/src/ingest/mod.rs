@@ -59,6 +59,8 @@ const INLINE_BURST_TIME: Duration = Duration::from_millis(10);
 const WORKER_STEP_TIME: Duration = Duration::from_millis(10);
 /// Bounds what the mesh merges between two runs of its timers.
 const MAX_UNSYNCED_OBSERVATIONS: usize = 4 * SUBMISSION_OBSERVATIONS;
+/// After this time, an acknowledgement stops waiting for the original lines.
+const LINES_SYNC_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The resources that all inputs of a node share.
 pub struct Ingestor {
@@ -212,9 +214,15 @@ impl Ingestor {
             .free_observations
             .acquire_many(observations.len() as u32)
             .await;
-        self.mesh
-            .submit_observations(observations)?
-            .wait_until_durable()
-            .await
+        let submission = self.mesh.submit_observations(observations)?;
+        // The evidence counts without its lines, so their failure refuses no event.
+        let sync_lines = async {
+            let sync = tokio::time::timeout(LINES_SYNC_TIMEOUT, self.lines.sync_lines());
+            if !observations.is_empty() && !matches!(sync.await, Ok(Ok(()))) {
+                self.count_drop(DropReason::MatchedLinesWrite);
+            }
+            Ok(())
+        };
+        tokio::try_join!(submission.wait_until_durable(), sync_lines).map(|_| ())
     }
 }

@@ -31,10 +31,11 @@ pub enum DropReason {
     ArrayLimit,
     RepeatLimit,
     EqualLineLimit,
+    EventShortened,
 }
 
 /// Every reason is exported from the start, so that Prometheus sees its first increase.
-const DROP_LABELS: [(DropReason, &str); 13] = [
+const DROP_LABELS: [(DropReason, &str); 14] = [
     (DropReason::OverCapacity, "over_capacity"),
     (DropReason::Disk, "disk"),
     (DropReason::UdpQueueFull, "udp_queue_full"),
@@ -48,6 +49,7 @@ const DROP_LABELS: [(DropReason, &str); 13] = [
     (DropReason::ArrayLimit, "array_limit"),
     (DropReason::RepeatLimit, "repeat_limit"),
     (DropReason::EqualLineLimit, "equal_line_limit"),
+    (DropReason::EventShortened, "event_shortened"),
 ];
 
 #[derive(Default)]

@@ -25,6 +25,10 @@ pub async fn serve_session(input: &Input, mut client: BufferedConnection) -> any
         let (mut events, mut sequences) = (BatchBuilder::default(), Vec::new());
         let has_more = decoder.decode_step(&mut client.buffer, |item| match item {
             LumberjackItem::Event(json) => events.push_record(json),
+            LumberjackItem::Shortened(json) => {
+                input.ingestor.count_drop(DropReason::EventShortened);
+                events.push_record(json);
+            }
             LumberjackItem::TooLong => input.ingestor.count_drop(DropReason::LineTooLong),
             LumberjackItem::WindowEnd(sequence) => sequences.push(sequence),
         });

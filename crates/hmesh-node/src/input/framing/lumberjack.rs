@@ -8,6 +8,8 @@ use bytes::{Buf, BytesMut};
 use flate2::{Decompress, FlushDecompress};
 use hmesh_event::MAX_LINE_BYTES;
 
+use super::long_json::JsonShortener;
+
 const HEADER_BYTES: usize = 6;
 const JSON_HEADER_BYTES: usize = 10;
 /// The most that one step decompresses.
@@ -18,7 +20,9 @@ const STEP_BYTES: usize = 256 << 10;
 pub enum LumberjackItem<'a> {
     /// One event as JSON.
     Event(&'a [u8]),
-    /// An event over [`MAX_LINE_BYTES`] was skipped.
+    /// An event over [`MAX_LINE_BYTES`], without the middle of its long strings.
+    Shortened(&'a [u8]),
+    /// An event that exceeds [`MAX_LINE_BYTES`] even then was skipped.
     TooLong,
     /// A window is complete, and its acknowledgement carries this sequence number.
     WindowEnd(u32),
@@ -52,8 +56,8 @@ struct CompressedFrame {
 #[derive(Default)]
 struct AckWindow {
     missing_event_count: u32,
-    /// The sequence number and the unread length of an oversized event.
-    skipped_event: Option<(u32, usize)>,
+    /// The sequence number, the unread length and the content of an oversized event.
+    long_event: Option<(u32, usize, JsonShortener)>,
 }
 
 impl AckWindow {
@@ -71,14 +75,18 @@ impl AckWindow {
         emit: &mut impl FnMut(LumberjackItem<'_>),
     ) -> Result<Option<usize>, LumberjackError> {
         loop {
-            if let Some((sequence, unread_length)) = self.skipped_event.take() {
-                if unread_length > input.len() {
-                    self.skipped_event = Some((sequence, unread_length - input.len()));
-                    input.clear();
+            if let Some((sequence, unread_length, mut shortener)) = self.long_event.take() {
+                let length = unread_length.min(input.len());
+                shortener.push_bytes(&input[..length]);
+                input.advance(length);
+                if length < unread_length {
+                    self.long_event = Some((sequence, unread_length - length, shortener));
                     return Ok(None);
                 }
-                input.advance(unread_length);
-                emit(LumberjackItem::TooLong);
+                emit(
+                    (shortener.get_output())
+                        .map_or(LumberjackItem::TooLong, LumberjackItem::Shortened),
+                );
                 self.count_event(sequence, emit);
             }
             let mut rest = &input[..];
@@ -96,7 +104,7 @@ impl AckWindow {
                 }
                 b"2J" => match rest.try_get_u32().map(|length| length as usize) {
                     Ok(length) if length > MAX_LINE_BYTES => {
-                        self.skipped_event = Some((number, length));
+                        self.long_event = Some((number, length, JsonShortener::default()));
                         input.advance(JSON_HEADER_BYTES);
                     }
                     Ok(length) if length <= rest.len() => {
@@ -157,7 +165,7 @@ impl LumberjackDecoder {
             *output = BytesMut::from(&output[..]);
             return Ok(false);
         }
-        if *unread_length > 0 || !output.is_empty() || self.window.skipped_event.is_some() {
+        if *unread_length > 0 || !output.is_empty() || self.window.long_event.is_some() {
             return Err(LumberjackError::InvalidCompression);
         }
         self.compressed_frame = None;

@@ -1,5 +1,6 @@
 //! Decoders for the framing of RELP, of Beats and of syslog over TCP (RFC 6587). They do no I/O.
 
+mod long_json;
 mod lumberjack;
 mod relp;
 mod syslog;
