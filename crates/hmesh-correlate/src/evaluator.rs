@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use hmesh_rules::CorrelationKind as Kind;
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::counter::{Counter, Match, Precision};
 use crate::encoding::get_token;
@@ -361,6 +362,7 @@ impl Group {
                 input: edge.input,
                 token: get_token(&entry.value, edge.counted_token),
                 replaced_ms: None,
+                episode: None,
             }
         };
         let get_child_key = |entry: &KeyFact| {
@@ -410,18 +412,29 @@ impl Group {
                 let replaced_ms = (child.last_match_ms.replace(time_ms))
                     .filter(|last_ms| get_window(*last_ms) == get_window(time_ms))
                     .filter(|_| !plan.counts_every_nested_match);
+                let episode = (stage.kind == Kind::TemporalOrdered
+                    && !plan.counts_every_nested_match
+                    && !plan.reuses_nested_episodes)
+                    .then(|| {
+                        let seed = get_window(time_ms).cast_unsigned() << 16 | child_key.0 as u64;
+                        xxh3_64_with_seed(&child_key.1.to_le_bytes(), seed)
+                    });
                 // Through several events, one match could serve several steps of its own rule.
                 let steps = stage.inputs[get_edge(&group[0]).input].step_mask;
                 let is_ambiguous = shared_events.len() > 1 && steps.count_ones() > 1;
                 if shared_events.is_empty() || child.unshared.is_some() || is_ambiguous {
                     matches.extend(group.iter().map(|entry| Match {
                         replaced_ms,
+                        episode,
                         ..build_match(event, entry)
                     }));
                 } else {
                     // The match needs one of these events, which then serves no other step.
                     let events = shared_events.iter();
-                    matches.extend(events.map(|&event| build_match(event.into(), &group[0])));
+                    matches.extend(events.map(|&event| Match {
+                        episode,
+                        ..build_match(event.into(), &group[0])
+                    }));
                 }
             }
             if self.children.len() > self.prune_above {

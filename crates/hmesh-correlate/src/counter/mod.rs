@@ -2,6 +2,7 @@
 
 mod composite;
 mod distinct;
+mod episodes;
 mod ordered;
 mod sum;
 
@@ -11,6 +12,7 @@ use crate::decimal::convert_units_to_f64;
 use crate::plan::Stage;
 use composite::CompositeCounter;
 use distinct::DistinctCounter;
+use episodes::EpisodeCounter;
 use ordered::OrderedCounter;
 use sum::SumCounter;
 
@@ -25,6 +27,8 @@ pub(crate) struct Match {
     /// The time of the former match of the same nested group in the same window of its rule. A sum
     /// counts only the newest match of such an episode.
     pub replaced_ms: Option<i64>,
+    /// In an ordered rule, a hash of a nested match's rule, group and window.
+    pub episode: Option<u64>,
 }
 
 impl Match {
@@ -48,6 +52,7 @@ pub(crate) enum Counter {
     Sum(SumCounter),
     Distinct(DistinctCounter),
     Ordered(OrderedCounter),
+    Episodes(EpisodeCounter),
 }
 
 impl Counter {
@@ -56,6 +61,9 @@ impl Counter {
             _ if !stage.parts.is_empty() => Self::Composite(CompositeCounter::new(stage)),
             Kind::RiskScore | Kind::EventCount | Kind::ValueSum => Self::Sum(SumCounter::default()),
             Kind::ValueCount | Kind::Temporal => Self::Distinct(DistinctCounter::default()),
+            Kind::TemporalOrdered if EpisodeCounter::is_applicable(stage) => {
+                Self::Episodes(EpisodeCounter::default())
+            }
             Kind::TemporalOrdered => Self::Ordered(OrderedCounter::default()),
         }
     }
@@ -78,6 +86,7 @@ impl Counter {
             Self::Sum(counter) => counter.advance(stage, retained_units, time_ms, matches),
             Self::Distinct(counter) => counter.advance(stage, retained_units, time_ms, matches),
             Self::Ordered(counter) => counter.advance(stage, time_ms, matches),
+            Self::Episodes(counter) => counter.advance(stage, time_ms, matches),
         }
     }
 
@@ -110,6 +119,7 @@ impl Counter {
             Self::Sum(counter) => counter.append_support(stage, time_ms, times),
             Self::Distinct(counter) => counter.append_support(times),
             Self::Ordered(counter) => counter.append_support(times),
+            Self::Episodes(counter) => counter.append_support(times),
         }
     }
 
@@ -119,6 +129,7 @@ impl Counter {
             Self::Sum(counter) => counter.get_heap_bytes(),
             Self::Distinct(counter) => counter.get_heap_bytes(),
             Self::Ordered(counter) => counter.get_heap_bytes(),
+            Self::Episodes(counter) => counter.get_heap_bytes(),
         }
     }
 }

@@ -100,8 +100,12 @@ fn is_sole_source(evidence: &[&Event], node: u64) -> bool {
     })
 }
 
-/// An event, or a match of a nested rule, with the positions of the listed rules that it matches.
-type Match<'a> = (&'a Event, Vec<usize>);
+/// The name, the group and the window of a nested rule.
+type NestedEpisode<'a> = (&'a str, usize, i64);
+
+/// An event, or a match of a nested rule, with the positions of the listed rules that it matches,
+/// and the episode by which it matches each position of a nested rule.
+type Match<'a> = (&'a Event, Vec<usize>, BTreeMap<usize, NestedEpisode<'a>>);
 
 /// The evaluation of one rule and one address.
 pub struct Evaluation<'a> {
@@ -109,7 +113,7 @@ pub struct Evaluation<'a> {
     events: Vec<&'a Event>,
     matches: Vec<Match<'a>>,
     /// For each of `matches` that is of a nested rule: its name, its group and its window.
-    episodes: Vec<Option<(&'a str, usize, i64)>>,
+    episodes: Vec<Option<NestedEpisode<'a>>>,
     /// The time of each match of a nested rule, and that rule's events within its horizon.
     nested_evidence: Vec<(i64, Vec<&'a Event>)>,
 }
@@ -153,19 +157,18 @@ impl Definition {
         let mut matches = BTreeMap::<(&str, i64, usize), Match<'a>>::new();
         let (mut windows, mut nested_evidence) = (BTreeMap::new(), Vec::new());
         for (position, listed) in self.listed.iter().enumerate() {
-            let mut add_match = |identity, event| {
-                matches
-                    .entry(identity)
-                    .or_insert((event, Vec::new()))
-                    .1
-                    .push(position)
+            let mut add_match = |identity, event, episode: Option<NestedEpisode<'a>>| {
+                let found =
+                    (matches.entry(identity)).or_insert((event, Vec::new(), BTreeMap::new()));
+                found.1.push(position);
+                found.2.extend(episode.map(|episode| (position, episode)));
             };
             match listed {
                 Listed::Detection(name) => {
                     events
                         .iter()
                         .filter(|event| event.kinds.contains(*name))
-                        .for_each(|event| add_match(("", 0, event.id), event));
+                        .for_each(|event| add_match(("", 0, event.id), event, None));
                 }
                 Listed::Nested(nested) => {
                     let get_group = |event: &Event| {
@@ -193,6 +196,8 @@ impl Definition {
                             .filter(|event| inner.is_condition_met(event.time_ms))
                         {
                             let time_ms = event.time_ms;
+                            let episode =
+                                Some((nested.name.as_str(), group, time_ms / nested.timespan_ms));
                             let (shared, others): (Vec<&Event>, _) =
                                 inner.events.iter().partition(|other| {
                                     other.time_ms == time_ms && self.is_shared(nested, other)
@@ -205,11 +210,11 @@ impl Definition {
                                     && nested.evaluate_events(others).is_condition_met(time_ms)
                             {
                                 let identity = (nested.name.as_str(), time_ms, group);
-                                add_match(identity, event);
+                                add_match(identity, event, episode);
                                 windows.insert(identity, time_ms / nested.timespan_ms);
                             } else {
                                 for event in shared {
-                                    add_match(("", 0, event.id), event);
+                                    add_match(("", 0, event.id), event, episode);
                                 }
                             }
                             let times_ms = time_ms + 1 - nested.get_horizon_ms()..=time_ms;
@@ -234,10 +239,14 @@ impl Definition {
     }
 }
 
-/// Returns the most `steps` that extend `chain` with unused matches in time order.
+/// Returns the most `steps` that extend `chain` with unused matches and episodes in time order.
 fn count_steps(matches: &[&Match<'_>], chain: &[usize], steps: &[usize]) -> usize {
     let mut longest = chain.len();
-    for (index, (event, positions)) in matches.iter().enumerate() {
+    for (index, (event, positions, episodes)) in matches.iter().enumerate() {
+        let is_used = |episode| {
+            (chain.iter().zip(steps))
+                .any(|(used, step)| matches[*used].2.get(step) == Some(episode))
+        };
         let is_in_order = chain
             .last()
             .is_none_or(|&last| matches[last].0.time_ms <= event.time_ms);
@@ -245,6 +254,7 @@ fn count_steps(matches: &[&Match<'_>], chain: &[usize], steps: &[usize]) -> usiz
             && is_in_order
             && positions.contains(&steps[chain.len()])
             && !chain.contains(&index)
+            && !episodes.get(&steps[chain.len()]).is_some_and(is_used)
         {
             longest = longest.max(count_steps(matches, &[chain, &[index]].concat(), steps));
         }
@@ -270,7 +280,7 @@ impl Evaluation<'_> {
         let is_sum = !self.definition.kind.starts_with("temporal");
         let mut counted = BTreeSet::new();
         (self.matches.iter().zip(&self.episodes).rev())
-            .filter(|((event, _), _)| self.is_evidence(event, time_ms))
+            .filter(|((event, ..), _)| self.is_evidence(event, time_ms))
             .filter(|(_, episode)| !is_sum || episode.is_none() || counted.insert(**episode))
             .map(|(found, _)| found)
             .collect()
@@ -292,7 +302,7 @@ impl Evaluation<'_> {
         let positions = Vec::from_iter(0..definition.listed.len());
         let sum_weights = |position: &usize| {
             let decays =
-                (matches.iter().filter(|other| other.1.contains(position))).map(|(event, _)| {
+                (matches.iter().filter(|other| other.1.contains(position))).map(|(event, ..)| {
                     ((event.time_ms - time_ms) as f64 / definition.half_life_ms as f64).exp2()
                 });
             let cap = definition.cap_tenths.get(position).unwrap_or(&u32::MAX);
@@ -303,13 +313,13 @@ impl Evaluation<'_> {
             "risk_score" => positions.iter().map(sum_weights).sum::<f64>() / 10.0,
             "event_count" => matches.len() as f64,
             "value_count" => {
-                BTreeSet::from_iter(matches.iter().map(|(event, _)| event.user)).len() as f64
+                BTreeSet::from_iter(matches.iter().map(|(event, ..)| event.user)).len() as f64
             }
             "value_sum" => {
                 f64::from(
                     matches
                         .iter()
-                        .map(|(event, _)| event.amount_tenths)
+                        .map(|(event, ..)| event.amount_tenths)
                         .sum::<u32>(),
                 ) / 10.0
             }

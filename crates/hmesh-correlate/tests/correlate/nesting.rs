@@ -121,7 +121,6 @@ fn an_outer_threshold_of_zero_misses_no_episode() {
 }
 
 #[test]
-#[should_panic(expected = "one inner episode serves two steps")]
 fn an_ordered_rule_that_lists_an_inner_one_twice_needs_two_of_its_episodes() {
     let outer = "type: temporal_ordered, rules: [scan, scan], timespan: 6h";
     assert!(has_episode(
@@ -130,4 +129,53 @@ fn an_ordered_rule_that_lists_an_inner_one_twice_needs_two_of_its_episodes() {
     ));
     let is_found = has_episode(outer, &[0, 10].map(build_scan).concat());
     assert!(!is_found, "one inner episode serves two steps");
+}
+
+#[test]
+fn a_proof_that_takes_one_inner_episode_twice_stays_valid() {
+    let text = format_rule(
+        "main",
+        "type: temporal_ordered, rules: [scan, scan], timespan: 6h",
+    );
+    let rules = try_compile_rules(&(text + &format_rule("scan", SCAN))).unwrap();
+    let mut origins = Origins::new(&rules);
+    let facts = Vec::from_iter((0..4).flat_map(|index| {
+        let fields = format!(r#""kind":"a","port":{index}"#);
+        origins.acknowledge_event(index as u64, START_MS + index, &fields)
+    }));
+    let (rule, key) = (&rules.rules()[0], &facts[0].contribution.key);
+    assert_eq!(rule.evaluate_at(key, START_MS + 3, &facts), None);
+    assert!(rule.supports_score(key, START_MS + 3, &facts, 2.0));
+    assert!(!rule.supports_score(key, START_MS + 3, &facts, 3.0));
+    assert!(!rule.supports_score(key, START_MS + 3, &facts[1..], 2.0));
+}
+
+#[test]
+fn a_step_may_use_an_earlier_episode_so_that_a_later_step_has_one() {
+    let outer = "type: temporal_ordered, rules: [scan, b, scan], timespan: 6h";
+    let later = [
+        build_scan(2 * HOUR_MS),
+        vec![(1, 2 * HOUR_MS + 5, "b", 22)],
+        build_scan(2 * HOUR_MS + 10),
+    ]
+    .concat();
+    assert!(!has_episode(outer, &later));
+    assert!(has_episode(outer, &[build_scan(0), later].concat()));
+}
+
+#[test]
+#[should_panic(expected = "one inner episode serves six steps")]
+fn an_ordered_rule_of_six_steps_needs_an_episode_for_each() {
+    let outer =
+        "type: temporal_ordered, rules: [scan, scan, scan, scan, scan, scan], timespan: 24h";
+    let build_scans = |step_ms| {
+        [0, 1, 2, 3, 4, 5]
+            .map(|index| build_scan(index * step_ms))
+            .concat()
+    };
+    assert!(has_episode(outer, &build_scans(2 * HOUR_MS)));
+    assert!(
+        !has_episode(outer, &build_scans(10)),
+        "one inner episode serves six steps"
+    );
 }

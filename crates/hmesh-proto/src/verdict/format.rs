@@ -71,8 +71,7 @@ impl VerdictBody {
             fact
         }));
         self.rule
-            .evaluate_at(&self.key, self.time_ms, &facts)
-            .is_some_and(|score| score >= self.score)
+            .supports_score(&self.key, self.time_ms, &facts, self.score)
     }
 }
 

@@ -146,19 +146,32 @@ fn sign_version_1(body: &VerdictBody, credentials: &Credentials) -> Vec<u8> {
 
 #[test]
 fn a_verdict_counts_nested_matches_as_its_release_did() {
-    // The correlation, the number of events, and the score that release 0.1 gave them.
+    // The correlation, the number of events, the score that release 0.1 gave them, and the result
+    // for a verdict of version 2.
     let cases = [
         (
             "type: event_count, rules: [INNER], condition: {gte: 2}",
             4,
             2.0,
+            Err(VerdictError::Unsupported),
         ),
-        ("type: temporal_ordered, rules: [INNER, login]", 3, 2.0),
+        (
+            "type: temporal_ordered, rules: [INNER, login]",
+            3,
+            2.0,
+            Err(VerdictError::Unsupported),
+        ),
+        (
+            "type: temporal_ordered, rules: [INNER, INNER]",
+            4,
+            2.0,
+            Ok(true),
+        ),
     ];
     let fleet = Fleet::start(SITES);
     let [first, second] = [0, 1].map(|host| fleet.get_credentials(host));
     let inner_key = build_key(SMALL_RULE, "target");
-    for (correlation, event_count, score) in cases {
+    for (correlation, event_count, score, expected) in cases {
         let correlation = correlation.replace("INNER", SMALL_RULE);
         let mut pack = build_rule_pack(&[(SMALL_RULE, 3)]);
         pack[0].text += &format!(
@@ -189,10 +202,7 @@ fn a_verdict_counts_nested_matches_as_its_release_did() {
             Ok(true),
             "{correlation}"
         );
-        assert_eq!(
-            verify(body.clone().sign(&first)),
-            Err(VerdictError::Unsupported)
-        );
+        assert_eq!(verify(body.clone().sign(&first)), expected);
         body.score += 1.0;
         assert_eq!(
             verify(sign_version_1(&body, &first)),
