@@ -1,9 +1,9 @@
 # T260: a vessel stays cut off if a stolen key has also revoked the real operator on board
 - Class: S
 - State: fixed
-- Found by: the list of leads, after T182
+- Found by: the list of leads, after T182. A tester reported it as T306
 - Test: `crates/hmesh-proto/src/tests/revocation.rs`: `a_vessel_returns_after_a_stolen_key_has_revoked_the_operator_and_its_peers_on_board`, `a_vessel_accepts_no_counter_revocation_from_a_node_that_was_revoked_ashore`
-- Rerun: reproduced in the protocol harness only
+- Rerun: `mutual_revocation` failed for the tester and passes now
 - Cost: the first shore node that learns of a shore key's revocation signs an empty `Retain` record. A thief who holds a revoked operator key and a revoked shore node can revoke the operator through a vessel that dials that node, if the vessel has its revocation without any shore node's answer: one made only on board, or one that 0.2.0 made of a site's only node
 
 The vessel refused the shore's answer, the revocation of the stolen key, because it took the real operator for revoked.

@@ -10,6 +10,7 @@ use hmesh_identity::{Credentials, Identity, NodeId, Role, TrustRoot};
 use hmesh_proto::{ControlCommand, Position, sign_control};
 use reqwest::Method;
 
+use super::retained_commands::RetainedCommands;
 use super::server::ServerArguments;
 
 /// Who signs a control record, and which server receives it.
@@ -154,7 +155,11 @@ pub struct RevokeArguments {
 
 /// Revokes a key and keeps the history that the server knows or that its site holds.
 pub fn revoke_key(arguments: RevokeArguments) -> anyhow::Result<()> {
-    let mut revoked = None;
+    let (mut revoked, mut new_positions) = (None, None);
+    let directories = [
+        arguments.operator.operator_directory.clone(),
+        arguments.certificate.with_file_name(""),
+    ];
     arguments
         .operator
         .submit_command(async |trust_root, client| {
@@ -175,7 +180,13 @@ pub fn revoke_key(arguments: RevokeArguments) -> anyhow::Result<()> {
                     )?;
                 }
             }
-            let own_name = (!arguments.void_history).then_some(&identity.name);
+            // No node has such a name. It keeps the list from being an upper bound, while the
+            // absence of the authority's own name shows that the other nodes' history is void.
+            let own_name = match is_site_authority(identity, trust_root)? {
+                true => format!("{}/", identity.name),
+                false => identity.name.clone(),
+            };
+            let own_name = (!arguments.void_history).then_some(&own_name);
             for name in arguments.keep_history_of.iter().chain(own_name) {
                 origins.push(NodeId::from_names(&identity.site_name, name));
                 let request = client
@@ -187,6 +198,11 @@ pub fn revoke_key(arguments: RevokeArguments) -> anyhow::Result<()> {
                         .json::<Vec<Position>>()
                         .await?,
                 );
+            }
+            if identity.role == Role::Operator && !arguments.void_history {
+                let cache = RetainedCommands::new(&directories, identity.public_key);
+                retained = cache.merge_positions(retained)?;
+                new_positions = Some((cache, retained.clone()));
             }
             let history = if origins.is_empty() {
                 match retained.len() {
@@ -212,6 +228,11 @@ pub fn revoke_key(arguments: RevokeArguments) -> anyhow::Result<()> {
             };
             Ok(Submission::new(command, summary))
         })?;
+    if let Some((cache, positions)) = new_positions
+        && let Err(error) = cache.store_positions(&positions)
+    {
+        eprintln!("warning: a repeat at a cut-off server may undo this key's commands: {error:#}");
+    }
     // The authority's directory may be read-only, and the revocation is in force all the same.
     if let Some(identity) = revoked {
         let record_in =

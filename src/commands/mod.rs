@@ -14,6 +14,7 @@ mod load;
 mod log_file;
 mod node;
 mod parse;
+mod retained_commands;
 mod rules;
 mod send;
 mod server;

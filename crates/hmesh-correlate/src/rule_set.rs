@@ -1,5 +1,6 @@
 //! A rule pack together with its compiled alerting correlations.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hmesh_rules::{RuleError, RulePack, RuleSource};
@@ -83,6 +84,11 @@ impl RuleSet {
     /// The detection rules and their matcher.
     pub fn pack(&self) -> &RulePack {
         &self.pack
+    }
+
+    /// See [`RulePack::correct_future_times`].
+    pub fn correct_future_times(&mut self, arrival_times_ms: &mut BTreeMap<i64, i64>, now_ms: i64) {
+        self.pack.correct_future_times(arrival_times_ms, now_ms);
     }
 
     /// The files that the set was compiled from.

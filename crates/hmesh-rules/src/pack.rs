@@ -30,6 +30,8 @@ pub struct RulePack {
     /// The correlations, and then the detection rules.
     pub(crate) identities: Vec<RuleIdentity>,
     pub(crate) lineage: Lineage,
+    /// When this process received each publication that was dated ahead of its clock.
+    arrival_times_ms: BTreeMap<i64, i64>,
     correlations: Vec<Correlation>,
     /// The path and line of each correlation, by name.
     locations: BTreeMap<String, (String, usize)>,
@@ -169,6 +171,7 @@ impl RulePack {
                 .collect(),
             identities,
             lineage: catalog.lineage.clone(),
+            arrival_times_ms: BTreeMap::new(),
             correlations: correlations.into_values().collect(),
             locations,
             filter_count: catalog.iter_kind(DocumentKind::Filter).count(),
@@ -227,6 +230,19 @@ impl RulePack {
         self.lineage.publications_ms.last().copied()
     }
 
+    /// Makes each publication that is dated after `now_ms` take effect at its time in
+    /// `arrival_times_ms`, and adds the new ones there with `now_ms`.
+    pub fn correct_future_times(&mut self, arrival_times_ms: &mut BTreeMap<i64, i64>, now_ms: i64) {
+        for &time_ms in (self.lineage.publications_ms.iter()).filter(|time_ms| **time_ms > now_ms) {
+            arrival_times_ms.entry(time_ms).or_insert(now_ms);
+        }
+        self.arrival_times_ms.clone_from(arrival_times_ms);
+    }
+
+    fn correct_time(&self, time_ms: i64) -> i64 {
+        *self.arrival_times_ms.get(&time_ms).unwrap_or(&time_ms)
+    }
+
     /// Whether this pack continues the one published at `published_ms`. It does not if that pack
     /// is a later one, has been undone, or had not reached this pack's server.
     pub fn descends_from(&self, published_ms: i64) -> bool {
@@ -245,13 +261,14 @@ impl RulePack {
         let mut times_ms = self.lineage.list_change_times(name).into_iter();
         (applied_ms.filter(|time_ms| !self.descends_from(*time_ms)))
             .or_else(|| times_ms.find(is_unapplied))
+            .map(|time_ms| self.correct_time(time_ms))
     }
 
     /// Like [`Self::find_unapplied_change_ms`], but no later than the correlation's last change.
     pub fn find_first_change_ms(&self, name: &str, applied_ms: Option<i64>) -> Option<i64> {
         let last_ms = self.lineage.changed_ms.get(name).copied();
         (self.find_unapplied_change_ms(name, applied_ms).into_iter())
-            .chain(last_ms)
+            .chain(last_ms.map(|time_ms| self.correct_time(time_ms)))
             .min()
     }
 

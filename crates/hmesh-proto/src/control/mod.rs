@@ -38,10 +38,12 @@ use crate::verdict::list_rule_digests;
 use crate::wire::ControlMessage;
 
 const KNOWN_RULES_STATE: &str = "known-rules";
+/// Release 0.2.0 and earlier ones did not store it.
+const FIRST_START_STATE: &str = "first-start";
 /// A starting node that reaches no peer uses its own pack after this long.
 const FIRST_CONTACT_TIMEOUT_MS: i64 = 4500;
 /// How far a pack's issue time may be ahead of the clock of the server that accepts it.
-const MAX_CLOCK_SKEW_MS: i64 = 60_000;
+pub(crate) const MAX_CLOCK_SKEW_MS: i64 = 60_000;
 
 /// A stored control record. A rule pack's files stay on the disk.
 struct HeldRecord {
@@ -203,9 +205,18 @@ impl Control {
         Ok(())
     }
 
-    /// Applies the stored commands at the start. Of the rule packs, only the latest is compiled.
+    /// Applies the stored commands at the start. Of the rule packs, only the latest is compiled,
+    /// unless an earlier release stored them.
     pub fn load_control(&mut self, context: &mut Context) {
         context.known_rules = context.load_state(KNOWN_RULES_STATE);
+        let stored_start_ms: Option<i64> = context.load_state(FIRST_START_STATE);
+        let is_new_disk = context.known_rules.is_empty();
+        let first_start_ms = stored_start_ms.unwrap_or(if is_new_disk {
+            context.unix_ms
+        } else {
+            i64::MIN
+        });
+        self.history_knowledge.first_start_ms = first_start_ms;
         record_rule_digests(context, &self.configured_rules);
         let stored = context
             .logs
@@ -213,9 +224,14 @@ impl Control {
         stored
             .iter_logs()
             .for_each(|log| self.handle_control_log(context, log));
-        self.new_logs
-            .retain(|log| !matches!(self.records[log].command, ControlCommand::PublishRules(_)));
+        self.new_logs.retain(|log| {
+            stored_start_ms.is_none()
+                || !matches!(self.records[log].command, ControlCommand::PublishRules(_))
+        });
         self.apply_records(context);
+        if stored_start_ms.is_none() {
+            context.store_state(FIRST_START_STATE, &Some(first_start_ms));
+        }
         // A revocation that an earlier run answered must retain nothing more.
         self.history_knowledge.stored_at_start = context.logs.held.clone();
     }

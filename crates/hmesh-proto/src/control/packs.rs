@@ -1,7 +1,7 @@
 //! Compiles published packs. A pack from a server that had missed earlier publications inherits
 //! their renames, because the fleet's evidence and alert ids have those original names.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hmesh_correlate::{RuleSet, RuleSource};
@@ -10,6 +10,9 @@ use hmesh_rules::inherit_renames;
 use super::{ControlCommand, Records, read_entry, record_rule_digests};
 use crate::context::Context;
 use crate::log::LogId;
+
+/// When each publication that was dated in the future arrived.
+const ARRIVALS_STATE: &str = "publication-arrivals";
 
 /// The issue times and logs of valid packs.
 pub(super) type Packs = BTreeSet<(i64, LogId)>;
@@ -49,7 +52,13 @@ fn compile_sources(context: &mut Context, sources: &[RuleSource]) -> Option<Arc<
         tracing::error!(%error, "a published rule pack is invalid; the old rules stay");
         context.count_drop("rule_pack_invalid");
     });
-    let rules = rules.ok()?;
+    let mut rules = rules.ok()?;
+    let mut arrival_times_ms: BTreeMap<i64, i64> = context.load_state(ARRIVALS_STATE);
+    let known_count = arrival_times_ms.len();
+    rules.correct_future_times(&mut arrival_times_ms, context.unix_ms);
+    if arrival_times_ms.len() > known_count {
+        context.store_state(ARRIVALS_STATE, &arrival_times_ms);
+    }
     record_rule_digests(context, &rules);
     Some(Arc::new(rules))
 }

@@ -49,7 +49,8 @@ pub enum ControlCommand {
         retained: Vec<Position>,
         /// The key's site.
         site: SiteId,
-        /// The nodes whose history stays valid: the owner, or nodes that it enrolled.
+        /// The nodes whose history stays valid: the owner, or nodes that it enrolled. Without the owner,
+        /// the key's other history is void, and settled evidence is evaluated again.
         origins: Vec<NodeId>,
     },
     /// A node's answer to `RevokeKeepingHistory`. It is the only command that a node may sign.

@@ -21,6 +21,8 @@ use crate::trust::Trust;
 const POSITIONS_PER_RECORD: usize = 256;
 /// More than one, because the revoked node may be among them.
 const MAX_SYNCHRONIZED_PEERS: usize = 4;
+/// A node that has run this long has compared its records with the valid peers that it can reach.
+const PEER_CONTACT_TIMEOUT_MS: i64 = 10_000;
 
 /// Returns up to `limit` signed records, in force, that revoke `identity` or its issuer.
 pub fn read_revocations(
@@ -111,8 +113,10 @@ pub fn update_revocations(records: &Records, trust: &mut Trust) {
     let voided_keys: BTreeSet<_> = (revocations.iter())
         .filter(|revocation| {
             // The settlements of release 0.1 record no hash, so its revocations do not count.
-            let command = &records[&revocation.log].command;
-            revocation.origins.is_empty() && !matches!(command, ControlCommand::Revoke { .. })
+            matches!(
+                &records[&revocation.log].command,
+                ControlCommand::RevokeKeepingHistory { node, origins, .. } if !origins.contains(node)
+            )
         })
         .map(|revocation| revocation.key)
         .collect();
@@ -124,6 +128,8 @@ pub fn update_revocations(records: &Records, trust: &mut Trust) {
 pub struct HistoryKnowledge {
     /// What the disk held at the start of this process.
     pub stored_at_start: Coverage,
+    /// When a process first used this disk.
+    pub first_start_ms: i64,
     /// Some peers that had the same control records as this node while it was ready.
     synchronized_peers: Vec<Arc<Identity>>,
     /// The peer that sent the newest control records, unless a client did.
@@ -188,7 +194,12 @@ impl HistoryKnowledge {
             || !self.synchronized_peers.iter().all(is_revoked);
         // The revoked node has its revocation, but not the answers of its site.
         let may_lack_answers = self.last_sender.as_ref().is_some_and(is_revoked);
-        is_first_of_site && !may_lack_answers || was_running
+        // Such a node is cut off with the key, like one that kept running. The revoked node is still
+        // counted as enrolled, and could hide other members from a newer disk.
+        let is_cut_off = self.first_start_ms <= revocation.issued_at_ms
+            && (context.clock_ms >= PEER_CONTACT_TIMEOUT_MS
+                || context.membership.view.enrolled_count == 2);
+        is_first_of_site && (!may_lack_answers || is_cut_off) || was_running
     }
 }
 

@@ -12,8 +12,11 @@ use crate::trust::may_write_log;
 const MAX_UNCHECKED_CHUNKS: usize = 1024;
 /// Chunks beyond this number arrive with the next subscription instead.
 const MAX_REFUSED_CHUNKS: usize = 65_536;
-/// Control records reach every site and never expire, so one node's total at most 2 MiB.
+/// Control records reach every site and never expire, so one node's total at most 2 MiB, and
+/// [`ANSWERS_PER_REVOKED_KEY`] more records for each key that an operator has revoked.
 const MAX_NODE_CONTROL_RECORDS: usize = 256;
+/// A node answers a revocation again when the holder that had answered it is revoked.
+const ANSWERS_PER_REVOKED_KEY: usize = 4;
 const MAX_NODE_CONTROL_BYTES: usize = 8 << 10;
 
 /// Why a piece was not accepted.
@@ -137,7 +140,11 @@ impl LogStore {
                 held.origin == log.origin
                     && (origin.role == Role::Node || self.revoked.get_last_range(held).is_some())
             });
-            if held.iter_logs().count() >= MAX_NODE_CONTROL_RECORDS
+            let answer_count = match origin.role {
+                Role::Node => ANSWERS_PER_REVOKED_KEY * self.trust.revocations.len(),
+                _ => 0,
+            };
+            if held.iter_logs().count() >= MAX_NODE_CONTROL_RECORDS + answer_count
                 || piece
                     .entries
                     .iter()

@@ -8,6 +8,7 @@ use self::completion::Completions;
 use crate::alert::VerdictOutcome;
 use crate::api::Output;
 use crate::context::{Context, ReportQueue};
+use crate::control::MAX_CLOCK_SKEW_MS;
 use crate::decider::{Decider, Tier};
 use crate::log::{Position, Stream};
 use crate::replicas::Replicas;
@@ -46,6 +47,9 @@ fn emit_alert(
         replicas.verdicts.await_rule(position);
     }
     let mut alert = verdict.build_alert(is_rule_known);
+    // A change cannot follow a decision under it, so its publisher's clock was ahead.
+    let latest_change_ms = verdict.body.detected_ms.saturating_add(MAX_CLOCK_SKEW_MS);
+    alert.retroactive &= verdict.body.rule.definition().changed_ms <= Some(latest_change_ms);
     let origins = verdict.facts.iter().map(|proven| &proven.origin);
     alert.revoked =
         (origins.chain([&verdict.decider])).any(|signer| context.logs.trust.is_revoked(signer));

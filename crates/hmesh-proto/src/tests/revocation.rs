@@ -423,6 +423,22 @@ fn a_restart_does_not_skip_the_evaluation_without_a_voided_node_s_copies() {
 
 #[test]
 fn a_voided_owner_s_settled_episodes_are_decided_again() {
+    assert_settled_episodes_are_decided_again(|identity| build_revocation(identity, false));
+}
+
+#[test]
+fn settled_episodes_are_decided_again_if_a_revocation_keeps_only_other_nodes_history() {
+    // `hmesh revoke` of a site authority has this form.
+    assert_settled_episodes_are_decided_again(|identity| ControlCommand::RevokeKeepingHistory {
+        node: identity.node,
+        public_key: identity.public_key,
+        retained: Vec::new(),
+        site: identity.site,
+        origins: vec![hmesh_identity::NodeId::from_names("port-c", "other")],
+    });
+}
+
+fn assert_settled_episodes_are_decided_again(build_command: fn(&Identity) -> ControlCommand) {
     let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 1), ("port-c", 3)]);
     let keys = Vec::from_iter((0..20).map(|index| build_key(SMALL_RULE, &format!("user-{index}"))));
     let console = fleet.console;
@@ -446,7 +462,7 @@ fn a_voided_owner_s_settled_episodes_are_decided_again() {
         })
         .unwrap();
     fleet.stop_host(decider);
-    let command = build_revocation(fleet.get_identity(decider), false);
+    let command = build_command(fleet.get_identity(decider));
     fleet.submit_command(0, command).unwrap();
     fleet.run_for(REPAIR_MS);
     fleet.restart_host(console);
@@ -575,4 +591,96 @@ fn a_vessel_accepts_no_counter_revocation_from_a_node_that_was_revoked_ashore() 
     fleet.run_for(60_000);
     assert!(fleet.count_drops(2, "peer_revoked") > rejection_count);
     assert!(!(fleet.get_mesh(2).context.logs.trust).is_revoked(OPERATOR.identity()));
+}
+
+#[test]
+fn a_restarted_node_retains_the_history_of_its_revoked_gateway() {
+    // A third node is enrolled but stopped, or the link returns right after the restart.
+    for (node_count, delay_ms) in [(3, 30_000), (2, 3000)] {
+        let mut fleet = Fleet::start(&[("port", 1), ("vessel", node_count)]);
+        fleet.run_for(REPAIR_MS);
+        let mut hosts = Vec::from_iter(1..=node_count);
+        hosts.sort_by_key(|host| crate::routing::get_role_index(&fleet.get_mesh(*host).context));
+        let (gateway, holder, key) = (hosts[0], hosts[1], build_key(SMALL_RULE, "target"));
+        fleet.network.isolated.extend(&hosts);
+        hosts[1..].iter().for_each(|host| fleet.stop_host(*host));
+        revoke_at_console(&mut fleet, gateway, true);
+        fleet.submit_events(gateway, &key, 0..2);
+        // The holder gets the revocation only from the gateway.
+        let record = {
+            let command = build_revocation(fleet.get_identity(gateway), true);
+            sign_control(&OPERATOR, fleet.now.unix_ms - 1000, command)
+        };
+        fleet.restart_host(holder);
+        fleet.run_for(delay_ms);
+        let message = Payload::Message(Message::Revocation(record.into()));
+        fleet.inject_payload(gateway, holder, message);
+        fleet.run_for(TIMELY_MS);
+        fleet.network.isolated.clear();
+        fleet.submit_events(holder, &key, 2..3);
+        fleet.expect_alert(&key, 30_000);
+    }
+}
+
+#[test]
+fn a_node_that_missed_a_revocation_retains_nothing_that_the_key_sends_at_its_start() {
+    let mut fleet = Fleet::start(&[("port", 1), ("vessel", 3)]);
+    let (stopped, revoked, key) = (1, 2, build_key(SMALL_RULE, "target"));
+    fleet.run_for(REPAIR_MS);
+    fleet.stop_host(stopped);
+    let record = revoke_at_console(&mut fleet, revoked, true);
+    fleet.submit_events(revoked, &key, 0..2);
+    fleet.network.isolated = [stopped, revoked].into();
+    fleet.add_filter(revoked, |_, payload| {
+        !matches!(payload, Payload::Message(Message::Control(_)))
+    });
+    fleet.restart_host(stopped);
+    fleet.run_until(REPAIR_MS, |fleet| {
+        let score = fleet.get_mesh(stopped).get_score(&key, START_MS + 9);
+        score.is_some_and(|reply| reply.score == 2.0)
+    });
+    let message = Payload::Message(Message::Revocation(record.into()));
+    fleet.inject_payload(revoked, stopped, message);
+    fleet.run_for(TIMELY_MS);
+    fleet.network.isolated.clear();
+    fleet.submit_events(3, &key, 2..3);
+    fleet.expect_no_alert(&key, 30_000);
+}
+
+#[test]
+fn holders_retain_a_history_after_300_earlier_revocations() {
+    let mut fleet = Fleet::start(&[("port", 2)]);
+    for index in 0..300 {
+        let former = issue_credentials(&AUTHORITY, &format!("former-{index}"), "port", Role::Node);
+        let command = build_revocation(former.identity(), true);
+        fleet.submit_command(0, command).unwrap();
+    }
+    let key = build_key(SMALL_RULE, "target");
+    fleet.submit_events(1, &key, 0..2);
+    fleet.run_for(REPAIR_MS);
+    revoke_at_console(&mut fleet, 1, true);
+    fleet.submit_events(0, &key, 2..3);
+    fleet.expect_alert(&key, REPAIR_MS);
+}
+
+#[test]
+#[should_panic(expected = "the only holder has retained nothing")]
+fn a_node_with_a_new_disk_retains_the_history_of_its_only_peer() {
+    let mut fleet = Fleet::start(&[("port", 1), ("vessel", 2)]);
+    let (holder, revoked, key) = (1, 2, build_key(SMALL_RULE, "target"));
+    fleet.network.isolated = [holder, revoked].into();
+    fleet.stop_host(holder);
+    fleet.hosts[holder].storage = Default::default();
+    let record = revoke_at_console(&mut fleet, revoked, true);
+    fleet.restart_host(holder);
+    fleet.submit_events(revoked, &key, 0..2);
+    fleet.run_for(REPAIR_MS);
+    let message = Payload::Message(Message::Revocation(record.into()));
+    fleet.inject_payload(revoked, holder, message);
+    fleet.run_for(TIMELY_MS);
+    fleet.network.isolated.clear();
+    fleet.submit_events(holder, &key, 2..3);
+    fleet.run_for(REPAIR_MS);
+    let has_alert = fleet.has_verified_alert(fleet.console, &key);
+    assert!(has_alert, "the only holder has retained nothing");
 }

@@ -230,3 +230,28 @@ fn a_pack_dated_in_the_future_is_refused_from_a_client_and_can_be_replaced() {
     (control.handle_record(&mut context, &sign_pack(&OPERATOR, min_issue_ms, "next"))).unwrap();
     assert!(context.rules.find_rule("next").is_some());
 }
+
+#[test]
+fn the_first_start_after_an_upgrade_learns_the_rules_of_superseded_packs() {
+    let (mut context, _) = create_node("port");
+    let mut control = Control::new(RULES.clone());
+    for (time_ms, rule) in [(1, "superseded"), (2, "latest")] {
+        (control.handle_record(&mut context, &sign_pack(&OPERATOR, time_ms, rule))).unwrap();
+    }
+    let expected = std::mem::take(&mut context.known_rules);
+    // Release 0.1 stored only the digests of verdict version 1.
+    context.store_state("known-rules", &context.known_rules.clone());
+    Control::new(RULES.clone()).load_control(&mut context);
+    assert!(context.known_rules.is_superset(&expected));
+}
+
+#[test]
+#[should_panic(expected = "retained in")]
+fn a_self_revocation_that_is_repeated_without_its_first_list_keeps_the_pack() {
+    let former = issue_operator("former");
+    let pack = sign_pack(&former, 1, "retained");
+    let informed = sign_revocation(&former, &former, true, &[&pack]);
+    let uninformed = sign_revocation(&former, &former, true, &[]);
+    let records = [&pack[..], &informed, &uninformed];
+    assert_in_any_order(&records, &[&former], &[], "retained");
+}

@@ -1,0 +1,85 @@
+//! Remembers which commands of an operator its revocation has retained.
+//!
+//! A key that revokes itself keeps only what all its revocations retain, so that a thief cannot add
+//! to it. A repeat at a cut-off server must therefore also retain the commands that this server lacks.
+
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::path::PathBuf;
+
+use anyhow::Context;
+use hmesh_identity::PublicKey;
+use hmesh_proto::Position;
+
+/// One hidden file in each of some directories.
+pub struct RetainedCommands {
+    paths: Vec<PathBuf>,
+}
+
+impl RetainedCommands {
+    pub fn new(directories: &[PathBuf], revoked_key: PublicKey) -> Self {
+        let name = format!(".retained-{revoked_key}.json");
+        Self {
+            paths: Vec::from_iter(directories.iter().map(|directory| directory.join(&name))),
+        }
+    }
+
+    /// Returns the union of `positions` and the stored ones.
+    pub fn merge_positions(&self, positions: Vec<Position>) -> anyhow::Result<Vec<Position>> {
+        let mut union = BTreeSet::from_iter(positions);
+        for path in &self.paths {
+            let stored: anyhow::Result<Vec<Position>> = match std::fs::read(path) {
+                Ok(bytes) => serde_json::from_slice(&bytes).map_err(Into::into),
+                Err(error) if error.kind() == ErrorKind::NotFound => continue,
+                Err(error) => Err(error.into()),
+            };
+            union.extend(stored.with_context(|| format!("cannot read {}", path.display()))?);
+        }
+        Ok(Vec::from_iter(union))
+    }
+
+    /// Fails only if no directory is writable.
+    pub fn store_positions(&self, positions: &[Position]) -> anyhow::Result<()> {
+        let json = serde_json::to_vec(positions)?;
+        let results = self.paths.iter().map(|path| {
+            let temporary_path = path.with_added_extension("new");
+            (std::fs::write(&temporary_path, &json))
+                .and_then(|()| std::fs::rename(&temporary_path, path))
+                .with_context(|| format!("cannot write {}", path.display()))
+        });
+        results.reduce(Result::or).unwrap_or(Ok(()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hmesh_identity::{NodeId, SiteId};
+    use hmesh_proto::{LogId, Stream};
+
+    use super::*;
+
+    #[test]
+    fn a_repeat_retains_the_first_revocation_s_commands_from_either_directory() {
+        let root = tempfile::tempdir().unwrap();
+        let [missing, issued] = [root.path().join("missing"), root.path().to_owned()];
+        let [first, second] = [1, 2].map(|epoch| Position {
+            log: LogId {
+                site: SiteId(0),
+                stream: Stream::Control,
+                origin: NodeId(1),
+                epoch,
+            },
+            sequence: 1,
+        });
+        let key = PublicKey([1; 32]);
+        let commands = RetainedCommands::new(&[missing, issued.clone()], key);
+        commands.store_positions(&[first]).unwrap();
+        for (key, expected) in [
+            (key, vec![first, second]),
+            (PublicKey([2; 32]), vec![second]),
+        ] {
+            let commands = RetainedCommands::new(std::slice::from_ref(&issued), key);
+            assert_eq!(commands.merge_positions(vec![second]).unwrap(), expected);
+        }
+    }
+}
