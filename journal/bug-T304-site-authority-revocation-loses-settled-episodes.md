@@ -3,7 +3,7 @@
 - State: fixed
 - Found by: an operator tester, a model
 - Test: `crates/hmesh-proto/src/tests/revocation.rs`: `settled_episodes_are_decided_again_if_a_revocation_keeps_only_other_nodes_history`
-- Rerun: `revoked_site_authority` failed for the tester, and was not finished on the fix
+- Rerun: `revoked_site_authority` failed for the tester and passes now
 - Cost: the ring evaluates the retention period once after each revocation of a site authority. If one is issued while 0.2.0 nodes remain, they and the upgraded ones ignore each other's settlements, and evaluate more
 - Upgrade: a site authority's revocation by 0.2.0 reopens no settlement. Issue it again, with the same `--keep-history-of`, to have those episodes decided
 

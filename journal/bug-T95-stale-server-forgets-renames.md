@@ -2,10 +2,11 @@
 - Class: L, W
 - State: partly fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `a_pack_from_a_server_that_missed_renames_keeps_their_evidence_and_alert_ids`; expected to fail: `a_site_whose_pack_missed_a_rename_keeps_its_events_of_that_rule`
+- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `a_pack_from_a_server_that_missed_renames_keeps_their_evidence_and_alert_ids`, `a_site_whose_pack_missed_a_rename_keeps_its_events_of_that_rule`, `an_event_that_was_matched_before_its_pack_inherited_a_rename_counts`, `events_under_a_reused_name_count_for_their_own_rule`; expected to fail: `events_under_a_reused_name_count_for_no_other_rule`
 - Rerun: `rollback_lineage` and `rollback_lineage:stale_server` failed for the tester and pass now
-- Cost: a pack that inherits renames has another rule version than the one that `rules publish` printed
-- Remaining: if a pack is published at a cut-off server that missed a rename, and that server cannot recognize the rule by `id` or definition, the events that its site acknowledges for that rule until the heal stop counting, or count for the rule that had the name before, and an episode that the site decides meanwhile can be listed again. If that pack renames the rule once more, the whole fleet still loses the rule's earlier evidence. Rules with an `id` since before the outage are not affected
+- Cost: a pack that inherits renames has another rule version than the one that `rules publish` printed. Each node then reads its own logs once, and the affected events are stored and sent twice. One more state value, `detection-renames`
+- Remaining: if a pack is published at a cut-off server that missed a rename, and that server cannot recognize the rule by `id` or definition: an episode of a renamed correlation that the site decides until the heal can be listed again; and if a detection rule has reused a name, the site's events of that time also count for the rule that had the name, and for their own only if no correlation lists both. A correlation that the pack renames once more gets new alert ids. Rules with an `id` since before the outage are not affected
+- Upgrade: a 0.2.0 node logs its events again only after its upgrade. It also does not inherit by definition, so in that case it has another rule version, and lists the others' alerts of that rule as unverified, until then
 
 The rollback is T71. In the other variant, the command computed the lineage from the outdated pack of a cut-off vessel. After the heal
 that pack won, so the whole fleet lost the renamed rules' evidence, and a rule that had reused a name got it.
@@ -16,4 +17,9 @@ from, and every node gives the winning pack the original names from the earlier 
 
 Pairing by definition before name would also have passed the check, and was rejected: adding a copy of an edited rule would then take its evidence.
 
-The rest was not attempted. It needs a table from an observation's pack id to its detection ids in the signed rule of every verdict.
+The site's events until the heal had the detection id of the pack as published, and stopped counting. Each node now logs its own such events again under the inherited id
+(`origin/translation.rs`). That is the entry which a resend would add, so it counts once and needs no new format, and a pass that a restart interrupts starts again. A detection rule
+that the stale pack has renamed once more inherits by `id` or definition.
+
+No code was tried for the rest. The first entries are signed and stay, so keeping them from the rule that had the name needs a table from pack id to detection ids in the signed rule of every verdict.
+Release 0.2.0 refuses a rule with an unknown field, so it would quarantine those alerts. A repeated alert's first verdict is signed under the other id too.

@@ -19,7 +19,10 @@ mod site_local;
 mod source;
 mod version1;
 
-pub use continuation::{ChangeReport, Continuation, RenameHistory, continue_pack, inherit_renames};
+pub use continuation::{
+    ChangeReport, Continuation, RenameHistory, continue_pack, inherit_by_definition,
+    inherit_renames,
+};
 pub use correlation::*;
 pub use error::RuleError;
 pub use matcher::MatchState;

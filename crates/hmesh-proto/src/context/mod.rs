@@ -8,6 +8,7 @@ mod clock;
 mod counters;
 mod durability;
 mod large_rules;
+mod renames;
 mod site_status;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -23,6 +24,7 @@ use self::clock::Clock;
 use self::counters::Counters;
 use self::durability::Durability;
 pub use self::durability::{REPLICA_SYNC_MS, ReportQueue};
+pub use self::renames::DetectionRenames;
 pub use self::site_status::{
     get_received_site_status, get_uplink_site_status, is_served_by_mirrors, is_site_status_fresh,
     record_site_retention,
@@ -54,6 +56,8 @@ pub enum Signal {
     RulesLearned,
     /// `Context::rules` was replaced.
     RulesReplaced,
+    /// The pack with this id has inherited renames.
+    RenamesInherited(u32, DetectionRenames),
     /// A revocation voids these held positions.
     Revoked {
         positions: Coverage,

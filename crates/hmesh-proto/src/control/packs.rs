@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hmesh_correlate::{RuleSet, RuleSource};
-use hmesh_rules::inherit_renames;
+use hmesh_rules::{RulePack, inherit_by_definition, inherit_renames};
 
 use super::{ControlCommand, Records, read_entry, record_rule_digests};
-use crate::context::Context;
+use crate::context::{Context, DetectionRenames, Signal};
 use crate::log::LogId;
 
 /// When each publication that was dated in the future arrived.
@@ -33,18 +33,37 @@ pub(super) fn compile_pack(
     log: LogId,
     missed: &[LogId],
 ) -> Option<Arc<RuleSet>> {
-    let ControlCommand::PublishRules(sources) = read_entry(context, log)?.command else {
-        return None;
-    };
+    let sources = read_sources(context, log)?;
     let published = compile_sources(context, &sources)?;
     let histories = Vec::from_iter(missed.iter().map(|log| &records[log].renames));
-    let mut rules = published.clone();
+    let (mut rules, mut former_versions) = (published.clone(), Vec::new());
     for missed_count in 1..=histories.len() {
+        former_versions.push(rules);
         rules = inherit_renames(published.pack(), &sources, &histories[..missed_count])
             .and_then(|sources| compile_sources(context, &sources))
             .unwrap_or_else(|| published.clone());
     }
+    if let Some(inherited) = (missed.last())
+        .and_then(|log| RulePack::compile_published(&read_sources(context, *log)?).ok())
+        .and_then(|missed| inherit_by_definition(rules.pack(), rules.sources(), &missed))
+        .and_then(|sources| compile_sources(context, &sources))
+    {
+        former_versions.push(std::mem::replace(&mut rules, inherited));
+    }
+    context
+        .signals
+        .extend(former_versions.iter().filter_map(|former| {
+            let renames = DetectionRenames::compute(former, &rules)?;
+            Some(Signal::RenamesInherited(former.pack_id(), renames))
+        }));
     Some(rules)
+}
+
+fn read_sources(context: &mut Context, log: LogId) -> Option<Vec<RuleSource>> {
+    match read_entry(context, log)?.command {
+        ControlCommand::PublishRules(sources) => Some(sources),
+        _ => None,
+    }
 }
 
 fn compile_sources(context: &mut Context, sources: &[RuleSource]) -> Option<Arc<RuleSet>> {

@@ -1,6 +1,7 @@
 //! The node as an origin: logging the events that it acknowledges, and thinning floods.
 
 mod repeat_filter;
+mod translation;
 mod withheld;
 
 use hmesh_correlate::{Admission, Observation, ObservationThinner};
@@ -9,6 +10,7 @@ use rand::Rng;
 use rustc_hash::FxHashSet;
 
 use self::repeat_filter::RepeatFilter;
+use self::translation::Translator;
 use self::withheld::WithheldLogs;
 use crate::api::{Output, SubmissionId, SubmitError};
 use crate::context::Context;
@@ -17,6 +19,7 @@ use crate::log::{Position, Stream, encode_observation};
 pub struct Origin {
     thinner: ObservationThinner,
     repeat_filter: RepeatFilter,
+    translator: Translator,
     withheld: WithheldLogs,
 }
 
@@ -39,6 +42,7 @@ impl Origin {
         Origin {
             thinner: create_thinner(context),
             repeat_filter: RepeatFilter::new(context.random.random()),
+            translator: Translator::load(context),
             withheld: WithheldLogs::default(),
         }
     }
@@ -62,6 +66,20 @@ impl Origin {
             return Ok(submission);
         }
         context.counters.submitted_contributions += observations.len() as u64;
+        self.log_observations(context, observations);
+        // These were matched just before the pack was replaced.
+        let translated = Vec::from_iter(
+            (observations.iter())
+                .filter_map(|observation| self.translator.translate_observation(observation)),
+        );
+        if !translated.is_empty() {
+            self.log_observations(context, &translated);
+        }
+        Ok(context.acknowledge_after_sync())
+    }
+
+    /// Thins `observations`, and logs those that are no repeats.
+    fn log_observations(&mut self, context: &mut Context, observations: &[Observation]) {
         let storage = context.logs.storage.get_status();
         self.repeat_filter
             .record_damage(storage.corrupt_record_count);
@@ -93,7 +111,6 @@ impl Origin {
         self.log_entries(context, Stream::Evidence, unflooded);
         self.log_entries(context, Stream::Flood, flooded);
         self.log_entries(context, Stream::Withheld, withheld);
-        Ok(context.acknowledge_after_sync())
     }
 
     /// Appends `entries` to the log of `stream`, and records their chunks in the repeat filter.
@@ -130,9 +147,9 @@ impl Origin {
         self.withheld = WithheldLogs::load(context);
     }
 
-    /// Thins one slice of the stored withheld logs. Returns whether there was work.
+    /// Thins or translates one slice of the stored logs. Returns whether there was work.
     pub fn run_thinning_work(&mut self, context: &mut Context) -> bool {
-        self.withheld.run_slice(context)
+        self.withheld.run_slice(context) || self.run_translation_slice(context)
     }
 
     pub fn restart_thinning(&mut self, context: &mut Context) {

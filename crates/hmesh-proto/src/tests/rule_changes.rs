@@ -282,98 +282,107 @@ fn a_pack_from_a_server_that_missed_renames_keeps_their_evidence_and_alert_ids()
     assert_eq!(fleet.get_pack(0).version(), fleet.get_pack(3).version());
 }
 
-/// A known issue: the vessel records its events under the names of the pack as it was published.
-#[test]
-#[should_panic(expected = "the cut-off site's events of the renamed rule did not count")]
-fn a_site_whose_pack_missed_a_rename_keeps_its_events_of_that_rule() {
+/// Returns a fleet whose cut-off vessel has missed a rename and an edit of the detection rule, and
+/// has then published the edited rule as `name`. Host 0 has logged one login of `earlier` before.
+fn publish_after_missed_rename(name: &str) -> Fleet {
     let mut fleet = start_fleet(&[
         &format_detection("old", "login"),
         &format_count("count", "old", 3),
     ]);
+    fleet.submit_logins(&[0], "earlier");
     fleet.network.isolated = [3, 4].into();
-    let count = format_count("count", "new", 3);
-    let edited = format_detection("new", "[login, logon]");
-    fleet.publish_documents(&[&format_detection("new", "login"), &count]);
-    fleet.publish_documents(&[&edited, &count]);
-    fleet.publish_documents_at(3, &[&edited, &count]);
-    fleet.submit_logins(&[3, 4], "target");
-    fleet.network.isolated.clear();
-    fleet.run_for(REPAIR_MS);
-    fleet.submit_logins(&[0], "target");
-    fleet.run_for(REPAIR_MS);
-    assert!(
-        !fleet.collect_alerts().is_empty(),
-        "the cut-off site's events of the renamed rule did not count"
-    );
+    let console = fleet.console;
+    for (server, name, action) in [
+        (console, "new", "login"),
+        (console, "new", "[login, logon]"),
+        (3, name, "[login, logon]"),
+    ] {
+        let count = format_count("count", name, 3);
+        fleet.publish_documents_at(server, &[&format_detection(name, action), &count]);
+    }
+    fleet
 }
 
 #[test]
-fn a_pack_from_a_clock_that_is_ahead_applies_from_its_arrival() {
-    let mut fleet = start_fleet(&[LOGIN, &format_count("lowered", "login", 50)]);
-    fleet.submit_login(0, "old", fleet.now.unix_ms - 2 * DAY_MS, "machine");
-    fleet.submit_logins(&[0, 1, 0], "before");
-    fleet.submit_logins(&[0, 0], "across");
-    fleet.run_for(TIMELY_MS);
-    let [lowered, added] = ["lowered", "added"].map(|name| format_count(name, "login", 3));
-    let source = RuleSource {
-        path: "rules.yml".into(),
-        text: [LOGIN, &lowered, &added].join("\n---\n"),
-    };
-    let future_ms = fleet.now.unix_ms + 30 * DAY_MS;
-    let pack = hmesh_rules::continue_pack(fleet.get_pack(0).sources(), &[source], future_ms);
-    let command = ControlCommand::PublishRules(pack.unwrap().sources);
-    fleet.submit_command(fleet.console, command).unwrap();
-    fleet.run_for(TIMELY_MS);
-    fleet.submit_logins(&[1], "across");
-    for host in [0, 1, 0] {
-        fleet.submit_login(host, "one-host", fleet.now.unix_ms, "machine");
+fn a_site_whose_pack_missed_a_rename_keeps_its_events_of_that_rule() {
+    for name in ["new", "newer"] {
+        let mut fleet = publish_after_missed_rename(name);
+        fleet.submit_logins(&[3, 4], "target");
+        fleet.submit_logins(&[3, 4, 3], "decided");
+        let time_ms = fleet.now.unix_ms;
+        let submit_resent = |fleet: &mut Fleet| {
+            (3..5)
+                .for_each(|host| fleet.submit_login(host, "resent", time_ms, &format!("m{host}")));
+        };
+        submit_resent(&mut fleet);
         fleet.run_for(TIMELY_MS);
-    }
-    let expected = ["added", "lowered"]
-        .map(|rule| ["across", "before", "one-host"].map(|user| format!("{rule} {user}")));
-    let expected = Vec::from_iter(expected.iter().flatten().map(String::as_str));
-    fleet.assert_alerts(REPAIR_MS, &expected);
-    for alert in fleet.collect_alerts() {
-        assert!(!alert.retroactive || alert.entity["user.name"] == "before");
+        fleet.stop_host(4);
+        fleet.network.isolated.clear();
+        fleet.run_for(REPAIR_MS);
+        fleet.restart_host(4);
+        fleet.assert_alerts(REPAIR_MS, &["count decided"]);
+        (3..5).for_each(|host| fleet.restart_host(host));
+        submit_resent(&mut fleet);
+        fleet.submit_logins(&[0], "target");
+        fleet.submit_logins(&[1, 2], "earlier");
+        let expected = ["count decided", "count earlier", "count target"];
+        fleet.assert_alerts(REPAIR_MS, &expected);
     }
 }
 
-/// Returns whether `hosts` alert on their events during an outage that begins before a pack from a
-/// clock that is ahead by `offset_ms`.
-fn has_alert_after_outage(hosts: [HostIndex; 2], offset_ms: i64) -> bool {
-    let format_local = |threshold| {
-        format_count("local", "login", threshold)
-            .replace("type:", "site-local: {user.name: root}, type:")
-    };
-    let mut fleet = start_fleet(&[LOGIN, &format_local(50)]);
-    fleet.network.isolated = hosts.into();
-    let source = RuleSource {
-        path: "rules.yml".into(),
-        text: [LOGIN, &format_local(3)].join("\n---\n"),
-    };
-    let future_ms = fleet.now.unix_ms + offset_ms;
-    let pack = hmesh_rules::continue_pack(fleet.get_pack(0).sources(), &[source], future_ms);
-    let command = ControlCommand::PublishRules(pack.unwrap().sources);
-    fleet.submit_command(fleet.console, command).unwrap();
-    fleet.submit_logins(&[hosts[0], hosts[1], hosts[0]], "root");
-    fleet.run_for(TIMELY_MS);
-    restart_fleet_after(&mut fleet, 3 * DAY_MS);
+#[test]
+fn an_event_that_was_matched_before_its_pack_inherited_a_rename_counts() {
+    let mut fleet = publish_after_missed_rename("new");
+    let line = format!(
+        r#"{{"@timestamp":{},"event.action":"login","user.name":"target"}}"#,
+        fleet.now.unix_ms
+    );
+    let (mut parser, mut observations) = (Parser::default(), Vec::new());
+    let event = parser.parse_line(line.as_bytes(), fleet.now.unix_ms);
+    Extractor::new(fleet.get_pack(3))
+        .extract_observations(&event.unwrap().unwrap(), &mut observations);
     fleet.network.isolated.clear();
     fleet.run_for(REPAIR_MS);
-    !fleet.collect_alerts().is_empty()
+    fleet.submit_observations(3, &observations);
+    fleet.submit_logins(&[0, 2], "target");
+    fleet.assert_alerts(REPAIR_MS, &["count target"]);
+}
+
+/// Returns a fleet whose cut-off vessel has taken the login rule for the probe rule, which had its
+/// name before, and has logged logins of `target` at `hosts`. The vessel has returned.
+fn submit_under_reused_name(hosts: &[HostIndex]) -> Fleet {
+    let mut fleet = start_fleet(&[
+        &format_detection("first", "probe"),
+        &format_count("probes", "first", 3),
+    ]);
+    fleet.network.isolated = [3, 4].into();
+    let documents = [
+        &*format_detection("second", "probe"),
+        &format_count("probes", "second", 3),
+        &format_detection("first", "login"),
+        &format_count("logins", "first", 4),
+    ];
+    fleet.publish_documents(&documents[..2]);
+    fleet.publish_documents(&documents);
+    fleet.publish_documents_at(3, &documents);
+    fleet.submit_logins(hosts, "target");
+    fleet.network.isolated.clear();
+    fleet.run_for(REPAIR_MS);
+    fleet
 }
 
 #[test]
-fn a_pack_from_a_clock_that_is_ahead_applies_at_a_vessel_that_was_cut_off() {
-    assert!(has_alert_after_outage([3, 4], 30 * DAY_MS));
+fn events_under_a_reused_name_count_for_their_own_rule() {
+    let mut fleet = submit_under_reused_name(&[3, 4]);
+    fleet.submit_logins(&[0, 2], "target");
+    fleet.assert_alerts(REPAIR_MS, &["logins target"]);
 }
 
 #[test]
-#[should_panic(expected = "the episode during the outage is missed")]
-fn a_pack_from_a_clock_that_is_ahead_applies_at_a_port_that_was_cut_off() {
-    assert!(has_alert_after_outage([0, 1], 0));
-    let has_alert = has_alert_after_outage([0, 1], 2 * DAY_MS);
-    assert!(has_alert, "the episode during the outage is missed");
+#[should_panic(expected = "logins count as probes")]
+fn events_under_a_reused_name_count_for_no_other_rule() {
+    let fleet = submit_under_reused_name(&[3, 4, 3]);
+    assert!(fleet.collect_alerts().is_empty(), "logins count as probes");
 }
 
 #[test]

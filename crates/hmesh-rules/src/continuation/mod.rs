@@ -11,7 +11,7 @@ mod report;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use lineage::{LINEAGE_PATH, Lineage, RemovedRule};
-pub use renames::{RenameHistory, inherit_renames};
+pub use renames::{RenameHistory, inherit_by_definition, inherit_renames};
 pub use report::ChangeReport;
 use xxhash_rust::xxh3::xxh3_64;
 

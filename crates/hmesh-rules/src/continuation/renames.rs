@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::Definition;
 use super::lineage::{LINEAGE_PATH, Lineage};
 use crate::{RulePack, RuleSource};
 
@@ -75,6 +76,49 @@ pub fn inherit_renames(
         lineage.set_original_name(name, original_name.clone());
     }
     (lineage.inherited_ms).extend(missed.iter().flat_map(|history| &history.included_ms));
+    Some(replace_lineage(sources, &lineage))
+}
+
+/// Like [`inherit_renames`], for each detection rule that `missed` has never had under its name, but
+/// has with the same `id` or definition.
+pub fn inherit_by_definition(
+    pack: &RulePack,
+    sources: &[RuleSource],
+    missed: &RulePack,
+) -> Option<Vec<RuleSource>> {
+    let removed_names = (missed.lineage.removed_rules.iter()).map(|rule| &rule.original_name);
+    let known_names = BTreeSet::from_iter(
+        missed
+            .detection_original_names()
+            .iter()
+            .chain(removed_names),
+    );
+    let used_names = BTreeSet::from_iter(pack.identities.iter().map(|rule| &rule.original_name));
+    let mut unpaired = Vec::from_iter(
+        (missed.identities.iter()).filter(|rule| !used_names.contains(&rule.original_name)),
+    );
+    let mut lineage = pack.lineage.clone();
+    for rule in (pack.identities.iter())
+        .filter(|rule| rule.original_name == rule.name && !known_names.contains(&rule.name))
+    {
+        let index = unpaired
+            .iter()
+            .position(|other| match (&rule.definition, &other.definition) {
+                (Definition::Detection(hash), Definition::Detection(other_hash)) => {
+                    hash == other_hash || rule.id.is_some() && rule.id == other.id
+                }
+                _ => false,
+            });
+        if let Some(index) = index {
+            let original_name = &unpaired.remove(index).original_name;
+            (lineage.removed_rules).retain(|removed| removed.original_name != *original_name);
+            lineage.set_original_name(&rule.name, original_name.clone());
+        }
+    }
+    (lineage != pack.lineage).then(|| replace_lineage(sources, &lineage))
+}
+
+fn replace_lineage(sources: &[RuleSource], lineage: &Lineage) -> Vec<RuleSource> {
     let files = sources.iter().filter(|source| source.path != LINEAGE_PATH);
-    Some(files.cloned().chain(lineage.to_source()).collect())
+    files.cloned().chain(lineage.to_source()).collect()
 }
