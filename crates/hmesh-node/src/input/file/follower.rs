@@ -30,6 +30,8 @@ const MODIFICATION_TIME_RESOLUTION_MS: i64 = 2000;
 const MIN_FINISHED_COUNT: usize = 2;
 /// How long a checkpoint waits for its log, whose file system may not be mounted yet.
 const MAX_MISSING_MS: i64 = 7 * 86_400_000;
+/// A log that appears after this many others gets only the rotations since the previous scan.
+const MAX_SEEN_PATHS: usize = 65_536;
 
 pub struct Follower<S, F> {
     pattern: String,
@@ -55,6 +57,10 @@ pub struct Follower<S, F> {
     pub missing_count: u64,
     /// A file that has changed since the last scan has at least this modification time.
     scan_time_ns: Option<i64>,
+    /// The same for the last scan before the start. It applies to each log's first appearance.
+    stop_time_ns: Option<i64>,
+    /// The logs that have appeared since the start.
+    seen_paths: BTreeSet<PathBuf>,
 }
 
 /// Returns the Unix time, less the resolution of modification times.
@@ -79,6 +85,15 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
             failures: Vec::new(),
             missing_count: 0,
             scan_time_ns: None,
+            stop_time_ns: None,
+            seen_paths: BTreeSet::new(),
+        }
+    }
+
+    /// Sets the time at which the checkpoints were saved, for the case that they name no open file.
+    pub fn set_save_time(&mut self, saved_ns: i64) {
+        if self.orphans.is_empty() {
+            self.stop_time_ns = Some(saved_ns - MODIFICATION_TIME_RESOLUTION_MS * 1_000_000);
         }
     }
 
@@ -131,10 +146,17 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
             add_known_time(&checkpoint);
         }
         // A log may have been both created and rotated since the last scan, or while the node was down.
-        if let Some(newest_ns) = previous_scan_ns.or(known_times_ns.values().max().copied()) {
-            for reader in &self.readers[previous_count..] {
-                for path in reader.checkpoint.list_paths() {
-                    known_times_ns.entry(path.clone()).or_insert(newest_ns);
+        if previous_scan_ns.is_none() {
+            self.stop_time_ns = self.stop_time_ns.or(known_times_ns.values().max().copied());
+        }
+        for reader in &self.readers[previous_count..] {
+            for path in reader.checkpoint.list_paths() {
+                let is_first =
+                    self.seen_paths.len() < MAX_SEEN_PATHS && self.seen_paths.insert(path.clone());
+                if let Some(known_ns) =
+                    (self.stop_time_ns.filter(|_| is_first)).or(previous_scan_ns)
+                {
+                    known_times_ns.entry(path.clone()).or_insert(known_ns);
                 }
             }
         }

@@ -76,26 +76,31 @@ pub fn follow_files(
 }
 
 fn run_follower(input: &Input, pattern: String, checkpoint_path: &Path) {
-    let mut saved = load_checkpoints(checkpoint_path);
+    let checkpoints = load_checkpoints(checkpoint_path);
     let create_sink = || StreamSink {
         stream: input.open_stream(Protocol::File),
         shutdown: input.shutdown.clone(),
     };
-    let mut follower = Follower::new(pattern, saved.clone(), create_sink);
+    let mut follower = Follower::new(pattern, checkpoints.clone(), create_sink);
+    let mut saved = fs::metadata(checkpoint_path).ok().map(|metadata| {
+        follower.set_save_time(get_modified_ns(&metadata));
+        checkpoints
+    });
     let mut save_checkpoints = |checkpoints: Vec<CommittedOffset>| {
-        if checkpoints != saved {
+        if saved.as_ref() != Some(&checkpoints) {
             let json = serde_json::to_vec(&checkpoints).expect("the paths are valid UTF-8");
             match replace_file(checkpoint_path, &json) {
-                Ok(()) => saved = checkpoints,
+                Ok(()) => saved = Some(checkpoints),
                 Err(error) => tracing::warn!(%error, "cannot save the file offsets"),
             }
         }
     };
-    let mut saved_at = Instant::now();
+    // Even an empty list is saved at once, since its time dates the rotations that are unread.
+    let mut save_due = Instant::now();
     while !input.shutdown.is_cancelled() {
         // Without a checkpoint, a file that is rotated after a kill would never be searched for.
-        if follower.open_files(Instant::now()) || saved_at.elapsed() >= CHECKPOINT_INTERVAL {
-            saved_at = Instant::now();
+        if follower.open_files(Instant::now()) || Instant::now() >= save_due {
+            save_due = Instant::now() + CHECKPOINT_INTERVAL;
             save_checkpoints(follower.get_checkpoints());
         }
         if !follower.read_files(Instant::now()) {

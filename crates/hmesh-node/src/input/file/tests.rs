@@ -479,3 +479,47 @@ fn a_checkpoint_waits_for_a_directory_that_appears_after_the_start() {
     assert_eq!(fixture.poll_after(1), "two\nthree\n");
     assert_eq!(fixture.follower.unwrap().get_checkpoints().len(), 2);
 }
+
+#[test]
+fn a_log_without_a_checkpoint_loses_no_rotation_from_before_the_start() {
+    for (has_other_log, is_late) in [(false, false), (false, true), (true, true)] {
+        let mut fixture = Fixture::new();
+        let now_ns = crate::driver::get_unix_ms() * 1_000_000;
+        let mut checkpoints = fixture.follower.take().unwrap().get_checkpoints();
+        let saved_ns = now_ns - 7200 * 1_000_000_000;
+        checkpoints[0].modified_ns = saved_ns;
+        if !has_other_log {
+            checkpoints.clear();
+            fs::remove_file(fixture.get_path("a.log")).unwrap();
+        }
+        fixture.append_text("b.log.1", "two\n");
+        backdate_file(&fixture, "b.log.1");
+        fixture.start_follower(checkpoints);
+        fixture.follower.as_mut().unwrap().set_save_time(saved_ns);
+        if is_late {
+            assert_eq!(fixture.poll_after(1), "");
+        }
+        fixture.append_text("b.log", "three\n");
+        assert_eq!(fixture.poll_after(1), "three\ntwo\n");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a rotation is unread while its log is missing")]
+fn a_rotation_from_before_the_start_is_read_although_its_log_has_never_appeared() {
+    let read_after_restart = |has_log: bool| {
+        let mut fixture = Fixture::new();
+        fixture.restart_follower();
+        fixture.append_text("b.log.1", "two\n");
+        if has_log {
+            fixture.append_text("b.log", "");
+        }
+        fixture.poll_after(1)
+    };
+    assert_eq!(read_after_restart(true), "two\n");
+    assert_eq!(
+        read_after_restart(false),
+        "two\n",
+        "a rotation is unread while its log is missing"
+    );
+}
