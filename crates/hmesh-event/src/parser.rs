@@ -188,7 +188,7 @@ impl Parser {
             }
         } else if line.starts_with(['#', '[']) && web::starts_as_access_line(line) {
             formats::parse_text_line(line, &mut record);
-        } else if line.starts_with('#') && zeek::apply_header("", line, &self.history) {
+        } else if line.starts_with('#') && zeek::apply_header("", line, &record) {
             return Ok(None);
         } else if zeek::parse_row("", line, &mut record).is_some() {
             record.set_message(line);

@@ -39,8 +39,14 @@ pub(super) fn parse_access<'a>(message: &'a str, record: &mut Record<'a>) -> Opt
     let (status, text) = split_word(text);
     let (byte_count, text) = split_word(text);
 
+    // Servers answer 400 to a Host header with spaces. Logged as the virtual host, it can imitate the
+    // client, and the true one then looks like part of the user name.
+    let is_ambiguous = status == "400" && user.contains(' ');
+
     record.time_ms = Some(time_ms);
-    record.add_escaped_user(user.trim_matches('"'), Escape::Hexadecimal);
+    if !is_ambiguous {
+        record.add_escaped_user(user.trim_matches('"'), Escape::Hexadecimal);
+    }
     record.add_text("url.domain", take_before(virtual_host, ":"));
     let (method, url, version) = split_request_line(request);
     record.add_http_request(method, url, status);
@@ -54,7 +60,9 @@ pub(super) fn parse_access<'a>(message: &'a str, record: &mut Record<'a>) -> Opt
             client = choose_client(forwarded_for, client);
         }
     }
-    record.add_host(SOURCE, client);
+    if !is_ambiguous {
+        record.add_host(SOURCE, client);
+    }
     record.add_text("event.dataset", "web.access");
     Some(())
 }

@@ -2,9 +2,9 @@
 //! the event id and the event data are read.
 
 use crate::{
-    Field,
+    Field, parse_ip_address,
     record::{FirewallAction, Record, SOURCE},
-    text::{skip_prefix, split_last, strip_any_prefix},
+    text::{skip_prefix, split_last, strip_any_prefix, take_before},
 };
 
 /// Winlogbeat 7's name for each system field, and those of Winlogbeat 6, NXLog and Fluent Bit.
@@ -196,10 +196,18 @@ fn map_security_event(event_id: &str, record: &mut Record<'_>) {
         }
         _ => {}
     }
-    let client = record.get_any(&[
-        "winlog.event_data.IpAddress",
-        "winlog.event_data.Workstation",
-    ]);
+    // An NTLM client chooses its workstation's name, so that is never taken for an address.
+    let workstation = record
+        .get("winlog.event_data.Workstation")
+        .trim_start_matches('\\');
+    let client = match record.get("winlog.event_data.IpAddress") {
+        "" if parse_ip_address(take_before(workstation.trim_matches(['[', ']']), "%"))
+            .is_none() =>
+        {
+            workstation
+        }
+        address => address,
+    };
     record.add_endpoint(
         SOURCE,
         client.trim_start_matches('\\'),

@@ -459,3 +459,54 @@ fn the_thread_number_of_unbound_is_hexadecimal() {
         json!({"source.ip": CLIENT, "event.dataset": "unbound"}),
     );
 }
+
+#[test]
+fn a_host_header_with_spaces_is_not_the_client() {
+    let format_line = |host: &str| {
+        format!(r#"{host} {CLIENT} - - [08/Jan/2027:09:59:00 +0000] "GET /.env" 400 1"#)
+    };
+    for host in ["V - x", "a V - x", "a V", "V, V", "V (V)"] {
+        let line = format_line(&host.replace('V', VICTIM));
+        assert_fields(&line, json!({"source.ip": null, "url.path": "/.env"}));
+    }
+    assert_fields(&format_line(VICTIM), json!({"source.ip": CLIENT}));
+}
+
+#[test]
+fn an_ntlm_workstation_is_not_an_address() {
+    for (workstation, domain) in [
+        ("PC1", Some("PC1")),
+        (VICTIM, None),
+        (r"\\2001:db8::1", None),
+    ] {
+        let data =
+            json!({"TargetUserName": "ops", "Workstation": workstation, "Status": "0xc000006a"});
+        let record =
+            json!({"winlog": {"event_id": "4776", "channel": "Security", "event_data": data}});
+        assert_fields(
+            &record.to_string(),
+            json!({"source.ip": null, "source.domain": domain, "user.name": "ops"}),
+        );
+    }
+}
+
+#[test]
+fn a_shipper_may_interleave_the_headers_of_two_zeek_logs() {
+    let mut parser = Parser::default();
+    let row = format!("1799402340.000000\t{CLIENT}\tF");
+    for line in [
+        "#path\tLOG",
+        "#fields\tts\tid.orig_h\tLOG_flag",
+        "#types\ttime\taddr\tbool",
+        &row,
+    ] {
+        for log in ["ssh", "rdp"] {
+            let envelope = json!({"log.file.path": format!("/{log}.log"), "message": line.replace("LOG", log)}).to_string();
+            let event = parse_event(&mut parser, &envelope);
+            if line == row {
+                assert_eq!(event.get("event.dataset"), Some(&*format!("zeek.{log}")));
+                assert_eq!(event.get(&format!("{log}_flag")), Some("false"));
+            }
+        }
+    }
+}

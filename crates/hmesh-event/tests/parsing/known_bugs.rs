@@ -169,6 +169,22 @@ fn an_access_line_counts_once_if_a_relay_took_the_host_name_for_the_tag() {
     );
 }
 
+#[test]
+#[should_panic(expected = "a virtual host with a comma forges the client")]
+fn a_virtual_host_with_a_comma_is_not_the_client() {
+    let list_addresses = |host: &str| {
+        list_file_addresses(&format!(
+            r#"{host} 10.0.0.9 - - [08/Jan/2027:09:59:00 +0000] "GET /a" 404 1"#
+        ))
+    };
+    assert_eq!(list_addresses("198.51.100.7"), ["10.0.0.9"]);
+    assert_eq!(
+        list_addresses("198.51.100.7,"),
+        ["10.0.0.9"],
+        "a virtual host with a comma forges the client"
+    );
+}
+
 /// Returns the UTC time of day of a line with `timestamp`, read at `now_ms` in Central Europe.
 fn parse_time_of_day(timestamp: &str, now_ms: i64) -> String {
     let mut parser = Parser::new(ParserOptions {

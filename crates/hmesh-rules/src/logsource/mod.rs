@@ -62,6 +62,8 @@ pub(crate) struct Route {
     field_tables: Vec<FieldTable>,
     /// The prefix under which events keep their original fields, if they keep them.
     native_prefix: Option<&'static str>,
+    /// The `event.dataset` of the events that may be from this source, but do not name it.
+    unlabelled_dataset: Option<&'static str>,
 }
 
 impl Route {
@@ -77,7 +79,12 @@ impl Route {
         if expression.matches_empty_event() {
             return Expression::all_of([selector, mapped]);
         }
-        let mut source_markers = vec![match_field("event.dataset", routes::KNOWN_DATASETS)];
+        let mut known_dataset = match_field("event.dataset", routes::KNOWN_DATASETS);
+        if let Some(dataset) = self.unlabelled_dataset {
+            known_dataset =
+                Expression::all_of([known_dataset, !match_field("event.dataset", &[dataset])]);
+        }
+        let mut source_markers = vec![known_dataset];
         source_markers.extend(self.discriminators.iter().map(|name| require_field(name)));
         // Keywords alone would also match the syslog lines of every unrecognized program.
         if expression

@@ -135,10 +135,15 @@ pub(super) fn find_route(product: &str, category: &str, service: &str) -> Option
         ("windows", ..) => build_windows_route(category, service),
         ("zeek" | "suricata", ..) => {
             let log_name = if service.is_empty() { "*" } else { service };
-            route_native(
-                &[&format!("{product}.{log_name}")],
-                &[ZEEK_FIELDS, DNS_FIELDS, WEB_FIELDS],
-            )
+            // The parser names a JSON record of these logs even if it has no `_path`.
+            let is_inferred = matches!(service, "conn" | "dns" | "ssh" | "http" | "kerberos");
+            Route {
+                unlabelled_dataset: (product == "zeek" && !is_inferred).then_some("zeek.log"),
+                ..route_native(
+                    &[&format!("{product}.{log_name}")],
+                    &[ZEEK_FIELDS, DNS_FIELDS, WEB_FIELDS],
+                )
+            }
         }
         ("fortigate" | "fortinet" | "fortios", ..) => {
             route_native(&["fortigate", "fortinet*"], &[])
@@ -207,5 +212,6 @@ pub(super) fn build_route(
         discriminators: &[],
         field_tables: [field_tables, &[NETWORK_FIELDS, HOST_FIELDS]].concat(),
         native_prefix: None,
+        unlabelled_dataset: None,
     }
 }

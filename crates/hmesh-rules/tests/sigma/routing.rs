@@ -251,3 +251,27 @@ fn dropbear_su_ios_and_unbound_match_only_their_own_sources() {
         assert_matches(&format_rule("product: zeek, service: dns"), &[], &[&line]);
     }
 }
+
+#[test]
+fn a_zeek_record_without_a_log_name_is_not_excluded() {
+    let record = r#"{"ts":1799402340,"id.orig_h":"203.0.113.9","operation":"NetrJobAdd"}"#;
+    let other_log = record.replace('}', r#","_path":"rdp"}"#);
+    let format_rule = |service, selection| {
+        format_routed_rule(&format!("product: zeek, service: {service}"), selection)
+    };
+    assert_matches(
+        &format_rule("dce_rpc", "{operation: NetrJobAdd}"),
+        &[record],
+        &[&other_log],
+    );
+    assert_matches(
+        &format_rule("dns", "{operation: NetrJobAdd}"),
+        &[],
+        &[record],
+    );
+    assert_matches(
+        &format_rule("rdp", "{id.orig_h|cidr|neq: 10.0.0.0/8}"),
+        &[&other_log],
+        &[record],
+    );
+}

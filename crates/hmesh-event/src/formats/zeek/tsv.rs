@@ -4,9 +4,7 @@ use std::cell::RefCell;
 
 use super::map_record;
 use crate::{
-    ValueKind,
-    history::History,
-    is_derived_field,
+    ValueKind, is_derived_field,
     record::Record,
     text::{split_digits, split_first},
 };
@@ -20,6 +18,8 @@ const MAX_HEADER_BYTES: usize = 16 << 10;
 struct LogHeader {
     /// The syslog tag under which the log is forwarded.
     tag: String,
+    /// Tells apart the files and hosts whose lines one stream interleaves. 0 in a shared header.
+    log_key: u64,
     path: String,
     names: String,
     types: String,
@@ -55,6 +55,7 @@ impl SharedHeaders {
         let headers = rows.into_iter().map(|[tag, path, names, types]| LogHeader {
             tab_count: count_tabs(&names),
             tag,
+            log_key: 0,
             path,
             names,
             types,
@@ -72,14 +73,18 @@ impl SharedHeaders {
     }
 
     fn insert_header(&mut self, header: &LogHeader) {
-        if self.headers.contains(header) {
+        let header = LogHeader {
+            log_key: 0,
+            ..header.clone()
+        };
+        if self.headers.contains(&header) {
             return;
         }
         self.headers.retain(|other| {
             (&other.tag, &other.path, other.tab_count)
                 != (&header.tag, &header.path, header.tab_count)
         });
-        push_header(&mut self.headers, header.clone());
+        push_header(&mut self.headers, header);
         self.is_changed = true;
     }
 }
@@ -89,7 +94,8 @@ impl SharedHeaders {
 pub(crate) struct Schema(RefCell<Vec<LogHeader>>);
 
 /// Applies `line` if it is a header line, and returns whether it is one.
-pub(crate) fn apply_header(tag: &str, line: &str, history: &History) -> bool {
+pub(crate) fn apply_header(tag: &str, line: &str, record: &Record<'_>) -> bool {
+    let (history, log_key) = (record.history, record.log_key);
     let (keyword, value) = line.split_once(['\t', ' ']).unwrap_or((line, ""));
     match keyword {
         "#path" | "#fields" | "#types" if tag.len() + line.len() <= MAX_HEADER_BYTES => {}
@@ -101,10 +107,10 @@ pub(crate) fn apply_header(tag: &str, line: &str, history: &History) -> bool {
     let mut headers = history.stream.zeek_schema.0.borrow_mut();
     let mut header = headers
         .iter()
-        .rposition(|header| header.tag == tag)
+        .rposition(|header| header.tag == tag && header.log_key == log_key)
         .filter(|index| keyword == "#types" || headers[*index].names.is_empty())
         .map_or_else(LogHeader::default, |index| headers.remove(index));
-    header.tag = tag.into();
+    (header.tag, header.log_key) = (tag.into(), log_key);
     *match keyword {
         "#path" => &mut header.path,
         "#fields" => &mut header.names,
@@ -145,7 +151,7 @@ pub(crate) fn parse_forwarded_line<'a>(
         return None;
     }
     let line = record.arena.alloc_str(&message.replace("#011", "\t"));
-    if apply_header(tag, line, record.history) {
+    if apply_header(tag, line, record) {
         return Some(());
     }
     parse_row(tag, line, record)
@@ -164,7 +170,10 @@ pub(crate) fn parse_row<'a>(tag: &str, line: &'a str, record: &mut Record<'a>) -
     let has_columns = |header: &&LogHeader| header.tab_count == tab_count && header.tag == tag;
     let is_match = |header: &&LogHeader| has_columns(header) && header.matches_types(line);
     let shared;
-    let header = match own_headers.iter().rfind(is_match) {
+    let own_matches = || own_headers.iter().filter(is_match);
+    let header = match (own_matches().rfind(|header| header.log_key == record.log_key))
+        .or_else(|| own_matches().next_back())
+    {
         Some(header) => header,
         None => {
             shared = history.shared.zeek_headers.lock();
