@@ -13,5 +13,9 @@ sectors unwritten, so any other damage is now logged and counted as corruption. 
 No fix exists for the rest without a second sync for each acknowledgement: a sector that the disk zeroes after the sync leaves the same bytes as
 one that was never written. Only the report differs, not what is lost.
 
+A prototype also appended each synced length to a second file, without a sync. It was not kept. It cannot cover a power loss, which may drop
+that append too, and the expected failure still failed. It would cover a WAL that is truncated after a mere crash, at the price of a new stored file
+and another write for each acknowledgement. Five store tests that count the files would have to change. That part is not proven unfixable.
+
 A read error in the WAL still stops the start, since going on would discard entries that the next read may return. The documented remedy
 is now a copy of that file without its bad blocks, in place of an empty directory.
