@@ -585,7 +585,11 @@ fn a_vessel_accepts_no_counter_revocation_from_a_node_that_was_revoked_ashore() 
     let piece = crate::control::decode_record(&record).unwrap().0;
     let logs = &mut fleet.get_mesh(0).context.logs;
     logs.accept_revoked_record(&piece).unwrap();
+    // The event's sync stores the record.
+    fleet.submit_events(0, &build_key(SMALL_RULE, "other"), 0..1);
+    fleet.run_for(1000);
     fleet.restart_host(0);
+    assert!((fleet.get_mesh(0).context.logs.trust).is_revoked(OPERATOR.identity()));
     fleet.stop_host(1);
     let rejection_count = fleet.count_drops(2, "peer_revoked");
     fleet.run_for(60_000);
