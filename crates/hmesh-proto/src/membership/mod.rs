@@ -47,6 +47,8 @@ pub struct View {
     /// each group the larger disk budget first.
     pub order: Vec<NodeId>,
     pub ready_count: usize,
+    /// Whether a silent member that is not dead would precede `order`. Other nodes may still reach it.
+    pub is_first_suspected: bool,
     /// The ready members that other sites can dial and that are not exhausted, in role order. Those whose
     /// budget is too small for the history count only if there are no others.
     pub open: Vec<NodeId>,
@@ -411,18 +413,22 @@ impl Membership {
             .map(|(node, member)| (*node, member.status))
             .collect();
         order.push((own_node, self.status));
-        order.sort_by_cached_key(|(node, status)| {
+        let compute_order_key = |&(node, status): &(NodeId, MemberStatus)| {
             (
                 !status.is_ready,
                 status.demotion,
                 std::cmp::Reverse(status.budget_mib),
-                compute_role_key(*node),
+                compute_role_key(node),
             )
-        });
+        };
+        order.sort_by_cached_key(compute_order_key);
         let not_dead = self
             .members
             .iter()
             .filter(|(_, member)| member.liveness != Liveness::Dead && !member.is_unconfirmed);
+        let is_first_suspected = not_dead.clone().any(|(node, member)| {
+            compute_order_key(&(*node, member.status)) < compute_order_key(&order[0])
+        });
         let mut alive: Vec<NodeId> = not_dead.map(|(node, _)| *node).chain([own_node]).collect();
         alive.sort();
         let select_nodes = |predicate: fn(&MemberStatus) -> bool| {
@@ -451,6 +457,7 @@ impl Membership {
             }),
             unrouted: select_nodes(|status| status.demotion == Some(Demotion::Route)),
             order: order.into_iter().map(|(node, _)| node).collect(),
+            is_first_suspected,
             alive,
             enrolled_count,
             ..View::default()

@@ -11,12 +11,14 @@ const SITE_SIZE: usize = 12;
 /// Returns a fleet, the root of its tree and a node outside the core.
 fn start_site() -> (Fleet, HostIndex, HostIndex) {
     let mut fleet = Fleet::start(&[("port", SITE_SIZE)]);
-    let [root, leaf] = [0, SITE_SIZE - 1].map(|index| {
-        (0..SITE_SIZE)
-            .find(|host| crate::routing::get_role_index(&fleet.get_mesh(*host).context) == index)
-            .unwrap()
-    });
+    let [root, leaf] = [0, SITE_SIZE - 1].map(|index| find_host(&mut fleet, index));
     (fleet, root, leaf)
+}
+
+fn find_host(fleet: &mut Fleet, role_index: usize) -> HostIndex {
+    (0..SITE_SIZE)
+        .find(|host| crate::routing::get_role_index(&fleet.get_mesh(*host).context) == role_index)
+        .unwrap()
 }
 
 #[test]
@@ -148,5 +150,25 @@ fn a_backlog_does_not_wait_for_a_batch() {
         fleet.run_until(1500, |fleet| {
             fleet.get_mesh(leaf).context.counters.merged_contributions == 2 * count
         });
+    }
+}
+
+#[test]
+fn evidence_reaches_every_node_in_time_although_one_link_of_the_tree_is_cut() {
+    for indexes in [[0, 1], [0, 2], [1, SITE_SIZE - 1]] {
+        let (mut fleet, ..) = start_site();
+        let hosts = indexes.map(|index| find_host(&mut fleet, index));
+        fleet.network.cut_pair = Some(hosts);
+        fleet.run_for(20_000);
+        for round in 1..=12 {
+            let origin = hosts[round % 2];
+            fleet.submit_events(origin, &build_key(LARGE_RULE, &round.to_string()), 0..1);
+            fleet.run_for(5000);
+            for host in 0..SITE_SIZE {
+                let merged_count = fleet.get_mesh(host).context.counters.merged_contributions;
+                assert_eq!(merged_count, round as u64, "host {host}, cut {indexes:?}");
+            }
+            fleet.run_for(10_000);
+        }
     }
 }

@@ -143,6 +143,15 @@ impl Tree {
                 context.membership.check_member(parent, true);
             }
         }
+        // If the others still follow the suspected root, no node takes this one as its parent.
+        let view = &context.membership.view;
+        if parent.is_none()
+            && view.is_first_suspected
+            && let Some(&successor) = view.order.get(1)
+            && let Some(connection) = require_member_link(context, successor)
+        {
+            replicator.require_subscription(context, (site, connection), Purpose::Tree);
+        }
         pace_children(context, replicator);
         self.reconcile_lazy_peer(context, replicator);
         self.has_synchronized |= has_caught_up_with_ready_peer(context, replicator);
