@@ -97,6 +97,7 @@ fn build_not_ready_error() -> ApiError {
 
 async fn get_status(State(api): NodeApiState) -> Json<Status> {
     let mut status = api.mesh.run_query(|mesh| mesh.get_status());
+    status.ready &= !api.mesh.run_query(|mesh| mesh.is_copying_history());
     status.ready &= (api.ingestor.as_ref())
         .is_none_or(|ingestor| ingestor.gate.is_open(crate::ingest::Protocol::Http));
     Json(status)

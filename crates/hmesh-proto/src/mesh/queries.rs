@@ -64,6 +64,11 @@ impl Mesh {
         self.retention.check_space(&self.context)
     }
 
+    /// Whether this node is an archive that still lacks history which its disk budget would hold.
+    pub fn is_copying_history(&self) -> bool {
+        self.retention.is_copying_history(&self.context)
+    }
+
     /// Sets the size of the files that share the disk budget with the storage.
     pub fn set_external_bytes(&mut self, byte_count: u64) {
         self.retention.set_external_bytes(byte_count);

@@ -28,6 +28,9 @@ pub struct IndexedRules {
     /// The publication of the pack that has these rules.
     published_ms: Option<i64>,
     progress: BTreeMap<RuleId, RuleProgress>,
+    /// Whether this run started the index without any evidence.
+    #[serde(skip)]
+    has_started_empty: bool,
 }
 
 #[derive(Default)]
@@ -55,10 +58,17 @@ impl Derivation {
         let pack = context.rules.pack();
         derivation.rules.published_ms = pack.get_published_ms();
         let held = (context.logs).select_held(site, |log| log.stream.is_evidence());
+        derivation.rules.has_started_empty =
+            indexed.map_or(held.is_empty(), |rules| rules.has_started_empty);
+        // The evidence of an empty disk counts in full, whether it arrives before the pack or after it.
+        let is_catching_up = derivation.rules.has_started_empty
+            && (pack.get_published_ms())
+                .is_some_and(|time_ms| time_ms < context.unix_ms - context.clock_ms);
         for rule in context.rules.rules() {
             let former = indexed.and_then(|rules| rules.progress.get(&rule.id()));
             // The witness of a required episode may lie anywhere in the window of the change.
             let required_ms = indexed
+                .filter(|_| !is_catching_up)
                 .and_then(|rules| pack.find_first_change_ms(rule.name(), rules.published_ms))
                 .map(|time_ms| time_ms.saturating_sub(time_ms.rem_euclid(rule.timespan_ms())))
                 .map(|time_ms| time_ms.saturating_sub(rule.horizon_ms()));

@@ -75,6 +75,12 @@ impl Retention {
         }
     }
 
+    pub fn is_copying_history(&self, context: &Context) -> bool {
+        context.membership.is_archive()
+            && !context.logs.history.is_exhausted
+            && !context.logs.has_history_from(self.floor.pressure_ms)
+    }
+
     /// Returns why this node refuses events, if it does.
     pub fn check_space(&self, context: &Context) -> Result<(), SubmitError> {
         self.budget.check_space(context)

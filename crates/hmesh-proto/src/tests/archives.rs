@@ -127,6 +127,26 @@ fn nothing_settles_while_all_archives_of_a_site_are_down() {
 }
 
 #[test]
+fn an_emptied_archive_reports_that_it_copies_the_history_until_it_has_it() {
+    let mut fleet = start_fleet(&[("port", 14)], |_| 1000);
+    fleet.submit_contributions(13, build_filler(START_MS));
+    age_fleet(&mut fleet);
+    for archive in 0..5 {
+        fleet.stop_host(archive);
+        fleet.hosts[archive].storage = MemoryStorage::default();
+        fleet.restart_host(archive);
+        fleet.run_until(REPAIR_MS, |fleet| {
+            let mesh = fleet.get_mesh(archive);
+            mesh.get_status().ready && !mesh.is_copying_history()
+        });
+        let counters = &fleet.get_mesh(archive).context.counters;
+        assert!(counters.merged_contributions >= 128, "host {archive}");
+        fleet.run_for(REPAIR_MS);
+    }
+    assert!((0..14).all(|host| !fleet.get_mesh(host).is_copying_history()));
+}
+
+#[test]
 fn a_node_answers_old_lookups_through_an_archive() {
     let mut fleet = start_fleet(&[("port", 7)], |_| 1000);
     let key = build_key(LARGE_RULE, "target");

@@ -70,5 +70,8 @@ fn the_end_of_a_running_flood_survives_the_loss_of_its_disk() {
         fleet.hosts[fleet.console].outcomes.values().count() > 0
     };
     assert!(is_detected(TIMELY_MS));
-    assert!(is_detected(0), "the end of the flood was lost with its disk");
+    assert!(
+        is_detected(0),
+        "the end of the flood was lost with its disk"
+    );
 }

@@ -197,6 +197,31 @@ fn a_new_correlation_has_no_score_from_before_the_events_that_it_counts() {
 }
 
 #[test]
+fn a_node_with_an_empty_disk_scores_the_old_events_that_arrive_before_the_pack() {
+    let mut fleet = start_fleet(&[LOGIN, &format_count("count", "login", 3)]);
+    let time_ms = fleet.now.unix_ms - 3 * DAY_MS;
+    fleet.submit_login(0, "user", time_ms, "machine");
+    fleet.run_for(TIMELY_MS);
+    let is_pack_delayed = std::rc::Rc::new(std::cell::Cell::new(true));
+    for host in (0..=fleet.console).filter(|host| *host != 1) {
+        let is_pack_delayed = is_pack_delayed.clone();
+        fleet.add_filter(host, move |_, payload| {
+            !(is_pack_delayed.get() && matches!(payload, Payload::Message(Message::Control(_))))
+        });
+    }
+    fleet.hosts[1].storage = MemoryStorage::default();
+    fleet.restart_host(1);
+    fleet.run_for(TIMELY_MS);
+    assert_ne!(fleet.get_pack(1).version(), fleet.get_pack(0).version());
+    is_pack_delayed.set(false);
+    fleet.restart_host(0);
+    fleet.run_for(REPAIR_MS);
+    let key = fleet.get_pack(1).rules()[0].build_key(&["user"]).unwrap();
+    let score = fleet.get_mesh(1).get_score(&key, time_ms);
+    assert_eq!(score.map(|score| score.score), Some(1.0));
+}
+
+#[test]
 fn a_vessel_applies_a_late_pack_to_site_local_evidence_since_its_publication() {
     let format_local = |threshold| {
         format_count("count", "login", threshold)
