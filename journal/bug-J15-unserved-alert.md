@@ -2,12 +2,14 @@
 - Class: P
 - State: partly fixed
 - Found by: a reading of the journal, by a model
-- Test: `crates/hmesh-proto/src/tests/notices.rs`: `the_sites_of_an_episode_serve_it_if_its_decider_cannot_sync`
+- Test: `crates/hmesh-proto/src/tests/notices.rs`: `the_sites_of_an_episode_serve_it_if_its_decider_cannot_sync`; `crates/hmesh-sim/tests/failover.rs`: `alerts_stay_timely_when_the_uplinks_mirror_sends_but_receives_nothing`
 - Rerun: as T33
 - Cost: as T33
-- Remaining: after a one-way cut, a deaf server may keep its subscriber for 13 s, which delays alerts. Two simulated delays of 14.5 and 19.8 s are unexplained
+- Remaining: if a mirror that does not have the uplink stops receiving, an alert took 5.0 s in the simulator. Two simulated delays of 14.5 and 19.8 s are unexplained
 
-The full disk is T33. The row's other two observations come from simulator seeds of 0.1, which give other runs now. They were not
-investigated.
+The full disk is T33. The row's other two observations come from simulator seeds of 0.1, which give other runs now.
 
-So they have no expected-failure test: no seed is known that shows them on this release.
+One-way cuts of single nodes and whole ports, in fleets of one to three ports, showed one delay of that size: 11 s. The mirror that had the uplink stopped receiving, and so reported
+the other mirrors as silent. The gateway closed its links to them, and kept the one that did not work. It now ignores such reports from its uplink, and the alerts take 3.4 s.
+
+The two unexplained delays have no expected-failure test: no seed is known that shows them on this release.

@@ -2,7 +2,7 @@
 - Class: S
 - State: open
 - Found by: a model that read the journal
-- Test: `crates/hmesh-proto/src/tests/feeds.rs`: expected to fail: `invented_facts_never_make_a_huge_alert`
+- Test: `crates/hmesh-proto/src/tests/feeds.rs`: expected to fail: `invented_facts_never_make_a_huge_alert`, and in `known_bugs.rs`: `a_feed_server_cannot_withhold_the_evidence_of_its_site`
 - Rerun: none; it needs a modified peer
 - Cost: none
 - Remaining: until it is revoked, such a node can withhold a site's evidence, delay alerts with forged copies, and raise an unverified alert after which the owner stops evaluating the episode (P7)

@@ -2,7 +2,7 @@
 - Class: P
 - State: partly fixed
 - Found by: the independent tests of release 0.1, by models
-- Test: `crates/hmesh-proto/src/tests/outlines.rs`. The rest cannot be shown in CI: it needs a backlog of 43 million entries (20 GB), or a run of hours
+- Test: `crates/hmesh-proto/src/tests/outlines.rs`. Expected to fail: `known_bugs.rs`: `an_episode_of_low_ranking_keys_on_three_vessels_precedes_their_backlogs`. The growth of memory cannot be shown in CI: it needs a run of hours
 - Rerun: none; it has no check. The figures below were measured on 0.2 before its last correctness fixes
 - Cost: outlines are new messages on the uplink
 - Remaining: an episode that the outlines miss waits for the backlog, which may take hours. In a run of two hours, the median node's memory and alert store were still growing

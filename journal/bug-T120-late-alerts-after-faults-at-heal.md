@@ -1,17 +1,17 @@
 # T120: late alerts miss the promise check's deadline when a vessel's uplink fails during its backlog
 - Class: P
-- State: open
+- State: partly fixed
 - Found by: the promise check
-- Test: none yet; check `hmesh bench promises --topology 200 --duration-s 600 --seed 1799503255808`
-- Rerun: 3 of 936 late alerts took 30.1 to 30.3 s. With the same seed on a saturated machine, 2 of 930 took 30.1 s before this round's fixes, and 90 of 934 took up to 84 s with them. No run missed an episode
-- Cost: none
-- Remaining: if a vessel's gateway or mirror fails soon after a heal, late alerts that need its evidence can take over 30 s. The check adds no time for the backlog or for such a fault
+- Test: `crates/hmesh-sim/tests/heal.rs`: `a_gateway_that_resumes_does_not_repeat_the_upload_of_its_successor`; expected to fail: `late_alerts_take_at_most_30_s_although_the_gateway_pauses`
+- Rerun: `hmesh bench promises --topology 200 --duration-s 600 --seed 1799503255808` was not run on this build. Side by side on a saturated machine, ed030bc had 108 late alerts over 30 s (the last at 52.5 s) and 0.2.0 had 107 (58.3 s), so the 84 s were no regression
+- Cost: none known
+- Remaining: each change of gateway or mirror during a backlog repeats what was in flight, and adds seconds. Late alerts can then exceed the check's 30 s, which allow no time for the backlog
 
-The 30 s suggested a decider's wait for copies (`COPY_WAIT_MS`), and so T76's fix. But the build without that fix misses the deadline
-by the same amount. The late episodes have several sites and hosts, so by reading no wait for copies applies to them.
+The check's cut lasts 300 s, and it injects a fault every 12 s. In the logs, the uplink's failures follow those faults. No timer of 30 s is involved: the delays are spread
+evenly up to it.
 
-In the logs of both reruns, the vessel's gateway went down around the heal, and its successor's uplink failed after 11 s. In the run that took 84 s, the
-uplink failed twice more in the next 50 s, and the gateway changed again. That these interruptions explain all of the delay is not confirmed,
-and the two builds were not compared on an idle machine.
+The simulator showed one defect. A gateway that paused for up to 17 s kept its connection, and resumed with the backlog that it had. It sent again all that its successor had
+uploaded meanwhile. With a backlog of about 20 s, the last alert took 51.6 s. A mirror that receives duplicates now tells the gateway what to omit, with a message that 0.2.0 knows,
+and it takes 37.8 s. For a pause of 12 s this gained nothing (40.5 and 43.4 s), because the repeated entries were already in flight.
 
-No fix was attempted.
+In 24 simulated heals with one to four faults of gateways, mirrors and owners, the last alert then took 27 to 40 s. That is within P6, which adds the backlog's time.

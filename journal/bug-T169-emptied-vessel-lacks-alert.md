@@ -1,13 +1,11 @@
 # T169: an emptied vessel does not list an alert that only the ring could decide
 - Class: P
-- State: open
+- State: fixed
 - Found by: a tester of the fixes, a model
-- Test: expected to fail: `crates/hmesh-proto/src/tests/known_bugs.rs`: `an_emptied_vessel_lists_the_alert_of_its_own_evidence`
-- Rerun: `wiped_vessel_lists_alert` failed twice for the tester: 0 of 20
-- Cost: none
-- Remaining: a vessel that has lost all its disks does not list an alert that needs its earlier evidence. The console lists it
+- Test: `crates/hmesh-proto/src/tests/refill.rs`: `an_emptied_vessel_lists_the_alert_of_its_own_evidence`
+- Rerun: `wiped_vessel_lists_alert` listed 0 of 20 on 0.2.0, and lists 20 of 20
+- Cost: as T74
 
-From reading, notices are sent only for verdicts of several sites, on the assumption that a vessel decides its own episodes.
+Notices are sent only for verdicts of several sites, because a vessel decides its own episodes. An emptied one lacked the evidence.
 
-No fix was attempted. The notifier could also ask about verdicts of one site, but in a storm the vessel's own verdicts reach its mirrors
-late. Their notices would then fill the vessel's downlink and the notifier's 4,096 slots, and there was no time to measure that.
+It is now [refilled](bug-T74-emptied-vessel-site-local-episodes.md), and so decides them.

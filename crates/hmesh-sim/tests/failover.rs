@@ -1,8 +1,8 @@
 //! The slowest alerts in the seconds after a vessel's uplink loses one of its ends.
 
 use hmesh_sim::{
-    Action, Crash, Event, Fault, HostFault, RuleKind, Scenario, TIMELY_MS, Target, Topology,
-    run_scenario,
+    Action, Crash, CutDirection, Event, Fault, HostFault, RuleKind, Scenario, TIMELY_MS, Target,
+    Topology, run_scenario,
 };
 use rayon::prelude::*;
 
@@ -80,6 +80,38 @@ fn alerts_stay_timely_when_a_shore_site_fails() {
         let first = seed as usize % 3 * PORT_SIZE;
         (first..first + PORT_SIZE).map(Target::Host).collect()
     });
+}
+
+#[test]
+fn alerts_stay_timely_when_the_uplinks_mirror_sends_but_receives_nothing() {
+    let mut scenario = Scenario::new(0, Topology::new(&[3], &[2]));
+    scenario.queries_scores = false;
+    for entity in 0..40 {
+        let sent_ms = FAULT_MS + 100 * i64::from(entity);
+        for (id, node) in (0..).zip([3, 3, 3, 4, 4]) {
+            let event = Event {
+                rule: RuleKind::EventCount,
+                entity,
+                time_ms: sent_ms,
+                id,
+                step: 0,
+                value: 0,
+                host: Default::default(),
+            };
+            (scenario.actions).push((sent_ms, Action::Send(node, vec![event])));
+        }
+    }
+    let cut = Fault::Cut([0].into(), CutDirection::Inbound);
+    scenario.add_fault(FAULT_MS, 20_000, cut);
+    let report = run_scenario(&scenario);
+    assert_eq!(report.violations, []);
+    assert_eq!(report.latencies.len(), 40);
+    let max_ms = report
+        .latencies
+        .iter()
+        .map(|sample| sample.latency_ms)
+        .max();
+    assert!(max_ms <= Some(TIMELY_MS), "an alert took {max_ms:?} ms");
 }
 
 #[test]

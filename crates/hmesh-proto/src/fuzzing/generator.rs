@@ -222,6 +222,9 @@ impl<'a> Generator<'a> {
                 site,
                 episodes: self.generate_list(Self::generate_value),
             },
+            3 if self.generate_value() => {
+                Message::SiteRetentions(vec![(site, self.generate_time())])
+            }
             3 => Message::NoticeStates {
                 site,
                 episodes: self.generate_list(Self::generate_value),
@@ -368,6 +371,10 @@ impl<'a> Generator<'a> {
                 sketch_hash: self.generate_number(),
                 uncovered: self.generate_list(Self::generate_value),
                 covered: self.generate_coverage(),
+            },
+            6 if self.generate_value() => SyncMessage::RequestRefill {
+                positions: self.generate_coverage(),
+                since_ms: self.generate_number() as i64,
             },
             6 => SyncMessage::Restored,
             7 => SyncMessage::EvidenceFollows(self.generate_coverage()),

@@ -10,7 +10,7 @@ use crate::fleet::{
 };
 use crate::link::{Link, LinkKind, SubscriptionKey, is_dialled};
 use crate::log::Entries;
-use crate::retention::handle_receipt_request;
+use crate::retention::{handle_receipt_request, handle_site_retentions};
 use crate::site_status::handle_site_status;
 use crate::tree::{
     broadcast_suspicion, handle_addresses_request, handle_members_request, handle_summary_request,
@@ -163,7 +163,10 @@ impl Mesh {
                 answer.map(|answer| *answer),
             ),
             Message::MirrorSilent(mirror) if is_shore_node(&peer) => {
-                handle_silent_mirror(&mut self.context, mirror)
+                // The uplink's peer may be the one that hears nothing, and then only the others can replace it.
+                if self.gateway.get_uplink() != Some(connection) {
+                    handle_silent_mirror(&mut self.context, mirror)
+                }
             }
             Message::Proof {
                 id,
@@ -234,12 +237,13 @@ impl Mesh {
                     (self.notifier).handle_answer(&mut self.context, (site, connection), episodes)
                 }
             }
-            Message::Clock(report) => self.retention.handle_clock_report(
-                &mut self.context,
-                &mut self.replicator,
-                (connection, &peer),
-                report,
-            ),
+            Message::Clock(report) => {
+                self.retention
+                    .handle_clock_report(&mut self.context, (connection, &peer), report)
+            }
+            Message::SiteRetentions(periods_ms) if is_shore_link => {
+                handle_site_retentions(&mut self.context, periods_ms)
+            }
             Message::RequestReceipt(site, positions)
                 if self.context.identity.role == Role::Console =>
             {

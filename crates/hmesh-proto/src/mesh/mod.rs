@@ -408,6 +408,7 @@ impl Mesh {
                 &mut self.feed_server,
             );
             self.replicator.send_due_heads(&mut self.context);
+            (self.replicator).serve_refills(&mut self.context, &self.replicas);
             self.decider
                 .retry_masked_candidates(&self.context, &self.ring);
             self.decider.redirect_proof_requests(
@@ -473,6 +474,11 @@ impl Mesh {
             Timer::Backlog => {
                 (self.replicator).prune_announced_positions(&self.context, &self.replicas);
                 self.replicator.review_backlog_source(&mut self.context);
+                (self.retention).send_site_retentions(
+                    &mut self.context,
+                    &self.replicator,
+                    &self.ring,
+                );
             }
             Timer::Health => {
                 let outage_ms = self.gateway.get_outage_ms();

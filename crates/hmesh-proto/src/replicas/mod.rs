@@ -249,6 +249,14 @@ impl Replicas {
         }
     }
 
+    /// Indexes the held entries from before `former_expiry_ms` again, whose facts may have been dropped.
+    pub fn extend_indexes(&mut self, context: &Context, former_expiry_ms: i64) {
+        for replica in self.sites.values_mut() {
+            replica.floor_ms = replica.floor_ms.max(former_expiry_ms);
+        }
+        self.restore_expired_facts(context);
+    }
+
     /// Indexes the held entries again that were below a former floor.
     pub fn restore_expired_facts(&mut self, context: &Context) {
         let logs = &context.logs;

@@ -19,7 +19,7 @@ use hmesh_identity::SiteId;
 
 use crate::context::Context;
 use crate::log::{
-    Coverage, Evaluation, Inventory, LogStore, Position, RANGES_PER_SETTLEMENT, Settlement,
+    Coverage, Evaluation, Inventory, LogId, LogStore, Position, RANGES_PER_SETTLEMENT, Settlement,
     SettlementKind, Stream, get_settlement_margin_ms,
 };
 
@@ -36,15 +36,16 @@ struct InventoryRecord {
     position: Position,
     inventory: Inventory,
     listed: Coverage,
-    /// The writer of an evaluation with a later `retained_from_ms` may have expired this inventory.
+    /// From this time on, the writer of an evaluation may have expired this inventory.
     expiry_ms: i64,
 }
 
 impl EvaluationHeader {
-    fn is_omitted_by(&self, record: &InventoryRecord) -> bool {
+    /// `latest_ms` bounds `retained_from_ms`, which a writer's wrong clock may have inflated.
+    fn is_omitted_by(&self, record: &InventoryRecord, latest_ms: i64) -> bool {
         let is_unknown_to_writer = !self.known_inventories.is_empty()
             && !self.known_inventories.contains(record.position)
-            && self.retained_from_ms < record.expiry_ms;
+            && self.retained_from_ms.min(latest_ms) < record.expiry_ms;
         (is_unknown_to_writer || self.time_ms < record.inventory.time_ms)
             && self.retained_from_ms >= record.inventory.complete_ms
             && !record.listed.contains(self.position)
@@ -60,6 +61,8 @@ pub struct SettlementLedger {
     valid_evaluations: Vec<EvaluationHeader>,
     inventories: Vec<InventoryRecord>,
     retention_ms: i64,
+    /// [`get_latest_retained_from_ms`] when the ledger was loaded.
+    latest_ms: i64,
     /// The shore sites that were known when the ledger was loaded.
     shore_sites: Vec<SiteId>,
     voided_keys_hash: u64,
@@ -72,6 +75,12 @@ fn list_known_shore_sites(context: &Context) -> Vec<SiteId> {
     let mut sites = context.directory.list_shore_sites();
     sites.retain(|site| context.directory.is_certified(*site));
     sites
+}
+
+/// Returns the `retained_from_ms` of an entry that is written at the confirmed time.
+fn get_latest_retained_from_ms(context: &Context) -> i64 {
+    context.logs.history.confirmed_ms.unwrap_or(0)
+        + get_settlement_margin_ms(context.config.get_retention_ms())
 }
 
 fn select_settlement_entries(logs: &LogStore, site: SiteId) -> Coverage {
@@ -106,6 +115,7 @@ impl SettlementLedger {
                 voided_keys_hash: context.logs.trust.voided_keys_hash,
                 inventories,
                 retention_ms: context.config.get_retention_ms(),
+                latest_ms: get_latest_retained_from_ms(context),
                 ..Default::default()
             };
             let has_inventories = !ledger.inventories.is_empty();
@@ -121,9 +131,13 @@ impl SettlementLedger {
         }
     }
 
-    /// Whether the ledger must be loaded again, because an evaluation may have become void.
+    /// Whether the ledger must be loaded again, because an evaluation may have become void or valid.
     pub fn is_stale(&self, context: &Context) -> bool {
-        self.has_void_evaluation || self.shore_sites != list_known_shore_sites(context)
+        let latest_ms = get_latest_retained_from_ms(context);
+        self.has_void_evaluation
+            || self.shore_sites != list_known_shore_sites(context)
+            || (self.inventories.iter())
+                .any(|record| (self.latest_ms < record.expiry_ms) != (latest_ms < record.expiry_ms))
     }
 
     fn has_shore_majority(&self, evaluation: &Evaluation) -> bool {
@@ -159,7 +173,8 @@ impl SettlementLedger {
                 };
                 if !self.has_shore_majority(&evaluation)
                     || voided_keys_hash != self.voided_keys_hash
-                    || (self.inventories.iter()).any(|inventory| header.is_omitted_by(inventory))
+                    || (self.inventories.iter())
+                        .any(|inventory| header.is_omitted_by(inventory, self.latest_ms))
                 {
                     return;
                 }
@@ -177,8 +192,8 @@ impl SettlementLedger {
                     listed: settlement.settled,
                     expiry_ms: (settlement.retained_from_ms).saturating_add(self.retention_ms),
                 };
-                self.has_void_evaluation |=
-                    (self.valid_evaluations.iter()).any(|header| header.is_omitted_by(&inventory));
+                self.has_void_evaluation |= (self.valid_evaluations.iter())
+                    .any(|header| header.is_omitted_by(&inventory, self.latest_ms));
                 self.inventories.push(inventory);
             }
             SettlementKind::Receipt { .. } => {}
@@ -192,12 +207,22 @@ impl SettlementLedger {
             .fold(unix_ms, i64::max)
     }
 
-    /// Returns the positions of each settlement log up to its last held inventory, or none if they
-    /// would take more than half of an entry.
-    pub fn select_known_inventories(&self) -> Coverage {
-        let known: Coverage = (self.inventories.iter())
+    /// Returns the positions of each settlement log of `site` up to its last held inventory, or none
+    /// if they would take more than half of an entry.
+    pub fn select_known_inventories(&self, site: SiteId) -> Coverage {
+        let mut known: Coverage = (self.inventories.iter())
             .map(|record| (record.position.log, 0..record.position.sequence + 1))
             .collect();
+        if known.is_empty() {
+            // An empty set leaves the order to the clocks. No node writes this log.
+            let log = LogId {
+                site,
+                stream: Stream::Settlement,
+                origin: Default::default(),
+                epoch: 0,
+            };
+            known.insert(log, 0..1);
+        }
         if known.iter().count() > RANGES_PER_SETTLEMENT / 2 {
             return Coverage::default();
         }

@@ -188,7 +188,7 @@ impl Replicas {
             shore_sites: Some(shore_sites),
         };
         let kind = SettlementKind::from_evaluation(evaluation, context.logs.trust.voided_keys_hash);
-        let known_inventories = settlement_state.ledger.select_known_inventories();
+        let known_inventories = settlement_state.ledger.select_known_inventories(site);
         let range_limit = RANGES_PER_SETTLEMENT - known_inventories.iter().count();
         for ranges in Vec::from_iter(settled.iter()).chunks(range_limit) {
             let positions = ranges.iter().cloned().chain(known_inventories.iter());

@@ -75,8 +75,10 @@ impl Replicator {
         (site, source): SubscriptionKey,
         mut positions: Coverage,
     ) {
-        let inbound = self.inbound.get(&(site, source));
-        if inbound.is_none_or(|inbound| inbound.purpose != Purpose::Tree) {
+        let key = (site, source);
+        if let Some(evidence) = self.accept_refill_offer(context, key, &positions) {
+            positions = evidence;
+        } else if (self.inbound.get(&key)).is_none_or(|inbound| inbound.purpose != Purpose::Tree) {
             return;
         }
         let announced = &mut self.announced;

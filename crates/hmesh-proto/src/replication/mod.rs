@@ -15,10 +15,12 @@ mod floor;
 mod outbound;
 mod receive;
 mod recent;
+mod refill;
 mod requested_chunk;
 mod resumption;
 mod send;
 mod subscriptions;
+mod superseded;
 mod urgency;
 mod urgent_upload;
 mod verdict_queue;
@@ -101,6 +103,10 @@ pub struct Inbound {
     /// The hash of this gateway's last `OfferSketch`, and the positions that it described.
     sketched: Option<(u64, Coverage)>,
     offer: BacklogOffer,
+    /// What has arrived from others since a gateway was last told what this mirror holds.
+    superseded: Coverage,
+    /// What the mirror has yet to send, once this gateway has considered a refill on this subscription.
+    refill: Option<Coverage>,
     required_ms: i64,
     caught_up: [bool; 2],
 }
@@ -117,6 +123,8 @@ impl Inbound {
             is_answer_deferred: false,
             sketched: None,
             offer: BacklogOffer::default(),
+            superseded: Coverage::default(),
+            refill: None,
             required_ms: clock_ms,
             caught_up: [false; 2],
         }
@@ -341,6 +349,10 @@ impl Replicator {
             SyncMessage::Omit(positions) => self.handle_omission(context, key, &positions),
             SyncMessage::Restore(positions) => self.handle_restoration(context, key, &positions),
             SyncMessage::Restored => self.confirm_restoration(key),
+            SyncMessage::RequestRefill {
+                positions,
+                since_ms,
+            } => self.handle_refill_request(key, positions, since_ms),
             SyncMessage::EvidenceFollows(positions) => {
                 self.handle_announced_positions(context, replicas, key, positions)
             }

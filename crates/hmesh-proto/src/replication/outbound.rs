@@ -115,6 +115,8 @@ pub struct Outbound {
     pub(super) duplicate_verdicts: DuplicateVerdicts,
     /// Positions that the peer held at the subscription and this node lacked. They are not relayed.
     held_by_peer: Coverage,
+    /// A gateway's `RequestRefill`, until this mirror can serve it.
+    pub(super) refill_request: Option<(Coverage, i64)>,
     /// Positions that the peer takes from another neighbour. They do not join `backlog`.
     omitted: Coverage,
     /// The logs that had the last turn in each class of the backlog.
@@ -187,6 +189,7 @@ impl Outbound {
             backlog: missing,
             duplicate_verdicts: DuplicateVerdicts::default(),
             held_by_peer,
+            refill_request: None,
             omitted: Coverage::default(),
             last_backlog_logs: [None; 2],
             urgent_upload: UrgentUpload::default(),
@@ -210,6 +213,10 @@ impl Outbound {
 
     pub fn get_backlog(&self) -> &Coverage {
         &self.backlog
+    }
+
+    pub(super) fn get_held_by_peer(&self) -> &Coverage {
+        &self.held_by_peer
     }
 
     pub fn count_backlog_entries(&self) -> u64 {
@@ -425,6 +432,13 @@ impl Outbound {
                 self.backlog.insert(log, range);
             }
         }
+    }
+
+    /// Announces and queues `positions` for a gateway, although an uplink does not carry them downward.
+    pub(super) fn queue_refill(&mut self, positions: Coverage) {
+        self.unknown_logs[Priority::Backlog as usize].extend(positions.iter_logs());
+        self.backlog.extend(positions.iter());
+        self.unannounced = positions;
     }
 
     /// Queues a chunk on the live channel, with any part of it that waits in the backlog: a

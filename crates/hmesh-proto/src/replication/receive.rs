@@ -33,18 +33,20 @@ impl Replicator {
     ) -> Option<Appended> {
         let log = piece.chunk.log;
         let key = (log.site, connection);
-        let inbound = self.inbound.get(&key);
-        if !inbound.is_some_and(|inbound| {
+        let is_carried = (self.inbound.get(&key)).is_some_and(|inbound| {
             inbound
                 .purpose
                 .carries_stream(log.stream, is_dialled(connection))
-        }) {
+        });
+        if !is_carried && !self.take_refilled_piece(key, piece) {
             context.count_drop("record_unsolicited");
             return None;
         }
         // Inside a site, heads are deferred only downward, and only beyond the core.
         let may_lack_head = !context.is_own_site(log.site)
-            || is_dialled(connection) && context.membership.view.enrolled_count > 1 + TREE_FANOUT;
+            || is_carried
+                && is_dialled(connection)
+                && context.membership.view.enrolled_count > 1 + TREE_FANOUT;
         let signed_count = piece
             .head
             .and_then(|head| head.entry_count.checked_sub(piece.offset));
@@ -61,9 +63,15 @@ impl Replicator {
             get_retention_time(stream, entry, unix_ms)
         }) {
             Ok(change) if change.offsets.is_empty() && !change.has_new_head => {
-                context.counters.duplicate_records += 1
+                context.counters.duplicate_records += 1;
+                self.omit_superseded(context, key);
             }
-            Ok(change) => return Some(change),
+            Ok(change) => {
+                if context.directory.is_vessel(log.site) && !context.is_own_site(log.site) {
+                    self.record_superseded(key, piece, &change);
+                }
+                return Some(change);
+            }
             Err(refusal) => {
                 context.count_drop(refusal.get_reason());
                 let offset = match refusal {

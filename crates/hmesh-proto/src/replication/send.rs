@@ -285,7 +285,14 @@ impl Replicator {
 
     pub fn send_due_heads(&mut self, context: &mut Context) {
         for ((_, connection), outbound) in &mut self.outbound {
-            if outbound.queue_due_heads(context.clock_ms) {
+            // Unsigned entries ashore prove nothing if the vessel loses its disks, so an uplink with
+            // spare capacity halves the deferral.
+            let has_spare_capacity = outbound.is_satellite_upload()
+                && !outbound.has_pending(Priority::Backlog)
+                && context.links.time_scale.get_factor() == 1
+                && (context.links.get(*connection)).is_some_and(|link| !link.is_live_congested());
+            let advance_ms = i64::from(has_spare_capacity) * outbound.head_deferral_ms / 2;
+            if outbound.queue_due_heads(context.clock_ms + advance_ms) {
                 schedule_flush(&mut context.links, *connection, outbound, Urgency::Routine);
             }
         }

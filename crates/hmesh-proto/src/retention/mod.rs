@@ -8,6 +8,7 @@ mod budget;
 mod delivery;
 mod floor;
 mod peer_clocks;
+mod site_retentions;
 
 use hmesh_identity::{Identity, Role, SiteId};
 
@@ -17,8 +18,11 @@ use self::delivery::Deliveries;
 pub use self::delivery::handle_receipt_request;
 use self::floor::Floor;
 use self::peer_clocks::PeerClocks;
+use self::site_retentions::PeerRetentions;
+pub use self::site_retentions::handle_site_retentions;
 use crate::api::{ConnectionId, Problem, SubmitError};
 use crate::context::{Context, REPLICA_SYNC_MS};
+use crate::directory::is_shore_node;
 use crate::replicas::Replicas;
 use crate::replication::Replicator;
 use crate::ring::RingOwner;
@@ -32,9 +36,12 @@ const CLOCK_MARGIN_MS: i64 = DAY_MS;
 
 pub struct Retention {
     clocks: PeerClocks,
+    peer_retentions: PeerRetentions,
     deliveries: Deliveries,
     budget: Budget,
     floor: Floor,
+    /// The retention period for which the subscriptions and the indexes are complete.
+    retention_ms: i64,
     was_site_full: bool,
     corrupt_record_count: u64,
     /// When the positions of wholly deleted logs were last forgotten.
@@ -66,9 +73,11 @@ impl Retention {
         context.logs.extend_retention(expiry_ms);
         Retention {
             clocks,
+            peer_retentions: PeerRetentions::default(),
             deliveries: Deliveries::default(),
             budget: Budget::default(),
             floor: Floor::load(context),
+            retention_ms: context.logs.history.retention_ms,
             was_site_full: false,
             corrupt_record_count: 0,
             pruned_ms: 0,
@@ -102,20 +111,44 @@ impl Retention {
     pub fn handle_clock_report(
         &mut self,
         context: &mut Context,
-        replicator: &mut Replicator,
         (connection, peer): (ConnectionId, &Identity),
         report: ClockReport,
     ) {
-        let former_ms = context.logs.history.retention_ms;
         self.clocks.handle_report(context, connection, peer, report);
-        self.review_clocks(context);
-        let expiry_ms = get_expiry_ms(context);
-        if context.logs.history.retention_ms > former_ms
-            && expiry_ms < context.logs.get_retention_start_ms()
-        {
-            context.logs.extend_retention(expiry_ms);
-            replicator.restart_subscriptions(context);
+        if is_shore_node(peer) {
+            (self.peer_retentions).record_period(connection, report.retention_ms);
         }
+        self.review_clocks(context);
+    }
+
+    /// On a ring owner, tells the holders of other sites how long the fleet keeps evidence.
+    pub fn send_site_retentions(
+        &mut self,
+        context: &mut Context,
+        replicator: &Replicator,
+        ring: &RingOwner,
+    ) {
+        self.peer_retentions.send_periods(context, replicator, ring);
+    }
+
+    /// If the retention period has grown, fetches, indexes and evaluates what the former one excluded.
+    fn apply_longer_retention(
+        &mut self,
+        context: &mut Context,
+        replicas: &mut Replicas,
+        replicator: &mut Replicator,
+    ) {
+        let retention_ms = context.logs.history.retention_ms;
+        let growth_ms = retention_ms - std::mem::replace(&mut self.retention_ms, retention_ms);
+        if growth_ms <= 0 {
+            return;
+        }
+        let expiry_ms = get_expiry_ms(context);
+        let former_expiry_ms = expiry_ms + growth_ms + CLOCK_MARGIN_MS.min(growth_ms);
+        context.logs.extend_retention(expiry_ms);
+        replicas.extend_indexes(context, former_expiry_ms);
+        replicas.reload_settlements(context);
+        replicator.restart_subscriptions(context);
     }
 
     /// Advances the confirmed time, and reports a step of it or of the wall clock.
@@ -131,6 +164,7 @@ impl Retention {
         replicas: &mut Replicas,
         replicator: &mut Replicator,
     ) {
+        self.apply_longer_retention(context, replicas, replicator);
         self.floor.reconcile_floor(context, replicas, replicator);
     }
 

@@ -46,10 +46,14 @@ fn is_close(left_ms: Option<i64>, right_ms: Option<i64>) -> bool {
 }
 
 /// Returns this node's retention period. A shore node extends it to the longest that two sites share,
-/// because it relays and evaluates their evidence.
+/// because it relays and evaluates their evidence. A retired site can no longer lower its period, and does not count.
 fn choose_retention_ms(context: &Context) -> i64 {
     let own_ms = context.config.get_retention_ms();
-    let mut periods_ms = Vec::from_iter(context.logs.history.site_retentions_ms.values().copied());
+    let mut periods_ms: Vec<i64> = (context.logs.history.site_retentions_ms.iter())
+        .filter_map(|(site, period_ms)| {
+            (!context.directory.is_retired(*site)).then_some(*period_ms)
+        })
+        .collect();
     periods_ms.sort_unstable();
     own_ms.max(periods_ms.iter().nth_back(1).copied().unwrap_or(0))
 }

@@ -248,3 +248,54 @@ fn a_console_does_not_confirm_the_clock_of_its_own_site() {
         "the clocks of one site expire its evidence"
     );
 }
+
+#[test]
+fn a_mirror_fetches_what_it_refused_before_it_learned_of_a_longer_retention_period() {
+    for ports in [
+        &[("port-a", 3), ("port-b", 3), ("port-c", 3)][..],
+        &[("port", 8)],
+    ] {
+        let mut fleet = Fleet::create(&[ports, &[("vessel-a", 1), ("vessel-b", 1)]].concat());
+        let (first_vessel, second_vessel) = (fleet.console - 2, fleet.console - 1);
+        for host in &mut fleet.hosts[..first_vessel] {
+            host.config.retention_days = 3.0;
+        }
+        fleet.network.isolated = [second_vessel].into();
+        fleet.run_for(7 * DAY_MS);
+        fleet.start_hosts();
+        fleet.run_for(2 * REPAIR_MS);
+        let keys = Vec::from_iter((0..20).map(|index| build_key(SMALL_RULE, &index.to_string())));
+        for key in &keys {
+            fleet.submit_events(first_vessel, key, 0..2);
+            fleet.submit_events(second_vessel, key, 2..3);
+        }
+        fleet.run_for(REPAIR_MS);
+        // The end of the first vessel's uplink learns the second vessel's period only from its feed.
+        let mesh = fleet.get_mesh(first_vessel);
+        let uplink = mesh.gateway.get_uplink().unwrap();
+        let node = mesh.context.links.get_peer(uplink).unwrap().node;
+        let mirror = (0..first_vessel).find(|host| fleet.get_identity(*host).node == node);
+        fleet.network.cut_pair = Some([mirror.unwrap(), second_vessel]);
+        fleet.network.isolated.clear();
+        (keys.iter()).for_each(|key| fleet.expect_alert(key, 30_000));
+    }
+}
+
+#[test]
+fn retired_sites_do_not_extend_the_retention_period_of_a_port() {
+    let mut fleet = Fleet::create(&[("port", 1), ("vessel-a", 1), ("vessel-b", 1)]);
+    fleet.hosts[0].config.retention_days = 2.0;
+    fleet.start_hosts();
+    fleet.submit_contributions(0, build_old_contributions(10 * DAY_MS));
+    fleet.run_for(2 * REPAIR_MS);
+    assert_eq!(count_stored_entries(&fleet, 0, Stream::Evidence), 128);
+    for vessel in 1..3 {
+        fleet.stop_host(vessel);
+        let site = fleet.get_identity(vessel).site;
+        (fleet.submit_command(0, ControlCommand::RetireSite { site })).unwrap();
+    }
+    fleet.run_for(TIMELY_MS);
+    fleet.restart_host(0);
+    fleet.run_for(2 * REPAIR_MS);
+    assert_eq!(count_stored_entries(&fleet, 0, Stream::Evidence), 0);
+}

@@ -24,6 +24,7 @@ mod partial_views;
 mod parts;
 mod probes;
 mod read_errors;
+mod refill;
 mod relays;
 mod retention;
 mod revocation;

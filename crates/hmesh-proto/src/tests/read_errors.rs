@@ -215,7 +215,6 @@ fn a_node_whose_last_peer_has_just_stopped_acknowledges_no_event_into_a_damaged_
 }
 
 #[test]
-#[should_panic(expected = "the score omits evidence that the mirrors hold")]
 fn a_vessel_that_loses_every_disk_serves_its_full_score_or_none() {
     let mut fleet = Fleet::start(&[("port", 1), ("vessel", 1)]);
     let key = build_key(LARGE_RULE, "target");

@@ -256,11 +256,36 @@ fn an_episode_is_found_after_a_settlement_without_mirrors_whose_clocks_were_ahea
 }
 
 #[test]
-#[should_panic(expected = "a clock offset beyond the retention period hides the episode")]
 fn an_episode_is_found_after_a_settlement_without_mirrors_whose_clocks_were_a_month_ahead() {
     assert!(has_alert_after_mirror_outage(10 * DAY_MS));
     assert!(
         has_alert_after_mirror_outage(30 * DAY_MS),
         "a clock offset beyond the retention period hides the episode"
     );
+}
+
+#[test]
+fn an_inventory_voids_a_later_dated_evaluation_whose_writer_held_no_inventory() {
+    let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 1), ("vessel", 1)]);
+    let site = fleet.get_identity(2).site;
+    fleet.submit_events(2, &build_key(SMALL_RULE, "target"), 0..2);
+    fleet.run_for(2 * TIMELY_MS);
+    fleet.network.isolated = [0].into();
+    fleet.hosts[0].clock_offset_ms = 2 * HOUR_MS;
+    fleet.apply_input(0, |mesh, now| {
+        mesh.handle_timeout(now);
+        let shore_sites = mesh.context.directory.list_shore_sites();
+        let settled = (mesh.context.logs).select_held(site, |log| log.stream.is_evidence());
+        (mesh.replicas).append_evaluation(&mut mesh.context, site, &settled, START_MS, shore_sites)
+    });
+    fleet.apply_input(1, |mesh, _| {
+        mesh.replicas.require_inventory(&mut mesh.context, site)
+    });
+    fleet.run_for(TIMELY_MS);
+    fleet.network.isolated.clear();
+    fleet.run_for(3 * TIMELY_MS);
+    assert_eq!(count_evaluations(&fleet, 1, site), 1);
+    let replica = fleet.get_mesh(1).replicas.get_replica(&site).unwrap();
+    let state = replica.settlement_state.as_ref().unwrap();
+    assert_eq!(state.get_oldest_unsettled_ms(), Some(START_MS));
 }

@@ -115,3 +115,54 @@ fn a_vessel_keeps_the_only_port_that_reaches_the_console() {
         "the vessel's alert does not reach the console"
     );
 }
+
+#[test]
+fn a_vessel_detects_with_both_sides_of_a_split_shore() {
+    let has_alert = |is_console_cut_off: bool| {
+        let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 1), ("port-c", 1), ("vessel", 1)]);
+        let minority = [0]
+            .into_iter()
+            .chain(is_console_cut_off.then_some(fleet.console));
+        fleet.network.cut_groups = [[1, 2].into(), minority.collect()];
+        fleet.run_for(REPAIR_MS);
+        let key = build_key(SMALL_RULE, "target");
+        fleet.submit_events(3, &key, 0..2);
+        fleet.submit_events(1, &key, 2..3);
+        fleet.run_for(REPAIR_MS);
+        (0..4).any(|host| fleet.has_verified_alert(host, &key))
+    };
+    assert!(has_alert(false));
+    assert!(
+        has_alert(true),
+        "the vessel detects nothing with the shore's majority"
+    );
+}
+
+#[test]
+fn a_vessel_uploads_twice_only_while_the_shore_is_split() {
+    let ports = [("port-a", 2), ("port-b", 2), ("port-c", 2)];
+    for (port_count, isolated) in [(2, 0), (2, 1), (3, 0), (3, 1), (3, 2)] {
+        let mut fleet = Fleet::start(&[&ports[..port_count], &[("vessel", 1)]].concat());
+        let (vessel, isolated) = (2 * port_count, [2 * isolated, 2 * isolated + 1]);
+        let count_uploads = |fleet: &mut Fleet| {
+            fleet.run_for(3 * CONNECTION_MS);
+            let subscriptions = fleet.get_mesh(vessel).replicator.iter_outbound(..);
+            (subscriptions.filter(|(_, outbound)| outbound.is_satellite_upload())).count()
+        };
+        assert_eq!(count_uploads(&mut fleet), 1);
+        let others = (0..vessel).filter(|host| !isolated.contains(host));
+        fleet.network.cut_groups = [isolated.into(), others.chain([fleet.console]).collect()];
+        fleet.run_for(REPAIR_MS);
+        assert_eq!(count_uploads(&mut fleet), 2);
+        let key = build_key(SMALL_RULE, "target");
+        fleet.submit_events(vessel, &key, 0..2);
+        fleet.submit_events(isolated[0], &key, 2..3);
+        fleet.run_until(TIMELY_MS, |fleet| {
+            fleet.has_verified_alert(isolated[0], &key)
+        });
+        fleet.network.cut_groups = Default::default();
+        assert_eq!(count_uploads(&mut fleet), 1);
+        isolated.into_iter().for_each(|host| fleet.stop_host(host));
+        assert_eq!(count_uploads(&mut fleet), 1);
+    }
+}

@@ -217,9 +217,12 @@ fn a_new_mirror_gets_the_history_from_the_shore_or_else_from_the_vessel() {
 
 #[test]
 fn a_new_gateway_sends_the_head_of_a_chunk_that_is_longer_on_the_mirror() {
-    let mut fleet = start_fleet();
+    let mut fleet = Fleet::create(&[("port", 1), ("vessel", 3)]);
     let key = build_key(LARGE_RULE, "target");
     let gateway = VESSEL.start;
+    // An idle uplink defers a head for half of this.
+    fleet.hosts[gateway].config.uplink_signature_interval_ms = 16_000;
+    fleet.start_hosts();
     fleet.submit_events(gateway, &key, 0..1);
     fleet.run_for(REPAIR_MS);
     // These become durable in the vessel while the uplink still defers their head.

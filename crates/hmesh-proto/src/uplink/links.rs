@@ -201,7 +201,6 @@ impl Gateway {
             context.links.is_active(*connection)
                 && (context.links.get(*connection)).is_some_and(|link| !link.is_peer_exhausted)
         });
-        let mirrors = select_best_reach(context, &mirrors);
         shore_links.retain(|connection| context.links.is_active(*connection));
         (mirrors, shore_links)
     }

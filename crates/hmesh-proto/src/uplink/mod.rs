@@ -9,6 +9,7 @@ mod contact;
 mod dial_schedule;
 mod links;
 mod search;
+mod second_upload;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -18,6 +19,7 @@ use hmesh_identity::{NodeId, SiteId};
 pub use self::contact::ShoreContact;
 use self::dial_schedule::{DialSchedule, STARTING_RANK};
 use self::links::select_best_reach;
+use self::second_upload::SecondUpload;
 use crate::api::ConnectionId;
 use crate::context::Context;
 use crate::directory::is_vessel_node;
@@ -68,6 +70,7 @@ pub struct Gateway {
     dial_schedule: DialSchedule,
     /// Set until the mirror has answered.
     early_upload: Option<EarlyUpload>,
+    second_upload: SecondUpload,
     /// When this node last had an uplink or needed none.
     outage_start_ms: i64,
     reconciled_ms: i64,
@@ -346,7 +349,8 @@ impl Gateway {
             .take_answered_address()
             .or(self.answered_address);
         let rank = self.update_gateway_rank(context, replicator);
-        let (mirrors, shore_links) = self.require_mirror_links(context, replicator, rank);
+        let (all_mirrors, shore_links) = self.require_mirror_links(context, replicator, rank);
+        let mirrors = select_best_reach(context, &all_mirrors);
         self.dial_while_revoked(context);
         let current = self.review_uplink(context, replicator, rank == 0);
         self.reconciled_ms = context.clock_ms;
@@ -394,10 +398,15 @@ impl Gateway {
             }
             self.require_monitor_link(context, connection);
         }
-        let is_satisfied = rank != 0
-            || self
-                .get_uplink_last_received_ms(context, replicator)
-                .is_some();
+        let working_uplink = uplink.filter(|_| {
+            self.get_uplink_last_received_ms(context, replicator)
+                .is_some()
+        });
+        (self.second_upload).reconcile_upload(context, replicator, working_uplink, &all_mirrors);
+        if working_uplink.is_some() {
+            replicator.reconcile_refill(context);
+        }
+        let is_satisfied = rank != 0 || working_uplink.is_some();
         self.reconcile_search(
             context,
             is_satisfied,

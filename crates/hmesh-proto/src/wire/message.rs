@@ -138,7 +138,7 @@ pub enum SyncMessage {
         uncovered: Vec<[u8; 8]>,
         covered: Coverage,
     },
-    /// Evidence that the sender holds or awaits, and has yet to send on this tree link.
+    /// Evidence that the sender holds or awaits, and has yet to send on this tree link or in a refill.
     EvidenceFollows(Coverage),
     /// The subscriber takes these positions from another neighbour's backlog.
     Omit(Coverage),
@@ -146,6 +146,8 @@ pub enum SyncMessage {
     Restore(Coverage),
     /// Answers `Restore` on the backlog channel. Another `CaughtUp` follows.
     Restored,
+    /// Asks a mirror for the `positions` that a vessel has lost, unless they precede `since_ms`.
+    RequestRefill { positions: Coverage, since_ms: i64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -440,6 +442,8 @@ pub enum Message {
         site: SiteId,
         episodes: Vec<(EpisodeKey, bool)>,
     },
+    /// From a ring owner to a holder with a shorter period: the retention period of each site.
+    SiteRetentions(Vec<(SiteId, i64)>),
 }
 
 impl Message {
@@ -486,7 +490,9 @@ impl Message {
             }
             Message::FeedReply(_, FeedReply::Loaded { .. })
             | Message::Outline(..)
-            | Message::Sync(_, SyncMessage::Restored) => Some(Priority::Backlog),
+            | Message::Sync(_, SyncMessage::Restored | SyncMessage::RequestRefill { .. }) => {
+                Some(Priority::Backlog)
+            }
             _ => None,
         }
     }

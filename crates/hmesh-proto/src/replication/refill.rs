@@ -1,0 +1,150 @@
+//! Refills a vessel that has lost entries from all its disks.
+//!
+//! A mirror's answer to a subscription shows the gateway what the shore holds and the vessel lacks. The
+//! gateway requests that once its own site can supply nothing more. The mirror announces what it will
+//! send, so the vessel treats the transfer like the backlog of a heal.
+
+use hmesh_identity::SiteId;
+
+use super::{Replicator, is_within_range_limit};
+use crate::context::Context;
+use crate::link::{SubscriptionKey, Urgency, get_site_keys, is_dialled};
+use crate::log::{ChunkId, Coverage, LogStore, Piece, Position, Stream};
+use crate::replicas::Replicas;
+use crate::wire::{Message, Purpose, SyncMessage};
+
+/// Whether a refill carries `stream`. Notices and settlements reach a vessel anyway.
+fn is_refilled_stream(stream: Stream) -> bool {
+    stream.is_evidence() || stream == Stream::Verdict
+}
+
+/// Returns the signed positions of `requested`, without those that are known to precede `since_ms`.
+fn select_offer(
+    logs: &mut LogStore,
+    site: SiteId,
+    requested: &Coverage,
+    since_ms: i64,
+) -> Coverage {
+    let signed = logs.select_signed(site, |log| is_refilled_stream(log.stream));
+    let mut offer: Coverage = (requested.iter())
+        .flat_map(|(log, range)| signed.intersect(log, range).map(move |held| (log, held)))
+        .collect();
+    // A restarted gateway also requests the prefixes of logs that it has expired.
+    for log in Vec::from_iter(offer.iter_logs()) {
+        let sequence = offer.get_last_range(log).map_or(0, |range| range.end - 1);
+        let last_chunk = Position { log, sequence }.get_chunk();
+        if logs.read_chunk(last_chunk, |chunk| chunk.times.newest_ms < since_ms) {
+            offer.remove(log, 0..u64::MAX);
+        }
+    }
+    offer.subtract(&logs.storage.select_older(since_ms));
+    offer
+}
+
+impl Replicator {
+    /// Whether this node has all that its site holds, and keeps all of the retention period.
+    fn has_whole_site(&self, context: &Context) -> bool {
+        let subscriptions = self.inbound.range(get_site_keys(context.identity.site));
+        context.membership.is_ready()
+            && context.membership.view.has_responsive_majority
+            && context.logs.has_history_from(i64::MIN)
+            && !context.logs.is_awaiting_reads()
+            && !self.is_any_evidence_in_transit()
+            && (subscriptions.map(|(_, inbound)| inbound))
+                .all(|inbound| inbound.purpose != Purpose::Tree || inbound.is_caught_up())
+    }
+
+    /// On a gateway, requests one refill for each uplink, and withdraws what the tree has supplied since.
+    pub fn reconcile_refill(&mut self, context: &mut Context) {
+        let site = context.identity.site;
+        let mut subscriptions = self.inbound.range_mut(get_site_keys(site));
+        if let Some((key, awaited)) =
+            subscriptions.find_map(|(key, inbound)| Some((key, inbound.refill.as_mut()?)))
+        {
+            let mut supplied = awaited.clone();
+            context.logs.retain_missing(awaited);
+            supplied.subtract(awaited);
+            if !supplied.is_empty() {
+                let message = Message::Sync(site, SyncMessage::Omit(supplied));
+                context.links.send(key.1, message);
+            }
+            return;
+        }
+        let upload = (self.outbound.range(get_site_keys(site))).find(|(key, outbound)| {
+            outbound.is_satellite_upload()
+                && !outbound.get_held_by_peer().is_empty()
+                && (self.inbound.get(key)).is_some_and(|inbound| inbound.is_caught_up())
+        });
+        let Some((&key, outbound)) = upload.filter(|_| self.has_whole_site(context)) else {
+            return;
+        };
+        let mut positions: Coverage = (outbound.get_held_by_peer().iter_site(site))
+            .filter(|(log, _)| is_refilled_stream(log.stream))
+            .collect();
+        context.logs.retain_missing(&mut positions);
+        if !positions.is_empty() {
+            let request = SyncMessage::RequestRefill {
+                positions,
+                since_ms: context.logs.history.get_guaranteed_ms(),
+            };
+            context.links.send(key.1, Message::Sync(site, request));
+        }
+        (self.inbound.entry(key)).and_modify(|inbound| inbound.refill = Some(Coverage::default()));
+    }
+
+    /// Records a mirror's announcement of a refill, and returns the part that the site must await.
+    pub(super) fn accept_refill_offer(
+        &mut self,
+        context: &Context,
+        key: SubscriptionKey,
+        offer: &Coverage,
+    ) -> Option<Coverage> {
+        let awaited = self.inbound.get_mut(&key)?.refill.as_mut()?;
+        *awaited = offer.iter_site(key.0).collect();
+        context.logs.retain_missing(awaited);
+        tracing::info!(
+            entry_count = awaited.count_entries(),
+            "a mirror refills this vessel"
+        );
+        let evidence = (awaited.iter()).filter(|(log, _)| log.stream == Stream::Evidence);
+        Some(evidence.collect())
+    }
+
+    /// Returns whether `piece` belongs to a refill on the subscription `key`, and stops awaiting it.
+    pub(super) fn take_refilled_piece(&mut self, key: SubscriptionKey, piece: &Piece) -> bool {
+        let chunk = piece.chunk;
+        (self.inbound.get_mut(&key))
+            .and_then(|inbound| inbound.refill.as_mut())
+            .filter(|_| is_refilled_stream(chunk.log.stream) && chunk.index < ChunkId::INDEX_LIMIT)
+            .map(|awaited| awaited.remove(chunk.log, chunk.get_range_from(0)))
+            .is_some()
+    }
+
+    pub(super) fn handle_refill_request(
+        &mut self,
+        key: SubscriptionKey,
+        positions: Coverage,
+        since_ms: i64,
+    ) {
+        if let Some(outbound) = self.outbound.get_mut(&key)
+            && outbound.purpose == Purpose::Uplink
+            && !is_dialled(key.1)
+            && is_within_range_limit(&positions, &Coverage::default())
+        {
+            outbound.refill_request = Some((positions, since_ms));
+        }
+    }
+
+    /// Starts each requested refill once this mirror has what the others hold.
+    pub fn serve_refills(&mut self, context: &mut Context, replicas: &Replicas) {
+        for (&(site, connection), outbound) in &mut self.outbound {
+            if let Some((positions, since_ms)) = outbound.refill_request.take_if(|_| {
+                (replicas.get_replica(&site)).is_some_and(|replica| replica.is_synchronized)
+            }) {
+                let offer = select_offer(&mut context.logs, site, &positions, since_ms);
+                outbound.queue_refill(offer);
+                context.links.schedule_flush(connection, Urgency::Immediate);
+            }
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! A vessel that loses all its disks.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::rc::Rc;
+
+use super::retention::{build_old_contributions, count_stored_entries};
+use super::*;
+use crate::wire::SyncMessage;
+
+const PORT: HostIndex = 0;
+const VESSEL: Range<HostIndex> = 1..4;
+
+fn start_fleet() -> Fleet {
+    Fleet::start(&[("port", 1), ("vessel", VESSEL.len())])
+}
+
+fn wipe_hosts(fleet: &mut Fleet, hosts: Range<HostIndex>) {
+    VESSEL.for_each(|host| fleet.stop_host(host));
+    for host in hosts {
+        fleet.hosts[host].storage = MemoryStorage::default();
+        fleet.hosts[host].outcomes.clear();
+        fleet.restart_host(host);
+    }
+}
+
+/// Returns a counter of the evidence entries that the port sends to the vessel from now on.
+fn count_refilled_entries(fleet: &mut Fleet) -> Rc<Cell<u64>> {
+    let entry_count = Rc::new(Cell::new(0));
+    let counter = entry_count.clone();
+    fleet.add_filter(PORT, move |recipient, payload| {
+        if let Payload::Pieces(_, pieces) = payload
+            && VESSEL.contains(&recipient)
+        {
+            for piece in (pieces.iter()).filter(|piece| piece.chunk.log.stream.is_evidence()) {
+                counter.set(counter.get() + piece.entries.count());
+            }
+        }
+        true
+    });
+    entry_count
+}
+
+#[test]
+fn evidence_survives_its_vessel_after_five_seconds_of_contact_with_the_shore() {
+    let mut fleet = start_fleet();
+    let key = build_key(LARGE_RULE, "target");
+    // The last entries of a key that is far from its threshold are not urgent, and end no chunk.
+    fleet.submit_events(2, &key, 0..20);
+    fleet.run_for(REPAIR_MS);
+    fleet.submit_events(2, &key, 20..40);
+    fleet.run_for(TIMELY_MS);
+    wipe_hosts(&mut fleet, 0..0);
+    fleet.submit_events(PORT, &key, 40..480);
+    fleet.expect_alert(&key, REPAIR_MS);
+}
+
+#[test]
+fn an_emptied_vessel_regains_its_alerts_and_detects_without_the_shore() {
+    let mut fleet = start_fleet();
+    let [decided, open] = ["decided", "open"].map(|name| build_key(SMALL_RULE, name));
+    fleet.submit_events(2, &open, 0..2);
+    fleet.submit_events(2, &decided, 0..2);
+    fleet.submit_events(3, &decided, 2..3);
+    fleet.run_for(REPAIR_MS);
+    let entry_count = count_refilled_entries(&mut fleet);
+    wipe_hosts(&mut fleet, VESSEL);
+    fleet.run_for(REPAIR_MS);
+    assert_eq!(entry_count.get(), 5);
+    fleet.network.isolated = VESSEL.collect();
+    fleet.submit_events(3, &open, 2..3);
+    fleet.run_for(TIMELY_MS);
+    for host in VESSEL {
+        assert!(fleet.has_verified_alert(host, &decided));
+        assert!(fleet.has_verified_alert(host, &open));
+        let score = fleet.get_mesh(host).get_score(&open, START_MS + 9);
+        assert_eq!(score.unwrap().score, 3.0);
+    }
+}
+
+#[test]
+fn no_node_of_a_vessel_serves_a_partial_score_during_a_refill() {
+    let mut fleet = start_fleet();
+    let key = build_key(SMALL_RULE, "target");
+    fleet.submit_events(2, &key, 0..2);
+    fleet.run_for(REPAIR_MS);
+    fleet.add_filter(PORT, |_, payload| !matches!(payload, Payload::Pieces(..)));
+    wipe_hosts(&mut fleet, VESSEL);
+    fleet.run_until(REPAIR_MS, |fleet| {
+        VESSEL
+            .into_iter()
+            .all(|host| fleet.get_mesh(host).replicator.lacks_announced_evidence())
+    });
+    for host in VESSEL {
+        assert!(fleet.get_mesh(host).get_score(&key, START_MS + 9).is_none());
+    }
+}
+
+#[test]
+fn a_refill_carries_nothing_that_the_vessel_holds_or_has_expired() {
+    let mut fleet = Fleet::create(&[("port", 1), ("vessel", VESSEL.len())]);
+    VESSEL.for_each(|host| fleet.hosts[host].config.retention_days = 3.0);
+    fleet.start_hosts();
+    fleet.submit_contributions(2, build_old_contributions(0));
+    fleet.run_for(REPAIR_MS);
+    let entry_count = count_refilled_entries(&mut fleet);
+    wipe_hosts(&mut fleet, 1..2);
+    (2..4).for_each(|host| fleet.restart_host(host));
+    fleet.run_for(REPAIR_MS);
+    assert_eq!(count_stored_entries(&fleet, 1, Stream::Evidence), 128);
+    restart_fleet_after(&mut fleet, 7 * DAY_MS);
+    restart_fleet_after(&mut fleet, 0);
+    assert_eq!(count_stored_entries(&fleet, 1, Stream::Evidence), 0);
+    assert_eq!(count_stored_entries(&fleet, PORT, Stream::Evidence), 128);
+    assert_eq!(entry_count.get(), 0);
+}
+
+#[test]
+fn a_refill_adds_no_entry_that_its_origin_has_not_signed() {
+    let mut fleet = start_fleet();
+    let key = build_key(SMALL_RULE, "target");
+    fleet.submit_events(2, &key, 0..2);
+    fleet.run_for(REPAIR_MS);
+    let forged = encode_contributions(&build_contributions(&key, 2..9));
+    fleet.add_filter(PORT, move |_, payload| {
+        if let Payload::Pieces(_, pieces) = payload {
+            (pieces.iter_mut())
+                .filter(|piece| piece.chunk.log.stream.is_evidence())
+                .for_each(|piece| piece.entries.append(&forged));
+        }
+        true
+    });
+    wipe_hosts(&mut fleet, VESSEL);
+    fleet.run_for(REPAIR_MS);
+    let score = fleet.get_mesh(1).get_score(&key, START_MS + 9);
+    assert_eq!(score.unwrap().score, 2.0);
+}
+
+#[test]
+fn a_mirror_that_skips_the_request_for_a_refill_blocks_nothing() {
+    let mut fleet = start_fleet();
+    let key = build_key(SMALL_RULE, "target");
+    fleet.submit_events(2, &key, 0..2);
+    fleet.run_for(REPAIR_MS);
+    fleet.add_filter(VESSEL.start, |_, payload| {
+        if let Payload::Message(message @ Message::Sync(_, SyncMessage::RequestRefill { .. })) =
+            payload
+        {
+            *message = Message::Unknown(message.get_priority());
+        }
+        true
+    });
+    wipe_hosts(&mut fleet, VESSEL);
+    fleet.run_for(REPAIR_MS);
+    assert_eq!(fleet.count_drops(PORT, "message_unknown"), 1);
+    assert!(fleet.get_mesh(1).get_score(&key, START_MS + 9).is_some());
+    fleet.submit_events(3, &key, 2..3);
+    fleet.expect_alert(&key, TIMELY_MS);
+}
+
+#[test]
+fn an_emptied_vessel_lists_the_alert_of_its_own_evidence() {
+    let is_listed_on_board = |second_source| {
+        let mut fleet = Fleet::start(&[("port", 1), ("vessel", 2)]);
+        let key = build_key(SMALL_RULE, "target");
+        fleet.submit_events(1, &key, 0..2);
+        fleet.run_for(REPAIR_MS);
+        (1..3).for_each(|host| fleet.stop_host(host));
+        for host in 1..3 {
+            fleet.hosts[host].storage = MemoryStorage::default();
+            fleet.restart_host(host);
+        }
+        fleet.run_for(REPAIR_MS);
+        fleet.submit_events(second_source, &key, 2..3);
+        fleet.expect_alert(&key, REPAIR_MS);
+        fleet.run_for(REPAIR_MS);
+        fleet.has_verified_alert(1, &key)
+    };
+    assert!(is_listed_on_board(0));
+    assert!(is_listed_on_board(2), "the vessel lacks the alert");
+}

@@ -1,0 +1,116 @@
+//! A vessel's uplink carries a backlog, in either direction, while faults occur or attacks go on.
+
+use std::sync::LazyLock;
+
+use hmesh_sim::scenarios::add_attack;
+use hmesh_sim::{
+    Action, Crash, CutDirection, DiskReplacement, Event, Fault, HostFault, RuleKind, Scenario,
+    TIMELY_MS, Target, Topology, run_scenario,
+};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const LOAD_START_MS: i64 = 15_000;
+const LOAD_END_MS: i64 = 75_000;
+
+fn build_event(entity: u32, id: u64, time_ms: i64) -> Event {
+    Event {
+        rule: RuleKind::EventCount,
+        entity,
+        time_ms,
+        id,
+        step: 0,
+        value: 0,
+        host: Default::default(),
+    }
+}
+
+/// Sends 60,000 harmless entities to the vessel `site`. They take about 20 s of its link.
+fn add_load(scenario: &mut Scenario, site: usize) {
+    let vessel = scenario.topology.get_site_hosts(site);
+    for index in 0..400 {
+        let sent_ms = LOAD_START_MS + 140 * i64::from(index);
+        let entities = (0..150).map(|number| (1 << 24) + 150 * index + number);
+        let events = entities.map(|entity| build_event(entity, 0, sent_ms));
+        let node = vessel.start + index as usize % vessel.len();
+        (scenario.actions).push((sent_ms, Action::Send(node, events.collect())));
+    }
+}
+
+/// Returns the time from the heal to the last alert, if the gateway pauses during the backlog.
+fn measure_late_alerts_ms() -> i64 {
+    const SEED: u64 = 20;
+    const GATEWAY: usize = 19;
+    let rng = &mut ChaCha8Rng::seed_from_u64(SEED);
+    let mut scenario = Scenario::new(SEED, Topology::new(&[6, 6], &[4, 8]));
+    scenario.queries_scores = false;
+    let vessel = scenario.topology.get_site_hosts(3);
+    let cut = Fault::Cut(vessel.clone().collect(), CutDirection::Both);
+    scenario.add_fault(LOAD_START_MS, LOAD_END_MS - LOAD_START_MS, cut);
+    let rules = [
+        RuleKind::EventCount,
+        RuleKind::RiskScore,
+        RuleKind::ValueCount,
+        RuleKind::Temporal,
+    ];
+    for index in 0..600 {
+        let nodes = [6, 6, vessel.start][index % 3]..vessel.end;
+        let start_ms = rng.random_range(20_000..50_000);
+        add_attack(
+            &mut scenario,
+            rng,
+            rules[index % 4],
+            nodes,
+            start_ms..start_ms + 3000,
+            0,
+        );
+    }
+    add_load(&mut scenario, 3);
+    // The gateway pauses for too short a time to lose its connection.
+    let pause = Fault::Host(Target::Host(GATEWAY), HostFault::Pause);
+    scenario.add_fault(LOAD_END_MS + 3000, 16_000, pause);
+    let report = run_scenario(&scenario);
+    assert_eq!(report.violations, []);
+    report.last_episode_ms - LOAD_END_MS
+}
+
+static LATE_ALERTS_MS: LazyLock<i64> = LazyLock::new(measure_late_alerts_ms);
+
+#[test]
+fn a_gateway_that_resumes_does_not_repeat_the_upload_of_its_successor() {
+    assert!(*LATE_ALERTS_MS < 46_000, "{} ms", *LATE_ALERTS_MS);
+}
+
+/// A known bug: each change of gateway repeats what was in flight. Without the pause, they take 26 s.
+#[test]
+#[should_panic(expected = "late alerts exceed the deadline of the promise check")]
+fn late_alerts_take_at_most_30_s_although_the_gateway_pauses() {
+    assert!(
+        *LATE_ALERTS_MS <= 30_000,
+        "late alerts exceed the deadline of the promise check"
+    );
+}
+
+#[test]
+fn alerts_stay_timely_while_a_vessel_is_refilled() {
+    let mut scenario = Scenario::new(1, Topology::new(&[2, 2], &[3]));
+    scenario.queries_scores = false;
+    add_load(&mut scenario, 2);
+    let vessel = scenario.topology.get_site_hosts(2);
+    for host in vessel.clone() {
+        let wipe = HostFault::Crash(Crash::Kill, Some(DiskReplacement::Empty));
+        scenario.add_fault(LOAD_END_MS, 1000, Fault::Host(Target::Host(host), wipe));
+    }
+    for entity in 0..50 {
+        let sent_ms = LOAD_END_MS + 12_000 + 200 * i64::from(entity);
+        let last = vessel.start + entity as usize % vessel.len();
+        for (id, node) in (0..).zip([0, 0, 0, last, last]) {
+            let event = build_event(entity, id, sent_ms);
+            (scenario.actions).push((sent_ms, Action::Send(node, vec![event])));
+        }
+    }
+    let report = run_scenario(&scenario);
+    assert_eq!(report.violations, []);
+    assert_eq!(report.latencies.len(), 50);
+    assert!((report.latencies.iter()).all(|sample| sample.latency_ms <= TIMELY_MS));
+}
