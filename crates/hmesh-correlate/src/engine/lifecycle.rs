@@ -195,8 +195,12 @@ impl Engine {
     }
 
     /// Evaluates all stored facts again in the background, from one timespan before each rule's change.
+    /// Decided episodes are returned again, since their decisions may have used excluded facts.
     pub fn reevaluate_facts(&mut self) {
         self.watches.retain(|_, watch| {
+            if watch.status == WatchStatus::Decided {
+                watch.status = WatchStatus::Idle;
+            }
             watch.reset_search();
             true
         });

@@ -388,3 +388,14 @@ fn copies_of_the_same_events_under_two_host_names_are_one_source() {
         "two names of one host are two sources"
     );
 }
+
+#[test]
+fn a_reevaluation_returns_a_decided_episode_again() {
+    let rules = compile_rule(COUNT_RULE);
+    let events = number_events(3, r#""kind":"a""#);
+    let mut engine = create_engine(&rules, &acknowledge_events(&rules, &events));
+    assert_eq!(collect_witnesses(&mut engine).len(), 1);
+    engine.set_exclusion(|source| source.node == 1);
+    engine.reevaluate_facts();
+    assert_eq!(collect_witnesses(&mut engine).len(), 1);
+}

@@ -158,6 +158,19 @@ impl Decider {
         self.schedule_candidate(context, tier, episode, get_first_wait_ms(context, tier));
     }
 
+    /// Makes `episode` a candidate of this node's site, even if it was decided.
+    pub fn reopen_site_episode(
+        &mut self,
+        context: &Context,
+        replicas: &mut Replicas,
+        episode: Episode,
+    ) {
+        if let Some(engine) = replicas.get_engine(&context.identity.site) {
+            engine.reopen_episode(&episode);
+            self.add_candidate(context, Tier::Site, episode);
+        }
+    }
+
     fn schedule_candidate(
         &mut self,
         context: &Context,

@@ -6,7 +6,7 @@ use super::Mesh;
 use crate::api::{ConnectionId, Output};
 use crate::context::ReportQueue;
 use crate::context::{REPLICA_SYNC_MS, Signal};
-use crate::decider::{Tier, get_engine};
+use crate::decider::Tier;
 use crate::directory::{is_shore_node, is_vessel_node};
 use crate::fleet::restore_servers;
 use crate::link::{Link, LinkKind, Urgency, is_dialled};
@@ -71,16 +71,7 @@ impl Mesh {
                 episodes.extend(VerdictHeader::decode(entry).map(VerdictHeader::into_episode))
             });
         for episode in episodes {
-            if let Some(engine) = get_engine(
-                &self.context,
-                &mut self.replicas,
-                &mut self.ring,
-                Tier::Site,
-            ) {
-                engine.reopen_episode(&episode);
-                self.decider
-                    .add_candidate(&self.context, Tier::Site, episode);
-            }
+            (self.decider).reopen_site_episode(&self.context, &mut self.replicas, episode);
         }
         self.ring
             .handle_revocation(&mut self.context, voids_history || !revoked.is_empty());

@@ -117,6 +117,9 @@ impl Reporter {
         match result {
             Ok(verdict) => {
                 decider.finish_proven_candidate(context, replicas, ring, Tier::Site, &verdict);
+                if verdict.has_revoked_evidence && context.identity.role == Role::Node {
+                    decider.reopen_site_episode(context, replicas, verdict.body.get_episode());
+                }
                 let is_sample = !verdict.is_complete && !verdict.has_rule_summary;
                 if is_sample && context.identity.role == Role::Console {
                     self.completions

@@ -422,6 +422,54 @@ fn a_restart_does_not_skip_the_evaluation_without_a_voided_node_s_copies() {
 }
 
 #[test]
+fn an_episode_of_one_host_is_decided_again_without_a_voided_source() {
+    // A reevaluation omits the events that precede the rule's change.
+    for precedes_rule_change in [false, true] {
+        let mut fleet = Fleet::start(&[("port", 4)]);
+        if precedes_rule_change {
+            fleet.run_for(TIMELY_MS);
+            restart_fleet_after(&mut fleet, 3 * DAY_MS);
+            let (previous, sources) = (
+                fleet.get_mesh(0).get_rules(),
+                build_rule_pack(&[(SMALL_RULE, 4)]),
+            );
+            let pack = hmesh_rules::continue_pack(previous.sources(), &sources, fleet.now.unix_ms);
+            let command = ControlCommand::PublishRules(pack.unwrap().sources);
+            fleet.submit_command(0, command).unwrap();
+            fleet.run_for(REPAIR_MS);
+        }
+        let (voided, console) = (3, fleet.console);
+        let keys =
+            Vec::from_iter((0..12).map(|index| build_key(SMALL_RULE, &format!("user-{index}"))));
+        fleet.stop_host(console);
+        for (host, event_ids) in [(voided, 0..2), (0, 2..4), (1, 4..6)] {
+            let mut observations = Vec::new();
+            for key in &keys {
+                let contributions = build_contributions(key, event_ids.clone());
+                observations.extend(contributions.iter().map(build_observation));
+            }
+            for observation in &mut observations {
+                let name = hmesh_event::canonicalize_value("host.name", "crane");
+                observation.host = Some(hmesh_correlate::Value::new(&name));
+            }
+            fleet.submit_observations(host, &observations);
+            fleet.run_for(REPAIR_MS);
+        }
+        assert!(keys.iter().all(|key| fleet.has_verified_alert(0, key)));
+        fleet.stop_host(voided);
+        let command = build_revocation(fleet.get_identity(voided), false);
+        fleet.submit_command(0, command).unwrap();
+        fleet.run_for(REPAIR_MS);
+        fleet.restart_host(console);
+        fleet.run_for(REPAIR_MS);
+        assert!(
+            (keys.iter()).all(|key| fleet.has_verified_alert(console, key)),
+            "precedes_rule_change = {precedes_rule_change}"
+        );
+    }
+}
+
+#[test]
 fn a_voided_owner_s_settled_episodes_are_decided_again() {
     assert_settled_episodes_are_decided_again(|identity| build_revocation(identity, false));
 }
