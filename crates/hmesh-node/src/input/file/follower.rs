@@ -296,12 +296,11 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
     ) -> io::Result<()> {
         let metadata = fs::metadata(rotated_path)?;
         if get_modified_ns(&metadata) >= known_ns && !self.is_followed(get_file_id(&metadata)) {
-            let (mut content, is_deferred) = (Content::open(rotated_path)?, known_ns == i64::MIN);
+            let mut content = Content::open(rotated_path)?;
             for reader in &mut self.readers {
                 if reader.is_matched
                     && reader.checkpoint.has_path(path)
-                    && (reader.has_prefix(&mut content)?
-                        || (is_deferred && reader.is_truncated()?))
+                    && (reader.has_prefix(&mut content)? || reader.is_truncated()?)
                 {
                     (self.deferred_rotations).insert((path.to_owned(), rotated_path.to_owned()));
                     return Ok(());

@@ -523,3 +523,18 @@ fn a_rotation_from_before_the_start_is_read_although_its_log_has_never_appeared(
         "a rotation is unread while its log is missing"
     );
 }
+
+#[test]
+fn a_scan_before_the_truncation_is_read_leaves_the_copy_to_its_checkpoint() {
+    let mut fixture = Fixture::new();
+    // The pattern stops matching an open rotation, which starts a search for other rotations.
+    for (text, is_oldest_removed) in [("two\n", false), ("three\n", true)] {
+        if is_oldest_removed {
+            fs::remove_file(fixture.get_path("a.1.log")).unwrap();
+        }
+        fs::copy(fixture.get_path("a.log"), fixture.get_path("a.1.log")).unwrap();
+        fs::write(fixture.get_path("a.log"), text).unwrap();
+        assert_eq!(fixture.poll_after(1), text);
+        assert_eq!(fixture.follower.as_ref().unwrap().missing_count, 0);
+    }
+}
