@@ -207,3 +207,22 @@ async fn log_text_cannot_match_a_filter() {
         assert_eq!(ids.len(), expected_count, "{query}");
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "a refilled console does not know the stable_id")]
+async fn a_stable_id_works_after_a_refill_without_its_expired_alert() {
+    let path = format!("/v1/incidents/{}", build_alert("a", 1).id);
+    let get_status = async |windows: &[i64]| {
+        let (_directory, server) = TestServer::start_console().await;
+        for (log_sequence, window) in (0..).zip(windows) {
+            submit_alert(&server.store, log_sequence, build_alert("a", *window));
+        }
+        server.send_request(&path, None).await.0
+    };
+    assert_eq!(get_status(&[1, 2]).await, 200);
+    assert_eq!(
+        get_status(&[2]).await,
+        200,
+        "a refilled console does not know the stable_id"
+    );
+}
