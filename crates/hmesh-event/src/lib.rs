@@ -48,5 +48,8 @@ pub const MAX_REPEAT_COUNT: u32 = 1000;
 /// The field in which an envelope holds a JSON document as text. That document is the event, and
 /// has its own identity, whatever other fields the envelope has.
 pub const BODY_FIELD: &str = "otlp.body";
+/// The field whose presence states that `user.name` is an attribute of the log line in `message`, and
+/// does not make the envelope an ECS document. It is no part of the event.
+pub const USER_ATTRIBUTE_FIELD: &str = "otlp.has_user_attribute";
 /// The field for the time at which a shipper read a record. It applies only if there is no other time.
 pub const OBSERVED_TIME_FIELD: &str = "otlp.observed_time";

@@ -3,7 +3,7 @@
 use super::nginx_entries::{Source, is_entry_continuation};
 use super::{MessageKind, parse_syslog_message, suricata, web, windows, zeek};
 use crate::{
-    BODY_FIELD, OBSERVED_TIME_FIELD, ParseError, ValueKind,
+    BODY_FIELD, OBSERVED_TIME_FIELD, ParseError, USER_ATTRIBUTE_FIELD, ValueKind,
     entity::canonicalize_host,
     history::hash_key,
     is_derived_field, json,
@@ -24,6 +24,8 @@ const TIME_FIELDS: &[&str] = &[
     "TimeCreated",
     OBSERVED_TIME_FIELD,
 ];
+/// Where syslog-ng puts the time of its `MESSAGE`. Only `DATE` lacks the year and zone.
+const SYSLOG_NG_TIME_FIELDS: &[&str] = &["ISODATE", "DATE"];
 const HOST_FIELDS: &[&str] = &[
     "_HOSTNAME",
     "log.syslog.hostname",
@@ -108,6 +110,7 @@ pub(crate) fn parse_json_line<'a>(
     json::flatten_object(line, record)?;
     let (mut timestamp, mut message, mut original, mut body) = (None, None, None, None);
     let (mut has_ecs_fields, mut has_vendor_fields, mut has_derived_fields) = (false, false, false);
+    let (mut has_user_name, mut has_user_attribute) = (false, false);
     for field in &record.fields {
         match field.name {
             "@timestamp" if field.kind != ValueKind::Null => {
@@ -118,7 +121,9 @@ pub(crate) fn parse_json_line<'a>(
             "event.original" => original = Some(field.value),
             BODY_FIELD => body = Some(field.value),
             "event.category" | "event.action" | "event.outcome" | "source.ip"
-            | "destination.ip" | "user.name" | "dns.question.name" => has_ecs_fields = true,
+            | "destination.ip" | "dns.question.name" => has_ecs_fields = true,
+            "user.name" => has_user_name = true,
+            USER_ATTRIBUTE_FIELD => has_user_attribute = true,
             "winlog.event_id"
             | "EventID"
             | "log_name"
@@ -133,6 +138,11 @@ pub(crate) fn parse_json_line<'a>(
             name => has_derived_fields |= is_derived_field(name),
         }
     }
+    if has_user_attribute {
+        (record.fields).retain(|field| field.name != USER_ATTRIBUTE_FIELD);
+    }
+    let is_document = has_ecs_fields || (has_user_name && !has_user_attribute);
+    has_ecs_fields |= has_user_name;
     record.set_time(timestamp.unwrap_or_else(|| find_timestamp(record)));
     record.is_ecs = true;
     if has_derived_fields {
@@ -145,7 +155,7 @@ pub(crate) fn parse_json_line<'a>(
     let is_mapped = has_vendor_fields && map_vendor_record(has_ecs_fields, record).is_some();
     // A shipper that has parsed the header leaves only the rest of the line in `message`.
     let lines = [original, message.filter(|_| message != original)];
-    if !is_mapped && !has_ecs_fields && unwrap_lines(lines, record).is_none() {
+    if !is_mapped && !is_document && unwrap_lines(lines, record).is_none() && !has_ecs_fields {
         record.unrecognised_program = Some(record.get_any(PROGRAM_FIELDS));
     }
     Ok(())
@@ -184,13 +194,17 @@ pub(super) fn parse_embedded_document<'a>(
     Some(())
 }
 
-/// Returns the first of [`TIME_FIELDS`] that is long enough for a timestamp, as a duration is not.
+/// Returns the first of [`TIME_FIELDS`] that is long enough for a timestamp, as a duration is not, or
+/// else syslog-ng's time.
 fn find_timestamp<'a>(record: &Record<'a>) -> &'a str {
     TIME_FIELDS
         .iter()
         .map(|name| record.get(name))
         .find(|value| take_before(value, ".").len() >= 10)
-        .unwrap_or("")
+        .unwrap_or_else(|| match record.get("MESSAGE") {
+            "" => "",
+            _ => record.get_any(SYSLOG_NG_TIME_FIELDS),
+        })
 }
 
 fn map_vendor_record(has_ecs_fields: bool, record: &mut Record<'_>) -> Option<()> {

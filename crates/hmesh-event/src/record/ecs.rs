@@ -194,5 +194,15 @@ impl<'a> Record<'a> {
         let (path, query) = split_first(url, "?").unwrap_or((url, ""));
         self.add_text("url.path", path);
         self.add_text("url.query", query);
+        self.add_text("url.extension", find_extension(path).unwrap_or(""));
     }
+}
+
+/// Returns what follows the last dot of the last segment of `path`, which may be an absolute URL.
+fn find_extension(path: &str) -> Option<&str> {
+    let (parent, name) = split_last(path, "/")?;
+    let is_authority = !path.starts_with('/') && parent.ends_with(":/");
+    split_last(name, ".")
+        .filter(|_| !is_authority)
+        .map(|(_, extension)| extension)
 }

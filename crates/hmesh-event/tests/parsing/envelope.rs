@@ -124,3 +124,24 @@ fn an_unrecognised_original_line_does_not_hide_the_message() {
     let line = json!({"event.original": original, "message": crate::FAILED_LOGIN});
     assert_fields(&line.to_string(), json!({"source.ip": "203.0.113.9"}));
 }
+
+#[test]
+fn a_syslog_ng_envelope_has_the_time_of_its_line() {
+    let message = FAILED_LOGIN.split_once(": ").unwrap().1;
+    for mut envelope in [
+        json!({"DATE": "Jan  8 09:59:00"}),
+        json!({"DATE": "Jan  8 10:59:00", "ISODATE": "2027-01-08T10:59:00+01:00"}),
+    ] {
+        for (name, value) in [("PROGRAM", "sshd"), ("PID", "41"), ("MESSAGE", message)] {
+            envelope[name] = value.into();
+        }
+        let line = envelope.to_string();
+        assert_fields(&line, json!({"@timestamp": "2027-01-08T09:59:00.000Z"}));
+        assert_eq!(get_fingerprints(&line), get_fingerprints(FAILED_LOGIN));
+    }
+    // An application's `DATE` may mean anything.
+    assert_fields(
+        r#"Jan  8 09:59:00 web app: {"DATE":"2020-01-01 00:00:00"}"#,
+        json!({"@timestamp": "2027-01-08T09:59:00.000Z"}),
+    );
+}

@@ -191,3 +191,19 @@ fn a_netfilter_line_of_ulogd_or_dmesg_needs_no_tag() {
         );
     }
 }
+
+#[test]
+fn a_request_has_the_extension_of_its_last_path_segment() {
+    for (url, expected) in [
+        ("/files/setup.tar.gz?name=a.txt", json!("gz")),
+        ("http://example.com/setup.exe", json!("exe")),
+        ("/v1.2/status", json!(null)),
+        ("http://example.com", json!(null)),
+        ("example.com:443", json!(null)),
+    ] {
+        assert_fields(
+            &format!(r#"203.0.113.9 - - [08/Jan/2027:09:59:00 +0000] "GET {url} HTTP/1.1" 200 1"#),
+            json!({"url.original": url, "url.extension": expected}),
+        );
+    }
+}

@@ -6,7 +6,7 @@ use std::fmt;
 
 use anyhow::{Result, ensure};
 use bytes::{Buf, Bytes};
-use hmesh_event::{BODY_FIELD, MAX_LINE_BYTES, OBSERVED_TIME_FIELD};
+use hmesh_event::{BODY_FIELD, MAX_LINE_BYTES, OBSERVED_TIME_FIELD, USER_ATTRIBUTE_FIELD};
 use opentelemetry_proto::tonic::common::v1::{AnyValue, KeyValue, any_value};
 use opentelemetry_proto::tonic::logs::v1::LogRecord;
 use opentelemetry_proto::tonic::resource::v1::Resource;
@@ -229,6 +229,7 @@ pub fn convert_record(resource: &Map<String, Value>, record: LogRecord) -> Strin
     let body = convert_value(record.body.unwrap_or_default());
     // A whole ECS document stays apart from the attributes, and so has the same identity on every input.
     let is_document = |value: &Value| value.get("@timestamp").is_some();
+    let is_text = body.is_string();
     let body_fields = match body {
         Value::String(text)
             if text.starts_with('{') && text.parse().is_ok_and(|value| is_document(&value)) =>
@@ -251,6 +252,9 @@ pub fn convert_record(resource: &Map<String, Value>, record: LogRecord) -> Strin
         }
     }
     fields.extend(convert_attributes(record.attributes));
+    if is_text && fields.contains_key("user.name") {
+        fields.insert(USER_ATTRIBUTE_FIELD.into(), true.into());
+    }
     fields.extend(
         body_fields
             .into_iter()

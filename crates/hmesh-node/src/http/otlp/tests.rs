@@ -195,3 +195,39 @@ fn attributes_and_the_observed_time_leave_the_identity_of_a_body_unchanged() {
     assert_ne!(first.0, second.0);
     assert_eq!(first.1, second.1);
 }
+
+#[test]
+fn a_user_name_attribute_leaves_the_body_a_log_line() {
+    let parse_line = |line: &str| {
+        let mut parser = hmesh_event::Parser::default();
+        let event = parser.parse_line(line.as_bytes(), 0).unwrap().unwrap();
+        let fields = ["source.ip", "user.name"].map(|name| event.get(name).map(str::to_owned));
+        (Vec::from_iter(event.get_fingerprints()), fields)
+    };
+    let convert_body = |attributes: &serde_json::Value, body: &str| {
+        let record = LogRecord {
+            body: Some(AnyValue {
+                value: Some(Value::StringValue(body.into())),
+            }),
+            ..LogRecord::default()
+        };
+        parse_line(&convert_record(attributes.as_object().unwrap(), record))
+    };
+    let line =
+        "Jan  1 00:00:00 crane-7 sshd[41]: Failed password for ops from 10.0.0.9 port 1 ssh2";
+    let mut attributes = json!({"user.name": "collector"});
+    assert_eq!(convert_body(&attributes, line), parse_line(line));
+
+    // Other text, and an event that the sender has classified, remain documents.
+    for (body, outcome) in [("text", None), (line, Some("success"))] {
+        if let Some(outcome) = outcome {
+            attributes["event.outcome"] = outcome.into();
+        }
+        let mut document = attributes.clone();
+        document["message"] = body.into();
+        assert_eq!(
+            convert_body(&attributes, body),
+            parse_line(&document.to_string())
+        );
+    }
+}
