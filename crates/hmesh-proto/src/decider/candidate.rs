@@ -41,6 +41,8 @@ pub struct Candidate {
     pub backlog_seen_ms: Option<i64>,
     /// The time of the latest witness that has awaited copies, and when it was first found.
     pub one_host_witness_ms: Option<(i64, i64)>,
+    /// When an evaluation last knew of a backlog of the vessel that has all of the witness.
+    pub upload_seen_ms: Option<i64>,
     /// When the last attempt that failed began.
     pub attempted_ms: i64,
     /// `None` while the episode exists only with masked evidence.

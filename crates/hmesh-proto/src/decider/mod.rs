@@ -33,7 +33,7 @@ pub use self::candidate::{Decider, Tier};
 use self::mask::build_mask;
 use self::prover::{Proving, request_proofs};
 use self::waits::{
-    FEED_DELAY_MS, RANK_WAIT_MS, compute_ring_wait_ms, compute_site_wait_ms,
+    FEED_DELAY_MS, RANK_WAIT_MS, compute_ring_wait_ms, compute_site_wait_ms, follows_recent_upload,
     may_have_deleted_copies, may_lack_copies, must_await_backlog, must_await_copy,
     must_await_upload,
 };
@@ -395,7 +395,16 @@ impl Decider {
                         .max(candidate.attempted_ms + UNPROVEN_RETRY_MS),
                 )
             }
-            Finding::Found(witness) if may_lack_copies(context, replicas, *tier, &witness) => {
+            Finding::Found(witness)
+                if follows_recent_upload(
+                    context,
+                    replicas,
+                    replicator,
+                    ring,
+                    &witness,
+                    &mut candidate,
+                ) || may_lack_copies(context, replicas, *tier, &witness) =>
+            {
                 if !must_await_upload(context, replicas, &witness) {
                     return;
                 }

@@ -114,6 +114,32 @@ pub(super) fn must_await_upload(context: &Context, replicas: &Replicas, witness:
         && !may_have_expired_copies(context, witness)
 }
 
+/// Whether `witness` names one host on one vessel, whose backlog was arriving within [`COPY_WAIT_MS`].
+/// A report of no backlog omits the entries that are queued on the link or between its mirrors.
+pub(super) fn follows_recent_upload(
+    context: &Context,
+    replicas: &Replicas,
+    replicator: &Replicator,
+    ring: &RingOwner,
+    witness: &Witness,
+    candidate: &mut Candidate,
+) -> bool {
+    let Some(vessel) =
+        find_sole_vessel(context, witness).filter(|_| has_one_host(context, witness))
+    else {
+        return false;
+    };
+    if replicator.is_receiving_backlog(context, replicas, vessel, BACKLOG_PAUSE_MS)
+        || get_received_site_status(context, vessel)
+            .is_some_and(|(site_status, _)| site_status.backlog_entries > 0)
+    {
+        candidate.upload_seen_ms = Some(context.clock_ms);
+    }
+    ring.is_feed_catching_up(context, vessel, COPY_WAIT_MS)
+        || (candidate.upload_seen_ms)
+            .is_some_and(|seen_ms| context.clock_ms - seen_ms < COPY_WAIT_MS)
+}
+
 /// Whether another copy of an event of `witness` may be in transit, given that it names one host, or
 /// that it names no two and has arrived from one vessel during a backlog.
 pub(super) fn must_await_copy(

@@ -359,6 +359,55 @@ fn an_upload_that_lacks_originals_without_a_host_raises_no_alert_ashore() {
     assert!(!has_alert, "an uploaded copy is a second source");
 }
 
+/// A vessel uploads all of its evidence except the origin's first chunk, which stays queued on the
+/// link. Meanwhile its reports show no backlog.
+#[test]
+fn a_report_of_no_backlog_makes_no_copy_a_second_source_while_the_backlog_arrives() {
+    for (other_event, is_episode) in CASES {
+        let (mirror, gateway, origin, other) = (0, 1, 2, 3);
+        let mut fleet = Fleet::start(&[("port", 1), ("vessel", 3)]);
+        let node = fleet.get_identity(origin).node;
+        fleet.network.isolated = (1..4).collect();
+        fleet.run_for(REPAIR_MS);
+        submit_host_events(&mut fleet, origin, ONE_HOST, 0..1);
+        submit_fillers(&mut fleet, origin, 20 * CHUNK_ENTRIES as u32);
+        submit_host_events(&mut fleet, origin, ONE_HOST, 1..3);
+        fleet.run_for(TIMELY_MS);
+        submit_host_events(&mut fleet, other, ONE_HOST, other_event..other_event + 1);
+
+        let queued = Rc::new(RefCell::new(Vec::new()));
+        let captured = queued.clone();
+        fleet.add_filter(gateway, move |recipient, payload| match payload {
+            _ if recipient != mirror => true,
+            Payload::Pieces(_, pieces) => {
+                let is_queued = |Piece { chunk, .. }: &mut Piece| {
+                    (chunk.log.origin, chunk.log.stream) == (node, Stream::Evidence)
+                        && chunk.index < 15
+                };
+                (captured.borrow_mut()).extend(pieces.extract_if(.., is_queued));
+                true
+            }
+            Payload::Message(message) => message.get_priority() != Some(Priority::Backlog),
+            _ => true,
+        });
+        fleet.network.isolated.clear();
+        fleet.run_until(REPAIR_MS, |_| queued.borrow().len() >= 15);
+        let mut pieces = queued.take();
+        pieces.sort_by_key(|piece| std::cmp::Reverse(piece.chunk.index));
+        pieces.dedup_by_key(|piece| piece.chunk.index);
+        for piece in pieces {
+            fleet.inject_payload(
+                gateway,
+                mirror,
+                Payload::Pieces(Priority::Backlog, vec![piece]),
+            );
+            fleet.run_for(4000);
+        }
+        let key = build_key(SMALL_RULE, "target");
+        assert_eq!(fleet.has_verified_alert(fleet.console, &key), is_episode);
+    }
+}
+
 #[test]
 fn the_ring_decides_an_episode_of_one_host_whose_vessel_has_lost_its_disks() {
     let mut fleet = Fleet::start(&[("port", 1), ("vessel", 2)]);
