@@ -2,10 +2,10 @@
 - Class: W
 - State: partly fixed
 - Found by: the core tester, a model
-- Test: `crates/hmesh-proto/src/tests/partial_views.rs`: `an_upload_that_lacks_the_originals_of_one_host_raises_no_alert_ashore`, `an_upload_that_lacks_originals_without_a_host_raises_no_alert_ashore`, `the_ring_decides_an_episode_of_one_host_whose_vessel_has_lost_its_disks`; `backlog_wait.rs`: `an_interrupted_upload_does_not_make_a_copy_a_second_source`; expected to fail: `a_side_of_a_cut_takes_no_copy_for_a_second_source`
+- Test: `crates/hmesh-proto/src/tests/partial_views.rs`: `an_upload_that_lacks_the_originals_of_one_host_raises_no_alert_ashore`, `an_upload_that_lacks_originals_without_a_host_raises_no_alert_ashore`, `a_report_of_no_backlog_makes_no_copy_a_second_source_while_the_backlog_arrives`, `the_ring_decides_an_episode_of_one_host_whose_vessel_has_lost_its_disks`; `backlog_wait.rs`: `an_interrupted_upload_does_not_make_a_copy_a_second_source`; expected to fail: `a_side_of_a_cut_takes_no_copy_for_a_second_source`
 - Rerun: `backlog_copy` failed for the tester and passes now
-- Cost: if one site has all the evidence and it names one host, or on a vessel none, the alert waits out that site's outage. It is lost if that site never returns. It can be lost if a vessel has lost some of that evidence, and the ring owners restart while it is away
-- Remaining: a host whose two collectors are in different sites can still alert in this way (P1). So can a shore site's events that name no host. One host on a vessel did so once, when the gateway and a mirror failed during the backlog
+- Cost: if one site has all the evidence and it names one host, or on a vessel none, the alert waits out that site's outage. It is lost if that site never returns. It can be lost if a vessel has lost some of that evidence, and the ring owners restart while it is away or within 30 s of its backlog
+- Remaining: a host whose two collectors are in different sites can still alert in this way (P1). So can a shore site's events that name no host. So can a vessel's host, if an original reaches the ring over 30 s after the last sign of a backlog
 
 The shore had one collector's late events and another's early copies when the link failed again. After its bounded wait, the ring took
 the copies for a second source.
@@ -25,6 +25,7 @@ Events without a host now get the same treatment as those of one host, if a vess
 without a fresh one it leaves the witness to the vessel. Awaiting the report without a backlog too failed `two_verdict_entries_at_one_position_cancel_nothing`,
 where the ring must replace a vessel's suppressed verdict within 5 s.
 
-One run of 0.2.0's promise check (production load, seed 1799487380000, saturated host) had one such false alert among 3,153. The ring decided it
-66 s after the heal, while the vessel's gateway was isolated and a mirror was down. The likely cause is that a report describes only the mirror at which
-the uplink ends, and the owner's feed came from another. That was neither confirmed nor fixed. [U5](bug-U5b-copy-as-second-source.md) proves the part that has no fix.
+Two runs of the promise check (production load, seed 1799487380000, busy host) had one and three such false alerts among about 3,150. The ring decided
+each for a vessel, which it does only on a report of no backlog. Such a report omits what is queued on the link or between the mirrors. The harness showed a false
+alert from that; the runs themselves were not traced. The ring now leaves a witness of one host to its vessel until it has seen no sign of a backlog for 30 s.
+[U5](bug-U5b-copy-as-second-source.md) proves the part that has no fix.
