@@ -28,4 +28,5 @@ where the ring must replace a vessel's suppressed verdict within 5 s.
 Two runs of the promise check (production load, seed 1799487380000, busy host) had one and three such false alerts among about 3,150. The ring decided
 each for a vessel, which it does only on a report of no backlog. Such a report omits what is queued on the link or between the mirrors. The harness showed a false
 alert from that; the runs themselves were not traced. The ring now leaves a witness of one host to its vessel until it has seen no sign of a backlog for 30 s.
+A shorter run with other faults then had none for a vessel, which proves little. It had one that a split port decided itself, 43 s after the heal; that was not traced.
 [U5](bug-U5b-copy-as-second-source.md) proves the part that has no fix.
