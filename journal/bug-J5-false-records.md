@@ -15,3 +15,7 @@ each settlement would take one certificate and signature for each of several hun
 downlink. Requiring two writers from different sites, each with confirmations from two sites, doubles the rounds, voids all of 0.1's
 settlements at the upgrade, and cannot protect a fleet with one port. Under both, the same node could still withhold that evidence as a feed
 server (J6).
+
+A third design was tried: a holder that has caught up takes every entry that arrives for unsettled, whatever the settlement logs say. The test then passes. It was
+dropped, because by reading the next settlement entry undoes it, and the same node can write one at once. Nor can a holder tell new entries from settled ones that a peer relays
+while that peer catches up, so every owner might load the whole retention period.

@@ -9,5 +9,8 @@
 
 An owner proves every fact of a witness of up to 480, and only a sample of a larger one. So a feed server can invent the rest.
 
-No fix was attempted, for lack of time. Proving a random sample of 480 would catch most such witnesses, at the cost of more requests over
-satellite links. Noticing withheld evidence needs a second feed of each site.
+Proving 480 evenly spread facts of a larger witness was tried. It stops the test's invented alert. But after an outage an honest owner then requested 78 chunks
+over the satellite instead of 2, and `an_owner_waits_for_the_chunks_that_it_requested_first` failed, so it was dropped. Exempting vessels' facts would protect little, because
+a mirror could invent those.
+
+Nothing was tried against withholding. Noticing withheld evidence needs a second feed of each site.
