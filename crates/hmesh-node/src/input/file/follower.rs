@@ -59,7 +59,9 @@ pub struct Follower<S, F> {
     scan_time_ns: Option<i64>,
     /// The same for the last scan before the start. It applies to each log's first appearance.
     stop_time_ns: Option<i64>,
-    /// The logs that have appeared since the start.
+    /// The same for the last save before the start. The first scan takes it, for the missing logs.
+    save_time_ns: Option<i64>,
+    /// The logs that have appeared since the start, or whose rotations the first scan has opened.
     seen_paths: BTreeSet<PathBuf>,
 }
 
@@ -86,14 +88,16 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
             missing_count: 0,
             scan_time_ns: None,
             stop_time_ns: None,
+            save_time_ns: None,
             seen_paths: BTreeSet::new(),
         }
     }
 
-    /// Sets the time at which the checkpoints were saved, for the case that they name no open file.
+    /// Sets the time at which the checkpoints were saved, for the logs that they do not name.
     pub fn set_save_time(&mut self, saved_ns: i64) {
+        self.save_time_ns = Some(saved_ns - MODIFICATION_TIME_RESOLUTION_MS * 1_000_000);
         if self.orphans.is_empty() {
-            self.stop_time_ns = Some(saved_ns - MODIFICATION_TIME_RESOLUTION_MS * 1_000_000);
+            self.stop_time_ns = self.save_time_ns;
         }
     }
 
@@ -157,6 +161,18 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
                     (self.stop_time_ns.filter(|_| is_first)).or(previous_scan_ns)
                 {
                     known_times_ns.entry(path.clone()).or_insert(known_ns);
+                }
+            }
+        }
+        if let Some(saved_ns) = self.save_time_ns.take() {
+            for path in directories.list_missing_logs(Path::new(&self.pattern)) {
+                let is_unread = |rotated_path: &PathBuf| {
+                    fs::metadata(rotated_path)
+                        .is_ok_and(|metadata| get_modified_ns(&metadata) >= saved_ns)
+                };
+                if directories.list_rotations(&path).iter().any(is_unread) {
+                    self.seen_paths.insert(path.clone());
+                    known_times_ns.entry(path).or_insert(saved_ns);
                 }
             }
         }

@@ -14,7 +14,10 @@ pub struct DirectoryCache(BTreeMap<PathBuf, BTreeSet<String>>);
 
 impl DirectoryCache {
     fn list_names(&mut self, path: &Path) -> &BTreeSet<String> {
-        let directory = path.parent().unwrap_or(path);
+        self.list_directory(path.parent().unwrap_or(path))
+    }
+
+    fn list_directory(&mut self, directory: &Path) -> &BTreeSet<String> {
         self.0.entry(directory.to_owned()).or_insert_with(|| {
             let entries = fs::read_dir(directory).into_iter().flatten().flatten();
             let files = entries.filter(|entry| entry.path().is_file());
@@ -30,6 +33,31 @@ impl DirectoryCache {
             .filter(|name| strip_compression_suffix(name).is_none())
             .map(|name| path.with_file_name(name))
             .collect()
+    }
+
+    /// Returns the paths that match `pattern` and have a rotation, but do not exist.
+    pub fn list_missing_logs(&mut self, pattern: &Path) -> BTreeSet<PathBuf> {
+        let mut paths = BTreeSet::new();
+        let (Some(parent), Some(name)) = (pattern.parent(), pattern.file_name()) else {
+            return paths;
+        };
+        let (Ok(directories), Ok(name_pattern)) = (
+            glob::glob(&parent.to_string_lossy()),
+            glob::Pattern::new(&name.to_string_lossy()),
+        ) else {
+            return paths;
+        };
+        for directory in directories.flatten() {
+            let names = self.list_directory(&directory);
+            for name in names {
+                let mut log_names = list_log_names(strip_compression_suffix(name).unwrap_or(name));
+                log_names.retain(|log_name| name_pattern.matches(log_name));
+                if !log_names.iter().any(|log_name| names.contains(log_name)) {
+                    paths.extend(log_names.first().map(|log_name| directory.join(log_name)));
+                }
+            }
+        }
+        paths
     }
 
     /// Returns the files beside `path` that are named as its rotations.
@@ -60,6 +88,15 @@ pub fn is_rotated_path(path: &Path, log_path: &Path) -> bool {
     let [name, log_name] = [path, log_path].map(|path| path.file_name().unwrap_or_default());
     is_rotated_name(&name.to_string_lossy(), &log_name.to_string_lossy())
         && path.parent() == log_path.parent()
+}
+
+/// Returns the names of which `name` can be an uncompressed rotation, the shortest stem first.
+fn list_log_names(name: &str) -> Vec<String> {
+    let extension = name.rfind('.').map_or("", |index| &name[index..]);
+    (name.match_indices(['.', '-', '_']))
+        .flat_map(|(index, _)| ["", extension].map(|suffix| format!("{}{suffix}", &name[..index])))
+        .filter(|log_name| !log_name.is_empty() && is_rotated_name(name, log_name))
+        .collect()
 }
 
 /// Returns whether `name` is `log_name` with a number or a date, after or before its extension.

@@ -497,28 +497,54 @@ fn a_log_without_a_checkpoint_loses_no_rotation_from_before_the_start() {
         fixture.start_follower(checkpoints);
         fixture.follower.as_mut().unwrap().set_save_time(saved_ns);
         if is_late {
+            assert_eq!(fixture.poll_after(1), "two\n");
+            assert_eq!(fixture.poll_after(1000), "");
             assert_eq!(fixture.poll_after(1), "");
         }
         fixture.append_text("b.log", "three\n");
-        assert_eq!(fixture.poll_after(1), "three\ntwo\n");
+        let expected = if is_late { "three\n" } else { "three\ntwo\n" };
+        assert_eq!(fixture.poll_after(1), expected);
+    }
+}
+
+#[test]
+fn a_rotation_from_before_the_start_is_read_although_its_log_has_never_appeared() {
+    for (name, is_before_save, expected) in [
+        ("b.log.1", false, "two\n"),
+        ("b.log-20270108", false, "two\n"),
+        ("b.log.1", true, ""),
+        ("b.txt.1", false, ""),
+    ] {
+        let mut fixture = Fixture::new();
+        let saved_ns = crate::driver::get_unix_ms() * 1_000_000;
+        fixture.restart_follower();
+        fixture.follower.as_mut().unwrap().set_save_time(saved_ns);
+        fixture.append_text(name, "two\n");
+        if is_before_save {
+            backdate_file(&fixture, name);
+        }
+        assert_eq!(fixture.poll_after(1), expected, "{name}");
     }
 }
 
 #[test]
 #[should_panic(expected = "a rotation is unread while its log is missing")]
-fn a_rotation_from_before_the_start_is_read_although_its_log_has_never_appeared() {
-    let read_after_restart = |has_log: bool| {
+fn a_rotation_that_appears_after_the_start_is_read_without_its_log() {
+    let read_rotation = |has_log: bool| {
         let mut fixture = Fixture::new();
+        let saved_ns = crate::driver::get_unix_ms() * 1_000_000;
         fixture.restart_follower();
+        fixture.follower.as_mut().unwrap().set_save_time(saved_ns);
+        assert_eq!(fixture.poll_after(1), "");
         fixture.append_text("b.log.1", "two\n");
         if has_log {
             fixture.append_text("b.log", "");
         }
-        fixture.poll_after(1)
+        fixture.poll_after(60)
     };
-    assert_eq!(read_after_restart(true), "two\n");
+    assert_eq!(read_rotation(true), "two\n");
     assert_eq!(
-        read_after_restart(false),
+        read_rotation(false),
         "two\n",
         "a rotation is unread while its log is missing"
     );
