@@ -62,7 +62,9 @@ fn parse_syslog_message<'a>(header: &mut Header<'a>, record: &mut Record<'a>) ->
             record.unrecognised_program = Some(header.program);
             break;
         }
-        if may_be_access_line(header) && web::parse_access(header.message, record).is_some() {
+        if parse_access_after_inner_tag(header, record).is_some()
+            || (may_be_access_line(header) && web::parse_access(header.message, record).is_some())
+        {
             break;
         }
         let mut inner_header = None;
@@ -110,6 +112,25 @@ fn may_be_access_line(header: &Header<'_>) -> bool {
     web::starts_as_access_line(header.message)
         && (find_program_parser(header.program).is_none()
             || (header.host.is_empty() && web::starts_with_client(header.message)))
+}
+
+/// Parses an access line whose tag a relay has left in the message, and moves that tag to `header`.
+#[inline]
+fn parse_access_after_inner_tag<'a>(
+    header: &mut Header<'a>,
+    record: &mut Record<'a>,
+) -> Option<()> {
+    if !header.pid.is_empty() || !is_host_name_as_tag(header) {
+        return None;
+    }
+    let (program, pid, message) = syslog::split_tag(header.message)?;
+    // sshd and sudo log a client's text, which may imitate an access line.
+    if find_program_parser(program).is_some() || find_program_parser(header.program).is_some() {
+        return None;
+    }
+    web::parse_access(message, record)?;
+    (header.program, header.pid, header.message) = (program, pid, message);
+    Some(())
 }
 
 /// Returns whether `header`, which starts `text`, is more than a timestamp in a program's own log.

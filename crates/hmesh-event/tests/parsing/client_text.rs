@@ -453,6 +453,30 @@ fn an_nginx_entry_is_parsed_if_a_relay_took_the_host_name_for_the_tag() {
 }
 
 #[test]
+fn an_access_line_counts_once_if_a_relay_took_the_host_name_for_the_tag() {
+    let get_identity = |line: &str| {
+        let mut parser = Parser::default();
+        let event = parse_event(&mut parser, line);
+        let fields = ["source.ip", "url.domain"].map(|name| event.get(name).map(str::to_owned));
+        (fields, event.time_ms, event.get_fingerprints().next())
+    };
+    for virtual_host in ["", "shop.example ", "shop.example:443 "] {
+        let line = format!(
+            r#"{virtual_host}{CLIENT} - - [08/Jan/2027:09:59:00 +0000] "GET /a HTTP/1.1" 404 1"#
+        );
+        for header in [
+            "<190>1 2027-01-08T09:59:00Z web nginx - - -",
+            "<190>1 2027-01-08T09:59:00Z web web - - -  nginx:",
+            "<190>1 2027-01-08T09:59:00Z web web.example.com - - -  nginx:",
+            "Jan  8 09:59:00 web web nginx:",
+        ] {
+            let relayed = format!("{header} {line}");
+            assert_eq!(get_identity(&relayed), get_identity(&line), "{relayed}");
+        }
+    }
+}
+
+#[test]
 fn the_thread_number_of_unbound_is_hexadecimal() {
     assert_fields(
         &format!("Jan  8 09:59:00 ns-1 unbound: [6228:d] info: {CLIENT} a.example. A IN"),

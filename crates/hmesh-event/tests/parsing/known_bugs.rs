@@ -154,22 +154,6 @@ fn a_truncated_url_of_spaces_hides_no_shipped_nginx_entry() {
 }
 
 #[test]
-#[should_panic(expected = "an access line with nginx's host name counts twice")]
-fn an_access_line_counts_once_if_a_relay_took_the_host_name_for_the_tag() {
-    let line = r#"203.0.113.9 - - [08/Jan/2027:09:59:00 +0000] "GET /a HTTP/1.1" 404 1"#;
-    let count_with_header = |header: &str| {
-        let relayed = format!("<190>1 2027-01-08T09:59:00Z web {header} {line}");
-        count_events(&[&[line.into()], &[relayed]])
-    };
-    assert_eq!(count_with_header("nginx - - -"), 1);
-    assert_eq!(
-        count_with_header("web - - -  nginx:"),
-        1,
-        "an access line with nginx's host name counts twice"
-    );
-}
-
-#[test]
 #[should_panic(expected = "a virtual host with a comma forges the client")]
 fn a_virtual_host_with_a_comma_is_not_the_client() {
     let list_addresses = |host: &str| {
