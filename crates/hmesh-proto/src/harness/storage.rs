@@ -20,6 +20,8 @@ pub struct Content {
     pub bytes_per_entry: u64,
     /// Makes each read of a chunk or certificate fail.
     pub is_unreadable: bool,
+    /// Keeps expired evidence and omits it from `select_older`, as a segment with newer chunks does.
+    pub has_mixed_segments: bool,
     /// The chunks lost since the last expiry pass.
     damaged: Coverage,
     corrupt_record_count: u64,
@@ -106,7 +108,8 @@ impl Storage for MemoryStorage {
 
     fn select_older(&self, time_ms: i64) -> Coverage {
         let content = self.lock_content();
-        let older = (content.chunks.values()).filter(|record| record.times.newest_ms < time_ms);
+        let older = (content.chunks.values())
+            .filter(|record| record.times.newest_ms < time_ms && !content.has_mixed_segments);
         older.map(get_positions).collect()
     }
 
@@ -126,6 +129,7 @@ impl Storage for MemoryStorage {
             .floors
             .clone()
             .unwrap_or(Floors::keep_all(NodeId(0)));
+        let has_mixed_segments = content.has_mixed_segments;
         let expired = content.chunks.extract_if(.., |(log, _), record| {
             record.times.newest_ms
                 < match log.stream {
@@ -133,6 +137,7 @@ impl Storage for MemoryStorage {
                         before_ms.max(floors.decision_ms)
                     }
                     stream if !stream.is_evidence() => before_ms,
+                    _ if has_mixed_segments => i64::MIN,
                     _ if log.origin == floors.own_node => evidence_before_ms,
                     _ => evidence_before_ms.max(floors.get_replica_ms(log.site)),
                 }

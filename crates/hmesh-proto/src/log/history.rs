@@ -95,8 +95,41 @@ impl super::LogStore {
 
     /// Moves the start of the retention period back, and makes the next subscriptions ask for what that adds.
     pub fn extend_retention(&mut self, start_ms: i64) {
-        self.retention_start_ms = start_ms;
+        self.set_retention_start(start_ms);
         self.forget_deleted_positions();
+    }
+
+    pub(super) fn set_retention_start(&mut self, start_ms: i64) {
+        if std::mem::replace(&mut self.retention_start_ms, start_ms) > start_ms {
+            self.stored_expired = Default::default();
+        }
+    }
+
+    /// Removes from `positions` the held evidence that is known to have expired, which is never sent.
+    pub fn subtract_known_expired(&self, positions: &mut super::Coverage) {
+        positions.subtract(&self.stored_expired);
+        positions.subtract(&self.select_below_floor(self.retention_start_ms));
+    }
+
+    /// Like [`Self::subtract_known_expired`], and also reads each range of `positions` up to its first
+    /// retained chunk. What a synchronized peer lacks of the expired evidence starts a range.
+    pub fn subtract_expired(&mut self, positions: &mut super::Coverage) {
+        self.subtract_known_expired(positions);
+        let start_ms = self.retention_start_ms;
+        for (log, mut range) in positions.iter().filter(|(log, _)| log.stream.is_evidence()) {
+            while !range.is_empty() {
+                let sequence = range.start;
+                let id = super::Position { log, sequence }.get_chunk();
+                let (entry_count, newest_ms) =
+                    self.read_chunk(id, |chunk| (chunk.entry_count, chunk.times.newest_ms));
+                if entry_count == 0 || newest_ms >= start_ms {
+                    break;
+                }
+                (self.stored_expired).insert(log, id.get_range(0..entry_count));
+                range.start = id.get_range_from(0).end;
+            }
+        }
+        positions.subtract(&self.stored_expired);
     }
 
     /// Makes the next subscriptions ask for what was deleted below a former floor.

@@ -142,7 +142,7 @@ impl LogStore {
     /// Deletes chunks older than `expiry_ms` or the floors, and forgets the chunks that storage found
     /// damaged. Verdicts from `undelivered_ms` on do not expire. Returns the number of deleted entries.
     pub fn expire_chunks(&mut self, expiry_ms: i64, undelivered_ms: i64) -> u64 {
-        self.retention_start_ms = expiry_ms;
+        self.set_retention_start(expiry_ms);
         self.store_replicas_opened_before(self.clock_ms - CHUNK_FILL_MS);
         // Nobody can tell whether an unreadable verdict has been delivered.
         let undelivered_ms = match self.has_unreadable(|log| log.stream.is_verdict()) {
@@ -164,6 +164,7 @@ impl LogStore {
         self.expired.extend(expired.iter());
         lost.extend(expired.iter());
         self.held.subtract(&lost);
+        self.stored_expired.subtract(&lost);
         self.unreadable.positions.subtract(&lost);
         while let Some((chunk, _)) = unreadable.pop_chunk() {
             // A read that fails again starts the retries.

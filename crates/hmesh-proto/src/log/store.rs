@@ -54,6 +54,8 @@ pub struct LogStore {
     pub(super) origins: FxHashMap<LogId, Arc<Identity>>,
     /// Positions refused as expired, which are not asked for again.
     pub(super) expired: Coverage,
+    /// Held positions that were found to precede the retention period. Storage deletes whole segments.
+    pub(super) stored_expired: Coverage,
     /// Positions whose entries were discarded after a failed check, until they are filled again.
     pub(super) invalid_positions: BTreeSet<Position>,
     pub revoked: Coverage,
@@ -95,6 +97,7 @@ impl LogStore {
             chunks: FxHashMap::default(),
             origins: FxHashMap::default(),
             expired: Coverage::default(),
+            stored_expired: Coverage::default(),
             invalid_positions: BTreeSet::new(),
             revoked: Coverage::default(),
             newly_retained: Coverage::default(),

@@ -51,19 +51,23 @@ impl Replicator {
     /// Queues the announcement of what the new tree neighbour of `key` lacks beyond `covered`.
     pub(super) fn queue_missing_positions(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         key: SubscriptionKey,
         covered: &Coverage,
     ) {
         if let Some(outbound) = self.outbound.get_mut(&key) {
             let mut positions = context
                 .logs
-                .select_held(key.0, |log| log.stream == Stream::Evidence);
+                .select_held(key.0, |log| log.stream.is_evidence());
             let announced = &self.announced;
             positions.extend(announced.positions.iter());
             positions.subtract(covered);
             positions.subtract(&context.logs.revoked);
-            outbound.unannounced = positions;
+            context.logs.subtract_expired(&mut positions);
+            // Flood logs are not announced, but summaries must omit their expired chunks too.
+            outbound.unannounced = (positions.iter())
+                .filter(|(log, _)| log.stream == Stream::Evidence)
+                .collect();
         }
     }
 

@@ -82,6 +82,43 @@ fn copies_that_outlive_their_originals_are_no_second_source() {
     fleet.expect_no_alert(&key, REPAIR_MS);
 }
 
+#[test]
+fn expired_evidence_that_a_peer_still_stores_is_not_awaited() {
+    let mut fleet = Fleet::start(&[("port", 4)]);
+    let key = build_key(SMALL_RULE, "target");
+    fleet.hosts[0].storage.lock_content().has_mixed_segments = true;
+    // Expired chunks precede and follow retained ones in one log.
+    for age_ms in [20 * DAY_MS, 0, 20 * DAY_MS + 1] {
+        fleet.submit_contributions(0, build_old_contributions(age_ms));
+    }
+    fleet.run_for(REPAIR_MS);
+    restart_fleet_after(&mut fleet, 3 * DAY_MS);
+    corroborate_clocks(&mut fleet);
+    let counts = [0, 1].map(|host| count_stored_entries(&fleet, host, Stream::Evidence));
+    assert_eq!(counts[0] - counts[1], 256);
+    for host in 0..4 {
+        fleet.restart_host(host);
+        fleet.run_for(3 * TIMELY_MS);
+    }
+    let count_grafts = |fleet: &mut Fleet| -> u64 {
+        ((0..4).map(|host| fleet.get_mesh(host).context.counters.grafts)).sum()
+    };
+    let mut graft_counts = Vec::new();
+    for _ in 0..2 {
+        for _ in 0..3 * REPAIR_MS / 500 {
+            fleet.run_for(500);
+            let now_ms = fleet.now.unix_ms;
+            for host in 0..4 {
+                let mesh = fleet.get_mesh(host);
+                assert!(!mesh.replicator.lacks_announced_evidence(), "host {host}");
+                assert!(mesh.get_score(&key, now_ms).is_some(), "host {host}");
+            }
+        }
+        graft_counts.push(count_grafts(&mut fleet));
+    }
+    assert_eq!(graft_counts[0], graft_counts[1]);
+}
+
 /// Returns a fleet whose console is stopped, and the key of a verdict that only the nodes hold.
 fn start_with_undelivered_verdict() -> (Fleet, Key) {
     let mut fleet = Fleet::start(&[("port", 2), ("vessel", 2)]);

@@ -49,6 +49,7 @@ pub fn handle_summary_request(context: &mut Context, connection: ConnectionId) {
                 Purpose::Tree.carries_stream(log.stream, true)
             });
     summary.subtract(&context.logs.select_below_floor(link.peer_floor_ms));
+    context.logs.subtract_known_expired(&mut summary);
     if !summary.is_empty() {
         context
             .links
