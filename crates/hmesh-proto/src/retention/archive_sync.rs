@@ -1,7 +1,8 @@
 //! Direct subscriptions to archives, for the evidence that the tree does not carry.
 //!
 //! Nodes with a floor relay nothing older. So a node whose history is incomplete takes the rest from
-//! every live archive, and an origin checks that one has its old entries.
+//! every live archive, and an origin checks that one has its old entries. A node that may hold the
+//! only copy of its peers' old entries hands them to an archive before it raises its floor.
 
 use std::collections::BTreeSet;
 
@@ -9,12 +10,14 @@ use hmesh_identity::NodeId;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use crate::api::ConnectionId;
 use crate::context::Context;
-use crate::replication::Replicator;
+use crate::replication::{Outbound, Replicator};
 use crate::routing::list_other_archives;
 use crate::tree::require_member_link;
 use crate::wire::{Priority, Purpose};
 
+const HANDOFF_STATE_NAME: &str = "history-handoff";
 /// The mean interval between checks without a cause. Each costs an exchange of coverage.
 const CHECK_INTERVAL_MS: i64 = 600_000;
 /// Spreads the checks of all nodes after the archives have returned.
@@ -26,6 +29,27 @@ pub struct ArchiveSync {
     finished: BTreeSet<NodeId>,
     checked_archive: Option<NodeId>,
     next_check_ms: i64,
+    /// Whether this node has served history, or had no archive, since it last sent one what it lacked.
+    is_handoff_pending: bool,
+}
+
+/// Whether `outbound` on `connection` has backlog queued or in flight.
+fn is_sending_backlog(context: &Context, connection: ConnectionId, outbound: &Outbound) -> bool {
+    outbound.has_pending(Priority::Backlog)
+        || (context.links.get(connection))
+            .is_none_or(|link| link.count_bytes_in_flight(Priority::Backlog) > 0)
+}
+
+/// Whether `archive` has been sent what it lacks, and no other node of the site awaits a backlog. An
+/// archive omits what another node is sending it, so that node must wait too.
+fn has_sent_history(context: &mut Context, replicator: &Replicator, archive: NodeId) -> bool {
+    let site = context.identity.site;
+    require_member_link(context, archive)
+        .is_some_and(|connection| replicator.get_outbound(&(site, connection)).is_some())
+        && (replicator.find_inbound(site, Purpose::Tree).into_iter()).all(|connection| {
+            (replicator.get_outbound(&(site, connection)))
+                .is_none_or(|outbound| !is_sending_backlog(context, connection, outbound))
+        })
 }
 
 /// Keeps a subscription with `archive`. Returns whether both directions have caught up.
@@ -37,12 +61,27 @@ fn exchange_logs(context: &mut Context, replicator: &mut Replicator, archive: No
     replicator.require_subscription(context, key, Purpose::Tree);
     (replicator.get_inbound(&key)).is_some_and(|inbound| inbound.is_caught_up())
         && (replicator.get_outbound(&key))
-            .is_some_and(|outbound| !outbound.has_pending(Priority::Backlog))
-        && (context.links.get(connection))
-            .is_some_and(|link| link.count_bytes_in_flight(Priority::Backlog) == 0)
+            .is_some_and(|outbound| !is_sending_backlog(context, connection, outbound))
 }
 
 impl ArchiveSync {
+    pub fn load(context: &mut Context) -> Self {
+        ArchiveSync {
+            is_handoff_pending: context.load_state(HANDOFF_STATE_NAME),
+            ..ArchiveSync::default()
+        }
+    }
+
+    pub fn is_handoff_pending(&self) -> bool {
+        self.is_handoff_pending
+    }
+
+    pub fn set_handoff_pending(&mut self, context: &mut Context, is_pending: bool) {
+        if std::mem::replace(&mut self.is_handoff_pending, is_pending) != is_pending {
+            context.store_state(HANDOFF_STATE_NAME, &is_pending);
+        }
+    }
+
     pub fn restart_backfill(&mut self) {
         self.finished.clear();
     }
@@ -76,26 +115,30 @@ impl ArchiveSync {
         }
     }
 
-    /// Sends an archive what it lacks, if a check is due.
-    pub fn continue_check(&mut self, context: &mut Context, replicator: &mut Replicator) {
+    /// Sends an archive what it lacks, if a check is due. Returns whether that allows a handoff to end.
+    pub fn continue_check(&mut self, context: &mut Context, replicator: &mut Replicator) -> bool {
         let archives = list_other_archives(context);
         if archives.is_empty() {
             self.next_check_ms = i64::MAX;
-            return self.schedule_check(context);
+            self.schedule_check(context);
+            return false;
         }
         if context.clock_ms < self.next_check_ms {
-            return;
+            return false;
         }
         self.checked_archive = (self.checked_archive)
             .filter(|archive| archives.contains(archive))
             .or_else(|| archives.choose(&mut context.random).copied());
-        if (self.checked_archive).is_some_and(|archive| exchange_logs(context, replicator, archive))
-        {
+        let Some(archive) = self.checked_archive else {
+            return false;
+        };
+        if exchange_logs(context, replicator, archive) {
             self.checked_archive = None;
             self.next_check_ms = context.clock_ms
                 + context
                     .random
                     .random_range(CHECK_INTERVAL_MS / 2..CHECK_INTERVAL_MS * 3 / 2);
         }
+        has_sent_history(context, replicator, archive)
     }
 }

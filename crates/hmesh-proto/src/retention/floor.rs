@@ -63,6 +63,11 @@ fn get_trusted_time_ms(context: &Context, replicas: &Replicas) -> Option<i64> {
     })
 }
 
+fn has_evidence_before(context: &Context, time_ms: i64) -> bool {
+    (context.logs.storage.get_status().oldest_evidence_ms)
+        .is_some_and(|oldest_ms| oldest_ms < time_ms)
+}
+
 impl Floor {
     pub fn load(context: &mut Context) -> Self {
         let stored: Option<StoredFloor> = context.load_state(STATE_NAME);
@@ -85,7 +90,7 @@ impl Floor {
                 .map_or(0, |_| ROLE_LINGER_MS),
             role_start_ms: None,
             was_exhausted: false,
-            archive_sync: ArchiveSync::default(),
+            archive_sync: ArchiveSync::load(context),
         }
     }
 
@@ -137,6 +142,13 @@ impl Floor {
         true
     }
 
+    /// Whether this node has a role that keeps history, has lately had one, or knows no other archive.
+    fn must_keep_history(&self, context: &Context) -> bool {
+        context.membership.is_archive()
+            || context.clock_ms < self.role_end_ms
+            || list_other_archives(context).is_empty()
+    }
+
     fn choose_floor_ms(&mut self, context: &Context, replicas: &Replicas) -> i64 {
         let is_ready = context.membership.is_ready();
         if context.membership.is_required_archive() && is_ready {
@@ -158,7 +170,9 @@ impl Floor {
             if is_ready { i64::MIN } else { current_ms }
         } else if current_ms > needed_ms && current_ms > self.pressure_ms {
             needed_ms - step_ms
-        } else if context.clock_ms < self.role_end_ms || list_other_archives(context).is_empty() {
+        } else if self.must_keep_history(context)
+            || self.archive_sync.is_handoff_pending() && has_evidence_before(context, needed_ms)
+        {
             current_ms
         } else {
             // With an empty disk, a wrong clock deletes nothing.
@@ -234,11 +248,17 @@ impl Floor {
         if std::mem::replace(&mut context.logs.history.oldest_appended_ms, i64::MAX) < relayed_ms {
             self.archive_sync.schedule_check(context);
         }
+        let must_keep_history = self.must_keep_history(context);
+        if must_keep_history {
+            self.archive_sync.set_handoff_pending(context, true);
+        } else if self.archive_sync.is_handoff_pending() {
+            self.archive_sync.schedule_check(context);
+        }
         if (!context.membership.is_archive() || self.is_limited(context))
-            && (context.logs.storage.get_status().oldest_evidence_ms)
-                .is_some_and(|time_ms| time_ms < relayed_ms.max(self.pressure_ms))
+            && has_evidence_before(context, relayed_ms.max(self.pressure_ms))
+            && self.archive_sync.continue_check(context, replicator)
         {
-            self.archive_sync.continue_check(context, replicator);
+            (self.archive_sync).set_handoff_pending(context, must_keep_history);
         }
     }
 

@@ -1,6 +1,7 @@
 //! Archives, floors and the disk budget. Every evidence entry takes 1 MiB.
 
 use super::retention::*;
+use super::slow_backlog::{ThrottledBacklog, is_backlog};
 use super::*;
 use crate::{EvidenceLookup, Lookup, LookupAnswer, SubmitError};
 
@@ -363,4 +364,57 @@ fn a_node_that_has_never_heard_a_dead_archive_forwards_old_lookups_to_a_true_one
         let archive = fleet.get_mesh(host).find_archive(&lookup).unwrap();
         assert!((0..4).any(|index| fleet.get_identity(index).node == archive));
     }
+}
+
+#[test]
+fn former_archives_keep_the_history_until_their_successors_have_it() {
+    let mut fleet = start_fleet(&[("port", 11)], |host| if host < 5 { 2000 } else { 1000 });
+    for index in 0..4 {
+        fleet.submit_contributions(10, build_filler(START_MS - index));
+    }
+    age_fleet(&mut fleet);
+    fleet.stop_host(10);
+    for host in 0..5 {
+        // The backlog channel to each peer stalls at its first piece, so the successors become ready.
+        let mut stalled = std::collections::BTreeSet::new();
+        fleet.add_filter(host, move |recipient, payload| {
+            if matches!(payload, Payload::Pieces(Priority::Backlog, _)) {
+                stalled.insert(recipient);
+            }
+            !(is_backlog(payload) && stalled.contains(&recipient))
+        });
+    }
+    for host in 5..10 {
+        fleet.hosts[host].config.disk_budget_mib = Some(3000);
+        fleet.restart_host(host);
+    }
+    fleet.run_for(5 * REPAIR_MS);
+    for host in 0..5 {
+        fleet.hosts[host].filters.clear();
+        fleet.restart_host(host);
+    }
+    fleet.run_for(5 * REPAIR_MS);
+    let has_history = Vec::from_iter((0..10).map(|host| count_evidence(&fleet, host) >= 512));
+    assert_eq!(has_history, [[false; 5], [true; 5]].concat());
+}
+
+#[test]
+fn a_node_keeps_old_evidence_until_it_has_sent_it_to_a_returned_archive() {
+    let mut fleet = start_fleet(&[("port", 9)], |host| if host < 5 { 2000 } else { 1000 });
+    let (holder, origin) = (7, 8);
+    fleet.network.isolated = (5..9).collect();
+    fleet.run_for(REPAIR_MS);
+    fleet.submit_contributions(origin, build_filler(START_MS));
+    age_fleet(&mut fleet);
+    for host in [5, 6, origin] {
+        fleet.stop_host(host);
+    }
+    ThrottledBacklog::install(&mut fleet, holder, 0);
+    fleet.network.isolated.clear();
+    fleet.run_for(5 * REPAIR_MS);
+    fleet.hosts[holder].filters.clear();
+    fleet.restart_host(holder);
+    fleet.run_for(5 * REPAIR_MS);
+    let has_history = [0, 4, holder].map(|host| count_evidence(&fleet, host) >= 128);
+    assert_eq!(has_history, [true, true, false]);
 }

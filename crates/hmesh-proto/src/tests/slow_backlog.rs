@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use super::*;
 
-fn is_backlog(payload: &Payload) -> bool {
+pub fn is_backlog(payload: &Payload) -> bool {
     match payload {
         Payload::Message(message) => message.get_priority() == Some(Priority::Backlog),
         _ => matches!(payload, Payload::Pieces(Priority::Backlog, _)),
