@@ -552,6 +552,31 @@ async fn a_second_close_covers_an_alert_that_outlives_the_anchor_of_the_first() 
 }
 
 #[tokio::test]
+#[should_panic(expected = "the refill loses a close whose anchor has expired")]
+async fn a_single_close_covers_an_alert_that_outlives_its_anchor() {
+    let list_states = async |has_anchor: bool| {
+        let [older, anchor] = [1, 2].map(|window| build_alert("a", window));
+        let (_directory, first) = TestServer::start_console().await;
+        submit_alert(&first.store, 0, older.clone());
+        submit_alert(&first.store, 1, anchor.clone());
+        assert_eq!(first.put_state(1, "closed", 2).await, 200);
+        let (_directory, second) = TestServer::start_console().await;
+        submit_alert(&second.store, 0, older);
+        if has_anchor {
+            submit_alert(&second.store, 1, anchor);
+        }
+        copy_annotations(&first, &second).await;
+        second.list_field("incidents", "", "state").await
+    };
+    assert_eq!(list_states(true).await, ["closed"]);
+    assert_eq!(
+        list_states(false).await,
+        ["closed"],
+        "the refill loses a close whose anchor has expired"
+    );
+}
+
+#[tokio::test]
 async fn a_close_ends_an_earlier_acknowledgement_that_its_console_had_not_received() {
     // The acknowledgement names the alert of `last_window`, which may not be the one that a close names.
     for last_window in [1, 2, 3] {

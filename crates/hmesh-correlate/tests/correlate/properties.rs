@@ -474,6 +474,33 @@ fn copies_with_one_fingerprint_in_both_releases_prove_their_episode() {
 }
 
 #[test]
+#[should_panic(expected = "copies of events that release 0.1 acknowledged are a second source")]
+fn a_node_that_acknowledged_one_second_in_two_releases_is_its_only_source() {
+    let has_episode = |is_upgraded: bool| {
+        let rules =
+            compile_rule("type: event_count, rules: [a], timespan: 1h, condition: {gte: 8}");
+        let (mut origins, mut facts) = (Origins::new(&rules), Vec::new());
+        for id in 0..8 {
+            let fields = format!(r#""kind":"a","event.id":"{id}""#);
+            let mut originals = origins.acknowledge_event(1, START_MS, &fields);
+            if id < 4 {
+                facts.extend(origins.acknowledge_event(2, START_MS, &fields));
+                if is_upgraded {
+                    originals = convert_to_version_1(originals, 1, 0);
+                }
+            }
+            facts.extend(originals);
+        }
+        !collect_witnesses(&mut create_engine(&rules, &facts)).is_empty()
+    };
+    assert!(!has_episode(false));
+    assert!(
+        !has_episode(true),
+        "copies of events that release 0.1 acknowledged are a second source"
+    );
+}
+
+#[test]
 fn the_larger_group_of_a_second_counts_and_proves_its_episode() {
     let rules = compile_rule("type: event_count, rules: [a], timespan: 1h, condition: {gte: 101}");
     let mut origins = Origins::new(&rules);

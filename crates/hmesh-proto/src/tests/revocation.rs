@@ -5,7 +5,7 @@ use hmesh_identity::{Identity, Role};
 use super::control::{is_version_everywhere, publish_threshold};
 use super::*;
 
-fn build_revocation(identity: &Identity, keeps_history: bool) -> ControlCommand {
+pub(super) fn build_revocation(identity: &Identity, keeps_history: bool) -> ControlCommand {
     ControlCommand::RevokeKeepingHistory {
         node: identity.node,
         public_key: identity.public_key,

@@ -3,6 +3,7 @@
 use hmesh_correlate::{Extractor, RuleSet, RuleSource};
 use hmesh_event::Parser;
 
+use super::revocation::build_revocation;
 use super::*;
 
 const LOGIN: &str = "{title: t, id: 9f0d6f5e-3c1b-4a57-8f0e-111111111111, name: login, detection: {selection: {event.action: login}, condition: selection}}";
@@ -408,6 +409,104 @@ fn events_under_a_reused_name_count_for_their_own_rule() {
 fn events_under_a_reused_name_count_for_no_other_rule() {
     let fleet = submit_under_reused_name(&[3, 4, 3]);
     assert!(fleet.collect_alerts().is_empty(), "logins count as probes");
+}
+
+#[test]
+fn a_pack_from_a_clock_that_is_ahead_applies_from_its_arrival() {
+    let mut fleet = start_fleet(&[LOGIN, &format_count("lowered", "login", 50)]);
+    fleet.submit_login(0, "old", fleet.now.unix_ms - 2 * DAY_MS, "machine");
+    fleet.submit_logins(&[0, 1, 0], "before");
+    fleet.submit_logins(&[0, 0], "across");
+    fleet.run_for(TIMELY_MS);
+    let [lowered, added] = ["lowered", "added"].map(|name| format_count(name, "login", 3));
+    let source = RuleSource {
+        path: "rules.yml".into(),
+        text: [LOGIN, &lowered, &added].join("\n---\n"),
+    };
+    let future_ms = fleet.now.unix_ms + 30 * DAY_MS;
+    let pack = hmesh_rules::continue_pack(fleet.get_pack(0).sources(), &[source], future_ms);
+    let command = ControlCommand::PublishRules(pack.unwrap().sources);
+    fleet.submit_command(fleet.console, command).unwrap();
+    fleet.run_for(TIMELY_MS);
+    fleet.submit_logins(&[1], "across");
+    for host in [0, 1, 0] {
+        fleet.submit_login(host, "one-host", fleet.now.unix_ms, "machine");
+        fleet.run_for(TIMELY_MS);
+    }
+    let expected = ["added", "lowered"]
+        .map(|rule| ["across", "before", "one-host"].map(|user| format!("{rule} {user}")));
+    let expected = Vec::from_iter(expected.iter().flatten().map(String::as_str));
+    fleet.assert_alerts(REPAIR_MS, &expected);
+    for alert in fleet.collect_alerts() {
+        assert!(!alert.retroactive || alert.entity["user.name"] == "before");
+    }
+}
+
+/// Returns whether `hosts` alert on their events during an outage that begins before a pack from a
+/// clock that is ahead by `offset_ms`.
+fn has_alert_after_outage(hosts: [HostIndex; 2], offset_ms: i64) -> bool {
+    let format_local = |threshold| {
+        format_count("local", "login", threshold)
+            .replace("type:", "site-local: {user.name: root}, type:")
+    };
+    let mut fleet = start_fleet(&[LOGIN, &format_local(50)]);
+    fleet.network.isolated = hosts.into();
+    let source = RuleSource {
+        path: "rules.yml".into(),
+        text: [LOGIN, &format_local(3)].join("\n---\n"),
+    };
+    let future_ms = fleet.now.unix_ms + offset_ms;
+    let pack = hmesh_rules::continue_pack(fleet.get_pack(0).sources(), &[source], future_ms);
+    let command = ControlCommand::PublishRules(pack.unwrap().sources);
+    fleet.submit_command(fleet.console, command).unwrap();
+    fleet.submit_logins(&[hosts[0], hosts[1], hosts[0]], "root");
+    fleet.run_for(TIMELY_MS);
+    restart_fleet_after(&mut fleet, 3 * DAY_MS);
+    fleet.network.isolated.clear();
+    fleet.run_for(REPAIR_MS);
+    !fleet.collect_alerts().is_empty()
+}
+
+#[test]
+fn a_pack_from_a_clock_that_is_ahead_applies_at_a_vessel_that_was_cut_off() {
+    assert!(has_alert_after_outage([3, 4], 30 * DAY_MS));
+}
+
+#[test]
+#[should_panic(expected = "the episode during the outage is missed")]
+fn a_pack_from_a_clock_that_is_ahead_applies_at_a_port_that_was_cut_off() {
+    assert!(has_alert_after_outage([0, 1], 0));
+    let has_alert = has_alert_after_outage([0, 1], 2 * DAY_MS);
+    assert!(has_alert, "the episode during the outage is missed");
+}
+
+#[test]
+fn a_pack_that_is_still_dated_ahead_at_the_heal_applies_from_the_start_of_a_port_s_outage() {
+    assert!(has_alert_after_outage([0, 1], 30 * DAY_MS));
+}
+
+#[test]
+fn a_voided_node_s_copies_hide_no_attack_under_a_pack_that_is_dated_ahead() {
+    let (mut fleet, copier) = (Fleet::start(&[("port", 3)]), 2);
+    let source = RuleSource {
+        path: "rules.yml".into(),
+        text: [LOGIN, &format_count("count", "login", 3)].join("\n---\n"),
+    };
+    let future_ms = fleet.now.unix_ms + 30 * DAY_MS;
+    let pack = hmesh_rules::continue_pack(fleet.get_pack(0).sources(), &[source], future_ms);
+    let command = ControlCommand::PublishRules(pack.unwrap().sources);
+    fleet.submit_command(fleet.console, command).unwrap();
+    fleet.run_for(TIMELY_MS);
+    let time_ms = fleet.now.unix_ms;
+    for hosts in [[copier; 3], [0, 1, 0]] {
+        for (host, offset_ms) in hosts.into_iter().zip(0..) {
+            fleet.submit_login(host, "target", time_ms + offset_ms, "machine");
+        }
+        fleet.assert_alerts(REPAIR_MS, &[]);
+    }
+    let command = build_revocation(fleet.get_identity(copier), false);
+    fleet.submit_command(fleet.console, command).unwrap();
+    fleet.assert_alerts(REPAIR_MS, &["count target"]);
 }
 
 #[test]
