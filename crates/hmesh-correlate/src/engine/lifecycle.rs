@@ -205,7 +205,9 @@ impl Engine {
             true
         });
         for rule in Vec::from_iter(self.bounds.values().map(|bounds| bounds.rule.clone())) {
-            self.start_backfill(&rule, rule.definition().changed_ms, false);
+            let pack = self.store.rules.pack();
+            let changed_ms = pack.find_first_change_ms(rule.name(), pack.get_published_ms());
+            self.start_backfill(&rule, changed_ms, false);
         }
     }
 
