@@ -230,10 +230,15 @@ impl RulePack {
         self.lineage.publications_ms.last().copied()
     }
 
+    /// Iterates over the dates of this pack's publications that follow `after_ms`.
+    pub fn iter_publications_after(&self, after_ms: i64) -> impl Iterator<Item = i64> {
+        (self.lineage.publications_ms.iter().copied()).filter(move |time_ms| *time_ms > after_ms)
+    }
+
     /// Makes each publication that is dated after `now_ms` take effect at its time in
     /// `arrival_times_ms`, and adds the new ones there with `now_ms`.
     pub fn correct_future_times(&mut self, arrival_times_ms: &mut BTreeMap<i64, i64>, now_ms: i64) {
-        for &time_ms in (self.lineage.publications_ms.iter()).filter(|time_ms| **time_ms > now_ms) {
+        for time_ms in self.iter_publications_after(now_ms) {
             arrival_times_ms.entry(time_ms).or_insert(now_ms);
         }
         self.arrival_times_ms.clone_from(arrival_times_ms);

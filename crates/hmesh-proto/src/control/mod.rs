@@ -22,7 +22,7 @@ use hmesh_identity::{Identity, Role};
 use hmesh_rules::RenameHistory;
 
 pub use self::export::import_revocations;
-use self::packs::{Packs, compile_pack, list_missed_packs};
+use self::packs::{Packs, compile_pack, list_missed_packs, load_contact, record_contact};
 #[cfg(any(test, feature = "fuzzing"))]
 pub(crate) use self::record::sign_entry;
 pub use self::record::{ControlCommand, ControlError, sign_control};
@@ -71,6 +71,8 @@ pub struct Control {
     has_newest_pack: bool,
     /// Whether this process has, since its start, fetched all records of a peer, or has no peer.
     has_compared_records: bool,
+    /// See [`record_contact`].
+    contact_ms: Option<i64>,
     transfers: Transfers,
     rejections: BTreeMap<ConnectionId, rejection::Rejection>,
     history_knowledge: revocation::HistoryKnowledge,
@@ -123,6 +125,7 @@ impl Control {
             has_peer_hash: false,
             has_newest_pack: false,
             has_compared_records: false,
+            contact_ms: None,
             transfers: Transfers::default(),
             rejections: BTreeMap::new(),
             history_knowledge: Default::default(),
@@ -208,6 +211,7 @@ impl Control {
     /// Applies the stored commands at the start. Of the rule packs, only the latest is compiled,
     /// unless an earlier release stored them.
     pub fn load_control(&mut self, context: &mut Context) {
+        self.contact_ms = load_contact(context);
         context.known_rules = context.load_state(KNOWN_RULES_STATE);
         let stored_start_ms: Option<i64> = context.load_state(FIRST_START_STATE);
         let is_new_disk = context.known_rules.is_empty();
@@ -433,6 +437,7 @@ impl Control {
         });
         context.directory.control_hash = compute_hash(&held);
         self.history_knowledge.record_synchronized_peers(context);
+        record_contact(context, &mut self.contact_ms);
         let has_differing_peer = self.transfers.reconcile_transfers(context, is_gateway);
         if !self.has_compared_records {
             self.has_peer_hash |= !context

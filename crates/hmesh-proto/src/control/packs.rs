@@ -7,12 +7,42 @@ use std::sync::Arc;
 use hmesh_correlate::{RuleSet, RuleSource};
 use hmesh_rules::{RulePack, inherit_by_definition, inherit_renames};
 
-use super::{ControlCommand, Records, read_entry, record_rule_digests};
+use super::{ControlCommand, MAX_CLOCK_SKEW_MS, Records, read_entry, record_rule_digests};
 use crate::context::{Context, DetectionRenames, Signal};
 use crate::log::LogId;
+use crate::routing::is_delegate;
 
 /// When each publication that was dated in the future arrived.
 const ARRIVALS_STATE: &str = "publication-arrivals";
+/// When this delegate last had the same control records as a peer in another site.
+const CONTACT_STATE: &str = "control-contact";
+const CONTACT_RESOLUTION_MS: u64 = 600_000;
+
+/// Updates and stores `contact_ms`. A pack that this node lacks was published after that time.
+pub(super) fn record_contact(context: &mut Context, contact_ms: &mut Option<i64>) {
+    if !context.membership.is_ready() {
+        return;
+    }
+    let synchronized_links = context.links.find_links(|link, peer| {
+        !context.is_own_site(peer.site) && link.control_hash == Some(context.directory.control_hash)
+    });
+    let is_recent = |time_ms: &i64| time_ms.abs_diff(context.unix_ms) < CONTACT_RESOLUTION_MS;
+    let current_ms = if !is_delegate(context) {
+        // Other nodes keep no link to another site.
+        None
+    } else if synchronized_links.is_empty() {
+        *contact_ms
+    } else {
+        contact_ms.filter(is_recent).or(Some(context.unix_ms))
+    };
+    if std::mem::replace(contact_ms, current_ms) != current_ms {
+        context.store_state(CONTACT_STATE, &current_ms);
+    }
+}
+
+pub(super) fn load_contact(context: &mut Context) -> Option<i64> {
+    context.load_state(CONTACT_STATE)
+}
 
 /// The issue times and logs of valid packs.
 pub(super) type Packs = BTreeSet<(i64, LogId)>;
@@ -74,6 +104,15 @@ fn compile_sources(context: &mut Context, sources: &[RuleSource]) -> Option<Arc<
     let mut rules = rules.ok()?;
     let mut arrival_times_ms: BTreeMap<i64, i64> = context.load_state(ARRIVALS_STATE);
     let known_count = arrival_times_ms.len();
+    // A date that is wrong beyond clock skew says nothing about the publication during an outage.
+    let earliest_ms =
+        load_contact(context).map_or(context.unix_ms, |time_ms| time_ms.min(context.unix_ms));
+    for time_ms in rules
+        .pack()
+        .iter_publications_after(context.unix_ms + MAX_CLOCK_SKEW_MS)
+    {
+        arrival_times_ms.entry(time_ms).or_insert(earliest_ms);
+    }
     rules.correct_future_times(&mut arrival_times_ms, context.unix_ms);
     if arrival_times_ms.len() > known_count {
         context.store_state(ARRIVALS_STATE, &arrival_times_ms);
