@@ -20,7 +20,7 @@ const CONTACT_RESOLUTION_MS: u64 = 600_000;
 
 /// Updates and stores `contact_ms`. A pack that this node lacks was published after that time.
 pub(super) fn record_contact(context: &mut Context, contact_ms: &mut Option<i64>) {
-    if !context.membership.is_ready() {
+    if !(context.membership.view.get_ready()).contains(&context.identity.node) {
         return;
     }
     let synchronized_links = context.links.find_links(|link, peer| {
