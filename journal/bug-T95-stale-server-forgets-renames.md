@@ -21,5 +21,8 @@ The site's events until the heal had the detection id of the pack as published, 
 (`origin/translation.rs`). That is the entry which a resend would add, so it counts once and needs no new format, and a pass that a restart interrupts starts again. A detection rule
 that the stale pack has renamed once more inherits by `id` or definition.
 
-No code was tried for the rest. The first entries are signed and stay, so keeping them from the rule that had the name needs a table from pack id to detection ids in the signed rule of every verdict.
+One attempt for the rest failed. The final pack derived no facts from a former id in the entries of the pack as published. `events_under_a_reused_name_count_for_no_other_rule` still got its alert,
+under a second after the vessel had heard the shore, and 8 s before any shore node had the vessel's pack: evidence overtakes the pack that explains it. Holding back a site's evidence until its pack has arrived was not tried.
+
+The first entries are signed and stay, so keeping them from the rule that had the name needs a table from pack id to detection ids in the signed rule of every verdict.
 Release 0.2.0 refuses a rule with an unknown field, so it would quarantine those alerts. A repeated alert's first verdict is signed under the other id too.
