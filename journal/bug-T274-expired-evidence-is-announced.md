@@ -3,7 +3,7 @@
 - State: fixed
 - Found by: a tester of 0.2.0, a model
 - Test: `crates/hmesh-proto/src/tests/expiry.rs`: `expired_evidence_that_a_peer_still_stores_is_not_awaited`
-- Rerun: RERUN274
+- Rerun: `expired_announcement` failed for the tester and passes now
 - Cost: a new tree subscription reads the first chunk of each range that the peer lacks, and each expired chunk once in a run. No format change
 - Upgrade: a 0.2.0 node announces its expired evidence until its own upgrade
 
