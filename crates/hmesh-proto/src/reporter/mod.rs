@@ -47,8 +47,10 @@ fn emit_alert(
         replicas.verdicts.await_rule(position);
     }
     let mut alert = verdict.build_alert(is_rule_known);
-    // A change cannot follow a decision under it, so its publisher's clock was ahead.
-    let latest_change_ms = verdict.body.detected_ms.saturating_add(MAX_CLOCK_SKEW_MS);
+    // A change cannot follow a decision under it. If it does by the decider's clock and by this
+    // one, its publisher's clock was ahead.
+    let latest_change_ms =
+        (verdict.body.detected_ms.max(context.unix_ms)).saturating_add(MAX_CLOCK_SKEW_MS);
     alert.retroactive &= verdict.body.rule.definition().changed_ms <= Some(latest_change_ms);
     let origins = verdict.facts.iter().map(|proven| &proven.origin);
     alert.revoked =

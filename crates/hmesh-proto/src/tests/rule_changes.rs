@@ -580,6 +580,28 @@ fn events_sent_again_after_an_overlapping_detection_rule_count_once() {
 }
 
 #[test]
+fn an_alert_of_earlier_events_is_retroactive_although_its_deciders_clock_is_slow() {
+    let mut fleet = Fleet::start(&[("port", 1), ("vessel", 2)]);
+    fleet.publish_documents(&[LOGIN, &format_count("count", "login", 50)]);
+    for host in [1, 2] {
+        fleet.hosts[host].clock_offset_ms = -180_000;
+        fleet.restart_host(host);
+    }
+    fleet.run_for(REPAIR_MS);
+    for host in [1, 2] {
+        fleet.submit_login(
+            host,
+            "user",
+            fleet.now.unix_ms - HOUR_MS - host as i64,
+            "machine",
+        );
+    }
+    fleet.publish_documents(&[LOGIN, &format_count("count", "login", 2)]);
+    fleet.assert_alerts(REPAIR_MS, &["count user"]);
+    assert!(fleet.collect_alerts()[0].retroactive);
+}
+
+#[test]
 fn a_longer_timespan_raises_only_retroactive_alerts_of_its_last_timespan() {
     let count = format_count("count", "login", 3);
     let mut fleet = start_fleet(&[LOGIN, &count]);
