@@ -147,16 +147,15 @@ async fn get_score(
     };
     let mut scores = Vec::new();
     for key in keys {
-        if (api.mesh).run_query(|mesh| mesh.is_score_before_rule(&key, at_ms)) {
-            return Err(ApiError::bad_request(
-                "at precedes the window in which the rule was published, so the rule has no score",
-            ));
-        }
-        scores.push(
-            fetch_score(&api.mesh, key, at_ms)
-                .await
-                .ok_or_else(build_not_ready_error)?,
-        );
+        scores.push(match fetch_score(&api.mesh, key, at_ms).await {
+            Some(LookupAnswer::Score(score)) => score,
+            Some(LookupAnswer::ScoreBeforeRule) => {
+                return Err(ApiError::bad_request(
+                    "at precedes the window in which the rule was published, so the rule has no score",
+                ));
+            }
+            _ => return Err(build_not_ready_error()),
+        });
     }
     let highest = (scores.into_iter()).max_by(|left, right| left.score.total_cmp(&right.score));
     highest.map(Json).ok_or_else(build_not_ready_error)
@@ -167,18 +166,12 @@ async fn fetch_score(
     mesh: &crate::driver::MeshHandle,
     key: hmesh_correlate::Key,
     at_ms: i64,
-) -> Option<SiteScore> {
-    if let Some(score) = mesh.run_query(|mesh| mesh.get_score(&key, at_ms)) {
-        return Some(score);
+) -> Option<LookupAnswer> {
+    if let Some(answer) = mesh.run_query(|mesh| mesh.answer_score(&key, at_ms)) {
+        return Some(answer);
     }
     let status = Some(mesh.run_query(|mesh| mesh.get_status())).filter(|status| status.ready)?;
-    match mesh
-        .send_lookup(&status.site, None, Lookup::Score(key, at_ms))
-        .await?
-    {
-        LookupAnswer::Score(score) => Some(score),
-        _ => None,
-    }
+    (mesh.send_lookup(&status.site, None, Lookup::Score(key, at_ms))).await
 }
 
 /// An operator's command is built from the answers of the server, which lacks the earlier commands

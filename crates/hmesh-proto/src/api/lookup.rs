@@ -69,6 +69,8 @@ pub enum LookupAnswer {
     Score(super::SiteScore),
     /// One item for each key; `None` if the line was not kept.
     Lines(Vec<Option<String>>),
+    /// The time of a [`Lookup::Score`] precedes the events that its rule counts.
+    ScoreBeforeRule,
 }
 
 /// Some of a site's observations.

@@ -3,7 +3,7 @@
 use hmesh_identity::Role;
 
 use super::Mesh;
-use crate::api::{ConnectionId, Lookup, LookupAnswer, Now};
+use crate::api::{ConnectionId, Lookup, Now};
 use crate::directory::is_shore_node;
 use crate::fleet::{
     handle_dialled, handle_hashes, handle_servers, handle_sites, handle_sites_request,
@@ -133,11 +133,10 @@ impl Mesh {
                     || self.context.is_own_site(peer.site)) =>
             {
                 if let Lookup::Score(key, at_ms) = *lookup {
-                    let score = (self.context.is_own_site(peer.site)
+                    let answer = (self.context.is_own_site(peer.site)
                         && VALID_TIMES_MS.contains(&at_ms))
-                    .then(|| self.get_score(&key, at_ms))
+                    .then(|| self.answer_score(&key, at_ms).map(Box::new))
                     .flatten();
-                    let answer = score.map(|score| Box::new(LookupAnswer::Score(score)));
                     return self
                         .context
                         .links

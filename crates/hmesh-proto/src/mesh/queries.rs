@@ -6,7 +6,7 @@ use hmesh_correlate::{Key, RuleSet};
 use hmesh_identity::{NodeId, Role, SiteId};
 
 use super::Mesh;
-use crate::api::{Metric, Metrics, Owners, Roles, SiteReport, SiteScore, Status};
+use crate::api::{LookupAnswer, Metric, Metrics, Owners, Roles, SiteReport, SiteScore, Status};
 use crate::context::is_site_status_fresh;
 use crate::decider::{Tier, evaluate_visible};
 use crate::directory::is_vessel_node;
@@ -152,11 +152,14 @@ impl Mesh {
         at_ms.saturating_sub(rule.map_or(0, |rule| rule.horizon_ms()))
     }
 
-    /// Whether the score of `key` at `at_ms` needs events that precede those that its rule counts here.
-    pub fn is_score_before_rule(&self, key: &Key, at_ms: i64) -> bool {
+    /// Like [`Self::get_score`], but also tells if `at_ms` precedes the events that the rule counts here.
+    pub fn answer_score(&mut self, key: &Key, at_ms: i64) -> Option<LookupAnswer> {
         let start_ms = self.get_score_start_ms(key, at_ms);
-        (self.replicas.get_replica(&self.context.identity.site))
-            .is_some_and(|replica| replica.derivation.is_omitted(key.rule, start_ms))
+        let replica = self.replicas.get_replica(&self.context.identity.site)?;
+        match replica.derivation.is_omitted(key.rule, start_ms) {
+            true => Some(LookupAnswer::ScoreBeforeRule),
+            false => self.get_score(key, at_ms).map(LookupAnswer::Score),
+        }
     }
 
     /// Returns the archive to which this node would forward `lookup` about its own site.

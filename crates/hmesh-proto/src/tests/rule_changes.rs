@@ -198,6 +198,29 @@ fn a_new_correlation_has_no_score_from_before_the_events_that_it_counts() {
 }
 
 #[test]
+fn an_archive_tells_a_node_that_a_score_precedes_its_rule() {
+    let strict = format_count("strict", "login", 50);
+    let mut fleet = Fleet::start(&[("port", 7)]);
+    fleet.publish_documents(&[LOGIN, &strict]);
+    let time_ms = fleet.now.unix_ms;
+    fleet.submit_login(0, "user", time_ms, "machine");
+    fleet.run_for(TIMELY_MS);
+    restart_fleet_after(&mut fleet, 3 * DAY_MS);
+    fleet.publish_documents(&[LOGIN, &strict, &format_count("new", "login", 3)]);
+    fleet.hosts[6].storage = MemoryStorage::default();
+    fleet.restart_host(6);
+    fleet.run_for(REPAIR_MS);
+    let key = (fleet.get_pack(6).find_rule("new").unwrap()).build_key(&["user"]);
+    let lookup = crate::Lookup::Score(key.unwrap(), time_ms);
+    fleet.apply_input(6, |mesh, now| {
+        mesh.request_lookup(now, "port", None, lookup)
+    });
+    fleet.run_for(1000);
+    let (_, answer) = fleet.hosts[6].lookup_answers.pop_last().unwrap();
+    assert_eq!(answer, Some(crate::LookupAnswer::ScoreBeforeRule));
+}
+
+#[test]
 fn a_node_with_an_empty_disk_scores_the_old_events_that_arrive_before_the_pack() {
     let mut fleet = start_fleet(&[LOGIN, &format_count("count", "login", 3)]);
     let time_ms = fleet.now.unix_ms - 3 * DAY_MS;
