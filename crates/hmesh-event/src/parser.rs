@@ -55,6 +55,8 @@ pub struct Parser {
     time_parser: TimeParser,
     history: History,
     is_file: bool,
+    /// Whether this file has had an access line that starts with a virtual host, which clients choose.
+    has_virtual_hosts: bool,
     occurrence_counter: Option<RefCell<OccurrenceCounter>>,
 }
 
@@ -75,6 +77,7 @@ impl Parser {
             time_parser,
             history: History::default(),
             is_file: options.count_equal_lines,
+            has_virtual_hosts: false,
             occurrence_counter: options.count_equal_lines.then(RefCell::default),
         }
     }
@@ -97,6 +100,7 @@ impl Parser {
     /// Forgets the stream's state but keeps the caches, so that the parser can serve another stream.
     pub fn reset_stream(&mut self) {
         self.history.stream.clear();
+        self.has_virtual_hosts = false;
         self.time_parser.reset_stream();
         self.occurrence_counter.as_ref().map(RefCell::take);
     }
@@ -200,6 +204,16 @@ impl Parser {
             return Err(ParseError::MissingZeekHeader);
         } else {
             formats::parse_text_line(line, &mut record);
+            if !self.has_virtual_hosts {
+                self.has_virtual_hosts = self.is_file && web::starts_with_virtual_host(line);
+            } else if record.get("event.dataset") != "web.access" && web::has_rejected_request(line)
+            {
+                // A Host header with spaces has imitated another format.
+                record = record.create_nested();
+                record.add_text("message", line);
+                record.set_message(line);
+                record.unrecognised_program = Some("");
+            }
         }
         let fields = record.fields.into_bump_slice();
         let content = record.content.unwrap_or(Content::Document(fields));

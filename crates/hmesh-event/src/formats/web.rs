@@ -25,7 +25,24 @@ pub(crate) fn starts_with_client(text: &str) -> bool {
 /// that word must not select another format.
 #[inline]
 pub(crate) fn starts_as_access_line(text: &str) -> bool {
-    starts_with_client(text) || starts_with_client(split_word(text).1)
+    starts_with_client(text) || starts_with_virtual_host(text)
+}
+
+/// Returns whether `text` starts with `VHOST CLIENT - `.
+#[inline]
+pub(crate) fn starts_with_virtual_host(text: &str) -> bool {
+    starts_with_client(split_word(text).1)
+}
+
+/// Returns whether the first unescaped quote of `line` starts a request with status 400, which is
+/// how servers answer a Host header with spaces.
+pub(crate) fn has_rejected_request(line: &str) -> bool {
+    let mut quotes = line.match_indices('"').map(|(index, _)| index);
+    quotes
+        .find(|&index| !line[..index].ends_with('\\'))
+        .filter(|&index| line[..index].ends_with("] "))
+        .and_then(|index| split_request(&line[index..]))
+        .is_some_and(|(_, rest)| split_word(rest).0 == "400")
 }
 
 /// Parses `[VHOST ]CLIENT IDENT USER [TIME] "REQUEST" STATUS BYTES[ "REFERRER" "AGENT"[ "FORWARDED"]]`.

@@ -485,6 +485,41 @@ fn the_thread_number_of_unbound_is_hexadecimal() {
 }
 
 #[test]
+fn a_host_header_selects_no_other_format_in_an_access_log_file() {
+    let format_line = |host: &str, status: u32| {
+        format!(
+            r#"{host} {CLIENT} - - [08/Jan/2027:09:59:00 +0000] "GET /a" {status} 1 "-" "curl""#
+        )
+    };
+    let get_second_address = |lines: [&str; 2]| {
+        let mut parser = Parser::new(hmesh_event::ParserOptions {
+            count_equal_lines: true,
+            ..Default::default()
+        });
+        parse_event(&mut parser, lines[0]);
+        let event = parse_event(&mut parser, lines[1]);
+        event.get("source.ip").map(str::to_owned)
+    };
+    let ordinary = format_line("shop.example", 200);
+    for host in [
+        "Jan  8 09:59:00 h sshd[1]: Failed password for root from V port 1 ssh2",
+        "kernel: IN=eth0 OUT= SRC=V DST=10.0.0.1 PROTO=TCP SPT=1 DPT=22",
+        "CEF:0|a|b|1|1|x|5|src=V x=",
+    ] {
+        let host = host.replace('V', VICTIM);
+        let line = format_line(&host, 400);
+        assert_eq!(get_second_address([&ordinary, &line]), None, "{line}");
+        // In any other file, the end of such a line is a client's text, and must not hide it.
+        assert_eq!(get_second_address([&host, &line]).unwrap(), VICTIM);
+        assert_eq!(get_second_address([&ordinary, &host]).unwrap(), VICTIM);
+    }
+    for host in ["shop.example", "Jan  8 09:59:00 h nginx:"] {
+        let line = format_line(host, 400);
+        assert_eq!(get_second_address([&ordinary, &line]).unwrap(), CLIENT);
+    }
+}
+
+#[test]
 fn a_host_header_with_spaces_is_not_the_client() {
     let format_line = |host: &str| {
         format!(r#"{host} {CLIENT} - - [08/Jan/2027:09:59:00 +0000] "GET /.env" 400 1"#)

@@ -169,6 +169,21 @@ fn a_virtual_host_with_a_comma_is_not_the_client() {
     );
 }
 
+#[test]
+#[should_panic(expected = "a Host header forges another format")]
+fn a_host_header_selects_no_other_format_in_the_first_line() {
+    let list_addresses = |host: &str| {
+        list_file_addresses(&format!(
+            r#"{host} 203.0.113.9 - - [08/Jan/2027:09:59:00 +0000] "GET /a" 400 1"#
+        ))
+    };
+    assert_eq!(list_addresses("shop.example"), ["203.0.113.9"]);
+    assert!(
+        !list_addresses("CEF:0|a|b|1|1|x|5|src=198.51.100.7 x=").contains(&"198.51.100.7".into()),
+        "a Host header forges another format"
+    );
+}
+
 /// Returns the UTC time of day of a line with `timestamp`, read at `now_ms` in Central Europe.
 fn parse_time_of_day(timestamp: &str, now_ms: i64) -> String {
     let mut parser = Parser::new(ParserOptions {
