@@ -30,6 +30,8 @@ const DIRECTORY_NAME: &str = "lines-v1";
 const CURRENT_FILE_NAME: &str = "current";
 const TEMPORARY_FILE_NAME: &str = "compressed";
 const COMPRESSION_LEVEL: i32 = 1;
+/// Segments that await compression may exceed the budget by this length, until the next sync.
+const MAX_UNCOMPRESSED_BYTES: u64 = 128 << 20;
 const MAX_SEGMENT_BYTES: u64 = 4 << 20;
 /// A longer line is truncated, because the answer may cross a satellite link.
 const MAX_STORED_LINE_BYTES: usize = 8 << 10;
@@ -170,6 +172,8 @@ struct LineStoreState {
     append_count: u64,
     /// The segments that were sealed since the last sync began.
     uncompressed: Vec<LineSegment>,
+    /// The length of the sealed segments that await compression, also in the sync in progress.
+    uncompressed_bytes: u64,
     /// Whether a file was created or renamed since the last sync began.
     has_new_names: bool,
 }
@@ -224,6 +228,7 @@ impl LineStore {
                 current_file: None,
                 append_count: 0,
                 uncompressed: Vec::new(),
+                uncompressed_bytes: 0,
                 has_new_names: false,
             }),
             synced_count: Arc::default(),
@@ -278,6 +283,7 @@ impl LineStore {
         )?;
         state.has_new_names = true;
         state.uncompressed.push(state.current);
+        state.uncompressed_bytes += state.current.byte_count;
         state.sealed.push_back(state.current);
         state.current = LineSegment::new(state.current.number + 1);
         self.evict_segments(state)
@@ -311,16 +317,19 @@ impl LineStore {
         let segments = std::mem::take(&mut state.uncompressed);
         let has_new_names = std::mem::take(&mut state.has_new_names);
         drop(state);
-        let mut files = Vec::from_iter(current_file);
+        let (mut files, mut eviction) = (Vec::from_iter(current_file), Ok(()));
         for segment in segments {
             let path = self.directory.join(segment.get_file_name());
             // After an error the segment stays readable as it is, unless it was evicted.
             if self.compress_segment(&path, segment.number).is_err() {
                 files.extend(File::open(path).ok().map(Arc::new));
             }
+            let state = &mut *self.state.lock();
+            state.uncompressed_bytes -= segment.byte_count;
+            eviction = eviction.and(self.evict_segments(state));
         }
         if self.skips_syncs {
-            return Ok(append_count);
+            return eviction.map(|()| append_count);
         }
         files.iter().try_for_each(|file| file.sync_data())?;
         if has_new_names {
@@ -328,7 +337,7 @@ impl LineStore {
                 File::open(directory)?.sync_all()?;
             }
         }
-        Ok(append_count)
+        eviction.map(|()| append_count)
     }
 
     /// Replaces the sealed segment `number`, which is at `path`, with its compressed form.
@@ -354,10 +363,15 @@ impl LineStore {
 
     /// Deletes the oldest segments until a full current one fits in the budget.
     fn evict_segments(&self, state: &mut LineStoreState) -> io::Result<()> {
-        while state.get_sealed_bytes() + self.segment_bytes > self.budget_bytes
+        while state.get_sealed_bytes() + self.segment_bytes
+            > self.budget_bytes + state.uncompressed_bytes.min(MAX_UNCOMPRESSED_BYTES)
             && let Some(oldest) = state.sealed.pop_front()
         {
-            (state.uncompressed).retain(|segment| segment.number != oldest.number);
+            for segment in
+                (state.uncompressed).extract_if(.., |segment| segment.number == oldest.number)
+            {
+                state.uncompressed_bytes -= segment.byte_count;
+            }
             fs::remove_file(self.directory.join(oldest.get_file_name()))?;
         }
         Ok(())
@@ -516,6 +530,18 @@ mod tests {
             .acquire_many(MAX_QUEUED_LOOKUPS as u32)
             .await;
         assert_eq!(store.clone().find_lines(keys).await, []);
+    }
+
+    #[tokio::test]
+    async fn lines_that_await_compression_evict_no_others() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = Arc::new(LineStore::open(directory.path(), 1 << 20, [1; 32]).unwrap());
+        let key = append_line(&store, 5, 0, "first");
+        for index in 1..1000 {
+            append_unsynced_line(&store, 6, index, &"x".repeat(4000));
+        }
+        store.sync_lines().await.unwrap();
+        assert!(store.find_lines(vec![key]).await[0].is_some());
     }
 
     #[tokio::test]
