@@ -18,7 +18,7 @@ use super::content::Content;
 use super::reader::{
     CommittedOffset, DeviceInode, FileReader, LineSink, Progress, get_file_id, get_modified_ns,
 };
-use super::rotation::{DirectoryCache, is_rotated_path};
+use super::rotation::{DirectoryCache, is_rotated_path, list_log_names};
 use crate::driver::get_unix_ms;
 
 /// How long a writer may take to reopen its log after a rotation.
@@ -62,7 +62,8 @@ pub struct Follower<S, F> {
     /// The same for the last save before the start. The first scan takes it, for the missing logs.
     save_time_ns: Option<i64>,
     /// The logs that have appeared since the start, or whose rotations the first scan has opened.
-    seen_paths: BTreeSet<PathBuf>,
+    /// An unread rotation of a log has at least the modification time that is its value.
+    seen_paths: BTreeMap<PathBuf, i64>,
 }
 
 /// Returns the Unix time, less the resolution of modification times.
@@ -89,7 +90,7 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
             scan_time_ns: None,
             stop_time_ns: None,
             save_time_ns: None,
-            seen_paths: BTreeSet::new(),
+            seen_paths: BTreeMap::new(),
         }
     }
 
@@ -131,7 +132,9 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
             checkpoint.resolve_links();
             // A log that appears during the search must not make its failure final.
             let is_readable = checkpoint.has_readable_path();
-            if !self.resume_checkpoint(&checkpoint, &mut directories, now) {
+            if !self.resume_checkpoint(&checkpoint, &mut directories, now)
+                && !self.resume_as_rotation(&checkpoint, &mut directories, now)
+            {
                 if checkpoint.offset > 0 && checkpoint.missing_since_ms.is_none() {
                     let (path, offset) = (checkpoint.path.display(), checkpoint.offset);
                     tracing::warn!(%path, offset, "cannot find a rotated file; any lines after the offset are lost unless it reappears");
@@ -144,7 +147,8 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
             }
             add_known_time(&checkpoint);
         }
-        let previous_scan_ns = self.scan_time_ns.replace(get_scan_time_ns());
+        let scan_ns = get_scan_time_ns();
+        let previous_scan_ns = self.scan_time_ns.replace(scan_ns);
         // Ingestion may have blocked this thread for several rotations.
         for checkpoint in self.open_matching_files(now) {
             add_known_time(&checkpoint);
@@ -155,11 +159,15 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
         }
         for reader in &self.readers[previous_count..] {
             for path in reader.checkpoint.list_paths() {
-                let is_first =
-                    self.seen_paths.len() < MAX_SEEN_PATHS && self.seen_paths.insert(path.clone());
-                if let Some(known_ns) =
-                    (self.stop_time_ns.filter(|_| is_first)).or(previous_scan_ns)
-                {
+                let known_ns = match self.seen_paths.get(path) {
+                    Some(&unread_ns) => previous_scan_ns.map(|scan_ns| scan_ns.min(unread_ns)),
+                    None if self.seen_paths.len() < MAX_SEEN_PATHS => {
+                        self.seen_paths.insert(path.clone(), scan_ns);
+                        self.stop_time_ns.or(previous_scan_ns)
+                    }
+                    None => previous_scan_ns,
+                };
+                if let Some(known_ns) = known_ns {
                     known_times_ns.entry(path.clone()).or_insert(known_ns);
                 }
             }
@@ -171,7 +179,7 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
                         .is_ok_and(|metadata| get_modified_ns(&metadata) >= saved_ns)
                 };
                 if directories.list_rotations(&path).iter().any(is_unread) {
-                    self.seen_paths.insert(path.clone());
+                    self.seen_paths.insert(path.clone(), scan_ns);
                     known_times_ns.entry(path).or_insert(saved_ns);
                 }
             }
@@ -242,6 +250,11 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
                 Ok(Progress::AtEnd) if is_closing => {
                     let mut checkpoint = reader.checkpoint.clone();
                     checkpoint.is_finished = true;
+                    for path in checkpoint.list_paths() {
+                        if let Some(unread_ns) = self.seen_paths.get_mut(path) {
+                            *unread_ns = checkpoint.modified_ns.saturating_add(1).max(*unread_ns);
+                        }
+                    }
                     self.finished.retain(|other| *other != checkpoint);
                     self.finished.insert(0, checkpoint);
                     return false;
@@ -287,18 +300,45 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
         if checkpoint.offset == 0 && self.readers.iter().any(is_same_file) {
             return true;
         }
-        let mut try_path = |path: &PathBuf| {
-            fs::metadata(path).is_ok_and(|metadata| {
-                metadata.is_file() && !self.is_followed(get_file_id(&metadata))
-            }) && Content::open(path)
-                .and_then(|content| self.add_reader(content, checkpoint, now))
-                .unwrap_or(false)
-        };
+        let mut try_path = |path: &PathBuf| self.try_resume(path, checkpoint, now);
         checkpoint.list_paths().any(|path| {
             try_path(path)
                 || directories.list_rotations(path).iter().any(&mut try_path)
                 || (directories.list_uncompressed(path).iter()).any(&mut try_path)
         })
+    }
+
+    /// Like [`Self::resume_checkpoint`], for a file that was opened under the name of a rotation, and
+    /// has since become a later rotation of the same log.
+    fn resume_as_rotation(
+        &mut self,
+        checkpoint: &CommittedOffset,
+        directories: &mut DirectoryCache,
+        now: Instant,
+    ) -> bool {
+        let name = checkpoint.path.file_name().unwrap_or_default();
+        let min_modified_ns = checkpoint.modified_ns - MODIFICATION_TIME_RESOLUTION_MS * 1_000_000;
+        let mut renamed = checkpoint.clone();
+        list_log_names(&name.to_string_lossy()).iter().any(|name| {
+            renamed.path.set_file_name(name);
+            directories
+                .list_rotations(&renamed.path)
+                .iter()
+                .any(|path| {
+                    fs::metadata(path)
+                        .is_ok_and(|metadata| get_modified_ns(&metadata) >= min_modified_ns)
+                        && self.try_resume(path, &renamed, now)
+                })
+        })
+    }
+
+    /// Follows `path` from `checkpoint` and returns true, if it has that content and no reader.
+    fn try_resume(&mut self, path: &Path, checkpoint: &CommittedOffset, now: Instant) -> bool {
+        fs::metadata(path)
+            .is_ok_and(|metadata| metadata.is_file() && !self.is_followed(get_file_id(&metadata)))
+            && Content::open(path)
+                .and_then(|content| self.add_reader(content, checkpoint, now))
+                .unwrap_or(false)
     }
 
     /// Follows `rotated_path`, a rotation of `path`, unless it is older than `known_ns`, which is

@@ -91,7 +91,7 @@ pub fn is_rotated_path(path: &Path, log_path: &Path) -> bool {
 }
 
 /// Returns the names of which `name` can be an uncompressed rotation, the shortest stem first.
-fn list_log_names(name: &str) -> Vec<String> {
+pub fn list_log_names(name: &str) -> Vec<String> {
     let extension = name.rfind('.').map_or("", |index| &name[index..]);
     (name.match_indices(['.', '-', '_']))
         .flat_map(|(index, _)| ["", extension].map(|suffix| format!("{}{suffix}", &name[..index])))

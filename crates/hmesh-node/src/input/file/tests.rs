@@ -564,3 +564,38 @@ fn a_scan_before_the_truncation_is_read_leaves_the_copy_to_its_checkpoint() {
         assert_eq!(fixture.follower.as_ref().unwrap().missing_count, 0);
     }
 }
+
+#[test]
+fn a_log_that_reappears_late_loses_no_rotation_and_repeats_none() {
+    let mut fixture = Fixture::new();
+    fs::rename(fixture.get_path("a.log"), fixture.get_path("a.log.2")).unwrap();
+    for seconds in [1, 1000, 1] {
+        assert_eq!(fixture.poll_after(seconds), "");
+    }
+    // The clock of modification times may tick only every 10 ms.
+    std::thread::sleep(Duration::from_millis(50));
+    fixture.append_text("a.log.1", "two\n");
+    // A scan allows 2 s for the resolution of modification times.
+    std::thread::sleep(Duration::from_millis(2100));
+    assert_eq!(fixture.poll_after(1), "");
+    fixture.append_text("a.log", "three\n");
+    assert_eq!(fixture.poll_after(1), "three\ntwo\n");
+}
+
+#[test]
+fn a_rotation_that_the_pattern_matched_is_resumed_after_its_compression() {
+    let mut fixture = Fixture::new();
+    backdate_file(&fixture, "a.log");
+    fixture.append_text("a.1.log", "two\n");
+    fixture.start_follower(Vec::new());
+    assert_eq!(fixture.poll_after(1), "two\none\n");
+    let checkpoints = fixture.follower.take().unwrap().get_checkpoints();
+    fs::rename(fixture.get_path("a.log"), fixture.get_path("next")).unwrap();
+    fs::rename(fixture.get_path("a.1.log"), fixture.get_path("a.log")).unwrap();
+    fixture.compress_log("a.2.log.gz");
+    fs::rename(fixture.get_path("next"), fixture.get_path("a.1.log")).unwrap();
+    fixture.append_text("a.log", "three\n");
+    fixture.start_follower(checkpoints);
+    assert_eq!(fixture.poll_after(1), "three\n");
+    assert_eq!(fixture.follower.unwrap().missing_count, 0);
+}

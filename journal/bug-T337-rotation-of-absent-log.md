@@ -1,0 +1,12 @@
+# T337: a log that is created and rotated while the node is behind is lost
+- Class: L
+- State: fixed
+- Found by: a tester of the input and counting fixes, a model
+- Test: `crates/hmesh-node/src/input/file/tests.rs`: `a_log_that_reappears_late_loses_no_rotation_and_repeats_none`
+- Rerun: `rotation_of_missing_log` and its variant `full_disk` failed for the tester and pass now
+- Cost: with `nocreate`, a compressor that gives a finished rotation a new modification time has it read again
+
+A log that reappeared got only the rotations since the previous scan, and that time advanced while the log was absent.
+
+Each log now has its own time, which advances only when one of its rotations has been read to its end. The wait for the log's reappearance
+remains, as [T293](bug-T293-log-without-checkpoint.md) records.
