@@ -58,7 +58,7 @@ pub(super) fn parse_access<'a>(message: &'a str, record: &mut Record<'a>) -> Opt
 
     // Servers answer 400 to a Host header with spaces. Logged as the virtual host, it can imitate the
     // client, and the true one then looks like part of the user name.
-    let is_ambiguous = status == "400" && user.contains(' ');
+    let is_ambiguous = status == "400" && user.contains(' ') && !has_single_client(columns);
 
     record.time_ms = Some(time_ms);
     if !is_ambiguous {
@@ -82,6 +82,14 @@ pub(super) fn parse_access<'a>(message: &'a str, record: &mut Record<'a>) -> Opt
     }
     record.add_text("event.dataset", "web.access");
     Some(())
+}
+
+/// Returns whether `columns` start with `[VHOST ]CLIENT - `, and no later word can be the client.
+fn has_single_client(columns: &str) -> bool {
+    let words = columns.split(' ');
+    let clients = (words.clone().zip(words.skip(1)))
+        .filter(|&(word, next)| next == "-" && word != "-" && !word.starts_with('['));
+    starts_as_access_line(columns) && clients.count() == 1
 }
 
 /// Returns the virtual host, client and user. The user may contain spaces, and comes from the client.

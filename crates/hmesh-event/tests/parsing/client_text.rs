@@ -520,6 +520,24 @@ fn a_host_header_selects_no_other_format_in_an_access_log_file() {
 }
 
 #[test]
+fn an_extra_column_keeps_the_client_of_a_rejected_request() {
+    for columns in [
+        "C - [C] - -",
+        "C - - shop.example",
+        "shop.example C - - 443",
+    ] {
+        let columns = columns.replace('C', CLIENT);
+        for (host, expected) in [
+            (String::new(), Some(CLIENT)),
+            (format!("{VICTIM} - "), None),
+        ] {
+            let line = format!(r#"{host}{columns} [08/Jan/2027:09:59:00 +0000] "GET /a" 400 1"#);
+            assert_fields(&line, json!({"source.ip": expected}));
+        }
+    }
+}
+
+#[test]
 fn a_host_header_with_spaces_is_not_the_client() {
     let format_line = |host: &str| {
         format!(r#"{host} {CLIENT} - - [08/Jan/2027:09:59:00 +0000] "GET /.env" 400 1"#)
