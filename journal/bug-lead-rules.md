@@ -5,7 +5,7 @@
 - Test: `crates/hmesh-correlate/tests/correlate/contract.rs`: `a_sum_takes_the_numbers_in_an_array`; expected to fail: `a_sum_takes_an_array_whose_values_another_rule_counts`
 - Rerun: none; they have no check
 - Cost: an alert shows the sum in place of the elements, and so does a rule that is published later and counts the same field
-- Remaining: an array adds nothing to a sum if some rule of the pack also groups by or counts that field
+- Remaining: an array adds nothing to a sum if some rule of the pack also groups by or counts that field, or combines the sum with another input ([T338](bug-T338-array-sum-across-upgrade.md))
 - Upgrade: a `value_sum` over a field with arrays scores higher, from the events that upgraded nodes acknowledge
 
 A sum took a field only if it had one value. The origin now records the exact sum of an array's non-negative numbers as that value.

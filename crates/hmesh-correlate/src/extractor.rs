@@ -8,7 +8,7 @@ use hmesh_rules::MatchState;
 
 use crate::decimal::Decimal;
 use crate::derivation::{MAX_COMBINATIONS, SITE_FIELD, UPLINK_FIELD};
-use crate::plan::{Field, Token};
+use crate::plan::{Field, Leaf, Token};
 use crate::{
     BusyKeys, Contribution, MAX_OBSERVATION_BYTES, Observation, ObservationOrigin, ObservedField,
     RuleSet, Value, hash_name,
@@ -197,15 +197,24 @@ impl Extractor {
 }
 
 /// Returns the tags of the fields that `rules` sum, and neither group by nor count, ascending.
+///
+/// An amount enters the fingerprints of all leaves of its rule. So every leaf must sum the field, or
+/// its fact would differ from that of a copy which was recorded with the elements.
 fn list_amount_tags(rules: &RuleSet) -> Vec<u32> {
     let mut is_amount_by_tag = BTreeMap::new();
-    for leaf in rules.rules().iter().flat_map(|rule| &rule.plan.leaves) {
-        for (index, field) in leaf.fields.iter().enumerate() {
-            let is_in_tuple =
-                |token: &Token| matches!(token, Token::Tuple(indexes) if indexes.contains(&index));
-            let is_amount = !leaf.entity.contains(&index) && !leaf.tokens.iter().any(is_in_tuple);
-            for (tag, _) in &field.tags {
-                *is_amount_by_tag.entry(*tag).or_insert(true) &= is_amount;
+    for leaves in rules.rules().iter().map(|rule| &rule.plan.leaves) {
+        for leaf in leaves {
+            for (index, field) in leaf.fields.iter().enumerate() {
+                let is_in_tuple = |token: &Token| matches!(token, Token::Tuple(indexes) if indexes.contains(&index));
+                let sums_field = |other: &Leaf| {
+                    (other.tokens.iter()).any(|token| matches!(token, Token::Amount(index) if other.fields[*index].tags == field.tags))
+                };
+                let is_amount = !leaf.entity.contains(&index)
+                    && !leaf.tokens.iter().any(is_in_tuple)
+                    && leaves.iter().all(sums_field);
+                for (tag, _) in &field.tags {
+                    *is_amount_by_tag.entry(*tag).or_insert(true) &= is_amount;
+                }
             }
         }
     }

@@ -245,6 +245,10 @@ impl<'a> Event<'a> {
             first_occurrence: occurrence.number,
             repeat_count: self.repeat_count,
             is_summary: self.is_repeat_summary,
+            is_host_ambiguous: self.is_repeat_summary
+                && (self.get("host.name")).is_none_or(|name| {
+                    name.contains('.') && crate::parse_ip_address(name).is_none()
+                }),
         })
     }
 

@@ -44,6 +44,8 @@ pub(crate) struct MatchedLine {
     pub first_occurrence: u32,
     pub repeat_count: u32,
     pub is_summary: bool,
+    /// Whether it is a summary that names no host, or one with a domain. Evidence has only the first label.
+    pub is_host_ambiguous: bool,
 }
 
 #[derive(Default)]
@@ -101,6 +103,17 @@ impl RepeatSummary {
     /// The time of the previous line, if it is in the summary's stream.
     pub fn get_start_ms(&self) -> Option<i64> {
         Some(self.previous?.time_ms)
+    }
+
+    /// Returns the time and fingerprint of the previous line, if the host does not suffice to tell
+    /// full copies from another host's events. Their node must then have that line too.
+    pub fn get_required_copy(&self) -> Option<(i64, u32)> {
+        let previous =
+            (self.previous).filter(|line| self.line.is_host_ambiguous && !line.is_summary)?;
+        Some((
+            previous.time_ms,
+            compute_fingerprint(previous.content_hash, 0),
+        ))
     }
 
     /// Returns each fingerprint that a full copy of a repeat can have, and its earliest time.

@@ -45,7 +45,18 @@ impl Engine {
             if stored.len() >= BUSY_FACT_COUNT {
                 busy_keys.insert(key_hash, own.time_ms);
             }
-            (stored.iter().map(|fact| &fact.contribution))
+            let nodes = summary.get_required_copy().map(|required| {
+                let copies = stored.iter().filter(|fact| {
+                    let copy = &fact.contribution;
+                    (copy.time_ms, copy.fingerprint ^ amount_hash) == required
+                });
+                BTreeSet::from_iter(copies.map(|fact| fact.source.node))
+            });
+            (stored.iter())
+                .filter(|fact| {
+                    (nodes.as_ref()).is_none_or(|nodes| nodes.contains(&fact.source.node))
+                })
+                .map(|fact| &fact.contribution)
                 .filter(|copy| {
                     !copy.provenance.is_version_1()
                         && copy.provenance.get_host() == own.provenance.get_host()

@@ -96,6 +96,34 @@ fn a_sum_takes_the_numbers_in_an_array() {
     assert!(compute_sum(["0", "[1e308,1e308]"]).is_some());
 }
 
+#[test]
+fn an_array_changes_no_fingerprint_of_a_fact_without_its_amount() {
+    let rules = [
+        format_rule(
+            "inner",
+            "type: value_sum, rules: [b], timespan: 1h, condition: {gte: 9, field: bytes}",
+        ),
+        format_rule(
+            "outer",
+            "type: event_count, rules: [a, inner], timespan: 1h, condition: {gte: 6}",
+        ),
+    ];
+    let rules = try_compile_rules(&rules.concat()).unwrap();
+    let line = r#"{"@timestamp":"2027-01-08T00:00:00Z","kind":"ab","bytes":[1,2]}"#;
+    let mut parser = hmesh_event::Parser::default();
+    let event = parser
+        .parse_line(line.as_bytes(), START_MS)
+        .unwrap()
+        .unwrap();
+    let mut contributions = Vec::new();
+    Extractor::new(rules).extract_contributions(&event, &mut contributions);
+    // Release 0.2.0 hashes no array into a fingerprint.
+    assert_eq!(
+        contributions.first().map(|fact| fact.fingerprint),
+        event.get_fingerprints().next()
+    );
+}
+
 /// Returns the scores of a count and a sum of `bytes`, for the events `[1,2]` and `3`.
 fn count_and_sum_array() -> [f64; 2] {
     let rules = ["value_count", "value_sum"].map(|kind| {

@@ -149,3 +149,36 @@ fn full_copies_add_nothing_to_an_earlier_repeat_summary() {
         "a repeat summary and its later full copies count twice"
     );
 }
+
+/// Returns the lines of six failures of `hosts[0]`, and of six others of `hosts[1]` with a summary.
+fn format_two_runs(hosts: [&str; 2]) -> [Vec<String>; 2] {
+    let full = Vec::from_iter((1..7).map(format_failure));
+    let reduced = vec![format_failure(0), format_summary(12, 5)];
+    [(full, hosts[0]), (reduced, hosts[1])].map(|(lines, host)| {
+        Vec::from_iter(lines.iter().map(|line| line.replace("crane-7 ", host)))
+    })
+}
+
+#[test]
+fn a_repeat_summary_with_an_ambiguous_host_needs_a_copy_of_its_first_line() {
+    for hosts in [["ftp.dmz.example ", "ftp.ot.example "], ["", ""]] {
+        let [mut full, reduced] = format_two_runs(hosts);
+        assert_eq!(compute_score(&[&full, &reduced], false).score, 12.0);
+        full[5] = reduced[0].clone();
+        assert_eq!(compute_score(&[&full, &reduced], false).score, 6.0);
+    }
+    let [full, reduced] = format_two_runs(["ftp ", "ftp "]);
+    assert_eq!(compute_score(&[&full[..5], &reduced], false).score, 6.0);
+}
+
+#[test]
+#[should_panic(expected = "a summary takes the events of a host with its first label")]
+fn a_repeat_summary_takes_no_events_of_another_host_of_its_node() {
+    let count_events = |hosts| compute_score(&[&format_two_runs(hosts).concat()], false).score;
+    assert_eq!(count_events(["ftp-1 ", "ftp-2 "]), 12.0);
+    assert_eq!(
+        count_events(["ftp.dmz.example ", "ftp.ot.example "]),
+        12.0,
+        "a summary takes the events of a host with its first label"
+    );
+}
