@@ -3,7 +3,7 @@
 - State: partly fixed
 - Found by: the formats tester, a model
 - Test: `crates/hmesh-node/src/input/file/tests.rs`: `a_log_without_a_checkpoint_loses_no_rotation_from_before_the_start`, `a_rotation_from_before_the_start_is_read_although_its_log_has_never_appeared`; expected to fail: `a_rotation_that_appears_after_the_start_is_read_without_its_log`
-- Rerun: `rotation_without_checkpoint` failed for the tester and passes now
+- Rerun: `rotation_without_checkpoint` failed for the tester and passes now. One of two runs of `rotation_fuzz:zone-3` lost 2 lines of one `nocreate` log; its history fits the remaining case, which was not confirmed
 - Cost: none known
 - Remaining: if the directory of such a log is mounted after the start, or the log is created and rotated between two scans, its rotation is read only when the log reappears, and may be lost if the node restarts first
 

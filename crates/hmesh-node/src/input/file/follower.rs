@@ -377,18 +377,18 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
     /// it from the end of their common content and returns true.
     fn resume_copy(&mut self, path: &Path, rotated_path: &Path, now: Instant) -> io::Result<bool> {
         let mut checkpoints = Vec::new();
+        // If the pattern matches rotations, a checkpoint may have the name of one.
+        let is_of_log = |checkpoint: &CommittedOffset| {
+            (checkpoint.list_paths()).any(|name| name == path || is_rotated_path(name, path))
+        };
         for reader in &mut self.readers {
-            if reader.checkpoint.has_path(path) && !reader.is_matched && !reader.is_compressed() {
+            if is_of_log(&reader.checkpoint) && !reader.is_matched && !reader.is_compressed() {
                 // The open file may have grown since the copy was made.
                 checkpoints.extend([reader.read_end_offset()?, reader.checkpoint.clone()]);
             }
         }
         let closed = self.finished.iter().chain(&self.before_truncation);
-        checkpoints.extend(
-            closed
-                .filter(|checkpoint| checkpoint.has_path(path))
-                .cloned(),
-        );
+        checkpoints.extend(closed.filter(|checkpoint| is_of_log(checkpoint)).cloned());
         self.resume_longest(rotated_path, checkpoints, now)
     }
 

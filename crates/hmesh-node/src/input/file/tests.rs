@@ -599,3 +599,17 @@ fn a_rotation_that_the_pattern_matched_is_resumed_after_its_compression() {
     assert_eq!(fixture.poll_after(1), "three\n");
     assert_eq!(fixture.follower.unwrap().missing_count, 0);
 }
+
+#[test]
+fn an_open_rotation_that_the_pattern_matched_is_not_read_again_after_its_compression() {
+    let mut fixture = Fixture::new();
+    backdate_file(&fixture, "a.log");
+    fixture.append_text("a.1.log", "two\n");
+    fixture.start_follower(Vec::new());
+    assert_eq!(fixture.poll_after(1), "two\none\n");
+    fs::rename(fixture.get_path("a.log"), fixture.get_path("a.log.1")).unwrap();
+    fixture.append_text("a.log", "two\n");
+    fixture.compress_log("a.2.log.gz");
+    fs::remove_file(fixture.get_path("a.1.log")).unwrap();
+    assert_eq!(fixture.poll_after(1), "");
+}
