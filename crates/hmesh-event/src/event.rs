@@ -233,10 +233,14 @@ impl<'a> Event<'a> {
         self.get_occurrence().follows_eviction
     }
 
+    pub(crate) fn is_message(&self) -> bool {
+        matches!(self.content, Content::Message { .. })
+    }
+
     /// Records that this line matched a rule. If it is a syslog summary that may stand for events of
     /// earlier seconds, returns what is known of them.
     pub fn record_match(&self) -> Option<RepeatSummary> {
-        matches!(self.content, Content::Message { .. }).then_some(())?;
+        self.is_message().then_some(())?;
         let occurrence = self.get_occurrence();
         self.recent_lines.record_match(MatchedLine {
             log_key: self.log_key,

@@ -11,6 +11,7 @@ mod event;
 mod fingerprint;
 mod formats;
 mod history;
+mod host_names;
 mod json;
 mod lines;
 mod parser;
@@ -27,6 +28,7 @@ pub use entity::{CanonicalValue, canonicalize_value, is_domain_field, parse_ip_a
 pub use error::{ParseError, TimeError};
 pub use event::{Event, Field, ValueKind};
 pub use history::SharedHistory;
+pub use host_names::RecentHostNames;
 pub use jiff::tz::TimeZone;
 pub use lines::LineReader;
 pub use parser::{Parser, ParserOptions};

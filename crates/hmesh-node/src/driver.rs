@@ -133,6 +133,10 @@ impl MeshHandle {
         result
     }
 
+    pub(crate) fn is_resuming(&self) -> bool {
+        self.apply_input(|state, now| state.mesh.is_resuming(now))
+    }
+
     fn track_submission<E>(
         &self,
         submit: impl FnOnce(&mut Mesh, Now) -> Result<SubmissionId, E>,

@@ -69,6 +69,27 @@ fn a_repeat_summary_counts_once_beside_its_full_copies() {
 }
 
 #[test]
+fn a_repeat_summary_takes_no_events_of_a_host_in_another_domain() {
+    let fleet = start_single_node();
+    let start_second = Timestamp::now().as_second() - 20;
+    let get_time = |offset: i64| Timestamp::from_second(start_second + offset).unwrap();
+    let full = Vec::from_iter((1..7).map(|offset| format_failure_at(get_time(offset), 1)));
+    let first_line = format_failure_at(get_time(0), 1);
+    for (lines, host) in [
+        (full, "ftp.dmz.example"),
+        (vec![first_line.clone()], "ftp.ot.example"),
+        (
+            vec![first_line, format_summary(get_time(12), 1, 5)],
+            "ftp.ot.example",
+        ),
+    ] {
+        let lines = Vec::from_iter(lines.iter().map(|line| line.replace("crane-7", host)));
+        fleet.get_client(NODE).post_events(&lines).unwrap();
+    }
+    assert_eq!(fleet.get_score(NODE, ADDRESS), 12.0);
+}
+
+#[test]
 fn a_line_with_too_many_repeats_is_counted_as_a_drop() {
     let fleet = start_single_node();
     for (repeat_count, expected_count) in [(1000, 0.0), (1001, 1.0)] {

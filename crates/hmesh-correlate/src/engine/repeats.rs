@@ -21,10 +21,13 @@ impl Engine {
     /// Without the previous line, that is done only if some repeats of the summary's own second are
     /// stored, which shows that it is sent again or has full copies.
     ///
+    /// Evidence has only a host's first label. `is_other_host` excludes events by time and fingerprint.
+    ///
     /// The repeats stay distinct, and each is either unchanged or a copy of a stored event.
     pub fn identify_repeats(
         &mut self,
         summary: &RepeatSummary,
+        is_other_host: &dyn Fn(i64, u32) -> bool,
         origin: &ObservationOrigin<'_>,
         busy_keys: &mut BusyKeys,
         repeats: &mut [Observation],
@@ -65,6 +68,7 @@ impl Engine {
                 .map(|copy| (copy.time_ms, copy.fingerprint ^ amount_hash))
                 .filter(|(time_ms, fingerprint)| {
                     (earliest_times_ms.get(fingerprint)).is_some_and(|from_ms| from_ms <= time_ms)
+                        && !is_other_host(*time_ms, *fingerprint)
                 })
                 .collect()
         };

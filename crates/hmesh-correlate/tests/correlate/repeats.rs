@@ -1,7 +1,7 @@
 //! A syslog summary of repeated messages, beside the full copies of another path.
 
 use hmesh_correlate::*;
-use hmesh_event::{Parser, ParserOptions};
+use hmesh_event::{Parser, ParserOptions, RecentHostNames};
 
 use crate::support::*;
 
@@ -34,6 +34,7 @@ fn compute_score(streams: &[&[String]], is_file: bool) -> Score {
     let mut origin = ObservationOrigin::default();
     for (node, lines) in (1..).zip(streams) {
         (origin.source.node, origin.source.log) = (node, node);
+        let host_names = RecentHostNames::default();
         let mut parser = Parser::new(ParserOptions {
             count_equal_lines: is_file,
             ..ParserOptions::default()
@@ -46,8 +47,16 @@ fn compute_score(streams: &[&[String]], is_file: bool) -> Score {
             let (mut observations, mut facts) = (Vec::new(), Vec::new());
             extractor.extract_observations(&event, &mut observations);
             if let Some(summary) = event.record_match() {
-                engine.identify_repeats(&summary, &origin, &mut busy_keys, &mut observations);
+                let is_other_host = host_names.build_other_host_test(&event);
+                engine.identify_repeats(
+                    &summary,
+                    &is_other_host,
+                    &origin,
+                    &mut busy_keys,
+                    &mut observations,
+                );
             }
+            host_names.record_event(&event);
             for observation in &observations {
                 origin.source.sequence += 1;
                 rules.derive_facts(observation, &origin, &mut facts);
@@ -172,7 +181,6 @@ fn a_repeat_summary_with_an_ambiguous_host_needs_a_copy_of_its_first_line() {
 }
 
 #[test]
-#[should_panic(expected = "a summary takes the events of a host with its first label")]
 fn a_repeat_summary_takes_no_events_of_another_host_of_its_node() {
     let count_events = |hosts| compute_score(&[&format_two_runs(hosts).concat()], false).score;
     assert_eq!(count_events(["ftp-1 ", "ftp-2 "]), 12.0);
@@ -180,5 +188,31 @@ fn a_repeat_summary_takes_no_events_of_another_host_of_its_node() {
         count_events(["ftp.dmz.example ", "ftp.ot.example "]),
         12.0,
         "a summary takes the events of a host with its first label"
+    );
+}
+
+#[test]
+fn a_repeat_summary_matches_the_full_copies_of_its_host_in_any_spelling() {
+    for host in ["ftp.ot.example ", "FTP.OT.example. ", "ftp "] {
+        let [mut full, reduced] = format_two_runs([host, "ftp.ot.example "]);
+        full[5] = format_failure(0).replace("crane-7 ", host);
+        let score = compute_score(&[&[full, reduced].concat()], false);
+        assert_eq!(score.score, 6.0, "{host}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a summary takes the events of another node's host with its first label")]
+fn a_repeat_summary_takes_no_events_of_another_host_whose_first_line_shares_its_second() {
+    let count_events = |hosts: [&str; 2]| {
+        let [mut full, reduced] = format_two_runs(hosts);
+        full[5] = format_failure(0).replace("crane-7 ", hosts[0]);
+        compute_score(&[&full, &reduced], false).score
+    };
+    assert_eq!(count_events(["ftp-1 ", "ftp-2 "]), 11.0);
+    assert_eq!(
+        count_events(["ftp.dmz.example ", "ftp.ot.example "]),
+        11.0,
+        "a summary takes the events of another node's host with its first label"
     );
 }

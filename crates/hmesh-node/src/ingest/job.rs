@@ -108,11 +108,14 @@ impl Job {
                         ingestor.count_drop(DropReason::EqualLineLimit);
                     }
                     if let Some(summary) = event.record_match() {
+                        let is_other_host = ingestor.host_names.build_other_host_test(&event);
+                        let busy_keys = &mut extractor.busy_keys;
                         (ingestor.mesh).run_query(|mesh| {
-                            mesh.identify_repeats(&summary, &mut extractor.busy_keys, extracted)
+                            mesh.identify_repeats(&summary, &is_other_host, busy_keys, extracted)
                         });
                         unclocked_bytes += CLOCK_INTERVAL_BYTES;
                     }
+                    ingestor.host_names.record_event(&event);
                     for simultaneous in
                         extracted.chunk_by(|left, right| left.time_ms == right.time_ms)
                     {

@@ -24,7 +24,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hmesh_correlate::{Extractor, Observation, RuleSet};
-use hmesh_event::{Parser, TimeZone};
+use hmesh_event::{Parser, RecentHostNames, TimeZone};
 use hmesh_proto::SubmitError;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -74,6 +74,7 @@ pub struct Ingestor {
     system_zone: Mutex<TimeZone>,
     deferred: Arc<tokio::sync::Mutex<DeferredStore>>,
     history: HistoryStore,
+    host_names: RecentHostNames,
     /// See [`hmesh_event::ParserOptions::version_1_end_ms`].
     version_1_end_ms: Option<i64>,
     free_workers: Arc<Semaphore>,
@@ -105,6 +106,7 @@ impl Ingestor {
             system_zone: Mutex::new(TimeZone::system()),
             deferred: Arc::new(DeferredStore::open(data_directory).into()),
             history: HistoryStore::open(data_directory),
+            host_names: RecentHostNames::default(),
             version_1_end_ms: crate::upgrade_time::read_upgrade_time(data_directory),
             free_workers: Arc::new(Semaphore::new(config.max_workers.get().into())),
             free_observations: Semaphore::new(MAX_UNSYNCED_OBSERVATIONS),

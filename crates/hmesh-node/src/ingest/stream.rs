@@ -16,6 +16,7 @@ use super::{
 
 const MAX_IDLE_PARSERS: usize = 8;
 const DISK_RETRY_DELAY: Duration = Duration::from_secs(1);
+const RESUMPTION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The records of one request, connection or file, in order.
 pub struct EventStream {
@@ -119,6 +120,18 @@ impl EventStream {
         Ok(())
     }
 
+    /// A repeat summary is matched with the site's evidence once, so after a pause it waits for the
+    /// node to catch up. Plain syslog does not wait, because its senders could lose lines.
+    async fn wait_for_full_copies(&mut self, batch: &Batch) {
+        if (self.protocol == Protocol::File || self.protocol.has_client_retries())
+            && memchr::memmem::find(batch.get_bytes(), b"message repeated ").is_some()
+        {
+            while self.ingestor.mesh.is_resuming() {
+                tokio::time::sleep(RESUMPTION_POLL_INTERVAL).await;
+            }
+        }
+    }
+
     /// Returns `Ok` once all observations of `batch` are on disk. If the disk fails and the client
     /// cannot send the batch again, this retries until the disk works. An error ends the stream.
     pub async fn ingest_batch(&mut self, batch: Batch) -> Result<Report, SubmitError> {
@@ -127,6 +140,7 @@ impl EventStream {
             return Ok(Report::default());
         }
         self.ingestor.gate.wait_until_open(self.protocol).await;
+        self.wait_for_full_copies(&batch).await;
         let started = Instant::now();
         let time_zone =
             (self.time_zone.clone()).unwrap_or_else(|| self.ingestor.system_zone.lock().clone());

@@ -7,6 +7,12 @@ use crate::api::Now;
 
 /// Lateness up to this is ordinary scheduling delay.
 const STALL_TOLERANCE_MS: i64 = 150;
+/// After a stall of this length, evidence that the peers sent meanwhile may still be in transit.
+const PAUSE_MS: i64 = 1000;
+/// A pause of this length is always recorded.
+const LONG_PAUSE_MS: i64 = 5000;
+/// A shorter one within this time of the last is not, so that overload cannot keep an input waiting.
+const PAUSE_SPACING_MS: i64 = 60_000;
 
 pub struct Clock {
     start: Now,
@@ -14,6 +20,8 @@ pub struct Clock {
     stalled_ms: i64,
     /// The protocol time and the length of the last stall.
     last_stall_ms: (i64, i64),
+    /// The protocol time at which the last recorded pause ended.
+    resumed_ms: Option<i64>,
 }
 
 impl Clock {
@@ -23,6 +31,7 @@ impl Clock {
             monotonic_ms: start.monotonic_ms,
             stalled_ms: 0,
             last_stall_ms: (0, 0),
+            resumed_ms: None,
         }
     }
 
@@ -41,6 +50,13 @@ impl Clock {
         if stall_ms > 0 {
             self.last_stall_ms = (self.get_time_ms(), stall_ms);
         }
+        let min_pause_ms = match self.get_time_since_pause_ms() {
+            Some(..PAUSE_SPACING_MS) => LONG_PAUSE_MS,
+            _ => PAUSE_MS,
+        };
+        if stall_ms >= min_pause_ms {
+            self.resumed_ms = Some(self.get_time_ms());
+        }
         (stall_ms > 0).then_some(stall_ms + STALL_TOLERANCE_MS)
     }
 
@@ -52,6 +68,11 @@ impl Clock {
         } else {
             0
         }
+    }
+
+    /// Returns the protocol time since the last recorded pause.
+    pub fn get_time_since_pause_ms(&self) -> Option<i64> {
+        Some(self.get_time_ms() - self.resumed_ms?)
     }
 
     pub fn convert_to_monotonic(&self, time_ms: i64) -> i64 {

@@ -136,6 +136,14 @@ impl Fleet {
         self.network.remove_routes(host);
     }
 
+    /// Runs `action` while `host` gets no input. Its connections end without notice to it.
+    pub fn pause_host(&mut self, host: HostIndex, action: impl FnOnce(&mut Fleet)) {
+        let mesh = self.hosts[host].mesh.take();
+        self.network.remove_routes(host);
+        action(self);
+        self.hosts[host].mesh = mesh;
+    }
+
     pub fn restart_host(&mut self, host: HostIndex) {
         self.stop_host(host);
         self.hosts[host].mesh = Some(Mesh::new(

@@ -20,6 +20,12 @@ use crate::link::{LinkKind, is_dialled};
 use crate::log::{ANNOTATION_SCOPE, Stream};
 use crate::lookup::LINES_HOP_LIMIT;
 use crate::storage::SyncToken;
+use crate::tree::is_index_current;
+
+/// The time after a pause in which closed links are noticed and replaced.
+const RECONNECTION_MS: i64 = 3000;
+/// The longest time after a pause for which [`Mesh::is_resuming`] holds.
+const RESUMPTION_TIMEOUT_MS: i64 = 10_000;
 
 impl Mesh {
     /// Reports a completed handshake, dialled or accepted.
@@ -197,10 +203,23 @@ impl Mesh {
             .finish_request(&mut self.context, request, Some(LookupAnswer::Lines(lines)));
     }
 
+    /// Whether this process has just been paused, and may lack evidence that its site already has.
+    pub fn is_resuming(&mut self, now: Now) -> bool {
+        self.advance_clock(now);
+        match self.context.clock.get_time_since_pause_ms() {
+            Some(..RECONNECTION_MS) => true,
+            Some(RECONNECTION_MS..RESUMPTION_TIMEOUT_MS) => {
+                !is_index_current(&self.context, &self.replicas, &self.replicator)
+            }
+            _ => false,
+        }
+    }
+
     /// Applies [`hmesh_correlate::Engine::identify_repeats`] with the evidence of this site.
     pub fn identify_repeats(
         &mut self,
         summary: &RepeatSummary,
+        is_other_host: &dyn Fn(i64, u32) -> bool,
         busy_keys: &mut BusyKeys,
         repeats: &mut [Observation],
     ) {
@@ -211,7 +230,7 @@ impl Mesh {
             ..ObservationOrigin::default()
         };
         if let Some(engine) = self.replicas.get_engine(&identity.site) {
-            engine.identify_repeats(summary, &origin, busy_keys, repeats);
+            engine.identify_repeats(summary, is_other_host, &origin, busy_keys, repeats);
         }
     }
 

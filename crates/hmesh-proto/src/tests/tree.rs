@@ -172,3 +172,36 @@ fn evidence_reaches_every_node_in_time_although_one_link_of_the_tree_is_cut() {
         }
     }
 }
+
+#[test]
+fn a_paused_node_is_resuming_until_it_has_the_evidence_of_its_site() {
+    for (paused, pause_ms) in (0..3).flat_map(|host| [(host, 2000), (host, 15_000)]) {
+        let mut fleet = Fleet::start(&[("port", 3)]);
+        assert!(!fleet.apply_input(paused, crate::Mesh::is_resuming));
+        let origin = (paused + 1) % 3;
+        let node = fleet.get_identity(origin).node;
+        let has_evidence = |fleet: &mut Fleet| {
+            (fleet.get_mesh(paused).context.logs.held.iter_logs())
+                .any(|log| log.origin == node && log.stream.is_evidence())
+        };
+        fleet.pause_host(paused, |fleet| {
+            fleet.submit_events(origin, &build_key(LARGE_RULE, "ops"), 0..6);
+            fleet.run_for(pause_ms);
+        });
+        assert!(!has_evidence(&mut fleet));
+        fleet.run_until(10_000, |fleet| {
+            !fleet.apply_input(paused, crate::Mesh::is_resuming)
+        });
+        assert!(has_evidence(&mut fleet), "host {paused}, {pause_ms} ms");
+    }
+}
+
+#[test]
+fn frequent_short_pauses_start_one_resumption() {
+    let mut fleet = Fleet::start(&[("port", 1)]);
+    for (pause_ms, expected) in [(500, false), (2000, true), (2000, false), (6000, true)] {
+        fleet.pause_host(0, |fleet| fleet.run_for(pause_ms));
+        assert_eq!(fleet.apply_input(0, crate::Mesh::is_resuming), expected);
+        fleet.run_for(4000);
+    }
+}

@@ -112,6 +112,12 @@ fn has_caught_up_with_ready_peer(context: &Context, replicator: &Replicator) -> 
         .any(|inbound| inbound.is_server_ready && inbound.is_caught_up())
 }
 
+/// Whether the site's index has all that the present tree subscriptions offered.
+pub fn is_index_current(context: &Context, replicas: &Replicas, replicator: &Replicator) -> bool {
+    replicas.is_indexed(context.identity.site)
+        && iter_tree_subscriptions(context, replicator).all(Inbound::is_caught_up)
+}
+
 impl Tree {
     pub fn has_synchronized(&self) -> bool {
         self.has_synchronized
@@ -176,8 +182,6 @@ impl Tree {
         // A peer's backlog can arrive before the view lists the peer, whose evidence is masked until then.
         let has_joined = context.membership.view.ready_count > 0
             && has_caught_up_with_ready_peer(context, replicator);
-        replicas.is_indexed(context.identity.site)
-            && iter_tree_subscriptions(context, replicator).all(Inbound::is_caught_up)
-            && (is_cold_start || has_joined)
+        is_index_current(context, replicas, replicator) && (is_cold_start || has_joined)
     }
 }
