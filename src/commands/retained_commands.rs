@@ -8,27 +8,30 @@ use std::io::ErrorKind;
 use std::path::PathBuf;
 
 use anyhow::Context;
+use hmesh_credentials::write_text_file;
 use hmesh_identity::PublicKey;
 use hmesh_proto::Position;
 
 /// One hidden file in each of some directories.
 pub struct RetainedCommands {
-    paths: Vec<PathBuf>,
+    directories: Vec<PathBuf>,
+    file_name: String,
 }
 
 impl RetainedCommands {
     pub fn new(directories: &[PathBuf], revoked_key: PublicKey) -> Self {
-        let name = format!(".retained-{revoked_key}.json");
         Self {
-            paths: Vec::from_iter(directories.iter().map(|directory| directory.join(&name))),
+            directories: directories.to_vec(),
+            file_name: format!(".retained-{revoked_key}.json"),
         }
     }
 
     /// Returns the union of `positions` and the stored ones.
     pub fn merge_positions(&self, positions: Vec<Position>) -> anyhow::Result<Vec<Position>> {
         let mut union = BTreeSet::from_iter(positions);
-        for path in &self.paths {
-            let stored: anyhow::Result<Vec<Position>> = match std::fs::read(path) {
+        for directory in &self.directories {
+            let path = directory.join(&self.file_name);
+            let stored: anyhow::Result<Vec<Position>> = match std::fs::read(&path) {
                 Ok(bytes) => serde_json::from_slice(&bytes).map_err(Into::into),
                 Err(error) if error.kind() == ErrorKind::NotFound => continue,
                 Err(error) => Err(error.into()),
@@ -40,12 +43,15 @@ impl RetainedCommands {
 
     /// Fails only if no directory is writable.
     pub fn store_positions(&self, positions: &[Position]) -> anyhow::Result<()> {
-        let json = serde_json::to_vec(positions)?;
-        let results = self.paths.iter().map(|path| {
-            let temporary_path = path.with_added_extension("new");
-            (std::fs::write(&temporary_path, &json))
-                .and_then(|()| std::fs::rename(&temporary_path, path))
-                .with_context(|| format!("cannot write {}", path.display()))
+        let json = serde_json::to_string(positions)?;
+        let results = self.directories.iter().map(|directory| {
+            anyhow::ensure!(
+                directory.is_dir(),
+                "{} is not a directory",
+                directory.display()
+            );
+            write_text_file(directory, &self.file_name, json.clone())
+                .context("cannot write the retained commands")
         });
         results.reduce(Result::or).unwrap_or(Ok(()))
     }

@@ -82,6 +82,15 @@ fn write_file(
     })
 }
 
+/// Replaces `file_name` in `directory` with `text`, atomically and durably.
+pub fn write_text_file(
+    directory: &Path,
+    file_name: &str,
+    text: String,
+) -> Result<(), KeyFileError> {
+    write_file(directory, file_name, Ok(text))
+}
+
 /// Generates a random key.
 pub fn generate_private_key() -> PrivateKey {
     PrivateKey::from_seed(rand::random())

@@ -34,8 +34,8 @@ use self::mask::build_mask;
 use self::prover::{Proving, request_proofs};
 use self::waits::{
     FEED_DELAY_MS, RANK_WAIT_MS, compute_ring_wait_ms, compute_site_wait_ms, follows_recent_upload,
-    may_have_deleted_copies, may_lack_copies, must_await_backlog, must_await_copy,
-    must_await_upload,
+    may_have_deleted_copies, may_lack_copies, may_lack_refilled_copies, must_await_backlog,
+    must_await_copy, must_await_upload,
 };
 use crate::context::Context;
 use crate::encoding::compute_hash;
@@ -367,7 +367,8 @@ impl Decider {
             return self.put_candidate(key, candidate, Some(context.clock_ms + delay_ms));
         }
         context.counters.evaluations += 1;
-        let due_ms = match self.find_witness(context, replicas, ring, &key, &candidate) {
+        let finding = self.find_witness(context, replicas, replicator, ring, &key, &candidate);
+        let due_ms = match finding {
             Finding::Absent => {
                 if let Some(engine) = get_engine(context, replicas, ring, *tier) {
                     self.record_futile_search(context, engine, key);
@@ -394,6 +395,12 @@ impl Decider {
                         .clock_ms
                         .max(candidate.attempted_ms + UNPROVEN_RETRY_MS),
                 )
+            }
+            Finding::Found(witness) if may_lack_refilled_copies(context, replicator, &witness) => {
+                // This may last for days, so the candidate stays too young to hold up a settlement.
+                candidate.created_ms = context.clock_ms;
+                (candidate.one_host_witness_ms, candidate.backlog_deadline_ms) = (None, None);
+                Some(context.clock_ms + UPLOAD_RETRY_MS)
             }
             Finding::Found(witness)
                 if follows_recent_upload(
@@ -468,6 +475,7 @@ impl Decider {
         &self,
         context: &mut Context,
         replicas: &mut Replicas,
+        replicator: &Replicator,
         ring: &mut RingOwner,
         (tier, episode): &CandidateKey,
         candidate: &Candidate,
@@ -493,6 +501,19 @@ impl Decider {
         let Some(Finding::Found(mut witness)) = finding else {
             return finding.unwrap_or(Finding::Absent);
         };
+        // The evidence since the loss of the disks may suffice without the refill.
+        if may_lack_refilled_copies(context, replicator, &witness)
+            && let Some(Finding::Found(recent)) =
+                evaluate_visible(context, replicas, ring, *tier, |engine, is_visible| {
+                    engine.find_witness(episode, &|source: &Source| {
+                        is_visible(source)
+                            && is_provable(source)
+                            && !replicator.is_in_incomplete_refill((*source).into())
+                    })
+                })
+        {
+            witness = recent;
+        }
         for _ in 0..MAX_LATER_SEARCHES {
             if !may_lack_copies(context, replicas, *tier, &witness) {
                 break;

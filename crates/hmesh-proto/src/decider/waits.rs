@@ -202,6 +202,16 @@ fn may_have_underived_copies(context: &Context, replicas: &Replicas, witness: &W
         && !has_two_hosts(context, witness)
 }
 
+/// The same, because a refill has brought a copy and not yet its original.
+pub(super) fn may_lack_refilled_copies(
+    context: &Context,
+    replicator: &Replicator,
+    witness: &Witness,
+) -> bool {
+    (witness.facts.iter()).any(|fact| replicator.is_in_incomplete_refill(fact.source.into()))
+        && !has_two_hosts(context, witness)
+}
+
 /// Whether this site has acknowledged the first and the last event of `witness`.
 fn has_own_copies(context: &Context, replicas: &mut Replicas, witness: &Witness) -> bool {
     const MAX_READ_FACTS: usize = 256;

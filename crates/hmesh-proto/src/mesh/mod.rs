@@ -118,9 +118,9 @@ impl Mesh {
             control: Control::new(context.rules.clone()),
             retention: Retention::new(&mut context),
             origin: Origin::new(&mut context),
+            replicator: Replicator::load(&mut context),
             context,
             replicas: Replicas::default(),
-            replicator: Replicator::default(),
             tree: Tree::default(),
             route_check: RouteCheck::default(),
             gateway: Gateway::default(),
@@ -473,6 +473,7 @@ impl Mesh {
             Timer::Verification => {}
             Timer::Backlog => {
                 (self.replicator).prune_announced_positions(&self.context, &self.replicas);
+                self.replicator.finish_complete_refill(&mut self.context);
                 self.replicator.review_backlog_source(&mut self.context);
                 (self.retention).send_site_retentions(
                     &mut self.context,

@@ -81,6 +81,7 @@ impl Replicator {
     ) {
         let key = (site, source);
         if let Some(evidence) = self.accept_refill_offer(context, key, &positions) {
+            self.record_refill_positions(context, key, &evidence);
             positions = evidence;
         } else if (self.inbound.get(&key)).is_none_or(|inbound| inbound.purpose != Purpose::Tree) {
             return;

@@ -142,6 +142,8 @@ pub struct Replicator {
     /// For each vessel, the mirrors whose backlog its gateway was told to omit.
     backlog_senders: BTreeMap<SiteId, Vec<ConnectionId>>,
     announced: AnnouncedEvidence,
+    /// The evidence of this vessel's refill, until all of it has arrived.
+    refill_positions: Coverage,
     backlog_source: BacklogSource,
     urgency_filter: UrgencyFilter,
     storms: StormDetector,
@@ -337,6 +339,7 @@ impl Replicator {
                 if purpose == Purpose::Mirror && context.directory.is_vessel(site) {
                     self.expect_backlog(context, key, covered);
                 } else if purpose == Purpose::Tree {
+                    self.send_refill_positions(context, key);
                     self.queue_missing_positions(context, key, &covered);
                     self.apply_floor(context, connection);
                     let mut missing: Coverage = (covered.iter_site(site))
@@ -353,6 +356,9 @@ impl Replicator {
                 positions,
                 since_ms,
             } => self.handle_refill_request(key, positions, since_ms),
+            SyncMessage::RefillFollows(positions) => {
+                self.handle_refill_positions(context, key, &positions)
+            }
             SyncMessage::EvidenceFollows(positions) => {
                 self.handle_announced_positions(context, replicas, key, positions)
             }

@@ -3,8 +3,11 @@
 //! A mirror's answer to a subscription shows the gateway what the shore holds and the vessel lacks. The
 //! gateway requests that once its own site can supply nothing more. The mirror announces what it will
 //! send, so the vessel treats the transfer like the backlog of a heal.
+//!
+//! A refill can last for hours and be interrupted for days, and it can bring a copy before its original.
+//! Every node therefore stores its positions until all have arrived, for its decider.
 
-use hmesh_identity::SiteId;
+use hmesh_identity::{SiteId, Uplink};
 
 use super::{Replicator, is_within_range_limit};
 use crate::context::Context;
@@ -12,6 +15,8 @@ use crate::link::{SubscriptionKey, Urgency, get_site_keys, is_dialled};
 use crate::log::{ChunkId, Coverage, LogStore, Piece, Position, Stream};
 use crate::replicas::Replicas;
 use crate::wire::{Message, Purpose, SyncMessage};
+
+const STATE_NAME: &str = "refill-positions";
 
 /// Whether a refill carries `stream`. Notices and settlements reach a vessel anyway.
 fn is_refilled_stream(stream: Stream) -> bool {
@@ -29,19 +34,93 @@ fn select_offer(
     let mut offer: Coverage = (requested.iter())
         .flat_map(|(log, range)| signed.intersect(log, range).map(move |held| (log, held)))
         .collect();
-    // A restarted gateway also requests the prefixes of logs that it has expired.
+    offer.subtract(&logs.storage.select_older(since_ms));
+    // A restarted gateway also requests the prefixes of logs that it has expired. A log is not ordered
+    // by event time, so an old chunk says nothing about those before it.
     for log in Vec::from_iter(offer.iter_logs()) {
-        let sequence = offer.get_last_range(log).map_or(0, |range| range.end - 1);
-        let last_chunk = Position { log, sequence }.get_chunk();
-        if logs.read_chunk(last_chunk, |chunk| chunk.times.newest_ms < since_ms) {
-            offer.remove(log, 0..u64::MAX);
+        while let Some(range) = offer.get_last_range(log) {
+            let sequence = range.end - 1;
+            let last_chunk = Position { log, sequence }.get_chunk();
+            if !logs.read_chunk(last_chunk, |chunk| chunk.times.newest_ms < since_ms) {
+                break;
+            }
+            offer.remove(log, last_chunk.get_range_from(0));
         }
     }
-    offer.subtract(&logs.storage.select_older(since_ms));
     offer
 }
 
+/// Whether this node holds, or has refused as expired, all of `positions` that are not revoked.
+fn is_complete(logs: &LogStore, positions: &Coverage) -> bool {
+    let mut missing = positions.clone();
+    logs.retain_missing(&mut missing);
+    missing.subtract(&logs.revoked);
+    missing.is_empty()
+}
+
 impl Replicator {
+    pub fn load(context: &mut Context) -> Self {
+        Self {
+            refill_positions: context.load_state(STATE_NAME),
+            ..Self::default()
+        }
+    }
+
+    /// Whether `position` belongs to a refill of which a part has yet to arrive.
+    pub fn is_in_incomplete_refill(&self, position: Position) -> bool {
+        self.refill_positions.contains(position)
+    }
+
+    /// Stores the evidence `positions` of a refill if they are new, and relays them except to `source`.
+    pub(super) fn record_refill_positions(
+        &mut self,
+        context: &mut Context,
+        (site, source): SubscriptionKey,
+        positions: &Coverage,
+    ) {
+        if self.refill_positions.is_superset(positions) || is_complete(&context.logs, positions) {
+            return;
+        }
+        if !is_within_range_limit(&self.refill_positions, positions) {
+            return context.count_drop("announcement_over_limit");
+        }
+        self.refill_positions.extend(positions.iter_site(site));
+        context.store_state(STATE_NAME, &self.refill_positions);
+        for (key, outbound) in self.outbound.range(get_site_keys(site)) {
+            if key.1 != source && outbound.purpose == Purpose::Tree {
+                self.send_refill_positions(context, *key);
+            }
+        }
+    }
+
+    pub(super) fn send_refill_positions(&self, context: &mut Context, key: SubscriptionKey) {
+        if !self.refill_positions.is_empty() {
+            let message = SyncMessage::RefillFollows(self.refill_positions.clone());
+            context.links.send(key.1, Message::Sync(key.0, message));
+        }
+    }
+
+    pub(super) fn handle_refill_positions(
+        &mut self,
+        context: &mut Context,
+        key: SubscriptionKey,
+        positions: &Coverage,
+    ) {
+        if context.identity.uplink == Uplink::Satellite
+            && (self.inbound.get(&key)).is_some_and(|inbound| inbound.purpose == Purpose::Tree)
+        {
+            self.record_refill_positions(context, key, &positions.iter_site(key.0).collect());
+        }
+    }
+
+    /// Forgets the positions of a refill once all have arrived.
+    pub fn finish_complete_refill(&mut self, context: &mut Context) {
+        if !self.refill_positions.is_empty() && is_complete(&context.logs, &self.refill_positions) {
+            self.refill_positions = Coverage::default();
+            context.store_state(STATE_NAME, &self.refill_positions);
+        }
+    }
+
     /// Whether this node has all that its site holds, and keeps all of the retention period.
     fn has_whole_site(&self, context: &Context) -> bool {
         let subscriptions = self.inbound.range(get_site_keys(context.identity.site));

@@ -179,3 +179,86 @@ fn an_emptied_vessel_lists_the_alert_of_its_own_evidence() {
     assert!(is_listed_on_board(0));
     assert!(is_listed_on_board(2), "the vessel lacks the alert");
 }
+
+/// Submits `events` of `key` in one chunk of `host`'s log, which ends with them.
+fn submit_in_own_chunk(fleet: &mut Fleet, host: HostIndex, key: &Key, events: Range<u32>) {
+    let filler_count = crate::CHUNK_ENTRIES as u32 - events.len() as u32;
+    fleet.submit_events(host, &build_key(LARGE_RULE, "filler"), 0..filler_count);
+    fleet.submit_events(host, key, events);
+}
+
+/// Empties the vessel, and withholds the first chunk of host 2 from its refill while the result is set.
+fn start_incomplete_refill(fleet: &mut Fleet) -> Rc<Cell<bool>> {
+    fleet.run_for(REPAIR_MS);
+    let origin = fleet.get_identity(2).node;
+    let is_withheld = Rc::new(Cell::new(true));
+    let is_filtering = is_withheld.clone();
+    fleet.add_filter(PORT, move |recipient, payload| {
+        if let Payload::Pieces(_, pieces) = payload
+            && VESSEL.contains(&recipient)
+            && is_filtering.get()
+        {
+            pieces.retain(|piece| (piece.chunk.log.origin, piece.chunk.index) != (origin, 0));
+        }
+        true
+    });
+    wipe_hosts(fleet, VESSEL);
+    fleet.run_for(REPAIR_MS);
+    is_withheld
+}
+
+#[test]
+fn an_interrupted_refill_makes_no_copy_a_second_source() {
+    let mut fleet = start_fleet();
+    let [copied, open] = ["copied", "open"].map(|name| build_key(SMALL_RULE, name));
+    submit_in_own_chunk(&mut fleet, 2, &copied, 0..1);
+    fleet.submit_events(2, &copied, 1..3);
+    fleet.submit_events(2, &open, 0..2);
+    fleet.run_for(TIMELY_MS);
+    fleet.submit_events(3, &copied, 0..1);
+    let is_withheld = start_incomplete_refill(&mut fleet);
+    fleet.network.isolated = VESSEL.collect();
+    fleet.submit_events(3, &open, 2..3);
+    fleet.run_for(60_000);
+    assert!(!fleet.has_verified_alert(1, &copied));
+    VESSEL.for_each(|host| fleet.restart_host(host));
+    fleet.submit_events(3, &copied, 0..1);
+    fleet.run_for(60_000);
+    assert!(!fleet.has_verified_alert(1, &copied));
+    is_withheld.set(false);
+    fleet.network.isolated.clear();
+    fleet.run_for(60_000);
+    assert!(!fleet.has_verified_alert(fleet.console, &copied));
+    assert!(fleet.has_verified_alert(1, &open));
+}
+
+#[test]
+fn a_vessel_decides_its_new_evidence_during_an_interrupted_refill() {
+    let mut fleet = start_fleet();
+    let key = build_key(SMALL_RULE, "target");
+    submit_in_own_chunk(&mut fleet, 2, &build_key(SMALL_RULE, "other"), 0..1);
+    fleet.submit_events(2, &key, 0..2);
+    start_incomplete_refill(&mut fleet);
+    fleet.network.isolated = VESSEL.collect();
+    fleet.run_for(60_000);
+    fleet.submit_events(3, &key, 2..4);
+    fleet.submit_events(2, &key, 4..5);
+    fleet.run_for(TIMELY_MS);
+    assert!(fleet.has_verified_alert(1, &key));
+}
+
+#[test]
+fn a_refill_carries_the_current_evidence_of_a_log_that_ends_with_expired_events() {
+    let mut fleet = Fleet::create(&[("port", 1), ("vessel", VESSEL.len())]);
+    VESSEL.for_each(|host| fleet.hosts[host].config.retention_days = 3.0);
+    fleet.start_hosts();
+    let key = build_key(SMALL_RULE, "target");
+    submit_in_own_chunk(&mut fleet, 2, &key, 0..2);
+    fleet.submit_contributions(2, build_old_contributions(2 * DAY_MS));
+    fleet.run_for(REPAIR_MS);
+    restart_fleet_after(&mut fleet, 3 * DAY_MS / 2);
+    wipe_hosts(&mut fleet, VESSEL);
+    fleet.run_for(REPAIR_MS);
+    let entry_count = count_stored_entries(&fleet, 1, Stream::Evidence);
+    assert_eq!(entry_count, crate::CHUNK_ENTRIES as u64);
+}

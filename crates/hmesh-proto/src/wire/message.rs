@@ -148,6 +148,8 @@ pub enum SyncMessage {
     Restored,
     /// Asks a mirror for the `positions` that a vessel has lost, unless they precede `since_ms`.
     RequestRefill { positions: Coverage, since_ms: i64 },
+    /// Tells a tree neighbour all the evidence of an incomplete refill, also what has arrived.
+    RefillFollows(Coverage),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
