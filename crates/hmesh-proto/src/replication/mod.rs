@@ -105,8 +105,12 @@ pub struct Inbound {
     offer: BacklogOffer,
     /// What has arrived from others since a gateway was last told what this mirror holds.
     superseded: Coverage,
+    /// Whether `superseded` has a new log or a backlog of another mirror, which the vessel may have lost.
+    has_unreported_history: bool,
     /// What the mirror has yet to send, once this gateway has considered a refill on this subscription.
     refill: Option<Coverage>,
+    /// Whether the mirror has since named more positions that this gateway lacks.
+    is_refill_outdated: bool,
     required_ms: i64,
     caught_up: [bool; 2],
 }
@@ -124,7 +128,9 @@ impl Inbound {
             sketched: None,
             offer: BacklogOffer::default(),
             superseded: Coverage::default(),
+            has_unreported_history: false,
             refill: None,
+            is_refill_outdated: false,
             required_ms: clock_ms,
             caught_up: [false; 2],
         }
@@ -349,7 +355,10 @@ impl Replicator {
                     self.record_backlog_offer(context, key, &missing);
                 }
             }
-            SyncMessage::Omit(positions) => self.handle_omission(context, key, &positions),
+            SyncMessage::Omit(positions) => {
+                self.handle_omission(context, key, &positions);
+                self.record_mirrored_positions(context, key, positions);
+            }
             SyncMessage::Restore(positions) => self.handle_restoration(context, key, &positions),
             SyncMessage::Restored => self.confirm_restoration(key),
             SyncMessage::RequestRefill {

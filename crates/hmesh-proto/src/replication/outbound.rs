@@ -219,6 +219,16 @@ impl Outbound {
         &self.held_by_peer
     }
 
+    /// Adds `positions` to those that the peer holds and this node lacks. Returns whether any is new.
+    pub(super) fn extend_held_by_peer(&mut self, positions: &Coverage) -> bool {
+        let is_new = !self.held_by_peer.is_superset(positions)
+            && is_within_range_limit(&self.held_by_peer, positions);
+        if is_new {
+            self.held_by_peer.extend(positions.iter());
+        }
+        is_new
+    }
+
     pub fn count_backlog_entries(&self) -> u64 {
         // Only the last chunk of a log can be open; earlier ones are full.
         let chunks = self.live.iter().zip(self.live.keys().skip(1));

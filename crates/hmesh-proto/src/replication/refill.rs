@@ -133,13 +133,13 @@ impl Replicator {
                 .all(|inbound| inbound.purpose != Purpose::Tree || inbound.is_caught_up())
     }
 
-    /// On a gateway, requests one refill for each uplink, and withdraws what the tree has supplied since.
+    /// On a gateway, requests what the mirror has named and the vessel lacks, and withdraws what the tree has supplied since.
     pub fn reconcile_refill(&mut self, context: &mut Context) {
         let site = context.identity.site;
         let mut subscriptions = self.inbound.range_mut(get_site_keys(site));
-        if let Some((key, awaited)) =
-            subscriptions.find_map(|(key, inbound)| Some((key, inbound.refill.as_mut()?)))
-        {
+        if let Some((key, is_outdated, awaited)) = subscriptions.find_map(|(key, inbound)| {
+            Some((key, inbound.is_refill_outdated, inbound.refill.as_mut()?))
+        }) {
             let mut supplied = awaited.clone();
             context.logs.retain_missing(awaited);
             supplied.subtract(awaited);
@@ -147,7 +147,9 @@ impl Replicator {
                 let message = Message::Sync(site, SyncMessage::Omit(supplied));
                 context.links.send(key.1, message);
             }
-            return;
+            if !is_outdated || !awaited.is_empty() {
+                return;
+            }
         }
         let upload = (self.outbound.range(get_site_keys(site))).find(|(key, outbound)| {
             outbound.is_satellite_upload()
@@ -168,7 +170,26 @@ impl Replicator {
             };
             context.links.send(key.1, Message::Sync(site, request));
         }
-        (self.inbound.entry(key)).and_modify(|inbound| inbound.refill = Some(Coverage::default()));
+        (self.inbound.entry(key)).and_modify(|inbound| {
+            inbound.refill = Some(Coverage::default());
+            inbound.is_refill_outdated = false;
+        });
+    }
+
+    /// Makes a gateway consider another refill if its mirror holds `positions` that it lacks.
+    pub(super) fn record_mirrored_positions(
+        &mut self,
+        context: &Context,
+        key: SubscriptionKey,
+        mut positions: Coverage,
+    ) {
+        if let Some(outbound) = self.outbound.get_mut(&key)
+            && outbound.is_satellite_upload()
+            && let Some(inbound) = self.inbound.get_mut(&key)
+        {
+            context.logs.retain_missing(&mut positions);
+            inbound.is_refill_outdated |= outbound.extend_held_by_peer(&positions);
+        }
     }
 
     /// Records a mirror's announcement of a refill, and returns the part that the site must await.
@@ -216,6 +237,7 @@ impl Replicator {
 
     /// Starts each requested refill once this mirror has what the others hold.
     pub fn serve_refills(&mut self, context: &mut Context, replicas: &Replicas) {
+        self.report_mirrored_history(context, replicas);
         for (&(site, connection), outbound) in &mut self.outbound {
             if let Some((positions, since_ms)) = outbound.refill_request.take_if(|_| {
                 (replicas.get_replica(&site)).is_some_and(|replica| replica.is_synchronized)

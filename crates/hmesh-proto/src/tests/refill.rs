@@ -252,6 +252,7 @@ fn a_refill_carries_the_current_evidence_of_a_log_that_ends_with_expired_events(
     let mut fleet = Fleet::create(&[("port", 1), ("vessel", VESSEL.len())]);
     VESSEL.for_each(|host| fleet.hosts[host].config.retention_days = 3.0);
     fleet.start_hosts();
+    fleet.hosts[PORT].storage.lock_content().has_mixed_segments = true;
     let key = build_key(SMALL_RULE, "target");
     submit_in_own_chunk(&mut fleet, 2, &key, 0..2);
     fleet.submit_contributions(2, build_old_contributions(2 * DAY_MS));
@@ -261,4 +262,29 @@ fn a_refill_carries_the_current_evidence_of_a_log_that_ends_with_expired_events(
     fleet.run_for(REPAIR_MS);
     let entry_count = count_stored_entries(&fleet, 1, Stream::Evidence);
     assert_eq!(entry_count, crate::CHUNK_ENTRIES as u64);
+}
+
+#[test]
+fn a_mirror_refills_a_vessel_with_what_it_gets_from_another_mirror_later() {
+    for current_port in 0..2 {
+        let stale_port = 1 - current_port;
+        let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 1), ("vessel", 1)]);
+        let (vessel, key) = (2, build_key(SMALL_RULE, "target"));
+        fleet.stop_host(stale_port);
+        fleet.run_for(REPAIR_MS);
+        fleet.submit_events(vessel, &key, 0..2);
+        fleet.run_for(REPAIR_MS);
+        fleet.stop_host(current_port);
+        fleet.stop_host(vessel);
+        fleet.hosts[vessel].storage = MemoryStorage::default();
+        fleet.restart_host(stale_port);
+        fleet.restart_host(vessel);
+        fleet.run_for(60_000);
+        // The gateway keeps its mirror.
+        fleet.add_filter(current_port, move |recipient, _| recipient != vessel);
+        fleet.restart_host(current_port);
+        fleet.run_for(60_000);
+        let score = fleet.get_mesh(vessel).get_score(&key, START_MS + 9);
+        assert_eq!(score.unwrap().score, 2.0);
+    }
 }
