@@ -79,6 +79,8 @@ pub struct Context {
     pub clock: Clock,
     pub clock_ms: i64,
     pub unix_ms: i64,
+    /// How far `unix_ms` is ahead of the median of this process's and its peers' clocks.
+    pub clock_error_ms: i64,
     pub last_id: u64,
     pub counters: Counters,
     pub outputs: VecDeque<Output>,
@@ -119,6 +121,7 @@ impl Context {
             clock: Clock::new(now),
             clock_ms: 0,
             unix_ms: now.unix_ms,
+            clock_error_ms: 0,
             last_id: 0,
             counters: Counters::default(),
             outputs: VecDeque::new(),

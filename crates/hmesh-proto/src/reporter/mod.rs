@@ -47,10 +47,11 @@ fn emit_alert(
         replicas.verdicts.await_rule(position);
     }
     let mut alert = verdict.build_alert(is_rule_known);
-    // A change cannot follow a decision under it. If it does by the decider's clock and by this
-    // one, its publisher's clock was ahead.
+    // A change cannot follow a decision under it. If it does by the decider's clock and by most
+    // clocks here, its publisher's was ahead. This process may share that clock.
+    let median_ms = context.unix_ms.saturating_sub(context.clock_error_ms);
     let latest_change_ms =
-        (verdict.body.detected_ms.max(context.unix_ms)).saturating_add(MAX_CLOCK_SKEW_MS);
+        (verdict.body.detected_ms.max(median_ms)).saturating_add(MAX_CLOCK_SKEW_MS);
     alert.retroactive &= verdict.body.rule.definition().changed_ms <= Some(latest_change_ms);
     let origins = verdict.facts.iter().map(|proven| &proven.origin);
     alert.revoked =

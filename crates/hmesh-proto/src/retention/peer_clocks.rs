@@ -34,6 +34,8 @@ pub struct PeerClocks {
     steady_since_ms: i64,
     /// For each link, the offset of the peer's wall clock, or of its confirmed time if it is in this site.
     peer_offsets_ms: BTreeMap<ConnectionId, i64>,
+    /// For each link, the offset of the peer's wall clock.
+    peer_wall_offsets_ms: BTreeMap<ConnectionId, i64>,
     reported_offsets_ms: (i64, Option<i64>),
     stored: StoredClock,
 }
@@ -72,6 +74,7 @@ impl PeerClocks {
             wall_offset_ms,
             steady_since_ms: uptime_ms - steady_ms,
             peer_offsets_ms: BTreeMap::new(),
+            peer_wall_offsets_ms: BTreeMap::new(),
             reported_offsets_ms: (wall_offset_ms, confirmed_offset_ms),
             stored,
         };
@@ -107,6 +110,20 @@ impl PeerClocks {
         if peer.role == Role::Node {
             record_site_retention(context, peer.site, report.retention_ms);
         }
+        (self.peer_wall_offsets_ms).insert(connection, report.unix_ms.saturating_sub(uptime_ms));
+        self.update_clock_error(context);
+    }
+
+    /// Compares this process's wall clock with the lower median of it and those of its peers.
+    fn update_clock_error(&mut self, context: &mut Context) {
+        let wall_offset_ms = context.unix_ms - context.clock.get_uptime_ms();
+        (self.peer_wall_offsets_ms)
+            .retain(|connection, _| context.links.get(*connection).is_some());
+        let mut offsets_ms = Vec::from_iter(self.peer_wall_offsets_ms.values().copied());
+        let median_index = offsets_ms.len() / 2;
+        offsets_ms.push(wall_offset_ms);
+        let median_ms = *offsets_ms.select_nth_unstable(median_index).1;
+        context.clock_error_ms = wall_offset_ms.saturating_sub(median_ms);
     }
 
     /// Advances the confirmed time, and sets it and the retention period in the log store.
@@ -116,6 +133,7 @@ impl PeerClocks {
         if !is_close(Some(wall_offset_ms), Some(self.wall_offset_ms)) {
             (self.wall_offset_ms, self.steady_since_ms) = (wall_offset_ms, uptime_ms);
         }
+        self.update_clock_error(context);
         context.logs.history.retention_ms = choose_retention_ms(context);
         (self.peer_offsets_ms).retain(|connection, _| context.links.get(*connection).is_some());
         // What was stored before the clock's last step has expired by now, however wrong it is.

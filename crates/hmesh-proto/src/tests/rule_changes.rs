@@ -465,6 +465,27 @@ fn a_pack_from_a_clock_that_is_ahead_applies_from_its_arrival() {
     }
 }
 
+#[test]
+fn a_live_alert_is_not_retroactive_at_a_console_that_shares_the_publishers_wrong_clock() {
+    let mut fleet = start_fleet(&[LOGIN, &format_count("count", "login", 50)]);
+    let console = fleet.console;
+    fleet.hosts[console].clock_offset_ms = 2 * HOUR_MS;
+    fleet.restart_host(console);
+    fleet.run_for(REPAIR_MS);
+    let source = RuleSource {
+        path: "rules.yml".into(),
+        text: [LOGIN, &format_count("count", "login", 3)].join("\n---\n"),
+    };
+    let future_ms = fleet.now.unix_ms + 2 * HOUR_MS;
+    let pack = hmesh_rules::continue_pack(fleet.get_pack(0).sources(), &[source], future_ms);
+    let command = ControlCommand::PublishRules(pack.unwrap().sources);
+    fleet.submit_command(console, command).unwrap();
+    fleet.run_for(TIMELY_MS);
+    fleet.submit_logins(&[0, 1, 0], "user");
+    fleet.assert_alerts(REPAIR_MS, &["count user"]);
+    assert!(!fleet.collect_alerts()[0].retroactive);
+}
+
 /// Returns whether `hosts` alert on their events during an outage that begins before a pack from a
 /// clock that is ahead by `offset_ms`.
 fn has_alert_after_outage(hosts: [HostIndex; 2], offset_ms: i64) -> bool {
@@ -602,8 +623,8 @@ fn events_sent_again_after_an_overlapping_detection_rule_count_once() {
     assert_eq!(fleet.collect_alerts()[0].score, 3.0);
 }
 
-#[test]
-fn an_alert_of_earlier_events_is_retroactive_although_its_deciders_clock_is_slow() {
+/// Returns a fleet whose vessel, hosts 1 and 2, has decided an earlier episode with slow clocks.
+fn decide_earlier_episode_with_slow_clocks() -> Fleet {
     let mut fleet = Fleet::start(&[("port", 1), ("vessel", 2)]);
     fleet.publish_documents(&[LOGIN, &format_count("count", "login", 50)]);
     for host in [1, 2] {
@@ -621,7 +642,30 @@ fn an_alert_of_earlier_events_is_retroactive_although_its_deciders_clock_is_slow
     }
     fleet.publish_documents(&[LOGIN, &format_count("count", "login", 2)]);
     fleet.assert_alerts(REPAIR_MS, &["count user"]);
-    assert!(fleet.collect_alerts()[0].retroactive);
+    fleet
+}
+
+#[test]
+fn an_alert_of_earlier_events_is_retroactive_although_its_deciders_clock_is_slow() {
+    assert!(decide_earlier_episode_with_slow_clocks().collect_alerts()[0].retroactive);
+}
+
+#[test]
+#[should_panic(expected = "the slow site lists an earlier episode as live")]
+fn an_alert_of_earlier_events_is_retroactive_at_a_site_whose_clocks_are_slow() {
+    let fleet = decide_earlier_episode_with_slow_clocks();
+    let flags = [1, 2].map(|host| {
+        (fleet.hosts[host].outcomes.values())
+            .find_map(|outcome| match outcome {
+                crate::alert::VerdictOutcome::Accepted { alert, .. } => Some(alert.retroactive),
+                _ => None,
+            })
+            .unwrap()
+    });
+    assert_eq!(
+        flags, [true; 2],
+        "the slow site lists an earlier episode as live"
+    );
 }
 
 #[test]
