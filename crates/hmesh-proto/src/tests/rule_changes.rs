@@ -427,6 +427,51 @@ fn events_under_a_reused_name_count_for_their_own_rule() {
     fleet.assert_alerts(REPAIR_MS, &["logins target"]);
 }
 
+/// Returns a fleet with three logins, whose cut-off vessel has published its pack again after the login
+/// rule's name went to a probe rule. Also returns the documents with that rule.
+fn republish_old_pack() -> (Fleet, [String; 4]) {
+    let old_documents = [
+        &*format_detection("first", "login"),
+        &format_count("logins", "first", 4),
+    ];
+    let mut fleet = start_fleet(&old_documents);
+    fleet.submit_logins(&[0, 2, 0], "target");
+    fleet.network.isolated = [3, 4].into();
+    let documents = [
+        format_detection("second", "login"),
+        format_count("logins", "second", 4),
+        format_detection("first", "probe"),
+        format_count("probes", "first", 3),
+    ];
+    let texts = documents.each_ref().map(String::as_str);
+    fleet.publish_documents(&texts[..2]);
+    fleet.publish_documents(&texts);
+    fleet.publish_documents_at(3, &old_documents);
+    fleet.network.isolated.clear();
+    fleet.assert_alerts(REPAIR_MS, &[]);
+    (fleet, documents)
+}
+
+#[test]
+fn an_old_pack_that_a_stale_server_publishes_again_counts_its_history_once() {
+    let (mut fleet, _) = republish_old_pack();
+    fleet.submit_logins(&[2], "target");
+    fleet.assert_alerts(REPAIR_MS, &["logins target"]);
+    assert_eq!(fleet.collect_alerts()[0].score, 4.0);
+}
+
+#[test]
+#[should_panic(expected = "the old logins count as probes")]
+fn the_history_of_an_old_pack_that_was_published_again_counts_for_no_other_rule() {
+    let (mut fleet, documents) = republish_old_pack();
+    fleet.publish_documents(&documents.each_ref().map(String::as_str));
+    fleet.run_for(REPAIR_MS);
+    assert!(
+        fleet.collect_alerts().is_empty(),
+        "the old logins count as probes"
+    );
+}
+
 #[test]
 #[should_panic(expected = "logins count as probes")]
 fn events_under_a_reused_name_count_for_no_other_rule() {
@@ -486,9 +531,9 @@ fn a_live_alert_is_not_retroactive_at_a_console_that_shares_the_publishers_wrong
     assert!(!fleet.collect_alerts()[0].retroactive);
 }
 
-/// Returns whether `hosts` alert on their events during an outage that begins before a pack from a
+/// Returns a fleet in which `hosts` had an episode during an outage that began before a pack from a
 /// clock that is ahead by `offset_ms`.
-fn has_alert_after_outage(hosts: [HostIndex; 2], offset_ms: i64) -> bool {
+fn run_outage(hosts: [HostIndex; 2], offset_ms: i64) -> Fleet {
     let format_local = |threshold| {
         format_count("local", "login", threshold)
             .replace("type:", "site-local: {user.name: root}, type:")
@@ -508,7 +553,22 @@ fn has_alert_after_outage(hosts: [HostIndex; 2], offset_ms: i64) -> bool {
     restart_fleet_after(&mut fleet, 3 * DAY_MS);
     fleet.network.isolated.clear();
     fleet.run_for(REPAIR_MS);
-    !fleet.collect_alerts().is_empty()
+    fleet
+}
+
+fn has_alert_after_outage(hosts: [HostIndex; 2], offset_ms: i64) -> bool {
+    !run_outage(hosts, offset_ms).collect_alerts().is_empty()
+}
+
+#[test]
+#[should_panic(expected = "the vessel does not list its episode")]
+fn a_vessel_that_was_cut_off_lists_its_episode_under_a_pack_from_a_clock_that_is_ahead() {
+    let is_listed = |offset_ms| !run_outage([3, 4], offset_ms).hosts[3].outcomes.is_empty();
+    assert!(is_listed(0));
+    assert!(
+        is_listed(30 * DAY_MS),
+        "the vessel does not list its episode"
+    );
 }
 
 #[test]
@@ -657,7 +717,7 @@ fn an_alert_of_earlier_events_is_retroactive_at_a_site_whose_clocks_are_slow() {
     let flags = [1, 2].map(|host| {
         (fleet.hosts[host].outcomes.values())
             .find_map(|outcome| match outcome {
-                crate::alert::VerdictOutcome::Accepted { alert, .. } => Some(alert.retroactive),
+                VerdictOutcome::Accepted { alert, .. } => Some(alert.retroactive),
                 _ => None,
             })
             .unwrap()
