@@ -80,6 +80,13 @@ pub(super) fn compile_pack(
     {
         former_versions.push(std::mem::replace(&mut rules, inherited));
     }
+    // The id of a republished pack is also in the history from before the renames, whose names were right.
+    if missed
+        .last()
+        .is_some_and(|missed| is_published_before(context, records, &sources, *missed))
+    {
+        former_versions.retain(|former| former.pack_id() != published.pack_id());
+    }
     context
         .signals
         .extend(former_versions.iter().filter_map(|former| {
@@ -87,6 +94,20 @@ pub(super) fn compile_pack(
             Some(Signal::RenamesInherited(former.pack_id(), renames))
         }));
     Some(rules)
+}
+
+/// Whether a pack with `sources` was issued before the record in `log`.
+fn is_published_before(
+    context: &mut Context,
+    records: &Records,
+    sources: &[RuleSource],
+    log: LogId,
+) -> bool {
+    records.iter().any(|(other, record)| {
+        record.issued_at_ms < records[&log].issued_at_ms
+            && matches!(record.command, ControlCommand::PublishRules(_))
+            && read_sources(context, *other).is_some_and(|other| other == sources)
+    })
 }
 
 fn read_sources(context: &mut Context, log: LogId) -> Option<Vec<RuleSource>> {
