@@ -261,7 +261,7 @@ fn a_refill_carries_the_current_evidence_of_a_log_that_ends_with_expired_events(
     wipe_hosts(&mut fleet, VESSEL);
     fleet.run_for(REPAIR_MS);
     let entry_count = count_stored_entries(&fleet, 1, Stream::Evidence);
-    assert_eq!(entry_count, crate::CHUNK_ENTRIES as u64);
+    assert_eq!(entry_count, crate::CHUNK_ENTRIES);
 }
 
 #[test]
