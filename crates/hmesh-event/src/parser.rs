@@ -205,7 +205,9 @@ impl Parser {
         } else {
             formats::parse_text_line(line, &mut record);
             if !self.has_virtual_hosts {
-                self.has_virtual_hosts = self.is_file && web::starts_with_virtual_host(line);
+                self.has_virtual_hosts = self.is_file
+                    && web::starts_with_virtual_host(line)
+                    && record.get("event.dataset") == "web.access";
             } else if record.get("event.dataset") != "web.access" && web::has_rejected_request(line)
             {
                 // A Host header with spaces has imitated another format.

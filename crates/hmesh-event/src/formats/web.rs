@@ -58,7 +58,9 @@ pub(super) fn parse_access<'a>(message: &'a str, record: &mut Record<'a>) -> Opt
 
     // Servers answer 400 to a Host header with spaces. Logged as the virtual host, it can imitate the
     // client, and the true one then looks like part of the user name.
-    let is_ambiguous = status == "400" && user.contains(' ') && !has_single_client(columns);
+    let is_ambiguous = status == "400"
+        && (user.contains(' ') && !has_single_client(columns)
+            || has_other_public_address(columns, client));
 
     record.time_ms = Some(time_ms);
     if !is_ambiguous {
@@ -90,6 +92,13 @@ fn has_single_client(columns: &str) -> bool {
     let clients = (words.clone().zip(words.skip(1)))
         .filter(|&(word, next)| next == "-" && word != "-" && !word.starts_with('['));
     starts_as_access_line(columns) && clients.count() == 1
+}
+
+/// Returns whether a word of `columns` after the first is a public address other than `client`.
+fn has_other_public_address(columns: &str, client: &str) -> bool {
+    let client = parse_ip_address(client);
+    (columns.split(' ').skip(1).filter_map(parse_ip_address))
+        .any(|address| Some(address) != client && !is_private_address(address))
 }
 
 /// Returns the virtual host, client and user. The user may contain spaces, and comes from the client.

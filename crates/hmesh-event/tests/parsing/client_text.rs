@@ -520,6 +520,40 @@ fn a_host_header_selects_no_other_format_in_an_access_log_file() {
 }
 
 #[test]
+fn a_syslog_line_with_an_address_and_a_nil_tag_starts_no_access_log() {
+    let mut parser = Parser::new(hmesh_event::ParserOptions {
+        count_equal_lines: true,
+        ..Default::default()
+    });
+    parse_event(&mut parser, "2027-01-08T09:59:00Z 10.0.0.5 - link up");
+    let line =
+        format!(r#"2027-01-08T09:59:00Z h CEF:0|a|b|1|1|x|5|src={CLIENT} msg=[a] "GET /a" 400 1"#);
+    assert_eq!(
+        parse_event(&mut parser, &line).get("source.ip"),
+        Some(CLIENT)
+    );
+}
+
+#[test]
+fn a_rejected_request_with_a_second_public_address_has_no_client() {
+    for (columns, expected) in [
+        ("V (x C - a) b", None),
+        ("V (x C - V a) b", None),
+        ("V - x C bob", None),
+        ("V - C", None),
+        ("V C - -", Some(CLIENT)),
+        ("V, C - -", Some(CLIENT)),
+        ("C, 10.0.0.9 - -", Some(CLIENT)),
+        ("10.0.0.9 (V, C) - -", Some(CLIENT)),
+        ("C - - 10.0.0.9", Some(CLIENT)),
+    ] {
+        let columns = columns.replace('V', VICTIM).replace('C', CLIENT);
+        let line = format!(r#"{columns} [08/Jan/2027:09:59:00 +0000] "GET /a" 400 1"#);
+        assert_fields(&line, json!({"source.ip": expected}));
+    }
+}
+
+#[test]
 fn an_extra_column_keeps_the_client_of_a_rejected_request() {
     for columns in [
         "C - [C] - -",

@@ -216,6 +216,17 @@ impl LineStore {
                 current.times = current.times.merge(TimeRange::from_time(time_ms))
             });
         }
+        // A kill leaves segments that await compression. The limit bounds the next sync's work.
+        let (mut uncompressed, mut uncompressed_bytes) = (Vec::new(), 0);
+        for segment in sealed.iter().rev() {
+            if uncompressed_bytes < MAX_UNCOMPRESSED_BYTES
+                && File::open(directory.join(segment.get_file_name()))
+                    .is_ok_and(|file| !is_compressed(&mut BufReader::new(file)))
+            {
+                uncompressed.insert(0, *segment);
+                uncompressed_bytes += segment.byte_count;
+            }
+        }
         let store = Self {
             skips_syncs: false,
             authenticator: Authenticator::new(key),
@@ -227,8 +238,8 @@ impl LineStore {
                 current,
                 current_file: None,
                 append_count: 0,
-                uncompressed: Vec::new(),
-                uncompressed_bytes: 0,
+                uncompressed,
+                uncompressed_bytes,
                 has_new_names: false,
             }),
             synced_count: Arc::default(),
@@ -444,6 +455,11 @@ impl LineStore {
     }
 }
 
+fn is_compressed(reader: &mut impl BufRead) -> bool {
+    let magic = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
+    (reader.fill_buf()).is_ok_and(|bytes| bytes.starts_with(&magic))
+}
+
 /// Calls `visit` with the time and the bytes of each record, up to the first read error.
 fn scan_records(file: File, mut visit: impl FnMut(i64, &[u8])) {
     let parse_time = |record: &[u8]| {
@@ -454,11 +470,7 @@ fn scan_records(file: File, mut visit: impl FnMut(i64, &[u8])) {
             .ok()
     };
     let mut reader = BufReader::with_capacity(64 << 10, file);
-    let magic = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
-    let reader: Box<dyn BufRead> = if reader
-        .fill_buf()
-        .is_ok_and(|bytes| bytes.starts_with(&magic))
-    {
+    let reader: Box<dyn BufRead> = if is_compressed(&mut reader) {
         let Ok(decoder) = zstd::Decoder::with_buffer(reader) else {
             return;
         };
@@ -541,6 +553,22 @@ mod tests {
             append_unsynced_line(&store, 6, index, &"x".repeat(4000));
         }
         store.sync_lines().await.unwrap();
+        assert!(store.find_lines(vec![key]).await[0].is_some());
+    }
+
+    #[tokio::test]
+    async fn lines_that_await_compression_evict_no_others_at_a_restart() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_store = || Arc::new(LineStore::open(directory.path(), 1 << 20, [1; 32]).unwrap());
+        let store = open_store();
+        let key = append_line(&store, 5, 0, "first");
+        for index in 1..1000 {
+            append_unsynced_line(&store, 6, index, &"x".repeat(4000));
+        }
+        let store = open_store();
+        append_unsynced_line(&store, 7, 0, "last");
+        store.sync_lines().await.unwrap();
+        assert!(store.get_used_bytes() <= 1 << 20);
         assert!(store.find_lines(vec![key]).await[0].is_some());
     }
 
