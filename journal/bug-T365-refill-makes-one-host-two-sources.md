@@ -3,7 +3,7 @@
 - State: fixed
 - Found by: a tester of the fixes, a model
 - Test: `crates/hmesh-proto/src/tests/refill.rs`: `an_interrupted_refill_makes_no_copy_a_second_source`, `a_vessel_decides_its_new_evidence_during_an_interrupted_refill`
-- Rerun: `refill_copy` and `refill_copy:interrupted` failed for the tester and pass now
+- Rerun: `refill_copy` and `refill_copy:interrupted` failed for the tester and pass now. `mixed_refill` and `mixed_vessel_refill` run 0.2.0 on either end of the uplink, and beside an upgraded gateway: no alert is lost
 - Cost: on board, an episode that needs refilled events and names no two hosts waits for the end of the refill. If a part of the refill never arrives, only the ring decides it. One more state value, `refill-positions`, and a message inside the vessel, `RefillFollows`, which 0.2.0 skips
 - Upgrade: a 0.2.0 node on a vessel whose upgraded gateway is being refilled can still raise these alerts
 
