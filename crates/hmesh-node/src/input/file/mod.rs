@@ -28,6 +28,8 @@ use crate::ingest::{Batch, DropReason, EventStream, Protocol};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
+/// Leaves time to save the offsets within the service's shutdown timeout.
+const SHUTDOWN_GRACE_TIME: Duration = Duration::from_secs(2);
 
 struct StreamSink {
     stream: EventStream,
@@ -43,12 +45,30 @@ impl LineSink for StreamSink {
         let ingestion = self
             .stream
             .ingest_batch(Batch::from_file_block(lines.into()));
-        let result = Handle::current().block_on(self.shutdown.run_until_cancelled(ingestion));
+        let result = Handle::current().block_on(run_until_shutdown(&self.shutdown, ingestion));
         Ok(result
             .ok_or(io::ErrorKind::Interrupted)?
             .map_err(io::Error::other)?
             .contribution_count
             > 0)
+    }
+}
+
+/// Starts no `ingestion` after `shutdown`, but gives one in progress [`SHUTDOWN_GRACE_TIME`]. Its
+/// observations may already be submitted, and the saved offset should cover them.
+async fn run_until_shutdown<T>(
+    shutdown: &CancellationToken,
+    ingestion: impl Future<Output = T>,
+) -> Option<T> {
+    if shutdown.is_cancelled() {
+        return None;
+    }
+    let mut ingestion = std::pin::pin!(ingestion);
+    match shutdown.run_until_cancelled(&mut ingestion).await {
+        Some(result) => Some(result),
+        None => tokio::time::timeout(SHUTDOWN_GRACE_TIME, ingestion)
+            .await
+            .ok(),
     }
 }
 

@@ -613,3 +613,19 @@ fn an_open_rotation_that_the_pattern_matched_is_not_read_again_after_its_compres
     fs::remove_file(fixture.get_path("a.1.log")).unwrap();
     assert_eq!(fixture.poll_after(1), "");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_shutdown_lets_the_block_in_progress_finish_and_starts_no_other() {
+    for (sync_ms, expected) in [(500, Some(())), (4000, None)] {
+        let shutdown = super::CancellationToken::new();
+        let ingestion = async {
+            shutdown.cancel();
+            tokio::time::sleep(Duration::from_millis(sync_ms)).await;
+        };
+        assert_eq!(
+            super::run_until_shutdown(&shutdown, ingestion).await,
+            expected
+        );
+        assert_eq!(super::run_until_shutdown(&shutdown, async {}).await, None);
+    }
+}
