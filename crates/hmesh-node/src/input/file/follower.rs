@@ -49,6 +49,8 @@ pub struct Follower<S, F> {
     /// Each log with a rotation that could not be opened, or is a prefix of it as during
     /// `copytruncate`. Each poll tries these rotations again.
     deferred_rotations: BTreeSet<(PathBuf, PathBuf)>,
+    /// The matched files that the scan in progress left unopened, as possible copies of an open file.
+    deferred_paths: Vec<PathBuf>,
     /// The paths that failed in the last poll. Each is logged when it starts to fail.
     pub failed_paths: BTreeSet<PathBuf>,
     /// The failures of the poll in progress.
@@ -84,6 +86,7 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
             finished,
             before_truncation: Vec::new(),
             deferred_rotations: BTreeSet::new(),
+            deferred_paths: Vec::new(),
             failed_paths: BTreeSet::new(),
             failures: Vec::new(),
             missing_count: 0,
@@ -172,8 +175,11 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
                 }
             }
         }
+        // A possible copy may be an empty log of its own. Like a missing log, it has no checkpoint.
+        let mut unopened_paths = std::mem::take(&mut self.deferred_paths);
         if let Some(saved_ns) = self.save_time_ns.take() {
-            for path in directories.list_missing_logs(Path::new(&self.pattern)) {
+            unopened_paths.extend(directories.list_missing_logs(Path::new(&self.pattern)));
+            for path in unopened_paths {
                 let is_unread = |rotated_path: &PathBuf| {
                     fs::metadata(rotated_path)
                         .is_ok_and(|metadata| get_modified_ns(&metadata) >= saved_ns)
@@ -425,6 +431,7 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
             if is_original(&reader.checkpoint)
                 && (reader.has_prefix(&mut content)? || reader.is_truncated()?)
             {
+                self.deferred_paths.push(path.to_owned());
                 return Ok(());
             }
         }

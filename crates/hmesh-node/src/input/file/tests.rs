@@ -629,3 +629,39 @@ async fn a_shutdown_lets_the_block_in_progress_finish_and_starts_no_other() {
         assert_eq!(super::run_until_shutdown(&shutdown, async {}).await, None);
     }
 }
+
+/// Returns what is read of a rotation of the empty log `name`, at the next poll or after a restart.
+fn read_rotation_of_empty_log(name: &str, is_restarted: bool) -> String {
+    let mut fixture = Fixture::new();
+    fixture.append_text(name, "");
+    assert_eq!(fixture.poll_after(1), "");
+    let saved_ns = crate::driver::get_unix_ms() * 1_000_000;
+    fixture.append_text(name, "two\n");
+    fs::rename(
+        fixture.get_path(name),
+        fixture.get_path(&format!("{name}.1")),
+    )
+    .unwrap();
+    fixture.append_text(name, "");
+    if is_restarted {
+        fixture.restart_follower();
+        fixture.follower.as_mut().unwrap().set_save_time(saved_ns);
+    }
+    fixture.poll_after(1) + &fixture.poll_after(1000)
+}
+
+#[test]
+fn an_empty_log_with_the_name_of_a_rotation_keeps_its_rotation_across_a_restart() {
+    assert_eq!(read_rotation_of_empty_log("a_100234.log", true), "two\n");
+}
+
+#[test]
+#[should_panic(expected = "the rotation of an unopened log is not read")]
+fn an_empty_log_with_the_name_of_a_rotation_keeps_a_rotation_between_two_polls() {
+    assert_eq!(read_rotation_of_empty_log("b.log", false), "two\n");
+    assert_eq!(
+        read_rotation_of_empty_log("a_100234.log", false),
+        "two\n",
+        "the rotation of an unopened log is not read"
+    );
+}
