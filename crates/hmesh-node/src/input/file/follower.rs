@@ -177,6 +177,17 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
         }
         // A possible copy may be an empty log of its own. Like a missing log, it has no checkpoint.
         let mut unopened_paths = std::mem::take(&mut self.deferred_paths);
+        for path in &unopened_paths {
+            if self.seen_paths.len() < MAX_SEEN_PATHS {
+                let first_ns = previous_scan_ns.map(|time_ns| self.stop_time_ns.unwrap_or(time_ns));
+                (self.seen_paths.entry(path.clone())).or_insert(first_ns.unwrap_or(scan_ns));
+            }
+            if let (Some(unread_ns), Some(_)) = (self.seen_paths.get_mut(path), previous_scan_ns) {
+                known_times_ns.entry(path.clone()).or_insert(*unread_ns);
+                // Otherwise every scan would open a damaged rotation again.
+                *unread_ns = scan_ns.max(*unread_ns);
+            }
+        }
         if let Some(saved_ns) = self.save_time_ns.take() {
             unopened_paths.extend(directories.list_missing_logs(Path::new(&self.pattern)));
             for path in unopened_paths {

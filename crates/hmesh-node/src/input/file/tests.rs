@@ -647,7 +647,9 @@ fn read_rotation_of_empty_log(name: &str, is_restarted: bool) -> String {
         fixture.restart_follower();
         fixture.follower.as_mut().unwrap().set_save_time(saved_ns);
     }
-    fixture.poll_after(1) + &fixture.poll_after(1000)
+    [1, 1000, 1, 1]
+        .map(|seconds| fixture.poll_after(seconds))
+        .concat()
 }
 
 #[test]
@@ -656,7 +658,6 @@ fn an_empty_log_with_the_name_of_a_rotation_keeps_its_rotation_across_a_restart(
 }
 
 #[test]
-#[should_panic(expected = "the rotation of an unopened log is not read")]
 fn an_empty_log_with_the_name_of_a_rotation_keeps_a_rotation_between_two_polls() {
     assert_eq!(read_rotation_of_empty_log("b.log", false), "two\n");
     assert_eq!(
