@@ -4,7 +4,7 @@ Each `bug-*.md` file records one bug. The other files record design decisions an
 
 ## Bugs
 
-Of 217 entries, 170 are fixed, 32 partly fixed and 15 open. The README's
+Of 282 entries, 224 are fixed, 45 partly fixed and 13 open. The README's
 [known issues](../README.md#known-issues) say what a user still sees.
 
 - **Ids:** T was found by a tester, K was known in release 0.1, J and P were admitted in the journal or the documents, and U concerns
@@ -58,7 +58,7 @@ Of 217 entries, 170 are fixed, 32 partly fixed and 15 open. The README's
 | [T41](bug-T41-revoked-history-upload.md) | a revoked node's history is uploaded at every reconnect | P | fixed | `a_reconnect_does_not_upload_voided_evidence_again` | none known |
 | [T42](bug-T42-expired-site-authority.md) | an expired site authority issues an expired certificate | P | fixed | `an_expired_site_authority_issues_nothing_and_changes_no_file` | none known |
 | [T43](bug-T43-sshd-truncation.md) | a truncated sshd line blames an address in the user name | S | fixed | `a_message_that_sshd_truncated_names_no_address` | such lines give no evidence against the real client either |
-| [T44](bug-T44-client-text-chooses-format.md) | a client's text chooses the log format | S | partly fixed | `the_virtual_host_does_not_choose_the_format`; fails: `a_user_name_with_a_newline_forges_no_nginx_entry` | a few comparisons for each line, not measured |
+| [T44](bug-T44-client-text-chooses-format.md) | a client's text chooses the log format | S | partly fixed | `the_virtual_host_does_not_choose_the_format`; fails: `a_url_with_a_newline_forges_no_nginx_entry` | a few comparisons for each line, not measured |
 | [T45](bug-T45-inherited-withheld-log.md) | replacement hardware signs the withheld events of the old data directory | W | fixed | `a_replacement_node_signs_nothing_from_an_inherited_withheld_log` | what the old name had withheld and not yet released is never published |
 | [T46](bug-T46-escaped-user-names.md) | accounts with escaped bytes become one user | W | fixed | `escaped_bytes_of_a_user_name_are_decoded` | none known |
 | [T47](bug-T47-shipper-restart.md) | a restarted shipper doubles its evidence | W | fixed | `a_record_that_a_restarted_shipper_reads_again_keeps_its_identity` | JSON events that differ only in a shipper's own fields are one event |
@@ -71,10 +71,10 @@ Of 217 entries, 170 are fixed, 32 partly fixed and 15 open. The README's
 | [T54](bug-T54-nested-json.md) | JSON inside a journal entry or an envelope scores 0 | W | fixed | `a_json_record_is_recognised_inside_a_journal_entry_and_nested_wrappers` | none known |
 | [T55](bug-T55-send-shift.md) | `hmesh send --shift` sends nothing or half, and exits 0 | W | fixed | `a_shift_keeps_a_log_without_years_contiguous_and_refuses_a_pipe` | none known |
 | [T56](bug-T56-octet-count-without-priority.md) | octet-counted syslog without a priority gives no evidence | W | fixed | `an_octet_count_may_precede_a_timestamp` | none known |
-| [T57](bug-T57-nested-rules.md) | nested rules give false and missed alerts | W | partly fixed | `repeated_events_of_one_inner_episode_count_once`; fails: `an_ordered_rule_that_lists_an_inner_one_twice_needs_two_of_its_episodes` | the evaluation of a nested rule has a second test for two sources; not measured |
+| [T57](bug-T57-nested-rules.md) | nested rules give false and missed alerts | W | partly fixed | `repeated_events_of_one_inner_episode_count_once`; fails: `an_ordered_rule_of_six_steps_needs_an_episode_for_each` | the evaluation of a nested rule has a second test for two sources; not measured. A verdict is also accepted if it holds as 0.2.0 counted |
 | [T58](bug-T58-field-mapping-and-rule-scope.md) | standard field names, a misplaced `group-by`, empty values and a filter's `logsource` | W | fixed | `a_standard_name_matches_the_normalized_value_and_the_native_one` | none known |
 | [T59](bug-T59-time-modifiers-and-values.md) | time modifiers test the wrong time, and three values match wrongly | W | fixed | `time_parts_come_from_the_event_time_in_every_accepted_format` | `field: null` scans the event's field names when the field is missing |
-| [T60](bug-T60-store-id-after-rollback.md) | a restored disk reuses sequence numbers under one store_id | L | partly fixed | `a_restart_keeps_the_store_id_and_an_old_copy_of_the_directory_does_not`; fails: `a_rollback_that_keeps_the_inodes_reuses_no_sequence` | a reboot or a moved data directory changes `store_id`, so followers read all alerts again |
+| [T60](bug-T60-store-id-after-rollback.md) | a restored disk reuses sequence numbers under one store_id | L | partly fixed | `a_restart_keeps_the_store_id_and_an_old_copy_of_the_directory_does_not`; fails: `a_rollback_that_keeps_the_inodes_reuses_no_sequence` | a reboot, a moved data directory or a forward step of the clock by a second changes `store_id`, so followers read all alerts again |
 | [T61](bug-T61-verification-reopens-incident.md) | verifying a sampled alert reopens its closed incident | W | fixed | `the_verification_of_an_alert_reopens_nothing` | none known |
 | [T62](bug-T62-failing-alerts-block-output.md) | alerts that a receiver fails on block the others | H | fixed | `alerts_that_fail_promptly_or_slowly_block_no_other` | a receiver that answers 5xx without `Retry-After` gets each new alert once, without a pause, and up to four retries a second. After a failure that took over 1 s, up to 63 first attempts run at once |
 | [T63, J8](bug-T63-large-proofs.md) | `hmesh verify` refuses large proofs, and one of a single timestamp is never verified | W | fixed | `a_large_witness_with_one_timestamp_is_verified_and_exported_in_full` | a proof request has a new field. A console stores the whole proof of a large alert, up to 256 MiB; a larger proof keeps only the sample, and a witness of over 2 million facts stays unverified |
@@ -85,13 +85,13 @@ Of 217 entries, 170 are fixed, 32 partly fixed and 15 open. The README's
 | [T67](bug-T67-no-events-rule.md) | `HmeshNoEvents` never fires for a node that has had no event | W | fixed | `accepted_events_are_exported_before_the_first_one` | none known |
 | [T68, J7](bug-T68-withdrawal-reaches-no-output.md) | a withdrawal never reaches an output | W | fixed | `a_withdrawal_and_the_genuine_alert_follow_an_unverified_alert_with_their_own_keys` | one more commit before a batch with an unverified alert; a new kind of message |
 | [T69](bug-T69-skipped-pack-loses-episodes.md) | two publications during one outage lose the cut-off site's site-local episodes | L | fixed | `a_port_that_skips_a_pack_applies_its_changes_since_that_publication` | `lineage.json` grows by 14 bytes for each publication and each change of a correlation. Index checkpoints of earlier 0.2 builds are rebuilt |
-| [T70](bug-T70-withheld-deleted-before-pack.md) | a cut-off site deletes withheld events that a later pack needs | L | partly fixed | `a_pack_that_arrives_after_a_long_outage_gets_the_withheld_events_since_its_publication`; fails: `a_late_pack_gets_the_withheld_events_of_a_node_that_has_used_half_of_its_budget` | a flooded node keeps its withheld events for the retention period too, within half of its disk budget |
+| [T70](bug-T70-withheld-deleted-before-pack.md) | a cut-off site deletes withheld events that a later pack needs | L | partly fixed | `a_pack_that_arrives_after_a_long_outage_gets_the_withheld_events_since_its_publication`; fails: `a_late_pack_gets_the_withheld_events_of_a_node_whose_budget_is_nearly_used` | a flooded node keeps its withheld events for the retention period too, within 75% of its disk budget |
 | [T71](bug-T71-rollback-forgets-renames.md) | publishing a former pack again loses a renamed rule's evidence, and repeats its alerts | L, W | fixed | `a_rule_keeps_its_original_name_through_a_removal_or_a_rollback` | the generated `lineage.json` keeps the last 4,096 removed rules, at about 150 bytes each |
 | [T72](bug-T72-flood-hides-inner-matches.md) | thinning hides the episode of an outer rule that counts an inner one's matches | L | fixed | `repeated_events_of_one_inner_episode_count_once` | none known |
 | [T73, T100](bug-T73-verify-after-rename.md) | `hmesh verify` refuses the proofs of a renamed rule | W | partly fixed | `a_rule_directory_verifies_a_proof_under_original_names_that_select_no_other_rule`; fails: `a_rule_directory_verifies_a_proof_under_a_renamed_large_rule` | `hmesh verify` takes a proof's former names as given, unless one belongs to a detection rule of the directory |
-| [T74, T96](bug-T74-emptied-vessel-site-local-episodes.md) | a vessel that loses every disk misses its site-local episodes | L | partly fixed | `a_vessel_that_loses_every_disk_keeps_its_site_local_episodes`; fails: `a_vessel_that_loses_every_disk_serves_its_full_score_or_none` | ring owners also index the facts of vessels' site-local keys. Not measured |
+| [T74, T96](bug-T74-emptied-vessel-site-local-episodes.md) | a vessel that loses every disk misses its site-local episodes | L | fixed | `a_vessel_that_loses_every_disk_keeps_its_site_local_episodes` | ring owners also index the facts of vessels' site-local keys. A refill sends the retention period's evidence and verdicts down the satellite link, and `/v1/score` answers 503 meanwhile. `RequestRefill` is a new message, which 0.2.0 skips |
 | [T75](bug-T75-new-disks-drop-earlier-episodes.md) | ring owners with new disks drop by-node episodes from before a rule's last change | L | fixed | `owners_with_new_disks_decide_episodes_by_node_from_before_the_last_change` | none known |
-| [T76](bug-T76-interrupted-backlog.md) | an interrupted backlog makes one host two sources | W | partly fixed | `an_upload_that_lacks_the_originals_of_one_host_raises_no_alert_ashore`; fails: `an_upload_that_lacks_originals_without_a_host_raises_no_alert_ashore` | if one site has all the evidence and it names one host, the alert waits out that site's outage. It is lost if that site never returns. It can be lost if a vessel has lost some of that evidence, and the ring owners restart while it is away |
+| [T76](bug-T76-interrupted-backlog.md) | an interrupted backlog makes one host two sources | W | partly fixed | `an_upload_that_lacks_the_originals_of_one_host_raises_no_alert_ashore`; fails: `a_side_of_a_cut_takes_no_copy_for_a_second_source` | if one site has all the evidence and it names one host, or on a vessel none, the alert waits out that site's outage. It is lost if that site never returns. It can be lost if a vessel has lost some of that evidence, and the ring owners restart while it is away or within 30 s of its backlog |
 | [T77](bug-T77-redundant-pair-race.md) | one host alerts when the collector that missed events gets the last one first | W | partly fixed | `the_collector_that_missed_events_of_one_host_may_get_the_last_one_first`; fails: `the_collector_that_missed_events_without_a_host_may_get_the_last_one_first` | an alert whose events all name one host comes about 1 s later |
 | [T78](bug-T78-removed-rule-leaves-sample-unverified.md) | a sampled alert cannot be verified once its rule has left the pack | P | fixed | `a_sample_is_completed_after_its_rule_has_left_the_pack` | a new proof query. For each such alert, a holder of each site reads the segments of the alert's period; not measured. The alert is verified after 30 s instead of 10 s |
 | [T79](bug-T79-flood-hides-host-with-same-label.md) | a flood hides an attack on another host with the same first label, or with an address | L | partly fixed | `a_flood_hides_no_events_of_a_site_that_shares_none`; fails: `a_flood_hides_no_other_host_of_its_site` | one lookup in a key's list of sites for each evaluated event; not measured. If one host logs to collectors in two sites, and the second starts to receive in the middle of a flood, that host now raises an alert, as it could in 0.1 |
@@ -104,23 +104,23 @@ Of 217 entries, 170 are fixed, 32 partly fixed and 15 open. The README's
 | [T85](bug-T85-merge-opens-acknowledged-incident.md) | an acknowledged incident opens when it joins a closed one | W | fixed | `an_acknowledged_incident_keeps_its_state_when_it_joins_a_closed_one` | none known |
 | [T86](bug-T86-triage-of-long-incident.md) | a refill loses the triage of an incident that outlasts the retention period | L | fixed | `an_annotation_applies_without_the_alerts_that_have_expired` | none known |
 | [T87](bug-T87-repeat-summary-of-another-log.md) | `last message repeated` multiplies another log's line | W | fixed | `a_repeat_summary_applies_only_to_its_own_file_and_sender` | none known |
-| [T88](bug-T88-repeat-summary-beside-full-copy.md) | attempts count twice if only one path reduces repeated messages | W | open | fails: `a_repeat_summary_adds_nothing_to_its_full_copies` | none known |
+| [T88](bug-T88-repeat-summary-beside-full-copy.md) | attempts count twice if only one path reduces repeated messages | W | partly fixed | `a_repeat_summary_adds_nothing_to_earlier_full_copies`; fails: `full_copies_add_nothing_to_an_earlier_repeat_summary` | each summary makes up to two reads of 2,048 facts of one key under the mesh's lock. A flood of 60,000 lines of one key, half of them summaries, took 3.4 s, and 2.2 s without summaries (a dev build on a shared host). If one path sends successive summaries of a message to alternating nodes, the repeats of one can pass for copies of the next, which lowers the score. So can earlier equal lines, if a summary is in its first line's second but in another request |
 | [T89](bug-T89-otlp-invalid-record.md) | one invalid OTLP record discards the request | L | fixed | `an_invalid_record_loses_no_other` | none known |
 | [T90](bug-T90-parsed-envelopes.md) | lines that a shipper has parsed count twice or not at all | W | fixed | `a_line_whose_header_a_shipper_has_parsed_equals_the_raw_line` | none known |
 | [T91](bug-T91-otlp-attributes.md) | OTLP drops the attributes of an ECS body | W | fixed | `attributes_and_the_observed_time_leave_the_identity_of_a_body_unchanged` | none known |
 | [T92](bug-T92-bind-update-and-numeric-host.md) | BIND's denied update is a zone transfer, and the host `2041` is a year | W | fixed | `a_denied_dynamic_update_is_no_lookup` | none known |
-| [T93](bug-T93-console-leads.md) | log text matches search filters, reaches the terminal, and shows another entity's lines | W | partly fixed | `log_text_cannot_match_a_filter`; fails: `events_that_share_an_id_show_their_own_lines` | none known |
+| [T93](bug-T93-console-leads.md) | log text matches search filters, reaches the terminal, and shows another entity's lines | W | fixed | `log_text_cannot_match_a_filter` | about 11 bytes for each stored line, and a second request for lines that are missing or that 0.2.0 stored |
 | [T94](bug-T94-bulk-close-unseen-alert.md) | a bulk close closes an alert that arrived after the selection | W | fixed | `crates/hmesh-alerts/web/tests/triage.test.js`: `a bulk close leaves an incident open that gained an alert after the selection` | none known |
-| [T95](bug-T95-stale-server-forgets-renames.md) | a rollback, or a publication at a cut-off server, forgets renames | L, W | partly fixed | `a_pack_from_a_server_that_missed_renames_keeps_their_evidence_and_alert_ids`; fails: `a_site_whose_pack_missed_a_rename_keeps_its_events_of_that_rule` | a pack that inherits renames has another rule version than the one that `rules publish` printed |
+| [T95](bug-T95-stale-server-forgets-renames.md) | a rollback, or a publication at a cut-off server, forgets renames | L, W | partly fixed | `a_pack_from_a_server_that_missed_renames_keeps_their_evidence_and_alert_ids`; fails: `events_under_a_reused_name_count_for_no_other_rule` | a pack that inherits renames has another rule version than the one that `rules publish` printed. Each node then reads its own logs once, and the affected events are stored and sent twice. One more state value, `detection-renames` |
 | [T97](bug-T97-upgrade-ignores-site-local.md) | evidence of 0.1 ignores a `site-local` that is published after the upgrade | W, L | fixed | `evidence_of_release_0_1_follows_a_later_site_local` | one allocation for each entry of 0.1 that is read |
 | [T98](bug-T98-resent-line-after-upgrade.md) | a line that is sent again after the upgrade counts twice if 0.2 reads another time in it | W | fixed | `lines_from_before_an_upgrade_keep_the_time_that_release_0_1_read` | a new file, `upgrade-time`. A node with a new disk lacks it, so it dates such a line as 0.2 does; if an upgraded node gets the same line, it counts twice |
-| [T101](bug-T101-two-authorities-issue-one-name.md) | two authorities issue one name, and its two nodes count as one source | L | open | fails: `the_ca_and_a_site_authority_never_issue_one_node_id_twice` | none |
+| [T101](bug-T101-two-authorities-issue-one-name.md) | two authorities issue one name, and its two nodes count as one source | L | fixed | `two_keys_with_one_name_are_two_sources` | one lookup for each piece of the own site's evidence, and the certificates of its logs are read at the start; not measured. No format change |
 | [T102](bug-T102-retired-site-missing-from-lookups.md) | the entity page and the backtest omit a retired site's evidence | W | fixed | `a_retired_sites_evidence_stays_in_lookups_and_backtests` | `/v1/fleet` has a new field, `retired_sites` |
 | [T103](bug-T103-settled-under-losing-pack.md) | evidence that settled under a losing pack is never evaluated under the winning one | L | fixed | `evidence_that_settled_under_a_losing_pack_is_evaluated_under_the_winning_one` | a holder that lacks the newest pack also takes that pack's settlements for outdated, until it has the pack |
 | [T110](bug-T110-readable-data-files.md) | two files of the data directory are readable by everyone | S | fixed | `a_replaced_file_is_private_to_its_owner` | none known |
 | [T111](bug-T111-urgent-copy-behind-lost-packet.md) | one lost datagram can delay several of a vessel's alerts by a second | P | fixed | `the_p99_of_attacks_that_involve_a_vessel_is_below_one_round_trip` | urgent fragments cross an uncongested uplink three times instead of twice. With all fixes, a vessel under four attacks a second sends 124 kbit/s instead of 98 ([verification](verification.md)) |
 | [T112](bug-T112-closed-minority-keeps-site-live.md) | a minority that nobody can dial keeps its site live | L | fixed | `a_minority_without_an_open_node_is_served_by_its_mirrors` | none known |
-| [T120](bug-T120-late-alerts-after-faults-at-heal.md) | late alerts miss the promise check's deadline when a vessel's uplink fails during its backlog | P | open | none yet; check `hmesh bench promises --topology 200 --duration-s 600 --seed 1799503255808` | none |
+| [T120](bug-T120-late-alerts-after-faults-at-heal.md) | late alerts miss the promise check's deadline when a vessel's uplink fails during its backlog | P | partly fixed | `a_gateway_that_resumes_does_not_repeat_the_upload_of_its_successor`; fails: `late_alerts_take_at_most_30_s_although_the_gateway_pauses` | none known |
 | [T140](bug-T140-unsigned-entry-blocks-settlement.md) | a departed vessel's unsigned entry stops all settlement | P | fixed | `an_unsigned_entry_of_a_departed_vessel_holds_up_no_settlement` | none known |
 | [T150](bug-T150-retargeted-link.md) | a symbolic link that moves twice loses the middle file | L | fixed | `a_symbolic_link_that_moves_twice_between_polls_loses_no_file` | one optional field in the file of offsets |
 | [T151](bug-T151-nginx-access-lines.md) | access lines after an nginx error entry give no evidence | W | partly fixed | `access_lines_that_share_a_log_with_nginx_entries_are_parsed`; fails: `another_program_may_share_a_file_with_nginx_entries` | a JSON line near an entry is parsed twice; not measured |
@@ -132,20 +132,85 @@ Of 217 entries, 170 are fixed, 32 partly fixed and 15 open. The README's
 | [T165](bug-T165-retention-known-only-from-links.md) | ports with a short `retention_days` lose the vessels' older episodes | L | fixed | `ports_with_a_short_retention_period_evaluate_the_backlogs_of_two_vessels` | 5 more bytes in a site status |
 | [T166](bug-T166-uplink-leaves-the-console.md) | a vessel leaves the only port that reaches the console | L | fixed | `a_vessel_keeps_the_only_port_that_reaches_the_console` | a server announces its list again when it gains its first or loses its last link to a console. The other side then waits for the heal ([T211](bug-T211-vessel-serves-one-side.md)) |
 | [T167](bug-T167-console-confirms-own-site.md) | a console confirms its own site's wrong clock | L | fixed | `a_console_does_not_confirm_the_clock_of_its_own_site` | a fleet of one site, console included, expires data only after a node has run for a whole retention period |
-| [T168](bug-T168-settlement-under-clock-skew.md) | T13 returns if the mirrors' clocks were ahead of their successors' | L | partly fixed | `an_episode_is_found_after_a_settlement_without_mirrors_whose_clocks_were_ahead`; fails: `an_episode_is_found_after_a_settlement_without_mirrors_whose_clocks_were_a_month_ahead` | an evaluation grows by one range for each settlement log with an inventory. An inventory that arrives late voids the evaluations that were written without it, and their entries are evaluated again. Neither was measured |
-| [T169](bug-T169-emptied-vessel-lacks-alert.md) | an emptied vessel does not list an alert that only the ring could decide | P | open | fails: `an_emptied_vessel_lists_the_alert_of_its_own_evidence` | none |
+| [T168](bug-T168-settlement-under-clock-skew.md) | T13 returns if the mirrors' clocks were ahead of their successors' | L | fixed | `an_episode_is_found_after_a_settlement_without_mirrors_whose_clocks_were_ahead` | an evaluation grows by one range for each settlement log with an inventory. An inventory that arrives late voids the evaluations that were written without it, and their entries are evaluated again. Neither was measured |
+| [T169](bug-T169-emptied-vessel-lacks-alert.md) | an emptied vessel does not list an alert that only the ring could decide | P | fixed | `an_emptied_vessel_lists_the_alert_of_its_own_evidence` | as T74 |
 | [T180](bug-T180-repeated-revocation-of-0.1.md) | repeating a revocation of release 0.1 voids the history that it kept | L | fixed | `repeating_a_revocation_of_release_0_1_keeps_what_it_retained_in_any_order` | none known |
 | [T181](bug-T181-failed-alerts-starve.md) | alerts that failed once are never retried while new alerts keep arriving | H | fixed | `failed_and_refused_alerts_are_retried_while_new_ones_keep_arriving` | while both are waiting, new alerts share the output's time with retries |
 | [T182](bug-T182-revocations-on-cut-off-vessel.md) | a revoked operator's revocations on a cut-off vessel stay in force after the heal | S | fixed | `revoking_an_operator_undoes_its_revocations_of_every_peer_of_a_cut_off_vessel` | a revoked peer's connection stays open for up to 5 s, without a link. A revoked vessel node that keeps running dials the shore every 5 minutes, about 2 MB a day (computed) |
 | [T183](bug-T183-later-close-loses.md) | a later close loses to an earlier acknowledgement from another console | W | fixed | `a_close_ends_an_earlier_acknowledgement_that_its_console_had_not_received` | a close stores one more alert id for each earlier state annotation of its incident |
 | [T184](bug-T184-refill-reopens-incident-closed-twice.md) | a refill reopens a long incident that was closed twice | W | fixed | `a_second_close_applies_without_the_alerts_that_have_expired` | a repeated close stores the incident's sites and detection rules again |
-| [T195](bug-T195-one-host-witness-hides-attack.md) | an unreachable site's witness of one host hides an attack on two connected ports | L | fixed | `an_unreachable_sites_witness_of_one_host_hides_no_later_witness` | each evaluation of a witness that may lack copies also reads the key's later facts in that window; not measured |
+| [T195](bug-T195-one-host-witness-hides-attack.md) | an unreachable site's witness of one host hides an attack on two connected ports | L | fixed | `an_unreachable_sites_witness_of_one_host_hides_no_later_witness` | each evaluation of a witness that may lack copies also reads the key's other facts that can count in that window; not measured |
 | [T196](bug-T196-upgrade-drops-nested-verdicts.md) | after the upgrade, verdicts that 0.1 served under an outer sum are dropped as false | L | fixed | `a_verdict_counts_nested_matches_as_its_release_did` | any node can sign a version 1 verdict, and so have 0.1's way of counting applied to real, signed evidence |
 | [T197](bug-T197-ring-drops-emptied-vessel-episodes.md) | after a heal, the ring drops an emptied vessel's episodes of one host | L | fixed | `the_ring_decides_a_deferred_witness_of_one_host_when_its_vessel_returns` | a ring owner evaluates such a candidate every 5 s while its vessel is away |
 | [T210](bug-T210-nginx-udp-entry.md) | an entry of nginx's UDP proxy hides the next entries | W | fixed | `access_lines_that_share_a_log_with_nginx_entries_are_parsed` | none known |
-| [T211](bug-T211-vessel-serves-one-side.md) | a vessel detects with only one side of a split shore | P | open | fails: `a_vessel_detects_with_both_sides_of_a_split_shore` | none known |
-| [T212](bug-T212-rotation-read-again.md) | two kinds of rotation are read again | W | open | fails: `a_copytruncate_copy_that_the_pattern_matches_is_not_read_again` | none known |
+| [T211](bug-T211-vessel-serves-one-side.md) | a vessel detects with only one side of a split shore | P | partly fixed | `a_vessel_detects_with_both_sides_of_a_split_shore`; fails: `a_vessel_detects_with_both_halves_of_four_ports` | while the shore is split, a vessel's uplink carries its evidence twice |
+| [T212](bug-T212-rotation-read-again.md) | two kinds of rotation are read again | W | fixed | `a_copytruncate_copy_that_the_pattern_matches_is_not_read_again` | the offsets file also lists finished rotations, usually two for each log, with the new field `is_finished` |
 | [T220](bug-T220-fixture-fleets-join.md) | the two fixture tests can join each other's fleet | P | fixed | `data_directories_of_format_version_1_open_without_loss` | none known |
+| [T240](bug-T240-sshd-account-decoded-twice.md) | a numeric account in sshd's `[preauth]` lines is decoded twice | W | fixed | `escaped_bytes_of_a_user_name_are_decoded` | before OpenSSH 10.3, a Latin-1 name whose only such letter precedes a digit is read as an account in these lines |
+| [T250](bug-T250-unsigned-entries-of-emptied-vessel.md) | a vessel that loses its disks loses what it uploaded in the last 9 s | L | partly fixed | `evidence_survives_its_vessel_after_five_seconds_of_contact_with_the_shore`; fails: `evidence_that_the_shore_has_received_survives_its_vessel` | an uplink with spare capacity carries twice as many heads: about 4.5 kbit/s more for 50 busy nodes (computed) |
+| [T251](bug-T251-longer-retention-not-applied.md) | a mirror that learns of a longer retention period does not fetch what it has refused | L | fixed | `a_mirror_fetches_what_it_refused_before_it_learned_of_a_longer_retention_period` | a new message, `SiteRetentions`, which a fleet with one period never sends and 0.2.0 skips |
+| [T260](bug-T260-stolen-key-revokes-operator-on-board.md) | a vessel stays cut off if a stolen key has also revoked the real operator on board | S | fixed | `a_vessel_returns_after_a_stolen_key_has_revoked_the_operator_and_its_peers_on_board` | the first shore node that learns of a shore key's revocation signs an empty `Retain` record. A thief who holds a revoked operator key and a revoked shore node can revoke the operator through a vessel that dials that node, if the vessel has its revocation without any shore node's answer: one made only on board, or one that 0.2.0 made of a site's only node |
+| [T261](bug-T261-second-close-omits-closed-alerts.md) | a refill reopens an incident whose second close omitted the closed alerts | W | fixed | `a_second_close_covers_an_alert_that_outlives_the_anchor_of_the_first` | each close stores the id of every alert of the incident, 35 bytes each before compression |
+| [T262](bug-T262-restart-during-refill-is-ready.md) | a console that restarts during its refill is ready at once | W | fixed | `a_console_that_restarts_during_its_refill_is_not_ready` | one more state value in the WAL, `refilling`, which 0.2.0 ignores |
+| [T263](bug-T263-advice-to-repeat-revocations.md) | the upgrade guide advises a repeated revocation under 0.1, which can void history | L | fixed | none, as the fault is in the guide and in release 0.1 | the keys that a voided operator had revoked are valid from the upgrade until their revocations are repeated |
+| [T270](bug-T270-disk-loss-during-a-flood.md) | a disk that is lost during a flood takes acknowledged events that an episode needs | L | open | fails: `the_end_of_a_running_flood_survives_the_loss_of_its_disk` | none |
+| [T271](bug-T271-site-ignores-copies-in-other-site.md) | one host alerts if the node that has all its events is in another site | W | open | fails: `a_collector_in_another_site_that_has_every_event_is_the_only_source` | none |
+| [T272](bug-T272-score-before-a-new-rule.md) | a new correlation's score is 0 for events from before its publication | W | fixed | `a_new_correlation_has_no_score_from_before_the_events_that_it_counts` | `/v1/score` answers 503 while a node indexes a new correlation, and 400 for a time before the window of its publication |
+| [T273](bug-T273-cut-between-root-and-successor.md) | one broken link inside a site leaves the second node's events on a single disk | L | fixed | `evidence_reaches_every_node_in_time_although_one_link_of_the_tree_is_cut` | after a real failure of the root, the next two nodes have a second subscription until the root is declared dead |
+| [T274](bug-T274-expired-evidence-is-announced.md) | restarted nodes wait for expired evidence that is announced and never sent | P | fixed | `expired_evidence_that_a_peer_still_stores_is_not_awaited` | a new tree subscription reads the first chunk of each range that the peer lacks, and each expired chunk once in a run. No format change |
+| [T285](bug-T285-apache-peer.md) | Apache's failed logins over HTTP/2 are missed, and a user name forges their address | S | fixed | `the_peer_of_an_apache_error_precedes_the_user_name` | none known |
+| [T286](bug-T286-logsource-of-new-formats.md) | Dropbear, `su`, Cisco IOS and Unbound events match the rules of every `logsource` | W | fixed | `dropbear_su_ios_and_unbound_match_only_their_own_sources` | none known |
+| [T287](bug-T287-nginx-host-name-as-tag.md) | through RELP, nginx's syslog errors are missed and its access lines count twice | W | fixed | `an_nginx_entry_is_parsed_if_a_relay_took_the_host_name_for_the_tag` | the fingerprint of such an access line changes to the one that it has in a file |
+| [T288](bug-T288-truncated-nginx-entry.md) | a truncated nginx entry hides the next entries of every client | W | partly fixed | `a_truncated_nginx_entry_hides_no_later_entry`; fails: `a_truncated_url_of_spaces_hides_no_shipped_nginx_entry` | none known |
+| [T289](bug-T289-unbound-thread.md) | Unbound's queries are missed on threads 10 to 15 | W | fixed | `the_thread_number_of_unbound_is_hexadecimal` | none known |
+| [T290](bug-T290-copytruncate-at-offset-zero.md) | a `copytruncate` while the node is behind loses a rotation, if the file was empty before | L | fixed | `copytruncate_of_a_file_that_was_empty_at_the_last_poll_loses_no_line` | one listing of the directory when an empty file gets its first line |
+| [T291](bug-T291-late-mount.md) | a log directory that appears after the start loses the rotations since the stop | L | fixed | `a_checkpoint_waits_for_a_directory_that_appears_after_the_start` | the offsets file keeps the checkpoint of a log that is gone for 7 days, with the new field `missing_since_ms`. `rotated_file_missing` still counts it once |
+| [T292](bug-T292-muted-alert-closes-reopened-incident.md) | a muted alert closes an incident that a new site had reopened | W | fixed | `a_retroactive_alert_does_not_close_an_incident_that_its_site_had_reopened` | a console that gets the muted or retroactive alert before the site's events, as in a refill, shows the incident closed, and one that gets it afterwards shows it open |
+| [T293](bug-T293-log-without-checkpoint.md) | a log that did not exist at the stop loses its rotations | L | partly fixed | `a_log_without_a_checkpoint_loses_no_rotation_from_before_the_start`; fails: `a_rotation_that_appears_after_the_start_is_read_without_its_log` | none known |
+| [T294](bug-T294-client-chosen-address.md) | a Host header or an NTLM workstation name becomes the client's address | S | partly fixed | `a_host_header_with_spaces_is_not_the_client`; fails: `a_virtual_host_with_a_comma_is_not_the_client` | a request with status 400 and two possible clients has no address or user. In a file with virtual hosts, a line of another format that ends like such a request is not parsed. Nor does event 4776 if a relay writes its client's address as the workstation |
+| [T295](bug-T295-zeek-log-name.md) | Zeek records are given to the wrong log, or to none | W | fixed | `a_shipper_may_interleave_the_headers_of_two_zeek_logs` | a rule for one Zeek log can match a JSON record of another log that has no `_path` and the same field |
+| [T296](bug-T296-syslog-ng-json-time-ignored.md) | syslog-ng's JSON envelope gets the time of receipt, so its copies count twice | W | fixed | `a_syslog_ng_envelope_has_the_time_of_its_line` | none known |
+| [T300](bug-T300-future-dated-pack-suppresses-alerts.md) | a pack from a clock that is ahead suppresses alerts after the clock is corrected | L | partly fixed | `a_pack_from_a_clock_that_is_ahead_applies_from_its_arrival`; fails: `a_pack_from_a_clock_that_is_ahead_applies_at_a_port_that_was_cut_off` | two more state values, `publication-arrivals` and `control-contact`, which a delegate writes every 10 minutes. A delegate that returns from an outage to such a pack can alert on episodes of that outage from before the publication. A node whose clock is behind evaluates more of the past. Until the wrong date, no alert of a changed rule is `retroactive`, so the outputs get them all |
+| [T301](bug-T301-revocation-after-restart-voids-history.md) | revoking a cut-off vessel's gateway voids its history if the remaining node has restarted | L | partly fixed | `a_restarted_node_retains_the_history_of_its_revoked_gateway`; fails: `a_node_with_a_new_disk_retains_the_history_of_its_only_peer` | one more state value, `first-start`. A node that was stopped during a revocation, and then reaches only the revoked node for 10 s, retains what that sends, as a running node that is cut off with it does |
+| [T302](bug-T302-upgrade-leaves-superseded-pack-unknown.md) | after the upgrade, alerts under a pack that 0.1 had superseded stay unverified | W | fixed | `the_first_start_after_an_upgrade_learns_the_rules_of_superseded_packs` | the first start after an upgrade from 0.1 or 0.2.0 compiles every stored pack |
+| [T303](bug-T303-repeated-self-revocation-undoes-commands.md) | repeating an operator's self-revocation on a cut-off vessel undoes its commands | S, L | partly fixed | `a_repeat_retains_the_first_revocation_s_commands_from_either_directory`; fails: `a_self_revocation_that_is_repeated_without_its_first_list_keeps_the_pack` | `hmesh revoke` of an operator writes `.retained-KEY.json` beside the certificate and in the signer's directory |
+| [T304](bug-T304-site-authority-revocation-loses-settled-episodes.md) | after a site authority's revocation, its ring owners' settled episodes are never decided again | L | fixed | `settled_episodes_are_decided_again_if_a_revocation_keeps_only_other_nodes_history` | the ring evaluates the retention period once after each revocation of a site authority. If one is issued while 0.2.0 nodes remain, they and the upgraded ones ignore each other's settlements, and evaluate more |
+| [T305](bug-T305-revocation-limit-voids-history.md) | after 256 answers to revocations, a node retains no more history | L | fixed | `holders_retain_a_history_after_300_earlier_revocations` | a compromised node can make each node store 32 KiB more for each revoked key. A 0.2.0 node refuses a holder's records beyond 256 until it is upgraded |
+| [T307](bug-T307-voided-source-episodes-not-decided-again.md) | after `--void-history` of a source, a port does not decide again the episodes that hold without it | L | fixed | `an_episode_of_one_host_is_decided_again_without_a_voided_source` | after a revocation that voids evidence of a site, its nodes check their stored verdicts once more, as they already did for episodes that they had forgotten |
+| [T308](bug-T308-retired-sites-keep-retention.md) | retired sites keep their retention period in force | H | fixed | `retired_sites_do_not_extend_the_retention_period_of_a_port` | none known |
+| [T309](bug-T309-upgrade-within-one-second.md) | one host alerts if the upgrade from 0.1 splits one second's events, and a second collector gets the first part | W | open | fails: `a_node_that_acknowledged_one_second_in_two_releases_is_its_only_source` | none |
+| [T310](bug-T310-score-on-an-emptied-node.md) | an emptied node scores 0 for old events that arrived before the rule pack | W | fixed | `a_node_with_an_empty_disk_scores_the_old_events_that_arrive_before_the_pack` | an emptied node reads the evidence that it received before the pack a second time. It can then raise `retroactive` alerts for episodes of that evidence from before the publication, as it already did for evidence that arrived after the pack |
+| [T311](bug-T311-archive-ready-without-history.md) | an emptied archive is ready before it has copied the history | P | fixed | `an_emptied_archive_reports_that_it_copies_the_history_until_it_has_it` | a running node that becomes an archive is not ready until it has the history |
+| [T315](bug-T315-otlp-user-name-attribute.md) | an OTLP `user.name` attribute stops the body from being parsed | W | fixed | `a_user_name_attribute_leaves_the_body_a_log_line` | the stored line of such a record has the extra field `otlp.has_user_attribute` |
+| [T316](bug-T316-copytruncate-false-missing-file.md) | `auth.log*` with `copytruncate` gives false missing-file warnings | P | fixed | `a_scan_before_the_truncation_is_read_leaves_the_copy_to_its_checkpoint` | none known |
+| [T317](bug-T317-c-uri-extension-never-matches.md) | Sigma's `c-uri-extension` maps to a field that no parser fills | W | fixed | `a_request_has_the_extension_of_its_last_path_segment` | two short searches in the path of each web request |
+| [T318](bug-T318-stable-id-changes-after-refill.md) | an incident's `stable_id` can change after a refill | P | open | fails: `a_stable_id_works_after_a_refill_without_its_expired_alert` | none |
+| [T325](bug-T325-former-archive-deletes-history.md) | former archives delete the history while their successors still copy it | L | fixed | `former_archives_keep_the_history_until_their_successors_have_it` | one more state value, `history-handoff`. A former archive or server frees its disk later |
+| [T326](bug-T326-floor-rises-before-handoff.md) | a node deletes old evidence before it has sent it to the returning archives | L | fixed | `a_node_keeps_old_evidence_until_it_has_sent_it_to_a_returned_archive` | see T325 |
+| [T327](bug-T327-revocation-under-future-dated-pack.md) | under a future-dated pack, a revocation evaluates nothing again | L | fixed | `a_voided_node_s_copies_hide_no_attack_under_a_pack_that_is_dated_ahead` | none known |
+| [T328](bug-T328-refill-loses-single-close.md) | a refill loses a single close whose anchor alert has expired | W | open | fails: `a_single_close_covers_an_alert_that_outlives_its_anchor` | none |
+| [T335](bug-T335-summary-of-another-host.md) | a repeat summary is matched with another host's events | W | partly fixed | `a_repeat_summary_with_an_ambiguous_host_needs_a_copy_of_its_first_line`; fails: `a_repeat_summary_takes_no_events_of_another_host_whose_first_line_shares_its_second` | if the host name is missing or has a domain, and the node with the full copies lacks the first line, the repeats count twice, as in 0.2.0. So they do if two paths to one node give one host two domains. A node has a table of 512 KiB, and hashes the host name of each matched message that has a domain |
+| [T336](bug-T336-burst-evicts-original-lines.md) | a burst deletes original lines that fit the budget | L | fixed | `lines_that_await_compression_evict_no_others` | until the next sync, uncompressed lines can exceed `matched_lines_mib` by up to 128 MiB |
+| [T337](bug-T337-rotation-of-absent-log.md) | a log that is created and rotated while the node is behind is lost | L | fixed | `a_log_that_reappears_late_loses_no_rotation_and_repeats_none` | with `nocreate`, a compressor that gives a finished rotation a new modification time has it read again |
+| [T338](bug-T338-array-sum-across-upgrade.md) | an event with a summed array counts twice across the upgrade | W | fixed | `an_array_changes_no_fingerprint_of_a_fact_without_its_amount` | an array adds nothing to a sum that an outer rule combines with another input, as in 0.2.0. By reading, an event can still count twice if it is sent both before and after the publication of such an outer rule, and that rule counts the earlier copy |
+| [T339](bug-T339-summary-after-pause.md) | a node that resumes from a pause counts a repeat summary beside its site's full copies | W | partly fixed | `a_paused_node_is_resuming_until_it_has_the_evidence_of_its_site`; fails: `full_copies_add_nothing_to_an_earlier_repeat_summary` | after a pause, a batch with a summary and the later ones of its input wait 3 to 10 s. A file that is truncated in that time is as exposed as during the pause. Each batch is searched once for `message repeated` |
+| [T340](bug-T340-matched-rotation-compressed.md) | a rotation that the pattern matched is read again after its compression | W | fixed | `a_rotation_that_the_pattern_matched_is_resumed_after_its_compression` | none known |
+| [T341](bug-T341-extra-column-status-400.md) | an access line with an extra column and status 400 has no address | W | fixed | `an_extra_column_keeps_the_client_of_a_rejected_request` | `CLIENT - WORD - -` with status 400 still has no address, since a Host header can produce it |
+| [T350](bug-T350-slow-clock-reopens-incidents.md) | a rule change reopens closed incidents if the decider's clock is over a minute slow | W | fixed | `an_alert_of_earlier_events_is_retroactive_although_its_deciders_clock_is_slow` | if a pack was dated ahead, an alert of a changed rule that reaches a server only after that date is `retroactive` there |
+| [T351](bug-T351-score-before-a-rule-is-503.md) | a ready node answers 503 for ever for a score from before a new correlation | P | fixed | `an_archive_tells_a_node_that_a_score_precedes_its_rule` | one more kind of lookup answer, which 0.2.0 skips |
+| [T352](bug-T352-future-pack-vessel-lists-no-own-alert.md) | after a future-dated pack, a vessel that was cut off does not list its own episodes of the outage | P | open | fails: `a_vessel_that_was_cut_off_lists_its_episode_under_a_pack_from_a_clock_that_is_ahead` | none |
+| [T365](bug-T365-refill-makes-one-host-two-sources.md) | the refill of a vessel raises false alerts for one host that logs to two collectors | W | fixed | `an_interrupted_refill_makes_no_copy_a_second_source` | on board, an episode that needs refilled events and names no two hosts waits for the end of the refill. If a part of the refill never arrives, only the ring decides it. One more state value, `refill-positions`, and a message inside the vessel, `RefillFollows`, which 0.2.0 skips |
+| [T366](bug-T366-refill-omits-log-with-old-last-chunk.md) | a refill omits a whole log if its last chunk has only expired events | W | fixed | `a_refill_carries_the_current_evidence_of_a_log_that_ends_with_expired_events` | for each request, a mirror reads the expired chunks at the end of a requested log, unless their whole segment has expired |
+| [T367](bug-T367-stale-mirror-prevents-refill.md) | an emptied vessel whose first mirror is behind is not refilled while that uplink lasts | W | fixed | `a_mirror_refills_a_vessel_with_what_it_gets_from_another_mirror_later` | a mirror sends a gateway one `Omit` after it has received a backlog or a new log of that vessel from another mirror |
+| [T390](bug-T390-console-clock-ahead-suppresses-alerts.md) | a pack published on a console whose clock stays ahead suppresses alerts | L | fixed | `a_live_alert_is_not_retroactive_at_a_console_that_shares_the_publishers_wrong_clock` | none known |
+| [T391](bug-T391-slow-site-reopens-on-board.md) | a rule change reopens closed incidents on the nodes of a site whose clocks are over a minute slow | W | open | fails: `an_alert_of_earlier_events_is_retroactive_at_a_site_whose_clocks_are_slow` | none |
+| [T400](bug-T400-retained-commands-not-synced.md) | a power loss can empty the file of retained commands, which blocks `hmesh revoke` | P | fixed | `a_repeat_retains_the_first_revocation_s_commands_from_either_directory` | the file has mode 600 |
+| [T401](bug-T401-republished-pack-takes-reused-name.md) | an old pack that a stale server publishes again gives a rule the evidence of its name's later holder | W, L | partly fixed | `the_history_of_an_old_pack_that_was_published_again_counts_for_no_other_rule`; fails: `an_old_pack_that_a_stale_server_publishes_again_keeps_its_history` | none known |
+| [T410](bug-T410-kill-in-burst-evicts-lines.md) | a kill during a burst deletes original lines that fit the budget | L | fixed | `lines_that_await_compression_evict_no_others_at_a_restart` | the first acknowledgement after such a kill, or after an upgrade from 0.1, waits for the compression of up to 128 MiB. The store can exceed its budget until then |
+| [T411](bug-T411-syslog-file-taken-for-access-log.md) | one line makes a syslog file an access log | W | fixed | `a_syslog_line_with_an_address_and_a_nil_tag_starts_no_access_log` | none known |
+| [T412](bug-T412-host-header-forges-public-client.md) | a public client chooses its address in a file that starts with `$http_host` | S | fixed | `a_rejected_request_with_a_second_public_address_has_no_client` | a request with status 400 has no address or user if a column before the time, other than the first, is another public address. That includes a user name, and the server's own address in `CLIENT - - HOST` |
+| [T413](bug-T413-stop-during-file-read.md) | SIGTERM during a file read saves an offset before stored lines | W | fixed | `a_shutdown_lets_the_block_in_progress_finish_and_starts_no_other` | a stop can take 2 s longer. A block that needs more is abandoned and read again, as after a kill |
+| [T414](bug-T414-empty-numbered-log.md) | an empty log that is named like a rotation of another log loses its own rotation | L | partly fixed | `an_empty_log_with_the_name_of_a_rotation_keeps_its_rotation_across_a_restart`; fails: `an_empty_log_with_the_name_of_a_rotation_keeps_a_rotation_between_two_polls` | none known |
 | [K1](bug-K1-copy-counts-twice.md) | a line counts twice if it arrives by two paths | W | fixed | `copies_through_files_relays_and_datagrams_count_once` | none known |
 | [K2](bug-K2-undated-copies.md) | undated or relayed lines count twice | W | fixed | `copies_through_files_relays_and_datagrams_count_once` | none known |
 | [K3](bug-K3-redundant-pair.md) | hosts behind a redundant pair of collectors never alert | W | fixed | `ten_hosts_behind_a_redundant_pair_are_two_sources` | none known |
@@ -197,38 +262,38 @@ Of 217 entries, 170 are fixed, 32 partly fixed and 15 open. The README's
 | [K49](bug-K49-page-defects.md) | eight defects of the page | W | fixed | `crates/hmesh-alerts/web/tests/page.test.js` and `triage.test.js`, as listed below | none known |
 | [K50](bug-K50-retry-after-and-package.md) | ignored `Retry-After`, a request storm, missing dependencies and an impossible `group-by` | P | fixed | `retry_after_in_seconds_or_as_a_date_pauses_every_alert` | none known |
 | [K50](bug-K50-unknown-group-by-field.md) | `rules check` accepts a `group-by` field that no event can have | P | fixed | `check_warns_of_an_impossible_group_and_of_a_rule_that_cannot_be_thinned` | none known |
-| [K51](bug-K51-late-alerts-and-memory-growth.md) | late alerts take hours after a long outage, and memory keeps growing | P | partly fixed | `crates/hmesh-proto/src/tests/outlines.rs`. The rest cannot be shown in CI: it needs a backlog of 43 million entries (20 GB), or a run of hours | outlines are new messages on the uplink |
+| [K51](bug-K51-late-alerts-and-memory-growth.md) | late alerts take hours after a long outage, and memory keeps growing | P | partly fixed | fails: `an_episode_of_low_ranking_keys_on_three_vessels_precedes_their_backlogs` | outlines are new messages on the uplink |
 | [K52](bug-K52-feigned-backlog-and-signed-copies.md) | a compromised node delays decisions without bound, and hides episodes with copies | S | partly fixed | `a_feigned_backlog_delays_a_decision_by_at_most_the_wait`; fails: `signed_copies_hide_no_episode_of_events_without_a_host` | after the bounded wait, a copy can pass for a second source (T76) |
 | [J1](bug-J1-trusted-after-a-day.md) | a node trusts its own wrong clock after 24 hours | L | fixed | `a_cut_off_vessel_whose_clocks_are_a_month_ahead_keeps_its_evidence` | as T25 |
-| [J2](bug-J2-alert-store-repair.md) | a damaged alert store loses triage, and outputs send everything again | L | partly fixed | `a_repair_keeps_the_progress_of_outputs_and_survives_an_interruption`; fails: `damage_in_the_output_queues_repeats_no_delivery` | none known |
+| [J2](bug-J2-alert-store-repair.md) | a damaged alert store loses triage, and outputs send everything again | L | partly fixed | `a_repair_keeps_the_progress_of_outputs_and_survives_an_interruption`; fails: `damage_in_both_copies_of_the_outputs_progress_repeats_no_delivery` | one more index, `outputs_copy`, which 0.2.0 maintains too |
 | [J3](bug-J3-lost-udp-alert.md) | a lost `syslog+udp` alert is recorded as delivered | L | partly fixed | `an_address_that_reports_an_error_hides_no_other`; fails: `datagrams_that_a_full_socket_buffer_drops_are_not_delivered` | after each UDP batch the next alerts wait 4 s; at most about 140 alerts a second instead of 256 (computed); a crash repeats up to 1,024 |
-| [J3](bug-J3-oversized-relp-message.md) | an oversized RELP message is answered OK | L | partly fixed | `an_oversized_relp_message_or_a_hint_blocks_no_later_message`; fails: `a_beats_event_is_acknowledged_only_if_it_counts` | the client reconnects after such a message |
+| [J3](bug-J3-oversized-relp-message.md) | an oversized RELP message is answered OK | L | partly fixed | `an_oversized_relp_message_or_a_hint_blocks_no_later_message`; fails: `a_beats_event_is_acknowledged_only_if_it_counts` | a RELP client reconnects after such a message. Each acknowledgement waits for a second sync, which runs beside that of the WAL; not measured |
 | [J4](bug-J4-last-batch.md) | damage in the last acknowledged batch passes for a torn write | L | partly fixed | `damage_in_a_batch_without_a_sync_marker_is_told_from_a_torn_write`; fails: `a_truncation_of_the_last_acknowledged_batch_counts_as_corruption` | none known |
 | [J5](bug-J5-false-records.md) | one compromised shore node records a false delivery or a false settlement | S | partly fixed | `a_shore_node_cannot_record_a_delivery_without_a_receipt`; fails: `a_false_settlement_of_one_shore_node_hides_no_late_episode` | as T15 |
 | [J6](bug-J6-compromised-feed-server.md) | a compromised feed server or gateway withholds or invents evidence | S | open | fails: `invented_facts_never_make_a_huge_alert` | none |
 | [J9](bug-J9-low-score-after-heal.md) | `/v1/score` serves a low score while a backlog arrives | W | fixed | `no_score_is_served_while_an_announced_backlog_arrives` | `/v1/score` is unavailable while a backlog of the node's site arrives |
-| [J10](bug-J10-equal-lines-and-caps.md) | equal lines count once, and caps undercount silently | W | partly fixed | `an_event_with_too_many_array_elements_is_counted_as_a_drop`; fails: `equal_lines_of_one_connection_are_separate_events` | none known |
+| [J10](bug-J10-equal-lines-and-caps.md) | equal lines count once, and caps undercount silently | W | partly fixed | `equal_lines_at_different_positions_of_a_shipped_log_count_as_in_the_file`; fails: `equal_lines_of_one_connection_are_separate_events` | up to 16 KB for each stream with matched lines. If a relay writes one line twice to a file, without a header, and Filebeat ships that file, it counts twice, as it does if a node reads the file |
 | [J11](bug-J11-repeated-hour.md) | times in autumn's repeated hour are an hour off | W | partly fixed | `the_repeated_hour_is_resolved_by_the_order_of_the_stream_or_by_the_clock`; fails: `a_line_of_the_repeated_hour_has_one_time_however_late_it_arrives` | in that hour, a line can count twice if one path has the context and a delayed one does not |
 | [J12](bug-J12-half-written-line.md) | a half-written last line counts after a delay | W | fixed | `a_partial_line_blames_nobody_and_counts_once_when_it_is_complete` | the last line of a saved file does not count if it has no newline and ends with an entity |
 | [J13](bug-J13-resumed-feed-marks-evidence-late.md) | a resumed feed marks punctual evidence as late, and three mistakes in rules | W | fixed | `a_contribution_that_a_resumed_feed_repeats_is_not_late` | a contribution that is really late has an unknown delay if a scan brings it and the feed had newer events before it resumed |
 | [J14](bug-J14-unbounded-reads-and-expiry.md) | whole-key reads stall a node, and some data never expires or is loaded again | H | open | fails: `a_score_query_keeps_to_the_read_budget` | none |
 | [J15](bug-J15-unserved-alert.md) | with the decider's disk full and the console down, nobody serves the alert | P | partly fixed | `the_sites_of_an_episode_serve_it_if_its_decider_cannot_sync` | as T33 |
-| [J16](bug-J16-slow-alerts-on-the-uplink.md) | alerts are late during a restore, after all mirrors fail, and at 64 kbit/s | P | partly fixed | `alerts_stay_timely_when_all_mirrors_fail` | none known |
+| [J16](bug-J16-slow-alerts-on-the-uplink.md) | alerts are late during a restore, after all mirrors fail, and at 64 kbit/s | P | partly fixed | `alerts_stay_timely_when_all_mirrors_fail`; fails: `a_site_detects_in_time_while_a_mirror_restores_it` | none known |
 | [J17](bug-J17-slow-acknowledgements-and-unthinned-floods.md) | acknowledgements are slow on a shared disk, and some floods are not thinned | P | open | fails: `a_flood_with_long_gaps_is_thinned` | none |
-| [J18](bug-J18-loosened-checks.md) | checks were loosened after failures | P | open | none. These are gaps in the test tools, with no behaviour of the product to assert | none |
+| [J18](bug-J18-loosened-checks.md) | checks were loosened after failures | P | partly fixed | `each_promise_check_fails_on_a_record_that_violates_it` | a load's record file has version 6, so `hmesh load check` reads no record of 0.2.0 |
 | [U1](bug-U1-site-splits-after-new-addresses.md) | a site splits when its nodes change their addresses | L | fixed | `every_member_learns_a_new_address_before_the_next_node_moves` | a probe's answer is 7 bytes longer (19 over IPv6). While a member is silent, each node lists it to one peer every 2 s |
 | [U2](bug-U2-late-alerts-after-a-large-heal.md) | after a cut of 6,000 nodes, late alerts take up to 168 s | P | open | none. It needs 6,000 nodes on 72 machines, which CI cannot run | none |
 | [U3](bug-U3-limit-on-proof-requests.md) | the limit on a storm's open proof requests had run only in the simulator | P | fixed | `a_storm_of_alerts_ashore_delays_no_alert_of_another_rule` | none known |
 | [U4](bug-U4-refused-commit.md) | faults of an earlier refused commit | W | fixed | `a_wrapped_line_keeps_its_own_time_host_and_identity` | none known |
 | [U5](bug-U5-equal-messages-of-different-hosts.md) | equal messages of different hosts are merged | W | open | fails: `equal_messages_of_two_hosts_on_two_connections_are_two_events` | see T50 |
-| [U5](bug-U5b-copy-as-second-source.md) | a copy can pass for a second source | W | partly fixed | `an_upload_that_lacks_the_originals_of_one_host_raises_no_alert_ashore`; fails: `an_upload_that_lacks_originals_without_a_host_raises_no_alert_ashore` | see T76 and T77 |
-| [P4](bug-P4-acknowledged-into-damaged-chunk.md) | a node without peers acknowledges events into a damaged chunk | L | partly fixed | `a_node_without_peers_acknowledges_no_event_into_a_damaged_chunk`; fails: `a_node_without_peers_stores_the_repeat_of_a_damaged_event` | a node without a live peer in its site writes its whole open chunk at each sync |
+| [U5](bug-U5b-copy-as-second-source.md) | a copy can pass for a second source | W | partly fixed | `an_upload_that_lacks_the_originals_of_one_host_raises_no_alert_ashore`; fails: `a_side_of_a_cut_takes_no_copy_for_a_second_source` | see T76 and T77 |
+| [P4](bug-P4-acknowledged-into-damaged-chunk.md) | a node acknowledges events into a damaged chunk | L | fixed | `a_node_without_peers_acknowledges_no_event_into_a_damaged_chunk` | each sync writes the node's whole open chunks of events, up to about 4 kB each. A sync with repeats reads each of their chunks once, and writes those that no segment holds intact. A repeat still sends nothing. The repeat filter grows by 130 kB. Not measured |
 | [Lead](bug-lead-hung-sync.md) | a sync that hangs has no timeout | H | fixed | `a_sync_that_hangs_fails_its_submissions_until_it_completes` | a node answers 503 once a sync has taken 30 s |
-| [Lead](bug-lead-old-incident-id.md) | after a refill, an old incident id closes another entity's incident | W | open | fails: `an_incident_id_from_before_a_refill_closes_no_other_incident` | none known |
+| [Lead](bug-lead-old-incident-id.md) | after a refill, an old incident id closes another entity's incident | W | partly fixed | `a_restored_backup_keeps_its_coverage_and_gets_a_new_store_id`; fails: `an_incident_id_from_before_a_refill_closes_no_other_incident` | after a restore or a repair the sequences have a gap, which `hmesh_alerts_stored_total` includes |
 | [Lead](bug-lead-output-first-address.md) | a UDP output tries only the first address of its host | L | fixed | `an_address_that_reports_an_error_hides_no_other` | none known |
 | [Lead](bug-lead-pending-verdicts.md) | a slow alert store stops the process | H | fixed | `paused_reports_wait_in_the_log` | none known |
 | [Lead](bug-lead-ping-amplification.md) | an unauthenticated ping gets twelve times its size back | S | fixed | `a_flood_of_unauthenticated_pings_is_not_amplified` | during such a flood, a node with an empty disk learns more slowly of members that its `peers` do not list |
 | [Lead](bug-lead-renewal-of-revoked-key.md) | `ca renew` readmits a key that was revoked through its site authority | S | partly fixed | `a_certificate_of_a_revoked_site_authority_is_not_renewed`; fails: `a_revocation_by_a_copy_of_the_certificate_prevents_a_renewal` | `hmesh revoke` writes to the CA's directory |
-| [Leads on rules](bug-lead-rules.md) | floods, arrays in sums, and large nested witnesses | W | open | `sums_take_numeric_strings_and_ignore_other_values`; fails: `a_sum_takes_the_numbers_in_an_array` | none |
+| [Leads on rules](bug-lead-rules.md) | floods, arrays in sums, and large nested witnesses | W | partly fixed | `a_sum_takes_the_numbers_in_an_array`; fails: `a_sum_takes_an_array_whose_values_another_rule_counts` | an alert shows the sum in place of the elements, and so does a rule that is published later and counts the same field |
 | [Lead](bug-lead-sigbus-on-full-disk.md) | a start on a full disk with 1 KiB blocks dies without a log line | H | fixed | `a_mapping_without_disk_blocks_is_refused` | none known; it needs Linux 5.14 |
 | [Lead](bug-lead-stale-wal-blocks.md) | blocks of an older WAL pass the checksums | L | fixed | `blocks_of_an_older_wal_are_not_replayed` | format: a WAL's header checksums include its number; older files are still read |

@@ -1,6 +1,46 @@
 # What the correctness fixes cost, and how they were checked
 
-## Cost
+## Unconfirmed leads
+
+- With `path = "*"`, a `.gz` file that is still empty is followed as plain text. No loss was traced to it.
+- With logrotate's `nocreate` and `compress`, a rotation within 2 s of a stop seems to be read again.
+- Logs that are named like each other's rotations showed double counts and losses that were not all traced. T414 was one cause.
+- From reading: `subtract_expired` reads chunks in one turn of the event loop, which large segments of mixed ages could stall.
+- From reading: a handoff of history counts as stored once it is sent, even if the archive is over its budget.
+- From reading: a node that boots with a slow clock stores a wrong arrival time of a pack for good.
+- After two upgrades with renames, `hmesh verify` with the current pack refused 4 and 5 proofs. They probably need the earlier pack.
+- Two alerts were about 55 s late during a console's refill, on a saturated host.
+- One production run had one false alert of one host, which a split port decided 43 s after the heal (T76). It was not traced.
+
+## Release 0.2.1: cost
+
+625d3c1 (0.2.0) against 24065bf, alternately, three runs each, with the commands and the hardware of the 0.2.0 comparison below.
+
+| figure | before | after |
+| --- | --- | --- |
+| thousands of raw lines per CPU second | 348, 265, 292 | 334, 292, 327 |
+| detection, median of 76 alerts, ms | 29, 30, 31 | 29, 30, 29 |
+| acknowledgement p99, ms | 5, 5, 5 | 6, 6, 6 |
+| median node, % of a core | 0.85, 0.80, 0.90 | 0.95, 0.95, 1.00 |
+| median node, MB | 25.3, 25.4, 25.2 | 25.6, 25.8, 25.7 |
+| a vessel's uplink under four attacks a second, kbit/s | 124, 125, 124 | 124, 125, 122 |
+
+Local clusters set `shared_host`, so they omit the new sync of original lines. In one pair of production runs with faults, a vessel
+sent 202 to 210 kbit/s instead of 184 to 188.
+
+## Release 0.2.1: checks
+
+| check | build | result |
+| --- | --- | --- |
+| `hmesh bench promises --topology 200 --workload production --duration-s 420 --seed 1799487380000`, on a busy machine | 24065bf | 2,294 episodes: none missed, false or duplicate. Acknowledgement p99 was 1.5 s, and one late alert took 30.1 s. Beside it, 0.2.0 had 1.3 s and 8 such alerts |
+| an upgrade from 0.2.0, node by node, under load and with a vessel away | 24065bf | 1,541 alerts, none lost or repeated |
+| an independent record of requests under random faults, two runs | 24065bf | every required episode listed, and exact final scores. Flags: slow answers on a saturated host, low scores at a wiped port during a cut, and 12 alerts whose disks the run had apparently all wiped or rolled back |
+| simulator, 500 `random` and 300 `extended` seeds | ccfd426 | no broken promise |
+| 140 reproductions of the known bugs, some ported to 0.2 | ccfd426 | 135 pass. `equal_access_lines` (T50), `rsyslog_restart` (T52) and `input_edge_cases` (J10) fail. The trigger of `expired_reupload` cannot fire, and `identity` did not find its data |
+
+Three testers, all models, tested 0.2.0, and six more tested the fixes. Most found new bugs, so more are likely.
+
+## Release 0.2.0: cost
 
 ed030bc (0.2 before the fixes) against 5b94521, alternately, three runs each, on an idle machine of 32 AMD EPYC cores. The last ten commits came later.
 
@@ -21,7 +61,7 @@ hmesh bench-ingest builtin-pack --seed 311 --events 1000000 --runs 1 --input HTT
 
 The uplink's rise is probably T111's third copy; it was not measured alone. The ingest ranges overlap.
 
-## Checks
+## Release 0.2.0: checks
 
 | check | build | result |
 | --- | --- | --- |
@@ -30,14 +70,4 @@ The uplink's rise is probably T111's third copy; it was not measured alone. The 
 | an independent record of requests under random faults, two seeds | f97b05c | none of 4,184 episodes missed, and no score inflated. Not examined: 60 alerts that its strict check of copies flagged, and four low scores around pauses. 46 scores were 503, some without a fault, after which J9's condition was narrowed |
 | simulator, `random` and `extended` seeds 0 to 799, `large` 0 to 19 | 8685fd0, before its last rebase | no broken promise. `extended` seed 81 had found T112 |
 
-Three testers, all models, tested 0.2 before the fixes, and five more tested the fixes. Each of the five found new bugs, so more are likely. The fixes of T168, T180 to T184,
-T195 to T197 and T210 had little or no independent testing. U2 was not tried at 1,000 nodes.
-
-## Unconfirmed leads
-
-- T182: if the stolen key also revokes the real operator on board, `handle_rejected_message` may refuse the answer, and the vessel stay cut off.
-- T184: a second close omits the alerts that are closed already, so a refill may reopen the incident once the first close has expired.
-- T195: the new search starts after the witness's time, so it may miss other sites' facts of the same second.
-- Seen once: wiping a whole vessel 8 s after an upload lost 8 of 40 episodes, also before the fixes. The likely cause is an unsigned last chunk.
-- Seen once: a port of eight nodes with a short retention period listed 96 of 100 old episodes, before T165's fix.
-- A console that restarts in the middle of a refill is ready at once.
+Three testers, all models, tested 0.2.0 before the fixes, and five more tested the fixes. Each found new bugs.
