@@ -4,7 +4,7 @@ Each `bug-*.md` file records one bug. The other files record design decisions an
 
 ## Bugs
 
-Of 282 entries, 224 are fixed, 45 partly fixed and 13 open. The README's
+Of 282 entries, 225 are fixed, 44 partly fixed and 13 open. The README's
 [known issues](../README.md#known-issues) say what a user still sees.
 
 - **Ids:** T was found by a tester, K was known in release 0.1, J and P were admitted in the journal or the documents, and U concerns
@@ -149,7 +149,7 @@ Of 282 entries, 224 are fixed, 45 partly fixed and 13 open. The README's
 | [T240](bug-T240-sshd-account-decoded-twice.md) | a numeric account in sshd's `[preauth]` lines is decoded twice | W | fixed | `escaped_bytes_of_a_user_name_are_decoded` | before OpenSSH 10.3, a Latin-1 name whose only such letter precedes a digit is read as an account in these lines |
 | [T250](bug-T250-unsigned-entries-of-emptied-vessel.md) | a vessel that loses its disks loses what it uploaded in the last 9 s | L | partly fixed | `evidence_survives_its_vessel_after_five_seconds_of_contact_with_the_shore`; fails: `evidence_that_the_shore_has_received_survives_its_vessel` | an uplink with spare capacity carries twice as many heads: about 4.5 kbit/s more for 50 busy nodes (computed) |
 | [T251](bug-T251-longer-retention-not-applied.md) | a mirror that learns of a longer retention period does not fetch what it has refused | L | fixed | `a_mirror_fetches_what_it_refused_before_it_learned_of_a_longer_retention_period` | a new message, `SiteRetentions`, which a fleet with one period never sends and 0.2.0 skips |
-| [T260](bug-T260-stolen-key-revokes-operator-on-board.md) | a vessel stays cut off if a stolen key has also revoked the real operator on board | S | fixed | `a_vessel_returns_after_a_stolen_key_has_revoked_the_operator_and_its_peers_on_board` | the first shore node that learns of a shore key's revocation signs an empty `Retain` record. A thief who holds a revoked operator key and a revoked shore node can revoke the operator through a vessel that dials that node, if the vessel has its revocation without any shore node's answer: one made only on board, or one that 0.2.0 made of a site's only node |
+| [T260, T306](bug-T260-stolen-key-revokes-operator-on-board.md) | a vessel stays cut off if a stolen key has also revoked the real operator on board | S | fixed | `a_vessel_returns_after_a_stolen_key_has_revoked_the_operator_and_its_peers_on_board` | the first shore node that learns of a shore key's revocation signs an empty `Retain` record. A thief who holds a revoked operator key and a revoked shore node can revoke the operator through a vessel that dials that node, if the vessel has its revocation without any shore node's answer: one made only on board, or one that 0.2.0 made of a site's only node |
 | [T261](bug-T261-second-close-omits-closed-alerts.md) | a refill reopens an incident whose second close omitted the closed alerts | W | fixed | `a_second_close_covers_an_alert_that_outlives_the_anchor_of_the_first` | each close stores the id of every alert of the incident, 35 bytes each before compression |
 | [T262](bug-T262-restart-during-refill-is-ready.md) | a console that restarts during its refill is ready at once | W | fixed | `a_console_that_restarts_during_its_refill_is_not_ready` | one more state value in the WAL, `refilling`, which 0.2.0 ignores |
 | [T263](bug-T263-advice-to-repeat-revocations.md) | the upgrade guide advises a repeated revocation under 0.1, which can void history | L | fixed | none, as the fault is in the guide and in release 0.1 | the keys that a voided operator had revoked are valid from the upgrade until their revocations are repeated |
@@ -210,7 +210,7 @@ Of 282 entries, 224 are fixed, 45 partly fixed and 13 open. The README's
 | [T411](bug-T411-syslog-file-taken-for-access-log.md) | one line makes a syslog file an access log | W | fixed | `a_syslog_line_with_an_address_and_a_nil_tag_starts_no_access_log` | none known |
 | [T412](bug-T412-host-header-forges-public-client.md) | a public client chooses its address in a file that starts with `$http_host` | S | fixed | `a_rejected_request_with_a_second_public_address_has_no_client` | a request with status 400 has no address or user if a column before the time, other than the first, is another public address. That includes a user name, and the server's own address in `CLIENT - - HOST` |
 | [T413](bug-T413-stop-during-file-read.md) | SIGTERM during a file read saves an offset before stored lines | W | fixed | `a_shutdown_lets_the_block_in_progress_finish_and_starts_no_other` | a stop can take 2 s longer. A block that needs more is abandoned and read again, as after a kill |
-| [T414](bug-T414-empty-numbered-log.md) | an empty log that is named like a rotation of another log loses its own rotation | L | partly fixed | `an_empty_log_with_the_name_of_a_rotation_keeps_its_rotation_across_a_restart`; fails: `an_empty_log_with_the_name_of_a_rotation_keeps_a_rotation_between_two_polls` | none known |
+| [T414](bug-T414-empty-numbered-log.md) | an empty log that is named like a rotation of another log loses its own rotation | L | fixed | `an_empty_log_with_the_name_of_a_rotation_keeps_its_rotation_across_a_restart` | each poll lists the directory of such a file |
 | [K1](bug-K1-copy-counts-twice.md) | a line counts twice if it arrives by two paths | W | fixed | `copies_through_files_relays_and_datagrams_count_once` | none known |
 | [K2](bug-K2-undated-copies.md) | undated or relayed lines count twice | W | fixed | `copies_through_files_relays_and_datagrams_count_once` | none known |
 | [K3](bug-K3-redundant-pair.md) | hosts behind a redundant pair of collectors never alert | W | fixed | `ten_hosts_behind_a_redundant_pair_are_two_sources` | none known |
