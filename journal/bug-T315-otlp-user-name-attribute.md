@@ -1,7 +1,7 @@
 # T315: an OTLP `user.name` attribute stops the body from being parsed
 - Class: W
 - State: fixed
-- Found by: a tester's lead, reproduced by a fixer; both models
+- Found by: a tester's lead, reproduced by a developer; both models
 - Test: `crates/hmesh-node/src/http/otlp/tests.rs`: `a_user_name_attribute_leaves_the_body_a_log_line`
 - Rerun: `otlp_user_attribute` failed before and passes now
 - Cost: the stored line of such a record has the extra field `otlp.has_user_attribute`

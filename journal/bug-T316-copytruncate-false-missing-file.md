@@ -1,7 +1,7 @@
 # T316: `auth.log*` with `copytruncate` gives false missing-file warnings
 - Class: P
 - State: fixed
-- Found by: a tester's lead, reproduced by a fixer; both models
+- Found by: a tester's lead, reproduced by a developer; both models
 - Test: `crates/hmesh-node/src/input/file/tests.rs`: `a_scan_before_the_truncation_is_read_leaves_the_copy_to_its_checkpoint`
 - Rerun: `copytruncate_warning` failed before and passes now
 - Cost: none known

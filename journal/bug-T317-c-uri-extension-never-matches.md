@@ -1,7 +1,7 @@
 # T317: Sigma's `c-uri-extension` maps to a field that no parser fills
 - Class: W
 - State: fixed
-- Found by: a tester's lead, reproduced by a fixer; both models
+- Found by: a tester's lead, reproduced by a developer; both models
 - Test: `crates/hmesh-event/tests/parsing/network.rs`: `a_request_has_the_extension_of_its_last_path_segment`
 - Rerun: `uri_extension` failed before and passes now
 - Cost: two short searches in the path of each web request

@@ -1,7 +1,7 @@
 # T318: an incident's `stable_id` can change after a refill
 - Class: P
 - State: open
-- Found by: a tester's lead, reproduced by a fixer; both models
+- Found by: a tester's lead, reproduced by a developer; both models
 - Test: expected to fail: `crates/hmesh-alerts/src/tests/incidents.rs`: `a_stable_id_works_after_a_refill_without_its_expired_alert`
 - Rerun: reproduced in the store's tests only
 - Cost: none

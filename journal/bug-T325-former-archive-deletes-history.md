@@ -1,7 +1,7 @@
 # T325: former archives delete the history while their successors still copy it
 - Class: L
 - State: fixed
-- Found by: a fixer's reading, a model
+- Found by: a developer's reading, a model
 - Test: `crates/hmesh-proto/src/tests/archives.rs`: `former_archives_keep_the_history_until_their_successors_have_it`
 - Rerun: reproduced in the protocol harness only
 - Cost: one more state value, `history-handoff`. A former archive or server frees its disk later

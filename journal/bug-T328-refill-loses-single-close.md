@@ -1,7 +1,7 @@
 # T328: a refill loses a single close whose anchor alert has expired
 - Class: W
 - State: open
-- Found by: a fixer's reading, a model
+- Found by: a developer's reading, a model
 - Test: expected to fail: `crates/hmesh-alerts/src/tests/triage.rs`: `a_single_close_covers_an_alert_that_outlives_its_anchor`
 - Rerun: reproduced in the store's tests only
 - Cost: none

@@ -1,7 +1,7 @@
 # T401: an old pack that a stale server publishes again gives a rule the evidence of its name's later holder
 - Class: W, L
 - State: partly fixed
-- Found by: a fixer's reading, a model
+- Found by: a developer's reading, a model
 - Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `the_history_of_an_old_pack_that_was_published_again_counts_for_no_other_rule`; expected to fail: `an_old_pack_that_a_stale_server_publishes_again_keeps_its_history`
 - Rerun: reproduced in the protocol's tests only
 - Cost: none known

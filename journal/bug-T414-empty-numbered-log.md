@@ -10,3 +10,5 @@ A matched file that is a prefix of an open log, and is named like its rotation, 
 `access.log` is such a file. It had no checkpoint, so nothing searched for its rotations.
 
 The first scan now searches the rotations of these files, as it does for absent logs. Each later scan opens those that are newer than the last one read.
+
+The file still stays unopened: see [T440](bug-T440-unopened-empty-log.md).

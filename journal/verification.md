@@ -2,7 +2,7 @@
 
 ## Unconfirmed leads
 
-- With `path = "*"`, a `.gz` file that is still empty is followed as plain text. No loss was traced to it.
+- A fuzz run with changes of time zone doubled lines of numbered logs with logrotate's `extension .log`.
 - With logrotate's `nocreate` and `compress`, a rotation within 2 s of a stop seems to be read again.
 - Logs that are named like each other's rotations showed double counts and losses that were not all traced. T414 was one cause.
 - From reading: `subtract_expired` reads chunks in one turn of the event loop, which large segments of mixed ages could stall.
@@ -25,6 +25,16 @@
 | median node, MB | 25.3, 25.4, 25.2 | 25.6, 25.8, 25.7 |
 | a vessel's uplink under four attacks a second, kbit/s | 124, 125, 124 | 124, 125, 122 |
 
+The same for 26199b3, with `hmesh bench heal --topology 1000 --duration-s 100 --seed 7`. No run had a missed, false or duplicate alert among 398. Later commits were not timed.
+
+| figure | before | after |
+| --- | --- | --- |
+| last of 113 late alerts, s | 3.4, 3.4, 3.3 | 3.9, 3.6, 3.8 |
+| detection p99, ms | 495, 487, 531 | 583, 545, 502 |
+| acknowledgement p99, ms | 17, 20, 25 | 22, 22, 23 |
+| slowest acknowledgement, ms | 612, 749, 801 | 1,597, 1,125, 1,079 |
+| thousands of raw lines per CPU second | 435, 379, 326 | 388, 344, 368 |
+
 Local clusters set `shared_host`, so they omit the new sync of original lines. In one pair of production runs with faults, a vessel
 sent 202 to 210 kbit/s instead of 184 to 188.
 
@@ -35,10 +45,11 @@ sent 202 to 210 kbit/s instead of 184 to 188.
 | `hmesh bench promises --topology 200 --workload production --duration-s 420 --seed 1799487380000`, on a busy machine | 24065bf | 2,294 episodes: none missed, false or duplicate. Acknowledgement p99 was 1.5 s, and one late alert took 30.1 s. Beside it, 0.2.0 had 1.3 s and 8 such alerts |
 | an upgrade from 0.2.0, node by node, under load and with a vessel away | 24065bf | 1,541 alerts, none lost or repeated |
 | an independent record of requests under random faults, two runs | 24065bf | every required episode listed, and exact final scores. Flags: slow answers on a saturated host, low scores at a wiped port during a cut, and 12 alerts whose disks the run had apparently all wiped or rolled back |
+| the same with 17 nodes, 360 s and 42,159 events | dbcb6de | every check held, except two copies at a paused node, which P1 permits, and one line fetch that was `unreachable` 4 s after an uplink change |
 | simulator, 500 `random` and 300 `extended` seeds | ccfd426 | no broken promise |
 | 140 reproductions of the known bugs, some ported to 0.2 | ccfd426 | 135 pass. `equal_access_lines` (T50), `rsyslog_restart` (T52) and `input_edge_cases` (J10) fail. The trigger of `expired_reupload` cannot fire, and `identity` did not find its data |
 
-Three testers, all models, tested 0.2.0, and six more tested the fixes. Most found new bugs, so more are likely.
+Three testers, all models, tested 0.2.0, and seven more tested the fixes. Each found new bugs, so more are likely.
 
 ## Release 0.2.0: cost
 

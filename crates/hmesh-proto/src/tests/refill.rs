@@ -288,3 +288,41 @@ fn a_mirror_refills_a_vessel_with_what_it_gets_from_another_mirror_later() {
         assert_eq!(score.unwrap().score, 2.0);
     }
 }
+
+/// Whether a refilled vessel decides an episode by node, if the log with its first events also has
+/// expired chunks, at its start or after a current one.
+fn has_alert_after_refill_with_expired_chunks(is_log_start: bool) -> bool {
+    let mut fleet = Fleet::create(&[("port", 1), ("vessel", VESSEL.len())]);
+    (fleet.hosts.iter_mut()).for_each(|host| host.config.retention_days = 3.0);
+    fleet.start_hosts();
+    fleet.hosts[PORT].storage.lock_content().has_mixed_segments = true;
+    let key = build_key(SMALL_RULE, "target");
+    if !is_log_start {
+        submit_in_own_chunk(&mut fleet, 2, &build_key(SMALL_RULE, "other"), 0..1);
+    }
+    fleet.submit_contributions(2, build_old_contributions(5 * DAY_MS / 2));
+    submit_in_own_chunk(&mut fleet, 2, &key, 0..2);
+    fleet.run_for(REPAIR_MS);
+    restart_fleet_after(&mut fleet, 2 * DAY_MS);
+    super::retention::corroborate_clocks(&mut fleet);
+    wipe_hosts(&mut fleet, VESSEL);
+    fleet.run_for(REPAIR_MS);
+    fleet.network.isolated = VESSEL.collect();
+    fleet.submit_events(3, &key, 2..3);
+    fleet.run_for(60_000);
+    fleet.has_verified_alert(1, &key)
+}
+
+#[test]
+#[should_panic(expected = "the refill never completes")]
+fn a_refill_completes_without_the_expired_start_of_a_log() {
+    let has_alert = has_alert_after_refill_with_expired_chunks(true);
+    assert!(has_alert, "the refill never completes");
+}
+
+#[test]
+#[should_panic(expected = "the refill never completes")]
+fn a_refill_completes_without_the_expired_middle_of_a_log() {
+    let has_alert = has_alert_after_refill_with_expired_chunks(false);
+    assert!(has_alert, "the refill never completes");
+}

@@ -686,11 +686,17 @@ fn events_sent_again_after_an_overlapping_detection_rule_count_once() {
     assert_eq!(fleet.collect_alerts()[0].score, 3.0);
 }
 
-/// Returns a fleet whose vessel, hosts 1 and 2, has decided an earlier episode with slow clocks.
-fn decide_earlier_episode_with_slow_clocks() -> Fleet {
-    let mut fleet = Fleet::start(&[("port", 1), ("vessel", 2)]);
+const PORT_AND_VESSEL: &[(&str, usize)] = &[("port", 1), ("vessel", 2)];
+
+/// Returns a fleet in which the site of hosts 1 and 2 has decided an earlier episode with slow clocks.
+fn decide_earlier_episode_with_slow_clocks(sites: &[(&str, usize)]) -> Fleet {
+    let mut fleet = Fleet::start(sites);
     fleet.publish_documents(&[LOGIN, &format_count("count", "login", 50)]);
-    for host in [1, 2] {
+    let slow_site = fleet.get_identity(1).site;
+    for host in 0..fleet.console {
+        if fleet.get_identity(host).site != slow_site {
+            continue;
+        }
         fleet.hosts[host].clock_offset_ms = -180_000;
         fleet.restart_host(host);
     }
@@ -709,14 +715,27 @@ fn decide_earlier_episode_with_slow_clocks() -> Fleet {
 }
 
 #[test]
+#[should_panic(expected = "the console lists an earlier episode as live")]
+fn an_alert_of_earlier_events_is_retroactive_although_most_of_the_consoles_peers_are_slow() {
+    let fleet = decide_earlier_episode_with_slow_clocks(&[("port", 3)]);
+    let is_retroactive = fleet.collect_alerts()[0].retroactive;
+    assert!(
+        is_retroactive,
+        "the console lists an earlier episode as live"
+    );
+}
+
+#[test]
 fn an_alert_of_earlier_events_is_retroactive_although_its_deciders_clock_is_slow() {
-    assert!(decide_earlier_episode_with_slow_clocks().collect_alerts()[0].retroactive);
+    assert!(
+        decide_earlier_episode_with_slow_clocks(PORT_AND_VESSEL).collect_alerts()[0].retroactive
+    );
 }
 
 #[test]
 #[should_panic(expected = "the slow site lists an earlier episode as live")]
 fn an_alert_of_earlier_events_is_retroactive_at_a_site_whose_clocks_are_slow() {
-    let fleet = decide_earlier_episode_with_slow_clocks();
+    let fleet = decide_earlier_episode_with_slow_clocks(PORT_AND_VESSEL);
     let flags = [1, 2].map(|host| {
         (fleet.hosts[host].outcomes.values())
             .find_map(|outcome| match outcome {

@@ -666,3 +666,19 @@ fn an_empty_log_with_the_name_of_a_rotation_keeps_a_rotation_between_two_polls()
         "the rotation of an unopened log is not read"
     );
 }
+
+#[test]
+#[should_panic(expected = "the late line of an unopened log is not read")]
+fn an_empty_log_with_the_name_of_a_rotation_is_read_after_its_deletion() {
+    let mut fixture = Fixture::new();
+    let path = fixture.get_path("a_100234.log");
+    let mut writer = fs::File::create(&path).unwrap();
+    assert_eq!(fixture.poll_after(1), "");
+    fs::remove_file(path).unwrap();
+    std::io::Write::write_all(&mut writer, b"two\n").unwrap();
+    let text = fixture.poll_after(1) + &fixture.poll_after(1000);
+    assert_eq!(
+        text, "two\n",
+        "the late line of an unopened log is not read"
+    );
+}
