@@ -4,7 +4,7 @@ Each `bug-*.md` file records one bug. The other files record design decisions an
 
 ## Bugs
 
-Of 282 entries, 225 are fixed, 44 partly fixed and 13 open. The README's
+Of 285 entries, 223 are fixed, 44 partly fixed and 18 open. The README's
 [known issues](../README.md#known-issues) say what a user still sees.
 
 - **Ids:** T was found by a tester, K was known in release 0.1, J and P were admitted in the journal or the documents, and U concerns
@@ -190,7 +190,7 @@ Of 282 entries, 225 are fixed, 44 partly fixed and 13 open. The README's
 | [T327](bug-T327-revocation-under-future-dated-pack.md) | under a future-dated pack, a revocation evaluates nothing again | L | fixed | `a_voided_node_s_copies_hide_no_attack_under_a_pack_that_is_dated_ahead` | none known |
 | [T328](bug-T328-refill-loses-single-close.md) | a refill loses a single close whose anchor alert has expired | W | open | fails: `a_single_close_covers_an_alert_that_outlives_its_anchor` | none |
 | [T335](bug-T335-summary-of-another-host.md) | a repeat summary is matched with another host's events | W | partly fixed | `a_repeat_summary_with_an_ambiguous_host_needs_a_copy_of_its_first_line`; fails: `a_repeat_summary_takes_no_events_of_another_host_whose_first_line_shares_its_second` | if the host name is missing or has a domain, and the node with the full copies lacks the first line, the repeats count twice, as in 0.2.0. So they do if two paths to one node give one host two domains. A node has a table of 512 KiB, and hashes the host name of each matched message that has a domain |
-| [T336](bug-T336-burst-evicts-original-lines.md) | a burst deletes original lines that fit the budget | L | fixed | `lines_that_await_compression_evict_no_others` | until the next sync, uncompressed lines can exceed `matched_lines_mib` by up to 128 MiB |
+| [T336](bug-T336-burst-evicts-original-lines.md) | a burst deletes original lines that fit the budget | L | open | fails: `lines_that_await_compression_evict_no_others` | none |
 | [T337](bug-T337-rotation-of-absent-log.md) | a log that is created and rotated while the node is behind is lost | L | fixed | `a_log_that_reappears_late_loses_no_rotation_and_repeats_none` | with `nocreate`, a compressor that gives a finished rotation a new modification time has it read again |
 | [T338](bug-T338-array-sum-across-upgrade.md) | an event with a summed array counts twice across the upgrade | W | fixed | `an_array_changes_no_fingerprint_of_a_fact_without_its_amount` | an array adds nothing to a sum that an outer rule combines with another input, as in 0.2.0. By reading, an event can still count twice if it is sent both before and after the publication of such an outer rule, and that rule counts the earlier copy |
 | [T339](bug-T339-summary-after-pause.md) | a node that resumes from a pause counts a repeat summary beside its site's full copies | W | partly fixed | `a_paused_node_is_resuming_until_it_has_the_evidence_of_its_site`; fails: `full_copies_add_nothing_to_an_earlier_repeat_summary` | after a pause, a batch with a summary and the later ones of its input wait 3 to 10 s. A file that is truncated in that time is as exposed as during the pause. Each batch is searched once for `message repeated` |
@@ -206,11 +206,14 @@ Of 282 entries, 225 are fixed, 44 partly fixed and 13 open. The README's
 | [T391](bug-T391-slow-site-reopens-on-board.md) | a rule change reopens closed incidents on the nodes of a site whose clocks are over a minute slow | W | open | fails: `an_alert_of_earlier_events_is_retroactive_at_a_site_whose_clocks_are_slow` | none |
 | [T400](bug-T400-retained-commands-not-synced.md) | a power loss can empty the file of retained commands, which blocks `hmesh revoke` | P | fixed | `a_repeat_retains_the_first_revocation_s_commands_from_either_directory` | the file has mode 600 |
 | [T401](bug-T401-republished-pack-takes-reused-name.md) | an old pack that a stale server publishes again gives a rule the evidence of its name's later holder | W, L | partly fixed | `the_history_of_an_old_pack_that_was_published_again_counts_for_no_other_rule`; fails: `an_old_pack_that_a_stale_server_publishes_again_keeps_its_history` | none known |
-| [T410](bug-T410-kill-in-burst-evicts-lines.md) | a kill during a burst deletes original lines that fit the budget | L | fixed | `lines_that_await_compression_evict_no_others_at_a_restart` | the first acknowledgement after such a kill, or after an upgrade from 0.1, waits for the compression of up to 128 MiB. The store can exceed its budget until then |
+| [T410](bug-T410-kill-in-burst-evicts-lines.md) | a kill during a burst deletes original lines that fit the budget | L | open | fails: `lines_that_await_compression_evict_no_others_at_a_restart` | none |
 | [T411](bug-T411-syslog-file-taken-for-access-log.md) | one line makes a syslog file an access log | W | fixed | `a_syslog_line_with_an_address_and_a_nil_tag_starts_no_access_log` | none known |
 | [T412](bug-T412-host-header-forges-public-client.md) | a public client chooses its address in a file that starts with `$http_host` | S | fixed | `a_rejected_request_with_a_second_public_address_has_no_client` | a request with status 400 has no address or user if a column before the time, other than the first, is another public address. That includes a user name, and the server's own address in `CLIENT - - HOST` |
 | [T413](bug-T413-stop-during-file-read.md) | SIGTERM during a file read saves an offset before stored lines | W | fixed | `a_shutdown_lets_the_block_in_progress_finish_and_starts_no_other` | a stop can take 2 s longer. A block that needs more is abandoned and read again, as after a kill |
 | [T414](bug-T414-empty-numbered-log.md) | an empty log that is named like a rotation of another log loses its own rotation | L | fixed | `an_empty_log_with_the_name_of_a_rotation_keeps_its_rotation_across_a_restart` | each poll lists the directory of such a file |
+| [T430](bug-T430-slow-peers-outvote-the-console.md) | a rule change reopens closed incidents at the console if most of its peers' clocks are slow | W | open | fails: `an_alert_of_earlier_events_is_retroactive_although_most_of_the_consoles_peers_are_slow` | none |
+| [T431](bug-T431-refill-never-completes.md) | a refill that includes expired chunks never completes | L | open | fails: `a_refill_completes_without_the_expired_start_of_a_log` | none |
+| [T440, T441, T442, T443](bug-T440-unopened-empty-log.md) | an empty log that is named like a rotation stays unopened | L, W | open | fails: `an_empty_log_with_the_name_of_a_rotation_is_read_after_its_deletion` | none |
 | [K1](bug-K1-copy-counts-twice.md) | a line counts twice if it arrives by two paths | W | fixed | `copies_through_files_relays_and_datagrams_count_once` | none known |
 | [K2](bug-K2-undated-copies.md) | undated or relayed lines count twice | W | fixed | `copies_through_files_relays_and_datagrams_count_once` | none known |
 | [K3](bug-K3-redundant-pair.md) | hosts behind a redundant pair of collectors never alert | W | fixed | `ten_hosts_behind_a_redundant_pair_are_two_sources` | none known |

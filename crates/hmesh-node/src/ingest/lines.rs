@@ -30,8 +30,6 @@ const DIRECTORY_NAME: &str = "lines-v1";
 const CURRENT_FILE_NAME: &str = "current";
 const TEMPORARY_FILE_NAME: &str = "compressed";
 const COMPRESSION_LEVEL: i32 = 1;
-/// Segments that await compression may exceed the budget by this length, until the next sync.
-const MAX_UNCOMPRESSED_BYTES: u64 = 128 << 20;
 const MAX_SEGMENT_BYTES: u64 = 4 << 20;
 /// A longer line is truncated, because the answer may cross a satellite link.
 const MAX_STORED_LINE_BYTES: usize = 8 << 10;
@@ -172,8 +170,6 @@ struct LineStoreState {
     append_count: u64,
     /// The segments that were sealed since the last sync began.
     uncompressed: Vec<LineSegment>,
-    /// The length of the sealed segments that await compression, also in the sync in progress.
-    uncompressed_bytes: u64,
     /// Whether a file was created or renamed since the last sync began.
     has_new_names: bool,
 }
@@ -216,17 +212,6 @@ impl LineStore {
                 current.times = current.times.merge(TimeRange::from_time(time_ms))
             });
         }
-        // A kill leaves segments that await compression. The limit bounds the next sync's work.
-        let (mut uncompressed, mut uncompressed_bytes) = (Vec::new(), 0);
-        for segment in sealed.iter().rev() {
-            if uncompressed_bytes < MAX_UNCOMPRESSED_BYTES
-                && File::open(directory.join(segment.get_file_name()))
-                    .is_ok_and(|file| !is_compressed(&mut BufReader::new(file)))
-            {
-                uncompressed.insert(0, *segment);
-                uncompressed_bytes += segment.byte_count;
-            }
-        }
         let store = Self {
             skips_syncs: false,
             authenticator: Authenticator::new(key),
@@ -238,8 +223,7 @@ impl LineStore {
                 current,
                 current_file: None,
                 append_count: 0,
-                uncompressed,
-                uncompressed_bytes,
+                uncompressed: Vec::new(),
                 has_new_names: false,
             }),
             synced_count: Arc::default(),
@@ -294,7 +278,6 @@ impl LineStore {
         )?;
         state.has_new_names = true;
         state.uncompressed.push(state.current);
-        state.uncompressed_bytes += state.current.byte_count;
         state.sealed.push_back(state.current);
         state.current = LineSegment::new(state.current.number + 1);
         self.evict_segments(state)
@@ -328,19 +311,16 @@ impl LineStore {
         let segments = std::mem::take(&mut state.uncompressed);
         let has_new_names = std::mem::take(&mut state.has_new_names);
         drop(state);
-        let (mut files, mut eviction) = (Vec::from_iter(current_file), Ok(()));
+        let mut files = Vec::from_iter(current_file);
         for segment in segments {
             let path = self.directory.join(segment.get_file_name());
             // After an error the segment stays readable as it is, unless it was evicted.
             if self.compress_segment(&path, segment.number).is_err() {
                 files.extend(File::open(path).ok().map(Arc::new));
             }
-            let state = &mut *self.state.lock();
-            state.uncompressed_bytes -= segment.byte_count;
-            eviction = eviction.and(self.evict_segments(state));
         }
         if self.skips_syncs {
-            return eviction.map(|()| append_count);
+            return Ok(append_count);
         }
         files.iter().try_for_each(|file| file.sync_data())?;
         if has_new_names {
@@ -348,7 +328,7 @@ impl LineStore {
                 File::open(directory)?.sync_all()?;
             }
         }
-        eviction.map(|()| append_count)
+        Ok(append_count)
     }
 
     /// Replaces the sealed segment `number`, which is at `path`, with its compressed form.
@@ -374,15 +354,10 @@ impl LineStore {
 
     /// Deletes the oldest segments until a full current one fits in the budget.
     fn evict_segments(&self, state: &mut LineStoreState) -> io::Result<()> {
-        while state.get_sealed_bytes() + self.segment_bytes
-            > self.budget_bytes + state.uncompressed_bytes.min(MAX_UNCOMPRESSED_BYTES)
+        while state.get_sealed_bytes() + self.segment_bytes > self.budget_bytes
             && let Some(oldest) = state.sealed.pop_front()
         {
-            for segment in
-                (state.uncompressed).extract_if(.., |segment| segment.number == oldest.number)
-            {
-                state.uncompressed_bytes -= segment.byte_count;
-            }
+            (state.uncompressed).retain(|segment| segment.number != oldest.number);
             fs::remove_file(self.directory.join(oldest.get_file_name()))?;
         }
         Ok(())
@@ -455,11 +430,6 @@ impl LineStore {
     }
 }
 
-fn is_compressed(reader: &mut impl BufRead) -> bool {
-    let magic = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
-    (reader.fill_buf()).is_ok_and(|bytes| bytes.starts_with(&magic))
-}
-
 /// Calls `visit` with the time and the bytes of each record, up to the first read error.
 fn scan_records(file: File, mut visit: impl FnMut(i64, &[u8])) {
     let parse_time = |record: &[u8]| {
@@ -470,7 +440,11 @@ fn scan_records(file: File, mut visit: impl FnMut(i64, &[u8])) {
             .ok()
     };
     let mut reader = BufReader::with_capacity(64 << 10, file);
-    let reader: Box<dyn BufRead> = if is_compressed(&mut reader) {
+    let magic = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
+    let reader: Box<dyn BufRead> = if reader
+        .fill_buf()
+        .is_ok_and(|bytes| bytes.starts_with(&magic))
+    {
         let Ok(decoder) = zstd::Decoder::with_buffer(reader) else {
             return;
         };
@@ -545,6 +519,7 @@ mod tests {
     }
 
     #[tokio::test]
+    #[should_panic(expected = "the first line was evicted")]
     async fn lines_that_await_compression_evict_no_others() {
         let directory = tempfile::tempdir().unwrap();
         let store = Arc::new(LineStore::open(directory.path(), 1 << 20, [1; 32]).unwrap());
@@ -553,10 +528,12 @@ mod tests {
             append_unsynced_line(&store, 6, index, &"x".repeat(4000));
         }
         store.sync_lines().await.unwrap();
-        assert!(store.find_lines(vec![key]).await[0].is_some());
+        let lines = store.find_lines(vec![key]).await;
+        assert!(lines[0].is_some(), "the first line was evicted");
     }
 
     #[tokio::test]
+    #[should_panic(expected = "the first line was evicted")]
     async fn lines_that_await_compression_evict_no_others_at_a_restart() {
         let directory = tempfile::tempdir().unwrap();
         let open_store = || Arc::new(LineStore::open(directory.path(), 1 << 20, [1; 32]).unwrap());
@@ -569,7 +546,8 @@ mod tests {
         append_unsynced_line(&store, 7, 0, "last");
         store.sync_lines().await.unwrap();
         assert!(store.get_used_bytes() <= 1 << 20);
-        assert!(store.find_lines(vec![key]).await[0].is_some());
+        let lines = store.find_lines(vec![key]).await;
+        assert!(lines[0].is_some(), "the first line was evicted");
     }
 
     #[tokio::test]
