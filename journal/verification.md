@@ -48,7 +48,7 @@ sent 202 to 210 kbit/s instead of 184 to 188.
 | the same with 17 nodes, 360 s and 42,159 events | dbcb6de | every check held, except two copies at a paused node, which P1 permits, and one line fetch that was `unreachable` 4 s after an uplink change |
 | simulator, 500 `random` and 300 `extended` seeds | ccfd426 | no broken promise |
 | 140 reproductions of the known bugs, some ported to 0.2 | ccfd426 | 135 pass. `equal_access_lines` (T50), `rsyslog_restart` (T52) and `input_edge_cases` (J10) fail. The trigger of `expired_reupload` cannot fire, and `identity` did not find its data |
-| 146 reproductions; `expired_reupload` had not ended | 27d356b | 142 pass. The same three fail, and so did `early_expiry`, for which the fix of [T336](bug-T336-burst-evicts-original-lines.md) was undone |
+| all 147 reproductions | 27d356b | 142 pass. The trigger of `expired_reupload` cannot fire. The same three fail, and so did `early_expiry`, for which the fix of [T336](bug-T336-burst-evicts-original-lines.md) was undone |
 
 Three testers, all models, tested 0.2.0, and seven more tested the fixes. Each found new bugs, so more are likely.
 
