@@ -29,6 +29,10 @@ pub struct RuleSet {
     leaves_by_detection: FxHashMap<u32, Vec<(usize, usize)>>,
 }
 
+fn compute_version(sources: &[RuleSource]) -> u64 {
+    xxh3_64(&serialize_value(&sources))
+}
+
 impl RuleSet {
     /// Loads `sources`, and returns the first error if any rule is refused.
     pub fn compile(sources: &[RuleSource]) -> Result<Self, RuleSetError> {
@@ -77,7 +81,7 @@ impl RuleSet {
             rules,
             rules_by_id,
             leaves_by_detection,
-            version: xxh3_64(&serialize_value(&sources)),
+            version: compute_version(sources),
         })
     }
 
@@ -87,8 +91,8 @@ impl RuleSet {
     }
 
     /// See [`RulePack::correct_future_times`].
-    pub fn correct_future_times(&mut self, arrival_times_ms: &mut BTreeMap<i64, i64>, now_ms: i64) {
-        self.pack.correct_future_times(arrival_times_ms, now_ms);
+    pub fn correct_future_times(&mut self, times_ms: &BTreeMap<i64, i64>, now_ms: i64) {
+        self.pack.correct_future_times(times_ms, now_ms);
     }
 
     /// The files that the set was compiled from.
@@ -109,6 +113,11 @@ impl RuleSet {
     /// The short form of [`Self::version`] that observations carry.
     pub fn pack_id(&self) -> u32 {
         self.version as u32
+    }
+
+    /// Returns the [`Self::pack_id`] of `sources` without compiling them.
+    pub fn compute_pack_id(sources: &[RuleSource]) -> u32 {
+        compute_version(sources) as u32
     }
 
     /// Returns the leaves that list the detection rule `detection_id`.

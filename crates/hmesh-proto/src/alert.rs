@@ -159,7 +159,7 @@ pub struct Alert {
     /// Why `verified` is false.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unverified_reason: Option<String>,
-    /// Whether `event_time` precedes the rule's last change.
+    /// Whether the episode was complete before the rule's last change.
     #[serde(default)]
     pub retroactive: bool,
     /// Whether the decider or a source has been revoked since.

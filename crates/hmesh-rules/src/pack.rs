@@ -30,7 +30,7 @@ pub struct RulePack {
     /// The correlations, and then the detection rules.
     pub(crate) identities: Vec<RuleIdentity>,
     pub(crate) lineage: Lineage,
-    /// When this process received each publication that was dated ahead of its clock.
+    /// When each publication that is dated ahead takes effect, by its date.
     arrival_times_ms: BTreeMap<i64, i64>,
     correlations: Vec<Correlation>,
     /// The path and line of each correlation, by name.
@@ -230,22 +230,16 @@ impl RulePack {
         self.lineage.publications_ms.last().copied()
     }
 
-    /// Iterates over the dates of this pack's publications that follow `after_ms`.
-    pub fn iter_publications_after(&self, after_ms: i64) -> impl Iterator<Item = i64> {
-        (self.lineage.publications_ms.iter().copied()).filter(move |time_ms| *time_ms > after_ms)
-    }
-
-    /// Makes each publication that is dated after `now_ms` take effect at its time in
-    /// `arrival_times_ms`, and adds the new ones there with `now_ms`.
-    pub fn correct_future_times(&mut self, arrival_times_ms: &mut BTreeMap<i64, i64>, now_ms: i64) {
-        for time_ms in self.iter_publications_after(now_ms) {
-            arrival_times_ms.entry(time_ms).or_insert(now_ms);
-        }
-        self.arrival_times_ms.clone_from(arrival_times_ms);
+    /// Makes each publication take effect at the time that `times_ms` has for its date, or else at
+    /// `now_ms`, but never after its date.
+    pub fn correct_future_times(&mut self, times_ms: &BTreeMap<i64, i64>, now_ms: i64) {
+        let future_ms = (self.lineage.publications_ms.iter()).filter(|date_ms| **date_ms > now_ms);
+        self.arrival_times_ms = future_ms.map(|date_ms| (*date_ms, now_ms)).collect();
+        self.arrival_times_ms.extend(times_ms);
     }
 
     fn correct_time(&self, time_ms: i64) -> i64 {
-        *self.arrival_times_ms.get(&time_ms).unwrap_or(&time_ms)
+        time_ms.min(*self.arrival_times_ms.get(&time_ms).unwrap_or(&time_ms))
     }
 
     /// Whether this pack continues the one published at `published_ms`. It does not if that pack

@@ -8,6 +8,7 @@ mod clock;
 mod counters;
 mod durability;
 mod large_rules;
+mod publications;
 mod renames;
 mod site_status;
 
@@ -24,6 +25,7 @@ use self::clock::Clock;
 use self::counters::Counters;
 use self::durability::Durability;
 pub use self::durability::{REPLICA_SYNC_MS, ReportQueue};
+pub use self::publications::{MAX_CLOCK_SKEW_MS, Publications};
 pub use self::renames::DetectionRenames;
 pub use self::site_status::{
     get_received_site_status, get_uplink_site_status, is_served_by_mirrors, is_site_status_fresh,
@@ -75,6 +77,7 @@ pub struct Context {
     pub known_rules: BTreeSet<RuleDigest>,
     /// A cache of the large rules that are stored, but not in `rules`.
     superseded_rules: BTreeMap<RuleDigest, Arc<Rule>>,
+    pub publications: Publications,
     pub random: ChaCha8Rng,
     pub clock: Clock,
     pub clock_ms: i64,
@@ -117,6 +120,7 @@ impl Context {
             rules,
             known_rules: BTreeSet::new(),
             superseded_rules: BTreeMap::new(),
+            publications: Publications::default(),
             random,
             clock: Clock::new(now),
             clock_ms: 0,

@@ -31,7 +31,7 @@ use self::revocation::{iter_valid_records, update_revocations};
 use self::transfer::Transfers;
 use crate::alert::Timestamp;
 use crate::api::{ConnectionId, SubmissionId};
-use crate::context::{Context, Signal};
+use crate::context::{Context, MAX_CLOCK_SKEW_MS, Publications, Signal};
 use crate::encoding::compute_hash;
 use crate::log::{FLEET_SCOPE, LogId, Piece, Position, Refusal, Stream};
 use crate::verdict::list_rule_digests;
@@ -42,8 +42,6 @@ const KNOWN_RULES_STATE: &str = "known-rules";
 const FIRST_START_STATE: &str = "first-start";
 /// A starting node that reaches no peer uses its own pack after this long.
 const FIRST_CONTACT_TIMEOUT_MS: i64 = 4500;
-/// How far a pack's issue time may be ahead of the clock of the server that accepts it.
-pub(crate) const MAX_CLOCK_SKEW_MS: i64 = 60_000;
 
 /// A stored control record. A rule pack's files stay on the disk.
 struct HeldRecord {
@@ -191,6 +189,7 @@ impl Control {
             {
                 return Err(ControlError::IssuedInFuture(Timestamp(context.unix_ms)));
             }
+            context.record_submitted_pack(sources);
         }
         self.append_piece(context, &piece)?;
         self.history_knowledge.last_sender = None;
@@ -212,6 +211,7 @@ impl Control {
     /// unless an earlier release stored them.
     pub fn load_control(&mut self, context: &mut Context) {
         self.contact_ms = load_contact(context);
+        context.publications = Publications::load(context);
         context.known_rules = context.load_state(KNOWN_RULES_STATE);
         let stored_start_ms: Option<i64> = context.load_state(FIRST_START_STATE);
         let is_new_disk = context.known_rules.is_empty();
@@ -260,7 +260,12 @@ impl Control {
             return context.count_drop("control_unauthorized");
         }
         let renames = match &mut command {
-            ControlCommand::PublishRules(sources) => RenameHistory::read(&std::mem::take(sources)),
+            ControlCommand::PublishRules(sources) => {
+                let sources = std::mem::take(sources);
+                let history = RenameHistory::read(&sources);
+                context.publications.insert_pack(&sources, &history);
+                history
+            }
             _ => RenameHistory::default(),
         };
         self.records.insert(
@@ -437,6 +442,7 @@ impl Control {
         });
         context.directory.control_hash = compute_hash(&held);
         self.history_knowledge.record_synchronized_peers(context);
+        context.remove_confirmed_dates();
         record_contact(context, &mut self.contact_ms);
         let has_differing_peer = self.transfers.reconcile_transfers(context, is_gateway);
         if !self.has_compared_records {

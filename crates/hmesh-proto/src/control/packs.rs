@@ -1,19 +1,18 @@
 //! Compiles published packs. A pack from a server that had missed earlier publications inherits
 //! their renames, because the fleet's evidence and alert ids have those original names.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hmesh_correlate::{RuleSet, RuleSource};
 use hmesh_rules::{RulePack, inherit_by_definition, inherit_renames};
 
-use super::{ControlCommand, MAX_CLOCK_SKEW_MS, Records, read_entry, record_rule_digests};
+use super::{ControlCommand, Records, read_entry, record_rule_digests};
 use crate::context::{Context, DetectionRenames, Signal};
 use crate::log::LogId;
 use crate::routing::is_delegate;
+use crate::wire::PublicationTimes;
 
-/// When each publication that was dated in the future arrived.
-const ARRIVALS_STATE: &str = "publication-arrivals";
 /// When this delegate last had the same control records as a peer in another site.
 const CONTACT_STATE: &str = "control-contact";
 const CONTACT_RESOLUTION_MS: u64 = 600_000;
@@ -42,6 +41,18 @@ pub(super) fn record_contact(context: &mut Context, contact_ms: &mut Option<i64>
 
 pub(super) fn load_contact(context: &mut Context) -> Option<i64> {
     context.load_state(CONTACT_STATE)
+}
+
+/// Records when the new record in `log` was published, if it is a pack.
+pub(super) fn record_fetched_pack(
+    context: &mut Context,
+    log: LogId,
+    sender_times: Option<&PublicationTimes>,
+) {
+    if let Some(sources) = read_sources(context, log) {
+        let contact_ms = load_contact(context);
+        context.record_fetched_pack(&sources, sender_times, contact_ms);
+    }
 }
 
 /// The issue times and logs of valid packs.
@@ -123,21 +134,7 @@ fn compile_sources(context: &mut Context, sources: &[RuleSource]) -> Option<Arc<
         context.count_drop("rule_pack_invalid");
     });
     let mut rules = rules.ok()?;
-    let mut arrival_times_ms: BTreeMap<i64, i64> = context.load_state(ARRIVALS_STATE);
-    let known_count = arrival_times_ms.len();
-    // A date that is wrong beyond clock skew says nothing about the publication during an outage.
-    let earliest_ms =
-        load_contact(context).map_or(context.unix_ms, |time_ms| time_ms.min(context.unix_ms));
-    for time_ms in rules
-        .pack()
-        .iter_publications_after(context.unix_ms + MAX_CLOCK_SKEW_MS)
-    {
-        arrival_times_ms.entry(time_ms).or_insert(earliest_ms);
-    }
-    rules.correct_future_times(&mut arrival_times_ms, context.unix_ms);
-    if arrival_times_ms.len() > known_count {
-        context.store_state(ARRIVALS_STATE, &arrival_times_ms);
-    }
+    rules.correct_future_times(context.publications.get_times(), context.unix_ms);
     record_rule_digests(context, &rules);
     Some(Arc::new(rules))
 }

@@ -7,12 +7,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::bundle::{Bundle, BundleContents};
+use super::packs::record_fetched_pack;
 use super::{Records, store_piece};
 use crate::api::{ConnectionId, MAX_MESSAGE_BYTES};
 use crate::context::Context;
 use crate::link::{LinkKind, Urgency, is_dialled};
 use crate::log::FLEET_SCOPE;
-use crate::wire::{BundleId, ControlMessage, Message, Priority};
+use crate::wire::{BundleId, ControlMessage, Message, Priority, PublicationTimes};
 
 /// Another peer is asked after this long without a fragment.
 const PROGRESS_TIMEOUT_MS: i64 = 10_000;
@@ -25,6 +26,7 @@ struct Request {
     peer_hash: Option<u64>,
     omits_packs: bool,
     progress_ms: i64,
+    publication_times: Option<PublicationTimes>,
 }
 
 #[derive(Default)]
@@ -82,12 +84,18 @@ impl Transfers {
                 omits_packs,
             } => {
                 let selection = BundleContents::new(context, records, &held, omits_packs);
-                self.start_upload(context, selection, connection, resume)
+                self.start_upload(context, records, selection, connection, resume)
             }
             ControlMessage::Cancel => drop(self.uploads.remove(&connection)),
             ControlMessage::Busy => self.abandon_request(context, connection),
             ControlMessage::Fragment { id, offset, bytes } => {
                 self.handle_fragment(context, connection, id, offset, &bytes);
+            }
+            ControlMessage::PublicationTimes(_, times) => {
+                let download = self.find_download(connection);
+                if let Some(request) = download.and_then(|download| download.request.as_mut()) {
+                    request.publication_times = Some(times);
+                }
             }
         }
     }
@@ -95,6 +103,7 @@ impl Transfers {
     fn start_upload(
         &mut self,
         context: &mut Context,
+        records: &Records,
         selection: BundleContents,
         connection: ConnectionId,
         resume: Option<(BundleId, usize)>,
@@ -112,6 +121,11 @@ impl Transfers {
             Some((cached, bundle, _)) if cached == selection => bundle,
             _ => Arc::new(selection.build_bundle(context)),
         };
+        if selection.has_pack(records) {
+            let times = context.describe_publication_times();
+            let message = ControlMessage::PublicationTimes(bundle.id.get_priority(), times);
+            send_message(context, connection, message);
+        }
         self.cached = Some((selection, bundle.clone(), context.clock_ms));
         let offset = resume
             .filter(|(id, offset)| *id == bundle.id && *offset < bundle.bytes.len())
@@ -183,6 +197,7 @@ impl Transfers {
         let Request {
             peer_hash,
             omits_packs,
+            publication_times,
             ..
         } = download.request.take()?;
         let pieces = download.partial.take()?.decode_pieces(context);
@@ -192,7 +207,11 @@ impl Transfers {
         let mut has_new_record = false;
         for piece in pieces.iter().flatten() {
             match store_piece(context, piece) {
-                Ok(is_new) => has_new_record |= is_new,
+                Ok(true) => {
+                    has_new_record = true;
+                    record_fetched_pack(context, piece.chunk.log, publication_times.as_ref());
+                }
+                Ok(false) => {}
                 Err(refusal) => context.count_drop(refusal.get_reason()),
             }
         }
@@ -269,6 +288,7 @@ impl Transfers {
             connection,
             peer_hash: link.control_hash,
             progress_ms: context.clock_ms,
+            publication_times: None,
         });
         let request = ControlMessage::Request {
             omits_packs,

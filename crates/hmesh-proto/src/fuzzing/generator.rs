@@ -499,7 +499,7 @@ impl<'a> Generator<'a> {
             base: None,
         };
         let offset = self.generate_number() as usize;
-        match self.generate_value::<u8>() % 4 {
+        match self.generate_value::<u8>() % 5 {
             0 => ControlMessage::Request {
                 omits_packs: self.generate_value(),
                 held: self.generate_coverage(),
@@ -507,6 +507,13 @@ impl<'a> Generator<'a> {
             },
             1 => ControlMessage::Cancel,
             2 => ControlMessage::Busy,
+            3 => ControlMessage::PublicationTimes(
+                id.get_priority(),
+                crate::wire::PublicationTimes {
+                    unix_ms: self.generate_time(),
+                    times_ms: [(self.generate_time(), self.generate_time())].into(),
+                },
+            ),
             _ => ControlMessage::Fragment {
                 id,
                 offset,

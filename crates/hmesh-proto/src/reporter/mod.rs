@@ -7,8 +7,7 @@ use hmesh_identity::{Role, SiteId};
 use self::completion::Completions;
 use crate::alert::VerdictOutcome;
 use crate::api::Output;
-use crate::context::{Context, ReportQueue};
-use crate::control::MAX_CLOCK_SKEW_MS;
+use crate::context::{Context, MAX_CLOCK_SKEW_MS, ReportQueue};
 use crate::decider::{Decider, Tier};
 use crate::log::{Position, Stream};
 use crate::replicas::Replicas;
@@ -35,6 +34,31 @@ fn may_cite_revoked_key(context: &mut Context, bytes: &[u8]) -> bool {
             .is_ok_and(|verdict| verdict.cites_revoked_key(&mut context.logs.trust))
 }
 
+/// Whether the episode of `verdict` was complete before its rule's last change. In doubt it was not,
+/// because such an alert may go to no output.
+fn is_retroactive(context: &Context, verdict: &CheckedVerdict) -> bool {
+    let (body, publications) = (&verdict.body, &context.publications);
+    let Some(date_ms) = body.rule.definition().changed_ms else {
+        return false;
+    };
+    if (verdict.facts.iter().flat_map(|proven| &proven.observation))
+        .any(|observation| publications.has_change(observation.pack_id, date_ms))
+    {
+        return false;
+    }
+    // Every event preceded the pack at its node. That node may have been cut off, unless the decision
+    // followed the publication at once.
+    if let Some(time_ms) = publications.get_known_time(date_ms) {
+        return match body.detected_ms.abs_diff(time_ms) <= MAX_CLOCK_SKEW_MS as u64 {
+            true => body.time_ms < time_ms.max(date_ms),
+            false => body.time_ms < time_ms.min(date_ms),
+        };
+    }
+    let median_ms = context.unix_ms.saturating_sub(context.clock_error_ms);
+    body.time_ms < date_ms
+        && date_ms.saturating_sub(body.detected_ms.max(median_ms)) <= MAX_CLOCK_SKEW_MS
+}
+
 fn emit_alert(
     context: &mut Context,
     replicas: &mut Replicas,
@@ -47,12 +71,7 @@ fn emit_alert(
         replicas.verdicts.await_rule(position);
     }
     let mut alert = verdict.build_alert(is_rule_known);
-    // A change cannot follow a decision under it. If it does by the decider's clock and by most
-    // clocks here, its publisher's was ahead. This process may share that clock.
-    let median_ms = context.unix_ms.saturating_sub(context.clock_error_ms);
-    let latest_change_ms =
-        (verdict.body.detected_ms.max(median_ms)).saturating_add(MAX_CLOCK_SKEW_MS);
-    alert.retroactive &= verdict.body.rule.definition().changed_ms <= Some(latest_change_ms);
+    alert.retroactive = is_retroactive(context, verdict);
     let origins = verdict.facts.iter().map(|proven| &proven.origin);
     alert.revoked =
         (origins.chain([&verdict.decider])).any(|signer| context.logs.trust.is_revoked(signer));

@@ -5,6 +5,7 @@ use hmesh_event::Parser;
 
 use super::revocation::build_revocation;
 use super::*;
+use crate::wire::ControlMessage;
 
 const LOGIN: &str = "{title: t, id: 9f0d6f5e-3c1b-4a57-8f0e-111111111111, name: login, detection: {selection: {event.action: login}, condition: selection}}";
 const ANY_ACTION: &str =
@@ -87,6 +88,15 @@ impl Fleet {
         }));
         described.sort();
         assert_eq!(described, expected);
+    }
+
+    fn is_first_alert_retroactive(&self, host: HostIndex) -> bool {
+        (self.hosts[host].outcomes.values())
+            .find_map(|outcome| match outcome {
+                VerdictOutcome::Accepted { alert, .. } => Some(alert.retroactive),
+                _ => None,
+            })
+            .unwrap()
     }
 
     fn get_pack(&mut self, host: HostIndex) -> std::sync::Arc<RuleSet> {
@@ -537,12 +547,18 @@ fn a_live_alert_is_not_retroactive_at_a_console_that_shares_the_publishers_wrong
 /// Returns a fleet in which `hosts` had an episode during an outage that began before a pack from a
 /// clock that is ahead by `offset_ms`.
 fn run_outage(hosts: [HostIndex; 2], offset_ms: i64) -> Fleet {
+    run_outage_with(hosts, offset_ms, |_| {})
+}
+
+/// Like [`run_outage`], and calls `prepare` at the start of the outage.
+fn run_outage_with(hosts: [HostIndex; 2], offset_ms: i64, prepare: fn(&mut Fleet)) -> Fleet {
     let format_local = |threshold| {
         format_count("local", "login", threshold)
             .replace("type:", "site-local: {user.name: root}, type:")
     };
     let mut fleet = start_fleet(&[LOGIN, &format_local(50)]);
     fleet.network.isolated = hosts.into();
+    prepare(&mut fleet);
     let source = RuleSource {
         path: "rules.yml".into(),
         text: [LOGIN, &format_local(3)].join("\n---\n"),
@@ -564,7 +580,6 @@ fn has_alert_after_outage(hosts: [HostIndex; 2], offset_ms: i64) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "the vessel does not list its episode")]
 fn a_vessel_that_was_cut_off_lists_its_episode_under_a_pack_from_a_clock_that_is_ahead() {
     let is_listed = |offset_ms| !run_outage([3, 4], offset_ms).hosts[3].outcomes.is_empty();
     assert!(is_listed(0));
@@ -580,7 +595,6 @@ fn a_pack_from_a_clock_that_is_ahead_applies_at_a_vessel_that_was_cut_off() {
 }
 
 #[test]
-#[should_panic(expected = "the episode during the outage is missed")]
 fn a_pack_from_a_clock_that_is_ahead_applies_at_a_port_that_was_cut_off() {
     assert!(has_alert_after_outage([0, 1], 0));
     let has_alert = has_alert_after_outage([0, 1], 2 * DAY_MS);
@@ -590,6 +604,42 @@ fn a_pack_from_a_clock_that_is_ahead_applies_at_a_port_that_was_cut_off() {
 #[test]
 fn a_pack_that_is_still_dated_ahead_at_the_heal_applies_from_the_start_of_a_port_s_outage() {
     assert!(has_alert_after_outage([0, 1], 30 * DAY_MS));
+}
+
+#[test]
+fn a_pack_from_a_clock_that_is_ahead_applies_at_a_port_that_was_cut_off_with_a_vessel() {
+    let fleet = run_outage_with([0, 1], 30 * DAY_MS, |fleet| {
+        fleet.network.isolated.extend([3, 4])
+    });
+    assert_eq!(fleet.collect_alerts().len(), 1);
+}
+
+#[test]
+fn an_episode_of_an_outage_is_not_retroactive_under_a_pack_from_a_clock_that_is_ahead() {
+    for offset_ms in [2 * DAY_MS, 30 * DAY_MS] {
+        let fleet = run_outage([3, 4], offset_ms);
+        for host in [3, 4, fleet.console] {
+            assert!(!fleet.is_first_alert_retroactive(host));
+        }
+    }
+}
+
+#[test]
+fn a_port_s_outage_is_evaluated_under_a_future_pack_from_a_peer_that_reports_no_time() {
+    let fleet = run_outage_with([0, 1], 30 * DAY_MS, |fleet| {
+        for host in 0..=fleet.console {
+            fleet.add_filter(host, |_, payload| {
+                if let Payload::Message(
+                    message @ Message::Control(ControlMessage::PublicationTimes(..)),
+                ) = payload
+                {
+                    *message = Message::Unknown(message.get_priority());
+                }
+                true
+            });
+        }
+    });
+    assert!(!fleet.collect_alerts()[0].retroactive);
 }
 
 #[test]
@@ -688,8 +738,8 @@ fn events_sent_again_after_an_overlapping_detection_rule_count_once() {
 
 const PORT_AND_VESSEL: &[(&str, usize)] = &[("port", 1), ("vessel", 2)];
 
-/// Returns a fleet in which the site of hosts 1 and 2 has decided an earlier episode with slow clocks.
-fn decide_earlier_episode_with_slow_clocks(sites: &[(&str, usize)]) -> Fleet {
+/// Returns a fleet in which the clocks of the site of hosts 1 and 2 are 3 minutes slow.
+fn start_fleet_with_slow_clocks(sites: &[(&str, usize)]) -> Fleet {
     let mut fleet = Fleet::start(sites);
     fleet.publish_documents(&[LOGIN, &format_count("count", "login", 50)]);
     let slow_site = fleet.get_identity(1).site;
@@ -701,6 +751,12 @@ fn decide_earlier_episode_with_slow_clocks(sites: &[(&str, usize)]) -> Fleet {
         fleet.restart_host(host);
     }
     fleet.run_for(REPAIR_MS);
+    fleet
+}
+
+/// Returns a fleet in which the site of hosts 1 and 2 has decided an earlier episode with slow clocks.
+fn decide_earlier_episode_with_slow_clocks(sites: &[(&str, usize)]) -> Fleet {
+    let mut fleet = start_fleet_with_slow_clocks(sites);
     for host in [1, 2] {
         fleet.submit_login(
             host,
@@ -715,7 +771,6 @@ fn decide_earlier_episode_with_slow_clocks(sites: &[(&str, usize)]) -> Fleet {
 }
 
 #[test]
-#[should_panic(expected = "the console lists an earlier episode as live")]
 fn an_alert_of_earlier_events_is_retroactive_although_most_of_the_consoles_peers_are_slow() {
     let fleet = decide_earlier_episode_with_slow_clocks(&[("port", 3)]);
     let is_retroactive = fleet.collect_alerts()[0].retroactive;
@@ -733,21 +788,93 @@ fn an_alert_of_earlier_events_is_retroactive_although_its_deciders_clock_is_slow
 }
 
 #[test]
-#[should_panic(expected = "the slow site lists an earlier episode as live")]
 fn an_alert_of_earlier_events_is_retroactive_at_a_site_whose_clocks_are_slow() {
     let fleet = decide_earlier_episode_with_slow_clocks(PORT_AND_VESSEL);
-    let flags = [1, 2].map(|host| {
-        (fleet.hosts[host].outcomes.values())
-            .find_map(|outcome| match outcome {
-                VerdictOutcome::Accepted { alert, .. } => Some(alert.retroactive),
-                _ => None,
-            })
-            .unwrap()
-    });
+    let flags = [1, 2].map(|host| fleet.is_first_alert_retroactive(host));
     assert_eq!(
         flags, [true; 2],
         "the slow site lists an earlier episode as live"
     );
+}
+
+#[test]
+fn an_episode_just_before_a_change_is_retroactive_although_its_site_s_clocks_are_slow() {
+    let mut fleet = start_fleet_with_slow_clocks(&[("port", 3)]);
+    fleet.submit_logins(&[1, 2], "user");
+    fleet.publish_documents(&[LOGIN, &format_count("count", "login", 2)]);
+    fleet.assert_alerts(REPAIR_MS, &["count user"]);
+    for host in 0..=fleet.console {
+        assert!(fleet.is_first_alert_retroactive(host));
+    }
+}
+
+#[test]
+fn an_episode_after_a_change_is_not_retroactive_although_its_sources_clocks_are_slow() {
+    let mut fleet = start_fleet_with_slow_clocks(PORT_AND_VESSEL);
+    fleet.publish_documents(&[LOGIN, &format_count("count", "login", 2)]);
+    for host in [1, 2] {
+        let time_ms = fleet.now.unix_ms - 180_000 + host as i64;
+        fleet.submit_login(host, "user", time_ms, "machine");
+    }
+    fleet.assert_alerts(REPAIR_MS, &["count user"]);
+    assert!(!fleet.is_first_alert_retroactive(fleet.console));
+}
+
+#[test]
+fn an_alert_of_earlier_events_is_retroactive_under_a_pack_from_a_clock_that_is_slow() {
+    let mut fleet = start_fleet(&[LOGIN, &format_count("count", "login", 50)]);
+    fleet.submit_logins(&[0, 1], "earlier");
+    let source = RuleSource {
+        path: "rules.yml".into(),
+        text: [LOGIN, &format_count("count", "login", 2)].join("\n---\n"),
+    };
+    let past_ms = fleet.now.unix_ms - 3 * DAY_MS;
+    let pack = hmesh_rules::continue_pack(fleet.get_pack(0).sources(), &[source], past_ms);
+    let command = ControlCommand::PublishRules(pack.unwrap().sources);
+    fleet.submit_command(fleet.console, command).unwrap();
+    fleet.assert_alerts(TIMELY_MS, &["count earlier"]);
+    assert!(fleet.is_first_alert_retroactive(0));
+    fleet.submit_logins(&[0, 1], "later");
+    fleet.assert_alerts(TIMELY_MS, &["count earlier", "count later"]);
+    for alert in fleet.collect_alerts() {
+        assert_eq!(alert.retroactive, alert.entity["user.name"] == "earlier");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the console lists an earlier episode as live")]
+fn an_earlier_episode_of_a_cut_off_vessel_is_retroactive_under_a_pack_from_a_clock_that_is_slow() {
+    let fleet = run_outage_with([3, 4], -3 * DAY_MS, |fleet| {
+        fleet.submit_logins(&[3, 4, 3], "earlier");
+    });
+    let mut alerts = fleet.collect_alerts();
+    alerts.retain(|alert| alert.entity["user.name"] == "earlier");
+    assert!(
+        alerts[0].retroactive,
+        "the console lists an earlier episode as live"
+    );
+}
+
+#[test]
+fn a_slow_clock_at_a_start_or_until_a_step_leaves_no_wrong_time_of_a_publication() {
+    let mut fleet = start_fleet_with_slow_clocks(PORT_AND_VESSEL);
+    let assert_change_time = |fleet: &mut Fleet| {
+        fleet.restart_host(1);
+        let rules = fleet.get_pack(1);
+        let change_ms = rules.pack().find_first_change_ms("count", None);
+        assert_eq!(change_ms, rules.pack().get_published_ms());
+    };
+    fleet.hosts[1].clock_offset_ms = 0;
+    assert_change_time(&mut fleet);
+
+    let mut fleet = Fleet::start(PORT_AND_VESSEL);
+    fleet.hosts[1].clock_offset_ms = -HOUR_MS;
+    fleet.restart_host(1);
+    fleet.run_for(REPAIR_MS);
+    fleet.publish_documents(&[LOGIN, &format_count("count", "login", 2)]);
+    fleet.hosts[1].clock_offset_ms = 0;
+    fleet.run_for(REPAIR_MS);
+    assert_change_time(&mut fleet);
 }
 
 #[test]

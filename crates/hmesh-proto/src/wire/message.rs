@@ -2,6 +2,7 @@
 //! postcard value. Within a wire version, variants may be appended to an enum, and fields to the end
 //! of a message: an earlier release skips them.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
 
@@ -216,6 +217,17 @@ pub enum ControlMessage {
         offset: usize,
         bytes: ByteBuf,
     },
+    /// Precedes the fragments of a bundle with a rule pack, on their channel. Release 0.2.1 sends none.
+    PublicationTimes(Priority, PublicationTimes),
+}
+
+/// When the sender's rule packs were published, by its clock.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PublicationTimes {
+    /// The present, by that clock.
+    pub unix_ms: i64,
+    /// The time of each publication that is known to differ from its date, by date.
+    pub times_ms: BTreeMap<i64, i64>,
 }
 
 /// Between a gateway with a long backlog, its mirrors and the ring owners.
@@ -477,7 +489,8 @@ impl Message {
         match self {
             Message::Unknown(priority) => *priority,
             Message::Control(ControlMessage::Fragment { id, .. }) => Some(id.get_priority()),
-            Message::Pieces(priority, _)
+            Message::Control(ControlMessage::PublicationTimes(priority, _))
+            | Message::Pieces(priority, _)
             | Message::Facts(priority, _)
             | Message::Proof { priority, .. }
             | Message::Sync(_, SyncMessage::CaughtUp { priority, .. })

@@ -13,6 +13,7 @@ pub struct RenameHistory {
     published_ms: Option<i64>,
     /// The publications whose renames `original_names` includes.
     included_ms: BTreeSet<i64>,
+    last_changes_ms: BTreeSet<i64>,
 }
 
 impl RenameHistory {
@@ -22,6 +23,7 @@ impl RenameHistory {
         let lineage = source.and_then(|source| Lineage::parse(&source.text).ok());
         lineage.map_or_else(Self::default, |lineage| Self {
             original_names: lineage.original_names,
+            last_changes_ms: lineage.changed_ms.into_values().collect(),
             published_ms: lineage.publications_ms.last().copied(),
             included_ms: lineage
                 .publications_ms
@@ -29,6 +31,16 @@ impl RenameHistory {
                 .chain(lineage.inherited_ms)
                 .collect(),
         })
+    }
+
+    /// Iterates over the dates of the publications that the pack descends from, and its own.
+    pub fn iter_publications(&self) -> impl Iterator<Item = i64> {
+        self.included_ms.iter().copied()
+    }
+
+    /// Iterates over the dates of the last changes of the pack's correlations.
+    pub fn iter_last_changes(&self) -> impl Iterator<Item = i64> {
+        self.last_changes_ms.iter().copied()
     }
 
     /// Whether `other` records a rename, and this pack does not descend from it.
