@@ -31,7 +31,7 @@ mod token_bucket;
 mod versions;
 
 pub use busy_keys::BusyKeys;
-pub use engine::{Engine, Limits, ScanCursor, ScanQuery, Statistics};
+pub use engine::{Engine, Limits, ScanCursor, ScanQuery, ScoreQuery, Statistics};
 pub use evidence::*;
 pub use extractor::Extractor;
 pub use hmesh_event::RepeatSummary;

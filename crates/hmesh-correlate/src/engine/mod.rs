@@ -13,6 +13,7 @@ mod partial;
 mod reader;
 mod repeats;
 mod scan;
+mod score;
 mod search;
 mod shortfall;
 mod sketch;
@@ -28,6 +29,7 @@ use backfill::Backfill;
 use bounds::{Assessment, Bounds, Insert};
 use reader::{FactStore, select_key};
 pub use scan::{ScanCursor, ScanQuery};
+pub use score::ScoreQuery;
 use smallvec::SmallVec;
 use watch::{Watch, WatchStatus, WatchTable, select_windows};
 
@@ -56,7 +58,8 @@ pub struct Limits {
     /// The memory for muted episodes and cached partials. Unused ones of past windows are kept only
     /// below a sixteenth of it.
     pub watch_bytes: usize,
-    /// The facts that one call of [`Engine::find_witness`] reads before it defers the rest.
+    /// The facts that one call of [`Engine::find_witness`] or [`Engine::continue_score`] reads before it
+    /// defers the rest.
     pub search_facts: u64,
     /// A commit saves a rule's bounds after this many inserts. A restart reads those inserted since.
     pub unsaved_facts: u64,

@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use super::reader::KeyReader;
 use super::shortfall::{Shortfall, SweepProfile};
+use super::witness::SupportPass;
 use crate::Direction;
 use crate::counter::Precision;
 use crate::evaluator::{Evaluator, KeyFact, split_by_time};
@@ -22,13 +23,19 @@ const INITIAL_LOOKBACK_SHIFT: u32 = 12;
 const LOOKBACK_SHIFT_STEP: u32 = 3;
 
 /// A time at which the episode exists.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub(super) struct Crossing {
     pub time_ms: i64,
     /// No earlier fact is needed to prove it.
     pub origin_ms: i64,
-    /// The times of the root stage's sufficient matches, and of two sources.
+    /// The times of the root stage's sufficient matches, and of two sources. With them, those of
+    /// the nested stages down to `support_depth`.
     pub support_times: Vec<i64>,
+    pub support_depth: usize,
+    /// The suspended pass for the next depth.
+    pub pass: Option<Box<SupportPass>>,
+    /// Whether it took more than one slice.
+    is_costly: bool,
 }
 
 pub(super) enum Outcome {
@@ -139,6 +146,8 @@ pub(super) struct Partial {
     /// Where the current sweep is to start its recent peaks.
     recent_due_ms: Option<i64>,
     crossing: Option<Crossing>,
+    /// A costly crossing that has given a witness, until a fact is inserted at or before its time.
+    proven: Option<Crossing>,
     /// The earliest time inserted since the current sweep started.
     earliest_insert_ms: Option<i64>,
     /// How often an insert fell behind the snapshot.
@@ -151,6 +160,7 @@ pub(super) struct Partial {
 
 impl Partial {
     pub fn record_insert(&mut self, time_ms: i64) {
+        self.proven.take_if(|crossing| time_ms <= crossing.time_ms);
         self.earliest_insert_ms = Some(
             self.earliest_insert_ms
                 .map_or(time_ms, |earliest_ms| earliest_ms.min(time_ms)),
@@ -161,9 +171,17 @@ impl Partial {
         std::mem::take(&mut self.is_copied)
     }
 
-    /// Keeps the result of a background search for the next call of [`Self::search`].
-    pub fn keep_crossing(&mut self, crossing: Crossing) {
+    /// Keeps a crossing that has given no witness yet for the next call of [`Self::search`].
+    pub fn keep_crossing(&mut self, mut crossing: Crossing) {
+        crossing.is_costly = true;
         self.crossing = Some(crossing);
+    }
+
+    /// Keeps `crossing` if a new search would be suspended. A caller that waits for copies asks again,
+    /// and would take that for a refutation.
+    pub fn keep_proven_crossing(&mut self, crossing: Crossing) {
+        let is_current = (self.earliest_insert_ms).is_none_or(|time_ms| time_ms > crossing.time_ms);
+        self.proven = (crossing.is_costly && is_current).then_some(crossing);
     }
 
     /// Searches `window` until the store's read count reaches `read_limit`.
@@ -173,10 +191,10 @@ impl Partial {
         window: &Range<i64>,
         read_limit: u64,
     ) -> Outcome {
-        if let Some(crossing) = self.crossing.take() {
+        if let Some(crossing) = self.crossing.take().or_else(|| self.proven.take()) {
             return Outcome::Found(crossing);
         }
-        let plan = reader.plan;
+        let (plan, is_resumed) = (reader.plan, self.suspended.is_some());
         let mut sweep = self
             .suspended
             .take()
@@ -186,7 +204,8 @@ impl Partial {
                 self.suspended = Some(sweep);
                 return Outcome::Suspended;
             }
-            if let Some(crossing) = self.sweep_page(&mut sweep, reader, window) {
+            if let Some(mut crossing) = self.sweep_page(&mut sweep, reader, window) {
+                crossing.is_costly = is_resumed;
                 return Outcome::Found(crossing);
             }
             let is_finished = sweep.next_ms == window.end;
@@ -258,6 +277,9 @@ impl Partial {
                     time_ms,
                     origin_ms: sweep.origin_ms,
                     support_times,
+                    support_depth: 0,
+                    pass: None,
+                    is_costly: false,
                 });
             }
             self.is_copied |=
@@ -298,12 +320,13 @@ impl Partial {
 
     pub fn get_heap_bytes(&self) -> usize {
         let sweeps = self.snapshot.iter().chain(&self.suspended);
-        sweeps
-            .map(|sweep| {
-                size_of::<Sweep>()
-                    + sweep.evaluator.get_heap_bytes()
-                    + sweep.profile.get_heap_bytes()
-            })
-            .sum()
+        let sweep_bytes = sweeps.map(|sweep| {
+            size_of::<Sweep>() + sweep.evaluator.get_heap_bytes() + sweep.profile.get_heap_bytes()
+        });
+        let crossing_bytes = self.crossing.iter().chain(&self.proven).map(|crossing| {
+            size_of_val(&crossing.support_times[..])
+                + (crossing.pass.as_ref()).map_or(0, |pass| pass.get_heap_bytes())
+        });
+        sweep_bytes.chain(crossing_bytes).sum()
     }
 }

@@ -6,9 +6,9 @@ use super::Engine;
 use super::partial::{Outcome, Partial};
 use super::reader::{FactStore, KeyReader};
 use super::watch::{MaskedPartial, Partials, WatchStatus};
-use super::witness::{build_witness, compute_score};
+use super::witness::{WitnessProgress, build_witness, expand_support};
 use crate::plan::Plan;
-use crate::{Episode, Finding, Key, Score, Source, VALID_TIMES_MS, Witness};
+use crate::{Episode, Finding, Source, Witness};
 
 /// A search that fits its budget this many times is cheaper to repeat than to cache.
 const UNCACHED_SEARCHES_PER_BUDGET: u64 = 2048;
@@ -27,7 +27,7 @@ enum SearchProgress {
 }
 
 /// Returns the reads of one slice of a search. A fact takes longer if it may create a nested group.
-fn get_search_budget(plan: &Plan, search_facts: u64) -> u64 {
+pub(super) fn get_search_budget(plan: &Plan, search_facts: u64) -> u64 {
     search_facts.div_ceil(if plan.is_nested() { 4 } else { 1 })
 }
 
@@ -109,31 +109,6 @@ impl Engine {
         (watches.find(|watch| watch.window == episode.window)).map_or(0, |watch| watch.read_count)
     }
 
-    /// Returns the score of `key` at `at_ms` from the visible facts. It reads all of the evidence.
-    pub fn get_score(
-        &mut self,
-        key: &Key,
-        at_ms: i64,
-        is_visible: &dyn Fn(&Source) -> bool,
-    ) -> Score {
-        match self
-            .bounds
-            .get(&key.rule)
-            .filter(|_| VALID_TIMES_MS.contains(&at_ms))
-        {
-            Some(bounds) => compute_score(
-                &mut KeyReader {
-                    store: &mut self.store,
-                    plan: &bounds.rule.plan,
-                    key,
-                    is_visible: &mut |source| is_visible(source),
-                },
-                at_ms,
-            ),
-            None => Score::default(),
-        }
-    }
-
     /// Continues one suspended search over all facts. Returns `None` if there is none.
     pub(super) fn continue_search(&mut self) -> Option<()> {
         let episode = self.searches.pop_front()?;
@@ -143,15 +118,21 @@ impl Engine {
         }
         let (mut partials, cached_bytes) = self.take_partials(&episode);
         let first_read = self.store.read_count;
-        let read_limit = first_read + get_search_budget(&plan, self.limits.search_facts);
+        let budget = get_search_budget(&plan, self.limits.search_facts);
         let mut reader = KeyReader {
             store: &mut self.store,
             plan: &plan,
             key: &episode.key,
             is_visible: &mut |_| true,
         };
-        let outcome =
-            (partials.unmasked).search(&mut reader, &episode.get_time_range(), read_limit);
+        let mut outcome =
+            (partials.unmasked).search(&mut reader, &episode.get_time_range(), first_read + budget);
+        if let Outcome::Found(crossing) = &mut outcome
+            && !expand_support(&mut reader, crossing, budget)
+            && let Outcome::Found(crossing) = std::mem::replace(&mut outcome, Outcome::Suspended)
+        {
+            partials.unmasked.keep_crossing(crossing);
+        }
         self.get_watch(&episode).read_count += self.store.read_count - first_read;
         match outcome {
             Outcome::Suspended => self.searches.push_back(episode.clone()),
@@ -265,10 +246,17 @@ pub(super) fn prove_crossing(
     let read_limit = reader.store.read_count.saturating_add(budget);
     loop {
         match partial.search(reader, window, read_limit) {
-            Outcome::Found(crossing) => match build_witness(reader, crossing) {
-                Some(witness) => return Ok(witness),
+            Outcome::Found(mut crossing) => match build_witness(reader, &mut crossing, budget) {
+                WitnessProgress::Built(witness) => {
+                    partial.keep_proven_crossing(crossing);
+                    return Ok(witness);
+                }
                 // Facts that the partial counted have since expired, been hidden or been copied.
-                None => *partial = Partial::default(),
+                WitnessProgress::Refuted => *partial = Partial::default(),
+                WitnessProgress::Suspended => {
+                    partial.keep_crossing(crossing);
+                    return Err(Outcome::Suspended);
+                }
             },
             outcome => return Err(outcome),
         }

@@ -1,7 +1,8 @@
-//! Selects the facts that prove a crossing, and the sources of a score.
+//! Selects the facts that prove a crossing.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use smallvec::SmallVec;
 
@@ -13,21 +14,42 @@ use crate::evaluator::{
 };
 use crate::plan::Plan;
 use crate::sources::HostCopy;
-use crate::versions::{SECOND_MS, round_down_to_second};
-use crate::{Direction, Score, Witness};
+use crate::versions::SECOND_MS;
+use crate::{Direction, Witness};
 
 /// Evidence of up to this many events is listed in full.
 const MAX_COMPLETE_EVENTS: usize = 32;
 /// Minimizing a witness may evaluate this many entries, beyond twice its own.
 const MINIMIZATION_BUDGET: usize = 1 << 15;
+/// A scan of distant times reads about this many facts for each one that it needs.
+const MAX_READS_PER_VISIT: usize = 16;
 
-/// Returns `None` if the visible facts no longer prove `crossing`.
-pub(super) fn build_witness(reader: &mut KeyReader<'_>, crossing: Crossing) -> Option<Witness> {
-    let (plan, time_ms) = (reader.plan, crossing.time_ms);
-    let entries = match load_small_evidence(reader, time_ms) {
-        Some(entries) => entries,
-        None => load_support(reader, crossing)?,
+pub(super) enum WitnessProgress {
+    Built(Witness),
+    /// The visible facts no longer prove the crossing.
+    Refuted,
+    /// The budget ran out. The next call with the same crossing continues.
+    Suspended,
+}
+
+/// Selects the facts that prove `crossing`, with `budget` reads for each level of nesting.
+pub(super) fn build_witness(
+    reader: &mut KeyReader<'_>,
+    crossing: &mut Crossing,
+    budget: u64,
+) -> WitnessProgress {
+    let entries = match load_small_evidence(reader, crossing.time_ms) {
+        None if !expand_support(reader, crossing, budget) => return WitnessProgress::Suspended,
+        None => load_support(reader, crossing),
+        entries => entries,
     };
+    (entries.and_then(|entries| select_witness(reader, crossing.time_ms, entries)))
+        .map_or(WitnessProgress::Refuted, WitnessProgress::Built)
+}
+
+/// Returns `None` unless `entries` prove an episode at `time_ms`.
+fn select_witness(reader: &KeyReader<'_>, time_ms: i64, entries: Vec<KeyFact>) -> Option<Witness> {
+    let plan = reader.plan;
     let entries = remove_unneeded_flood_markers(plan, time_ms, entries);
     // All known copies take part in the two-source test. Afterwards one copy of each is enough.
     let score = evaluate_entries(plan, time_ms, &entries)?;
@@ -66,22 +88,21 @@ pub(super) fn build_witness(reader: &mut KeyReader<'_>, crossing: Crossing) -> O
     })
 }
 
-/// Returns few entries that prove `crossing`.
-fn load_support(reader: &mut KeyReader<'_>, crossing: Crossing) -> Option<Vec<KeyFact>> {
+/// Returns few entries that prove `crossing`, after [`expand_support`].
+fn load_support(reader: &mut KeyReader<'_>, crossing: &Crossing) -> Option<Vec<KeyFact>> {
     let (plan, time_ms, origin_ms) = (reader.plan, crossing.time_ms, crossing.origin_ms);
     let origin_ms = origin_ms.max(time_ms + 1 - plan.root().horizon_ms);
-    let mut times = expand_support(reader, crossing);
+    let mut times = crossing.support_times.clone();
     times.retain(|&time_ms| time_ms >= origin_ms);
     // Where two releases overlap, an event may count only after the earlier events of its second.
     let entries = [1, SECOND_MS].into_iter().find_map(|lookback_ms| {
         let mut entries = Vec::with_capacity(times.len());
-        visit_near_times(
-            reader,
-            &times,
-            lookback_ms,
-            origin_ms,
-            |entries_at_time, _| entries.extend_from_slice(entries_at_time),
-        );
+        let mut scan = NearTimeScan::new(&times, lookback_ms, origin_ms);
+        while !scan.unread.is_empty() {
+            scan.visit_page(reader, &times, |entries_at_time, _| {
+                entries.extend_from_slice(entries_at_time)
+            });
+        }
         evaluate_entries(plan, time_ms, &entries).map(|_| entries)
     })?;
     let target_count = MAX_COMPLETE_EVENTS.max(2 * times.len());
@@ -96,37 +117,6 @@ fn remove_unneeded_flood_markers(plan: &Plan, time_ms: i64, entries: Vec<KeyFact
     let mut events = entries.clone();
     events.retain(|entry| !entry.is_flood_marker());
     evaluate_entries(plan, time_ms, &events).map_or(entries, |_| events)
-}
-
-/// Evaluates all the evidence at `time_ms`.
-pub(super) fn compute_score(reader: &mut KeyReader<'_>, time_ms: i64) -> Score {
-    let plan = reader.plan;
-    let mut evaluator = Evaluator::new(plan, Precision::Score);
-    let mut cover = SourceCover::default();
-    let mut is_episode = false;
-    visit_near_times(
-        reader,
-        &[time_ms],
-        time_ms + 1 - round_down_to_second(time_ms + 1 - plan.root().horizon_ms),
-        i64::MIN,
-        |entries, is_at_time| {
-            is_episode = evaluator.add_entries(plan, entries) && is_at_time;
-            if entries[0].time_ms > time_ms - plan.root().timespan_ms {
-                cover.add_entries(entries);
-            }
-        },
-    );
-    evaluator.advance_to(plan, time_ms);
-    let pair = evaluator.find_host_pair(plan);
-    cover.add_pair(pair.filter(|pair| pair[0].time_ms > time_ms - plan.root().timespan_ms));
-    let aliases = cover.select_nodes().into_iter();
-    let mut sources = Vec::from_iter(aliases.map(|alias| reader.store.aliases.get_node(alias)));
-    sources.sort_unstable();
-    Score {
-        score: evaluator.get_score(plan),
-        sources,
-        is_episode,
-    }
 }
 
 fn load_small_evidence(reader: &mut KeyReader<'_>, time_ms: i64) -> Option<Vec<KeyFact>> {
@@ -144,70 +134,108 @@ fn load_small_evidence(reader: &mut KeyReader<'_>, time_ms: i64) -> Option<Vec<K
     Some(entries)
 }
 
-/// Adds the times on which the nested matches rest, one level of nesting per pass. Returns all times
-/// in ascending order.
-fn expand_support(reader: &mut KeyReader<'_>, crossing: Crossing) -> Vec<i64> {
-    let plan = reader.plan;
-    let mut times = crossing.support_times;
-    for depth in 1.. {
-        times.sort_unstable();
-        times.dedup();
-        let stages = plan.stages.iter().filter(|stage| stage.depth == depth);
-        let Some(lookback_ms) = stages.map(|stage| stage.horizon_ms).max() else {
-            break;
-        };
-        let mut evaluator = Evaluator::new(plan, Precision::Condition);
-        let mut nested_times = BTreeSet::new();
-        visit_near_times(
-            reader,
-            &times,
-            lookback_ms,
-            crossing.origin_ms,
-            |entries, is_listed| {
-                evaluator.add_entries(plan, entries);
-                if is_listed {
-                    let mut support_times = Vec::new();
-                    evaluator.append_support(plan, depth, &mut support_times);
-                    nested_times.extend(support_times);
-                }
-            },
-        );
-        times.extend(nested_times);
-    }
-    times
+/// One pass of [`expand_support`], which can be suspended.
+#[derive(Debug)]
+pub(super) struct SupportPass {
+    scan: NearTimeScan,
+    evaluator: Evaluator,
+    nested_times: BTreeSet<i64>,
 }
 
-/// Visits, in order, each millisecond from `origin_ms` that lies in `(time - lookback_ms, time]` for
-/// one of the ascending `times`, and tells whether it is one of `times` itself.
-fn visit_near_times(
+impl SupportPass {
+    pub fn get_heap_bytes(&self) -> usize {
+        size_of::<Self>()
+            + self.evaluator.get_heap_bytes()
+            + 2 * self.nested_times.len() * size_of::<i64>()
+    }
+}
+
+/// Adds the times on which the nested matches rest to `crossing.support_times`, one level of nesting
+/// per pass, and sorts them. Returns false if a pass is unfinished after `budget` reads.
+pub(super) fn expand_support(
     reader: &mut KeyReader<'_>,
-    mut times: &[i64],
-    lookback_ms: i64,
-    origin_ms: i64,
-    mut visit: impl FnMut(&[KeyFact], bool),
-) {
-    let mut unread = origin_ms..times[times.len() - 1] + 1;
-    while !unread.is_empty() {
-        let mut find_next_time = |from_ms| {
-            while times[0] < from_ms {
-                times = &times[1..];
-            }
-            times[0]
+    crossing: &mut Crossing,
+    budget: u64,
+) -> bool {
+    let (plan, times) = (reader.plan, &mut crossing.support_times);
+    loop {
+        times.sort_unstable();
+        times.dedup();
+        let depth = crossing.support_depth + 1;
+        let stages = plan.stages.iter().filter(|stage| stage.depth == depth);
+        let Some(lookback_ms) = stages.map(|stage| stage.horizon_ms).max() else {
+            return true;
         };
-        unread.start = unread
-            .start
-            .max(find_next_time(unread.start) + 1 - lookback_ms);
-        let page = reader.read_entries(
-            &mut unread,
-            Direction::Ascending,
-            reader.store.page_size / 4,
-        );
+        let mut pass = crossing.pass.take().unwrap_or_else(|| {
+            Box::new(SupportPass {
+                scan: NearTimeScan::new(times, lookback_ms, crossing.origin_ms),
+                evaluator: Evaluator::new(plan, Precision::Condition),
+                nested_times: BTreeSet::new(),
+            })
+        });
+        let read_limit = reader.store.read_count.saturating_add(budget);
+        while !pass.scan.unread.is_empty() {
+            if reader.store.read_count >= read_limit {
+                crossing.pass = Some(pass);
+                return false;
+            }
+            pass.scan.visit_page(reader, times, |entries, is_listed| {
+                pass.evaluator.add_entries(plan, entries);
+                if is_listed {
+                    let mut support_times = Vec::new();
+                    (pass.evaluator).append_support(plan, depth, &mut support_times);
+                    pass.nested_times.extend(support_times);
+                }
+            });
+        }
+        times.extend(pass.nested_times);
+        crossing.support_depth = depth;
+    }
+}
+
+/// Reads, in order, each millisecond from an origin that lies in `(time - lookback_ms, time]` for one
+/// of some ascending times.
+#[derive(Debug)]
+struct NearTimeScan {
+    unread: Range<i64>,
+    lookback_ms: i64,
+    /// Shrinks while most of a page is skipped, so that distant times cost few reads each.
+    page_size: usize,
+}
+
+impl NearTimeScan {
+    fn new(times: &[i64], lookback_ms: i64, origin_ms: i64) -> Self {
+        Self {
+            unread: origin_ms..times[times.len() - 1] + 1,
+            lookback_ms,
+            page_size: usize::MAX,
+        }
+    }
+
+    /// Visits the milliseconds of the next page, and tells whether each is one of `times` itself.
+    fn visit_page(
+        &mut self,
+        reader: &mut KeyReader<'_>,
+        times: &[i64],
+        mut visit: impl FnMut(&[KeyFact], bool),
+    ) {
+        let find_next_time = |from_ms| times[times.partition_point(|time_ms| *time_ms < from_ms)];
+        let unread = &mut self.unread;
+        unread.start = (unread.start).max(find_next_time(unread.start) + 1 - self.lookback_ms);
+        let page_size = self.page_size.min(reader.store.page_size / 4);
+        let page = reader.read_entries(unread, Direction::Ascending, page_size);
+        let mut visited_count = 0;
         for entries in split_by_time(&page) {
             let distance_ms = find_next_time(entries[0].time_ms) - entries[0].time_ms;
-            if distance_ms < lookback_ms {
+            if distance_ms < self.lookback_ms {
+                visited_count += entries.len();
                 visit(entries, distance_ms == 0);
             }
         }
+        self.page_size = match visited_count * MAX_READS_PER_VISIT < page.len() {
+            true => page_size / 2,
+            false => (2 * page_size).max(1),
+        };
     }
 }
 
@@ -249,7 +277,7 @@ fn minimize_entries(
 
 /// Finds few nodes that together hold every event, so that a copy of an event adds no source.
 #[derive(Default)]
-struct SourceCover {
+pub(super) struct SourceCover {
     /// The nodes that hold the only copy of some event.
     nodes: BTreeSet<u64>,
     /// The holders of each other event.
@@ -257,7 +285,7 @@ struct SourceCover {
 }
 
 impl SourceCover {
-    fn add_entries(&mut self, entries: &[KeyFact]) {
+    pub fn add_entries(&mut self, entries: &[KeyFact]) {
         for event in split_by_event(entries) {
             let mut holders: SmallVec<_> = event.iter().map(|entry| entry.source.node).collect();
             holders.sort_unstable();
@@ -270,12 +298,12 @@ impl SourceCover {
     }
 
     /// Adds the nodes that are sources by host.
-    fn add_pair(&mut self, pair: Option<[HostCopy; 2]>) {
+    pub fn add_pair(&mut self, pair: Option<[HostCopy; 2]>) {
         self.nodes
             .extend(pair.iter().flatten().map(|copy| copy.node));
     }
 
-    fn select_nodes(mut self) -> BTreeSet<u64> {
+    pub fn select_nodes(mut self) -> BTreeSet<u64> {
         let mut set_counts = BTreeMap::<u64, usize>::new();
         for node in self.holder_sets.iter().flatten() {
             *set_counts.entry(*node).or_default() += 1;

@@ -241,21 +241,67 @@ fn a_backlog_under_a_short_outer_timespan_is_read_a_few_times() {
     );
 }
 
+fn create_small_budget_engine(rules: std::sync::Arc<RuleSet>) -> Engine {
+    let limits = Limits {
+        search_facts: 256,
+        ..Limits::default()
+    };
+    Engine::with_limits(rules, Box::new(MemoryIndex::default()), limits)
+}
+
 #[test]
-#[should_panic(expected = "one call reads the whole key")]
 fn a_score_query_keeps_to_the_read_budget() {
     let rules = compile_rule("type: event_count, rules: [a], timespan: 1h, condition: {gte: 5}");
     let mut origins = Origins::new(&rules);
     let facts = Vec::from_iter(
         (0..1000).flat_map(|index| origins.acknowledge_event(1, START_MS + index, r#""kind":"a""#)),
     );
-    let limits = Limits {
-        search_facts: 256,
-        ..Limits::default()
-    };
-    let mut engine = Engine::with_limits(rules, Box::new(MemoryIndex::default()), limits);
+    let mut engine = create_small_budget_engine(rules);
     engine.insert_facts(&facts);
-    engine.get_score(&facts[0].contribution.key, START_MS + 1000, &|_| true);
-    let read_count = engine.get_read_count();
-    assert!(read_count < 512, "one call reads the whole key");
+    let mut query = ScoreQuery::new(facts[0].contribution.key.clone(), START_MS + 1000);
+    let score = loop {
+        let first_read = engine.get_read_count();
+        let score = engine.continue_score(&mut query, &|_| true);
+        let read_count = engine.get_read_count() - first_read;
+        assert!(read_count < 512, "one call reads the whole key");
+        if let Some(score) = score {
+            break score;
+        }
+        // A repeat behind the query's position adds nothing.
+        engine.insert(facts[0].clone());
+    };
+    assert_eq!(score.score, 1000.0);
+}
+
+#[test]
+fn the_witness_of_a_nested_rule_keeps_to_the_read_budget() {
+    let outer = "type: temporal_ordered, rules: [failures, b], timespan: 1h";
+    let inner = "type: event_count, rules: [a], timespan: 1h, condition: {gte: 10}";
+    let text = format_rule("main", outer) + &format_rule("failures", inner);
+    let rules = try_compile_rules(&text).unwrap();
+    let mut origins = Origins::new(&rules);
+    let mut facts = Vec::from_iter(
+        (0..3000).flat_map(|index| origins.acknowledge_event(1, START_MS + index, r#""kind":"a""#)),
+    );
+    facts.extend(origins.acknowledge_event(2, START_MS + 3000, r#""kind":"b""#));
+    let mut engine = create_small_budget_engine(rules);
+    engine.insert_facts(&facts);
+    let (episode, witness) = loop {
+        let first_read = engine.get_read_count();
+        let episode = engine.poll_candidate();
+        let finding = (episode.as_ref()).map(|episode| engine.find_witness(episode, &|_| true));
+        if episode.is_none() {
+            assert!(engine.has_work(), "the episode is not found");
+            engine.run_work();
+        }
+        let read_count = engine.get_read_count() - first_read;
+        assert!(read_count < 512, "one call reads {read_count} facts");
+        if let (Some(episode), Some(Finding::Found(witness))) = (episode, finding) {
+            break (episode, witness);
+        }
+    };
+    // A decider that waits for copies asks again.
+    engine.insert_facts(&origins.acknowledge_event(1, START_MS + 3001, r#""kind":"a""#));
+    let repeated = engine.find_witness(&episode, &|_| true);
+    assert_eq!(repeated, Finding::Found(witness));
 }

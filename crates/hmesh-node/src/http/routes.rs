@@ -1,6 +1,7 @@
 //! The route table, and the handlers that query the mesh.
 
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use axum::extract::rejection::BytesRejection;
@@ -28,6 +29,7 @@ use crate::metrics::MetricsWriter;
 
 const MAX_PROBLEMS_PER_KIND: usize = 100;
 const CONTROL_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const SCORE_SLICE_INTERVAL: Duration = Duration::from_millis(1);
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Adds a component's metrics to a scrape.
@@ -161,13 +163,35 @@ async fn get_score(
     highest.map(Json).ok_or_else(build_not_ready_error)
 }
 
+/// Releases the mesh between the slices of a large key.
+async fn compute_local_score(
+    mesh: &MeshHandle,
+    key: &hmesh_correlate::Key,
+    at_ms: i64,
+) -> Option<LookupAnswer> {
+    /// A large query may hold a counter of millions of values, so those take turns.
+    static LARGE_QUERY_LOCK: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+    let create_query = || hmesh_correlate::ScoreQuery::new(key.clone(), at_ms);
+    if let Poll::Ready(answer) = mesh.run_query(|mesh| mesh.poll_score(&mut create_query())) {
+        return answer;
+    }
+    let _guard = LARGE_QUERY_LOCK.lock().await;
+    let mut query = create_query();
+    loop {
+        tokio::time::sleep(SCORE_SLICE_INTERVAL).await;
+        if let Poll::Ready(answer) = mesh.run_query(|mesh| mesh.poll_score(&mut query)) {
+            return answer;
+        }
+    }
+}
+
 /// Asks an archive if this node lacks the evidence. Returns `None` if the node is not ready.
 async fn fetch_score(
     mesh: &crate::driver::MeshHandle,
     key: hmesh_correlate::Key,
     at_ms: i64,
 ) -> Option<LookupAnswer> {
-    if let Some(answer) = mesh.run_query(|mesh| mesh.answer_score(&key, at_ms)) {
+    if let Some(answer) = compute_local_score(mesh, &key, at_ms).await {
         return Some(answer);
     }
     let status = Some(mesh.run_query(|mesh| mesh.get_status())).filter(|status| status.ready)?;

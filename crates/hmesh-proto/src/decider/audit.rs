@@ -8,11 +8,12 @@
 //! Evidence from one site needs no audit, because that site decides from its own signed logs.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::task::Poll;
 
 use hmesh_correlate::{Engine, Episode, Fact, Source};
 use hmesh_identity::SiteId;
 
-use super::cancellation::is_decided;
+use super::cancellation::{SampleCheck, poll_decided};
 use super::candidate::{Decider, Tier};
 use super::get_engine;
 use super::prover::PROOF_TIMEOUT_MS;
@@ -144,8 +145,11 @@ impl Decider {
         episode: Episode,
         mut audit: Audit,
     ) {
+        // If the check needs more than one slice, the audit goes on, and its candidate completes it.
+        let check = &mut SampleCheck::default();
         if ring.get_ring_rank(&episode.key).is_none()
-            || is_decided(context, replicas, ring, Tier::Ring, &episode)
+            || poll_decided(context, replicas, ring, (Tier::Ring, &episode), check)
+                == Poll::Ready(true)
         {
             return;
         }

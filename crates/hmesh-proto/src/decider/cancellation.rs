@@ -1,6 +1,9 @@
 //! Which verdicts of other nodes make a decision unnecessary.
 
-use hmesh_correlate::Episode;
+use std::collections::BTreeMap;
+use std::task::Poll;
+
+use hmesh_correlate::{Engine, Episode, Key, Score, ScoreQuery};
 
 use super::candidate::{Decider, Tier};
 use super::get_engine;
@@ -18,15 +21,37 @@ fn is_verdict_acceptable(context: &Context, verdict: &CheckedVerdict) -> bool {
         && context.is_rule_known(&verdict.rule_digest)
 }
 
+/// This node's scores at the times of an episode's sampled verdicts, during one [`poll_decided`].
+#[derive(Default)]
+pub struct SampleCheck {
+    scores: BTreeMap<i64, Score>,
+    running: Option<ScoreQuery>,
+}
+
+impl SampleCheck {
+    /// Returns `None` until a later call has read the rest of the evidence.
+    fn continue_score(&mut self, engine: &mut Engine, key: &Key, at_ms: i64) -> Option<&Score> {
+        if !self.scores.contains_key(&at_ms) {
+            // Verdicts that arrive meanwhile do not restart the running query.
+            let query = (self.running).get_or_insert_with(|| ScoreQuery::new(key.clone(), at_ms));
+            let score = engine.continue_score(query, &|_| true)?;
+            self.scores.insert(query.at_ms, score);
+            self.running = None;
+        }
+        self.scores.get(&at_ms)
+    }
+}
+
 /// Whether a known verdict makes deciding `episode` unnecessary. A verdict that carries only a
-/// sample must agree with this node's own evidence, so a false one cancels nothing.
-pub(super) fn is_decided(
+/// sample must agree with this node's own evidence, so a false one cancels nothing. If that evidence
+/// takes several slices to read, the next call with the same `check` continues.
+pub(super) fn poll_decided(
     context: &mut Context,
     replicas: &mut Replicas,
     ring: &mut RingOwner,
-    tier: Tier,
-    episode: &Episode,
-) -> bool {
+    (tier, episode): (Tier, &Episode),
+    check: &mut SampleCheck,
+) -> Poll<bool> {
     let mut positions = replicas.verdicts.find_logged(episode);
     positions.retain(|position| tier == Tier::Ring || position.log.site == context.identity.site);
     let from_feeds = if tier == Tier::Ring {
@@ -34,42 +59,44 @@ pub(super) fn is_decided(
     } else {
         Vec::new()
     };
-    positions.into_iter().any(|position| {
-        context.logs.read_entry(position).is_some_and(|bytes| {
-            confirm_verdict(context, replicas, ring, tier, &bytes, Some(position))
-        })
-    }) || from_feeds
-        .iter()
-        .any(|bytes| confirm_verdict(context, replicas, ring, tier, bytes, None))
+    let logged = positions.into_iter().map(|position| (None, Some(position)));
+    for (bytes, position) in logged.chain(from_feeds.into_iter().map(|bytes| (Some(bytes), None))) {
+        if let Some(bytes) = bytes.or_else(|| context.logs.read_entry(position?))
+            && let Some(verdict) = check_cancelling_verdict(context, &bytes, position)
+        {
+            let body = &verdict.body;
+            if verdict.is_complete {
+                return Poll::Ready(true);
+            }
+            let rule = context.rules.get_rule(body.key.rule);
+            if rule.is_some_and(|rule| *rule == body.rule)
+                && let Some(engine) = get_engine(context, replicas, ring, tier)
+            {
+                let Some(score) = check.continue_score(engine, &body.key, body.time_ms) else {
+                    return Poll::Pending;
+                };
+                if score.is_episode && score.score >= body.score {
+                    return Poll::Ready(true);
+                }
+            }
+        }
+    }
+    *check = SampleCheck::default();
+    Poll::Ready(false)
 }
 
-fn confirm_verdict(
+/// Returns the verdict in `bytes` if a console will accept it, given proof of its score.
+fn check_cancelling_verdict(
     context: &mut Context,
-    replicas: &mut Replicas,
-    ring: &mut RingOwner,
-    tier: Tier,
     bytes: &[u8],
     position: Option<Position>,
-) -> bool {
-    let Ok(verdict) = context.check_verdict(bytes) else {
-        return false;
-    };
+) -> Option<CheckedVerdict> {
+    let verdict = context.check_verdict(bytes).ok()?;
     let is_decider_revoked = match position {
         Some(position) => context.logs.trust.is_revoked_at(&verdict.decider, position),
         None => context.logs.trust.is_revoked(&verdict.decider),
     };
-    let body = &verdict.body;
-    !is_decider_revoked
-        && is_verdict_acceptable(context, &verdict)
-        && (verdict.is_complete
-            || context
-                .rules
-                .get_rule(body.key.rule)
-                .is_some_and(|rule| *rule == body.rule)
-                && get_engine(context, replicas, ring, tier).is_some_and(|engine| {
-                    let score = engine.get_score(&body.key, body.time_ms, &|_| true);
-                    score.is_episode && score.score >= body.score
-                }))
+    (!is_decider_revoked && is_verdict_acceptable(context, &verdict)).then_some(verdict)
 }
 
 impl Decider {

@@ -7,6 +7,7 @@ use hmesh_identity::SiteId;
 
 use super::arrivals::LateArrivals;
 use super::audit::Audits;
+use super::cancellation::SampleCheck;
 use super::prover::Proving;
 use crate::wire::Priority;
 
@@ -27,6 +28,7 @@ pub type CandidateKey = (Tier, Episode);
 #[derive(Default)]
 pub struct Candidate {
     pub proving: Option<Proving>,
+    pub sample_check: SampleCheck,
     /// Evidence whose proof could not be had in this round.
     pub unproven_sources: BTreeSet<Source>,
     pub unproven_sites: BTreeSet<SiteId>,

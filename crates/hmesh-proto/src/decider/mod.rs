@@ -23,11 +23,12 @@ mod waits;
 mod writer;
 
 use std::collections::BTreeSet;
+use std::task::Poll;
 
 use hmesh_correlate::{Engine, Episode, Finding, Source};
 use hmesh_identity::SiteId;
 
-use self::cancellation::is_decided;
+use self::cancellation::poll_decided;
 use self::candidate::{Candidate, CandidateKey};
 pub use self::candidate::{Decider, Tier};
 use self::mask::build_mask;
@@ -313,8 +314,13 @@ impl Decider {
             let due_ms = (context.clock_ms / BATCH_INTERVAL_MS + 1) * BATCH_INTERVAL_MS;
             return self.put_candidate(key, candidate, Some(due_ms));
         }
-        if is_decided(context, replicas, ring, *tier, episode) {
-            return self.finish_candidate(context, replicas, ring, *tier, episode);
+        let check = &mut candidate.sample_check;
+        match poll_decided(context, replicas, ring, (*tier, episode), check) {
+            Poll::Ready(true) => {
+                return self.finish_candidate(context, replicas, ring, *tier, episode);
+            }
+            Poll::Pending => return self.put_candidate(key, candidate, Some(context.clock_ms)),
+            Poll::Ready(false) => {}
         }
         // The view may have changed during the wait.
         let mask = candidate

@@ -32,14 +32,14 @@ use crate::ring::RingOwner;
 use crate::uplink::Gateway;
 use crate::wire::Message;
 
-const REQUEST_TIMEOUT_MS: i64 = 4000;
+pub const REQUEST_TIMEOUT_MS: i64 = 4000;
 /// For a request from another site, this counts from when its next hop was last heard.
 const LINES_TIMEOUT_MS: i64 = REQUEST_TIMEOUT_MS * 3 / 2;
 /// From another site, lines may wait behind a backlog on two satellite links.
 const REMOTE_LINES_TIMEOUT_MS: i64 = 60_000;
 const MAX_PENDING_LINE_REQUESTS: usize = 256;
 const MAX_LINE_KEYS: usize = 64;
-const MAX_JOBS: usize = 256;
+pub const MAX_JOBS: usize = 256;
 /// While an analyst waits, backtests and updates of incidents get one slice in this many.
 const BACKGROUND_SLICE_PERIOD: u8 = 8;
 const MAX_PENDING_REQUESTS: usize = 8192;

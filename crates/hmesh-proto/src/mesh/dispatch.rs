@@ -133,14 +133,11 @@ impl Mesh {
                     || self.context.is_own_site(peer.site)) =>
             {
                 if let Lookup::Score(key, at_ms) = *lookup {
-                    let answer = (self.context.is_own_site(peer.site)
-                        && VALID_TIMES_MS.contains(&at_ms))
-                    .then(|| self.answer_score(&key, at_ms).map(Box::new))
-                    .flatten();
-                    return self
-                        .context
-                        .links
-                        .send(connection, Message::LookupAnswer(request, answer));
+                    if self.context.is_own_site(peer.site) && VALID_TIMES_MS.contains(&at_ms) {
+                        return self.handle_score_request((connection, request), key, at_ms);
+                    }
+                    let refusal = Message::LookupAnswer(request, None);
+                    return self.context.links.send(connection, refusal);
                 }
                 self.lookups.handle_request(
                     &mut self.context,

@@ -4,6 +4,7 @@ mod bulk;
 mod dispatch;
 mod inputs;
 mod queries;
+mod scores;
 mod signals;
 
 use std::sync::Arc;
@@ -95,6 +96,7 @@ pub struct Mesh {
     has_new_input: bool,
     has_unfinished_work: bool,
     bulk: BulkWork,
+    score_requests: std::collections::VecDeque<scores::ScoreRequest>,
 }
 
 impl Mesh {
@@ -143,6 +145,7 @@ impl Mesh {
             has_new_input: true,
             has_unfinished_work: true,
             bulk: BulkWork::default(),
+            score_requests: Default::default(),
         };
         mesh.recover_state(&reported);
         mesh
@@ -321,6 +324,7 @@ impl Mesh {
         self.has_unfinished_work |=
             self.lookups
                 .run_slice(&mut self.context, &mut self.replicas, &mut self.ring);
+        self.has_unfinished_work |= self.run_score_slice();
         self.proof_server
             .answer_proof_requests(&mut self.context, &self.replicas);
         self.flush_links();

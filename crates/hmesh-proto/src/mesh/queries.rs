@@ -6,9 +6,8 @@ use hmesh_correlate::{Key, RuleSet};
 use hmesh_identity::{NodeId, Role, SiteId};
 
 use super::Mesh;
-use crate::api::{LookupAnswer, Metric, Metrics, Owners, Roles, SiteReport, SiteScore, Status};
+use crate::api::{Metric, Metrics, Owners, Roles, SiteReport, Status};
 use crate::context::is_site_status_fresh;
-use crate::decider::{Tier, evaluate_visible};
 use crate::directory::is_vessel_node;
 use crate::log::{Coverage, Position};
 use crate::placement::REPLICA_COUNT;
@@ -108,66 +107,12 @@ impl Mesh {
         }
     }
 
-    /// Returns the score of `key` at `at_ms` from this site's evidence, or `None` while the node
-    /// catches up, or if only the archives have that evidence. They answer [`crate::Lookup::Score`].
-    pub fn get_score(&mut self, key: &Key, at_ms: i64) -> Option<SiteScore> {
-        let is_rejoining =
-            !self.tree.has_synchronized() && self.context.membership.view.ready_count > 1;
-        let start_ms = self.get_score_start_ms(key, at_ms);
-        let replica = self.replicas.get_replica(&self.context.identity.site)?;
-        if is_rejoining
-            || self.replicator.is_awaiting_evidence(&self.context)
-            || !self.context.logs.has_history_from(start_ms)
-            || !replica.derivation.is_derived(key.rule, start_ms)
-            || replica.derivation.is_omitted(key.rule, start_ms)
-            || !self.context.membership.is_ready()
-            || !self.replicas.is_indexed(self.context.identity.site)
-        {
-            return None;
-        }
-        let score = evaluate_visible(
-            &self.context,
-            &mut self.replicas,
-            &mut self.ring,
-            Tier::Site,
-            |engine, is_visible| {
-                Some(engine.get_score(key, at_ms, is_visible)).filter(|_| !engine.is_damaged())
-            },
-        )??;
-        let mut sources: Vec<String> = score
-            .sources
-            .iter()
-            .filter_map(|node| self.find_origin_name(NodeId(*node)))
-            .collect();
-        sources.sort();
-        Some(SiteScore {
-            score: score.score,
-            sources,
-        })
-    }
-
-    /// Returns the start of the evidence of the score of `key` at `at_ms`.
-    fn get_score_start_ms(&self, key: &Key, at_ms: i64) -> i64 {
-        let rule = self.context.rules.get_rule(key.rule);
-        at_ms.saturating_sub(rule.map_or(0, |rule| rule.horizon_ms()))
-    }
-
-    /// Like [`Self::get_score`], but also tells if `at_ms` precedes the events that the rule counts here.
-    pub fn answer_score(&mut self, key: &Key, at_ms: i64) -> Option<LookupAnswer> {
-        let start_ms = self.get_score_start_ms(key, at_ms);
-        let replica = self.replicas.get_replica(&self.context.identity.site)?;
-        match replica.derivation.is_omitted(key.rule, start_ms) {
-            true => Some(LookupAnswer::ScoreBeforeRule),
-            false => self.get_score(key, at_ms).map(LookupAnswer::Score),
-        }
-    }
-
     /// Returns the archive to which this node would forward `lookup` about its own site.
     pub fn find_archive(&self, lookup: &crate::Lookup) -> Option<NodeId> {
         crate::lookup::find_archive(&self.context, self.context.identity.site, lookup)
     }
 
-    fn find_origin_name(&mut self, node: NodeId) -> Option<String> {
+    pub(super) fn find_origin_name(&mut self, node: NodeId) -> Option<String> {
         self.context
             .membership
             .get_name(node)

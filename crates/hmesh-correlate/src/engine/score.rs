@@ -1,0 +1,119 @@
+//! The exact score of one key, in slices.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::Engine;
+use super::reader::KeyReader;
+use super::search::get_search_budget;
+use super::witness::SourceCover;
+use crate::counter::Precision;
+use crate::evaluator::{Evaluator, split_by_time};
+use crate::plan::Plan;
+use crate::versions::round_down_to_second;
+use crate::{Direction, Key, Score, Source, VALID_TIMES_MS};
+
+/// The progress of [`Engine::continue_score`].
+pub struct ScoreQuery {
+    /// The key.
+    pub key: Key,
+    /// The time of the score.
+    pub at_ms: i64,
+    sweep: Option<Box<ScoreSweep>>,
+}
+
+struct ScoreSweep {
+    plan: Arc<Plan>,
+    unread: Range<i64>,
+    evaluator: Evaluator,
+    cover: SourceCover,
+    is_episode: bool,
+}
+
+impl ScoreQuery {
+    /// Creates a query that has read nothing.
+    pub fn new(key: Key, at_ms: i64) -> Self {
+        Self {
+            key,
+            at_ms,
+            sweep: None,
+        }
+    }
+}
+
+impl Engine {
+    /// Reads up to [`crate::Limits::search_facts`] facts of `query`, and returns the score from the
+    /// visible ones after the last. It counts every fact that was stored at the first call.
+    pub fn continue_score(
+        &mut self,
+        query: &mut ScoreQuery,
+        is_visible: &dyn Fn(&Source) -> bool,
+    ) -> Option<Score> {
+        let at_ms = query.at_ms;
+        let bounds = self.bounds.get(&query.key.rule);
+        let Some(bounds) = bounds.filter(|_| VALID_TIMES_MS.contains(&at_ms)) else {
+            return Some(Score::default());
+        };
+        let plan = &bounds.rule.plan;
+        // The evaluator belongs to one definition of the rule.
+        let resumed = (query.sweep.take()).filter(|sweep| Arc::ptr_eq(&sweep.plan, plan));
+        let mut sweep = resumed.unwrap_or_else(|| {
+            Box::new(ScoreSweep {
+                plan: plan.clone(),
+                unread: round_down_to_second(at_ms + 1 - plan.root().horizon_ms)..at_ms + 1,
+                evaluator: Evaluator::new(plan, Precision::Score),
+                cover: SourceCover::default(),
+                is_episode: false,
+            })
+        });
+        let read_limit = self.store.read_count + get_search_budget(plan, self.limits.search_facts);
+        let page_size = self.store.page_size / 4;
+        let mut reader = KeyReader {
+            store: &mut self.store,
+            plan,
+            key: &query.key,
+            is_visible: &mut |source| is_visible(source),
+        };
+        let start_ms = at_ms - plan.root().timespan_ms;
+        while !sweep.unread.is_empty() {
+            if reader.store.read_count >= read_limit {
+                query.sweep = Some(sweep);
+                return None;
+            }
+            let page = reader.read_entries(&mut sweep.unread, Direction::Ascending, page_size);
+            for entries in split_by_time(&page) {
+                let time_ms = entries[0].time_ms;
+                sweep.is_episode = sweep.evaluator.add_entries(plan, entries) && time_ms == at_ms;
+                if time_ms > start_ms {
+                    sweep.cover.add_entries(entries);
+                }
+            }
+        }
+        sweep.evaluator.advance_to(plan, at_ms);
+        let pair = sweep.evaluator.find_host_pair(plan);
+        (sweep.cover).add_pair(pair.filter(|pair| pair[0].time_ms > start_ms));
+        let aliases = sweep.cover.select_nodes().into_iter();
+        let mut sources = Vec::from_iter(aliases.map(|alias| self.store.aliases.get_node(alias)));
+        sources.sort_unstable();
+        Some(Score {
+            score: sweep.evaluator.get_score(plan),
+            sources,
+            is_episode: sweep.is_episode,
+        })
+    }
+
+    /// Runs a [`ScoreQuery`] to its end, so an event loop must use [`Self::continue_score`] instead.
+    pub fn get_score(
+        &mut self,
+        key: &Key,
+        at_ms: i64,
+        is_visible: &dyn Fn(&Source) -> bool,
+    ) -> Score {
+        let mut query = ScoreQuery::new(key.clone(), at_ms);
+        loop {
+            if let Some(score) = self.continue_score(&mut query, is_visible) {
+                return score;
+            }
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! Score queries. A key may have millions of facts, so they are read in slices.
+
+use std::task::Poll;
+
+use hmesh_correlate::{Key, ScoreQuery};
+use hmesh_identity::NodeId;
+
+use super::Mesh;
+use crate::api::{ConnectionId, LookupAnswer, RequestId, SiteScore};
+use crate::decider::{Tier, evaluate_visible};
+use crate::lookup::{MAX_JOBS, REQUEST_TIMEOUT_MS};
+use crate::wire::Message;
+
+/// A peer's [`crate::Lookup::Score`] that needs more than one slice.
+pub(super) struct ScoreRequest {
+    requester: (ConnectionId, RequestId),
+    query: ScoreQuery,
+    /// The requester has stopped waiting by then.
+    deadline_ms: i64,
+}
+
+impl Mesh {
+    /// Reads one slice of this site's evidence for `query`. The answer is `None` while the node
+    /// catches up, or if only the archives have that evidence. They answer [`crate::Lookup::Score`].
+    pub fn poll_score(&mut self, query: &mut ScoreQuery) -> Poll<Option<LookupAnswer>> {
+        let rule = self.context.rules.get_rule(query.key.rule);
+        let start_ms = (query.at_ms).saturating_sub(rule.map_or(0, |rule| rule.horizon_ms()));
+        let Some(replica) = self.replicas.get_replica(&self.context.identity.site) else {
+            return Poll::Ready(None);
+        };
+        if replica.derivation.is_omitted(query.key.rule, start_ms) {
+            return Poll::Ready(Some(LookupAnswer::ScoreBeforeRule));
+        }
+        let is_rejoining =
+            !self.tree.has_synchronized() && self.context.membership.view.ready_count > 1;
+        if is_rejoining
+            || self.replicator.is_awaiting_evidence(&self.context)
+            || !self.context.logs.has_history_from(start_ms)
+            || !replica.derivation.is_derived(query.key.rule, start_ms)
+            || !self.context.membership.is_ready()
+            || !self.replicas.is_indexed(self.context.identity.site)
+        {
+            return Poll::Ready(None);
+        }
+        let progress = evaluate_visible(
+            &self.context,
+            &mut self.replicas,
+            &mut self.ring,
+            Tier::Site,
+            |engine, is_visible| {
+                Some(engine.continue_score(query, is_visible)).filter(|_| !engine.is_damaged())
+            },
+        );
+        let score = match progress.flatten() {
+            None => return Poll::Ready(None),
+            Some(None) => return Poll::Pending,
+            Some(Some(score)) => score,
+        };
+        let mut sources: Vec<String> = (score.sources.iter())
+            .filter_map(|node| self.find_origin_name(NodeId(*node)))
+            .collect();
+        sources.sort();
+        Poll::Ready(Some(LookupAnswer::Score(SiteScore {
+            score: score.score,
+            sources,
+        })))
+    }
+
+    /// Runs [`Self::poll_score`] to its end, for tests and the simulator.
+    pub fn get_score(&mut self, key: &Key, at_ms: i64) -> Option<SiteScore> {
+        let mut query = ScoreQuery::new(key.clone(), at_ms);
+        loop {
+            match self.poll_score(&mut query) {
+                Poll::Pending => {}
+                Poll::Ready(Some(LookupAnswer::Score(score))) => return Some(score),
+                Poll::Ready(_) => return None,
+            }
+        }
+    }
+
+    /// Answers a peer at once if one slice suffices, and otherwise queues its request.
+    pub(super) fn handle_score_request(
+        &mut self,
+        (connection, request): (ConnectionId, RequestId),
+        key: Key,
+        at_ms: i64,
+    ) {
+        let answer = match self.poll_score(&mut ScoreQuery::new(key.clone(), at_ms)) {
+            Poll::Ready(answer) => answer.map(Box::new),
+            Poll::Pending if self.score_requests.len() >= MAX_JOBS => None,
+            // It starts again in its turn, so that only one large evaluator is in memory.
+            Poll::Pending => {
+                return self.score_requests.push_back(ScoreRequest {
+                    requester: (connection, request),
+                    query: ScoreQuery::new(key, at_ms),
+                    deadline_ms: self.context.clock_ms + REQUEST_TIMEOUT_MS,
+                });
+            }
+        };
+        (self.context.links).send(connection, Message::LookupAnswer(request, answer));
+    }
+
+    /// Does one slice of the oldest queued request. Returns whether more work remains.
+    pub(super) fn run_score_slice(&mut self) -> bool {
+        if let Some(mut pending) = self.score_requests.pop_front()
+            && self.context.clock_ms < pending.deadline_ms
+        {
+            let (connection, request) = pending.requester;
+            match self.poll_score(&mut pending.query) {
+                Poll::Pending => self.score_requests.push_front(pending),
+                Poll::Ready(answer) => (self.context.links).send(
+                    connection,
+                    Message::LookupAnswer(request, answer.map(Box::new)),
+                ),
+            }
+        }
+        !self.score_requests.is_empty()
+    }
+}
