@@ -68,6 +68,22 @@ fn read_field<'a>(
     values
 }
 
+/// Returns the tag of the sum of an array whose elements are recorded under `tag`.
+pub(crate) fn get_sum_tag(tag: u32) -> u32 {
+    tag ^ u32::from_le_bytes(*b"+sum")
+}
+
+/// Returns the sum that is recorded beside the elements of `field`. The elements may be truncated, so
+/// adding them could give two copies of an event different amounts.
+fn read_array_sum(observation: &Observation, field: &Field) -> Option<Decimal> {
+    let find_value = |tag| (observation.fields.iter()).find(|recorded| recorded.tag == tag);
+    let elements = field.tags.iter().find_map(|(tag, _)| find_value(*tag))?;
+    match find_value(get_sum_tag(elements.tag))?.value.to_canonical() {
+        CanonicalValue::Text(text) => Decimal::parse(&text),
+        _ => None,
+    }
+}
+
 impl Rule {
     /// Appends the facts that `observation` gives to this rule.
     pub fn derive_facts(
@@ -124,7 +140,7 @@ impl Rule {
                     }
                     Token::Amount(index) => match &fields[*index][..] {
                         [CanonicalValue::Text(text)] => Decimal::parse(text)?.to_token(),
-                        _ => return None,
+                        _ => read_array_sum(observation, &leaf.fields[*index])?.to_token(),
                     },
                 };
                 Some(append_token(value, token))
@@ -173,11 +189,17 @@ impl Rule {
         let mut hash = 0;
         for leaf in &self.plan.leaves {
             for token in &leaf.tokens {
-                if let Token::Amount(index) = token
-                    && let [CanonicalValue::Text(text)] =
-                        &read_field(observation, origin, &leaf.fields[*index], false)[..]
-                    && let Some(amount) = Decimal::parse(text)
-                {
+                let Token::Amount(index) = token else {
+                    continue;
+                };
+                let field = &leaf.fields[*index];
+                let amount = match &read_field(observation, origin, field, false)[..] {
+                    [CanonicalValue::Text(text)] => Decimal::parse(text),
+                    // A fact that needs no amount keeps the fingerprint that earlier releases gave it.
+                    _ => read_array_sum(observation, field)
+                        .filter(|_| self.plan.always_sums_field(field)),
+                };
+                if let Some(amount) = amount {
                     hash = xxhash_rust::xxh3::xxh3_64_with_seed(
                         &amount.to_token().to_le_bytes(),
                         hash,

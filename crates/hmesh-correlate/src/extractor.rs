@@ -1,13 +1,13 @@
 //! Turns events into observations.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hmesh_event::{CanonicalValue, Collector, Event, canonicalize_value};
 use hmesh_rules::MatchState;
 
 use crate::decimal::Decimal;
-use crate::derivation::{MAX_COMBINATIONS, SITE_FIELD, UPLINK_FIELD};
+use crate::derivation::{MAX_COMBINATIONS, SITE_FIELD, UPLINK_FIELD, get_sum_tag};
 use crate::plan::{Field, Leaf, Token};
 use crate::{
     BusyKeys, Contribution, MAX_OBSERVATION_BYTES, Observation, ObservationOrigin, ObservedField,
@@ -30,8 +30,8 @@ pub struct Extractor {
     match_state: MatchState,
     /// By detection rule. `None` if no alerting correlation lists it.
     recordings: Vec<Option<Recording>>,
-    /// The tags of the fields that rules only sum, ascending.
-    amount_tags: Vec<u32>,
+    /// For the tag of each summed field, the tag under which the sum of an array is recorded.
+    sum_tags: BTreeMap<u32, u32>,
     site_name: String,
     is_satellite: bool,
     /// The number of events that had more array elements than count, since the caller last reset it.
@@ -66,7 +66,7 @@ impl Extractor {
                 .iter()
                 .map(plan_recording)
                 .collect(),
-            amount_tags: list_amount_tags(&rules),
+            sum_tags: assign_sum_tags(&rules),
             rules,
             match_state: MatchState::default(),
             site_name: String::new(),
@@ -117,15 +117,16 @@ impl Extractor {
                 if observation.fields.iter().any(|field| field.tag == *tag) {
                     continue;
                 }
-                if self.amount_tags.binary_search(tag).is_ok()
-                    && let Some(value) = sum_array(event, name)
-                {
-                    observation.fields.push(ObservedField {
-                        tag: *tag,
+                let sum = (self.sum_tags.get(tag)).and_then(|sum_tag| {
+                    Some(ObservedField {
+                        tag: *sum_tag,
                         is_entity: false,
-                        value,
-                    });
-                } else {
+                        value: sum_array(event, name)?,
+                    })
+                });
+                let has_elements = sum.as_ref().is_none_or(|sum| sum.tag != *tag);
+                observation.fields.extend(sum);
+                if has_elements {
                     let values = event.get_all(name).take(MAX_COMBINATIONS + 1);
                     observation.fields.extend(values.map(|value| ObservedField {
                         tag: *tag,
@@ -196,36 +197,35 @@ impl Extractor {
     }
 }
 
-/// Returns the tags of the fields that `rules` sum, and neither group by nor count, ascending.
+/// Maps the tag of each field that `rules` sum to that of its arrays' sums.
 ///
-/// An amount enters the fingerprints of all leaves of its rule. So every leaf must sum the field, or
-/// its fact would differ from that of a copy which was recorded with the elements.
-fn list_amount_tags(rules: &RuleSet) -> Vec<u32> {
-    let mut is_amount_by_tag = BTreeMap::new();
-    for leaves in rules.rules().iter().map(|rule| &rule.plan.leaves) {
-        for leaf in leaves {
+/// If possible, that is the same tag, and the sum replaces the elements: earlier releases derive an
+/// amount only from a single value. The elements stay if a rule groups by or counts them, or would
+/// give a copy that was recorded with them another fingerprint.
+fn assign_sum_tags(rules: &RuleSet) -> BTreeMap<u32, u32> {
+    let (mut summed_tags, mut element_tags) = (BTreeSet::new(), BTreeSet::new());
+    for plan in rules.rules().iter().map(|rule| &rule.plan) {
+        for leaf in &plan.leaves {
             for (index, field) in leaf.fields.iter().enumerate() {
+                let tags = field.tags.iter().map(|(tag, _)| *tag);
                 let is_in_tuple = |token: &Token| matches!(token, Token::Tuple(indexes) if indexes.contains(&index));
-                let sums_field = |other: &Leaf| {
-                    (other.tokens.iter()).any(|token| matches!(token, Token::Amount(index) if other.fields[*index].tags == field.tags))
-                };
-                let is_amount = !leaf.entity.contains(&index)
-                    && !leaf.tokens.iter().any(is_in_tuple)
-                    && leaves.iter().all(sums_field);
-                for (tag, _) in &field.tags {
-                    *is_amount_by_tag.entry(*tag).or_insert(true) &= is_amount;
+                if leaf.sums_field(field) {
+                    summed_tags.extend(tags.clone());
+                }
+                if leaf.tokens.iter().any(is_in_tuple) || !plan.always_sums_field(field) {
+                    element_tags.extend(tags);
                 }
             }
         }
     }
-    is_amount_by_tag.retain(|_, is_amount| *is_amount);
-    is_amount_by_tag.into_keys().collect()
+    let assign_tag = |tag| match element_tags.contains(&tag) {
+        true => (tag, get_sum_tag(tag)),
+        false => (tag, tag),
+    };
+    summed_tags.into_iter().map(assign_tag).collect()
 }
 
 /// Returns the sum of the non-negative numbers in the field `name`, if it has several values.
-///
-/// Release 0.2.0 derives no amount from several values, and would refuse a verdict that rests on
-/// one. So the observation has the sum as its only value.
 fn sum_array(event: &Event<'_>, name: &str) -> Option<Value> {
     event.get_all(name).nth(1)?;
     let numbers = Vec::from_iter(event.get_all(name).filter_map(Decimal::parse));

@@ -84,6 +84,14 @@ pub(crate) struct Leaf {
     pub tokens: Vec<Token>,
 }
 
+impl Leaf {
+    pub fn sums_field(&self, field: &Field) -> bool {
+        (self.tokens.iter()).any(
+            |token| matches!(token, Token::Amount(index) if self.fields[*index].tags == field.tags),
+        )
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct Edge {
     pub stage: usize,
@@ -129,6 +137,15 @@ impl Plan {
 
     pub fn is_nested(&self) -> bool {
         self.stages.len() > 1
+    }
+
+    /// Whether every leaf sums `field`, and none groups by it. Then an observation without its amount
+    /// gives no fact.
+    pub fn always_sums_field(&self, field: &Field) -> bool {
+        self.leaves.iter().all(|leaf| {
+            leaf.sums_field(field)
+                && !(leaf.group_fields.iter()).any(|index| leaf.fields[*index].tags == field.tags)
+        })
     }
 
     /// Returns whether one contribution can raise the score by at most its own units. That is false

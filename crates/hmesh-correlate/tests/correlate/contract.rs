@@ -143,11 +143,38 @@ fn count_and_sum_array() -> [f64; 2] {
 }
 
 #[test]
-#[should_panic(expected = "a counted array adds nothing to a sum")]
 fn a_sum_takes_an_array_whose_values_another_rule_counts() {
     let [value_count, sum] = count_and_sum_array();
     assert_eq!(value_count, 3.0);
     assert_eq!(sum, 6.0, "a counted array adds nothing to a sum");
+}
+
+const SUM_RULE: &str =
+    "type: value_sum, rules: [a], timespan: 1h, condition: {gte: 3, field: bytes}";
+
+#[test]
+fn an_array_has_one_sum_fact_whether_or_not_its_elements_are_recorded() {
+    let count = "type: value_count, rules: [a], timespan: 1h, condition: {gte: 9, field: bytes}";
+    let fields = format!(r#""kind":"a","bytes":{:?}"#, Vec::from_iter(0..1000));
+    let [alone, counted] = [String::new(), format_rule("count", count)].map(|other| {
+        let rules = try_compile_rules(&(format_rule("sum", SUM_RULE) + &other)).unwrap();
+        let mut facts = Origins::new(&rules).acknowledge_event(1, START_MS, &fields);
+        facts.retain(|fact| fact.contribution.key.rule == rules.find_rule("sum").unwrap().id());
+        Vec::from_iter(facts.into_iter().map(|fact| fact.contribution))
+    });
+    assert_eq!(alone.len(), 1);
+    assert_eq!(alone, counted);
+}
+
+#[test]
+fn a_sum_takes_an_array_although_an_outer_rule_has_another_input() {
+    let outer = "type: temporal, rules: [b, inner], timespan: 1h";
+    let text = format_rule("outer", outer) + &format_rule("inner", SUM_RULE);
+    let rules = try_compile_rules(&text).unwrap();
+    let events = [r#""kind":"a","bytes":[1,2]"#, r#""kind":"b""#];
+    let mut engine = create_engine(&rules, &acknowledge_events(&rules, &events));
+    let key = rules.find_rule("outer").unwrap().build_key(&[]).unwrap();
+    assert_eq!(engine.get_score(&key, START_MS, &|_| true).score, 2.0);
 }
 
 #[test]
