@@ -4,7 +4,7 @@
 - Found by: a tester of the input and counting fixes, a model
 - Test: `crates/hmesh-correlate/tests/correlate/contract.rs`: `an_array_changes_no_fingerprint_of_a_fact_without_its_amount`
 - Rerun: `array_sum_after_upgrade` failed for the tester and passes now
-- Cost: an array adds nothing to a sum that an outer rule combines with another input, as in 0.2.0. By reading, an event can still count twice if it is sent both before and after the publication of such an outer rule, and that rule counts the earlier copy
+- Cost: by reading, an event can still count twice if it is sent both before and after the publication of such an outer rule, and that rule counts the earlier copy
 
 The fix for [arrays in sums](bug-lead-rules.md) records the sum where 0.2.0 records the elements. An amount enters the fingerprint of every fact of its rule, so a
 leaf that needs no amount had two fingerprints for one event.

@@ -2,11 +2,11 @@
 - Class: W
 - State: partly fixed
 - Found by: the rules tester, a model
-- Test: `crates/hmesh-correlate/tests/correlate/nesting.rs`: `repeated_events_of_one_inner_episode_count_once`, `the_event_that_completes_an_inner_rule_serves_no_later_step`, `the_sources_of_an_inner_match_count_beyond_the_outer_timespan`, `a_loopback_address_forms_no_inner_group`, `an_outer_threshold_of_zero_misses_no_episode`, `an_ordered_rule_that_lists_an_inner_one_twice_needs_two_of_its_episodes`, `a_step_may_use_an_earlier_episode_so_that_a_later_step_has_one`, `a_proof_that_takes_one_inner_episode_twice_stays_valid`; expected to fail: `an_ordered_rule_of_six_steps_needs_an_episode_for_each`
+- Test: `crates/hmesh-correlate/tests/correlate/nesting.rs`: `repeated_events_of_one_inner_episode_count_once`, `the_event_that_completes_an_inner_rule_serves_no_later_step`, `the_sources_of_an_inner_match_count_beyond_the_outer_timespan`, `a_loopback_address_forms_no_inner_group`, `an_outer_threshold_of_zero_misses_no_episode`, `an_ordered_rule_that_lists_an_inner_one_twice_needs_two_of_its_episodes`, `a_step_may_use_an_earlier_episode_so_that_a_later_step_has_one`, `a_proof_that_takes_one_inner_episode_twice_stays_valid`, `an_ordered_rule_of_six_steps_needs_an_episode_for_each`, `long_ordered_rules_have_the_naive_score`; expected to fail: `an_ordered_rule_of_six_steps_needs_another_group_or_window_for_each`
 - Rerun: `nested_rules` failed on 0.2 in 5 cases, and passes now
 - Cost: the evaluation of a nested rule has a second test for two sources; not measured. A verdict is also accepted if it holds as 0.2.0 counted
-- Remaining: an ordered rule of over five steps can take one inner episode for several of them, and so can a decider of 0.2.0. A match that needs several events of one millisecond takes only one of them from other steps
-- Upgrade: an outer `event_count`, `value_sum` or `risk_score` counts inner episodes, not their events, so its threshold may need lowering. An ordered rule that lists one correlation twice needs two of its episodes
+- Remaining: an ordered rule of over five steps can take one inner episode for several of them if that inner correlation groups by more fields than the rule. A match that needs several events of one millisecond takes only one of them from other steps
+- Upgrade: an ordered rule of over five steps that lists one correlation several times needs as many of its episodes
 
 One scan counted as three, one event served two ordered steps, a slow scan on three nodes had one source, and a loopback address formed
 an inner group.
@@ -21,8 +21,13 @@ sources at each of its matches. Testing everything over the whole horizon was re
 
 An ordered rule that listed one inner correlation twice took two matches of one episode. Each such step now needs another group or window.
 The counter keeps each chain of steps that some later matches could extend when they extend no chain that starts later. That is exact, but
-exponential in the steps, so longer rules keep the old counter. A verdict of 0.2.0 has the same format, and must not be dropped
+exponential in the steps, so it serves rules of up to five. A verdict of 0.2.0 has the same format, and must not be dropped
 ([T196](bug-T196-upgrade-drops-nested-verdicts.md)), so a proof may meet either definition. The oracle lacks this clause, as no workload has such a rule.
+
+Longer rules have a counter of their own if each repeated correlation has one group. Only its current window can match again, so a chain has no choice of episodes, and a bipartite matching assigns the events of a millisecond.
+
+For the other long rules the exact counter was tried, with resources that expire and with events of equal steps taken in one order. It passed the tests. But 600 events in 20 bursts
+did not finish within 30 s under either of two rules of 20 and 22 steps, and that would stop the node for all rules. Requiring another window for each step would miss two groups of one window, which alert rightly today.
 
 The naive evaluator of the property tests and the oracle follow the other new definitions, and the former also this one. The oracle permits the new sources but does not
 require them. An outer `gte: 0` missed nothing in the new property test.

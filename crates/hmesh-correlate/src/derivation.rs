@@ -116,12 +116,19 @@ impl Rule {
         let mut fields = SmallVec::<[_; 4]>::new();
         let mut combination_count = 1;
         for (index, field) in leaf.fields.iter().enumerate() {
-            let values = read_field(
+            let mut values = read_field(
                 observation,
                 origin,
                 field,
                 leaf.group_fields.contains(&index),
             );
+            if values.len() > 1 && !leaf.needs_elements(index) {
+                // Only the sum counts, so the elements make no combinations.
+                let sum = read_array_sum(observation, field);
+                values = FieldValues::from_iter(
+                    sum.map(|sum| CanonicalValue::Text(sum.to_string().into())),
+                );
+            }
             combination_count = (combination_count * values.len()).min(MAX_COMBINATIONS);
             fields.push(values);
         }

@@ -417,7 +417,8 @@ impl Group {
                     && !plan.reuses_nested_episodes)
                     .then(|| {
                         let seed = get_window(time_ms).cast_unsigned() << 16 | child_key.0 as u64;
-                        xxh3_64_with_seed(&child_key.1.to_le_bytes(), seed)
+                        let end_ms = (get_window(time_ms) + 1) * child_stage.timespan_ms;
+                        (xxh3_64_with_seed(&child_key.1.to_le_bytes(), seed), end_ms)
                     });
                 // Through several events, one match could serve several steps of its own rule.
                 let steps = stage.inputs[get_edge(&group[0]).input].step_mask;

@@ -8,7 +8,7 @@ use hmesh_rules::MatchState;
 
 use crate::decimal::Decimal;
 use crate::derivation::{MAX_COMBINATIONS, SITE_FIELD, UPLINK_FIELD, get_sum_tag};
-use crate::plan::{Field, Leaf, Token};
+use crate::plan::Field;
 use crate::{
     BusyKeys, Contribution, MAX_OBSERVATION_BYTES, Observation, ObservationOrigin, ObservedField,
     RuleSet, Value, hash_name,
@@ -173,9 +173,9 @@ impl Extractor {
             && (observation.detections.iter())
                 .flat_map(|&detection_id| self.rules.iter_leaves(detection_id))
                 .any(|(_, leaf)| {
-                    leaf.fields
-                        .iter()
-                        .map(count_values)
+                    (0..leaf.fields.len())
+                        .filter(|index| leaf.needs_elements(*index))
+                        .map(|index| count_values(&leaf.fields[index]))
                         .fold(1, usize::saturating_mul)
                         > MAX_COMBINATIONS
                 })
@@ -208,11 +208,10 @@ fn assign_sum_tags(rules: &RuleSet) -> BTreeMap<u32, u32> {
         for leaf in &plan.leaves {
             for (index, field) in leaf.fields.iter().enumerate() {
                 let tags = field.tags.iter().map(|(tag, _)| *tag);
-                let is_in_tuple = |token: &Token| matches!(token, Token::Tuple(indexes) if indexes.contains(&index));
                 if leaf.sums_field(field) {
                     summed_tags.extend(tags.clone());
                 }
-                if leaf.tokens.iter().any(is_in_tuple) || !plan.always_sums_field(field) {
+                if leaf.needs_elements(index) || !plan.always_sums_field(field) {
                     element_tags.extend(tags);
                 }
             }

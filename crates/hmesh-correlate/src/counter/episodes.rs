@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use super::Match;
 use crate::plan::Stage;
 
-/// A longer rule is counted by [`super::OrderedCounter`].
+/// A longer rule is counted by [`super::WindowCounter`] if possible, and else by [`super::OrderedCounter`].
 const MAX_STEP_COUNT: u32 = 5;
 
 /// What only one step of a chain may use.
@@ -47,13 +47,13 @@ pub(crate) struct EpisodeCounter {
 }
 
 /// Returns the steps of the correlations that `stage` lists several times.
-fn get_repeated_steps(stage: &Stage) -> u64 {
+pub(super) fn get_repeated_steps(stage: &Stage) -> u64 {
     (stage.inputs.iter())
         .filter(|input| input.nested_stage.is_some() && input.step_mask.count_ones() > 1)
         .fold(0, |mask, input| mask | input.step_mask)
 }
 
-fn count_steps(stage: &Stage) -> u32 {
+pub(super) fn count_steps(stage: &Stage) -> u32 {
     (stage.inputs.iter())
         .map(|input| input.step_mask.count_ones())
         .sum()
@@ -103,7 +103,8 @@ impl EpisodeCounter {
                 (step.checked_sub(1)).map_or(&empty[..], |last| &self.chains[last as usize]);
             let is_of_step = |found: &&Match| stage.inputs[found.input].step_mask >> step & 1 == 1;
             for found in matches.iter().filter(is_of_step) {
-                let episode = found.episode.filter(|_| repeated_steps >> step & 1 == 1);
+                let episode =
+                    (found.episode.map(|(id, _)| id)).filter(|_| repeated_steps >> step & 1 == 1);
                 // The episode of a nested match implies its event number.
                 let event = (episode.is_none() || !found.is_nested()).then_some(found.event);
                 let resources = Resources::from_iter(

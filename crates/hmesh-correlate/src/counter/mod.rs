@@ -5,6 +5,7 @@ mod distinct;
 mod episodes;
 mod ordered;
 mod sum;
+mod windows;
 
 use hmesh_rules::CorrelationKind as Kind;
 
@@ -15,6 +16,7 @@ use distinct::DistinctCounter;
 use episodes::EpisodeCounter;
 use ordered::OrderedCounter;
 use sum::SumCounter;
+use windows::WindowCounter;
 
 /// One match of a listed rule. Counters take them sorted and without duplicates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,8 +29,8 @@ pub(crate) struct Match {
     /// The time of the former match of the same nested group in the same window of its rule. A sum
     /// counts only the newest match of such an episode.
     pub replaced_ms: Option<i64>,
-    /// In an ordered rule, a hash of a nested match's rule, group and window.
-    pub episode: Option<u64>,
+    /// In an ordered rule, a hash of a nested match's rule, group and window, and that window's end.
+    pub episode: Option<(u64, i64)>,
 }
 
 impl Match {
@@ -53,6 +55,7 @@ pub(crate) enum Counter {
     Distinct(DistinctCounter),
     Ordered(OrderedCounter),
     Episodes(EpisodeCounter),
+    Windows(WindowCounter),
 }
 
 impl Counter {
@@ -63,6 +66,9 @@ impl Counter {
             Kind::ValueCount | Kind::Temporal => Self::Distinct(DistinctCounter::default()),
             Kind::TemporalOrdered if EpisodeCounter::is_applicable(stage) => {
                 Self::Episodes(EpisodeCounter::default())
+            }
+            Kind::TemporalOrdered if WindowCounter::is_applicable(stage) => {
+                Self::Windows(WindowCounter::default())
             }
             Kind::TemporalOrdered => Self::Ordered(OrderedCounter::default()),
         }
@@ -87,6 +93,7 @@ impl Counter {
             Self::Distinct(counter) => counter.advance(stage, retained_units, time_ms, matches),
             Self::Ordered(counter) => counter.advance(stage, time_ms, matches),
             Self::Episodes(counter) => counter.advance(stage, time_ms, matches),
+            Self::Windows(counter) => counter.advance(stage, time_ms, matches),
         }
     }
 
@@ -120,6 +127,7 @@ impl Counter {
             Self::Distinct(counter) => counter.append_support(times),
             Self::Ordered(counter) => counter.append_support(times),
             Self::Episodes(counter) => counter.append_support(times),
+            Self::Windows(counter) => counter.append_support(times),
         }
     }
 
@@ -130,6 +138,7 @@ impl Counter {
             Self::Distinct(counter) => counter.get_heap_bytes(),
             Self::Ordered(counter) => counter.get_heap_bytes(),
             Self::Episodes(counter) => counter.get_heap_bytes(),
+            Self::Windows(counter) => counter.get_heap_bytes(),
         }
     }
 }

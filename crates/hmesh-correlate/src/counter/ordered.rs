@@ -60,7 +60,8 @@ impl OrderedCounter {
 }
 
 /// A bipartite matching of steps to the events of one millisecond.
-struct Matching {
+#[derive(Clone)]
+pub(super) struct Matching {
     /// For each event, the steps that it matches.
     step_masks: SmallVec<[u64; 4]>,
     /// For each event, the step that it serves.
@@ -68,7 +69,7 @@ struct Matching {
 }
 
 impl Matching {
-    fn new(stage: &Stage, matches: &[Match]) -> Self {
+    pub fn new(stage: &Stage, matches: &[Match]) -> Self {
         let events = matches.chunk_by(|left, right| left.event == right.event);
         let step_masks: SmallVec<_> = events
             .map(|event| {
@@ -92,7 +93,7 @@ impl Matching {
     }
 
     /// Looks for an augmenting path from `step` that avoids `visited_steps`.
-    fn assign_step(&mut self, step: usize, visited_steps: &mut u64) -> bool {
+    pub fn assign_step(&mut self, step: usize, visited_steps: &mut u64) -> bool {
         *visited_steps |= 1 << step;
         for event in 0..self.step_masks.len() {
             if self.step_masks[event] >> step & 1 == 1

@@ -68,6 +68,17 @@ impl Plan {
         let mut plan = Self::default();
         plan.add_stage(correlation, &mut Vec::new())?;
         plan.leaves.sort_by_key(|leaf| leaf.id);
+        for edge in plan.leaves.iter().flat_map(|leaf| &leaf.path) {
+            plan.stages[edge.stage].inputs[edge.input].has_groups |= edge.group_token.is_some();
+        }
+        for stage in &mut plan.stages {
+            for part in &mut stage.parts {
+                for (input, &index) in part.stage.inputs.iter_mut().zip(&part.inputs) {
+                    let whole = &stage.inputs[index];
+                    (input.nested_stage, input.has_groups) = (whole.nested_stage, whole.has_groups);
+                }
+            }
+        }
         let is_sum = |edge: &Edge| plan.stages[edge.stage].kind == Kind::ValueSum;
         plan.fixed_significances = (plan.leaves.iter())
             .filter(|leaf| !leaf.path.iter().any(is_sum))
@@ -232,6 +243,7 @@ fn compile_inputs(correlation: &Correlation, scale: i32) -> Result<Vec<Input>, P
         }
         let index = *indexes.entry(&listed.name).or_insert_with(|| {
             inputs.push(Input {
+                has_groups: false,
                 name: listed.name.clone(),
                 weight: listed.weight,
                 weight_units,

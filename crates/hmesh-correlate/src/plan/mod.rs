@@ -64,6 +64,8 @@ pub(crate) struct Input {
     pub step_mask: u64,
     /// The index into [`Plan::stages`], if the listed rule is a correlation.
     pub nested_stage: Option<usize>,
+    /// Whether that correlation groups by more fields than its parents.
+    pub has_groups: bool,
 }
 
 /// One detection rule at one position in the tree.
@@ -85,6 +87,13 @@ pub(crate) struct Leaf {
 }
 
 impl Leaf {
+    /// Whether a stage groups by or counts the field at `index`, and does not only sum it.
+    pub fn needs_elements(&self, index: usize) -> bool {
+        self.entity.contains(&index)
+            || (self.tokens.iter())
+                .any(|token| matches!(token, Token::Tuple(indexes) if indexes.contains(&index)))
+    }
+
     pub fn sums_field(&self, field: &Field) -> bool {
         (self.tokens.iter()).any(
             |token| matches!(token, Token::Amount(index) if self.fields[*index].tags == field.tags),

@@ -1,8 +1,10 @@
 //! What an outer correlation counts of an inner one.
 
 use hmesh_correlate::*;
+use rand::prelude::*;
 
 use crate::generator::*;
+use crate::naive::Listed;
 use crate::properties::generate_case;
 use crate::support::*;
 
@@ -164,7 +166,6 @@ fn a_step_may_use_an_earlier_episode_so_that_a_later_step_has_one() {
 }
 
 #[test]
-#[should_panic(expected = "one inner episode serves six steps")]
 fn an_ordered_rule_of_six_steps_needs_an_episode_for_each() {
     let outer =
         "type: temporal_ordered, rules: [scan, scan, scan, scan, scan, scan], timespan: 24h";
@@ -178,4 +179,69 @@ fn an_ordered_rule_of_six_steps_needs_an_episode_for_each() {
         !has_episode(outer, &build_scans(10)),
         "one inner episode serves six steps"
     );
+}
+
+#[test]
+fn long_ordered_rules_have_the_naive_score() {
+    let mut long_chain_count = 0;
+    for (seed, mut random) in iterate_seeds(150) {
+        let mut definition = generate_definition(&mut random, "main", 0, false);
+        let inner = generate_definition(&mut random, "inner", 0, false);
+        definition.listed = vec![Listed::Nested(inner); random.random_range(2..=6)];
+        while definition.listed.len() < 7 {
+            let name = choose_one(&mut random, &['a', 'b', 'c']);
+            definition.listed.push(Listed::Detection(name));
+        }
+        definition.listed.shuffle(&mut random);
+        (definition.kind, definition.timespan_ms) = ("temporal_ordered", 300_000);
+        (definition.threshold_tenths, definition.is_inclusive) = (70, true);
+        let duration_ms = choose_one(&mut random, &[15_000, 100_000, 600_000]);
+        let events = generate_events(&mut random, 0..30, duration_ms);
+        let rules = compile_definition(&definition);
+        let mut engine = create_engine(&rules, &extract_facts(&rules, &events));
+        for event in &events[..5] {
+            let key = build_key(&rules, event.address);
+            let score = engine.get_score(&key, event.time_ms, &|_| true).score;
+            let evaluation = definition.evaluate_address(&events, event.address);
+            assert_eq!(score, evaluation.get_score(event.time_ms), "seed {seed}");
+            long_chain_count += usize::from(score > 5.0);
+        }
+    }
+    assert!(long_chain_count >= 10, "{long_chain_count} long chains");
+}
+
+#[test]
+#[should_panic(expected = "one group of an inner rule serves six steps")]
+fn an_ordered_rule_of_six_steps_needs_another_group_or_window_for_each() {
+    let outer =
+        "type: temporal_ordered, rules: [probe, probe, probe, probe, probe, probe], timespan: 1h";
+    let inner =
+        "type: event_count, rules: [a], group-by: [port], timespan: 1h, condition: {gte: 1}";
+    let rules =
+        try_compile_rules(&(format_rule("main", outer) + &format_rule("probe", inner))).unwrap();
+    let count_episodes = |port_count| {
+        let mut origins = Origins::new(&rules);
+        let facts = Vec::from_iter((0..6).flat_map(|index| {
+            let fields = format!(r#""kind":"a","port":{}"#, index % port_count);
+            origins.acknowledge_event(index as u64, START_MS + index, &fields)
+        }));
+        collect_witnesses(&mut create_engine(&rules, &facts)).len()
+    };
+    assert_eq!(count_episodes(6), 1);
+    assert_eq!(
+        count_episodes(1),
+        0,
+        "one group of an inner rule serves six steps"
+    );
+}
+
+#[test]
+fn an_alternative_that_lists_an_inner_rule_twice_needs_two_of_its_episodes() {
+    let outer =
+        "type: temporal_ordered, rules: [scan, scan, b], condition: scan or b, timespan: 6h";
+    assert!(has_episode(
+        outer,
+        &[0, 2 * HOUR_MS].map(build_scan).concat()
+    ));
+    assert!(!has_episode(outer, &[0, 10].map(build_scan).concat()));
 }
