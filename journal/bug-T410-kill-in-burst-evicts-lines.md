@@ -1,12 +1,11 @@
 # T410: a kill during a burst deletes original lines that fit the budget
 - Class: L
-- State: open
+- State: fixed
 - Found by: a tester of the latest input fixes, a model
-- Test: expected to fail: `crates/hmesh-node/src/ingest/lines.rs`: `lines_that_await_compression_evict_no_others_at_a_restart`
-- Rerun: `lines_evicted_at_restart` failed for the tester; not rerun since the fix was undone
-- Cost: none
-- Remaining: as T336
+- Test: `crates/hmesh-node/src/ingest/lines.rs`: `lines_that_await_compression_evict_no_others_at_a_restart`
+- Rerun: `lines_evicted_at_restart` failed for the tester and passes now
+- Cost: a start reads the first bytes of each segment of lines. Above the budget, it compresses segments before it serves
 
-The fix of [T336](bug-T336-burst-evicts-original-lines.md) forgot at a start which segments awaited compression, and evicted with their full length.
+A start forgot which segments awaited compression, and evicted with their full length.
 
-Its fix built on that of T336, and is undone with it.
+It now finds them by their first bytes. The eviction of [T336](bug-T336-burst-evicts-original-lines.md) compresses them, and those of release 0.1, when it needs their space.

@@ -2,10 +2,13 @@
 
 use std::process::Command;
 
+use hmesh_cluster::wait_until;
 use hmesh_identity::{Authority, NEVER_EXPIRES_MS, Role, Uplink};
 
-use super::{NODE, start_single_node};
-use crate::harness::{Fleet, expect_failure, expect_success, read_test_rules, run_hmesh};
+use super::{NODE, format_failure, start_single_node};
+use crate::harness::{
+    Fleet, RECOVERY_TIMEOUT, expect_failure, expect_success, read_test_rules, run_hmesh,
+};
 
 const SERVERS: [(&str, &str, Role); 2] = [
     (NODE, "node", Role::Node),
@@ -61,4 +64,31 @@ fn a_data_directory_that_release_0_1_wrote_for_another_fleet_is_refused() {
         );
         expect_refusal(&fleet, name, command);
     }
+}
+
+#[test]
+fn a_node_at_its_disk_budget_stores_no_lines_of_retried_requests() {
+    let fleet = start_single_node();
+    let mut other_path = std::path::PathBuf::new();
+    fleet.restart_node(|config| {
+        config.mesh.disk_budget_mib = Some(64);
+        other_path = config.data_directory.join("other");
+        let file = std::fs::File::create(&other_path).unwrap();
+        file.set_len(64 << 20).unwrap();
+    });
+    let is_full = || fleet.get_metric("hmesh_storage_full", "") == 1.0;
+    assert!(wait_until(RECOVERY_TIMEOUT, is_full));
+    let post_line = || {
+        let request = (fleet.get_client(NODE)).build_request(reqwest::Method::POST, "/v1/events");
+        let status = request.body(format_failure(1)).send().unwrap().status();
+        (status, fleet.get_metric("hmesh_matched_lines_bytes", ""))
+    };
+    let (status, stored_bytes) = post_line();
+    assert_eq!(status, 503);
+    assert_eq!(post_line(), (status, stored_bytes));
+
+    std::fs::remove_file(other_path).unwrap();
+    assert!(wait_until(RECOVERY_TIMEOUT, || !is_full()));
+    let (status, new_bytes) = post_line();
+    assert!(status == 200 && new_bytes > stored_bytes);
 }

@@ -23,6 +23,8 @@ pub struct Job {
     pub report: Report,
     /// Extracted but not yet submitted.
     pub observations: Vec<Observation>,
+    /// The original lines of `observations`, unless they are in the store already.
+    pub lines: LineBuffer,
     /// Matched, but rejected for their time. `None` if the input defers no lines.
     pub deferred: Option<DeferredBuffer>,
     pub is_finished: bool,
@@ -32,11 +34,12 @@ pub struct Job {
 }
 
 impl Job {
-    pub fn new(batch: Batch, parser: Parser, time_check: TimeCheck) -> Self {
+    pub fn new(batch: Batch, parser: Parser, time_check: TimeCheck, lines: LineBuffer) -> Self {
         Self {
             parser,
             report: Report::default(),
             observations: Vec::new(),
+            lines,
             deferred: None,
             is_finished: false,
             batch,
@@ -50,7 +53,6 @@ impl Job {
         &mut self,
         ingestor: &Ingestor,
         extractor: &mut Extractor,
-        lines: &mut LineBuffer,
         time_limit: Duration,
     ) {
         let started = Instant::now();
@@ -119,7 +121,7 @@ impl Job {
                     for simultaneous in
                         extracted.chunk_by(|left, right| left.time_ms == right.time_ms)
                     {
-                        lines.push_line(event.line(), simultaneous);
+                        self.lines.push_line(event.line(), simultaneous);
                     }
                 }
                 Ok(())

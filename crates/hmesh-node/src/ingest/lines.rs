@@ -3,7 +3,7 @@
 //! The files are synced while the observations are, before their acknowledgement. Lines are
 //! appended to `lines-v1/current`. When that is full it is renamed to `NUMBER_OLDEST_NEWEST`, with
 //! its range of event times, and compressed with zstd, which release 0.1 did not do. The lowest numbers
-//! are deleted to stay within the budget.
+//! are deleted to stay within the budget, but only once all others are compressed.
 //!
 //! A record is a newline followed by the JSON array `[time_ms,[fingerprint,…],"line","code"]`, so a
 //! torn record spoils no other. There is no index: a lookup scans the files whose time range has its key.
@@ -125,6 +125,8 @@ struct LineSegment {
     number: u64,
     times: TimeRange,
     byte_count: u64,
+    /// Whether it is not compressed, and no attempt at that has failed.
+    is_compressible: bool,
 }
 
 impl LineSegment {
@@ -133,6 +135,7 @@ impl LineSegment {
             number,
             times: TimeRange::EMPTY,
             byte_count: 0,
+            is_compressible: true,
         }
     }
 
@@ -153,6 +156,8 @@ impl LineSegment {
                 newest_ms: parts.next()?.parse().ok()?,
             },
             byte_count: entry.metadata().ok()?.len(),
+            is_compressible: File::open(entry.path())
+                .is_ok_and(|file| !is_compressed(&mut BufReader::new(file))),
         })
     }
 
@@ -178,6 +183,10 @@ impl LineStoreState {
     fn get_sealed_bytes(&self) -> u64 {
         self.sealed.iter().map(|segment| segment.byte_count).sum()
     }
+
+    fn find_sealed(&mut self, number: u64) -> Option<&mut LineSegment> {
+        (self.sealed.iter_mut()).rfind(|segment| segment.number == number)
+    }
 }
 
 /// The files of matched lines.
@@ -191,6 +200,8 @@ pub struct LineStore {
     state: Mutex<LineStoreState>,
     /// The number of appends that the last sync covered. It is locked during a sync.
     synced_count: Arc<tokio::sync::Mutex<u64>>,
+    /// Held by the thread that syncs, compresses or evicts.
+    sync_lock: Mutex<()>,
     free_lookup_slots: Semaphore,
     lookup_lock: tokio::sync::Mutex<()>,
 }
@@ -227,10 +238,11 @@ impl LineStore {
                 has_new_names: false,
             }),
             synced_count: Arc::default(),
+            sync_lock: Mutex::new(()),
             free_lookup_slots: Semaphore::new(MAX_QUEUED_LOOKUPS),
             lookup_lock: tokio::sync::Mutex::new(()),
         };
-        store.evict_segments(&mut store.state.lock())?;
+        store.evict_segments()?;
         Ok(store)
     }
 
@@ -247,8 +259,10 @@ impl LineStore {
         state.get_sealed_bytes() + state.current.byte_count
     }
 
-    /// Writes `buffer` to the page cache with one system call.
-    pub fn append_lines(&self, buffer: LineBuffer) -> io::Result<()> {
+    /// Empties `buffer` into the page cache with one system call. The store can then exceed its budget
+    /// until the next sync.
+    pub fn append_lines(&self, buffer: &mut LineBuffer) -> io::Result<()> {
+        let buffer = std::mem::replace(buffer, self.create_buffer());
         if buffer.bytes.is_empty() || self.budget_bytes == 0 {
             return Ok(());
         }
@@ -280,7 +294,15 @@ impl LineStore {
         state.uncompressed.push(state.current);
         state.sealed.push_back(state.current);
         state.current = LineSegment::new(state.current.number + 1);
-        self.evict_segments(state)
+        Ok(())
+    }
+
+    /// Syncs on this thread if the store exceeds its budget, so that a burst waits for its compression.
+    pub fn enforce_budget(&self) -> io::Result<()> {
+        if self.get_used_bytes() > self.budget_bytes {
+            self.sync_files()?;
+        }
+        Ok(())
     }
 
     /// Makes all earlier appends durable, off the event loop. Concurrent callers share one sync.
@@ -304,8 +326,10 @@ impl LineStore {
         .await?
     }
 
-    /// Compresses the newly sealed segments and syncs all changes. Returns the appends that it covers.
+    /// Compresses the newly sealed segments, evicts old ones and syncs all changes. Returns the appends
+    /// that it covers.
     fn sync_files(&self) -> io::Result<u64> {
+        let _guard = self.sync_lock.lock();
         let mut state = self.state.lock();
         let (append_count, current_file) = (state.append_count, state.current_file.clone());
         let segments = std::mem::take(&mut state.uncompressed);
@@ -313,14 +337,15 @@ impl LineStore {
         drop(state);
         let mut files = Vec::from_iter(current_file);
         for segment in segments {
-            let path = self.directory.join(segment.get_file_name());
             // After an error the segment stays readable as it is, unless it was evicted.
-            if self.compress_segment(&path, segment.number).is_err() {
+            if self.compress_segment(segment).is_err() {
+                let path = self.directory.join(segment.get_file_name());
                 files.extend(File::open(path).ok().map(Arc::new));
             }
         }
+        let result = self.evict_segments().map(|()| append_count);
         if self.skips_syncs {
-            return Ok(append_count);
+            return result;
         }
         files.iter().try_for_each(|file| file.sync_data())?;
         if has_new_names {
@@ -328,12 +353,20 @@ impl LineStore {
                 File::open(directory)?.sync_all()?;
             }
         }
-        Ok(append_count)
+        result
     }
 
-    /// Replaces the sealed segment `number`, which is at `path`, with its compressed form.
-    fn compress_segment(&self, path: &Path, number: u64) -> io::Result<()> {
-        let bytes = zstd::bulk::compress(&fs::read(path)?, COMPRESSION_LEVEL)?;
+    /// Replaces the file of the sealed `segment` with its compressed form, unless it has that already.
+    fn compress_segment(&self, segment: LineSegment) -> io::Result<()> {
+        if let Some(sealed) = self.state.lock().find_sealed(segment.number) {
+            sealed.is_compressible = false;
+        }
+        let path = self.directory.join(segment.get_file_name());
+        let bytes = fs::read(&path)?;
+        if is_compressed(&mut &bytes[..]) {
+            return Ok(());
+        }
+        let bytes = zstd::bulk::compress(&bytes, COMPRESSION_LEVEL)?;
         let temporary_path = self.directory.join(TEMPORARY_FILE_NAME);
         let mut options = File::options();
         options.write(true).create(true).truncate(true).mode(0o600);
@@ -342,25 +375,32 @@ impl LineStore {
         if !self.skips_syncs {
             file.sync_data()?;
         }
-        let mut state = self.state.lock();
-        let Some(segment) = (state.sealed.iter_mut()).rfind(|segment| segment.number == number)
-        else {
-            return fs::remove_file(temporary_path);
-        };
         fs::rename(temporary_path, path)?;
-        segment.byte_count = bytes.len() as u64;
+        if let Some(sealed) = self.state.lock().find_sealed(segment.number) {
+            sealed.byte_count = bytes.len() as u64;
+        }
         Ok(())
     }
 
-    /// Deletes the oldest segments until a full current one fits in the budget.
-    fn evict_segments(&self, state: &mut LineStoreState) -> io::Result<()> {
-        while state.get_sealed_bytes() + self.segment_bytes > self.budget_bytes
-            && let Some(oldest) = state.sealed.pop_front()
-        {
-            (state.uncompressed).retain(|segment| segment.number != oldest.number);
-            fs::remove_file(self.directory.join(oldest.get_file_name()))?;
+    /// Compresses segments, and then deletes the oldest, until a full current one fits in the budget.
+    fn evict_segments(&self) -> io::Result<()> {
+        loop {
+            let mut state = self.state.lock();
+            if state.get_sealed_bytes() + self.segment_bytes <= self.budget_bytes {
+                return Ok(());
+            }
+            if let Some(segment) =
+                (state.sealed.iter_mut()).rfind(|segment| segment.is_compressible)
+            {
+                segment.is_compressible = false;
+                let segment = *segment;
+                drop(state);
+                // After an error the segment counts with its uncompressed length.
+                _ = self.compress_segment(segment);
+            } else if let Some(oldest) = state.sealed.pop_front() {
+                fs::remove_file(self.directory.join(oldest.get_file_name()))?;
+            }
         }
-        Ok(())
     }
 
     /// Returns a page of the first keys' encoded [`OriginalLine`] values, each `None` if it is not kept.
@@ -430,6 +470,11 @@ impl LineStore {
     }
 }
 
+fn is_compressed(reader: &mut impl BufRead) -> bool {
+    let magic = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
+    (reader.fill_buf()).is_ok_and(|bytes| bytes.starts_with(&magic))
+}
+
 /// Calls `visit` with the time and the bytes of each record, up to the first read error.
 fn scan_records(file: File, mut visit: impl FnMut(i64, &[u8])) {
     let parse_time = |record: &[u8]| {
@@ -440,11 +485,7 @@ fn scan_records(file: File, mut visit: impl FnMut(i64, &[u8])) {
             .ok()
     };
     let mut reader = BufReader::with_capacity(64 << 10, file);
-    let magic = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
-    let reader: Box<dyn BufRead> = if reader
-        .fill_buf()
-        .is_ok_and(|bytes| bytes.starts_with(&magic))
-    {
+    let reader: Box<dyn BufRead> = if is_compressed(&mut reader) {
         let Ok(decoder) = zstd::Decoder::with_buffer(reader) else {
             return;
         };
@@ -486,7 +527,7 @@ mod tests {
                 ..Observation::default()
             }],
         );
-        store.append_lines(buffer).unwrap();
+        store.append_lines(&mut buffer).unwrap();
         LineKey {
             time_ms,
             fingerprint,
@@ -519,7 +560,6 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "the first line was evicted")]
     async fn lines_that_await_compression_evict_no_others() {
         let directory = tempfile::tempdir().unwrap();
         let store = Arc::new(LineStore::open(directory.path(), 1 << 20, [1; 32]).unwrap());
@@ -533,7 +573,6 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "the first line was evicted")]
     async fn lines_that_await_compression_evict_no_others_at_a_restart() {
         let directory = tempfile::tempdir().unwrap();
         let open_store = || Arc::new(LineStore::open(directory.path(), 1 << 20, [1; 32]).unwrap());
@@ -548,6 +587,19 @@ mod tests {
         assert!(store.get_used_bytes() <= 1 << 20);
         let lines = store.find_lines(vec![key]).await;
         assert!(lines[0].is_some(), "the first line was evicted");
+    }
+
+    #[test]
+    fn a_burst_that_enforces_the_budget_stays_within_it_and_evicts_no_line() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = LineStore::open(directory.path(), 1 << 20, [1; 32]).unwrap();
+        let key = append_line(&store, 5, 0, "first");
+        for index in 1..1000 {
+            append_unsynced_line(&store, 6, index, &"x".repeat(4000));
+            store.enforce_budget().unwrap();
+            assert!(store.get_used_bytes() <= 1 << 20);
+        }
+        assert_eq!(store.scan_segments(&[key]), [build_intact("first")]);
     }
 
     #[tokio::test]

@@ -21,6 +21,7 @@ mod time_check;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use hmesh_correlate::{Extractor, Observation, RuleSet};
@@ -35,6 +36,7 @@ use self::gate::InputGate;
 pub use self::health::{InputHealth, InputProblem, InputProblemKind};
 use self::history::HistoryStore;
 use self::job::{Job, SUBMISSION_OBSERVATIONS};
+use self::lines::LineBuffer;
 pub use self::lines::LineStore;
 pub use self::protocol::Protocol;
 pub use self::report::Report;
@@ -68,6 +70,9 @@ pub struct Ingestor {
     pub budget: MemoryBudget,
     mesh: MeshHandle,
     lines: Arc<LineStore>,
+    /// Whether the last submission failed. Lines then wait in their job, because those of refused
+    /// events would evict those of acknowledged ones.
+    is_refusing: AtomicBool,
     retention_ms: i64,
     /// `ingest.time_zone`.
     time_zone: Option<TimeZone>,
@@ -101,6 +106,7 @@ impl Ingestor {
             budget: MemoryBudget::new(config.max_pending_mib)?,
             mesh,
             lines,
+            is_refusing: AtomicBool::new(false),
             retention_ms,
             time_zone: config.time_zone.clone().map(|name| name.0),
             system_zone: Mutex::new(TimeZone::system()),
@@ -175,12 +181,17 @@ impl Ingestor {
 
     fn run_step(&self, job: &mut Job, rules: Arc<RuleSet>, time_limit: Duration) {
         let mut extractor = self.take_extractor(rules);
-        let mut lines = self.lines.create_buffer();
-        job.run_step(self, &mut extractor, &mut lines, time_limit);
+        job.run_step(self, &mut extractor, time_limit);
         for _ in 0..std::mem::take(&mut extractor.capped_event_count) {
             self.count_drop(DropReason::ArrayLimit);
         }
         self.idle_extractors.lock().push(extractor);
+        if !self.is_refusing.load(Ordering::Relaxed) {
+            self.append_lines(&mut job.lines);
+        }
+    }
+
+    fn append_lines(&self, lines: &mut LineBuffer) {
         if self.lines.append_lines(lines).is_err() {
             self.count_drop(DropReason::MatchedLinesWrite);
         }
@@ -200,6 +211,9 @@ impl Ingestor {
         let ingestor = self.clone();
         self.run_on_worker(move || {
             ingestor.run_step(&mut job, rules, WORKER_STEP_TIME);
+            if ingestor.lines.enforce_budget().is_err() {
+                ingestor.count_drop(DropReason::MatchedLinesWrite);
+            }
             job
         })
         .await
@@ -207,16 +221,25 @@ impl Ingestor {
 
     /// Returns an error if the node cannot store observations at present.
     pub async fn check_storage(&self) -> Result<(), SubmitError> {
-        self.store_observations(&[]).await
+        self.store_observations(&[], &mut self.lines.create_buffer())
+            .await
     }
 
-    /// Returns `Ok` once `observations`, at most [`MAX_UNSYNCED_OBSERVATIONS`], are on disk.
-    async fn store_observations(&self, observations: &[Observation]) -> Result<(), SubmitError> {
+    /// Returns `Ok` once `observations`, at most [`MAX_UNSYNCED_OBSERVATIONS`], are on disk. Takes
+    /// `lines` unless the mesh refuses the submission.
+    async fn store_observations(
+        &self,
+        observations: &[Observation],
+        lines: &mut LineBuffer,
+    ) -> Result<(), SubmitError> {
         let _permit = self
             .free_observations
             .acquire_many(observations.len() as u32)
             .await;
-        let submission = self.mesh.submit_observations(observations)?;
+        let submission = self.mesh.submit_observations(observations);
+        (self.is_refusing).store(submission.is_err(), Ordering::Relaxed);
+        let submission = submission?;
+        self.append_lines(lines);
         // The evidence counts without its lines, so their failure refuses no event.
         let sync_lines = async {
             let sync = tokio::time::timeout(LINES_SYNC_TIMEOUT, self.lines.sync_lines());

@@ -83,7 +83,8 @@ impl EventStream {
             self.ingestor.retention_ms,
             self.shift_ms,
         );
-        let mut job = Box::new(Job::new(batch, parser, time_check));
+        let lines = self.ingestor.lines.create_buffer();
+        let mut job = Box::new(Job::new(batch, parser, time_check, lines));
         job.deferred = self.deferred.take();
         job
     }
@@ -155,7 +156,11 @@ impl EventStream {
             if job.is_finished || job.observations.len() >= SUBMISSION_OBSERVATIONS {
                 // One line with a repeat count can exceed a submission by itself.
                 for observations in job.observations.chunks(MAX_UNSYNCED_OBSERVATIONS / 2) {
-                    while let Err(error) = self.ingestor.store_observations(observations).await {
+                    while let Err(error) = self
+                        .ingestor
+                        .store_observations(observations, &mut job.lines)
+                        .await
+                    {
                         self.handle_disk_failure(error).await?;
                     }
                 }

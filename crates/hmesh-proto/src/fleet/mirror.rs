@@ -3,6 +3,7 @@
 use hmesh_identity::SiteId;
 
 use super::exchange::finish_refill;
+use crate::api::ConnectionId;
 use crate::context::Context;
 use crate::encoding::compute_hash;
 use crate::link::{get_site_keys, is_dialled};
@@ -73,6 +74,15 @@ fn is_site_requested(replicator: &Replicator, feed_server: &FeedServer, site: Si
             .any(|(key, outbound)| !is_dialled(key.1) && outbound.purpose != Purpose::Handoff)
 }
 
+/// Whether the peer on `connection` has reported that it may refuse evidence for lack of space.
+fn is_peer_exhausted(context: &Context, connection: ConnectionId) -> bool {
+    context.links.get(connection).is_some_and(|link| {
+        link.is_peer_exhausted
+            || (link.peer.as_ref())
+                .is_some_and(|peer| context.membership.is_member_exhausted(peer.node))
+    })
+}
+
 fn reconcile_mirror(
     context: &mut Context,
     replicas: &mut Replicas,
@@ -118,7 +128,8 @@ fn reconcile_mirror(
             replicator.require_subscription(context, (site, *connection), purpose);
         }
         let outbound = partner.and_then(|connection| replicator.get_outbound(&(site, connection)));
-        is_handed_off &= outbound.is_some_and(|outbound| !outbound.has_pending(Priority::Backlog));
+        is_handed_off &= outbound.is_some_and(|outbound| !outbound.has_pending(Priority::Backlog))
+            && !partner.is_some_and(|connection| is_peer_exhausted(context, connection));
     }
     let is_synchronized = partners.iter().all(Option::is_some)
         && (replicator.iter_inbound(get_site_keys(site)))

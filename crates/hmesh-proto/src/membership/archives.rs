@@ -37,6 +37,11 @@ impl Membership {
         self.status.is_exhausted()
     }
 
+    /// Whether the member `node` has reported that it may refuse its peers' evidence.
+    pub fn is_member_exhausted(&self, node: NodeId) -> bool {
+        (self.members.get(&node)).is_some_and(|member| member.status.is_exhausted())
+    }
+
     pub fn announce_limit(&mut self, is_limited: bool) {
         self.announce_status(MemberStatus {
             is_limited,

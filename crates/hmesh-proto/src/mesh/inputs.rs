@@ -242,6 +242,7 @@ impl Mesh {
         observations: &[Observation],
     ) -> Result<SubmissionId, SubmitError> {
         self.advance_clock(now);
+        self.retention.review_submissions(&mut self.context);
         self.check_space()?;
         let result = self
             .origin

@@ -43,7 +43,10 @@ impl Replicator {
     pub fn restart_subscriptions(&mut self, context: &mut Context) {
         let subscriptions = (self.inbound.iter()).map(|(key, inbound)| (*key, inbound.purpose));
         for (key, purpose) in subscriptions.collect::<Vec<_>>() {
-            if matches!(purpose, Purpose::Tree | Purpose::Mirror | Purpose::Uplink) {
+            if matches!(
+                purpose,
+                Purpose::Tree | Purpose::Mirror | Purpose::Handoff | Purpose::Uplink
+            ) {
                 self.start_subscription(context, key, purpose);
             }
         }

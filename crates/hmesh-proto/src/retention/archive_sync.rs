@@ -22,12 +22,16 @@ const HANDOFF_STATE_NAME: &str = "history-handoff";
 const CHECK_INTERVAL_MS: i64 = 600_000;
 /// Spreads the checks of all nodes after the archives have returned.
 const MAX_CHECK_DELAY_MS: i64 = 5000;
+/// An archive that has refused the end of a handoff reports its exhausted budget within this time.
+const CONFIRMATION_DELAY_MS: i64 = 3000;
 
 #[derive(Default)]
 pub struct ArchiveSync {
     /// The archives that have supplied everything above the current floor.
     finished: BTreeSet<NodeId>,
     checked_archive: Option<NodeId>,
+    /// Since when that archive has been sent all that it lacked.
+    sent_ms: Option<i64>,
     next_check_ms: i64,
     /// Whether this node has served history, or had no archive, since it last sent one what it lacked.
     is_handoff_pending: bool,
@@ -117,7 +121,11 @@ impl ArchiveSync {
 
     /// Sends an archive what it lacks, if a check is due. Returns whether that allows a handoff to end.
     pub fn continue_check(&mut self, context: &mut Context, replicator: &mut Replicator) -> bool {
-        let archives = list_other_archives(context);
+        let mut archives = list_other_archives(context);
+        archives.retain(|archive| !context.membership.is_member_exhausted(*archive));
+        if (self.checked_archive).is_none_or(|archive| !archives.contains(&archive)) {
+            (self.checked_archive, self.sent_ms) = (None, None);
+        }
         if archives.is_empty() {
             self.next_check_ms = i64::MAX;
             self.schedule_check(context);
@@ -126,19 +134,24 @@ impl ArchiveSync {
         if context.clock_ms < self.next_check_ms {
             return false;
         }
-        self.checked_archive = (self.checked_archive)
-            .filter(|archive| archives.contains(archive))
-            .or_else(|| archives.choose(&mut context.random).copied());
+        self.checked_archive =
+            (self.checked_archive).or_else(|| archives.choose(&mut context.random).copied());
         let Some(archive) = self.checked_archive else {
             return false;
         };
-        if exchange_logs(context, replicator, archive) {
+        let is_exchanged = exchange_logs(context, replicator, archive);
+        self.sent_ms = has_sent_history(context, replicator, archive)
+            .then(|| self.sent_ms.unwrap_or(context.clock_ms));
+        let delay_ms = i64::from(self.is_handoff_pending) * CONFIRMATION_DELAY_MS;
+        let is_confirmed =
+            (self.sent_ms).is_some_and(|sent_ms| context.clock_ms - sent_ms >= delay_ms);
+        if is_exchanged && (is_confirmed || self.sent_ms.is_none()) {
             self.checked_archive = None;
             self.next_check_ms = context.clock_ms
                 + context
                     .random
                     .random_range(CHECK_INTERVAL_MS / 2..CHECK_INTERVAL_MS * 3 / 2);
         }
-        has_sent_history(context, replicator, archive)
+        is_confirmed
     }
 }

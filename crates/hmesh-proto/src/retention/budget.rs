@@ -14,6 +14,8 @@ pub(super) const PRESSURE_PERCENT: u64 = 80;
 const FULL_PERCENT: u64 = 90;
 /// A state ends this far below the share at which it began.
 const HYSTERESIS_PERCENT: u64 = 3;
+/// About twice the space of a contribution in the logs and the index.
+const CONTRIBUTION_BYTES: u64 = 128;
 const SAMPLE_INTERVAL_MS: i64 = 600_000;
 /// A day, so that the estimate covers the daily cycle of a load.
 const MAX_SAMPLES: usize = 144;
@@ -26,6 +28,8 @@ pub struct Budget {
     pub(super) used_bytes: u64,
     /// Whether this node refuses events for its own lack of space.
     is_full: bool,
+    /// The number of contributions that had been submitted at the last review.
+    reviewed_count: u64,
     /// Protocol times, and `used_bytes` without the ring's index.
     samples: VecDeque<(i64, u64)>,
 }
@@ -36,8 +40,18 @@ pub(super) fn get_share_bytes(context: &Context, percent: u64) -> u64 {
 }
 
 impl Budget {
+    /// Reviews the usage if submissions may have taken 1% of the budget since the last review. Otherwise
+    /// a burst could take the space above [`FULL_PERCENT`] within the interval of the timer.
+    pub(super) fn review_submissions(&mut self, context: &mut Context) {
+        let new_count = context.counters.submitted_contributions - self.reviewed_count;
+        if new_count * CONTRIBUTION_BYTES >= get_share_bytes(context, 1) {
+            self.review_usage(context);
+        }
+    }
+
     /// Measures the disk, and starts or stops refusing events and peers' evidence.
     pub(super) fn review_usage(&mut self, context: &mut Context) {
+        self.reviewed_count = context.counters.submitted_contributions;
         context.logs.storage.refresh_status();
         let status = context.logs.storage.get_status();
         self.used_bytes = status.used_bytes + self.external_bytes;

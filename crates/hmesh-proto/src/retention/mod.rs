@@ -95,6 +95,11 @@ impl Retention {
         self.budget.check_space(context)
     }
 
+    /// Compares the disk with the budget if much has been submitted since the last comparison.
+    pub fn review_submissions(&mut self, context: &mut Context) {
+        self.budget.review_submissions(context);
+    }
+
     /// Returns the size of the files that share the budget with the storage.
     pub fn get_external_bytes(&self) -> u64 {
         self.budget.external_bytes

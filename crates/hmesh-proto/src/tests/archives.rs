@@ -418,3 +418,106 @@ fn a_node_keeps_old_evidence_until_it_has_sent_it_to_a_returned_archive() {
     let has_history = [0, 4, holder].map(|host| count_evidence(&fleet, host) >= 128);
     assert_eq!(has_history, [true, true, false]);
 }
+
+#[test]
+fn shore_sites_with_room_decide_the_episodes_of_one_that_exceeds_its_budget() {
+    let names = ["port-a", "port-b", "port-c", "port-d", "port-e"];
+    for (port_count, exhausted) in [(2, 0), (2, 1), (5, 0), (5, 1), (5, 2)] {
+        let mut sites = Vec::from_iter(names[..port_count].iter().map(|name| (*name, 1)));
+        sites.push(("vessel", 1));
+        let mut fleet = start_fleet(&sites, |_| 1000);
+        let vessel = port_count;
+        let keys =
+            Vec::from_iter((0..20).map(|index| build_key(SMALL_RULE, &format!("target-{index}"))));
+        fleet.network.isolated = [vessel].into();
+        for (index, key) in keys.iter().enumerate() {
+            fleet.submit_events(index % port_count, key, 0..2);
+            fleet.submit_events(vessel, key, 2..3);
+        }
+        fleet.run_for(TIMELY_MS);
+        fleet.get_mesh(exhausted).set_external_bytes(1000 << 20);
+        fleet.run_for(TIMELY_MS);
+        fleet.network.isolated.clear();
+        keys.iter().for_each(|key| fleet.expect_alert(key, 30_000));
+    }
+}
+
+#[test]
+fn a_shore_that_exceeds_every_budget_decides_the_refused_evidence_once_it_has_room() {
+    for sites in [
+        &[("port", 1), ("vessel", 1)][..],
+        &[("port", 3), ("vessel", 1)],
+        &[("port-a", 1), ("port-b", 1), ("vessel", 1)],
+    ] {
+        let mut fleet = start_fleet(sites, |_| 1000);
+        let (vessel, key) = (fleet.console - 1, build_key(SMALL_RULE, "target"));
+        fleet.submit_events(0, &key, 0..2);
+        fleet.run_for(TIMELY_MS);
+        (0..vessel).for_each(|host| fleet.get_mesh(host).set_external_bytes(1000 << 20));
+        fleet.run_for(TIMELY_MS);
+        fleet.submit_events(vessel, &key, 2..3);
+        fleet.expect_no_alert(&key, 2 * SETTLEMENT_MS);
+        fleet.get_mesh(vessel - 1).set_external_bytes(0);
+        fleet.expect_alert(&key, 30_000);
+    }
+}
+
+#[test]
+fn a_burst_of_events_leaves_a_full_archive_room_for_the_backlog_of_a_vessel() {
+    let mut fleet = start_fleet(&[("port", 1), ("vessel", 1)], |_| 1);
+    (fleet.hosts.iter()).for_each(|host| host.storage.lock_content().bytes_per_entry = 128);
+    let (vessel, key) = (1, build_key(SMALL_RULE, "target"));
+    fleet.network.isolated = [vessel].into();
+    fleet.submit_events(0, &key, 0..2);
+    fleet.submit_events(vessel, &key, 2..3);
+    // 100 batches exceed the budget, and take less than the interval of its timer.
+    for index in 0..100 {
+        let observations =
+            Vec::from_iter(build_filler(START_MS - index).iter().map(build_observation));
+        _ = fleet.apply_input(0, |mesh, now| mesh.submit_observations(now, &observations));
+        fleet.run_for(2);
+    }
+    fleet.run_for(TIMELY_MS);
+    assert!(try_submit_event(&mut fleet, 0).is_err());
+    fleet.network.isolated.clear();
+    fleet.expect_alert(&key, 30_000);
+}
+
+#[test]
+fn a_node_keeps_old_evidence_while_the_returned_archives_exceed_their_budgets() {
+    // The holder's parent has a floor, so the tree carries none of its old evidence.
+    let mut fleet = start_fleet(&[("port", 24)], |host| if host < 5 { 2000 } else { 1000 });
+    let (holder, origin) = (22, 23);
+    fleet.network.isolated = [holder, origin].into();
+    fleet.run_for(REPAIR_MS);
+    fleet.submit_contributions(origin, build_filler(START_MS));
+    age_fleet(&mut fleet);
+    fleet.stop_host(origin);
+    (0..5).for_each(|host| fleet.get_mesh(host).set_external_bytes(2000 << 20));
+    fleet.run_for(TIMELY_MS);
+    fleet.network.isolated.clear();
+    fleet.run_for(4 * REPAIR_MS);
+    (0..5).for_each(|host| fleet.get_mesh(host).set_external_bytes(0));
+    fleet.run_for(4 * REPAIR_MS);
+    let has_history = [0, 4, holder].map(|host| count_evidence(&fleet, host) >= 128);
+    assert_eq!(has_history, [true, true, false]);
+}
+
+#[test]
+fn a_former_mirror_keeps_its_copy_while_the_mirrors_exceed_their_budgets() {
+    let mut fleet = start_fleet(&[("port", 4), ("vessel", 1)], |_| 200);
+    let (former_mirror, vessel) = (3, 4);
+    (0..3).for_each(|host| fleet.stop_host(host));
+    fleet.run_for(REPAIR_MS);
+    fleet.submit_contributions(vessel, build_filler(fleet.now.unix_ms));
+    fleet.run_for(REPAIR_MS);
+    fleet.stop_host(vessel);
+    (0..3).for_each(|host| fleet.restart_host(host));
+    (0..4).for_each(|host| fleet.get_mesh(host).set_external_bytes(200 << 20));
+    fleet.run_for(10 * REPAIR_MS);
+    (0..3).for_each(|host| fleet.get_mesh(host).set_external_bytes(0));
+    fleet.run_for(10 * REPAIR_MS);
+    let counts =
+        [0, former_mirror].map(|host| count_stored_entries(&fleet, host, Stream::Evidence));
+    assert_eq!(counts, [128, 0]);
+}
