@@ -8,5 +8,5 @@
 
 A log that reappeared got only the rotations since the previous scan, and that time advanced while the log was absent.
 
-Each log now has its own time, which advances only when one of its rotations has been read to its end. The wait for the log's reappearance
-remains, as [T293](bug-T293-log-without-checkpoint.md) records.
+Each log now has its own time, which advances only when one of its rotations has been read to its end. [T293](bug-T293-log-without-checkpoint.md)'s fix has
+since removed the wait for the log's reappearance.

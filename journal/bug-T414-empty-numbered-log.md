@@ -4,11 +4,9 @@
 - Found by: a tester of the latest input fixes, a model
 - Test: `crates/hmesh-node/src/input/file/tests.rs`: `an_empty_log_with_the_name_of_a_rotation_keeps_its_rotation_across_a_restart`, `an_empty_log_with_the_name_of_a_rotation_keeps_a_rotation_between_two_polls`
 - Rerun: `empty_numbered_log` failed for the tester and passes now
-- Cost: each poll lists the directory of such a file
+- Cost: none known
 
-A matched file that is a prefix of an open log, and is named like its rotation, stays unopened, since `copytruncate` may be writing it. An empty `access_100234.log` beside
+A matched file that was a prefix of an open log, and named like its rotation, stayed unopened, since `copytruncate` may be writing it. An empty `access_100234.log` beside
 `access.log` is such a file. It had no checkpoint, so nothing searched for its rotations.
 
-The first scan now searches the rotations of these files, as it does for absent logs. Each later scan opens those that are newer than the last one read.
-
-The file still stays unopened: see [T440](bug-T440-unopened-empty-log.md).
+Release 0.2.1 searched the rotations of these files at each poll. They are now opened like any log: see [T440](bug-T440-unopened-empty-log.md).

@@ -1,14 +1,20 @@
 # T440, T441, T442, T443: an empty log that is named like a rotation stays unopened
 - Class: L, W
-- State: open
+- State: fixed
 - Found by: the tester of the final input fixes, a model
-- Test: expected to fail: `crates/hmesh-node/src/input/file/tests.rs`: `an_empty_log_with_the_name_of_a_rotation_is_read_after_its_deletion`, for T440. The others have no test
-- Rerun: `unopened_log_rename`, `copytruncate_partial_gzip`, `empty_logs_slow_input` and `numbered_log_reread` failed for the tester; nothing changed
-- Cost: none
-- Remaining: lines that such a log's writer adds after its rename or deletion can be lost (T440). An unfinished `.gz` (T441) or a rotation just before a stop (T443) can be read again, which counts twice only after a change of time zone. Thousands of such logs slow their input (T442)
+- Test: `crates/hmesh-node/src/input/file/tests.rs`: `an_empty_log_with_the_name_of_a_rotation_is_read_after_its_deletion` (T440), `the_unfinished_compression_of_a_copy_is_not_read` (T441), `a_poll_searches_no_rotations_of_idle_logs_with_the_names_of_rotations` (T442), `a_restart_does_not_read_the_rotation_of_an_empty_numbered_log_again` (T443)
+- Rerun: `unopened_log_rename`, `copytruncate_partial_gzip`, `empty_logs_slow_input` and `numbered_log_reread` failed for the tester and pass now
+- Cost: a possible copy holds a descriptor. No format change
 
-T212's fix takes an empty `access_100234.log` beside `access.log` for the start of a copy, and leaves it unopened, so no descriptor follows it.
-T414's fix searches the rotations of every unopened file at each poll. T440, T442 and T443 are regressions against 0.2.0, which lost lines in more ordinary rotations.
+T212's fix took an empty `access_100234.log` beside `access.log` for the start of a copy, and left it unopened. So it had no descriptor (T440) and no
+checkpoint (T443), and T414's fix searched its rotations at every poll (T442), which found unfinished `.gz` files (T441).
 
-One fix was tried: undo T414's, open an empty file, and close it if its first bytes show it to be a copy. It passed the four checks and the unit tests,
-but `copytruncate_warning` (T316) failed in one run. Also closing such files before each read made a unit test loop without end, for a cause that was not found. It is not included.
+The cause was that two functions decided by name whether to open a file, each with its own test for copies. The invariant is now: names and modification
+times decide only which files are opened, and content decides where reading starts. A file with the name of a rotation is opened like any log, and is
+pending while it is empty or a prefix of an open file of that log. One function then starts it at the last known checkpoint in the same content, or at 0.
+T414's searches are deleted. `NAME.gz` waits while it is no older than a nonempty `NAME`.
+
+An earlier attempt opened empty files and closed them once they proved to be copies. A copy whose first bytes appeared between that test and the read was read again.
+
+`logrotate_tests.rs` runs logrotate's steps on a simulated clock, with polls, pauses and restarts between any two, and requires each line exactly once.
+CI runs 304 seeds. It also showed [T510](bug-T510-finished-rotations-forgotten.md) and [T511](bug-T511-stop-while-behind.md).

@@ -1,7 +1,7 @@
 //! The bytes of a log file, which rotation may have compressed.
 
 use std::fs::{File, Metadata};
-use std::io::{self, Read};
+use std::io::{self, Read, Seek};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -29,20 +29,41 @@ struct Decompression {
 impl Content {
     pub fn open(path: &Path) -> io::Result<Self> {
         let permit = DescriptorPermit::acquire(DescriptorUse::Input)?;
-        let (file, mut prefix) = (File::open(path)?, [0; 3]);
-        let mut decompression = None;
-        if file.read_at(&mut prefix, 0)? == prefix.len() && COMPRESSED_PREFIXES.contains(&&prefix) {
-            decompression = Some(Decompression {
-                decoder: Box::new(hmesh_event::decompress_stream(file.try_clone()?)?),
+        Self::from_file(File::open(path)?, permit)
+    }
+
+    /// Opens the same file again, even if it has been renamed or deleted. A compressed file has one
+    /// position for both, so `self` must be rewound before its next read.
+    pub fn reopen(&self) -> io::Result<Self> {
+        let permit = DescriptorPermit::acquire(DescriptorUse::Input)?;
+        Self::from_file(self.file.try_clone()?, permit)
+    }
+
+    fn from_file(file: File, permit: DescriptorPermit) -> io::Result<Self> {
+        let mut content = Self {
+            file,
+            decompression: None,
+            _permit: permit,
+        };
+        content.rewind()?;
+        Ok(content)
+    }
+
+    /// Detects compression anew, and lets the next range start anywhere.
+    pub fn rewind(&mut self) -> io::Result<()> {
+        let mut prefix = [0; 3];
+        self.decompression = None;
+        if self.file.read_at(&mut prefix, 0)? == prefix.len()
+            && COMPRESSED_PREFIXES.contains(&&prefix)
+        {
+            self.file.rewind()?;
+            self.decompression = Some(Decompression {
+                decoder: Box::new(hmesh_event::decompress_stream(self.file.try_clone()?)?),
                 position: 0,
                 window: Vec::new(),
             });
         }
-        Ok(Self {
-            file,
-            decompression,
-            _permit: permit,
-        })
+        Ok(())
     }
 
     pub fn get_metadata(&self) -> io::Result<Metadata> {

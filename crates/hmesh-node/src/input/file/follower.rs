@@ -5,8 +5,10 @@
 //! a file with the same content, and the rest of that file is read. So is every rotation that was
 //! written since the checkpoint, compressed or not.
 //!
-//! Lines without a zone get other times if they are read again after a change of zone. So a file
-//! that is a copy of known content is followed from the end of that content.
+//! Lines without a zone get other times if they are read again after a change of zone. So names and
+//! modification times decide only which files are opened, and content decides where reading starts.
+//! A file with the name of a rotation may be a log, a rotation or a copy. It is opened like any
+//! other, and is pending until [`Follower::resolve_pending_files`] can tell from its content.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self};
@@ -18,7 +20,9 @@ use super::content::Content;
 use super::reader::{
     CommittedOffset, DeviceInode, FileReader, LineSink, Progress, get_file_id, get_modified_ns,
 };
-use super::rotation::{DirectoryCache, is_rotated_path, list_log_names};
+use super::rotation::{
+    DirectoryCache, has_compression_suffix, is_being_compressed, is_of_log, list_log_paths,
+};
 use crate::driver::get_unix_ms;
 
 /// How long a writer may take to reopen its log after a rotation.
@@ -35,6 +39,8 @@ const MAX_SEEN_PATHS: usize = 65_536;
 
 pub struct Follower<S, F> {
     pattern: String,
+    /// The last component of `pattern`.
+    name_pattern: glob::Pattern,
     create_sink: F,
     readers: Vec<FileReader<S>>,
     /// Checkpoints that have no reader.
@@ -46,11 +52,9 @@ pub struct Follower<S, F> {
     /// Earlier checkpoints of the files that the last poll found truncated. A copy lacks the lines
     /// that were written between the two steps of `copytruncate`.
     before_truncation: Vec<CommittedOffset>,
-    /// Each log with a rotation that could not be opened, or is a prefix of it as during
-    /// `copytruncate`. Each poll tries these rotations again.
+    /// Each log with a rotation that could not be opened, or is still being compressed. Each poll
+    /// tries these rotations again.
     deferred_rotations: BTreeSet<(PathBuf, PathBuf)>,
-    /// The matched files that the scan in progress left unopened, as possible copies of an open file.
-    deferred_paths: Vec<PathBuf>,
     /// The paths that failed in the last poll. Each is logged when it starts to fail.
     pub failed_paths: BTreeSet<PathBuf>,
     /// The failures of the poll in progress.
@@ -61,23 +65,23 @@ pub struct Follower<S, F> {
     scan_time_ns: Option<i64>,
     /// The same for the last scan before the start. It applies to each log's first appearance.
     stop_time_ns: Option<i64>,
-    /// The same for the last save before the start. The first scan takes it, for the missing logs.
-    save_time_ns: Option<i64>,
-    /// The logs that have appeared since the start, or whose rotations the first scan has opened.
-    /// An unread rotation of a log has at least the modification time that is its value.
+    /// The pattern's directories at the last scan. A mount replaces one.
+    directory_ids: BTreeSet<DeviceInode>,
+    /// The logs that have appeared since the start, or whose rotations have. An unread rotation of a
+    /// log has at least the modification time that is its value. This dates the search where the
+    /// previous scan did not look: in a new directory, or beside the target of a symbolic link.
     seen_paths: BTreeMap<PathBuf, i64>,
-}
-
-/// Returns the Unix time, less the resolution of modification times.
-fn get_scan_time_ns() -> i64 {
-    (get_unix_ms() - MODIFICATION_TIME_RESOLUTION_MS).saturating_mul(1_000_000)
+    /// Returns the Unix time, on the clock of modification times.
+    pub get_time_ms: fn() -> i64,
 }
 
 impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
     pub fn new(pattern: String, checkpoints: Vec<CommittedOffset>, create_sink: F) -> Self {
         let (finished, orphans) =
             (checkpoints.into_iter()).partition(|checkpoint| checkpoint.is_finished);
+        let name = Path::new(&pattern).file_name().unwrap_or_default();
         Self {
+            name_pattern: glob::Pattern::new(&name.to_string_lossy()).unwrap_or_default(),
             pattern,
             create_sink,
             readers: Vec::new(),
@@ -86,23 +90,25 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
             finished,
             before_truncation: Vec::new(),
             deferred_rotations: BTreeSet::new(),
-            deferred_paths: Vec::new(),
             failed_paths: BTreeSet::new(),
             failures: Vec::new(),
             missing_count: 0,
             scan_time_ns: None,
             stop_time_ns: None,
-            save_time_ns: None,
+            directory_ids: BTreeSet::new(),
             seen_paths: BTreeMap::new(),
+            get_time_ms: get_unix_ms,
         }
     }
 
-    /// Sets the time at which the checkpoints were saved, for the logs that they do not name.
+    /// Sets the time of the last scan before the checkpoints were saved, for the logs that they do not name.
     pub fn set_save_time(&mut self, saved_ns: i64) {
-        self.save_time_ns = Some(saved_ns - MODIFICATION_TIME_RESOLUTION_MS * 1_000_000);
-        if self.orphans.is_empty() {
-            self.stop_time_ns = self.save_time_ns;
-        }
+        self.stop_time_ns = Some(saved_ns - MODIFICATION_TIME_RESOLUTION_MS * 1_000_000);
+    }
+
+    /// Returns the time for [`Self::set_save_time`]. Ingestion may have blocked the scans since then.
+    pub fn get_save_time(&self) -> Option<i64> {
+        (self.scan_time_ns).map(|time_ns| time_ns + MODIFICATION_TIME_RESOLUTION_MS * 1_000_000)
     }
 
     pub fn get_checkpoints(&self) -> Vec<CommittedOffset> {
@@ -118,8 +124,9 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
     /// Opens new and rotated files. Returns whether it opened any.
     pub fn open_files(&mut self, now: Instant) -> bool {
         let (mut orphans, previous_count) = (std::mem::take(&mut self.orphans), self.readers.len());
+        let now_ms = (self.get_time_ms)();
         orphans.extend((self.missing).extract_if(.., |checkpoint| checkpoint.has_readable_path()));
-        let expiry_ms = get_unix_ms() - MAX_MISSING_MS;
+        let expiry_ms = now_ms - MAX_MISSING_MS;
         (self.missing).retain(|checkpoint| checkpoint.missing_since_ms > Some(expiry_ms));
         let mut directories = DirectoryCache::default();
         // For each path, the time up to which its rotations are known.
@@ -144,13 +151,13 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
                     self.missing_count += 1;
                 }
                 if !is_readable {
-                    checkpoint.missing_since_ms.get_or_insert_with(get_unix_ms);
+                    checkpoint.missing_since_ms.get_or_insert(now_ms);
                     self.missing.push(checkpoint.clone());
                 }
             }
             add_known_time(&checkpoint);
         }
-        let scan_ns = get_scan_time_ns();
+        let scan_ns = (now_ms - MODIFICATION_TIME_RESOLUTION_MS).saturating_mul(1_000_000);
         let previous_scan_ns = self.scan_time_ns.replace(scan_ns);
         // Ingestion may have blocked this thread for several rotations.
         for checkpoint in self.open_matching_files(now) {
@@ -158,49 +165,29 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
         }
         // A log may have been both created and rotated since the last scan, or while the node was down.
         if previous_scan_ns.is_none() {
-            self.stop_time_ns = self.stop_time_ns.or(known_times_ns.values().max().copied());
+            let newest_ns = (known_times_ns.values().max().copied()).max(self.get_finished_time());
+            self.stop_time_ns = newest_ns.into_iter().chain(self.stop_time_ns).min();
         }
+        let previous_ids = std::mem::take(&mut self.directory_ids);
+        let mut paths = self.list_missing_logs(&mut directories, &previous_ids, previous_scan_ns);
         for reader in &self.readers[previous_count..] {
-            for path in reader.checkpoint.list_paths() {
-                let known_ns = match self.seen_paths.get(path) {
-                    Some(&unread_ns) => previous_scan_ns.map(|scan_ns| scan_ns.min(unread_ns)),
-                    None if self.seen_paths.len() < MAX_SEEN_PATHS => {
-                        self.seen_paths.insert(path.clone(), scan_ns);
-                        self.stop_time_ns.or(previous_scan_ns)
-                    }
-                    None => previous_scan_ns,
-                };
-                if let Some(known_ns) = known_ns {
-                    known_times_ns.entry(path.clone()).or_insert(known_ns);
-                }
-            }
+            paths.extend(reader.checkpoint.list_paths().cloned());
         }
-        // A possible copy may be an empty log of its own. Like a missing log, it has no checkpoint.
-        let mut unopened_paths = std::mem::take(&mut self.deferred_paths);
-        for path in &unopened_paths {
+        for path in paths {
+            let unread_ns = match self.seen_paths.get(&path) {
+                _ if self.was_scanned(&path, &previous_ids) => None,
+                Some(&unread_ns) => Some(unread_ns),
+                None if self.seen_paths.len() < MAX_SEEN_PATHS => self.stop_time_ns,
+                None => None,
+            };
             if self.seen_paths.len() < MAX_SEEN_PATHS {
-                let first_ns = previous_scan_ns.map(|time_ns| self.stop_time_ns.unwrap_or(time_ns));
-                (self.seen_paths.entry(path.clone())).or_insert(first_ns.unwrap_or(scan_ns));
+                self.seen_paths.entry(path.clone()).or_insert(scan_ns);
             }
-            if let (Some(unread_ns), Some(_)) = (self.seen_paths.get_mut(path), previous_scan_ns) {
-                known_times_ns.entry(path.clone()).or_insert(*unread_ns);
-                // Otherwise every scan would open a damaged rotation again.
-                *unread_ns = scan_ns.max(*unread_ns);
+            if let Some(known_ns) = unread_ns.into_iter().chain(previous_scan_ns).min() {
+                known_times_ns.entry(path).or_insert(known_ns);
             }
         }
-        if let Some(saved_ns) = self.save_time_ns.take() {
-            unopened_paths.extend(directories.list_missing_logs(Path::new(&self.pattern)));
-            for path in unopened_paths {
-                let is_unread = |rotated_path: &PathBuf| {
-                    fs::metadata(rotated_path)
-                        .is_ok_and(|metadata| get_modified_ns(&metadata) >= saved_ns)
-                };
-                if directories.list_rotations(&path).iter().any(is_unread) {
-                    self.seen_paths.insert(path.clone(), scan_ns);
-                    known_times_ns.entry(path).or_insert(saved_ns);
-                }
-            }
-        }
+        self.stop_time_ns.get_or_insert(scan_ns);
         let deferred = std::mem::take(&mut self.deferred_rotations).into_iter();
         let mut rotations = Vec::from_iter(
             (deferred.filter(|(_, rotated_path)| rotated_path.exists()))
@@ -217,34 +204,88 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
                 self.failures.push((rotated_path, error));
             }
         }
+        self.resolve_pending_files(now);
         self.before_truncation.clear();
-        self.remove_old_checkpoints();
+        self.remove_old_checkpoints(scan_ns);
         self.readers.len() > previous_count
     }
 
-    /// Forgets the finished rotations that no scan would open again.
-    fn remove_old_checkpoints(&mut self) {
+    /// Returns the logs that have rotations but do not exist, in the directories that are not among
+    /// `previous_ids` or have changed since `previous_scan_ns`.
+    fn list_missing_logs(
+        &mut self,
+        directories: &mut DirectoryCache,
+        previous_ids: &BTreeSet<DeviceInode>,
+        previous_scan_ns: Option<i64>,
+    ) -> Vec<PathBuf> {
+        let (pattern, mut paths) = (Path::new(&self.pattern), Vec::new());
+        let parent = pattern.parent().unwrap_or(pattern).to_string_lossy();
+        for directory in expand_pattern(&parent).into_iter().flatten() {
+            let Ok(metadata) = fs::metadata(&directory) else {
+                continue;
+            };
+            let id = get_file_id(&metadata);
+            self.directory_ids.insert(id);
+            let is_changed =
+                !previous_ids.contains(&id) || Some(get_modified_ns(&metadata)) >= previous_scan_ns;
+            if is_changed && !pattern.exists() {
+                paths.extend(directories.list_missing_logs(&directory, &self.name_pattern));
+            }
+        }
+        paths
+    }
+
+    /// Returns whether a scan of the directories `ids` has covered the log `path`, present or not.
+    fn was_scanned(&self, path: &Path, ids: &BTreeSet<DeviceInode>) -> bool {
+        let (name, parent) = (path.file_name(), path.parent().unwrap_or(path));
+        name.is_some_and(|name| self.name_pattern.matches(&name.to_string_lossy()))
+            && fs::metadata(parent).is_ok_and(|metadata| ids.contains(&get_file_id(&metadata)))
+    }
+
+    /// Returns the latest modification time of a finished rotation.
+    fn get_finished_time(&self) -> Option<i64> {
+        self.finished
+            .iter()
+            .map(|finished| finished.modified_ns)
+            .max()
+    }
+
+    /// Forgets the finished rotations that no scan would open again, before or after a restart.
+    fn remove_old_checkpoints(&mut self, scan_ns: i64) {
         if self.finished.is_empty() {
             return;
         }
         let mut known_times_ns = BTreeMap::new();
-        let followed = self.readers.iter().map(|reader| &reader.checkpoint);
-        for checkpoint in followed.chain(&self.missing) {
-            for path in checkpoint.list_paths() {
+        let followed = (self.readers.iter().map(|reader| &reader.checkpoint))
+            .map(|checkpoint| (checkpoint, checkpoint.list_paths().cloned().collect()));
+        // The search for a missing `a.log.1` opens `a.log.1.gz`, whichever rotation has that name.
+        let missing = (self.missing.iter()).map(|missing| (missing, list_possible_logs(missing)));
+        for (checkpoint, paths) in followed.chain(missing) {
+            for path in paths {
                 let known_ns = known_times_ns.entry(path).or_insert(i64::MAX);
                 *known_ns = checkpoint.modified_ns.min(*known_ns);
             }
         }
+        // For a log without a checkpoint, the next start searches from no earlier time.
+        let next_stop_ns = self.get_finished_time().unwrap_or(scan_ns).min(scan_ns);
         let mut counts = BTreeMap::new();
         self.finished.retain(|checkpoint| {
-            let Some((path, known_ns)) =
-                (checkpoint.list_paths()).find_map(|path| known_times_ns.get_key_value(path))
-            else {
-                return false;
-            };
-            let count = counts.entry(*path).or_insert(0);
-            *count += 1;
-            *count <= MIN_FINISHED_COUNT || checkpoint.modified_ns >= *known_ns
+            let followed_path = (checkpoint.list_paths())
+                .find_map(|path| Some(known_times_ns.get_key_value(path)?.0));
+            let is_among_last = followed_path.is_some_and(|path| {
+                let count = counts.entry(path).or_insert(0);
+                *count += 1;
+                *count <= MIN_FINISHED_COUNT
+            });
+            let stop_ns = (self.stop_time_ns).filter(|_| {
+                !(checkpoint.list_paths()).all(|path| self.seen_paths.contains_key(path))
+            });
+            is_among_last
+                || (list_possible_logs(checkpoint).iter())
+                    .filter_map(|path| known_times_ns.get(path).copied())
+                    .chain(stop_ns)
+                    .chain([next_stop_ns])
+                    .any(|known_ns| checkpoint.modified_ns >= known_ns)
         });
     }
 
@@ -253,7 +294,7 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
         let mut failures = std::mem::take(&mut self.failures);
         let mut is_behind = false;
         self.readers.retain_mut(|reader| {
-            let is_closing = reader.is_compressed()
+            let is_closing = (reader.is_compressed() && !reader.is_pending())
                 || (!reader.is_matched && now >= reader.changed_at + ROTATION_GRACE_TIME);
             let start = (reader.is_matched && reader.checkpoint.offset == 0)
                 .then(|| reader.checkpoint.clone());
@@ -272,8 +313,10 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
                             *unread_ns = checkpoint.modified_ns.saturating_add(1).max(*unread_ns);
                         }
                     }
-                    self.finished.retain(|other| *other != checkpoint);
-                    self.finished.insert(0, checkpoint);
+                    if checkpoint.offset > 0 {
+                        self.finished.retain(|other| *other != checkpoint);
+                        self.finished.insert(0, checkpoint);
+                    }
                     return false;
                 }
                 Ok(Progress::AtEnd) => {}
@@ -317,11 +360,17 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
         if checkpoint.offset == 0 && self.readers.iter().any(is_same_file) {
             return true;
         }
-        let mut try_path = |path: &PathBuf| self.try_resume(path, checkpoint, now);
         checkpoint.list_paths().any(|path| {
-            try_path(path)
-                || directories.list_rotations(path).iter().any(&mut try_path)
-                || (directories.list_uncompressed(path).iter()).any(&mut try_path)
+            self.try_resume(path, checkpoint, now)
+                || (0..self.readers.len()).any(|index| {
+                    checkpoint.offset > 0
+                        && self.readers[index].pending_logs.contains(path)
+                        && (self.resume_pending(index, checkpoint, now)).unwrap_or(false)
+                })
+                || (directories.list_rotations(path).iter())
+                    .any(|path| self.try_resume(path, checkpoint, now))
+                || (directories.list_uncompressed(path).iter())
+                    .any(|path| self.try_resume(path, checkpoint, now))
         })
     }
 
@@ -333,11 +382,10 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
         directories: &mut DirectoryCache,
         now: Instant,
     ) -> bool {
-        let name = checkpoint.path.file_name().unwrap_or_default();
         let min_modified_ns = checkpoint.modified_ns - MODIFICATION_TIME_RESOLUTION_MS * 1_000_000;
         let mut renamed = checkpoint.clone();
-        list_log_names(&name.to_string_lossy()).iter().any(|name| {
-            renamed.path.set_file_name(name);
+        list_log_paths(&checkpoint.path).into_iter().any(|path| {
+            renamed.path = path;
             directories
                 .list_rotations(&renamed.path)
                 .iter()
@@ -354,7 +402,7 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
         fs::metadata(path)
             .is_ok_and(|metadata| metadata.is_file() && !self.is_followed(get_file_id(&metadata)))
             && Content::open(path)
-                .and_then(|content| self.add_reader(content, checkpoint, now))
+                .and_then(|content| self.add_reader(path, content, checkpoint, now))
                 .unwrap_or(false)
     }
 
@@ -368,88 +416,154 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
         now: Instant,
     ) -> io::Result<()> {
         let metadata = fs::metadata(rotated_path)?;
-        if get_modified_ns(&metadata) >= known_ns && !self.is_followed(get_file_id(&metadata)) {
-            let mut content = Content::open(rotated_path)?;
-            for reader in &mut self.readers {
-                if reader.is_matched
-                    && reader.checkpoint.has_path(path)
-                    && (reader.has_prefix(&mut content)? || reader.is_truncated()?)
-                {
-                    (self.deferred_rotations).insert((path.to_owned(), rotated_path.to_owned()));
-                    return Ok(());
-                }
-            }
-            if !self.resume_copy(path, rotated_path, now)? {
-                self.read_from_start(path, content, now)?;
-            }
+        if get_modified_ns(&metadata) < known_ns || self.is_followed(get_file_id(&metadata)) {
+            return Ok(());
+        }
+        if is_being_compressed(rotated_path) {
+            (self.deferred_rotations).insert((path.to_owned(), rotated_path.to_owned()));
+            return Ok(());
+        }
+        let content = Content::open(rotated_path)?;
+        // `a_100234.1.log` is named as a rotation of both `a.log` and `a_100234.log`.
+        let followed = self.readers.iter().map(|reader| &reader.checkpoint);
+        let log_paths = list_log_paths(rotated_path);
+        let specific_path = (followed
+            .chain(&self.missing)
+            .map(|other| other.path.as_path()))
+        .filter(|other| log_paths.iter().any(|log_path| log_path == other))
+        .filter(|other| *other != path && is_of_log(other, path))
+        .min_by_key(|other| other.as_os_str().len());
+        let checkpoint = CommittedOffset::from_start(specific_path.unwrap_or(path), &content)?;
+        if self.add_reader(rotated_path, content, &checkpoint, now)?
+            && let Some(reader) = self.readers.last_mut()
+        {
             // Otherwise the next scan would take this for another rotation.
-            if let Some(reader) = self.readers.last_mut() {
-                reader.is_matched = false;
-            }
+            reader.is_matched = false;
         }
         Ok(())
     }
 
-    /// If `rotated_path` is a copy of a known rotation of `path`, as compression makes one, follows
-    /// it from the end of their common content and returns true.
-    fn resume_copy(&mut self, path: &Path, rotated_path: &Path, now: Instant) -> io::Result<bool> {
-        let mut checkpoints = Vec::new();
-        // If the pattern matches rotations, a checkpoint may have the name of one.
-        let is_of_log = |checkpoint: &CommittedOffset| {
-            (checkpoint.list_paths()).any(|name| name == path || is_rotated_path(name, path))
-        };
-        for reader in &mut self.readers {
-            if is_of_log(&reader.checkpoint) && !reader.is_matched && !reader.is_compressed() {
-                // The open file may have grown since the copy was made.
-                checkpoints.extend([reader.read_end_offset()?, reader.checkpoint.clone()]);
+    /// Decides where each pending file that has content is read from.
+    fn resolve_pending_files(&mut self, now: Instant) {
+        let mut indexes = Vec::from_iter(
+            (0..self.readers.len()).filter(|index| self.readers[*index].has_pending_content()),
+        );
+        if indexes.is_empty() {
+            return;
+        }
+        // An original is resolved before its copies, which have longer names or are compressed.
+        indexes.sort_by_key(|index| {
+            let reader = &self.readers[*index];
+            (reader.is_compressed(), reader.pending_logs.len())
+        });
+        let mut indexes_by_path = BTreeMap::<PathBuf, Vec<usize>>::new();
+        for (index, reader) in self.readers.iter().enumerate() {
+            for path in reader.checkpoint.list_paths() {
+                indexes_by_path.entry(path.clone()).or_default().push(index);
             }
         }
-        let closed = self.finished.iter().chain(&self.before_truncation);
-        checkpoints.extend(closed.filter(|checkpoint| is_of_log(checkpoint)).cloned());
-        self.resume_longest(rotated_path, checkpoints, now)
+        for index in indexes {
+            let log_paths = self.readers[index].pending_logs.iter();
+            let originals = log_paths.filter_map(|path| indexes_by_path.get(path));
+            let originals = Vec::from_iter(originals.flatten().copied());
+            if let Err(error) = self.resolve_pending_file(index, &originals, now) {
+                let reader = &mut self.readers[index];
+                reader.changed_at = now;
+                self.failures.push((reader.checkpoint.path.clone(), error));
+            }
+        }
     }
 
-    /// Follows `path` from the last of `checkpoints` that was taken in its content, if any was.
-    fn resume_longest(
+    /// Leaves the reader `index` pending if `copytruncate` may be writing it from one of the readers
+    /// `originals`. After the truncation, that reader's checkpoint resumes in the copy.
+    fn resolve_pending_file(
         &mut self,
-        path: &Path,
-        mut checkpoints: Vec<CommittedOffset>,
+        index: usize,
+        originals: &[usize],
         now: Instant,
-    ) -> io::Result<bool> {
-        checkpoints.sort_by_key(|checkpoint| std::cmp::Reverse(checkpoint.offset));
-        checkpoints.dedup();
-        for checkpoint in checkpoints {
-            // A compressed file that is damaged before this offset may have earlier lines.
-            if (self.add_reader(Content::open(path)?, &checkpoint, now)).unwrap_or(false) {
-                return Ok(true);
+    ) -> io::Result<()> {
+        for original_index in originals {
+            if let Ok([reader, original]) = self.readers.get_disjoint_mut([index, *original_index])
+                && !original.is_pending()
+            {
+                // In this order, a truncation between the two reads is noticed.
+                if original.has_prefix(reader)? {
+                    return Ok(());
+                }
+                if original.is_truncated()? {
+                    // It may have unread lines, so it must not be closed as idle.
+                    reader.changed_at = now;
+                    return Ok(());
+                }
             }
         }
-        Ok(false)
+        self.resume_after_known_content(index, now)
     }
 
-    /// Follows `path`, which the pattern matches. The copy of an open file is left for a later poll,
-    /// since `copytruncate` may be in progress and that file's checkpoint will then resume in it.
-    fn open_new_file(&mut self, path: &Path, now: Instant) -> io::Result<()> {
-        let mut content = Content::open(path)?;
-        if content.is_compressed() {
-            return Ok(());
-        }
-        let is_original = |checkpoint: &CommittedOffset| {
-            (checkpoint.list_paths()).any(|log_path| is_rotated_path(path, log_path))
+    /// Starts the pending reader `index` at the last checkpoint of its possible logs that was taken
+    /// in the same content, or at offset 0.
+    fn resume_after_known_content(&mut self, index: usize, now: Instant) -> io::Result<()> {
+        let log_paths = self.readers[index].pending_logs.clone();
+        let is_related = |checkpoint: &CommittedOffset| {
+            (checkpoint.list_paths())
+                .any(|path| log_paths.iter().any(|log_path| is_of_log(path, log_path)))
         };
+        let closed = self.finished.iter().chain(&self.before_truncation);
+        let mut checkpoints = Vec::from_iter(closed.filter(|closed| is_related(closed)).cloned());
+        let is_compressed = self.readers[index].is_compressed();
         for reader in &mut self.readers {
-            // In this order, a truncation between the two reads is noticed.
-            if is_original(&reader.checkpoint)
-                && (reader.has_prefix(&mut content)? || reader.is_truncated()?)
-            {
-                self.deferred_paths.push(path.to_owned());
+            // An uncompressed copy of a matched file would be a prefix of it.
+            if (is_compressed || !reader.is_matched) && is_related(&reader.checkpoint) {
+                checkpoints.push(reader.checkpoint.clone());
+                checkpoints.extend(reader.list_recent_checkpoints());
+            }
+            // Nothing truncates a rotation, so its reader will reach this offset.
+            if !reader.is_matched && !reader.is_compressed() && !reader.is_pending() {
+                checkpoints.extend(Some(reader.read_end_offset()?).filter(is_related));
+            }
+        }
+        let reader = &mut self.readers[index];
+        if let Some(known) = reader.find_last_checkpoint(checkpoints)? {
+            let start = reader.checkpoint.clone();
+            let is_modified = reader.is_matched && reader.is_modified_since(&start);
+            if self.resume_pending(index, &start.with_position_of(&known), now)? {
+                // It may be a log with a known header, so it gets the search of `read_files`.
+                self.orphans.extend(is_modified.then_some(start));
                 return Ok(());
             }
         }
-        let mut checkpoints = self.before_truncation.clone();
-        checkpoints.retain(is_original);
-        if !self.resume_longest(path, checkpoints, now)? {
-            self.read_from_start(path, content, now)?;
+        self.readers[index].pending_logs.clear();
+        Ok(())
+    }
+
+    /// Moves the pending reader `index` to `checkpoint`. Returns false if that was taken in other content.
+    fn resume_pending(
+        &mut self,
+        index: usize,
+        checkpoint: &CommittedOffset,
+        now: Instant,
+    ) -> io::Result<bool> {
+        let pending = &mut self.readers[index];
+        let content = pending.reopen_content()?;
+        let reader = FileReader::resume(content, checkpoint, &mut self.create_sink, now)?;
+        let Some(mut reader) = reader else {
+            return Ok(false);
+        };
+        reader.is_matched = pending.is_matched;
+        *pending = reader;
+        Ok(true)
+    }
+
+    /// Follows `path`, which the pattern matches, unless it is compressed.
+    fn open_new_file(&mut self, path: &Path, now: Instant) -> io::Result<()> {
+        // A compressor creates its output before it writes the magic number.
+        if has_compression_suffix(path) && fs::metadata(path)?.len() == 0 {
+            return Ok(());
+        }
+        let content = Content::open(path)?;
+        if !content.is_compressed() {
+            let checkpoint = CommittedOffset::from_start(path, &content)?;
+            self.add_reader(path, content, &checkpoint, now)?;
         }
         Ok(())
     }
@@ -458,13 +572,7 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
     fn open_matching_files(&mut self, now: Instant) -> Vec<CommittedOffset> {
         let (mut matched_ids, mut failures) = (BTreeSet::new(), Vec::new());
         let followed_ids = BTreeSet::from_iter(self.readers.iter().map(|reader| reader.id));
-        // `glob` inspects each directory of the path twice, even if it has no wildcard.
-        let entries = if self.pattern.contains(['*', '?', '[']) {
-            Vec::from_iter(glob::glob(&self.pattern).into_iter().flatten())
-        } else {
-            vec![Ok(PathBuf::from(&self.pattern))]
-        };
-        for entry in entries {
+        for entry in expand_pattern(&self.pattern) {
             let path = match entry {
                 Ok(path) => path,
                 Err(error) => {
@@ -498,20 +606,37 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
         rotated
     }
 
-    fn read_from_start(&mut self, path: &Path, content: Content, now: Instant) -> io::Result<bool> {
-        let mut checkpoint = CommittedOffset::from_start(path, &content)?;
-        checkpoint.resolve_links();
-        self.add_reader(content, &checkpoint, now)
-    }
-
-    /// Returns false if `checkpoint` was taken in other content.
+    /// Follows `content`, the file at `path`. Returns false if `checkpoint` was taken in other content.
     fn add_reader(
         &mut self,
+        path: &Path,
         content: Content,
         checkpoint: &CommittedOffset,
         now: Instant,
     ) -> io::Result<bool> {
         let reader = FileReader::resume(content, checkpoint, &mut self.create_sink, now)?;
-        Ok(reader.map(|reader| self.readers.push(reader)).is_some())
+        let Some(mut reader) = reader else {
+            return Ok(false);
+        };
+        if checkpoint.offset == 0 {
+            reader.pending_logs = list_log_paths(path);
+        }
+        self.readers.push(reader);
+        Ok(true)
     }
+}
+
+fn expand_pattern(pattern: &str) -> Vec<glob::GlobResult> {
+    // `glob` inspects each directory of the path twice, even if it has no wildcard.
+    if pattern.contains(['*', '?', '[']) {
+        Vec::from_iter(glob::glob(pattern).into_iter().flatten())
+    } else {
+        vec![Ok(PathBuf::from(pattern))]
+    }
+}
+
+/// Returns the names of `checkpoint`, and the logs of which they can be rotations.
+fn list_possible_logs(checkpoint: &CommittedOffset) -> Vec<PathBuf> {
+    let log_paths = (checkpoint.list_paths()).flat_map(|path| list_log_paths(path));
+    checkpoint.list_paths().cloned().chain(log_paths).collect()
 }

@@ -5,6 +5,8 @@
 
 mod content;
 mod follower;
+#[cfg(test)]
+mod logrotate_tests;
 mod reader;
 mod rotation;
 #[cfg(test)]
@@ -13,7 +15,7 @@ mod tests;
 use std::fs::{self};
 use std::io::{self};
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::Context;
 use tokio::runtime::Handle;
@@ -106,10 +108,10 @@ fn run_follower(input: &Input, pattern: String, checkpoint_path: &Path) {
         follower.set_save_time(get_modified_ns(&metadata));
         checkpoints
     });
-    let mut save_checkpoints = |checkpoints: Vec<CommittedOffset>| {
+    let mut save_checkpoints = |checkpoints: Vec<CommittedOffset>, time_ns: Option<i64>| {
         if saved.as_ref() != Some(&checkpoints) {
             let json = serde_json::to_vec(&checkpoints).expect("the paths are valid UTF-8");
-            match replace_file(checkpoint_path, &json) {
+            match write_checkpoints(checkpoint_path, &json, time_ns) {
                 Ok(()) => saved = Some(checkpoints),
                 Err(error) => tracing::warn!(%error, "cannot save the file offsets"),
             }
@@ -121,7 +123,7 @@ fn run_follower(input: &Input, pattern: String, checkpoint_path: &Path) {
         // Without a checkpoint, a file that is rotated after a kill would never be searched for.
         if follower.open_files(Instant::now()) || Instant::now() >= save_due {
             save_due = Instant::now() + CHECKPOINT_INTERVAL;
-            save_checkpoints(follower.get_checkpoints());
+            save_checkpoints(follower.get_checkpoints(), follower.get_save_time());
         }
         if !follower.read_files(Instant::now()) {
             std::thread::sleep(POLL_INTERVAL);
@@ -133,7 +135,16 @@ fn run_follower(input: &Input, pattern: String, checkpoint_path: &Path) {
             input.ingestor.count_drop(DropReason::RotatedFileMissing);
         }
     }
-    save_checkpoints(follower.get_checkpoints());
+    save_checkpoints(follower.get_checkpoints(), follower.get_save_time());
+}
+
+/// Replaces `path` with `json`. Its modification time, `time_ns`, dates the rotations that are unread.
+fn write_checkpoints(path: &Path, json: &[u8], time_ns: Option<i64>) -> io::Result<()> {
+    replace_file(path, json)?;
+    time_ns.map_or(Ok(()), |time_ns| {
+        let time = UNIX_EPOCH + Duration::from_nanos(time_ns.max(0).unsigned_abs());
+        fs::File::open(path)?.set_modified(time)
+    })
 }
 
 fn load_checkpoints(path: &Path) -> Vec<CommittedOffset> {

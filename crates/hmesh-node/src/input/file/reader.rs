@@ -71,7 +71,7 @@ impl CommittedOffset {
     /// Returns the start of `content`, which is `path` or one of its rotations.
     pub fn from_start(path: &Path, content: &Content) -> io::Result<Self> {
         let metadata = content.get_metadata()?;
-        Ok(Self {
+        let mut checkpoint = Self {
             path: path.to_string_lossy().into_owned().into(),
             link_path: None,
             inode: metadata.ino(),
@@ -82,7 +82,18 @@ impl CommittedOffset {
             first_length: metadata.len(),
             is_finished: false,
             missing_since_ms: None,
-        })
+        };
+        checkpoint.resolve_links();
+        Ok(checkpoint)
+    }
+
+    /// Returns this file's checkpoint at the offset and the signature of `other`.
+    pub fn with_position_of(&self, other: &Self) -> Self {
+        Self {
+            offset: other.offset,
+            signature: other.signature,
+            ..self.clone()
+        }
     }
 
     /// Replaces `path` with its target, and keeps the first name in `link_path`.
@@ -110,10 +121,6 @@ impl CommittedOffset {
     /// Returns whether `other` was taken in the same file, under the same name.
     pub fn has_same_inode(&self, other: &Self) -> bool {
         (self.inode, self.created_at, &self.path) == (other.inode, other.created_at, &other.path)
-    }
-
-    pub fn has_path(&self, path: &Path) -> bool {
-        self.list_paths().any(|name| name == path)
     }
 }
 
@@ -145,6 +152,8 @@ pub struct FileReader<S> {
     pub changed_at: Instant,
     /// Whether the input's pattern matches a name of the file.
     pub is_matched: bool,
+    /// The logs of which the file may be a copy, by its name. Nothing is read while there are any.
+    pub pending_logs: Vec<PathBuf>,
     content: Content,
     sink: S,
     length: u64,
@@ -195,6 +204,7 @@ impl<S: LineSink> FileReader<S> {
             },
             changed_at: now,
             is_matched: true,
+            pending_logs: Vec::new(),
             content,
             sink,
             length: metadata.len(),
@@ -207,6 +217,38 @@ impl<S: LineSink> FileReader<S> {
     /// Returns whether the file is compressed, and so cannot grow.
     pub fn is_compressed(&self) -> bool {
         self.content.is_compressed()
+    }
+
+    pub fn is_pending(&self) -> bool {
+        !self.pending_logs.is_empty()
+    }
+
+    /// Returns false unless the file is pending, and true unless it is also known to be empty.
+    pub fn has_pending_content(&self) -> bool {
+        self.is_pending()
+            && !(self.content.get_metadata()).is_ok_and(|metadata| metadata.len() == 0)
+    }
+
+    /// Returns the content of a pending file, from its start.
+    pub fn reopen_content(&mut self) -> io::Result<Content> {
+        self.content.reopen()
+    }
+
+    /// Returns the last of `checkpoints` that was taken in the content of this pending file.
+    pub fn find_last_checkpoint(
+        &mut self,
+        mut checkpoints: Vec<CommittedOffset>,
+    ) -> io::Result<Option<CommittedOffset>> {
+        checkpoints.sort_by_key(|checkpoint| checkpoint.offset);
+        checkpoints.dedup_by_key(|checkpoint| (checkpoint.offset, checkpoint.signature));
+        // A compressed file that is damaged before an offset may have earlier lines.
+        checkpoints.retain(|checkpoint| {
+            checkpoint.offset > 0
+                && read_signature(&mut self.content, checkpoint.offset)
+                    .is_ok_and(|signature| signature == checkpoint.signature)
+        });
+        self.content.rewind()?;
+        Ok(checkpoints.pop())
     }
 
     /// Returns the position at the present end of the file, which must not be compressed.
@@ -229,7 +271,8 @@ impl<S: LineSink> FileReader<S> {
     }
 
     /// Returns whether this file starts with the content of `other`, and neither is compressed.
-    pub fn has_prefix(&mut self, other: &mut Content) -> io::Result<bool> {
+    pub fn has_prefix(&mut self, other: &mut Self) -> io::Result<bool> {
+        let other = &mut other.content;
         let length = other.get_metadata()?.len();
         Ok(!self.is_compressed()
             && !other.is_compressed()
@@ -277,17 +320,21 @@ impl<S: LineSink> FileReader<S> {
             self.is_wait_logged = false;
             (self.length, self.changed_at, self.is_final_line_tried) = (length, now, false);
         }
+        // An empty file with a new modification time was written and truncated between two polls.
+        let modified_ns = get_modified_ns(&metadata);
+        if length == 0 && modified_ns != self.checkpoint.modified_ns {
+            return Ok(Progress::Truncated);
+        }
+        if self.is_pending() {
+            return Ok(Progress::AtEnd);
+        }
         // One read covers the signature and the block, so a truncation cannot fall between them.
         let prefix_length = offset.min(SIGNATURE_BYTES) as usize;
         let mut bytes = self
             .content
             .read_range(offset - prefix_length as u64..offset + BLOCK_BYTES)?;
         let (prefix, block) = bytes.split_at(prefix_length.min(bytes.len()));
-        let modified_ns = get_modified_ns(&metadata);
-        // An empty file with a new modification time was written and truncated between two polls.
-        if compute_signature(prefix) != self.checkpoint.signature
-            || (length == 0 && modified_ns != self.checkpoint.modified_ns)
-        {
+        if compute_signature(prefix) != self.checkpoint.signature {
             return Ok(Progress::Truncated);
         }
         self.checkpoint.modified_ns = modified_ns;

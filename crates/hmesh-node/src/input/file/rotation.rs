@@ -4,9 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use super::reader::get_modified_ns;
+
 const COMPRESSION_SUFFIXES: [&str; 4] = [".gz", ".xz", ".bz2", ".zst"];
 /// A date has at least a year and a month. A shorter number, as in `app-2.log`, names another log.
 const MIN_DATE_DIGITS: usize = 6;
+
+#[cfg(test)]
+thread_local! {
+    /// The number of calls of [`DirectoryCache::list_rotations`].
+    pub static SEARCH_COUNT: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+}
 
 /// File names by directory, so that one poll lists each directory once.
 #[derive(Default)]
@@ -20,7 +28,9 @@ impl DirectoryCache {
     fn list_directory(&mut self, directory: &Path) -> &BTreeSet<String> {
         self.0.entry(directory.to_owned()).or_insert_with(|| {
             let entries = fs::read_dir(directory).into_iter().flatten().flatten();
-            let files = entries.filter(|entry| entry.path().is_file());
+            let files = entries.filter(|entry| {
+                entry.file_type().is_ok_and(|kind| kind.is_file()) || entry.path().is_file()
+            });
             files
                 .flat_map(|entry| entry.file_name().into_string())
                 .collect()
@@ -35,33 +45,27 @@ impl DirectoryCache {
             .collect()
     }
 
-    /// Returns the paths that match `pattern` and have a rotation, but do not exist.
-    pub fn list_missing_logs(&mut self, pattern: &Path) -> BTreeSet<PathBuf> {
-        let mut paths = BTreeSet::new();
-        let (Some(parent), Some(name)) = (pattern.parent(), pattern.file_name()) else {
-            return paths;
-        };
-        let (Ok(directories), Ok(name_pattern)) = (
-            glob::glob(&parent.to_string_lossy()),
-            glob::Pattern::new(&name.to_string_lossy()),
-        ) else {
-            return paths;
-        };
-        for directory in directories.flatten() {
-            let names = self.list_directory(&directory);
-            for name in names {
-                let mut log_names = list_log_names(strip_compression_suffix(name).unwrap_or(name));
-                log_names.retain(|log_name| name_pattern.matches(log_name));
-                if !log_names.iter().any(|log_name| names.contains(log_name)) {
-                    paths.extend(log_names.first().map(|log_name| directory.join(log_name)));
-                }
-            }
-        }
-        paths
+    /// Returns the paths in `directory` that match `name_pattern` and have a rotation, but do not exist.
+    pub fn list_missing_logs(
+        &mut self,
+        directory: &Path,
+        name_pattern: &glob::Pattern,
+    ) -> Vec<PathBuf> {
+        let names = self.list_directory(directory);
+        let log_names = (names.iter())
+            .flat_map(|name| list_log_names(strip_compression_suffix(name).unwrap_or(name)))
+            .filter(|name| !names.contains(name) && name_pattern.matches(name));
+        Vec::from_iter(
+            BTreeSet::from_iter(log_names)
+                .iter()
+                .map(|name| directory.join(name)),
+        )
     }
 
     /// Returns the files beside `path` that are named as its rotations.
     pub fn list_rotations(&mut self, path: &Path) -> Vec<PathBuf> {
+        #[cfg(test)]
+        SEARCH_COUNT.set(SEARCH_COUNT.get() + 1);
         let log_name = path.file_name().unwrap_or_default().to_string_lossy();
         let names = self.list_names(path);
         let is_rotation = |name: &&String| match strip_compression_suffix(name) {
@@ -70,7 +74,9 @@ impl DirectoryCache {
             None => is_rotated_name(name, &log_name),
         };
         let is_compressed_log = |name: &&String| strip_compression_suffix(name) == Some(&log_name);
-        (names.iter())
+        let stem = split_extension(&log_name).0;
+        (names.range(stem.to_owned()..))
+            .take_while(|name| name.starts_with(stem))
             .filter(|name| is_rotation(name) || is_compressed_log(name))
             .map(|name| path.with_file_name(name))
             .collect()
@@ -83,16 +89,46 @@ fn strip_compression_suffix(name: &str) -> Option<&str> {
         .find_map(|suffix| name.strip_suffix(suffix))
 }
 
-/// Returns whether `path` is beside `log_path`, and is named as its uncompressed rotation.
-pub fn is_rotated_path(path: &Path, log_path: &Path) -> bool {
+pub fn has_compression_suffix(path: &Path) -> bool {
+    strip_compression_suffix(&path.to_string_lossy()).is_some()
+}
+
+fn split_extension(name: &str) -> (&str, &str) {
+    name.split_at(name.rfind('.').unwrap_or(name.len()))
+}
+
+/// Returns whether `path` has a compression suffix, and is no older than a nonempty file without it.
+pub fn is_being_compressed(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    strip_compression_suffix(&name).is_some_and(|name| {
+        matches!(
+            (fs::metadata(path), fs::metadata(path.with_file_name(name))),
+            (Ok(output), Ok(input))
+                if input.len() > 0 && get_modified_ns(&output) >= get_modified_ns(&input)
+        )
+    })
+}
+
+/// Returns whether `path` is `log_path`, or is named as its uncompressed rotation.
+pub fn is_of_log(path: &Path, log_path: &Path) -> bool {
     let [name, log_name] = [path, log_path].map(|path| path.file_name().unwrap_or_default());
-    is_rotated_name(&name.to_string_lossy(), &log_name.to_string_lossy())
+    (name == log_name || is_rotated_name(&name.to_string_lossy(), &log_name.to_string_lossy()))
         && path.parent() == log_path.parent()
 }
 
+/// Returns the logs of which `path` can be a rotation, compressed or not.
+pub fn list_log_paths(path: &Path) -> Vec<PathBuf> {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let uncompressed_name = strip_compression_suffix(&name);
+    (list_log_names(uncompressed_name.unwrap_or(&name)).into_iter())
+        .chain(uncompressed_name.map(str::to_owned))
+        .map(|name| path.with_file_name(name))
+        .collect()
+}
+
 /// Returns the names of which `name` can be an uncompressed rotation, the shortest stem first.
-pub fn list_log_names(name: &str) -> Vec<String> {
-    let extension = name.rfind('.').map_or("", |index| &name[index..]);
+fn list_log_names(name: &str) -> Vec<String> {
+    let extension = split_extension(name).1;
     (name.match_indices(['.', '-', '_']))
         .flat_map(|(index, _)| ["", extension].map(|suffix| format!("{}{suffix}", &name[..index])))
         .filter(|log_name| !log_name.is_empty() && is_rotated_name(name, log_name))
@@ -101,7 +137,7 @@ pub fn list_log_names(name: &str) -> Vec<String> {
 
 /// Returns whether `name` is `log_name` with a number or a date, after or before its extension.
 fn is_rotated_name(name: &str, log_name: &str) -> bool {
-    let (stem, extension) = log_name.split_at(log_name.rfind('.').unwrap_or(log_name.len()));
+    let (stem, extension) = split_extension(log_name);
     let Some(rest) = name.strip_prefix(stem) else {
         return false;
     };

@@ -10,9 +10,9 @@ use super::reader::{CommittedOffset, LineSink};
 
 /// Records its input. Only text that contains `!` is evidence.
 #[derive(Clone, Default)]
-struct RecordingSink {
+pub(super) struct RecordingSink {
     replayed: Rc<RefCell<Vec<u8>>>,
-    ingested: Rc<RefCell<Vec<u8>>>,
+    pub ingested: Rc<RefCell<Vec<u8>>>,
 }
 
 impl LineSink for RecordingSink {
@@ -26,7 +26,7 @@ impl LineSink for RecordingSink {
     }
 }
 
-type TestFollower = Follower<RecordingSink, Box<dyn FnMut() -> RecordingSink>>;
+pub(super) type TestFollower = Follower<RecordingSink, Box<dyn FnMut() -> RecordingSink>>;
 
 struct Fixture {
     directory: tempfile::TempDir,
@@ -528,7 +528,6 @@ fn a_rotation_from_before_the_start_is_read_although_its_log_has_never_appeared(
 }
 
 #[test]
-#[should_panic(expected = "a rotation is unread while its log is missing")]
 fn a_rotation_that_appears_after_the_start_is_read_without_its_log() {
     let read_rotation = |has_log: bool| {
         let mut fixture = Fixture::new();
@@ -577,9 +576,10 @@ fn a_log_that_reappears_late_loses_no_rotation_and_repeats_none() {
     fixture.append_text("a.log.1", "two\n");
     // A scan allows 2 s for the resolution of modification times.
     std::thread::sleep(Duration::from_millis(2100));
-    assert_eq!(fixture.poll_after(1), "");
+    assert_eq!(fixture.poll_after(1), "two\n");
+    assert_eq!(fixture.poll_after(1000) + &fixture.poll_after(1), "");
     fixture.append_text("a.log", "three\n");
-    assert_eq!(fixture.poll_after(1), "three\ntwo\n");
+    assert_eq!(fixture.poll_after(1), "three\n");
 }
 
 #[test]
@@ -668,7 +668,6 @@ fn an_empty_log_with_the_name_of_a_rotation_keeps_a_rotation_between_two_polls()
 }
 
 #[test]
-#[should_panic(expected = "the late line of an unopened log is not read")]
 fn an_empty_log_with_the_name_of_a_rotation_is_read_after_its_deletion() {
     let mut fixture = Fixture::new();
     let path = fixture.get_path("a_100234.log");
@@ -681,4 +680,76 @@ fn an_empty_log_with_the_name_of_a_rotation_is_read_after_its_deletion() {
         text, "two\n",
         "the late line of an unopened log is not read"
     );
+}
+
+fn compress_text(text: &str) -> Vec<u8> {
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::none());
+    encoder.write_all(text.as_bytes()).unwrap();
+    encoder.finish().unwrap()
+}
+
+#[test]
+fn the_unfinished_compression_of_a_copy_is_not_read() {
+    let mut fixture = Fixture::new();
+    fixture.append_text("a.log", "two\n");
+    assert_eq!(fixture.poll_after(1), "two\n");
+    fixture.append_text("a.1.log", "one\ntwo\n");
+    fs::write(fixture.get_path("a.log"), "").unwrap();
+    let bytes = compress_text("one\ntwo\n");
+    // The trailer has 8 bytes, so this ends before the second line.
+    fs::write(fixture.get_path("a.1.log.gz"), &bytes[..bytes.len() - 12]).unwrap();
+    assert_eq!(fixture.poll_after(1), "");
+    fs::write(fixture.get_path("a.1.log.gz"), bytes).unwrap();
+    fs::remove_file(fixture.get_path("a.1.log")).unwrap();
+    assert_eq!(fixture.poll_after(1) + &fixture.poll_after(1000), "");
+}
+
+#[test]
+fn a_poll_searches_no_rotations_of_idle_logs_with_the_names_of_rotations() {
+    let mut fixture = Fixture::new();
+    fixture.append_text("a_100234.log", "");
+    fixture.append_text("a_100235.log", "one\n");
+    assert_eq!(fixture.poll_after(1), "");
+    let search_count = super::rotation::SEARCH_COUNT.get();
+    assert_eq!(fixture.poll_after(1), "");
+    assert_eq!(super::rotation::SEARCH_COUNT.get(), search_count);
+}
+
+/// Returns what a restart reads just after `name` got a line, and was rotated and compressed.
+fn read_after_rotation_and_restart(name: &str, is_created: bool) -> String {
+    let mut fixture = Fixture::new();
+    fixture.append_text(name, "two\n");
+    assert_eq!(fixture.poll_after(1), "two\n");
+    let saved_ns = crate::driver::get_unix_ms() * 1_000_000;
+    let rotated_path = fixture.get_path(&format!("{name}.1.gz"));
+    fs::write(rotated_path, compress_text("two\n")).unwrap();
+    fs::remove_file(fixture.get_path(name)).unwrap();
+    if is_created {
+        fixture.append_text(name, "");
+    }
+    for seconds in [1, 1000, 1] {
+        assert_eq!(fixture.poll_after(seconds), "");
+    }
+    fixture.restart_follower();
+    fixture.follower.as_mut().unwrap().set_save_time(saved_ns);
+    fixture.poll_after(1)
+}
+
+#[test]
+fn a_restart_does_not_read_the_rotation_of_an_empty_numbered_log_again() {
+    assert_eq!(read_after_rotation_and_restart("a_100234.log", true), "");
+}
+
+#[test]
+fn a_restart_does_not_read_the_rotation_of_a_missing_log_again() {
+    assert_eq!(read_after_rotation_and_restart("b.log", false), "");
+}
+
+#[test]
+fn the_offsets_file_has_the_time_of_the_last_scan() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("offsets.json");
+    super::write_checkpoints(&path, b"[]", Some(5_000_000_000)).unwrap();
+    let modified_ns = super::get_modified_ns(&fs::metadata(path).unwrap());
+    assert_eq!(modified_ns, 5_000_000_000);
 }

@@ -1,0 +1,13 @@
+# T510: a restart reads the rotation of an absent or numbered log again
+- Class: W
+- State: fixed
+- Found by: testers' leads, reproduced by a developer; all models
+- Test: `crates/hmesh-node/src/input/file/tests.rs`: `a_restart_does_not_read_the_rotation_of_a_missing_log_again`; `crates/hmesh-node/src/input/file/logrotate_tests.rs`: `every_line_is_read_once_whenever_the_follower_polls_or_restarts`
+- Rerun: RERUN
+- Cost: the offsets file keeps the newest finished rotation even if its log is gone
+
+Lines without a zone count twice if they are read again after a change of zone. With `nocreate` and `compress`, a log has no reader, so the checkpoints of
+its finished rotations were dropped, although the next start searched from an earlier time. With `extension .log`, `a_100234.1.log.gz` is named as a
+rotation of both `a.log` and `a_100234.log`. Its checkpoint was kept by the times of one log, and the other's search opened it.
+
+A finished checkpoint now stays while any search could open its file, before or after a restart. A rotation belongs to the more specific of two followed logs.

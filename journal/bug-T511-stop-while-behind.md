@@ -1,0 +1,10 @@
+# T511: a stop while the file input is blocked loses the rotations of a new log
+- Class: L
+- State: fixed
+- Found by: a developer's reading, a model
+- Test: `crates/hmesh-node/src/input/file/tests.rs`: `the_offsets_file_has_the_time_of_the_last_scan`; `crates/hmesh-node/src/input/file/logrotate_tests.rs`: `every_line_is_read_once_whenever_the_follower_polls_or_restarts`
+- Rerun: not reproduced with real processes
+- Cost: none known
+
+The modification time of the offsets file dates the unread rotations of logs without a checkpoint. A stop saved the file without a scan, so a log that was
+created and rotated while ingestion was blocked looked older than that. The file now gets the time of the last scan.
