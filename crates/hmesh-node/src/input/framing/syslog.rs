@@ -24,6 +24,9 @@ pub enum SyslogFrame {
 
 /// Splits a syslog stream. A message that starts with `LENGTH <`, `LENGTH {` or `LENGTH TIMESTAMP`
 /// is octet-counted, and any other ends at a newline or a zero byte.
+///
+/// A sender of delimited messages may pass on a client's newline, after which any text can follow.
+/// So no count reaches past a delimiter in a stream whose first message was delimited.
 #[derive(Default)]
 pub struct SyslogDecoder {
     /// Bytes of the current line that are known to hold no delimiter.
@@ -34,6 +37,8 @@ pub struct SyslogDecoder {
     was_counted: bool,
     /// Whether any message was delimited or octet-counted.
     has_messages: bool,
+    /// Whether the first message that was not blank was delimited.
+    starts_delimited: Option<bool>,
 }
 
 impl SyslogDecoder {
@@ -45,20 +50,34 @@ impl SyslogDecoder {
         }
         if self.skip_length > 0 {
             let length = self.skip_length.min(input.len());
+            if let Some(index) = self.find_overriding_delimiter(&input[..length]) {
+                self.skip_length = 0;
+                return Some((SyslogFrame::Skipped, index + 1));
+            }
             self.skip_length -= length;
             return Some((SyslogFrame::Skipped, length));
         }
         if !self.is_skipping_line
             && let Some(message) = parse_octet_count(input, self.was_counted)
+            && let checked_length = (message.end - 1).min(input.len())
+            && let unsearched = &input[self.searched_length.min(checked_length)..checked_length]
+            && self.find_overriding_delimiter(unsearched).is_none()
         {
-            (self.was_counted, self.has_messages) = (true, true);
+            let is_delimited = *self.starts_delimited.get_or_insert(false);
             self.searched_length = 0;
-            if message.len() > MAX_LINE_BYTES {
+            // In a delimited stream, a delimiter may yet show that a count is part of a short line.
+            if message.len() > MAX_LINE_BYTES && (!is_delimited || input.len() > MAX_LINE_BYTES) {
+                (self.was_counted, self.has_messages) = (true, true);
                 self.skip_length = message.len();
                 return Some((SyslogFrame::TooLong, message.start));
             }
             let end = message.end;
-            return (end <= input.len()).then_some((SyslogFrame::Message(message), end));
+            if end > input.len() {
+                self.searched_length = checked_length;
+                return None;
+            }
+            (self.was_counted, self.has_messages) = (true, true);
+            return Some((SyslogFrame::Message(message), end));
         }
         let searched_length = std::mem::take(&mut self.searched_length);
         let end = memchr::memchr2(b'\n', 0, &input[searched_length..])
@@ -74,7 +93,16 @@ impl SyslogDecoder {
         };
         (self.is_skipping_line, self.was_counted) = (end.is_none(), false);
         self.has_messages = true;
-        Some((frame, end.map_or(input.len(), |end| end + 1)))
+        let length = end.map_or(input.len(), |end| end + 1);
+        if !input[..end.unwrap_or(length)].trim_ascii().is_empty() {
+            self.starts_delimited.get_or_insert(true);
+        }
+        Some((frame, length))
+    }
+
+    /// Returns the index of a delimiter that ends a message within its octet count.
+    fn find_overriding_delimiter(&self, bytes: &[u8]) -> Option<usize> {
+        (self.starts_delimited == Some(true)).then(|| memchr::memchr2(b'\n', 0, bytes))?
     }
 
     /// Returns whether `rest`, left over at the end of the stream, is a line without its newline. A
@@ -146,6 +174,14 @@ mod tests {
             ], 0..20),
             read_size in 1..40usize,
         ) {
+            let mut messages = messages;
+            if messages.first().is_some_and(|(_, is_counted)| !is_counted) {
+                // In such a stream, only the last byte of a counted message can be a newline.
+                for (text, _) in &mut messages {
+                    let last = text.split_off(text.len() - 1);
+                    *text = text.replace('\n', " ") + &last;
+                }
+            }
             let encode = |(text, is_counted): &(String, bool)| match is_counted {
                 true => format!("{} {text}", text.len()),
                 false => format!("{text}\n"),
@@ -170,6 +206,31 @@ mod tests {
         );
         for read_size in 1..input.len() {
             assert_eq!(decode_syslog(input.as_bytes(), read_size), expected);
+        }
+    }
+
+    #[test]
+    fn a_line_that_imitates_an_octet_count_hides_no_later_message() {
+        for line in [
+            "20 <html>",
+            "404 {",
+            "999999999 <",
+            "999999 <13>a",
+            "9 <13>a",
+        ] {
+            let lines = [
+                "<11>failed:",
+                "5 <13>a",
+                line,
+                "<38>one",
+                "<38>two and more",
+            ];
+            let input = lines.join("\n") + "\n";
+            let expected = ["<11>failed:", "<13>a", "", line, lines[3], lines[4]];
+            for read_size in 1..input.len() {
+                let messages = decode_syslog(input.as_bytes(), read_size);
+                assert_eq!(messages, expected.map(|text| Some(text.into())), "{line}");
+            }
         }
     }
 
