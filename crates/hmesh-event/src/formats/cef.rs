@@ -49,11 +49,16 @@ pub(super) fn parse_message<'a>(header: &mut Header<'a>, record: &mut Record<'a>
         record.set_time(bumpalo::format!(in record.arena, "{}{}", time, zone).into_bump_str());
     }
     header.override_host(record.get_any(&["dvchost", "dvc"]));
-    // In a correlation event, such as a console's alert, `cnt` counts other events.
-    if record.get("type") != "2" {
+    // A correlation event, such as a console's alert, restates other events, which `cnt` counts.
+    let is_correlation = record.get("type") == "2";
+    if !is_correlation {
         record.multiply_repeat_count(record.get("cnt"));
     }
-    map_fields(record);
+    // A console's alert that returns through the log pipeline must be no evidence of its entity.
+    if values[0] != "hmesh" {
+        map_fields(record, is_correlation);
+    }
+    record.add_text("event.dataset", "cef");
     Some(())
 }
 
@@ -126,7 +131,7 @@ fn choose_address_key(
 }
 
 /// CEF has no standard categories, so these come from the wording of the name, action and outcome.
-fn map_fields(record: &mut Record<'_>) {
+fn map_fields(record: &mut Record<'_>, is_correlation: bool) {
     let source_key = choose_address_key(record, "source", ["src", "c6a2", "c6a2Label"]);
     let destination_key = choose_address_key(record, "destination", ["dst", "c6a3", "c6a3Label"]);
     record.copy_connection(["proto", source_key, "spt", destination_key, "dpt"]);
@@ -152,6 +157,9 @@ fn map_fields(record: &mut Record<'_>) {
     } else {
         &["suser", "duser"]
     }));
+    if is_correlation {
+        return;
+    }
     if is_login {
         let result = if outcome.is_empty() { name } else { outcome };
         if contains_any(result, &["fail", "denied", "reject", "unsuccessful"])
@@ -168,5 +176,4 @@ fn map_fields(record: &mut Record<'_>) {
             record.add_firewall_action(FirewallAction::Allow);
         }
     }
-    record.add_text("event.dataset", "cef");
 }

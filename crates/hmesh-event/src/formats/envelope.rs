@@ -102,6 +102,16 @@ fn read_position(
     })
 }
 
+/// Returns the time of `document` as its position, if it has an `event.id`. Such documents of
+/// different times are different events, although a tag makes them count as log lines.
+fn derive_position(document: &Record<'_>) -> Option<LogPosition> {
+    let time_ms = (document.time_ms).filter(|_| !document.get("event.id").is_empty())?;
+    Some(LogPosition {
+        log_hash: 0,
+        offset: time_ms.cast_unsigned(),
+    })
+}
+
 /// Parses a line that starts with `{`.
 pub(crate) fn parse_json_line<'a>(
     line: &'a str,
@@ -305,11 +315,18 @@ fn unwrap_line<'a>(line: &'a str, record: &mut Record<'a>) -> Option<Record<'a>>
     let mut inner = record.create_nested();
     let mut header = syslog::parse_header(line.trim_ascii(), &inner);
     syslog::resolve_last_message(line.trim_ascii(), &origin, &mut header, &mut inner);
-    let is_syslog =
-        (header.time_ms.is_some() && !header.host.is_empty() && !header.program.is_empty())
-            || !record.get_any(TAG_FIELDS).is_empty();
+    let has_header =
+        header.time_ms.is_some() && !header.host.is_empty() && !header.program.is_empty();
+    let has_tag = !record.get_any(TAG_FIELDS).is_empty();
     header.inherit_missing_parts(&envelope_header);
-    parse_syslog_message(&mut header, &mut inner);
+    let kind = parse_syslog_message(&mut header, &mut inner);
+    // A shipper that states the tag has already removed the header from `message`.
+    if kind == MessageKind::Text && (has_header || !has_tag) {
+        inner.add_field("message", header.message, ValueKind::String);
+    }
     inner.position = read_position(&BEATS_POSITION, &header, record);
-    (is_syslog || inner.unrecognised_program.is_none()).then_some(inner)
+    if !has_header && inner.unrecognised_program.is_some() && inner.time_ms == record.time_ms {
+        inner.position = inner.position.or_else(|| derive_position(record));
+    }
+    (has_header || has_tag || inner.unrecognised_program.is_none()).then_some(inner)
 }

@@ -145,3 +145,37 @@ fn a_syslog_ng_envelope_has_the_time_of_its_line() {
         json!({"@timestamp": "2027-01-08T09:59:00.000Z"}),
     );
 }
+
+#[test]
+fn the_message_of_a_wrapped_line_is_that_of_the_bare_line() {
+    for line in [FAILED_LOGIN, "Jan  8 09:59:00 web app[7]: Error: no disk"] {
+        let expected = json!({"message": line.split_once(": ").unwrap().1});
+        assert_fields(line, expected.clone());
+        for envelope in [json!({"message": line}), json!({"log": line})] {
+            assert_fields(&envelope.to_string(), expected.clone());
+        }
+    }
+    // A shipper that states the tag has removed the header.
+    for message in ["Error: no disk", "2027-01-08 09:59:00 no disk"] {
+        let envelope = json!({"appname": "app", "message": message});
+        assert_fields(&envelope.to_string(), json!({"message": message}));
+    }
+}
+
+#[test]
+fn documents_with_a_tag_and_an_event_id_are_separate_events_of_one_stream() {
+    let mut parser = hmesh_event::Parser::default();
+    let mut get_fingerprint = |number: u32, has_id: bool| {
+        let time = format!("2027-01-08T09:59:00.{number}Z");
+        let mut document =
+            json!({"@timestamp": time, "appname": "portal", "message": "Login failed"});
+        if has_id {
+            document["event.id"] = number.into();
+        }
+        Vec::from_iter(crate::parse_event(&mut parser, &document.to_string()).get_fingerprints())
+    };
+    let [first, second, third, resent] = [1, 2, 3, 3].map(|number| get_fingerprint(number, true));
+    assert!(first != second && second != third && third != first);
+    assert_eq!(resent, first, "a resent event takes no new number");
+    assert_eq!(get_fingerprint(4, false), first);
+}

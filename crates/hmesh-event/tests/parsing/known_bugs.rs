@@ -224,3 +224,21 @@ fn a_zone_abbreviation_sets_the_offset() {
         "the zone abbreviation is ignored"
     );
 }
+
+#[test]
+#[should_panic(expected = "documents with a tag count once a second")]
+fn documents_with_a_tag_and_different_fields_are_separate_events() {
+    let count_documents = |name: &str| {
+        let lines = ["a", "b"].map(|account| {
+            let time = "2027-01-08T09:59:00Z";
+            serde_json::json!({"@timestamp": time, name: "portal", "message": "Login failed", "account": account}).to_string()
+        });
+        count_events(&[&lines])
+    };
+    assert_eq!(count_documents("app"), 2);
+    assert_eq!(
+        count_documents("appname"),
+        2,
+        "documents with a tag count once a second"
+    );
+}

@@ -129,3 +129,24 @@ fn a_custom_ipv6_field_is_an_endpoint_only_if_its_label_says_so() {
         );
     }
 }
+
+#[test]
+fn a_cef_correlation_event_is_no_login_or_firewall_action() {
+    let format_line = |vendor: &str, name: &str, kind: u8| {
+        format!("CEF:0|{vendor}|a|1|1|{name}|5|type={kind} src=203.0.113.9 dpt=22 act=deny")
+    };
+    for (name, action) in [("Failed logins", "login"), ("Scan", "deny")] {
+        assert_fields(
+            &format_line("Vendor", name, 0),
+            json!({"event.action": action}),
+        );
+        assert_fields(
+            &format_line("Vendor", name, 2),
+            json!({"event.action": null, "event.outcome": null, "source.ip": "203.0.113.9"}),
+        );
+        assert_fields(
+            &format_line("hmesh", name, 2),
+            json!({"event.action": null, "source.ip": null, "src": "203.0.113.9"}),
+        );
+    }
+}
