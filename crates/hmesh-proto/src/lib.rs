@@ -17,6 +17,7 @@
 //! | `replication` | subscriptions, which move log entries |
 //! | `control`, `annotations` | operators' commands, and analysts' actions |
 //! | `tree` | the subscriptions inside a site |
+//! | `flood_backup` | copies of unreleased observations at two members |
 //! | `route_check`, `uplink` | whether other sites answer; a vessel's gateway |
 //! | `ring` | owners, feeds and settlement |
 //! | `fleet`, `site_status` | links to shore sites, the subscriptions of mirrors and consoles, and sites' reports |
@@ -55,6 +56,7 @@ mod decider;
 mod diagnosis;
 mod directory;
 mod fleet;
+mod flood_backup;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
 #[cfg(any(test, feature = "fuzzing"))]

@@ -269,6 +269,13 @@ impl ObservationThinner {
         self.release_windows(|_, _| true)
     }
 
+    /// Iterates over what [`release_all`](Self::release_all) would return, with duplicates.
+    pub fn iter_unreleased(&self) -> impl Iterator<Item = Observation> {
+        (self.withholding.keys())
+            .flat_map(|episode| self.windows[episode].sets.values())
+            .flat_map(SufficientSet::iter_unreleased)
+    }
+
     /// Returns whether a later [`poll_release`](Self::poll_release) may return something.
     pub fn is_withholding(&self) -> bool {
         !self.withholding.is_empty()

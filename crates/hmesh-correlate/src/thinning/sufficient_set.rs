@@ -114,6 +114,11 @@ impl SufficientSet {
         }
     }
 
+    /// Iterates over the members that are unpublished.
+    pub fn iter_unreleased(&self) -> impl Iterator<Item = Observation> {
+        (self.members.values()).filter_map(|member| member.withheld.as_ref()?.lock().ok()?.clone())
+    }
+
     /// Returns the members that are unpublished, and marks them as published.
     pub fn release_observations(&mut self) -> impl Iterator<Item = Observation> {
         (self.members.values_mut()).filter_map(|member| member.withheld.take()?.lock().ok()?.take())

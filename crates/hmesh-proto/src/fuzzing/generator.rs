@@ -389,7 +389,7 @@ impl<'a> Generator<'a> {
     }
 
     fn generate_site_message(&mut self) -> SiteMessage {
-        match self.generate_value::<u8>() % 7 {
+        match self.generate_value::<u8>() % 9 {
             0 => SiteMessage::Suspect {
                 suspect: self.generate_node(),
                 accuser: self.generate_node(),
@@ -407,6 +407,14 @@ impl<'a> Generator<'a> {
             4 => SiteMessage::Floor(self.generate_time()),
             5 => SiteMessage::RequestAddresses {
                 silent: self.generate_list(Self::generate_node),
+            },
+            7 => SiteMessage::FloodBackup {
+                epoch: self.generate_number(),
+                first_sequence: self.generate_number(),
+                pieces: self.generate_list(Self::generate_value::<u8>).into(),
+            },
+            8 => SiteMessage::EndFloodBackup {
+                epoch: self.generate_number(),
             },
             _ => SiteMessage::Summary(self.generate_coverage()),
         }

@@ -309,9 +309,10 @@ impl Mesh {
 
     fn handle_site_message(&mut self, connection: ConnectionId, message: SiteMessage) {
         let link = self.context.links.get(connection);
-        if link.is_none_or(|link| link.kind != LinkKind::Site) {
+        let site_link = link.filter(|link| link.kind == LinkKind::Site);
+        let Some(peer) = site_link.and_then(|link| link.peer.clone()) else {
             return self.context.reject_link(connection, "message_unauthorized");
-        }
+        };
         match message {
             SiteMessage::Suspect { suspect, accuser } => broadcast_suspicion(
                 &mut self.context,
@@ -337,6 +338,20 @@ impl Mesh {
             }
             SiteMessage::Summary(summary) => {
                 self.tree.handle_summary(&self.context, connection, summary)
+            }
+            SiteMessage::FloodBackup {
+                epoch,
+                first_sequence,
+                pieces,
+            } => self.backup_holder.handle_update(
+                &mut self.context,
+                &peer,
+                epoch,
+                first_sequence,
+                pieces,
+            ),
+            SiteMessage::EndFloodBackup { epoch } => {
+                (self.backup_holder).handle_end(&mut self.context, &peer, epoch)
             }
         }
     }

@@ -28,6 +28,7 @@ use crate::fleet::{
     announce_changes, load_directory, reconcile_console, reconcile_replicas, reconcile_shore_links,
     store_directory,
 };
+use crate::flood_backup::{BackupHolder, BackupWriter};
 use crate::health::HealthReports;
 use crate::link::LOOPBACK;
 use crate::log::Coverage;
@@ -73,6 +74,8 @@ pub struct Mesh {
     pub(crate) replicator: Replicator,
     pub(crate) control: Control,
     pub(crate) tree: Tree,
+    pub(crate) backup_writer: BackupWriter,
+    pub(crate) backup_holder: BackupHolder,
     pub(crate) route_check: RouteCheck,
     pub(crate) gateway: Gateway,
     pub(crate) shore_contact: ShoreContact,
@@ -121,9 +124,11 @@ impl Mesh {
             retention: Retention::new(&mut context),
             origin: Origin::new(&mut context),
             replicator: Replicator::load(&mut context),
+            backup_holder: BackupHolder::load(&mut context),
             context,
             replicas: Replicas::default(),
             tree: Tree::default(),
+            backup_writer: BackupWriter::default(),
             route_check: RouteCheck::default(),
             gateway: Gateway::default(),
             shore_contact: ShoreContact::default(),
@@ -445,6 +450,8 @@ impl Mesh {
             }
         }
         self.origin.release_due_observations(&mut self.context);
+        (self.backup_writer).reconcile_backup(&mut self.context, &mut self.origin);
+        self.backup_holder.publish_silent_backups(&mut self.context);
         self.route_signals();
         self.decider
             .collect_candidates(&self.context, &mut self.replicas, &mut self.ring);

@@ -4,6 +4,8 @@ mod repeat_filter;
 mod translation;
 mod withheld;
 
+use std::collections::BTreeSet;
+
 use hmesh_correlate::{Admission, Observation, ObservationThinner};
 use hmesh_identity::Uplink;
 use rand::Rng;
@@ -134,11 +136,26 @@ impl Origin {
         );
     }
 
-    /// Publishes every withheld observation that could ever matter under the current rules, and
-    /// closes the withheld log.
+    /// Whether [`Self::release_all_observations`] may have something to publish.
+    pub fn is_withholding(&self) -> bool {
+        self.thinner.is_withholding()
+    }
+
+    /// Returns the entries that [`Self::release_all_observations`] would publish.
+    pub fn encode_unreleased(&self) -> BTreeSet<Vec<u8>> {
+        let unreleased = self.thinner.iter_unreleased();
+        (unreleased.map(|observation| encode_observation(&observation))).collect()
+    }
+
+    /// Publishes every withheld observation that could ever matter under the current rules.
+    pub fn release_all_observations(&mut self, context: &mut Context) {
+        publish_released(context, &self.thinner.release_all());
+    }
+
+    /// Like [`Self::release_all_observations`], and closes the withheld log.
     pub fn release_withheld_log(&mut self, context: &mut Context) {
         let log = context.close_log(context.identity.site, Stream::Withheld);
-        publish_released(context, &self.thinner.release_all());
+        self.release_all_observations(context);
         self.withheld.store_checkpoint(context, log);
     }
 

@@ -142,31 +142,3 @@ fn a_vessel_detects_with_both_halves_of_four_ports() {
         "the vessel detects with only one half of the shore"
     );
 }
-
-#[test]
-#[should_panic(expected = "the end of the flood was lost with its disk")]
-fn the_end_of_a_running_flood_survives_the_loss_of_its_disk() {
-    let is_detected = |pause_ms| {
-        let mut fleet = Fleet::start(&[("port", 3)]);
-        let key = build_key(SMALL_RULE, "target");
-        // Event times are milliseconds after `START_MS`. The last 6 s of the flood need not survive.
-        for batch_index in 0..40 {
-            fleet.submit_events(0, &key, batch_index * 100..(batch_index + 1) * 100);
-            fleet.run_for(500);
-        }
-        fleet.run_for(pause_ms);
-        fleet.stop_host(0);
-        fleet.hosts[0].storage = MemoryStorage::default();
-        fleet.restart_host(0);
-        let mut contributions = build_contributions(&key, 0..1);
-        contributions[0].time_ms += HOUR_MS + 1000;
-        fleet.submit_contributions(1, contributions);
-        fleet.run_for(REPAIR_MS);
-        fleet.hosts[fleet.console].outcomes.values().count() > 0
-    };
-    assert!(is_detected(TIMELY_MS));
-    assert!(
-        is_detected(0),
-        "the end of the flood was lost with its disk"
-    );
-}

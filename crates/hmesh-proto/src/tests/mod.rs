@@ -12,6 +12,7 @@ mod copies;
 mod expiry;
 mod failover;
 mod feeds;
+mod flood_backup;
 mod keys;
 mod known_bugs;
 mod later_release;

@@ -174,6 +174,17 @@ pub enum SiteMessage {
     Summary(Coverage),
     /// The sender needs no backlog of evidence from before this time.
     Floor(i64),
+    /// Continues a flood log of the sender, which the receiver publishes if these messages stop.
+    FloodBackup {
+        epoch: u64,
+        first_sequence: u64,
+        /// In the encoding of a new `Encoder`.
+        pieces: ByteBuf,
+    },
+    /// That log need not be published.
+    EndFloodBackup {
+        epoch: u64,
+    },
 }
 
 /// Names a compressed list of control records.
