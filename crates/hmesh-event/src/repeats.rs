@@ -51,7 +51,8 @@ pub(crate) struct MatchedLine {
 #[derive(Default)]
 pub(crate) struct RecentLines {
     positioned: SlotTable<PositionedLines>,
-    matched: SlotTable<MatchedLine>,
+    /// Each line with the time of the full message that it is or repeats, if that is known.
+    matched: SlotTable<(MatchedLine, Option<i64>)>,
 }
 
 impl RecentLines {
@@ -79,15 +80,26 @@ impl RecentLines {
     /// Records `line`. If it is a summary that may stand for events of earlier seconds, returns what
     /// is known of them.
     pub fn record_match(&self, line: MatchedLine) -> Option<RepeatSummary> {
-        let previous =
-            (self.matched).update_slot(line.log_key, |slot| std::mem::replace(slot, line));
+        let (previous, is_equal, first_line_ms) = self.matched.update_slot(line.log_key, |slot| {
+            let previous = slot.0;
+            let is_equal =
+                (previous.log_key, previous.content_hash) == (line.log_key, line.content_hash);
+            let first_line_ms = match line.is_summary {
+                true => slot.1.filter(|_| is_equal),
+                false => Some(line.time_ms),
+            };
+            *slot = (line, first_line_ms);
+            (previous, is_equal, first_line_ms)
+        });
         line.is_summary.then_some(())?;
-        let is_equal =
-            (previous.log_key, previous.content_hash) == (line.log_key, line.content_hash);
         let is_earlier = previous.time_ms < line.time_ms;
         let may_be_resent = line.first_occurrence == 0 && (!is_equal || previous.is_summary);
         let previous = Some(previous).filter(|_| is_equal && is_earlier);
-        (previous.is_some() || may_be_resent).then_some(RepeatSummary { line, previous })
+        (previous.is_some() || may_be_resent).then_some(RepeatSummary {
+            line,
+            previous,
+            first_line_ms,
+        })
     }
 }
 
@@ -97,6 +109,8 @@ impl RecentLines {
 pub struct RepeatSummary {
     line: MatchedLine,
     previous: Option<MatchedLine>,
+    /// The time of the full message that precedes this summary and any earlier ones.
+    first_line_ms: Option<i64>,
 }
 
 impl RepeatSummary {
@@ -105,13 +119,12 @@ impl RepeatSummary {
         Some(self.previous?.time_ms)
     }
 
-    /// Returns the time and fingerprint of the previous line, if the host does not suffice to tell
+    /// Returns the time and fingerprint of the first line, if the host does not suffice to tell
     /// full copies from another host's events. Their node must then have that line too.
     pub fn get_required_copy(&self) -> Option<(i64, u32)> {
-        let previous =
-            (self.previous).filter(|line| self.line.is_host_ambiguous && !line.is_summary)?;
+        let previous = self.previous.filter(|_| self.line.is_host_ambiguous)?;
         Some((
-            previous.time_ms,
+            self.first_line_ms?,
             compute_fingerprint(previous.content_hash, 0),
         ))
     }

@@ -8,7 +8,7 @@ use super::Engine;
 use crate::busy_keys::{BUSY_FACT_COUNT, BusyKeys};
 use crate::{Observation, ObservationOrigin};
 
-/// Bounds each of the two reads for one summary of a busy key.
+/// Bounds each of the up to two reads for one summary of a busy key.
 const MAX_READ_FACTS: usize = 2048;
 /// How far back the repeats of a summary are sought if its previous line is unknown.
 const UNKNOWN_INTERVAL_MS: i64 = 600_000;
@@ -43,19 +43,20 @@ impl Engine {
         }
         let amount_hash = own.fingerprint ^ repeats[0].fingerprint;
         let earliest_times_ms = summary.collect_copy_fingerprints();
-        let mut load_copies = |times| -> BTreeSet<_> {
+        let mut load_facts = |times| {
             let stored = self.load_facts(&own.key, times, MAX_READ_FACTS);
             if stored.len() >= BUSY_FACT_COUNT {
                 busy_keys.insert(key_hash, own.time_ms);
             }
-            let nodes = summary.get_required_copy().map(|required| {
-                let copies = stored.iter().filter(|fact| {
-                    let copy = &fact.contribution;
-                    (copy.time_ms, copy.fingerprint ^ amount_hash) == required
-                });
-                BTreeSet::from_iter(copies.map(|fact| fact.source.node))
-            });
-            (stored.iter())
+            stored
+        };
+        let nodes = summary.get_required_copy().map(|(time_ms, fingerprint)| {
+            let copies = (load_facts(time_ms..time_ms + 1).into_iter())
+                .filter(|fact| fact.contribution.fingerprint ^ amount_hash == fingerprint);
+            BTreeSet::from_iter(copies.map(|fact| fact.source.node))
+        });
+        let mut load_copies = |times| -> BTreeSet<_> {
+            (load_facts(times).iter())
                 .filter(|fact| {
                     (nodes.as_ref()).is_none_or(|nodes| nodes.contains(&fact.source.node))
                 })

@@ -181,6 +181,30 @@ fn a_repeat_summary_with_an_ambiguous_host_needs_a_copy_of_its_first_line() {
 }
 
 #[test]
+fn a_later_repeat_summary_with_an_ambiguous_host_needs_that_copy_too() {
+    for hosts in [["ftp.dmz.example ", "ftp.ot.example "], ["", ""]] {
+        let set_host = |lines: &[String], host| {
+            Vec::from_iter(lines.iter().map(|line| line.replace("crane-7 ", host)))
+        };
+        let full = [0, 1, 3, 4, 5, 6, 8, 9].map(format_failure);
+        let reduced = [
+            format_failure(0),
+            format_summary(2, 1),
+            format_summary(7, 4),
+            format_summary(12, 2),
+        ];
+        let reduced = set_host(&reduced, hosts[1]);
+        let other_host = set_host(&full[1..], hosts[0]);
+        assert_eq!(compute_score(&[&other_host, &reduced], false).score, 15.0);
+        // A relay may also give the copies another domain.
+        for host in hosts {
+            let copies = set_host(&full, host);
+            assert_eq!(compute_score(&[&copies, &reduced], false).score, 8.0);
+        }
+    }
+}
+
+#[test]
 fn a_repeat_summary_takes_no_events_of_another_host_of_its_node() {
     let count_events = |hosts| compute_score(&[&format_two_runs(hosts).concat()], false).score;
     assert_eq!(count_events(["ftp-1 ", "ftp-2 "]), 12.0);
