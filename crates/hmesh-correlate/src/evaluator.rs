@@ -12,7 +12,7 @@ use crate::encoding::get_token;
 use crate::nested_sources::NestedSources;
 use crate::plan::{IndexSet, Plan, Stage};
 use crate::sources::{Floods, HostCopy, HostTest};
-use crate::versions::{VersionDeduplicator, toggle_version_mask};
+use crate::versions::{VersionDeduplicator, link_versions, toggle_version_mask};
 use crate::{CompactBytes, Contribution, FLOOD_MARKER_RULE, Fact, Key, Source};
 
 /// The [`KeyFact::leaf`] of a flood marker, which release 0.1 logged.
@@ -159,10 +159,15 @@ impl Evaluator {
         // This stays `None` while every entry counts.
         let mut counted: Option<Vec<KeyFact>> = None;
         let mut offset = 0;
+        // Only a search does this, so that the verdicts of releases 0.2.0 and 0.2.1 stay valid.
+        let links_versions = self.precision == Precision::Condition
+            && (entries.iter()).any(|entry| entry.provenance.is_version_1());
         for event in split_by_event(entries) {
             self.hosts.add_event(event);
             self.floods.add_event(event);
-            let repeats = self.repeats.add_event(plan, event);
+            let linked = links_versions.then(|| link_versions(event, entries));
+            let copies = linked.as_deref().unwrap_or(event);
+            let repeats = self.repeats.add_event(plan, event, copies);
             if counted.is_some() || !repeats.is_empty() {
                 let new_entries = event.iter().filter(|entry| !repeats.contains(plan, entry));
                 (counted.get_or_insert_with(|| entries[..offset].to_vec()))

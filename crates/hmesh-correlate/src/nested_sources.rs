@@ -43,7 +43,7 @@ impl NestedSources {
                 if let Some(stage) = find_stage(&copies[0]) {
                     let (hosts, repeats) = &mut **self.tests.entry(stage).or_default();
                     hosts.add_event(copies);
-                    repeats.add_event(plan, copies);
+                    repeats.add_event(plan, copies, copies);
                 }
             }
         }

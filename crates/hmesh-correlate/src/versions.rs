@@ -28,17 +28,29 @@ pub(crate) fn round_down_to_second(time_ms: i64) -> i64 {
     time_ms - time_ms.rem_euclid(SECOND_MS)
 }
 
+const VERSION_1_MASK: u32 = 0x9e37_79b9;
+
 /// Masks or unmasks a fingerprint of release 0.1. Both releases give most JSON events the same
 /// fingerprint, but the groups are correct only if all copies of an event have one version.
 #[inline]
 pub(crate) fn toggle_version_mask(fingerprint: u32, provenance: Provenance) -> u32 {
-    const VERSION_1_MASK: u32 = 0x9e37_79b9;
     fingerprint
         ^ if provenance.is_version_1() {
             VERSION_1_MASK
         } else {
             0
         }
+}
+
+/// Returns the entries of `event`, followed by those of the other version that have its fingerprint.
+/// `entries` are all those of its millisecond, sorted.
+pub(crate) fn link_versions(event: &[KeyFact], entries: &[KeyFact]) -> Vec<KeyFact> {
+    let fingerprint = event[0].fingerprint ^ VERSION_1_MASK;
+    let start = entries.partition_point(|entry| entry.fingerprint < fingerprint);
+    let copies = (entries[start..].iter())
+        .take_while(|entry| entry.fingerprint == fingerprint)
+        .filter(|entry| entry.provenance.is_version_1() != event[0].provenance.is_version_1());
+    event.iter().chain(copies).cloned().collect()
 }
 
 /// Returns the fact of a contribution that release 0.1 recorded for `rule`. That release had no
@@ -180,9 +192,10 @@ pub(crate) struct VersionDeduplicator {
 }
 
 impl VersionDeduplicator {
-    /// Adds all entries of the next event, and returns the groups in which it is a repeat.
+    /// Adds all entries of the next event, and returns the groups in which it is a repeat. The test by
+    /// node gets `copies`, which are those entries and any known ones of the other version.
     #[inline]
-    pub fn add_event(&mut self, plan: &Plan, event: &[KeyFact]) -> Repeats {
+    pub fn add_event(&mut self, plan: &Plan, event: &[KeyFact], copies: &[KeyFact]) -> Repeats {
         let (time_ms, is_version_1) = (event[0].time_ms, event[0].provenance.is_version_1());
         if self.end_ms <= Some(time_ms) {
             if self.overlap.is_some() {
@@ -198,7 +211,7 @@ impl VersionDeduplicator {
         let is_other = is_version_1 != self.starts_with_version_1;
         if !is_other && self.overlap.is_none() {
             self.members.extend_from_slice(&members);
-            self.test.add_event(event);
+            self.test.add_event(copies);
             return Repeats::default();
         }
         let overlap = self.overlap.get_or_insert_with(|| {
@@ -213,8 +226,8 @@ impl VersionDeduplicator {
             overlap
         });
         match is_other {
-            true => overlap.other_test.add_event(event),
-            false => self.test.add_event(event),
+            true => overlap.other_test.add_event(copies),
+            false => self.test.add_event(copies),
         }
         let repeats = (members.into_iter()).filter(|member| !overlap.add_member(*member, is_other));
         Repeats(repeats.map(|member| member.group_id).collect())

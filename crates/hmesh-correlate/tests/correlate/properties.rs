@@ -501,6 +501,25 @@ fn a_node_that_acknowledged_one_second_in_two_releases_is_its_only_source() {
 }
 
 #[test]
+fn a_node_holds_the_events_to_which_release_0_1_gave_the_same_fingerprint() {
+    let rules = compile_rule("type: event_count, rules: [a], timespan: 1h, condition: {gte: 8}");
+    // Node 1 acknowledges `old_ids` under release 0.1, and 4..8 later. Node 2 has 0..4.
+    for (old_ids, is_episode) in [(0..4, false), (1..5, true), (4..8, true)] {
+        let (mut origins, mut facts) = (Origins::new(&rules), Vec::new());
+        let mut acknowledge = |node, id: u32| {
+            origins.acknowledge_event(node, START_MS, &format!(r#""kind":"a","event.id":"{id}""#))
+        };
+        facts.extend(old_ids.clone().flat_map(|id| acknowledge(1, id)));
+        for fact in &mut facts {
+            fact.contribution.provenance = Provenance::default();
+        }
+        facts.extend((0..8).flat_map(|id| acknowledge(if id < 4 { 2 } else { 1 }, id)));
+        let witnesses = collect_witnesses(&mut create_engine(&rules, &facts));
+        assert_eq!(!witnesses.is_empty(), is_episode, "{old_ids:?}");
+    }
+}
+
+#[test]
 fn the_larger_group_of_a_second_counts_and_proves_its_episode() {
     let rules = compile_rule("type: event_count, rules: [a], timespan: 1h, condition: {gte: 101}");
     let mut origins = Origins::new(&rules);
