@@ -1,16 +1,21 @@
 # T270: a disk that is lost during a flood takes acknowledged events that an episode needs
 - Class: L
-- State: open
+- State: fixed
 - Found by: the core tester, a model
-- Test: expected to fail: `crates/hmesh-proto/src/tests/known_bugs.rs`: `the_end_of_a_running_flood_survives_the_loss_of_its_disk`
-- Rerun: `flood_disk_loss` failed twice for the tester; nothing changed
-- Cost: none
-- Remaining: up to 10 minutes of a running flood are on one disk only. If that disk is lost, an episode of the next window that needs the flood's end is missed
+- Test: `crates/hmesh-proto/src/tests/flood_backup.rs`: `the_end_of_a_running_flood_survives_the_loss_of_its_disk`, `a_flood_survives_its_node_and_any_second_one_and_a_restart_of_the_rest`, `a_new_backup_of_an_emptied_node_does_not_replace_its_former_one`, `a_holder_that_loses_its_disk_or_dies_is_given_the_backup_or_replaced`, `a_backup_is_small_and_unpublished_while_its_origin_runs`, `a_backup_that_is_published_in_a_network_partition_can_be_continued`, `a_holder_publishes_only_what_the_sender_has_signed_as_its_flood_log`
+- Rerun: `flood_disk_loss` failed on 0.2.1 and passes now
+- Cost: two new messages inside a site, and state values named `flood-backup-N`. A flooded node keeps links to two members, and sends each one message every 2 s, which they sync. A node that fails or is cut off for 10 s in a flood has a few more sets published. Over 2 MiB of unreleased entries are released instead, which thins less
+- Upgrade: nodes of 0.2.0 and 0.2.1 skip the messages and count them as `message_unknown`, so a flood has this protection once its site is upgraded
 
 The newest sufficient set of a flood is released when its slice ends, when the flood pauses, and every 10 minutes. P4 needs it on
-other disks after 5 s. The flood's first events are published, so the episode of its own window is not affected.
+other disks after 5 s. The flood's first events are published, so the episode of its own window was not affected.
 
-Releasing the set every 4 s was tried. It passes the test, but undoes thinning, which P9 needs: a scanner at one event a second had
-3,600 of 3,600 events published, and one under the built-in pack 35,959 of 36,000. Five existing tests failed, so it was not kept.
+Every 2 s, the origin now appends the new members of its unreleased sets to a *backup*: a flood log that it signs but does not hold.
+Two members store that outside their logs, so nothing crosses the tree or the uplink. The origin ends a backup 4 s after a release, or after
+it has started a shorter one. A member that gets no update for 10 s adds the backup to its logs. From there it spreads like any flood log, also to
+earlier releases, and the origin need not return.
 
-Not tried: copying the withheld log to two peers of the site. Only the origin can sign a release, so that helps only if it returns.
+A backup has only observations that its origin has acknowledged and may release at any time. So publishing one needlessly inflates nothing.
+
+An earlier attempt released the set every 4 s. It passed the test, but undid thinning, which P9 needs: a scanner at one event a second had
+3,600 of 3,600 events published, and one under the built-in pack 35,959 of 36,000.

@@ -1,11 +1,11 @@
 # T309: one host alerts if the upgrade from 0.1 splits one second's events, and a second collector gets the first part
 - Class: W
-- State: open
+- State: partly fixed
 - Found by: an operator tester, a model
-- Test: expected to fail: `crates/hmesh-correlate/tests/correlate/properties.rs`: `a_node_that_acknowledged_one_second_in_two_releases_is_its_only_source`
-- Rerun: not rerun; its check is `upgrade_copies`
-- Cost: none
-- Remaining: one host alerts if a node acknowledged some events of one second under 0.1 and the others after its upgrade, and another upgraded node gets the first ones. The score is right
+- Test: `crates/hmesh-correlate/tests/correlate/properties.rs`: `a_node_holds_the_events_to_which_release_0_1_gave_the_same_fingerprint`; expected to fail: `a_node_that_acknowledged_one_second_in_two_releases_is_its_only_source`
+- Rerun: not rerun; its check, `upgrade_copies`, sends text lines, which are not fixed
+- Cost: a search tests each fact's version once more; not measured
+- Remaining: one host alerts if a node acknowledged some events of one second under 0.1 and the others after its upgrade, and another upgraded node gets the first ones. That now needs text lines, JSON events whose fingerprint or millisecond differs between the releases, or a nested rule. The score is right
 
 Take events A and B of one second, with equal values in every field that rules use. Node 1 logs one entry under 0.1 and then B under 0.2. Node 2 logs A under 0.2.
 
@@ -15,4 +15,7 @@ Take events A and B of one second, with equal values in every field that rules u
 The logs of the two executions differ only in the fingerprint of the 0.1 entry. For a text line, that is another hash than 0.2's, over text that no entry holds. So for any logs of the first execution, other
 lines give the same logs in the second, and no decider or verifier of the logs can answer both rightly. hmesh alerts in both, so it misses no episode.
 
-The proof does not cover JSON events to which both releases give one fingerprint, nor a decider that fetches node 2's original lines and hashes them as 0.1 did. No code was tried for either.
+The proof does not cover JSON events to which both releases give one time and fingerprint. A search now counts such entries as copies in the test by node.
+The check of a verdict does not, so the verdicts of 0.2.0 and 0.2.1 stay valid. The separate test of an inner correlation is unchanged.
+
+A decider could also fetch node 2's original lines and hash them as 0.1 did. That was not tried: it needs 0.1's parser, and those lines are cut at 8 KiB and may be deleted.
