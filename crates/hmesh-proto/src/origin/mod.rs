@@ -16,7 +16,7 @@ use self::translation::Translator;
 use self::withheld::WithheldLogs;
 use crate::api::{Output, SubmissionId, SubmitError};
 use crate::context::Context;
-use crate::log::{Position, Stream, encode_observation};
+use crate::log::{Coverage, Position, Stream, encode_observation};
 
 pub struct Origin {
     thinner: ObservationThinner,
@@ -157,6 +157,13 @@ impl Origin {
         let log = context.close_log(context.identity.site, Stream::Withheld);
         self.release_all_observations(context);
         self.withheld.store_checkpoint(context, log);
+    }
+
+    /// Returns the withheld entries, without the logs that are known to precede `time_ms`.
+    pub fn select_withheld_since(&self, context: &Context, time_ms: i64) -> Coverage {
+        context.logs.select_held(context.identity.site, |log| {
+            log.stream == Stream::Withheld && !self.withheld.is_older(log, time_ms)
+        })
     }
 
     /// Starts thinning again what earlier runs withheld and did not close.

@@ -20,6 +20,7 @@ mod messages;
 mod networks;
 mod notices;
 mod outlines;
+mod own_flood;
 mod pack_transfer;
 mod partial_views;
 mod parts;
