@@ -2,8 +2,8 @@
 - Class: L
 - State: fixed
 - Found by: the core tester, a model
-- Test: `crates/hmesh-proto/src/tests/flood_backup.rs`: `the_end_of_a_running_flood_survives_the_loss_of_its_disk`, `a_flood_survives_its_node_and_any_second_one_and_a_restart_of_the_rest`, `a_new_backup_of_an_emptied_node_does_not_replace_its_former_one`, `a_holder_that_loses_its_disk_or_dies_is_given_the_backup_or_replaced`, `a_backup_is_small_and_unpublished_while_its_origin_runs`, `a_backup_that_is_published_in_a_network_partition_can_be_continued`, `a_holder_publishes_only_what_the_sender_has_signed_as_its_flood_log`
-- Rerun: `flood_disk_loss` failed on 0.2.1 and passes now
+- Test: `crates/hmesh-proto/src/tests/flood_backup.rs`: `the_end_of_a_running_flood_survives_the_loss_of_its_disk`, `a_flood_survives_its_node_and_any_second_one_and_a_restart_of_the_rest`, `a_new_backup_of_an_emptied_node_does_not_replace_its_former_one`, `a_holder_that_loses_its_disk_or_dies_is_given_the_backup_or_replaced`, `a_backup_is_small_and_unpublished_while_its_origin_runs`, `a_backup_that_is_published_in_a_network_partition_can_be_continued`, `a_holder_publishes_only_what_the_sender_has_signed_as_its_flood_log`, `a_holder_limits_the_backups_of_one_sender_and_deletes_them_after_their_publication`, `the_backup_of_a_revoked_node_is_not_published`
+- Rerun: `flood_disk_loss` failed on 0.2.1 and passes now. So does `flood_mixed_versions`, in which the origin never returns and the deciding site runs mostly 0.2.1. `unthinned_flood`, `vessel_scanner` and `flood_durability` pass
 - Cost: two new messages inside a site, and state values named `flood-backup-N`. A flooded node keeps links to two members, and sends each one message every 2 s, which they sync. A node that fails or is cut off for 10 s in a flood has a few more sets published. Over 2 MiB of unreleased entries are released instead, which thins less
 - Upgrade: nodes of 0.2.0 and 0.2.1 skip the messages and count them as `message_unknown`, so a flood has this protection once its site is upgraded
 
@@ -16,6 +16,7 @@ it has started a shorter one. A member that gets no update for 10 s adds the bac
 earlier releases, and the origin need not return.
 
 A backup has only observations that its origin has acknowledged and may release at any time. So publishing one needlessly inflates nothing.
+A member stores at most 16 MiB of one sender, on disk and in memory, and deletes a backup 3 minutes after its publication.
 
 An earlier attempt released the set every 4 s. It passed the test, but undid thinning, which P9 needs: a scanner at one event a second had
 3,600 of 3,600 events published, and one under the built-in pack 35,959 of 36,000.

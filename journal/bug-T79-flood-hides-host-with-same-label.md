@@ -3,7 +3,7 @@
 - State: partly fixed
 - Found by: the core tester, a model
 - Test: `crates/hmesh-correlate/tests/correlate/sources.rs`: `a_flood_hides_no_events_of_a_site_that_shares_none`, and in `contract.rs`, `a_flood_stands_for_no_later_event_of_another_site`; `crates/hmesh-proto/src/tests/own_flood.rs`: `a_flood_hides_no_other_host_of_its_site`, `a_new_event_counts_after_copies_of_withheld_ones`, `copies_of_published_or_withheld_events_are_no_second_source`, `a_copy_is_no_second_source_if_the_flooded_node_lags`, `a_copy_is_no_second_source_after_the_withheld_log_is_lost`. Expected to fail: `two_floods_of_one_site_are_two_sources`, and in `sources.rs`, `a_collector_that_joins_a_flood_in_another_site_is_no_second_source`
-- Rerun: `flood_hides_other_site` failed before and passes now
+- Rerun: `flood_hides_other_site` failed before and passes now. `flood_mixed_versions`, with both hosts in one site, failed on 0.2.1 and passes now. `redundant_stream` still passes
 - Cost: one lookup in a key's list of sites for each evaluated event; not measured. If one host logs to collectors in two sites, and the second starts to receive in the middle of a flood, that host now raises an alert, as it could in 0.1. A node that has been flooded reads up to 4,096 facts twice for each candidate that is no episode, at most every 12 s, and for a flooded key with a peer's events up to 262,144 withheld entries; not measured. One host now alerts if a second collector of its site gets under 65 events of its flood, and the flooded one lacks any of those 12 s later, as it would without a flood
 - Remaining: a flood still hides a second host in its own site if that host has the same first label, or if only one of the two is named by its address, but only if both nodes are flooded, the flooded one has restarted or is down, the episode needs more of the flood than its first 64 events, or a read limit is exceeded. It does across sites if each of them shares an event with another site
 

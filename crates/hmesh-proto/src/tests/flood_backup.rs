@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
 
+use super::revocation::build_revocation;
 use super::*;
 use crate::wire::SiteMessage;
 
@@ -167,4 +168,49 @@ fn a_holder_publishes_only_what_the_sender_has_signed_as_its_flood_log() {
     assert_eq!(count_accepted(2, Stream::Flood, true), 0);
     assert_eq!(count_accepted(1, Stream::Evidence, true), 0);
     assert_eq!(count_accepted(1, Stream::Flood, false), 0);
+}
+
+fn count_stored_bytes(fleet: &mut Fleet, host: HostIndex) -> usize {
+    let storage = &mut fleet.get_mesh(host).context.logs.storage;
+    let values = (0..).map_while(|index| storage.load_state(&format!("flood-backup-{index}")));
+    // An unused value has a version and a tag.
+    values.map(|value| value.len() - 2).sum()
+}
+
+#[test]
+fn a_holder_limits_the_backups_of_one_sender_and_deletes_them_after_their_publication() {
+    for (update_bytes, update_count, stored_count) in [(1 << 20, 20, 16), (100, 1100, 1024)] {
+        let mut fleet = Fleet::start(&[("port", 2)]);
+        for epoch in 0..update_count {
+            let message = Message::Site(SiteMessage::FloodBackup {
+                epoch,
+                first_sequence: 0,
+                pieces: vec![0xff; update_bytes].into(),
+            });
+            fleet.inject_payload(1, 0, Payload::Message(message));
+        }
+        fleet.run_for(TIMELY_MS);
+        let stored_bytes = count_stored_bytes(&mut fleet, 0);
+        let expected_bytes = stored_count * update_bytes..stored_count * (update_bytes + 64);
+        assert!(expected_bytes.contains(&stored_bytes), "{stored_bytes}");
+        fleet.run_for(4 * REPAIR_MS);
+        assert_eq!(count_stored_bytes(&mut fleet, 0), 0);
+    }
+}
+
+#[test]
+fn the_backup_of_a_revoked_node_is_not_published() {
+    for is_revoked in [false, true] {
+        let mut fleet = Fleet::start(&[("port", 3)]);
+        run_flood(&mut fleet, &build_key(SMALL_RULE, "target"), 0..20);
+        let published_count = count_published_events(&mut fleet, 1);
+        fleet.stop_host(0);
+        if is_revoked {
+            let command = build_revocation(fleet.get_identity(0), false);
+            fleet.submit_command(1, command).unwrap();
+        }
+        fleet.run_for(REPAIR_MS);
+        let is_published = count_published_events(&mut fleet, 1) > published_count;
+        assert_eq!(is_published, !is_revoked);
+    }
 }
