@@ -14,3 +14,6 @@ The fleet's CA signs a renewal itself, so the new certificate no longer names th
 It also writes to the authority that `HMESH_CA` or `--ca` names, wherever the certificate is.
 
 The rest has no fix while the CA is offline. A revocation on another machine, or by 0.1, leaves the CA's directory and the arguments of `ca renew` exactly as they are without it, and then the renewal must succeed.
+
+The nodes cannot refuse such a certificate instead. It could name the former issuer, but a renewal *before* that issuer's revocation must stay valid: that is how the office adopts a node that was enrolled at sea.
+Only the clocks of two unconnected machines order the two. A renewal after the revocation, and one before it with a clock that is ahead, are the same bytes, and refusing the second would void an honest node's history.

@@ -155,7 +155,7 @@ pub struct RevokeArguments {
 
 /// Revokes a key and keeps the history that the server knows or that its site holds.
 pub fn revoke_key(arguments: RevokeArguments) -> anyhow::Result<()> {
-    let (mut revoked, mut new_positions) = (None, None);
+    let (mut revoked, mut new_positions) = (None, Vec::new());
     let directories = [
         arguments.operator.operator_directory.clone(),
         arguments.certificate.with_file_name(""),
@@ -172,13 +172,17 @@ pub fn revoke_key(arguments: RevokeArguments) -> anyhow::Result<()> {
             if identity.role == Role::Operator {
                 // This fails at a server that cannot know the operator's commands.
                 let export = client.fetch_bytes("/v1/control/revocations").await?;
-                if arguments.void_history {
-                    retained = ControlCommand::list_signed_revocations(
+                let cache = RetainedCommands::for_revocations(&directories, identity.public_key);
+                let revocations =
+                    cache.merge_positions(ControlCommand::list_signed_revocations(
                         trust_root,
                         &export,
                         identity.public_key,
-                    )?;
+                    )?)?;
+                if arguments.void_history {
+                    retained.clone_from(&revocations);
                 }
+                new_positions.push((cache, revocations));
             }
             // No node has such a name. It keeps the list from being an upper bound, while the
             // absence of the authority's own name shows that the other nodes' history is void.
@@ -202,7 +206,7 @@ pub fn revoke_key(arguments: RevokeArguments) -> anyhow::Result<()> {
             if identity.role == Role::Operator && !arguments.void_history {
                 let cache = RetainedCommands::new(&directories, identity.public_key);
                 retained = cache.merge_positions(retained)?;
-                new_positions = Some((cache, retained.clone()));
+                new_positions.push((cache, retained.clone()));
             }
             let history = if origins.is_empty() {
                 match retained.len() {
@@ -228,10 +232,12 @@ pub fn revoke_key(arguments: RevokeArguments) -> anyhow::Result<()> {
             };
             Ok(Submission::new(command, summary))
         })?;
-    if let Some((cache, positions)) = new_positions
-        && let Err(error) = cache.store_positions(&positions)
-    {
-        eprintln!("warning: a repeat at a cut-off server may undo this key's commands: {error:#}");
+    for (cache, positions) in new_positions {
+        if let Err(error) = cache.store_positions(&positions) {
+            eprintln!(
+                "warning: a repeat at a cut-off server may undo this key's commands: {error:#}"
+            );
+        }
     }
     // The authority's directory may be read-only, and the revocation is in force all the same.
     if let Some(identity) = revoked {

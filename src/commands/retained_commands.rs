@@ -1,7 +1,8 @@
 //! Remembers which commands of an operator its revocation has retained.
 //!
 //! A key that revokes itself keeps only what all its revocations retain, so that a thief cannot add
-//! to it. A repeat at a cut-off server must therefore also retain the commands that this server lacks.
+//! to it, and so does a key whose history is voided.
+//! A repeat at a cut-off server must therefore also retain the commands that this server lacks.
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
@@ -23,6 +24,14 @@ impl RetainedCommands {
         Self {
             directories: directories.to_vec(),
             file_name: format!(".retained-{revoked_key}.json"),
+        }
+    }
+
+    /// Holds only the key's revocations of other keys, which are all that `--void-history` retains.
+    pub fn for_revocations(directories: &[PathBuf], revoked_key: PublicKey) -> Self {
+        Self {
+            file_name: format!(".retained-revocations-{revoked_key}.json"),
+            ..Self::new(directories, revoked_key)
         }
     }
 

@@ -64,3 +64,22 @@ fn only_an_unrevoked_operator_of_the_fleet_publishes_rules() {
         "not signed by a valid operator",
     );
 }
+
+#[test]
+fn a_repeated_void_of_an_operator_keeps_the_revocations_that_its_server_lacks() {
+    let fleet = Fleet::start(&[("port", 1, 1)]);
+    let (cluster, node) = (&fleet.cluster, "port-01-001");
+    let revoke_key = |name: &str, options: &str| {
+        let arguments =
+            format!("revoke keys/{name}/certificate.pem --operator keys/operator{options}");
+        expect_success(fleet.build_api_command(node, &arguments).output().unwrap())
+    };
+    revoke_key("console", "");
+    let first = revoke_key("operator", " --void-history");
+    assert!(first.contains("except 1 revocations"), "{first}");
+    let member = [fleet.find_member(node)];
+    cluster.kill(&cluster.get_local_members()).unwrap();
+    cluster.wipe(&member).unwrap();
+    cluster.start(&member).unwrap();
+    assert_eq!(revoke_key("operator", " --void-history"), first);
+}

@@ -251,6 +251,9 @@ pub enum VerdictOutcome {
         /// The id of the verdict's alert, if its only fault is that a revocation voids it.
         voided_alert_id: Option<String>,
     },
+    /// The stored verdicts have been reported again under one set of revocations. The position stands
+    /// for that set. A start whose reported positions lack it reports them again.
+    RevocationsApplied,
 }
 
 impl VerdictOutcome {

@@ -364,6 +364,7 @@ impl<'a> World<'a> {
                             reason,
                         });
                     }
+                    VerdictOutcome::RevocationsApplied => {}
                 },
                 Output::RulesChanged(_)
                 | Output::LinesRequested { .. }

@@ -32,7 +32,7 @@ impl Queue {
                     *count += 1;
                     *count
                 }
-                VerdictOutcome::Quarantined { .. } => {
+                VerdictOutcome::Quarantined { .. } | VerdictOutcome::RevocationsApplied => {
                     quarantine_count += 1;
                     0
                 }

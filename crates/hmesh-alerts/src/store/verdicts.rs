@@ -100,6 +100,7 @@ pub fn store_verdicts(
                 }
                 quarantine_verdict(transaction, verdict, origin, reason)?;
             }
+            VerdictOutcome::RevocationsApplied => {}
         }
     }
     let final_verdicts = verdicts.iter().filter(|verdict| verdict.outcome.is_final());

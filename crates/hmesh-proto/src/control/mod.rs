@@ -329,6 +329,26 @@ impl Control {
         }
     }
 
+    fn append_answers(&mut self, context: &mut Context, answers: &[Vec<u8>]) {
+        for record in answers {
+            let result =
+                decode_record(record).and_then(|(piece, _)| self.append_piece(context, &piece));
+            if result.is_err() {
+                context.count_drop("retained_history_over_limit");
+            }
+        }
+    }
+
+    /// Retains what this node has deferred because it learned of a revocation right after its start.
+    fn retain_deferred_history(&mut self, context: &mut Context) {
+        let answers =
+            revocation::sign_deferred_history(context, &self.records, &mut self.history_knowledge);
+        if !answers.is_empty() {
+            self.append_answers(context, &answers);
+            self.apply_records(context);
+        }
+    }
+
     fn apply_revocations(&mut self, context: &mut Context, new_logs: &[LogId]) {
         let former_revocations = context.logs.trust.revocations.clone();
         let former_hash = context.logs.trust.voided_keys_hash;
@@ -337,15 +357,9 @@ impl Control {
             context,
             &self.records,
             new_logs,
-            &self.history_knowledge,
+            &mut self.history_knowledge,
         );
-        for record in &answers {
-            let result =
-                decode_record(record).and_then(|(piece, _)| self.append_piece(context, &piece));
-            if result.is_err() {
-                context.count_drop("retained_history_over_limit");
-            }
-        }
+        self.append_answers(context, &answers);
         if !answers.is_empty() {
             update_revocations(&self.records, &mut context.logs.trust);
         }
@@ -430,6 +444,7 @@ impl Control {
 
     /// Applies the new records, and fetches more from the peers whose hash differs.
     pub fn reconcile_control(&mut self, context: &mut Context, is_gateway: bool) {
+        self.retain_deferred_history(context);
         self.close_rejected_connections(context);
         if !self.new_logs.is_empty() {
             self.apply_records(context);

@@ -134,6 +134,15 @@ pub struct HistoryKnowledge {
     synchronized_peers: Vec<Arc<Identity>>,
     /// The peer that sent the newest control records, unless a client did.
     pub last_sender: Option<Arc<Identity>>,
+    deferred_answers: Vec<DeferredAnswer>,
+}
+
+/// What a node that has just started retains of a key, unless its site turns out to have answered.
+struct DeferredAnswer {
+    public_key: PublicKey,
+    /// The ends of what it held when it learned of the revocation.
+    ends: Vec<Position>,
+    due_ms: i64,
 }
 
 impl HistoryKnowledge {
@@ -210,7 +219,7 @@ pub fn sign_held_history(
     context: &mut Context,
     records: &Records,
     new_logs: &[LogId],
-    history_knowledge: &HistoryKnowledge,
+    history_knowledge: &mut HistoryKnowledge,
 ) -> Vec<Vec<u8>> {
     if context.identity.role != Role::Node
         || context.logs.trust.is_revoked(&context.identity)
@@ -257,16 +266,57 @@ pub fn sign_held_history(
         // A repeated revocation must not retain what has arrived since the first.
         let mut origins = revocation.origins.to_vec();
         origins.retain(|origin| answered_origins.insert((key, *origin)));
-        for end in candidates.iter_log_ends() {
-            if origins.contains(&end.log.origin)
-                && may_retain(&revocations, key, end.log)
-                && (context.logs.get_origin(end.log))
-                    .is_some_and(|origin| is_signed_under(&origin, key))
-            {
-                answers.entry(key).or_default().push(end);
-            }
+        let mut select_ends = |coverage: &Coverage| {
+            Vec::from_iter(coverage.iter_log_ends().filter(|end| {
+                origins.contains(&end.log.origin)
+                    && may_retain(&revocations, key, end.log)
+                    && (context.logs.get_origin(end.log))
+                        .is_some_and(|origin| is_signed_under(&origin, key))
+            }))
+        };
+        let (ends, held_ends) = (select_ends(candidates), select_ends(&revoked));
+        if is_first_of_site
+            && history_knowledge.first_start_ms <= record.issued_at_ms
+            && held_ends != ends
+        {
+            history_knowledge.deferred_answers.push(DeferredAnswer {
+                public_key: key,
+                ends: held_ends,
+                due_ms: context.clock_ms + PEER_CONTACT_TIMEOUT_MS,
+            });
+        }
+        if !ends.is_empty() {
+            answers.entry(key).or_default().extend(ends);
         }
     }
+    sign_answers(context, answers)
+}
+
+/// Returns the signed `Retain` records of the due deferred answers that no other member has given.
+pub fn sign_deferred_history(
+    context: &Context,
+    records: &Records,
+    history_knowledge: &mut HistoryKnowledge,
+) -> Vec<Vec<u8>> {
+    let identity = &context.identity;
+    let is_answered = |key: PublicKey| {
+        iter_valid_records(records, &context.logs.trust).any(|(_, record)| {
+            record.signer.site == identity.site
+                && record.signer.public_key != identity.public_key
+                && matches!(record.command, ControlCommand::Retain { public_key, .. } if public_key == key)
+        })
+    };
+    let answers = (history_knowledge.deferred_answers)
+        .extract_if(.., |answer| answer.due_ms <= context.clock_ms)
+        .filter(|answer| !is_answered(answer.public_key))
+        .map(|answer| (answer.public_key, answer.ends));
+    sign_answers(context, answers)
+}
+
+fn sign_answers(
+    context: &Context,
+    answers: impl IntoIterator<Item = (PublicKey, Vec<Position>)>,
+) -> Vec<Vec<u8>> {
     let mut signed = Vec::new();
     for (public_key, ends) in answers {
         let empty_answer = ends.is_empty().then_some(&[][..]);

@@ -183,6 +183,8 @@ impl Fleet {
         while let Some(output) = self.get_mesh(host).poll_output(now) {
             match output {
                 Output::Network(command) => self.execute_command(host, command),
+                Output::Verdict { outcome, .. }
+                    if *outcome == VerdictOutcome::RevocationsApplied => {}
                 Output::Verdict { position, outcome } => {
                     self.hosts[host].outcomes.insert(position, *outcome);
                 }

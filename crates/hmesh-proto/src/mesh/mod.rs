@@ -39,7 +39,7 @@ use crate::outline::{OutlineRelay, Outliner, WindowRequester};
 use crate::proof_server::ProofServer;
 use crate::replicas::Replicas;
 use crate::replication::Replicator;
-use crate::reporter::{Reporter, reports_site};
+use crate::reporter::{Reporter, get_revocation_marker, reports_site};
 use crate::retention::Retention;
 use crate::ring::{FeedServer, Notifier, Proposer, RingOwner};
 use crate::route_check::RouteCheck;
@@ -160,6 +160,14 @@ impl Mesh {
     pub fn report_stored(&mut self, reported: &Coverage) {
         self.replicas.verdicts.reset_committed(reported.clone());
         self.queue_stored_reports(reported, ReportQueue::Backlog);
+        // The alerts may come from a backup that precedes a revocation.
+        if !self.context.logs.trust.revocations.is_empty()
+            && !reported.contains(get_revocation_marker(&self.context))
+        {
+            let mut unreported = self.context.logs.held.clone();
+            unreported.subtract(reported);
+            self.queue_stored_reports(&unreported, ReportQueue::Revocation);
+        }
     }
 
     /// Reports that every [`Output::Verdict`] so far is durable. A console gives receipts only for those.
@@ -174,6 +182,9 @@ impl Mesh {
             .filter(|(log, _)| log.stream.is_verdict() && reports_site(&self.context, log.site))
             .collect();
         unreported.subtract(reported);
+        if queue == ReportQueue::Revocation {
+            unreported.insert_position(get_revocation_marker(&self.context));
+        }
         // What storage returns may exist only in the page cache, so it too waits for a sync.
         self.context.durability.next_batch.verdicts[queue as usize] = unreported;
         self.context.schedule_sync(0);

@@ -152,6 +152,12 @@ impl WithheldLogs {
             self.pass = None;
             return true;
         };
+        // A former key of this name is another source, so this one must not sign its events.
+        let own_key = context.identity.public_key;
+        if (context.logs.get_origin(log)).is_some_and(|origin| origin.public_key != own_key) {
+            pass.finished.push(log);
+            return true;
+        }
         let is_closed = self.checkpoint.closed_ms.contains_key(&log);
         let mut published = Vec::new();
         for index in indexes.by_ref().take(CHUNKS_PER_SLICE) {

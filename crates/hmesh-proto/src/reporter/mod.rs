@@ -2,14 +2,15 @@
 
 mod completion;
 
-use hmesh_identity::{Role, SiteId};
+use hmesh_identity::{NodeId, Role, SiteId};
 
 use self::completion::Completions;
 use crate::alert::VerdictOutcome;
 use crate::api::Output;
 use crate::context::{Context, MAX_CLOCK_SKEW_MS, ReportQueue};
 use crate::decider::{Decider, Tier};
-use crate::log::{Position, Stream};
+use crate::encoding::compute_hash;
+use crate::log::{LogId, Position, Stream};
 use crate::replicas::Replicas;
 use crate::ring::RingOwner;
 use crate::verdict::{CheckedVerdict, Verdict, has_later_version};
@@ -25,6 +26,18 @@ pub struct Reporter {
 /// Whether this process lists the alerts in the logs of `site`.
 pub fn reports_site(context: &Context, site: SiteId) -> bool {
     context.identity.role == Role::Console || site == context.identity.site
+}
+
+/// Returns the position of the [`VerdictOutcome::RevocationsApplied`] of the current revocations. It
+/// sorts after every verdict, and no log has it.
+pub fn get_revocation_marker(context: &Context) -> Position {
+    let log = LogId {
+        site: SiteId(u32::MAX),
+        stream: Stream::Control,
+        origin: NodeId(u64::MAX),
+        epoch: compute_hash(&context.logs.trust.revocations),
+    };
+    Position { log, sequence: 0 }
 }
 
 /// Checks no signature of the verdict. A console's alert also has the sources that a sample omits.
@@ -95,7 +108,12 @@ impl Reporter {
             .take(REPORTED_PER_SLICE)
             .collect();
         for (queue, position) in &positions {
-            if let Some(entry) = context.logs.read_entry(*position)
+            if position.log.stream == Stream::Control {
+                context.outputs.push_back(Output::Verdict {
+                    position: *position,
+                    outcome: Box::new(VerdictOutcome::RevocationsApplied),
+                });
+            } else if let Some(entry) = context.logs.read_entry(*position)
                 && (*queue != ReportQueue::Revocation || may_cite_revoked_key(context, &entry))
             {
                 self.report_verdict(context, replicas, ring, decider, *position, entry);

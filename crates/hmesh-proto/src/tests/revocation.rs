@@ -648,7 +648,7 @@ fn a_vessel_accepts_no_counter_revocation_from_a_node_that_was_revoked_ashore() 
 #[test]
 fn a_restarted_node_retains_the_history_of_its_revoked_gateway() {
     // A third node is enrolled but stopped, or the link returns right after the restart.
-    for (node_count, delay_ms) in [(3, 30_000), (2, 3000)] {
+    for (node_count, delay_ms) in [(3, 30_000), (2, 3000), (3, 3000)] {
         let mut fleet = Fleet::start(&[("port", 1), ("vessel", node_count)]);
         fleet.run_for(REPAIR_MS);
         let mut hosts = Vec::from_iter(1..=node_count);
@@ -735,4 +735,29 @@ fn a_node_with_a_new_disk_retains_the_history_of_its_only_peer() {
     fleet.run_for(REPAIR_MS);
     let has_alert = fleet.has_verified_alert(fleet.console, &key);
     assert!(has_alert, "the only holder has retained nothing");
+}
+
+#[test]
+fn alerts_from_a_backup_are_marked_for_a_later_revocation() {
+    let (mut fleet, key) = (
+        Fleet::start(&[("port", 3)]),
+        build_key(SMALL_RULE, "target"),
+    );
+    fleet.submit_events(1, &key, 0..2);
+    fleet.submit_events(2, &key, 2..3);
+    fleet.expect_alert(&key, TIMELY_MS);
+    revoke_at_console(&mut fleet, 2, true);
+    let console = fleet.console;
+    let mut reported = crate::Coverage::default();
+    (fleet.hosts[console].outcomes.keys()).for_each(|position| reported.insert_position(*position));
+    let restore_alerts = |fleet: &mut Fleet, reported: &crate::Coverage| {
+        fleet.hosts[console].outcomes.clear();
+        fleet.apply_input(console, |mesh, _| mesh.report_stored(reported));
+        fleet.run_for(TIMELY_MS);
+        Vec::from_iter((fleet.list_alerts(console, &key).iter()).map(|alert| alert.revoked))
+    };
+    assert!(restore_alerts(&mut fleet, &reported).contains(&true));
+    let marker = crate::reporter::get_revocation_marker(&fleet.get_mesh(console).context);
+    reported.insert_position(marker);
+    assert!(restore_alerts(&mut fleet, &reported).is_empty());
 }

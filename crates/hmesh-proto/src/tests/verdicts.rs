@@ -26,7 +26,7 @@ impl Fleet {
         (self.hosts[self.console].outcomes.values())
             .filter_map(|outcome| match outcome {
                 VerdictOutcome::Quarantined { reason, .. } => Some(reason.clone()),
-                VerdictOutcome::Accepted { .. } => None,
+                _ => None,
             })
             .collect()
     }

@@ -202,3 +202,20 @@ fn a_replacement_node_signs_nothing_from_an_inherited_withheld_log() {
         fleet.expect_no_alert(&key, TIMELY_MS);
     }
 }
+
+#[test]
+fn a_new_key_of_the_same_name_signs_nothing_from_the_former_withheld_log() {
+    let (mut fleet, key) = start_flooded_fleet(START_MS);
+    fleet.run_for(1000);
+    let former = fleet.get_identity(0).clone();
+    fleet.hosts[0].credentials = AUTHORITY.issue_credentials(
+        &former.name,
+        "port",
+        former.role,
+        former.uplink,
+        [7; 32],
+        former.expires_ms,
+    );
+    fleet.restart_host(0);
+    fleet.expect_no_alert(&key, REPAIR_MS);
+}
