@@ -11,9 +11,14 @@ A site decides from its own index, which has no other site's copies. The ring ha
 
 While the site is cut off, [no fix exists](bug-U5b-copy-as-second-source.md).
 
-One attempt for a connected site failed. A site that has a link to another shore site left a witness of one host to the ring, and the ring decided it. This bug's test then passed, but the ring
+Two attempts for a connected site failed. In the first, a site that has a link to another shore site left a witness of one host to the ring, and the ring decided it. This bug's test then passed, but the ring
 also decided from the partial evidence of an unreachable site: both tests `an_unreachable_sites_witness_of_one_host_hides_no_…` got a false alert. By reading, the episode would also wait for as long as
 its owners run 0.2.0, which leaves that witness to the site.
 
-Asking the ring was not tried. It needs a new request that every standby
-decider of the site can make, with proofs of the copies; release 0.1's copy lookups were removed for their stalls.
+In the second, a decider with a witness of one host asked every other shore site for the key's proven facts, with the request that consoles use and a timeout of 1 s.
+It wrote no verdict if one node there had all of its site's events. This bug's test passed, with a site of three nodes. In sites of 5, 12 and 40 the false alert
+still came: a veto leaves no verdict that cancels the standbys, and the first standby that is no delegate got no link to another site in time.
+
+Relaying their requests through the delegates was not built. Each standby asks again at each later event: three nodes sent 33 requests to one site for one episode and 10 more events.
+By extrapolation, that is 7,000 for each event in a site of 500 with 14 other shore sites, in exactly the deployment that has this bug. Asking the ring's owners needs the same relay.
+A logged veto would avoid that, but it is a new kind of entry, which standbys of earlier releases ignore.
