@@ -3,11 +3,13 @@
 //! Syslog has no acknowledgement, and a write to a connection whose peer has died succeeds. So each
 //! batch has its own connection, and counts as delivered only when the receiver acknowledges our close
 //! and sends its own: a receiver that closes with unread data resets the connection instead.
+//! A proxy without a backend reads the batch and closes too, but does not wait for our close. So the
+//! connection first stays open for a *hold time*.
 
 use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -23,7 +25,7 @@ use url::{Host, Url};
 
 use super::cef::format_cef;
 use super::udp::send_datagrams;
-use super::{CONNECT_TIMEOUT, DeliveryFailure, OutputConfig, Protocol, SEND_TIMEOUT};
+use super::{CONNECT_TIMEOUT, DeliveryFailure, FailureKind, OutputConfig, Protocol, SEND_TIMEOUT};
 use crate::tls::build_client_config;
 
 /// "Security/authorization messages" in RFC 5424.
@@ -31,6 +33,12 @@ const FACILITY: u8 = 4;
 /// From informational (6) to critical (2), indexed by level rank.
 const SEVERITIES: [u8; 5] = [6, 5, 4, 3, 2];
 const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Covers a proxy whose one attempt to connect is refused.
+const SHORT_HOLD_TIME: Duration = Duration::from_millis(200);
+/// Covers HAProxy's three retries, which are one second apart.
+const LONG_HOLD_TIME: Duration = Duration::from_secs(4);
+/// A close after this long may be a proxy's, after its retries.
+const SLOW_CLOSE_TIME: Duration = Duration::from_secs(1);
 
 enum SyslogTransport {
     Udp,
@@ -43,6 +51,8 @@ pub struct SyslogSender {
     address: (String, u16),
     host_name: String,
     batch_limit: AtomicUsize,
+    /// Whether the receiver has closed first after [`SHORT_HOLD_TIME`] since the last delivery.
+    needs_long_hold: AtomicBool,
 }
 
 impl SyslogSender {
@@ -66,6 +76,7 @@ impl SyslogSender {
             address: (host, url.port().unwrap_or(default_port)),
             host_name: host_name.to_owned(),
             batch_limit: usize::MAX.into(),
+            needs_long_hold: false.into(),
         })
     }
 
@@ -85,44 +96,50 @@ impl SyslogSender {
         if self.is_udp() {
             return send_datagrams(&addresses, &frames).await;
         }
+        let send = |frames, hold_time| self.send_frames(&addresses, frames, hold_time);
+        let result = deliver_frames(frames, &self.needs_long_hold, send).await;
+        if result
+            .as_ref()
+            .is_err_and(|failure| failure.kind != FailureKind::Transient)
+        {
+            return result.map(drop);
+        }
+        let limit = match result {
+            Err(_) => 1,
+            Ok(duration) if duration > SEND_TIMEOUT / 4 => entries.len().div_ceil(2),
+            Ok(_) => self.get_batch_limit().max(2 * entries.len()),
+        };
+        self.batch_limit.store(limit, Relaxed);
+        result.map(drop)
+    }
+
+    /// Sends `frames` on a new connection, and returns how long it was open.
+    async fn send_frames(
+        &self,
+        addresses: &[SocketAddr],
+        frames: Vec<String>,
+        hold_time: Duration,
+    ) -> Result<Duration, DeliveryFailure> {
         let mut stream =
-            (connect_stream(&addresses).await).map_err(DeliveryFailure::from_connect_error)?;
-        let started_at = Instant::now();
+            (connect_stream(addresses).await).map_err(DeliveryFailure::from_connect_error)?;
+        let (started_at, timeout) = (Instant::now(), SEND_TIMEOUT + hold_time);
         let result = match &self.transport {
             SyslogTransport::Tls(connector, server_name) => {
                 let handshake = connector.connect(server_name.clone(), &mut stream);
                 let tls_stream =
                     run_with_timeout(CONNECT_TIMEOUT, "TLS handshake", handshake).await;
                 let tls_stream = tls_stream.map_err(DeliveryFailure::from_connect_error)?;
-                run_with_timeout(
-                    SEND_TIMEOUT,
-                    "confirmation",
-                    write_and_close(tls_stream, frames),
-                )
-                .await
+                let exchange = write_and_close(tls_stream, frames, hold_time);
+                run_with_timeout(timeout, "confirmation", exchange).await
             }
             _ => {
-                run_with_timeout(
-                    SEND_TIMEOUT,
-                    "confirmation",
-                    write_and_close(&mut stream, frames),
-                )
-                .await
+                let exchange = write_and_close(&mut stream, frames, hold_time);
+                run_with_timeout(timeout, "confirmation", exchange).await
             }
         };
-        let result = match result {
-            Ok(()) => {
-                run_with_timeout(SEND_TIMEOUT, "acknowledgement", wait_until_closed(&stream)).await
-            }
-            error => error,
-        };
-        let limit = match result {
-            Err(_) => 1,
-            Ok(()) if started_at.elapsed() > SEND_TIMEOUT / 4 => entries.len().div_ceil(2),
-            Ok(()) => self.get_batch_limit().max(2 * entries.len()),
-        };
-        self.batch_limit.store(limit, Relaxed);
-        Ok(result?)
+        result?;
+        run_with_timeout(SEND_TIMEOUT, "acknowledgement", wait_until_closed(&stream)).await?;
+        Ok(started_at.elapsed())
     }
 
     async fn resolve_addresses(&self) -> Result<Vec<SocketAddr>, DeliveryFailure> {
@@ -143,6 +160,26 @@ impl SyslogSender {
             SyslogTransport::Tls(..) => format!("{} {message}", message.len()),
         }
     }
+}
+
+/// Delivers `frames` with `send`, which takes a hold time and returns how long its connection was open.
+async fn deliver_frames<F: Future<Output = Result<Duration, DeliveryFailure>>>(
+    frames: Vec<String>,
+    needs_long_hold: &AtomicBool,
+    send: impl Fn(Vec<String>, Duration) -> F,
+) -> Result<Duration, DeliveryFailure> {
+    let hold_time = match needs_long_hold.load(Relaxed) {
+        true => LONG_HOLD_TIME,
+        false => SHORT_HOLD_TIME,
+    };
+    let duration = send(frames, hold_time).await?;
+    if (SLOW_CLOSE_TIME..LONG_HOLD_TIME).contains(&duration) {
+        // A slow receiver keeps an idle connection open, and a proxy without a backend does not.
+        needs_long_hold.store(true, Relaxed);
+        send(Vec::new(), LONG_HOLD_TIME).await?;
+    }
+    needs_long_hold.store(false, Relaxed);
+    Ok(duration)
 }
 
 async fn run_with_timeout<T, E: Into<anyhow::Error>>(
@@ -197,10 +234,21 @@ fn build_tls_config(config: &OutputConfig) -> anyhow::Result<rustls::ClientConfi
 async fn write_and_close(
     mut stream: impl AsyncRead + AsyncWrite + Unpin,
     frames: Vec<String>,
+    hold_time: Duration,
 ) -> anyhow::Result<()> {
     stream.write_all(frames.concat().as_bytes()).await?;
+    stream.flush().await?;
+    let mut sink = tokio::io::sink();
+    if let Ok(result) =
+        tokio::time::timeout(hold_time, tokio::io::copy(&mut stream, &mut sink)).await
+    {
+        result?;
+        anyhow::bail!(
+            "the receiver closed the connection first, as a proxy without a backend does"
+        );
+    }
     stream.shutdown().await?;
-    match tokio::io::copy(&mut stream, &mut tokio::io::sink()).await {
+    match tokio::io::copy(&mut stream, &mut sink).await {
         // `UnexpectedEof` is an orderly TCP close without TLS's close_notify.
         Err(error) if error.kind() != ErrorKind::UnexpectedEof => Err(error.into()),
         _ => Ok(()),
@@ -221,7 +269,62 @@ async fn wait_until_closed(stream: &TcpStream) -> anyhow::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use tokio::net::{TcpListener, TcpSocket, TcpStream};
+    use tokio::io::{AsyncReadExt, DuplexStream};
+    use tokio::net::{TcpListener, TcpSocket};
+
+    use super::*;
+
+    /// Returns whether one frame counts as delivered to a receiver that runs `serve` on each connection.
+    async fn is_delivered(needs_long_hold: &AtomicBool, serve: impl AsyncFn(DuplexStream)) -> bool {
+        let send = async |frames, hold_time| {
+            let (started_at, (client, server)) = (Instant::now(), tokio::io::duplex(64));
+            tokio::join!(write_and_close(client, frames, hold_time), serve(server)).0?;
+            Ok(started_at.elapsed())
+        };
+        let frames = vec!["alert".to_owned()];
+        (deliver_frames(frames, needs_long_hold, |frames, hold_time| {
+            send(frames, hold_time)
+        })
+        .await)
+            .is_ok()
+    }
+
+    async fn close_after(_stream: DuplexStream, delay_ms: u64) {
+        tokio::time::sleep(Duration::from_millis(delay_ms)).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_close_of_a_proxy_without_a_backend_is_no_confirmation() {
+        for delay_ms in [1, 3000] {
+            let needs_long_hold = AtomicBool::new(false);
+            for _ in 0..2 {
+                let serve = async |stream| close_after(stream, delay_ms).await;
+                assert!(!is_delivered(&needs_long_hold, serve).await);
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the proxy's close counts as a delivery")]
+    async fn the_close_of_a_proxy_after_a_long_timeout_is_no_confirmation() {
+        let serve = async |stream| close_after(stream, 10_000).await;
+        let is_delivered = is_delivered(&false.into(), serve).await;
+        assert!(!is_delivered, "the proxy's close counts as a delivery");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_prompt_or_slow_receiver_confirms_the_first_attempt() {
+        for (delay_ms, had_failure) in [(0, false), (3000, false), (10_000, false), (0, true)] {
+            let needs_long_hold = AtomicBool::new(had_failure);
+            let serve = async |mut stream: DuplexStream| {
+                if stream.read_to_end(&mut Vec::new()).await.unwrap() > 0 {
+                    close_after(stream, delay_ms).await
+                }
+            };
+            assert!(is_delivered(&needs_long_hold, serve).await);
+            assert!(!needs_long_hold.into_inner());
+        }
+    }
 
     #[tokio::test]
     async fn an_address_that_does_not_answer_hides_no_other() {
