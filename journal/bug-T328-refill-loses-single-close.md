@@ -1,11 +1,12 @@
 # T328: a refill loses a single close whose anchor alert has expired
 - Class: W
-- State: open
+- State: fixed
 - Found by: a developer's reading, a model
-- Test: expected to fail: `crates/hmesh-alerts/src/tests/triage.rs`: `a_single_close_covers_an_alert_that_outlives_its_anchor`
+- Test: `crates/hmesh-alerts/src/tests/triage.rs`: `a_single_close_covers_an_alert_that_outlives_its_anchor`, `a_refill_of_any_closed_alerts_keeps_the_triage_and_the_stable_id`
 - Rerun: reproduced in the store's tests only
-- Cost: none
-- Remaining: a refilled console lists a closed incident as open if the incident's latest alert has expired and an older one has not, because its verdict shares a chunk with a newer one
+- Cost: one more table, `closed_alerts`, in a store that gets a close before its alerts. The schema version is unchanged, and earlier releases ignore the table
+- Upgrade: an incident that an earlier refill left open must be closed once more
 
-A close applies through one alert, the latest ([T261](bug-T261-second-close-omits-closed-alerts.md)). No code was tried. A close lists all its alerts, so a fix needs a table from those ids to the close, since annotations can arrive before
-the alerts. That changes the schema of existing stores, which must also open on a full disk.
+A close applied through one alert, its anchor ([T261](bug-T261-second-close-omits-closed-alerts.md)), although it lists all the incident's alerts. The store now links each listed alert that is not in the anchor's incident
+to the anchor. An incident has the annotations of its linked anchors too, so a later acknowledgement or note comes with the close, in any order of arrival. The first link creates the table, so an
+existing store still opens on a full disk.

@@ -4,7 +4,7 @@ use hmesh_proto::Timestamp;
 use rusqlite::{Connection, Result, params};
 
 use super::columns::{Json, compress_bytes, decompress_bytes, get_document};
-use super::{StoredAlert, incidents, outbox};
+use super::{StoredAlert, closed_alerts, incidents, outbox};
 use crate::annotation::{Action, Annotation};
 use crate::incident::{Entity, Incident};
 
@@ -39,17 +39,24 @@ pub fn insert_annotation(connection: &Connection, payload: &[u8], is_logged: boo
             is_logged,
             compress_bytes(payload)?,
         ])?;
+    closed_alerts::insert_links(connection, &annotation)?;
     // An action on this server follows the alerts that it has stored.
     if is_logged && let Action::Mute { entity, .. } = &annotation.action {
         outbox::apply_mutes(connection, entity)?;
     }
-    let affected = connection
+    let mut affected = connection
         .prepare_cached(
             "SELECT document FROM incidents
              WHERE entity = ? OR id = (SELECT incident FROM alerts WHERE id = ?)",
         )?
         .query_map(params![muted_entity, annotation.alert_id], get_document)?
         .collect::<Result<Vec<Incident>>>()?;
+    affected.extend(closed_alerts::list_linked_incidents(
+        connection,
+        &annotation.alert_id,
+    )?);
+    affected.sort_by_key(|incident| incident.id);
+    affected.dedup_by_key(|incident| incident.id);
     (affected.iter())
         .try_for_each(|incident| incidents::update_incident(connection, incident, |_| ()))
 }
@@ -90,14 +97,11 @@ pub fn annotate_incident(
     now: Timestamp,
     actions: Vec<Action>,
 ) -> Result<()> {
-    let earliest_time_ms = connection
-        .prepare_cached(
-            "SELECT ifnull(max(time_ms) + 1, 0) FROM annotations
-             WHERE incident = ? OR muted_entity = ?",
-        )?
-        .query_row(params![incident.id, Json(&incident.entity)], |row| {
-            row.get(0)
-        })?;
+    let mut earlier = list_annotations(connection, incident.id)?;
+    earlier.extend(list_entity_mutes(connection, &incident.entity)?);
+    let earliest_time_ms = (earlier.iter().map(|annotation| annotation.time.0 + 1))
+        .max()
+        .unwrap_or(0);
     let alert_id = find_anchor(connection, incident)?;
     for action in actions {
         let annotation = Annotation {
@@ -113,8 +117,15 @@ pub fn annotate_incident(
 
 /// Returns the annotations of incident `id`, the oldest first.
 pub fn list_annotations(connection: &Connection, id: i64) -> Result<Vec<Annotation>> {
+    let mut sql = "SELECT document FROM annotations WHERE incident = ?1".to_owned();
+    if closed_alerts::has_table(connection)? {
+        sql += &format!(
+            " OR rowid IN ({})",
+            closed_alerts::SELECT_LINKED_ANNOTATIONS
+        );
+    }
     connection
-        .prepare_cached("SELECT document FROM annotations WHERE incident = ? ORDER BY time_ms, id")?
+        .prepare_cached(&(sql + " ORDER BY time_ms, id"))?
         .query_map([id], get_document)?
         .collect()
 }

@@ -6,7 +6,7 @@ use hmesh_proto::Timestamp;
 use rusqlite::{Connection, OptionalExtension, Result, params};
 
 use super::columns::{Document, Json, get_document, parse_json};
-use super::{search, triage};
+use super::{closed_alerts, search, triage};
 use crate::StoredAlert;
 use crate::incident::{Entity, Incident, get_level_rank};
 
@@ -85,15 +85,19 @@ pub fn update_incident(
     search::add_to_index(connection, &incident)
 }
 
-/// Returns the incident that holds the alert with `alert_id`.
+/// Returns the incident that holds the alert with `alert_id`, or held it at a close.
 pub fn find_incident_by_alert(connection: &Connection, alert_id: &str) -> Result<Option<Incident>> {
-    connection
+    let incident = connection
         .prepare_cached(
             "SELECT document FROM incidents
              WHERE id = (SELECT incident FROM alerts WHERE id = lower(?))",
         )?
         .query_row([alert_id], get_document)
-        .optional()
+        .optional()?;
+    match incident {
+        None => closed_alerts::find_linked_incident(connection, &alert_id.to_ascii_lowercase()),
+        incident => Ok(incident),
+    }
 }
 
 /// Returns the incident that holds the alert with `sequence`. An incident's id is such a sequence,

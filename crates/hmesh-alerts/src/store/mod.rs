@@ -15,12 +15,14 @@
 
 pub(crate) mod annotations;
 mod checkpoint;
+mod closed_alerts;
 mod columns;
 mod coverage;
 mod database;
 mod error;
 mod expiry;
 pub(crate) mod incidents;
+mod leaf_pages;
 mod outbox;
 mod page_checksums;
 pub(crate) mod quarantine;

@@ -11,11 +11,12 @@ use std::path::{Path, PathBuf};
 
 use hmesh_proto::Timestamp;
 use rusqlite::types::{Value, ValueRef};
-use rusqlite::{Connection, Result, Row, params_from_iter};
+use rusqlite::{Connection, Result, Row, ffi, params_from_iter};
 use serde::Deserialize;
 
 use super::columns::{decompress_bytes, get_document, parse_json, parse_postcard};
 use super::database::{Database, check_pages, list_files, open_with_vfs, run_transaction};
+use super::leaf_pages::LeafPages;
 use super::page_checksums::{CHECKED_VFS, UNCHECKED_VFS, check_reads, classify_errors};
 use super::verdicts::{AlertRow, ProofLocation, insert_alert};
 use super::{AlertStoreOptions, StoreError, annotations, incidents, read_clock, triage};
@@ -158,18 +159,20 @@ fn salvage_database(path: &Path, new: &Connection) -> Result<()> {
     let old = open_with_vfs(path, UNCHECKED_VFS)?;
     // A damaged definition of one table must not hide the others.
     _ = old.pragma_update(None, "writable_schema", true);
+    // `LeafPages` reads no WAL. If this fails, it misses only the latest changes.
+    _ = old.pragma_update(None, "wal_checkpoint", "PASSIVE");
+    let pages = LeafPages::scan(path).map_err(convert_read_error)?;
     // A mute must precede the alerts that it keeps from the outputs.
     let read_payload = |row: &Row<'_>| decompress_bytes(row.get_ref(0)?.as_bytes()?);
-    let select = "SELECT document FROM annotations";
-    for payload in salvage_rows(&old, "annotations", select, read_payload) {
-        annotations::insert_annotation(new, &payload, false)?;
+    for payload in salvage_rows(&old, &pages, &ANNOTATIONS, read_payload) {
+        annotations::insert_annotation(new, &payload?, false)?;
     }
     let mut alert_count = 0;
-    for row in salvage_rows(&old, "alerts", SELECT_ALERTS, read_alert_row) {
-        alert_count += usize::from(insert_alert(new, &row)?);
+    for row in salvage_rows(&old, &pages, &ALERTS, read_alert_row) {
+        alert_count += usize::from(insert_alert(new, &row?)?);
     }
-    for incident in salvage_rows(&old, "incidents", SELECT_INCIDENTS, read_old_incident) {
-        migrate_state(new, incident)?;
+    for incident in salvage_rows(&old, &pages, &OLD_INCIDENTS, read_old_incident) {
+        migrate_state(new, incident?)?;
     }
     if let Err(error) = salvage_outputs(path, new) {
         tracing::warn!(%error, "the output queues are damaged; outputs send all alerts again");
@@ -205,27 +208,74 @@ fn salvage_outputs(path: &Path, new: &Connection) -> Result<()> {
     copy_table("outbox", selects, insert)
 }
 
-/// Returns the readable rows of `table`. It scans from both ends, because a scan stops at a page
-/// whose structure is damaged.
+/// A table whose rows a repair copies.
+struct SalvagedTable {
+    name: &'static str,
+    select: &'static str,
+    /// The number of columns in [`LeafPages`], or 0 for a table that it lacks.
+    column_count: usize,
+    /// The indexes of the columns of `select`.
+    column_indexes: &'static [usize],
+}
+
+const ANNOTATIONS: SalvagedTable = SalvagedTable {
+    name: "annotations",
+    select: "SELECT document FROM annotations",
+    column_count: 7,
+    column_indexes: &[6],
+};
+const ALERTS: SalvagedTable = SalvagedTable {
+    name: "alerts",
+    select: SELECT_ALERTS,
+    column_count: 8,
+    column_indexes: &[6, 7, 5],
+};
+const OLD_INCIDENTS: SalvagedTable = SalvagedTable {
+    name: "incidents",
+    select: SELECT_INCIDENTS,
+    column_count: 0,
+    column_indexes: &[],
+};
+
+fn convert_read_error(error: io::Error) -> rusqlite::Error {
+    let code = ffi::Error::new(ffi::SQLITE_IOERR_READ);
+    rusqlite::Error::SqliteFailure(code, Some(error.to_string()))
+}
+
+/// Returns the readable rows of `table`, in rowid order. A scan stops at a page whose structure is
+/// damaged, so it runs from both ends, and the rows that SQLite cannot reach come from `pages`.
 fn salvage_rows<T>(
     old: &Connection,
-    table: &str,
-    select: &str,
+    pages: &LeafPages,
+    table: &SalvagedTable,
     read_row: impl Fn(&Row<'_>) -> Result<T>,
-) -> impl Iterator<Item = T> {
-    let mut row_ids = BTreeSet::<i64>::new();
+) -> impl Iterator<Item = Result<T>> {
+    let mut row_ids = BTreeSet::from_iter(pages.iter_row_ids(table.column_count));
     for direction in ["ASC", "DESC"] {
-        let sql = format!("SELECT rowid FROM {table} NOT INDEXED ORDER BY rowid {direction}");
+        let name = table.name;
+        let sql = format!("SELECT rowid FROM {name} NOT INDEXED ORDER BY rowid {direction}");
         if let Ok(mut scan) = old.prepare(&sql)
             && let Ok(rows) = scan.query_map([], |row| row.get::<_, i64>(0))
         {
             row_ids.extend(rows.map_while(Result::ok));
         }
     }
-    let sql = format!("{select} WHERE rowid = ?");
+    let select_row = format!("{} WHERE rowid = ?", table.select);
+    // `old` may be unable to prepare any statement.
+    let memory = Connection::open_in_memory().ok();
+    let select_values = format!("SELECT {}", vec!["?"; table.column_indexes.len()].join(","));
     row_ids.into_iter().filter_map(move |row_id| {
-        let mut select = old.prepare_cached(&sql).ok()?;
-        select.query_row([row_id], &read_row).ok()
+        let select = old.prepare_cached(&select_row);
+        if let Ok(row) = select.and_then(|mut select| select.query_row([row_id], &read_row)) {
+            return Some(Ok(row));
+        }
+        let blobs = match pages.read_blobs(table.column_count, row_id) {
+            Ok(blobs) => blobs?,
+            Err(error) => return Some(Err(convert_read_error(error))),
+        };
+        let values = params_from_iter(table.column_indexes.iter().map(|index| &blobs[*index]));
+        let mut select = memory.as_ref()?.prepare_cached(&select_values).ok()?;
+        select.query_row(values, &read_row).ok().map(Ok)
     })
 }
 

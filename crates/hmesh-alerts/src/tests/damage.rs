@@ -114,6 +114,52 @@ async fn a_flipped_bit_in_any_file_never_gives_a_wrong_answer() {
 }
 
 #[tokio::test]
+async fn a_repair_keeps_the_rows_of_every_intact_page() {
+    const PAGE_BYTES: u64 = 4096;
+    let (directory, server) = start_filled_server().await;
+    // Hexadecimal digits compress to half their size, so this alert needs overflow pages.
+    let mut large_alert = build_alert("large", 1);
+    let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    large_alert.description = hex::encode(random.random::<[u8; 10_000]>());
+    submit_alert(&server.store, 0, large_alert);
+    server.store.flush().await.unwrap();
+    server.store.run_checkpoint().await.unwrap();
+    let original = server.get_json("/v1/alerts").await["alerts"].take();
+    let list_pages = async |name: &'static str| -> Vec<(i64, i64)> {
+        let pages = server.store.read(move |connection| {
+            let sql = "SELECT pageno, ncell FROM dbstat
+                       WHERE name = ? AND pagetype != 'overflow' ORDER BY path";
+            let mut select = connection.prepare(sql)?;
+            let pages = select.query_map([name], |row| Ok((row.get(0)?, row.get(1)?)))?;
+            pages.collect()
+        });
+        pages.await.unwrap()
+    };
+    let pages = list_pages("alerts").await;
+    let (root, leaves) = ((pages[0].0, 0), &pages[1..]);
+    assert!(leaves.len() > 3);
+    let last_leaves = [leaves[1], leaves[leaves.len() - 1]];
+    for zeroed in [&[root][..], &[(1, 0)], &last_leaves] {
+        let copy = copy_store(directory.path());
+        let path = copy.path().join("alerts.sqlite");
+        _ = fs::remove_file(copy.path().join("alerts.sqlite-wal"));
+        let file = fs::File::options().write(true).open(path).unwrap();
+        for (number, _) in zeroed {
+            let offset = (*number as u64 - 1) * PAGE_BYTES;
+            (file.write_all_at(&[0; PAGE_BYTES as usize], offset)).unwrap();
+        }
+        let repaired = TestServer::start(copy.path(), AlertStoreOptions::for_console()).await;
+        let alerts = repaired.get_json("/v1/alerts").await["alerts"].take();
+        let (alerts, original) = (alerts.as_array().unwrap(), original.as_array().unwrap());
+        let lost_count: i64 = zeroed.iter().map(|(_, row_count)| row_count).sum();
+        assert_eq!(alerts.len(), original.len() - lost_count as usize);
+        assert!(alerts.iter().all(|alert| original.contains(alert)));
+        let closed = repaired.list_field("incidents", "state=closed", "id").await;
+        assert_eq!(closed, [1]);
+    }
+}
+
+#[tokio::test]
 async fn a_file_that_is_no_database_is_kept_and_replaced_once() {
     let directory = tempfile::tempdir().unwrap();
     let get_store_id = async || {

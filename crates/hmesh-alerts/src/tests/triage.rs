@@ -552,7 +552,6 @@ async fn a_second_close_covers_an_alert_that_outlives_the_anchor_of_the_first() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "the refill loses a close whose anchor has expired")]
 async fn a_single_close_covers_an_alert_that_outlives_its_anchor() {
     let list_states = async |has_anchor: bool| {
         let [older, anchor] = [1, 2].map(|window| build_alert("a", window));
@@ -574,6 +573,37 @@ async fn a_single_close_covers_an_alert_that_outlives_its_anchor() {
         ["closed"],
         "the refill loses a close whose anchor has expired"
     );
+}
+
+#[tokio::test]
+async fn a_refill_of_any_closed_alerts_keeps_the_triage_and_the_stable_id() {
+    let (_directory, first) = TestServer::start_console().await;
+    for window in 1..=3 {
+        submit_alert(&first.store, window, build_alert("a", window as i64));
+    }
+    let path = format!("/v1/incidents/{}", build_alert("a", 1).id);
+    for state in ["closed", "acknowledged"] {
+        assert_eq!(first.put_state(1, state, 3).await, 200);
+        for windows in [&[2][..], &[3], &[1, 3]] {
+            for are_annotations_first in [true, false] {
+                let (_directory, second) = TestServer::start_console().await;
+                if are_annotations_first {
+                    copy_annotations(&first, &second).await;
+                }
+                for window in windows {
+                    submit_alert(&second.store, *window, build_alert("a", *window as i64));
+                }
+                submit_alert(&second.store, 0, build_alert("b", 2));
+                second.store.flush().await.unwrap();
+                copy_annotations(&first, &second).await;
+                let entities =
+                    (second.list_field("incidents", &format!("state={state}"), "entity")).await;
+                let expected = serde_json::json!({"user.name": "a"});
+                assert_eq!(entities, vec![expected.clone(); windows.len()]);
+                assert_eq!(second.get_json(&path).await["incident"]["entity"], expected);
+            }
+        }
+    }
 }
 
 #[tokio::test]
