@@ -9,6 +9,7 @@ use anyhow::Context;
 use hmesh_event::{Parser, ParserOptions, TimeZone, UnrecognisedCounts};
 use indicatif::ProgressBar;
 
+use super::alerts::format_json;
 use super::log_file::open_lines;
 
 /// The arguments of `hmesh parse`.
@@ -47,8 +48,7 @@ fn print_events(Arguments { file, time_zone }: &Arguments) -> io::Result<()> {
                 if event.repeat_count > 1 {
                     object.insert("event.count".into(), event.repeat_count.into());
                 }
-                serde_json::to_writer(&mut output, &object)?;
-                writeln!(output)?;
+                writeln!(output, "{}", format_json(&object)?)?;
                 unrecognised_counts.add_event(&event);
                 has_events = true;
             }

@@ -9,6 +9,7 @@ use hmesh_identity::Uplink;
 use hmesh_proto::Status;
 use serde_json::{Map, Value};
 
+use super::alerts::format_json;
 use super::server::ServerArguments;
 
 /// The arguments of `hmesh status`.
@@ -30,7 +31,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             fields.append(&mut client.fetch_json("/v1/fleet").await?);
             let report = Value::Object(fields);
             if arguments.json {
-                return Ok(writeln!(std::io::stdout(), "{report}")?);
+                return Ok(writeln!(std::io::stdout(), "{}", format_json(&report)?)?);
             }
             Ok(print_report(
                 serde_json::from_value(report.clone())?,

@@ -48,6 +48,36 @@ fn replay_logs<'a>(
 }
 
 #[test]
+fn parse_and_test_escape_the_control_characters_of_a_log() {
+    let directory = tempfile::tempdir().unwrap();
+    let write_file = |name: &str, text: &str| {
+        let path = directory.path().join(name);
+        std::fs::write(&path, text).unwrap();
+        path.to_str().unwrap().to_owned()
+    };
+    write_file(
+        "rules.yml",
+        "name: any\ndetection: {s: {user.name: '*'}, condition: s}\n---\nname: count\n\
+         correlation: {type: event_count, rules: [any], group-by: [user.name], timespan: 1h, condition: {gte: 2}}",
+    );
+    let [first, second] = ["first", "second"].map(|host| {
+        let event = json!({"@timestamp": "2026-01-01T00:00:00Z", "user.name": "\u{9b}2j", "host.name": host, "event.id": host});
+        write_file(&format!("{host}.log"), &event.to_string())
+    });
+    let rules = directory.path().to_str().unwrap();
+    for arguments in [
+        &["parse", &first][..],
+        &["rules", "test", rules, &first, &second],
+    ] {
+        let output = expect_success(run_hmesh(arguments));
+        assert!(
+            output.contains(r"\u009b2j") && !output.contains('\u{9b}'),
+            "{output:?}"
+        );
+    }
+}
+
+#[test]
 fn check_reports_warnings_and_every_refused_rule() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().to_str().unwrap();

@@ -12,6 +12,8 @@ use hmesh_proto::{Alert, Timestamp};
 use rayon::prelude::*;
 use serde_json::{Value, json};
 
+use crate::commands::alerts::format_json;
+
 /// The episodes that some facts prove.
 pub struct Replay {
     rules: Arc<RuleSet>,
@@ -128,7 +130,7 @@ fn build_watchlist_entry(rules: &RuleSet, facts: &[Fact]) -> Option<Value> {
 pub fn print_objects(objects: &[Value]) -> io::Result<()> {
     let mut output = BufWriter::new(io::stdout().lock());
     for object in objects {
-        writeln!(output, "{object}")?;
+        writeln!(output, "{}", format_json(object)?)?;
     }
     output.flush()
 }
