@@ -10,5 +10,10 @@
 The old pack inherits the reused name's new id, as in 0.2.0. Its pack id is unchanged, so the fix of [T95](bug-T95-stale-server-forgets-renames.md) made every node log its whole history of that rule again under
 the other rule's id. The next publication of the newer pack then raised false alerts from it. Nodes now translate nothing under the id of a pack that was also published before the renames.
 
-The translation had kept the earlier events while the old pack applied, but only by inflating the other rule. Not inheriting the name would fix the rest. It was not tried, because
-0.2.0 nodes would inherit it and have other rules.
+The translation had kept the earlier events while the old pack applied, but only by inflating the other rule.
+
+One attempt for the rest failed. A detection rule inherited no name if the missed pack had its definition under its own original name. The old logins then counted. But the next publication of the newer pack paired
+the probe rule with the login rule by name, and `the_history_of_an_old_pack_that_was_published_again_counts_for_no_other_rule` got its false alert. So it traded an undercount for inflation.
+
+The remainder does not depend on the outage. The same three publications at a connected console gave the same result, because a rule without an `id` continues the rule with its name, as docs/rules.md says.
+The files cannot tell a rollback from an edit of that rule that also removes the other one.

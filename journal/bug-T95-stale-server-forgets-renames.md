@@ -2,7 +2,7 @@
 - Class: L, W
 - State: partly fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `a_pack_from_a_server_that_missed_renames_keeps_their_evidence_and_alert_ids`, `a_site_whose_pack_missed_a_rename_keeps_its_events_of_that_rule`, `an_event_that_was_matched_before_its_pack_inherited_a_rename_counts`, `events_under_a_reused_name_count_for_their_own_rule`; expected to fail: `events_under_a_reused_name_count_for_no_other_rule`
+- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `a_pack_from_a_server_that_missed_renames_keeps_their_evidence_and_alert_ids`, `a_site_whose_pack_missed_a_rename_keeps_its_events_of_that_rule`, `an_event_that_was_matched_before_its_pack_inherited_a_rename_counts`, `events_under_a_reused_name_count_for_their_own_rule`; expected to fail: `events_under_a_reused_name_count_for_no_other_rule`, `an_episode_that_a_site_decided_under_a_missed_rename_is_listed_once`
 - Rerun: `rollback_lineage` and `rollback_lineage:stale_server` failed for the tester and pass now
 - Cost: a pack that inherits renames has another rule version than the one that `rules publish` printed. Each node then reads its own logs once, and the affected events are stored and sent twice. One more state value, `detection-renames`
 - Remaining: if a pack is published at a cut-off server that missed a rename, and that server cannot recognize the rule by `id` or definition: an episode of a renamed correlation that the site decides until the heal can be listed again; and if a detection rule has reused a name, the site's events of that time also count for the rule that had the name, and for their own only if no correlation lists both. A correlation that the pack renames once more gets new alert ids. Rules with an `id` since before the outage are not affected
@@ -26,3 +26,7 @@ under a second after the vessel had heard the shore, and 8 s before any shore no
 
 The first entries are signed and stay, so keeping them from the rule that had the name needs a table from pack id to detection ids in the signed rule of every verdict.
 Release 0.2.0 refuses a rule with an unknown field, so it would quarantine those alerts. A repeated alert's first verdict is signed under the other id too.
+
+An attempt at the repeated alert failed too. A server gave a verdict under the pack as published the id that its episode has under the inherited names. But the vessel had listed the first id during the outage,
+and the console listed it 5.7 s before it had the vessel's pack: a verdict overtakes its pack as well. That alert would have reached the outputs and stayed unverified for good, beside the second.
+Until the pack arrives, a console cannot tell such a verdict from one of a new rule, which it must list.

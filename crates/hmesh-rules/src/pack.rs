@@ -71,11 +71,12 @@ impl RulePack {
         ambiguities: &mut Vec<RuleError>,
     ) -> Result<Self, Vec<RuleError>> {
         let mut errors = Vec::new();
-        let mut roots = Vec::new();
+        let (mut roots, mut list_warnings) = (Vec::new(), Vec::new());
         let mut catalog = Catalog::default();
         for RuleSource { path, text } in sources {
             if let Some(name) = get_list_name(path) {
-                catalog.lists.insert(name, text);
+                let warnings = catalog.lists.insert(name, text).into_iter();
+                list_warnings.extend(warnings.map(|warning| warning.into_rule_error(path, None)));
             } else if path == LINEAGE_PATH {
                 catalog.lineage = Lineage::parse(text).map_err(|error| vec![error])?;
             } else {
@@ -101,13 +102,14 @@ impl RulePack {
             let error = check_layout(document).err();
             ambiguities.extend(error.map(|error| document.locate_error(error)));
         }
-        let Some(detections) = load_detections(&catalog, &mut errors) else {
+        let Some(mut detections) = load_detections(&catalog, &mut errors) else {
             return Err(errors);
         };
         let correlations = load_correlations(&catalog, &mut errors);
         if !errors.is_empty() {
             return Err(errors);
         }
+        detections.warnings.append(&mut list_warnings);
         Ok(Self::assemble(&catalog, detections, correlations))
     }
 
@@ -215,6 +217,14 @@ impl RulePack {
     /// Returns the original name of each of [`Self::detection_names`].
     pub fn detection_original_names(&self) -> &[String] {
         &self.detection_original_names
+    }
+
+    /// Returns the name of the rule with `original_name`, if the lineage shows that it has had `former_name`.
+    pub fn find_current_name(&self, former_name: &str, original_name: &str) -> Option<&str> {
+        let rule = (self.identities.iter()).find(|rule| rule.original_name == original_name)?;
+        [former_name, self.lineage.get_original_name(former_name)]
+            .contains(&original_name)
+            .then_some(&rule.name)
     }
 
     /// Returns the definition of `rule`, if that is a correlation.

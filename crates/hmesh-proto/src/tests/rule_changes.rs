@@ -154,6 +154,26 @@ fn renames_keep_every_episode_and_alert_id_although_a_vessel_is_cut_off() {
 }
 
 #[test]
+fn the_published_pack_verifies_a_proof_from_before_its_renames() {
+    let mut fleet = start_fleet(&[LOGIN, &format_count("count", "login", 2)]);
+    fleet.submit_logins(&[0, 1], "user");
+    fleet.assert_alerts(TIMELY_MS, &["count user"]);
+    let outcome = fleet.hosts[fleet.console].outcomes.values().next().cloned();
+    let Some(VerdictOutcome::Accepted { proof, .. }) = outcome else {
+        panic!("the verdict is quarantined")
+    };
+    for (threshold, expected) in [(2, true), (3, false)] {
+        fleet.publish_documents(&[
+            &LOGIN.replace("name: login", "name: sign_in"),
+            &format_count("total", "sign_in", threshold),
+        ]);
+        let trust = crate::Trust::new(AUTHORITY.trust_root().clone());
+        let alert = crate::verify_proof(trust, &proof, Some(&fleet.get_pack(0))).unwrap();
+        assert_eq!(alert.verified, expected);
+    }
+}
+
+#[test]
 fn a_new_correlation_counts_settled_evidence_and_that_of_a_cut_off_vessel() {
     let strict = format_count("strict", "login", 50);
     let mut fleet = start_fleet(&[LOGIN, &strict]);
@@ -339,6 +359,25 @@ fn a_pack_from_a_server_that_missed_renames_keeps_their_evidence_and_alert_ids()
     }
     fleet.assert_alerts(REPAIR_MS, &["total decided", "total open"]);
     assert_eq!(fleet.get_pack(0).version(), fleet.get_pack(3).version());
+}
+
+#[test]
+#[should_panic(expected = "the episode is listed twice")]
+fn an_episode_that_a_site_decided_under_a_missed_rename_is_listed_once() {
+    let mut fleet = start_fleet(&[LOGIN, &format_count("count", "login", 3)]);
+    fleet.network.isolated = [3, 4].into();
+    let documents = [3, 2].map(|threshold| format_count("total", "login", threshold));
+    for document in &documents {
+        fleet.publish_documents(&[LOGIN, document]);
+    }
+    fleet.publish_documents_at(3, &[LOGIN, &documents[1]]);
+    fleet.submit_logins(&[3, 4], "user");
+    fleet.run_for(TIMELY_MS);
+    fleet.network.isolated.clear();
+    fleet.run_for(REPAIR_MS);
+    let alerts = fleet.collect_alerts();
+    assert!(!alerts.is_empty());
+    assert!(alerts.len() == 1, "the episode is listed twice");
 }
 
 /// Returns a fleet whose cut-off vessel has missed a rename and an edit of the detection rule, and

@@ -9,8 +9,8 @@ use hmesh_correlate::{
 use hmesh_identity::{Identity, Role, SignedMessage};
 
 use super::signed_rule::{
-    RuleDigest, compute_directory_digest, compute_undated_digest, is_former_builtin_rule,
-    list_rule_digests, restore_original_name,
+    RuleDigest, compute_directory_digest, compute_renamed_digest, compute_undated_digest,
+    is_former_builtin_rule, list_rule_digests, restore_original_name,
 };
 use super::{Verdict, VerdictBody};
 use crate::alert::{Alert, Timestamp};
@@ -273,11 +273,14 @@ pub fn verify_proof(
         (verdict.undated_rule_digest).unwrap_or_else(|| compute_undated_digest(&verdict.body.rule));
     let directory_digest = (rules.filter(|_| !verdict.has_rule_summary()))
         .map(|rules| compute_directory_digest(&verdict.body.rule, rules));
+    let renamed_digest = (rules.filter(|_| !verdict.has_rule_summary()))
+        .map(|rules| compute_renamed_digest(&verdict.body.rule, rules));
     let renamed_rule = (rules.filter(|_| verdict.has_rule_summary()))
         .and_then(|rules| restore_original_name(&verdict.body.rule, rules));
     let mut candidates = (rules.iter().flat_map(|rules| rules.rules())).chain(&renamed_rule);
     let listed_rule = candidates.find(|rule| {
-        [Some(undated_digest), directory_digest].contains(&Some(compute_undated_digest(rule)))
+        [Some(undated_digest), directory_digest, renamed_digest]
+            .contains(&Some(compute_undated_digest(rule)))
             || list_rule_digests(rule).any(|digest| digest == verdict.rule_digest)
     });
     if let Some(rule) = listed_rule.filter(|_| verdict.has_rule_summary()) {

@@ -193,6 +193,23 @@ pub fn restore_original_name(summary: &Rule, rules: &RuleSet) -> Option<Arc<Rule
     Rule::new(definition).ok().map(Arc::new)
 }
 
+/// Like [`compute_undated_digest`], after the renames that the published pack `rules` records.
+pub fn compute_renamed_digest(rule: &Rule, rules: &RuleSet) -> RuleDigest {
+    let apply_rename = |name: &mut String, original_name: &str| {
+        if let Some(current_name) = rules.pack().find_current_name(name, original_name) {
+            *name = current_name.to_owned();
+        }
+    };
+    let definition = edit_definitions(rule, |definition| {
+        definition.changed_ms = None;
+        apply_rename(&mut definition.name, &definition.original_name);
+        for listed in &mut definition.rules {
+            apply_rename(&mut listed.name, &listed.original_name);
+        }
+    });
+    blake3::hash(&encode_json(&definition)).into()
+}
+
 /// Like [`compute_undated_digest`], as if nothing had been renamed: a rule directory records no original
 /// names either. One that is a detection rule of `rules` stays, since it selects that rule's events.
 pub fn compute_directory_digest(rule: &Rule, rules: &RuleSet) -> RuleDigest {

@@ -51,7 +51,9 @@ impl Detections {
         if document.kind == DocumentKind::Filter {
             targets = find_filter_targets(catalog, document)?;
             let warning = match targets[..] {
-                [] => Some("this filter applies to no rule, because none has its `logsource`"),
+                [] => Some(
+                    "this filter applies to no rule, because it lists none or none has its `logsource`",
+                ),
                 _ => diagnostics::check_filter(document, &expression),
             };
             self.warnings
@@ -81,12 +83,11 @@ impl Detections {
 /// Returns the rules that `filter` lists, or for `rules: any` all rules with its `logsource`.
 fn find_filter_targets(catalog: &Catalog, filter: &Document) -> Result<Vec<usize>, LineError> {
     let rules = filter.section.require("rules")?;
-    if filter
-        .section
-        .get_text_list("rules")?
-        .iter()
-        .all(|reference| reference == "any")
-    {
+    let references = filter.section.get_text_list("rules")?;
+    if references.is_empty() {
+        return Ok(Vec::new());
+    }
+    if references.iter().all(|reference| reference == "any") {
         let detections = catalog.iter_kind(DocumentKind::Detection);
         return Ok(detections
             .filter(|(_, rule)| filter.logsource.includes(&rule.logsource))

@@ -13,6 +13,18 @@ pub(crate) fn get_list_name(path: &str) -> Option<&str> {
     path.strip_prefix("lists/")?.strip_suffix(".txt")
 }
 
+/// Removes a comment that is the whole `line`, or follows an address or a domain. After other text,
+/// `#` may belong to the value, as in a command line.
+fn strip_comment(line: &str) -> &str {
+    match line.split_once(char::is_whitespace) {
+        _ if line.starts_with('#') => "",
+        Some((value, rest)) if value.contains(['.', ':']) && rest.trim_start().starts_with('#') => {
+            value
+        }
+        _ => line,
+    }
+}
+
 /// The lists of a pack.
 #[derive(Default)]
 pub(crate) struct Lists<'a> {
@@ -21,13 +33,23 @@ pub(crate) struct Lists<'a> {
 }
 
 impl<'a> Lists<'a> {
-    /// Adds a list with one value a line. Blank lines and lines that start with `#` are skipped.
-    pub fn insert(&mut self, name: &'a str, text: &'a str) {
-        let lines = text.trim_start_matches('\u{feff}').split(['\r', '\n']);
-        let values = lines
-            .map(str::trim)
-            .filter(|line| !line.is_empty() && !line.starts_with('#'));
-        self.values_by_name.insert(name, values.collect());
+    /// Adds a list with one value a line. Blank lines and comments are skipped. Returns a warning
+    /// for each value that may end in a comment.
+    pub fn insert(&mut self, name: &'a str, text: &'a str) -> Vec<LineError> {
+        let (mut values, mut warnings) = (Vec::new(), Vec::new());
+        let lines = (1..).zip(text.trim_start_matches('\u{feff}').lines());
+        for (line, text) in
+            lines.flat_map(|(line, text)| text.split('\r').map(move |text| (line, text)))
+        {
+            let value = strip_comment(text.trim());
+            if value.split_whitespace().any(|word| word == "#") {
+                let reason = "`#` and the text after it are part of this value; put a comment on its own line".to_owned();
+                warnings.push(LineError { line, reason });
+            }
+            values.extend(Some(value).filter(|value| !value.is_empty()));
+        }
+        self.values_by_name.insert(name, values);
+        warnings
     }
 
     /// Returns the values of the selection entry `key`, expanded if it has the `expand` modifier.

@@ -55,6 +55,32 @@ fn expand_combines_with_other_modifiers() {
 }
 
 #[test]
+fn a_comment_after_a_domain_is_skipped_and_one_after_other_text_is_reported() {
+    let list = "bad.example  # ticket 4711\r\n::1\t#lab\nOrder # 12\nInvoice #1\n";
+    let pack = compile_with_list("{f|expand: '%items%'}", list).unwrap();
+    for value in ["bad.example", "::1", "Order # 12", "Invoice #1"] {
+        assert!(matches_value(&pack, value), "{value}");
+    }
+    let warnings = (pack.warnings().iter()).filter(|warning| warning.path == "lists/items.txt");
+    assert_eq!(
+        Vec::from_iter(warnings.map(|warning| warning.line)),
+        [Some(3)]
+    );
+}
+
+#[test]
+fn a_filter_with_an_empty_list_of_rules_applies_to_none() {
+    let filter = "{title: t, filter: {rules: [], excluded: {f: x}, condition: not excluded}}";
+    let pack = RulePack::compile(&[
+        build_source("rule.yml", &format_rule("rule", "{f: x}")),
+        build_source("filter.yml", filter),
+    ])
+    .unwrap();
+    assert!(matches_value(&pack, "x"));
+    assert!(pack.warnings()[0].reason.contains("applies to no rule"));
+}
+
+#[test]
 fn an_empty_list_matches_nothing() {
     let pack = compile_with_list("{f|expand: '%items%'}", "# none\n").unwrap();
     assert!(!matches_value(&pack, ""));
