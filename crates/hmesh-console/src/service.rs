@@ -16,6 +16,7 @@ pub async fn run_console(config_path: PathBuf) -> anyhow::Result<()> {
     let config = ConsoleConfig::load(&config_path)?;
     let mut service = Service::start(ServiceConfig {
         config_path,
+        check_config: |path| ConsoleConfig::load(path).map(drop),
         role: Role::Console,
         alert_store: AlertStoreOptions::for_console(),
         data_directory: config.data_directory,

@@ -34,6 +34,7 @@ pub async fn run_node(config_path: PathBuf) -> anyhow::Result<()> {
     let max_alert_bytes = config.mesh.get_disk_budget_bytes() / u64::from(SHARE_DIVISOR);
     let mut service = Service::start(ServiceConfig {
         config_path,
+        check_config: |path| NodeConfig::load(path).map(drop),
         role: Role::Node,
         data_directory: config.data_directory.clone(),
         credentials_directory: config.credentials_directory,

@@ -1,7 +1,7 @@
 //! What SIGHUP reloads: the tokens, and the TLS files of the listeners.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use serde::Deserialize;
@@ -29,6 +29,7 @@ impl Sections {
 
 pub struct Reloader {
     pub config_path: PathBuf,
+    pub check_config: fn(&Path) -> anyhow::Result<()>,
     pub data_directory: PathBuf,
     pub tokens: Tokens,
     /// The TLS listeners, each with its `listen` setting.
@@ -38,7 +39,9 @@ pub struct Reloader {
 impl Reloader {
     /// Reads the configuration file again. A setting that fails to load keeps its previous value.
     pub fn reload_settings(&self) {
-        let errors = match read_toml::<Sections>(&self.config_path) {
+        let sections = (self.check_config)(&self.config_path)
+            .and_then(|()| read_toml::<Sections>(&self.config_path));
+        let errors = match sections {
             Err(error) => vec![error],
             Ok(sections) => (self.listeners.iter())
                 .map(|(address, tls)| self.reload_listener(&sections, *address, tls))

@@ -37,6 +37,8 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct ServiceConfig {
     /// The configuration file, which SIGHUP reads again.
     pub config_path: PathBuf,
+    /// Fails if a start would refuse that file.
+    pub check_config: fn(&Path) -> anyhow::Result<()>,
     /// The role that the certificate must have.
     pub role: Role,
     /// Holds the logs, indexes and alerts.
@@ -115,6 +117,7 @@ impl Service {
         let http_tls = server.listener.tls.clone();
         let reloader = Reloader {
             config_path: config.config_path,
+            check_config: config.check_config,
             data_directory: config.data_directory.clone(),
             tokens: server.tokens.clone(),
             listeners: Vec::from_iter(http_tls.map(|tls| (config.http.listen, tls))),

@@ -164,6 +164,16 @@ fn sighup_reloads_tokens_and_certificates_and_keeps_those_that_fail_to_load() {
         Some(200)
     );
 
+    let config_text = std::fs::read_to_string(fleet.get_config_path()).unwrap();
+    let misspelled_text = config_text.replace("[http", "[htpp");
+    for (text, expected) in [(&*misspelled_text, "unknown field"), ("", "missing field")] {
+        std::fs::write(fleet.get_config_path(), text).unwrap();
+        send_hangup();
+        fleet.wait_for_log(expected);
+        assert_eq!(get_status(&old_client, NEW_TOKEN), Some(200));
+    }
+    std::fs::write(fleet.get_config_path(), config_text).unwrap();
+
     std::fs::write(&tls.key_file, "damaged").unwrap();
     send_hangup();
     fleet.wait_for_log("cannot read a private key");

@@ -211,6 +211,14 @@ impl Engine {
         }
     }
 
+    /// Like [`Self::reevaluate_facts`], but from the oldest stored fact, whenever a rule changed.
+    pub fn reevaluate_history(&mut self) {
+        self.reevaluate_facts();
+        for rule in Vec::from_iter(self.bounds.values().map(|bounds| bounds.rule.clone())) {
+            self.start_backfill(&rule, None, false);
+        }
+    }
+
     fn start_backfill(&mut self, rule: &Rule, changed_ms: Option<i64>, was_known: bool) {
         let extent = self.store.get_extent(rule.id(), &VALID_TIMES_MS);
         if extent.fact_count == 0 {

@@ -5,6 +5,7 @@
 
 mod fixtures;
 mod network;
+mod saved_index;
 mod storage;
 
 use std::collections::BTreeMap;

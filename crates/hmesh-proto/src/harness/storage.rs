@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use hmesh_correlate::{EvidenceIndex, MemoryIndex};
 use hmesh_identity::{Certificate, NodeId};
 
+use super::saved_index::SavedIndex;
 use crate::log::{Coverage, LogId, Stream};
 use crate::storage::{
     Discarded, Floors, IndexName, Storage, StorageStatus, StoredPiece, SyncToken,
@@ -22,6 +23,8 @@ pub struct Content {
     pub is_unreadable: bool,
     /// Keeps expired evidence and omits it from `select_older`, as a segment with newer chunks does.
     pub has_mixed_segments: bool,
+    /// If set, the indexes as of their last commits. Otherwise each start rebuilds them.
+    pub indexes: Option<BTreeMap<IndexName, Arc<Mutex<MemoryIndex>>>>,
     /// The chunks lost since the last expiry pass.
     damaged: Coverage,
     corrupt_record_count: u64,
@@ -161,8 +164,11 @@ impl Storage for MemoryStorage {
         self.lock_content().pending_sync = Some(token);
     }
 
-    fn open_index(&mut self, _: IndexName) -> Box<dyn EvidenceIndex> {
-        Box::new(MemoryIndex::default())
+    fn open_index(&mut self, name: IndexName) -> Box<dyn EvidenceIndex> {
+        match &mut self.lock_content().indexes {
+            Some(indexes) => Box::new(SavedIndex::open(indexes.entry(name).or_default().clone())),
+            None => Box::new(MemoryIndex::default()),
+        }
     }
 
     fn get_status(&self) -> StorageStatus {

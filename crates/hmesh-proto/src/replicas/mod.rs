@@ -21,15 +21,15 @@ use crate::directory::is_shore_node;
 use crate::encoding::{decode_versioned, encode_versioned};
 use crate::log::{Coverage, LogId, Position, derive_facts};
 use crate::storage::IndexName;
-use crate::timing::BACKLOG_PAUSE_MS;
+use crate::timing::{BACKLOG_PAUSE_MS, CLOCK_MARGIN_MS};
 use crate::trust::NodeKeys;
 
 /// A mirror that nobody has needed for this long only offers what it holds.
 const IDLE_MS: i64 = 3000;
 /// A first mirror dials no other, so it seems synchronized until they have dialled it.
 const DISCOVERY_MS: i64 = 30_000;
-/// An index whose checkpoint has another version is rebuilt.
-const CHECKPOINT_VERSION: u8 = 2;
+/// An index whose checkpoint has neither this version nor the previous one is rebuilt.
+const CHECKPOINT_VERSION: u8 = 3;
 const INDEXED_CHUNKS_PER_SLICE: usize = 64;
 /// About 14 MB. With more, old facts are evaluated in one pass after their backlog. A node that copies
 /// the history onto an empty disk evaluates no candidate until it is ready.
@@ -45,6 +45,12 @@ struct IndexCheckpoint {
     /// The candidates that were neither decided nor ruled out.
     undecided: Vec<Episode>,
     floor_ms: Option<i64>,
+}
+
+/// Returns a checkpoint, and the retention period under which its index dropped facts. Version 2 has no period.
+fn decode_checkpoint(bytes: &[u8]) -> Option<(IndexCheckpoint, Option<i64>)> {
+    decode_versioned(CHECKPOINT_VERSION, bytes)
+        .or_else(|| Some((decode_versioned(2, bytes)?, None)))
 }
 
 pub struct Replica {
@@ -114,17 +120,28 @@ impl Replica {
         clock_ms - self.opened_ms >= DISCOVERY_MS
     }
 
-    /// Makes the engine ignore the evidence of `site` in `revoked`. Returns whether that has changed.
-    fn exclude_revoked(&mut self, site: SiteId, revoked: &Coverage) -> bool {
+    /// Makes the engine ignore the evidence of `site` in `revoked`. If that has changed, returns
+    /// the positions that were not ignored before.
+    fn exclude_revoked(&mut self, site: SiteId, revoked: &Coverage) -> Option<Coverage> {
         let excluded: Coverage = (revoked.iter_site(site))
             .filter(|(log, _)| log.stream.is_evidence())
             .collect();
-        let has_changed = excluded != self.excluded;
-        if has_changed {
-            self.excluded = excluded.clone();
-            (self.engine).set_exclusion(move |source| excluded.contains((*source).into()));
+        if excluded == self.excluded {
+            return None;
         }
-        has_changed
+        let mut added = excluded.clone();
+        added.subtract(&std::mem::replace(&mut self.excluded, excluded.clone()));
+        (self.engine).set_exclusion(move |source| excluded.contains((*source).into()));
+        Some(added)
+    }
+
+    /// Notes that the index may lack facts that a retention period shorter by `growth_ms` excluded.
+    fn record_retention_growth(&mut self, context: &Context, growth_ms: i64) {
+        if growth_ms > 0 {
+            let former_start_ms =
+                context.logs.get_retention_start_ms() + growth_ms + CLOCK_MARGIN_MS.min(growth_ms);
+            self.floor_ms = self.floor_ms.max(former_start_ms);
+        }
     }
 
     pub fn is_idle(&self, clock_ms: i64) -> bool {
@@ -144,6 +161,10 @@ pub struct Replicas {
     is_awaiting_reads: bool,
 }
 
+fn overlaps(left: &Coverage, right: &Coverage) -> bool {
+    (left.iter()).any(|(log, range)| right.intersect(log, range).next().is_some())
+}
+
 pub fn may_hold_site(context: &Context, site: SiteId) -> bool {
     context.is_own_site(site)
         || (is_shore_node(&context.identity) && context.directory.sites.contains_key(&site))
@@ -160,9 +181,9 @@ impl Replicas {
         } else {
             Engine::new_index_only(context.rules.clone(), index)
         };
-        let checkpoint: Option<IndexCheckpoint> = engine
-            .get_checkpoint()
-            .and_then(|bytes| decode_versioned(CHECKPOINT_VERSION, &bytes));
+        let (checkpoint, retention_ms) = (engine.get_checkpoint())
+            .and_then(|bytes| decode_checkpoint(&bytes))
+            .unzip();
         let derivation = Derivation::start(
             context,
             site,
@@ -199,12 +220,14 @@ impl Replicas {
             needed_ms: i64::MIN / 2,
             handing_off_ms: context.clock_ms,
         };
+        if let Some(former_ms) = retention_ms.flatten() {
+            replica.record_retention_growth(context, context.logs.history.retention_ms - former_ms);
+        }
         // A checkpoint leaves out what was revoked then, and is written only after the evaluation.
-        if replica.exclude_revoked(site, &context.logs.revoked)
-            && (replica.excluded.iter())
-                .any(|(log, range)| checkpoint.indexed.intersect(log, range).next().is_some())
+        if (replica.exclude_revoked(site, &context.logs.revoked))
+            .is_some_and(|added| overlaps(&added, &checkpoint.indexed))
         {
-            replica.engine.reevaluate_facts();
+            replica.engine.reevaluate_history();
         }
         self.sites.insert(site, replica);
         let evidence = (context.logs).select_held(site, |log| log.stream.is_evidence());
@@ -249,10 +272,10 @@ impl Replicas {
         }
     }
 
-    /// Indexes the held entries from before `former_expiry_ms` again, whose facts may have been dropped.
-    pub fn extend_indexes(&mut self, context: &Context, former_expiry_ms: i64) {
+    /// Indexes the held entries again that a retention period shorter by `growth_ms` excluded.
+    pub fn extend_indexes(&mut self, context: &Context, growth_ms: i64) {
         for replica in self.sites.values_mut() {
-            replica.floor_ms = replica.floor_ms.max(former_expiry_ms);
+            replica.record_retention_growth(context, growth_ms);
         }
         self.restore_expired_facts(context);
     }
@@ -301,8 +324,12 @@ impl Replicas {
     /// second source.
     pub fn exclude_revoked_evidence(&mut self, context: &Context) {
         for (site, replica) in &mut self.sites {
-            if replica.exclude_revoked(*site, &context.logs.revoked) {
-                replica.engine.reevaluate_facts();
+            match replica.exclude_revoked(*site, &context.logs.revoked) {
+                Some(added) if overlaps(&added, &context.logs.held) => {
+                    replica.engine.reevaluate_history()
+                }
+                Some(_) => replica.engine.reevaluate_facts(),
+                None => {}
             }
         }
     }
@@ -413,14 +440,16 @@ impl Replicas {
             } else {
                 Vec::new()
             };
-            replica.engine.commit(encode_versioned(
+            let checkpoint = IndexCheckpoint {
+                indexed,
+                rules: replica.derivation.rules.clone(),
+                undecided,
+                floor_ms: Some(replica.floor_ms),
+            };
+            let retention_ms = Some(context.logs.history.retention_ms);
+            (replica.engine).commit(encode_versioned(
                 CHECKPOINT_VERSION,
-                &IndexCheckpoint {
-                    indexed,
-                    rules: replica.derivation.rules.clone(),
-                    undecided,
-                    floor_ms: Some(replica.floor_ms),
-                },
+                &(checkpoint, retention_ms),
             ));
         }
     }

@@ -28,11 +28,8 @@ use crate::replication::Replicator;
 use crate::ring::RingOwner;
 use crate::routing::{list_other_archives, serves_history};
 use crate::storage::Floors;
-use crate::timing::DAY_MS;
+use crate::timing::CLOCK_MARGIN_MS;
 use crate::wire::ClockReport;
-
-/// Added to the retention period, so that nodes whose clocks differ agree on what is needed.
-const CLOCK_MARGIN_MS: i64 = DAY_MS;
 
 pub struct Retention {
     clocks: PeerClocks,
@@ -149,9 +146,8 @@ impl Retention {
             return;
         }
         let expiry_ms = get_expiry_ms(context);
-        let former_expiry_ms = expiry_ms + growth_ms + CLOCK_MARGIN_MS.min(growth_ms);
         context.logs.extend_retention(expiry_ms);
-        replicas.extend_indexes(context, former_expiry_ms);
+        replicas.extend_indexes(context, growth_ms);
         replicas.reload_settlements(context);
         replicator.restart_subscriptions(context);
     }

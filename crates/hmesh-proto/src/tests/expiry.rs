@@ -336,3 +336,25 @@ fn retired_sites_do_not_extend_the_retention_period_of_a_port() {
     fleet.run_for(2 * REPAIR_MS);
     assert_eq!(count_stored_entries(&fleet, 0, Stream::Evidence), 0);
 }
+
+#[test]
+fn stored_evidence_counts_again_after_a_restart_with_a_longer_retention_period() {
+    let mut fleet = Fleet::create(&[("vessel", 1), ("port", 1)]);
+    for host in &fleet.hosts {
+        let mut content = host.storage.lock_content();
+        (content.has_mixed_segments, content.indexes) = (true, Some(Default::default()));
+    }
+    fleet.start_hosts();
+    let key = build_key(SMALL_RULE, "target");
+    fleet.submit_events(0, &key, 0..2);
+    fleet.run_for(REPAIR_MS);
+    for (retention_days, downtime_ms) in [(2.0, 10 * DAY_MS), (21.0, 0)] {
+        (fleet.hosts.iter_mut()).for_each(|host| host.config.retention_days = retention_days);
+        restart_fleet_after(&mut fleet, downtime_ms);
+        fleet.run_for(4 * REPAIR_MS);
+    }
+    let score = fleet.get_mesh(0).get_score(&key, START_MS + 10);
+    assert_eq!(score.map(|score| score.score), Some(2.0));
+    fleet.submit_events(1, &key, 2..3);
+    fleet.expect_alert(&key, REPAIR_MS);
+}

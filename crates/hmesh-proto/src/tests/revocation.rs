@@ -761,3 +761,47 @@ fn alerts_from_a_backup_are_marked_for_a_later_revocation() {
     reported.insert_position(marker);
     assert!(restore_alerts(&mut fleet, &reported).is_empty());
 }
+
+#[test]
+fn an_episode_that_voided_copies_hid_is_found_although_its_rule_has_changed_since() {
+    for keeps_history in [false, true] {
+        let mut fleet = Fleet::start(&[("port", 4)]);
+        let (voided, console) = (3, fleet.console);
+        let (hidden, weak) = (
+            build_key(SMALL_RULE, "hidden"),
+            build_key(SMALL_RULE, "weak"),
+        );
+        let submit_on_crane = |fleet: &mut Fleet, host, key, event_ids| {
+            let contributions = build_contributions(key, event_ids);
+            let mut observations = Vec::from_iter(contributions.iter().map(build_observation));
+            for observation in &mut observations {
+                let name = hmesh_event::canonicalize_value("host.name", "crane");
+                observation.host = Some(hmesh_correlate::Value::new(&name));
+            }
+            fleet.submit_observations(host, &observations);
+            fleet.run_for(REPAIR_MS);
+        };
+        for (host, event_ids) in [(voided, 0..4), (0, 0..2), (1, 2..4)] {
+            submit_on_crane(&mut fleet, host, &hidden, event_ids);
+        }
+        for (host, event_ids) in [(0, 0..1), (1, 1..2)] {
+            submit_on_crane(&mut fleet, host, &weak, event_ids);
+        }
+        restart_fleet_after(&mut fleet, 3 * DAY_MS);
+        let (previous, sources) = (
+            fleet.get_mesh(0).get_rules(),
+            build_rule_pack(&[(SMALL_RULE, 2)]),
+        );
+        let pack = hmesh_rules::continue_pack(previous.sources(), &sources, fleet.now.unix_ms);
+        (fleet.submit_command(0, ControlCommand::PublishRules(pack.unwrap().sources))).unwrap();
+        fleet.run_for(REPAIR_MS);
+        assert!(!fleet.has_verified_alert(console, &hidden));
+        fleet.stop_host(voided);
+        let command = build_revocation(fleet.get_identity(voided), keeps_history);
+        fleet.submit_command(0, command).unwrap();
+        fleet.run_for(2 * REPAIR_MS);
+        assert_eq!(fleet.has_verified_alert(console, &hidden), !keeps_history);
+        // A revocation that voids nothing does not apply the lower threshold to the past.
+        assert!(!keeps_history || !fleet.has_verified_alert(console, &weak));
+    }
+}

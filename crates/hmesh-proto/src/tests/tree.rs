@@ -205,3 +205,23 @@ fn frequent_short_pauses_start_one_resumption() {
         fleet.run_for(4000);
     }
 }
+
+#[test]
+fn evidence_reaches_every_node_in_time_although_the_root_is_cut_from_its_successors() {
+    for successor_count in [2, 3] {
+        let (mut fleet, root, _) = start_site();
+        let hosts = Vec::from_iter((1..=successor_count).map(|index| find_host(&mut fleet, index)));
+        fleet.network.cut_groups = [[root].into(), hosts.iter().copied().collect()];
+        fleet.run_for(20_000);
+        for round in 1..=12 {
+            let origin = hosts[round % successor_count];
+            fleet.submit_events(origin, &build_key(LARGE_RULE, &round.to_string()), 0..1);
+            fleet.run_for(5000);
+            for host in 0..SITE_SIZE {
+                let merged_count = fleet.get_mesh(host).context.counters.merged_contributions;
+                assert_eq!(merged_count, round as u64, "host {host}, cut {hosts:?}");
+            }
+            fleet.run_for(10_000);
+        }
+    }
+}

@@ -15,7 +15,7 @@ pub use self::repair::handle_summary_request;
 use crate::api::ConnectionId;
 use crate::context::Context;
 use crate::link::{LinkKind, get_site_keys, is_dialled};
-use crate::placement::{find_parent, rank_nodes};
+use crate::placement::{TREE_FANOUT, find_parent, rank_nodes};
 use crate::replicas::Replicas;
 use crate::replication::{Inbound, Replicator};
 use crate::routing::get_role_index;
@@ -97,6 +97,23 @@ pub fn select_parent(context: &Context) -> Option<NodeId> {
     find_parent(&view.order, get_role_index(context))
 }
 
+/// On a root, returns the first of its children in its own view that does not subscribe to it.
+fn find_absent_child(context: &Context, replicator: &Replicator) -> Option<NodeId> {
+    let subscriptions = replicator.iter_outbound(get_site_keys(context.identity.site));
+    let subscribers: Vec<NodeId> = subscriptions
+        .filter(|(key, outbound)| outbound.purpose == Purpose::Tree && !is_dialled(key.1))
+        .filter_map(|(key, _)| Some(context.links.get_peer(key.1)?.node))
+        .collect();
+    let mut children = context
+        .membership
+        .view
+        .order
+        .iter()
+        .skip(1)
+        .take(TREE_FANOUT);
+    children.find(|node| !subscribers.contains(node)).copied()
+}
+
 fn iter_tree_subscriptions<'a>(
     context: &Context,
     replicator: &'a Replicator,
@@ -149,11 +166,10 @@ impl Tree {
                 context.membership.check_member(parent, true);
             }
         }
-        // If the others still follow the suspected root, no node takes this one as its parent.
-        let view = &context.membership.view;
+        // If the others still follow the suspected root, they do not take this node as their parent.
         if parent.is_none()
-            && view.is_first_suspected
-            && let Some(&successor) = view.order.get(1)
+            && context.membership.view.is_first_suspected
+            && let Some(successor) = find_absent_child(context, replicator)
             && let Some(connection) = require_member_link(context, successor)
         {
             replicator.require_subscription(context, (site, connection), Purpose::Tree);

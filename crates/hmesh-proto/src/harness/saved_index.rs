@@ -1,0 +1,69 @@
+//! An index in memory whose commits survive a restart.
+
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+
+use hmesh_correlate::{
+    Direction, EvidenceIndex, Extent, Fact, IndexUsage, IndexedRule, MemoryIndex, RuleId, Selection,
+};
+
+pub struct SavedIndex {
+    index: MemoryIndex,
+    committed: Arc<Mutex<MemoryIndex>>,
+}
+
+impl SavedIndex {
+    pub fn open(committed: Arc<Mutex<MemoryIndex>>) -> Self {
+        let index = committed.lock().unwrap().clone();
+        SavedIndex { index, committed }
+    }
+}
+
+impl EvidenceIndex for SavedIndex {
+    fn insert(&mut self, rule: IndexedRule, key_hash: u64, fact: &Fact) {
+        self.index.insert(rule, key_hash, fact);
+    }
+
+    fn read_page(
+        &mut self,
+        selection: &mut Selection,
+        direction: Direction,
+        page_size: usize,
+        visit: &mut dyn FnMut(u64, &Fact),
+    ) {
+        self.index.read_page(selection, direction, page_size, visit);
+    }
+
+    fn get_extent(&self, rule: IndexedRule, times: &Range<i64>) -> Extent {
+        self.index.get_extent(rule, times)
+    }
+
+    fn commit(&mut self, checkpoint: Vec<u8>) {
+        self.index.commit(checkpoint);
+        *self.committed.lock().unwrap() = self.index.clone();
+    }
+
+    fn get_checkpoint(&self) -> Option<Vec<u8>> {
+        self.index.get_checkpoint()
+    }
+
+    fn expire(&mut self, before_ms: i64) {
+        self.index.expire(before_ms);
+    }
+
+    fn clear(&mut self) {
+        self.index.clear();
+    }
+
+    fn get_usage(&self) -> IndexUsage {
+        self.index.get_usage()
+    }
+
+    fn store_cache(&mut self, rule: RuleId, bytes: &[u8]) {
+        self.index.store_cache(rule, bytes);
+    }
+
+    fn load_cache(&self, rule: RuleId) -> Option<Vec<u8>> {
+        self.index.load_cache(rule)
+    }
+}
