@@ -2,7 +2,7 @@
 - Class: P
 - State: partly fixed
 - Found by: a model that read the journal
-- Test: `crates/hmesh-cluster/src/load/tests.rs`: `each_promise_check_fails_on_a_record_that_violates_it`; `crates/hmesh-oracle/src/tests.rs`: `the_hosts_of_one_events_copies_are_aliases`, `a_flood_stands_for_no_event_of_a_site_that_shares_none`, `an_inner_correlations_sources_count_for_as_long_as_its_match`
+- Test: `crates/hmesh-cluster/src/load/tests.rs`: `each_promise_check_fails_on_a_record_that_violates_it`; `crates/hmesh-oracle/src/tests.rs`: `the_hosts_of_one_events_copies_are_aliases`, `a_flood_stands_for_no_event_of_a_site_that_shares_none`, `an_inner_correlations_sources_count_for_as_long_as_its_match`; expected to fail: the former's `an_alert_on_the_events_of_one_node_fails_the_check`
 - Rerun: the production load, with 200 nodes for 600 s, passes P3 for 5,309 verdicts. On a busy host, that dev build failed P4's and P9's latency and P6's deadline. 700 `random` and 150 `extended` seeds of the simulator pass with the new oracle
 - Cost: a load's record file has version 6, so `hmesh load check` reads no record of 0.2.0
 - Remaining: the promise check excuses a copy as a second source for 60 s after an outage of its decider or origin, and if those are in different sites. The oracle requires no nested sources by node for a flooded key

@@ -2,8 +2,8 @@
 - Class: S
 - State: partly fixed
 - Found by: a reading of the journal, by a model
-- Test: `crates/hmesh-proto/src/tests/expiry.rs`: `a_shore_node_cannot_record_a_delivery_without_a_receipt`; `crates/hmesh-proto/src/tests/settlement.rs`: `a_false_settlement_of_one_shore_node_hides_no_late_episode`
-- Rerun: it has no check. The second test is expected to fail (`should_panic`)
+- Test: `crates/hmesh-proto/src/tests/expiry.rs`: `a_shore_node_cannot_record_a_delivery_without_a_receipt`; expected to fail: `crates/hmesh-proto/src/tests/settlement.rs`: `a_false_settlement_of_one_shore_node_hides_no_late_episode`
+- Rerun: it has no check
 - Cost: as T15
 - Remaining: a compromised shore node can hide a cross-site episode whose evidence arrives more than about 20 minutes late, by logging that evidence as settled. No evidence or verdict is deleted, and `hmesh revoke --void-history` brings the alert
 
@@ -19,3 +19,7 @@ server (J6).
 A third design was tried: a holder that has caught up takes every entry that arrives for unsettled, whatever the settlement logs say. The test then passes. It was
 dropped, because by reading the next settlement entry undoes it, and the same node can write one at once. Nor can a holder tell new entries from settled ones that a peer relays
 while that peer catches up, so every owner might load the whole retention period.
+
+A fourth was tried: a synchronized holder applies a settlement only to the entries that it holds when that arrives. The test passed, also when the node repeated its settlement right after the evidence.
+But with a restart between the settlement and the evidence, the episode was hidden again. The ledger is rebuilt from the logs, which do not say what was held at the time, and a new holder never knew it. By reading, the
+compromised node can cause such a reload with an inventory. The change would have removed one test's failure and left the bug, so it was dropped.

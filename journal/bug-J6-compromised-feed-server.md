@@ -9,8 +9,13 @@
 
 An owner proves every fact of a witness of up to 480, and only a sample of a larger one. So a feed server can invent the rest.
 
-Proving 480 evenly spread facts of a larger witness was tried. It stops the test's invented alert. But after an outage an honest owner then requested 78 chunks
-over the satellite instead of 2, and `an_owner_waits_for_the_chunks_that_it_requested_first` failed, so it was dropped. Exempting vessels' facts would protect little, because
-a mirror could invent those.
+Two fixes were tried. Proving 480 evenly spread facts of a larger witness stops the test's invented alert, and so does proving all of them in pages of 480. But after an outage an honest owner then
+requested 78 or 138 chunks over the satellite instead of 2, and `an_owner_waits_for_the_chunks_that_it_requested_first` failed.
 
-Nothing was tried against withholding. Noticing withheld evidence needs a second feed of each site.
+No change of the owner can prevent the alert, because the compromised node can sign a sampled verdict itself. The console sees the same bytes, and gets the same empty pages, as for an honest verdict whose other
+evidence was lost with its disks. P5 requires that one to be listed. Such a node can also sign invented events of its own, and so raise a verified alert.
+
+Owners already rank a site's servers differently, so withholding hides an episode only if all owners of its key use that server, as they must in a site with one. Feeding an owner from its own site's mirror was tried.
+The withholding test then passed. But the same server hid the episode again by withholding its logs from the mirrors, and in several honest scenarios nothing was settled any more.
+
+Where all of a site's traffic passes one node, as at a gateway or a site's only server, there is no fix. That node can behave exactly as it would if its site had never seen the events, and in that execution no alert may be raised.

@@ -2,7 +2,7 @@
 - Class: P
 - State: open
 - Found by: the benchmark of release 0.2, run by a model
-- Test: none. It needs 6,000 nodes on 72 machines, which CI cannot run
+- Test: none. It needs 6,000 nodes on 72 machines, which CI cannot run. The simulator cannot show it either: the hosts were saturated, and its computation takes no time
 - Rerun: it does not show with 1,000 nodes on an idle machine: after a cut of 50 s, the last late alert took 3.6 to 3.9 s ([figures](verification.md))
 - Cost: none
 - Remaining: after the heal of large split ports on saturated hosts, late alerts exceed P6's 30 s. None is lost

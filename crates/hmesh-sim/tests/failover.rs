@@ -82,9 +82,9 @@ fn alerts_stay_timely_when_a_shore_site_fails() {
     });
 }
 
-#[test]
-fn alerts_stay_timely_when_the_uplinks_mirror_sends_but_receives_nothing() {
-    let mut scenario = Scenario::new(0, Topology::new(&[3], &[2]));
+/// Returns the highest latency of a vessel's attacks while the mirror `deaf_host` receives nothing.
+fn measure_inbound_cut_ms(seed: u64, deaf_host: usize) -> i64 {
+    let mut scenario = Scenario::new(seed, Topology::new(&[3], &[2]));
     scenario.queries_scores = false;
     for entity in 0..40 {
         let sent_ms = FAULT_MS + 100 * i64::from(entity);
@@ -101,17 +101,34 @@ fn alerts_stay_timely_when_the_uplinks_mirror_sends_but_receives_nothing() {
             (scenario.actions).push((sent_ms, Action::Send(node, vec![event])));
         }
     }
-    let cut = Fault::Cut([0].into(), CutDirection::Inbound);
+    let cut = Fault::Cut([deaf_host].into(), CutDirection::Inbound);
     scenario.add_fault(FAULT_MS, 20_000, cut);
     let report = run_scenario(&scenario);
     assert_eq!(report.violations, []);
     assert_eq!(report.latencies.len(), 40);
-    let max_ms = report
-        .latencies
-        .iter()
-        .map(|sample| sample.latency_ms)
-        .max();
-    assert!(max_ms <= Some(TIMELY_MS), "an alert took {max_ms:?} ms");
+    let latencies_ms = report.latencies.iter().map(|sample| sample.latency_ms);
+    latencies_ms.max().unwrap()
+}
+
+#[test]
+fn alerts_stay_timely_when_the_uplinks_mirror_sends_but_receives_nothing() {
+    let max_ms = measure_inbound_cut_ms(0, 0);
+    assert!(max_ms <= TIMELY_MS, "an alert took {max_ms} ms");
+}
+
+/// A known bug, which only some seeds show.
+#[test]
+#[should_panic(expected = "a one-way cut delays an alert")]
+fn alerts_stay_timely_when_any_mirror_sends_but_receives_nothing() {
+    for seed in 0..20 {
+        for deaf_host in [2, 1, 0] {
+            let max_ms = measure_inbound_cut_ms(seed, deaf_host);
+            assert!(
+                max_ms <= TIMELY_MS,
+                "a one-way cut delays an alert by {max_ms} ms"
+            );
+        }
+    }
 }
 
 #[test]

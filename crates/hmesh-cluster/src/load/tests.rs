@@ -149,8 +149,8 @@ fn each_kind_of_wrong_record_fails() {
     assert_failure("machine 0 has 0 records", |record| record.machine = 1);
 }
 
-#[test]
-fn optional_alerts_pass_and_are_counted_by_cause() {
+/// Returns a record of churn in which a decoy has an alert.
+fn build_record_with_decoy_alert() -> Record {
     let plan = build_plan("24", "churn --duration-s 60 --churn-percent 100");
     let mut record = build_perfect_record(&plan);
     record.faults = plan.faults.clone();
@@ -171,8 +171,22 @@ fn optional_alerts_pass_and_are_counted_by_cause() {
     decoy.alert.event_time = Timestamp::from_millisecond(last_event.time_ms).unwrap();
     decoy.alert.score = 0.0;
     record.alerts.push(decoy);
+    record
+}
 
-    let report = check_records(vec![record]).unwrap();
+#[test]
+#[should_panic(expected = "the check excuses a copy as a second source")]
+fn an_alert_on_the_events_of_one_node_fails_the_check() {
+    let report = check_records(vec![build_record_with_decoy_alert()]).unwrap();
+    assert!(
+        report.ensure_passed().is_err(),
+        "the check excuses a copy as a second source"
+    );
+}
+
+#[test]
+fn optional_alerts_pass_and_are_counted_by_cause() {
+    let report = check_records(vec![build_record_with_decoy_alert()]).unwrap();
     report.ensure_passed().unwrap();
     let correctness = &report.correctness;
     assert_eq!(

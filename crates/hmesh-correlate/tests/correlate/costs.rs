@@ -305,3 +305,27 @@ fn the_witness_of_a_nested_rule_keeps_to_the_read_budget() {
     let repeated = engine.find_witness(&episode, &|_| true);
     assert_eq!(repeated, Finding::Found(witness));
 }
+
+#[test]
+#[should_panic(expected = "one call reads all copies of the key")]
+fn a_check_of_copies_keeps_to_the_read_budget() {
+    let rules = compile_rule("type: event_count, rules: [a], timespan: 1h, condition: {gte: 5}");
+    let mut origins = Origins::new(&rules);
+    let facts = Vec::from_iter((0..2000).flat_map(|index| {
+        origins.acknowledge_event(
+            1 + 2 * (index % 2) as u64,
+            START_MS + index / 2,
+            r#""kind":"a""#,
+        )
+    }));
+    let episode = rules.rules()[0].get_episode(&facts[0].contribution.key, START_MS);
+    let mut engine = create_small_budget_engine(rules);
+    engine.insert_facts(&facts);
+    let mut copy_count = 0;
+    engine.visit_copies(&episode, |_| copy_count += 1);
+    assert!(copy_count > 0);
+    assert!(
+        engine.get_read_count() < 512,
+        "one call reads all copies of the key"
+    );
+}
