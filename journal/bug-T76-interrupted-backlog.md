@@ -2,7 +2,7 @@
 - Class: W
 - State: partly fixed
 - Found by: the core tester, a model
-- Test: `crates/hmesh-proto/src/tests/partial_views.rs`: `an_upload_that_lacks_the_originals_of_one_host_raises_no_alert_ashore`, `an_upload_that_lacks_originals_without_a_host_raises_no_alert_ashore`, `a_report_of_no_backlog_makes_no_copy_a_second_source_while_the_backlog_arrives`, `the_ring_decides_an_episode_of_one_host_whose_vessel_has_lost_its_disks`; `backlog_wait.rs`: `an_interrupted_upload_does_not_make_a_copy_a_second_source`; expected to fail: `a_side_of_a_cut_takes_no_copy_for_a_second_source`
+- Test: `crates/hmesh-proto/src/tests/partial_views.rs`: `an_upload_that_lacks_the_originals_of_one_host_raises_no_alert_ashore`, `an_upload_that_lacks_originals_without_a_host_raises_no_alert_ashore`, `a_report_of_no_backlog_makes_no_copy_a_second_source_while_the_backlog_arrives`, `the_ring_decides_an_episode_of_one_host_whose_vessel_has_lost_its_disks`; `backlog_wait.rs`: `an_interrupted_upload_does_not_make_a_copy_a_second_source`; expected to fail: `a_side_of_a_cut_takes_no_copy_for_a_second_source`, and in `partial_views.rs`, `an_episode_of_one_host_alerts_although_its_site_never_returns`
 - Rerun: `backlog_copy` failed for the tester and passes now
 - Cost: if one site has all the evidence and it names one host, or on a vessel none, the alert waits out that site's outage. It is lost if that site never returns. It can be lost if a vessel has lost some of that evidence, and the ring owners restart while it is away or within 30 s of its backlog
 - Remaining: a host whose two collectors are in different sites can still alert in this way (P1). So can a shore site's events that name no host. So can a vessel's host, if an original reaches the ring over 30 s after the last sign of a backlog

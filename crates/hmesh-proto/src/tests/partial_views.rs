@@ -585,3 +585,12 @@ fn an_unreachable_sites_witness_of_one_host_hides_no_simultaneous_or_earlier_eve
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "the alert waits for its site")]
+fn an_episode_of_one_host_alerts_although_its_site_never_returns() {
+    let mut fleet = cut_off_witness_of_one_host("vessel");
+    fleet.run_for(SETTLEMENT_MS);
+    let has_alert = fleet.has_verified_alert(fleet.console, &build_key(SMALL_RULE, "target"));
+    assert!(has_alert, "the alert waits for its site");
+}

@@ -326,3 +326,40 @@ fn a_refill_completes_without_the_expired_middle_of_a_log() {
     let has_alert = has_alert_after_refill_with_expired_chunks(false);
     assert!(has_alert, "the refill never completes");
 }
+
+#[test]
+#[should_panic(expected = "the score omits the evidence at the mirrors")]
+fn an_emptied_vessel_without_an_uplink_serves_no_partial_score() {
+    let (mut fleet, key) = (start_fleet(), build_key(SMALL_RULE, "target"));
+    fleet.submit_events(2, &key, 0..2);
+    fleet.run_for(REPAIR_MS);
+    fleet.network.isolated = VESSEL.collect();
+    wipe_hosts(&mut fleet, VESSEL);
+    fleet.run_for(REPAIR_MS);
+    let reply = fleet.get_mesh(1).get_score(&key, START_MS + 9);
+    assert!(
+        reply.is_none_or(|reply| reply.score == 2.0),
+        "the score omits the evidence at the mirrors"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a refill delays an alert of new events")]
+fn new_events_without_a_host_alert_in_time_on_board_during_a_refill() {
+    let (mut fleet, key) = (start_fleet(), build_key(SMALL_RULE, "target"));
+    fleet.submit_events(2, &build_key(SMALL_RULE, "earlier"), 0..2);
+    fleet.run_for(REPAIR_MS);
+    fleet.add_filter(PORT, |_, payload| !matches!(payload, Payload::Pieces(..)));
+    wipe_hosts(&mut fleet, VESSEL);
+    fleet.run_until(REPAIR_MS, |fleet| {
+        (VESSEL.into_iter()).all(|host| {
+            let mesh = fleet.get_mesh(host);
+            mesh.get_status().ready && mesh.replicator.lacks_announced_evidence()
+        })
+    });
+    fleet.submit_events(2, &key, 0..2);
+    fleet.submit_events(3, &key, 2..3);
+    fleet.run_for(TIMELY_MS);
+    let has_alert = fleet.has_verified_alert(2, &key);
+    assert!(has_alert, "a refill delays an alert of new events");
+}
