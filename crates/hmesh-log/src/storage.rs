@@ -96,6 +96,8 @@ pub struct StorageStatus {
     pub corrupt_record_count: u64,
     /// The lowest time of any stored evidence.
     pub oldest_evidence_ms: Option<i64>,
+    /// The time that [`Floors::replica_ms`] must exceed to free the space of all peers' evidence.
+    pub replica_expiry_ms: Option<i64>,
     /// The part of `used_bytes` that [`IndexName::Ring`] takes.
     pub ring_index_bytes: u64,
 }

@@ -7,7 +7,7 @@ use crate::driver::MeshHandle;
 
 /// The directory of the mesh's storage, which measures itself.
 pub(crate) const MESH_DIRECTORY: &str = "mesh";
-/// The alert store and the matched lines may each take this fraction of the budget.
+/// The alert store, the matched lines and the deferred lines may each take this fraction of the budget.
 pub(crate) const SHARE_DIVISOR: u32 = 8;
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(5);
 

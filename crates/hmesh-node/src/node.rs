@@ -31,7 +31,7 @@ pub async fn run_node(config_path: PathBuf) -> anyhow::Result<()> {
             .context("cannot find the default of mesh.disk_budget_mib")?,
     };
     config.mesh.disk_budget_mib = Some(budget_mib);
-    let max_alert_bytes = config.mesh.get_disk_budget_bytes() / u64::from(SHARE_DIVISOR);
+    let share_bytes = config.mesh.get_disk_budget_bytes() / u64::from(SHARE_DIVISOR);
     let mut service = Service::start(ServiceConfig {
         config_path,
         check_config: |path| NodeConfig::load(path).map(drop),
@@ -42,7 +42,7 @@ pub async fn run_node(config_path: PathBuf) -> anyhow::Result<()> {
         mesh: config.mesh,
         network: config.network,
         http: config.http,
-        alert_store: AlertStoreOptions::for_node(retention_ms, max_alert_bytes),
+        alert_store: AlertStoreOptions::for_node(retention_ms, share_bytes),
         matched_lines_mib: config
             .ingest
             .matched_lines_mib
@@ -58,6 +58,7 @@ pub async fn run_node(config_path: PathBuf) -> anyhow::Result<()> {
         service.mesh.clone(),
         service.lines.clone(),
         &config.data_directory,
+        share_bytes,
     )?);
     let mesh = service.mesh.clone();
     tokio::spawn(ingestor.gate.clone().open_after(async move {

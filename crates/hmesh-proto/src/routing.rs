@@ -47,13 +47,15 @@ pub fn get_own_servers(context: &Context) -> &[NodeId] {
     }
 }
 
-/// Returns the ready archives of this site that keep everything, except this node.
+/// Returns the ready archives of this site that keep everything, except this node. Those that may refuse
+/// evidence for lack of space are listed only if there are no others.
 pub fn list_other_archives(context: &Context) -> Vec<NodeId> {
     let view = &context.membership.view;
-    (view.archives.iter().copied())
+    let (exhausted, others): (Vec<_>, Vec<_>) = (view.archives.iter().copied())
         .filter(|node| *node != context.identity.node && view.get_ready().contains(node))
         .filter(|node| !context.membership.is_limited(*node))
-        .collect()
+        .partition(|node| context.membership.is_member_exhausted(*node));
+    if others.is_empty() { exhausted } else { others }
 }
 
 /// Whether other sites get this site's old evidence from this node: as a server, as a gateway or its

@@ -154,10 +154,12 @@ pub struct DeferredStore {
     /// Oldest first.
     segments: Vec<DeferredSegment>,
     next_number: u64,
+    max_bytes: u64,
 }
 
 impl DeferredStore {
-    pub fn open(data_directory: &Path) -> Self {
+    /// `budget_bytes` is the store's share of the disk budget.
+    pub fn open(data_directory: &Path, budget_bytes: u64) -> Self {
         let directory = data_directory.join(DIRECTORY_NAME);
         let load_segment = |entry: fs::DirEntry| {
             let name = entry.file_name();
@@ -178,6 +180,7 @@ impl DeferredStore {
             directory,
             next_number: segments.keys().next_back().map_or(0, |number| number + 1),
             segments: segments.into_values().collect(),
+            max_bytes: MAX_TOTAL_BYTES.min(budget_bytes),
         }
     }
 
@@ -225,14 +228,14 @@ impl DeferredStore {
         segment.expires_at = Instant::now() + SEGMENT_LIFETIME;
         segment
             .file
-            .take_if(|_| segment.byte_count >= SEGMENT_BYTES);
+            .take_if(|_| segment.byte_count >= SEGMENT_BYTES.min(self.max_bytes / 8));
         let mut evicted_count = 0;
         while self
             .segments
             .iter()
             .map(|segment| segment.byte_count)
             .sum::<u64>()
-            > MAX_TOTAL_BYTES
+            > self.max_bytes
             && let Some(oldest) = self.segments.iter().min_by_key(|segment| segment.direction)
         {
             let path = oldest.path.clone();
@@ -326,5 +329,27 @@ impl Ingestor {
                     .remove_segments(|segment| segment.path == path);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn deferred_lines_stay_within_their_share_of_the_disk_budget() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut store = DeferredStore::open(directory.path(), 8000);
+        let record = DeferredRecord {
+            file_id: None,
+            zone_name: None,
+            zone_offset_seconds: 0,
+            lines: vec!["x".repeat(1000)],
+        };
+        for _ in 0..12 {
+            store.append_record(SkewDirection::Old, &record).unwrap();
+        }
+        let byte_count = crate::measure_directory(directory.path(), None);
+        assert!((6000..=8000).contains(&byte_count), "{byte_count}");
     }
 }

@@ -100,6 +100,7 @@ impl Ingestor {
         mesh: MeshHandle,
         lines: Arc<LineStore>,
         data_directory: &Path,
+        max_deferred_bytes: u64,
     ) -> anyhow::Result<Self> {
         Ok(Self {
             gate: InputGate::default(),
@@ -110,7 +111,7 @@ impl Ingestor {
             retention_ms,
             time_zone: config.time_zone.clone().map(|name| name.0),
             system_zone: Mutex::new(TimeZone::system()),
-            deferred: Arc::new(DeferredStore::open(data_directory).into()),
+            deferred: Arc::new(DeferredStore::open(data_directory, max_deferred_bytes).into()),
             history: HistoryStore::open(data_directory),
             host_names: RecentHostNames::default(),
             version_1_end_ms: crate::upgrade_time::read_upgrade_time(data_directory),

@@ -178,7 +178,10 @@ impl Storage for MemoryStorage {
             .values()
             .filter(|record| record.log.stream.is_evidence());
         let entry_count: u64 = evidence.clone().map(|record| record.entries.count()).sum();
+        let own_node = content.floors.as_ref().map(|floors| floors.own_node);
+        let replicas = (evidence.clone()).filter(|record| Some(record.log.origin) != own_node);
         StorageStatus {
+            replica_expiry_ms: replicas.map(|record| record.times.newest_ms).max(),
             corrupt_record_count: content.corrupt_record_count,
             used_bytes: entry_count * content.bytes_per_entry,
             oldest_evidence_ms: evidence.map(|record| record.times.oldest_ms).min(),

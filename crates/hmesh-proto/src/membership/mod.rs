@@ -417,6 +417,8 @@ impl Membership {
             (
                 !status.is_ready,
                 status.demotion,
+                // Such a node drops the evidence that it would have to relay.
+                status.is_exhausted(),
                 std::cmp::Reverse(status.budget_mib),
                 compute_role_key(node),
             )

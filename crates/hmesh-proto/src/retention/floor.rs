@@ -10,6 +10,7 @@ use crate::log::Coverage;
 use crate::replicas::Replicas;
 use crate::replication::Replicator;
 use crate::routing::{list_other_archives, serves_history};
+use crate::timing::DAY_MS;
 use crate::wire::Purpose;
 
 const STATE_NAME: &str = "history";
@@ -21,7 +22,11 @@ const PRESSURE_STEP_INTERVAL_MS: i64 = 4000;
 /// Deleting history never leaves this little of a budget in use, so the shortage had another cause.
 const RECOVERY_PERCENT: u64 = 25;
 /// Evidence has reached the archives at this age.
-const MIN_KEPT_MS: i64 = 5000;
+pub(super) const MIN_KEPT_MS: i64 = 5000;
+/// Events that are dated ahead by less leave the floor in the past.
+const MIN_FLOOR_LEAD_MS: i64 = 60_000;
+/// Inputs accept events up to a day ahead of a clock that may differ from this node's.
+const MAX_FLOOR_LEAD_MS: i64 = DAY_MS + CLOCK_MARGIN_MS;
 /// A node keeps its history this long after it has lost a role, which often returns.
 const ROLE_LINGER_MS: i64 = 120_000;
 /// It fetches the history only after it has had the role this long. While a site starts, many nodes
@@ -106,9 +111,12 @@ impl Floor {
 
     /// Gives up an eighth of the history if space is short. Returns whether to expire data now.
     pub(super) fn relieve_pressure(&mut self, context: &mut Context, budget: &Budget) -> bool {
+        // A floor in the future leaves the disk nearly empty, and a lower one would fill it again.
+        let is_ahead =
+            (1..=MAX_FLOOR_LEAD_MS).contains(&self.pressure_ms.saturating_sub(context.unix_ms));
         if budget.used_bytes < get_share_bytes(context, RECOVERY_PERCENT)
             && (budget.external_bytes < self.step_external_bytes / 2
-                || context.clock_ms >= self.next_step_ms + ROLE_LINGER_MS)
+                || !is_ahead && context.clock_ms >= self.next_step_ms + ROLE_LINGER_MS)
         {
             self.pressure_ms = i64::MIN;
         }
@@ -127,12 +135,22 @@ impl Floor {
         self.step_external_bytes = budget.external_bytes;
         let was_short = self.is_short(context);
         let newest_ms = context.unix_ms - MIN_KEPT_MS;
-        let oldest_ms = (context.logs.storage.get_status().oldest_evidence_ms)
-            .map_or(newest_ms, |time_ms| {
-                time_ms.max(context.logs.history.floor_ms).min(newest_ms)
-            });
-        self.pressure_ms = newest_ms
-            .min(oldest_ms + ((newest_ms - oldest_ms) / 8).max(PRESSURE_STEP_INTERVAL_MS * 2));
+        let status = context.logs.storage.get_status();
+        let oldest_ms = (status.oldest_evidence_ms).map_or(newest_ms, |time_ms| {
+            time_ms.max(context.logs.history.floor_ms).min(newest_ms)
+        });
+        let step_ms = ((newest_ms - oldest_ms) / 8).max(PRESSURE_STEP_INTERVAL_MS * 2);
+        let mut pressure_ms = newest_ms.min(oldest_ms + step_ms);
+        // One event that is dated ahead keeps its whole segment, so the last step passes those too.
+        if let Some(expiry_ms) = status.replica_expiry_ms
+            && expiry_ms > context.unix_ms + MIN_FLOOR_LEAD_MS
+            && self.pressure_ms >= newest_ms - step_ms
+        {
+            pressure_ms = expiry_ms
+                .saturating_add(1)
+                .min(context.unix_ms + MAX_FLOOR_LEAD_MS);
+        }
+        self.pressure_ms = pressure_ms.max(if is_ahead { self.pressure_ms } else { i64::MIN });
         if !was_short && self.is_short(context) {
             tracing::warn!(
                 budget_mib = context.config.disk_budget_mib,

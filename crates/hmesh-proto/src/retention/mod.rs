@@ -16,7 +16,7 @@ use self::budget::Budget;
 use self::budget::{RELEASE_PERCENT, get_share_bytes};
 use self::delivery::Deliveries;
 pub use self::delivery::handle_receipt_request;
-use self::floor::Floor;
+use self::floor::{Floor, MIN_KEPT_MS};
 use self::peer_clocks::PeerClocks;
 use self::site_retentions::PeerRetentions;
 pub use self::site_retentions::handle_site_retentions;
@@ -272,11 +272,13 @@ impl Retention {
             own_node: context.identity.node,
             replica_ms: floor_ms,
             released_sites: released_sites.clone(),
-            decision_ms: (self.floor.pressure_ms).min(if has_archives {
-                i64::MAX
-            } else {
-                undelivered_ms
-            }),
+            decision_ms: (self.floor.pressure_ms)
+                .min(context.unix_ms - MIN_KEPT_MS)
+                .min(if has_archives {
+                    i64::MAX
+                } else {
+                    undelivered_ms
+                }),
         });
         let deleted_count = context.logs.expire_chunks(expiry_ms, undelivered_ms);
         context.logs.forget_deleted_sites(&released_sites);

@@ -521,3 +521,62 @@ fn a_former_mirror_keeps_its_copy_while_the_mirrors_exceed_their_budgets() {
         [0, former_mirror].map(|host| count_stored_entries(&fleet, host, Stream::Evidence));
     assert_eq!(counts, [128, 0]);
 }
+
+#[test]
+fn a_small_node_accepts_events_although_some_of_its_peers_evidence_is_dated_ahead() {
+    let (archive, small) = (0, 3);
+    let mut fleet = start_fleet(
+        &[("port", 4)],
+        |host| if host == small { 2000 } else { 9000 },
+    );
+    for round in 0..32 {
+        let mut contributions = build_filler(fleet.now.unix_ms);
+        // One event in each chunk.
+        for index in [0, 64] {
+            contributions[index].time_ms += DAY_MS / 3;
+        }
+        fleet.submit_contributions(archive, contributions);
+        fleet.run_for(REPAIR_MS);
+        assert_eq!(try_submit_event(&mut fleet, small), Ok(()), "round {round}");
+    }
+    assert!(count_evidence(&fleet, archive) > 32 * 128);
+    let key = build_key(SMALL_RULE, "target");
+    let contributions = build_contributions(&key, 0..3).into_iter();
+    let time_ms = fleet.now.unix_ms;
+    for (host, contribution) in [small, small, archive].into_iter().zip(contributions) {
+        fleet.submit_contributions(
+            host,
+            vec![Contribution {
+                time_ms,
+                ..contribution
+            }],
+        );
+    }
+    fleet.expect_alert(&key, TIMELY_MS);
+}
+
+#[test]
+fn old_lookups_avoid_an_archive_that_exceeds_its_budget() {
+    let mut fleet = start_fleet(&[("port", 7)], |_| 1000);
+    let key = build_key(LARGE_RULE, "target");
+    fleet.submit_events(5, &key, 0..3);
+    age_fleet(&mut fleet);
+    fleet.get_mesh(0).set_external_bytes(1000 << 20);
+    fleet.run_for(TIMELY_MS);
+    let archive = fleet
+        .get_mesh(6)
+        .find_archive(&Lookup::Score(key, START_MS + 9));
+    assert_eq!(archive, Some(fleet.get_identity(1).node));
+}
+
+#[test]
+fn a_node_that_exceeds_its_budget_ranks_after_those_that_are_only_small() {
+    let mut fleet = start_fleet(&[("port", 6)], |host| if host < 3 { 1000 } else { 100 });
+    for (host, used_mib) in [(3, 100), (4, 85), (5, 85)] {
+        fleet.get_mesh(host).set_external_bytes(used_mib << 20);
+    }
+    fleet.run_for(REPAIR_MS);
+    let expected = [4, 5, 3].map(|host| fleet.get_identity(host).node);
+    let view = &fleet.get_mesh(0).context.membership.view;
+    assert_eq!(view.order[view.capable_count..], expected);
+}

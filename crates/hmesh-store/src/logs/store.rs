@@ -521,7 +521,11 @@ impl Storage for Store {
                 Some(Class::Replica(_) | Class::OwnEvidence)
             )
         });
+        let replicas = (evidence.clone()).filter(|segment| {
+            segment.get_class(self.catalog.floors.own_node) != Some(Class::OwnEvidence)
+        });
         StorageStatus {
+            replica_expiry_ms: replicas.map(|segment| segment.expiry_ms).max(),
             used_bytes: self.catalog.get_total_bytes() + self.wal.get_length() + self.index_bytes,
             ring_index_bytes: self.ring_index_bytes,
             buffered_bytes: self.accepted_bytes - self.get_synced_bytes(),
