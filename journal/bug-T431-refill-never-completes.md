@@ -1,14 +1,21 @@
 # T431: a refill that includes expired chunks never completes
 - Class: L
-- State: open
+- State: partly fixed
 - Found by: the tester of the final fixes, a model
-- Test: expected to fail: `crates/hmesh-proto/src/tests/refill.rs`: `a_refill_completes_without_the_expired_start_of_a_log`, `a_refill_completes_without_the_expired_middle_of_a_log`
-- Rerun: `refill_never_completes` fails
-- Cost: none
-- Remaining: the refill of a vessel that is older than the retention period awaits expired chunks. The vessel then leaves the episodes that need refilled events and name no two hosts to the ring. Alerts of new events without two hosts can be 30 s late during a refill and just after it
+- Test: `crates/hmesh-proto/src/tests/refill.rs`: `a_refill_completes_without_the_expired_start_of_a_log`, `a_refill_completes_without_the_expired_middle_of_a_log`, `a_refill_completes_if_its_missing_part_expires_during_an_interruption`; expected to fail: `a_refill_completes_if_a_restarted_mirror_has_deleted_its_missing_part`
+- Rerun: `refill_never_completes` failed before and passes now. `refill_copy`, `refill_old_tail`, `refill_stale_mirror` and `expired_announcement` pass
+- Cost: a new message, `Expired`, which 0.2.1 skips and counts, and a state value, `refill-expired`. A refill also carries the longest timespan before the retention period
+- Remaining: if the missing part of an interrupted refill expires, and the mirror deletes it and restarts before the vessel returns, only the ring decides the episodes that need refilled events and name no two hosts
+- Upgrade: the mirror and the vessel's nodes both need this release
 
 The mirror offered expired chunks of a partly expired segment, and never sent them. Since the fix of T365, a vessel awaits the whole offer before it
-decides such episodes. Release 0.2.0 refills nothing, so it does not decide them on board either.
+decides such episodes.
 
-Omitting the expired start of each log from the offer, with `subtract_expired`, was tried. It passes the first test, but the check still failed, with 64 of 134,344 entries missing, so it is not included.
-Not tried: a mirror that names the chunks which it skips, and that the gateway relays to its site.
+A server now names the chunks that it skips as expired, and a mirror names those that it leaves out of an offer for their age or has deleted. A gateway does the same for chunks that it refuses as
+expired. Each node stops awaiting them, tells its neighbours, and stores them, since a node that was down can bring the old offer back. The message changes only what is awaited, so it hides no entry.
+An omitted original now precedes the retention period by more than a timespan, and its copy is as old. Deciders already ignore such witnesses without two hosts, so no copy becomes a second source.
+
+A restarted mirror has forgotten what it deleted. The vessel cannot tell it from a mirror that never received those entries, while another mirror that has them is down. In that case an entry can be the original of a
+copy on board, and deciding would raise a false alert. Mirrors would have to store their deletions; that was not tried.
+
+An earlier attempt omitted the expired start of each log from the offer, and left 64 of 134,344 entries missing in the check.

@@ -3,7 +3,7 @@
 - State: fixed
 - Found by: the storage tester, a model
 - Test: `crates/hmesh-proto/src/tests/archives.rs`: `a_small_node_accepts_events_although_some_of_its_peers_evidence_is_dated_ahead`
-- Rerun: `future_events_fill_small_nodes` failed for the tester and passes now
+- Rerun: `future_events_fill_small_nodes` failed for the tester and passes now. Its load takes 2% of the budget a second, so the nodes refused events for 45 to 82 s while their floors rose
 - Cost: until the wrong date has passed, such a node keeps none of its peers' evidence and leaves lookups to the archives. It had ranked last already
 
 A node frees space by raising its floor, which never passed the present. Storage deletes whole segments, so one event that was dated ahead kept its segment.

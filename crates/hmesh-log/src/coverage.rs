@@ -197,6 +197,13 @@ impl Coverage {
         self.0.keys().copied()
     }
 
+    /// Returns the positions that `other` has too.
+    pub fn select_common(&self, other: &Coverage) -> Coverage {
+        (other.iter())
+            .flat_map(|(log, range)| self.intersect(log, range).map(move |part| (log, part)))
+            .collect()
+    }
+
     /// Removes every position of `other`.
     pub fn subtract(&mut self, other: &Coverage) {
         for (log, range) in other.iter() {

@@ -98,6 +98,11 @@ pub struct Context {
     log_ends: BTreeMap<(SiteId, Stream), Position>,
 }
 
+pub fn get_longest_horizon_ms(context: &Context) -> i64 {
+    let horizons_ms = context.rules.rules().iter().map(|rule| rule.horizon_ms());
+    horizons_ms.max().unwrap_or(0)
+}
+
 impl Context {
     pub fn new(
         config: MeshConfig,

@@ -379,6 +379,7 @@ impl<'a> Generator<'a> {
             6 => SyncMessage::Restored,
             7 if self.generate_value() => SyncMessage::RefillFollows(self.generate_coverage()),
             7 => SyncMessage::EvidenceFollows(self.generate_coverage()),
+            8 if self.generate_value() => SyncMessage::Expired(self.generate_coverage()),
             8 => SyncMessage::Omit(self.generate_coverage()),
             9 => SyncMessage::Restore(self.generate_coverage()),
             _ => SyncMessage::RequestHeads {

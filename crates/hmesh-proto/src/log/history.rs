@@ -4,6 +4,9 @@ use std::collections::BTreeMap;
 
 use hmesh_identity::SiteId;
 
+/// Bounds the time for which reads of expired chunks block the event loop. A segment can have 80,000.
+pub const MAX_EXPIRED_READS: usize = 1024;
+
 /// Archives keep the whole retention period. Other nodes keep their own logs, and a recent part of
 /// the rest.
 pub struct RetainedHistory {
@@ -112,12 +115,14 @@ impl super::LogStore {
     }
 
     /// Like [`Self::subtract_known_expired`], and also reads each range of `positions` up to its first
-    /// retained chunk. What a synchronized peer lacks of the expired evidence starts a range.
+    /// retained chunk, for at most [`MAX_EXPIRED_READS`] expired ones. What a synchronized peer lacks of
+    /// the expired evidence starts a range.
     pub fn subtract_expired(&mut self, positions: &mut super::Coverage) {
         self.subtract_known_expired(positions);
         let start_ms = self.retention_start_ms;
+        let mut expired_count = 0;
         for (log, mut range) in positions.iter().filter(|(log, _)| log.stream.is_evidence()) {
-            while !range.is_empty() {
+            while !range.is_empty() && expired_count < MAX_EXPIRED_READS {
                 let sequence = range.start;
                 let id = super::Position { log, sequence }.get_chunk();
                 let (entry_count, newest_ms) =
@@ -125,11 +130,17 @@ impl super::LogStore {
                 if entry_count == 0 || newest_ms >= start_ms {
                     break;
                 }
-                (self.stored_expired).insert(log, id.get_range(0..entry_count));
+                self.record_stored_expired(id, entry_count);
+                expired_count += 1;
                 range.start = id.get_range_from(0).end;
             }
         }
         positions.subtract(&self.stored_expired);
+    }
+
+    /// Records that the held chunk `id`, which has `entry_count` entries, was found to have expired.
+    pub fn record_stored_expired(&mut self, id: super::ChunkId, entry_count: u8) {
+        (self.stored_expired).insert(id.log, id.get_range(0..entry_count));
     }
 
     /// Makes the next subscriptions ask for what was deleted below a former floor.

@@ -8,6 +8,7 @@
 
 use hmesh_identity::SiteId;
 
+use super::expired::extract_positions;
 use super::{Replicator, is_within_range_limit};
 use crate::context::Context;
 use crate::link::{SubscriptionKey, Urgency, get_site_keys, is_dialled};
@@ -81,7 +82,7 @@ impl Replicator {
     ) {
         let key = (site, source);
         if let Some(evidence) = self.accept_refill_offer(context, key, &positions) {
-            self.record_refill_positions(context, key, &evidence);
+            self.record_refill_positions(context, key, evidence.clone());
             positions = evidence;
         } else if (self.inbound.get(&key)).is_none_or(|inbound| inbound.purpose != Purpose::Tree) {
             return;
@@ -104,6 +105,11 @@ impl Replicator {
                 context.links.schedule_flush(key.1, Urgency::Routine);
             }
         }
+    }
+
+    /// Stops awaiting `positions`, and returns those that were announced.
+    pub(super) fn withdraw_announcement(&mut self, positions: &Coverage) -> Coverage {
+        extract_positions(&mut self.announced.positions, positions)
     }
 
     /// Whether no backlog of this node's site has arrived for `timeout_ms`.

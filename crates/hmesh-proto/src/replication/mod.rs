@@ -11,6 +11,7 @@ mod backlog_source;
 mod duplicate_verdicts;
 mod early_upload;
 mod expected;
+mod expired;
 mod floor;
 mod outbound;
 mod receive;
@@ -150,6 +151,8 @@ pub struct Replicator {
     announced: AnnouncedEvidence,
     /// The evidence of this vessel's refill, until all of it has arrived.
     refill_positions: Coverage,
+    /// On a vessel, the evidence that a peer has named as expired. No refill awaits it.
+    expired_positions: Coverage,
     backlog_source: BacklogSource,
     urgency_filter: UrgencyFilter,
     storms: StormDetector,
@@ -367,6 +370,9 @@ impl Replicator {
             } => self.handle_refill_request(key, positions, since_ms),
             SyncMessage::RefillFollows(positions) => {
                 self.handle_refill_positions(context, key, &positions)
+            }
+            SyncMessage::Expired(positions) => {
+                self.handle_expired_positions(context, key, &positions)
             }
             SyncMessage::EvidenceFollows(positions) => {
                 self.handle_announced_positions(context, replicas, key, positions)

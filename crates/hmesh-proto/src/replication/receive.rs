@@ -77,6 +77,13 @@ impl Replicator {
                 let offset = match refusal {
                     Refusal::Gap(offset) => offset,
                     Refusal::MissingCertificate => 0,
+                    Refusal::Expired => {
+                        let positions =
+                            [(log, piece.chunk.get_range_from(0))].into_iter().collect();
+                        let refused = context.logs.get_deleted().select_common(&positions);
+                        self.handle_expired_positions(context, key, &refused);
+                        return None;
+                    }
                     _ => return None,
                 };
                 if let Some(request) = self.resend_requests.get_mut(&(piece.chunk, connection)) {

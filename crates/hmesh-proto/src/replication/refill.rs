@@ -5,35 +5,41 @@
 //! send, so the vessel treats the transfer like the backlog of a heal.
 //!
 //! A refill can last for hours and be interrupted for days, and it can bring a copy before its original.
-//! Every node therefore stores its positions until all have arrived, for its decider.
+//! Every node therefore stores its positions until all have arrived or expired, for its decider.
 
 use hmesh_identity::{SiteId, Uplink};
 
+use super::expired::{extract_positions, send_expired_positions};
 use super::{Replicator, is_within_range_limit};
-use crate::context::Context;
+use crate::context::{Context, get_longest_horizon_ms};
 use crate::link::{SubscriptionKey, Urgency, get_site_keys, is_dialled};
 use crate::log::{ChunkId, Coverage, LogStore, Piece, Position, Stream};
 use crate::replicas::Replicas;
 use crate::wire::{Message, Purpose, SyncMessage};
 
 const STATE_NAME: &str = "refill-positions";
+const EXPIRED_STATE_NAME: &str = "refill-expired";
 
 /// Whether a refill carries `stream`. Notices and settlements reach a vessel anyway.
 fn is_refilled_stream(stream: Stream) -> bool {
     stream.is_evidence() || stream == Stream::Verdict
 }
 
-/// Returns the signed positions of `requested`, without those that are known to precede `since_ms`.
+/// Returns the signed positions of `requested` without those that are known to precede `since_ms`, and
+/// the positions that are left out for their age.
 fn select_offer(
     logs: &mut LogStore,
     site: SiteId,
     requested: &Coverage,
     since_ms: i64,
-) -> Coverage {
+) -> (Coverage, Coverage) {
     let signed = logs.select_signed(site, |log| is_refilled_stream(log.stream));
-    let mut offer: Coverage = (requested.iter())
-        .flat_map(|(log, range)| signed.intersect(log, range).map(move |held| (log, held)))
-        .collect();
+    let mut offer = signed.select_common(requested);
+    let mut expired = offer.clone();
+    // What a disk budget has deleted has not expired, and another mirror may have it.
+    if logs.has_history_from(i64::MIN) {
+        expired.extend(logs.get_deleted().select_common(requested).iter());
+    }
     offer.subtract(&logs.storage.select_older(since_ms));
     // A restarted gateway also requests the prefixes of logs that it has expired. A log is not ordered
     // by event time, so an old chunk says nothing about those before it.
@@ -47,7 +53,8 @@ fn select_offer(
             offer.remove(log, last_chunk.get_range_from(0));
         }
     }
-    offer
+    expired.subtract(&offer);
+    (offer, expired)
 }
 
 /// Whether this node holds, or has refused as expired, all of `positions` that are not revoked.
@@ -62,6 +69,7 @@ impl Replicator {
     pub fn load(context: &mut Context) -> Self {
         Self {
             refill_positions: context.load_state(STATE_NAME),
+            expired_positions: context.load_state(EXPIRED_STATE_NAME),
             ..Self::default()
         }
     }
@@ -76,12 +84,13 @@ impl Replicator {
         &mut self,
         context: &mut Context,
         (site, source): SubscriptionKey,
-        positions: &Coverage,
+        mut positions: Coverage,
     ) {
-        if self.refill_positions.is_superset(positions) || is_complete(&context.logs, positions) {
+        positions.subtract(&self.expired_positions);
+        if self.refill_positions.is_superset(&positions) || is_complete(&context.logs, &positions) {
             return;
         }
-        if !is_within_range_limit(&self.refill_positions, positions) {
+        if !is_within_range_limit(&self.refill_positions, &positions) {
             return context.count_drop("announcement_over_limit");
         }
         self.refill_positions.extend(positions.iter_site(site));
@@ -91,6 +100,27 @@ impl Replicator {
                 self.send_refill_positions(context, *key);
             }
         }
+    }
+
+    /// Records that `positions` have expired, and returns those that the refill awaited. They are stored,
+    /// since a node that was down may name them again at any time.
+    pub(super) fn record_expired_refill(
+        &mut self,
+        context: &mut Context,
+        positions: &Coverage,
+    ) -> Coverage {
+        if !is_within_range_limit(&self.expired_positions, positions) {
+            self.expired_positions = Coverage::default();
+        }
+        if is_within_range_limit(&self.expired_positions, positions) {
+            self.expired_positions.extend(positions.iter());
+        }
+        let withdrawn = extract_positions(&mut self.refill_positions, positions);
+        if !withdrawn.is_empty() {
+            context.store_state(STATE_NAME, &self.refill_positions);
+            context.store_state(EXPIRED_STATE_NAME, &self.expired_positions);
+        }
+        withdrawn
     }
 
     pub(super) fn send_refill_positions(&self, context: &mut Context, key: SubscriptionKey) {
@@ -109,7 +139,12 @@ impl Replicator {
         if context.identity.uplink == Uplink::Satellite
             && (self.inbound.get(&key)).is_some_and(|inbound| inbound.purpose == Purpose::Tree)
         {
-            self.record_refill_positions(context, key, &positions.iter_site(key.0).collect());
+            send_expired_positions(
+                context,
+                key,
+                self.expired_positions.select_common(positions),
+            );
+            self.record_refill_positions(context, key, positions.iter_site(key.0).collect());
         }
     }
 
@@ -166,7 +201,9 @@ impl Replicator {
         if !positions.is_empty() {
             let request = SyncMessage::RequestRefill {
                 positions,
-                since_ms: context.logs.history.get_guaranteed_ms(),
+                // The first episodes of the retention period need evidence from before it.
+                since_ms: context.logs.history.get_guaranteed_ms()
+                    - get_longest_horizon_ms(context),
             };
             context.links.send(key.1, Message::Sync(site, request));
         }
@@ -242,7 +279,8 @@ impl Replicator {
             if let Some((positions, since_ms)) = outbound.refill_request.take_if(|_| {
                 (replicas.get_replica(&site)).is_some_and(|replica| replica.is_synchronized)
             }) {
-                let offer = select_offer(&mut context.logs, site, &positions, since_ms);
+                let (offer, expired) = select_offer(&mut context.logs, site, &positions, since_ms);
+                send_expired_positions(context, (site, connection), expired);
                 outbound.queue_refill(offer);
                 context.links.schedule_flush(connection, Urgency::Immediate);
             }

@@ -3,14 +3,15 @@
 use hmesh_identity::SiteId;
 
 use super::Replicator;
+use super::expired::send_expired_positions;
 use super::floor::is_below_floor;
 use super::outbound::Outbound;
 use super::urgency::MIN_URGENT_LEVEL;
 use super::verdict_queue::VerdictClass;
 use crate::api::ConnectionId;
 use crate::context::Context;
-use crate::link::{Links, SubscriptionKey, Urgency, get_site_keys};
-use crate::log::{Appended, ChunkId, LogStore, Piece};
+use crate::link::{Links, SubscriptionKey, Urgency, get_site_keys, is_dialled};
+use crate::log::{Appended, ChunkId, Coverage, LogStore, MAX_EXPIRED_READS, Piece};
 use crate::replicas::Replicas;
 use crate::wire::{Message, Priority, Purpose, SyncMessage};
 
@@ -32,23 +33,42 @@ pub struct ChangeClass {
     pub has_ranked_fact: bool,
 }
 
-/// Returns the next piece of `outbound`, or `None` when nothing is pending.
+/// The expired chunks that one flush has skipped.
+#[derive(Default)]
+struct SkippedChunks {
+    positions: Coverage,
+    chunk_count: usize,
+}
+
+/// Returns the next piece of `outbound`, or `None` when nothing is pending or `skipped` has
+/// [`MAX_EXPIRED_READS`] chunks.
 fn take_piece(
     outbound: &mut Outbound,
     priority: Priority,
     is_batch_due: bool,
     logs: &mut LogStore,
+    skipped: &mut SkippedChunks,
 ) -> Option<Piece> {
-    loop {
+    while skipped.chunk_count < MAX_EXPIRED_READS {
         let duplicate = outbound.pop_duplicate_verdict(priority);
         let (id, pending) = duplicate.or_else(|| outbound.pop_chunk(priority, is_batch_due))?;
         let expiry_ms = logs.get_retention_start_ms();
-        let piece = logs.read_chunk(id, |chunk| {
-            (chunk.entry_count > 0
-                && (chunk.times.newest_ms >= expiry_ms || id.log.stream.is_verdict()))
-            .then(|| chunk.build_piece(id, pending.offset))
+        let (entry_count, piece) = logs.read_chunk(id, |chunk| {
+            let is_sent = chunk.entry_count > 0
+                && (chunk.times.newest_ms >= expiry_ms || id.log.stream.is_verdict());
+            (
+                chunk.entry_count,
+                is_sent.then(|| chunk.build_piece(id, pending.offset)),
+            )
         });
-        let Some(mut piece) = piece else { continue };
+        let Some(mut piece) = piece else {
+            if entry_count > 0 && id.log.stream.is_evidence() {
+                logs.record_stored_expired(id, entry_count);
+                (skipped.positions).insert(id.log, id.get_range(0..entry_count));
+                skipped.chunk_count += 1;
+            }
+            continue;
+        };
         let may_postpone =
             priority == Priority::Backlog && duplicate.is_none() && outbound.is_satellite_upload();
         if may_postpone && outbound.duplicate_verdicts.postpone_if_duplicate(&piece) {
@@ -70,6 +90,7 @@ fn take_piece(
         }
         return Some(piece);
     }
+    None
 }
 
 fn schedule_flush(
@@ -221,6 +242,7 @@ impl Replicator {
             context.links.send(connection, Message::Sync(site, message));
         }
         let next_batch_ms = outbound.find_next_batch_ms(context.clock_ms);
+        let mut skipped = SkippedChunks::default();
         while let Some(link) = context
             .links
             .get_mut(connection)
@@ -240,6 +262,7 @@ impl Replicator {
                     priority,
                     next_batch_ms.is_none() && !is_routine_held,
                     &mut context.logs,
+                    &mut skipped,
                 )
             {
                 if outbound.is_satellite_upload() {
@@ -258,6 +281,15 @@ impl Replicator {
                 .links
                 .send(connection, Message::Pieces(priority, batch.into()));
             has_sent = true;
+        }
+        if skipped.chunk_count == MAX_EXPIRED_READS {
+            (context.links).schedule_flush_at(connection, context.clock_ms + 1);
+        }
+        // Only the tree and a refill announce their evidence.
+        if outbound.purpose == Purpose::Tree
+            || outbound.purpose == Purpose::Uplink && !is_dialled(connection)
+        {
+            send_expired_positions(context, key, skipped.positions);
         }
         if priority == Priority::Live {
             if outbound.is_satellite_upload() {

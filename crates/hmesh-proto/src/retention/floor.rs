@@ -2,10 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::CLOCK_MARGIN_MS;
 use super::archive_sync::ArchiveSync;
 use super::budget::{Budget, PRESSURE_PERCENT, get_share_bytes};
-use super::{CLOCK_MARGIN_MS, get_longest_horizon_ms};
-use crate::context::Context;
+use crate::context::{Context, get_longest_horizon_ms};
 use crate::log::Coverage;
 use crate::replicas::Replicas;
 use crate::replication::Replicator;

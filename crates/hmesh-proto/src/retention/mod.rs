@@ -21,7 +21,7 @@ use self::peer_clocks::PeerClocks;
 use self::site_retentions::PeerRetentions;
 pub use self::site_retentions::handle_site_retentions;
 use crate::api::{ConnectionId, Problem, SubmitError};
-use crate::context::{Context, REPLICA_SYNC_MS};
+use crate::context::{Context, REPLICA_SYNC_MS, get_longest_horizon_ms};
 use crate::directory::is_shore_node;
 use crate::replicas::Replicas;
 use crate::replication::Replicator;
@@ -43,11 +43,6 @@ pub struct Retention {
     corrupt_record_count: u64,
     /// When the positions of wholly deleted logs were last forgotten.
     pruned_ms: i64,
-}
-
-fn get_longest_horizon_ms(context: &Context) -> i64 {
-    let horizons_ms = context.rules.rules().iter().map(|rule| rule.horizon_ms());
-    horizons_ms.max().unwrap_or(0)
 }
 
 /// Returns how long evidence is stored.

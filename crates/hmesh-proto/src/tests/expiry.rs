@@ -119,6 +119,36 @@ fn expired_evidence_that_a_peer_still_stores_is_not_awaited() {
     assert_eq!(graft_counts[0], graft_counts[1]);
 }
 
+#[test]
+fn an_emptied_node_awaits_no_expired_evidence_and_its_peer_reads_that_in_slices() {
+    use crate::log::MAX_EXPIRED_READS;
+    let mut fleet = Fleet::start(&[("port", 2)]);
+    fleet.stop_host(1);
+    fleet.hosts[0].storage.lock_content().has_mixed_segments = true;
+    // Each batch has two chunks.
+    for index in 0..MAX_EXPIRED_READS as i64 + 8 {
+        fleet.submit_contributions(0, build_old_contributions(20 * DAY_MS + index));
+    }
+    fleet.submit_contributions(0, build_old_contributions(0));
+    restart_fleet_after(&mut fleet, 3 * DAY_MS);
+    corroborate_clocks(&mut fleet);
+    fleet.stop_host(1);
+    fleet.restart_host(0);
+    fleet.run_for(REPAIR_MS);
+    let logs = &mut fleet.get_mesh(0).context.logs;
+    let mut positions = logs.held.clone();
+    logs.subtract_expired(&mut positions);
+    let read_count = logs.held.count_entries() - positions.count_entries();
+    assert_eq!(read_count, MAX_EXPIRED_READS as u64 * crate::CHUNK_ENTRIES);
+
+    fleet.restart_host(0);
+    fleet.hosts[1].storage = MemoryStorage::default();
+    fleet.restart_host(1);
+    fleet.run_until(REPAIR_MS, |fleet| fleet.get_mesh(1).get_status().ready);
+    fleet.run_for(1000);
+    assert!(!fleet.get_mesh(1).replicator.lacks_announced_evidence());
+}
+
 /// Returns a fleet whose console is stopped, and the key of a verdict that only the nodes hold.
 fn start_with_undelivered_verdict() -> (Fleet, Key) {
     let mut fleet = Fleet::start(&[("port", 2), ("vessel", 2)]);

@@ -6,6 +6,7 @@ use std::rc::Rc;
 
 use super::retention::{build_old_contributions, count_stored_entries};
 use super::*;
+use crate::log::Position;
 use crate::wire::SyncMessage;
 
 const PORT: HostIndex = 0;
@@ -314,14 +315,12 @@ fn has_alert_after_refill_with_expired_chunks(is_log_start: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "the refill never completes")]
 fn a_refill_completes_without_the_expired_start_of_a_log() {
     let has_alert = has_alert_after_refill_with_expired_chunks(true);
     assert!(has_alert, "the refill never completes");
 }
 
 #[test]
-#[should_panic(expected = "the refill never completes")]
 fn a_refill_completes_without_the_expired_middle_of_a_log() {
     let has_alert = has_alert_after_refill_with_expired_chunks(false);
     assert!(has_alert, "the refill never completes");
@@ -362,4 +361,72 @@ fn new_events_without_a_host_alert_in_time_on_board_during_a_refill() {
     fleet.run_for(TIMELY_MS);
     let has_alert = fleet.has_verified_alert(2, &key);
     assert!(has_alert, "a refill delays an alert of new events");
+}
+
+/// Returns a fleet whose refill lacks a chunk that expires within two days, and a position that has arrived.
+fn interrupt_refill_before_expiry(has_mixed_segments: bool) -> (Fleet, Position) {
+    let mut fleet = Fleet::create(&[("port", 1), ("vessel", VESSEL.len())]);
+    (fleet.hosts.iter_mut()).for_each(|host| host.config.retention_days = 3.0);
+    fleet.start_hosts();
+    fleet.hosts[PORT].storage.lock_content().has_mixed_segments = has_mixed_segments;
+    fleet.submit_contributions(2, build_old_contributions(5 * DAY_MS / 2));
+    submit_in_own_chunk(&mut fleet, 2, &build_key(SMALL_RULE, "target"), 0..2);
+    let log = (fleet.get_mesh(2).context.logs.held.iter_logs())
+        .find(|log| log.stream == Stream::Evidence);
+    let position = Position {
+        log: log.unwrap(),
+        sequence: 128,
+    };
+    start_incomplete_refill(&mut fleet).set(false);
+    assert_eq!(count_incomplete_hosts(&mut fleet, position), VESSEL.len());
+    (fleet, position)
+}
+
+fn count_incomplete_hosts(fleet: &mut Fleet, position: Position) -> usize {
+    VESSEL
+        .filter(|host| (fleet.get_mesh(*host).replicator).is_in_incomplete_refill(position))
+        .count()
+}
+
+#[test]
+fn a_refill_completes_if_its_missing_part_expires_during_an_interruption() {
+    let (mut fleet, position) = interrupt_refill_before_expiry(true);
+    // Host 3 misses the end of the refill, and later names the expired chunk to restarted nodes.
+    fleet.network.isolated = [3].into();
+    restart_fleet_after(&mut fleet, 2 * DAY_MS);
+    fleet.run_for(REPAIR_MS);
+    (1..3).for_each(|host| fleet.restart_host(host));
+    fleet.run_for(REPAIR_MS);
+    fleet.network.isolated.clear();
+    fleet.run_for(REPAIR_MS);
+    assert_eq!(count_incomplete_hosts(&mut fleet, position), 0);
+}
+
+/// Returns whether a refill completes after its mirror has deleted the missing part.
+fn is_refill_complete_after_deletion(is_mirror_restarted: bool) -> bool {
+    let (mut fleet, position) = interrupt_refill_before_expiry(false);
+    fleet.network.isolated = VESSEL.collect();
+    restart_fleet_after(&mut fleet, 2 * DAY_MS);
+    super::retention::corroborate_clocks(&mut fleet);
+    assert!(count_stored_entries(&fleet, PORT, Stream::Evidence) < 128);
+    if is_mirror_restarted {
+        fleet.restart_host(PORT);
+    }
+    fleet.network.isolated.clear();
+    fleet.run_for(2 * REPAIR_MS);
+    count_incomplete_hosts(&mut fleet, position) == 0
+}
+
+#[test]
+fn a_refill_completes_if_a_mirror_has_deleted_its_missing_part() {
+    assert!(is_refill_complete_after_deletion(false));
+}
+
+#[test]
+#[should_panic(expected = "the refill never completes")]
+fn a_refill_completes_if_a_restarted_mirror_has_deleted_its_missing_part() {
+    assert!(
+        is_refill_complete_after_deletion(true),
+        "the refill never completes"
+    );
 }

@@ -151,6 +151,8 @@ pub enum SyncMessage {
     RequestRefill { positions: Coverage, since_ms: i64 },
     /// Tells a tree neighbour all the evidence of an incomplete refill, also what has arrived.
     RefillFollows(Coverage),
+    /// Evidence that is too old to be sent, although it may have been announced. Release 0.2.1 sends none.
+    Expired(Coverage),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -508,7 +510,9 @@ impl Message {
             | Message::FeedReply(_, FeedReply::Verdict(priority, _)) => Some(*priority),
             Message::FeedReply(_, FeedReply::Checkpoint(_))
             | Message::Urgent { is_copy: true, .. }
-            | Message::Sync(_, SyncMessage::EvidenceFollows(_)) => Some(Priority::Live),
+            | Message::Sync(_, SyncMessage::EvidenceFollows(_) | SyncMessage::Expired(_)) => {
+                Some(Priority::Live)
+            }
             Message::LookupAnswer(_, Some(answer))
                 if matches!(**answer, LookupAnswer::Lines(_)) =>
             {
