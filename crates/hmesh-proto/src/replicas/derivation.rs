@@ -13,6 +13,11 @@ use crate::log::Coverage;
 const CHUNKS_PER_SLICE: usize = 64;
 /// The first period that is derived. Each further one doubles the age reached.
 const FIRST_PERIOD_MS: i64 = 3_600_000;
+/// A rule that returns within this time is derived as far back as before, so its absence is evaluated
+/// too. After a longer one, that would raise many old alerts, and it is derived like a new rule.
+const MAX_ROLLBACK_DELAY_MS: i64 = 3 * 86_400_000;
+/// The derivation id of a rule that is not in the pack.
+const REMOVED_DERIVATION_ID: u32 = 0;
 
 /// What an index holds of one rule.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -21,6 +26,12 @@ pub struct RuleProgress {
     /// No required episode uses older entries, so they need not be derived.
     oldest_ms: i64,
     is_complete: bool,
+}
+
+impl RuleProgress {
+    fn is_removed(&self) -> bool {
+        self.derivation_id == REMOVED_DERIVATION_ID
+    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -64,8 +75,14 @@ impl Derivation {
         let is_catching_up = derivation.rules.has_started_empty
             && (pack.get_published_ms())
                 .is_some_and(|time_ms| time_ms < context.unix_ms - context.clock_ms);
+        let is_rollback_late = (pack.get_published_ms())
+            .zip(indexed.and_then(|rules| rules.published_ms))
+            .is_some_and(|(new_ms, old_ms)| new_ms.saturating_sub(old_ms) > MAX_ROLLBACK_DELAY_MS);
+        let mut former_progress =
+            indexed.map_or_else(BTreeMap::new, |rules| rules.progress.clone());
+        former_progress.retain(|_, state| !(state.is_removed() && is_rollback_late));
         for rule in context.rules.rules() {
-            let former = indexed.and_then(|rules| rules.progress.get(&rule.id()));
+            let former = former_progress.remove(&rule.id());
             // The witness of a required episode may lie anywhere in the window of the change.
             let required_ms = indexed
                 .filter(|_| !is_catching_up)
@@ -78,7 +95,7 @@ impl Derivation {
                 oldest_ms: (former_ms.into_iter().chain(required_ms).min()).unwrap_or(i64::MIN),
                 is_complete: true,
             };
-            state.is_complete = indexed.is_none() || former == Some(&state);
+            state.is_complete = indexed.is_none() || former == Some(state);
             if !state.is_complete {
                 // Entries that arrive later are derived whatever their age, as onto an empty disk.
                 let mut omitted = held.clone();
@@ -90,6 +107,10 @@ impl Derivation {
             }
             derivation.rules.progress.insert(rule.id(), state);
         }
+        for (id, mut state) in former_progress {
+            state.derivation_id = REMOVED_DERIVATION_ID;
+            derivation.rules.progress.insert(id, state);
+        }
         if !derivation.incomplete.is_empty() {
             derivation.older = held;
         }
@@ -99,6 +120,7 @@ impl Derivation {
     /// Whether the index has the facts of `rule` from `time_ms` on, as far as it ever will.
     pub fn is_derived(&self, rule: RuleId, time_ms: i64) -> bool {
         (self.rules.progress.get(&rule))
+            .filter(|state| !state.is_removed())
             .is_some_and(|state| state.is_complete || self.derived_ms <= time_ms)
     }
 

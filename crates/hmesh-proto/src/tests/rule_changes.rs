@@ -208,6 +208,45 @@ fn a_new_correlation_counts_settled_evidence_and_that_of_a_cut_off_vessel() {
     }
 }
 
+/// Returns whether a late event completes a two-day-old episode of one host, after its rule was
+/// out of the pack for `absence_ms`.
+fn has_alert_after_rollback(absence_ms: i64) -> bool {
+    let (strict, count) = (
+        format_count("strict", "login", 50),
+        format_count("count", "login", 2),
+    );
+    let mut fleet = Fleet::start(&[("port", 2)]);
+    fleet.publish_documents(&[LOGIN, &strict, &count]);
+    let time_ms = fleet.now.unix_ms - 2 * DAY_MS;
+    fleet.submit_login(0, "user", time_ms, "machine");
+    fleet.run_for(TIMELY_MS);
+    let source = RuleSource {
+        path: "rules.yml".into(),
+        text: [LOGIN, &strict].join("\n---\n"),
+    };
+    let removed_ms = fleet.now.unix_ms - absence_ms;
+    let pack = hmesh_rules::continue_pack(fleet.get_pack(0).sources(), &[source], removed_ms);
+    let command = ControlCommand::PublishRules(pack.unwrap().sources);
+    fleet.submit_command(fleet.console, command).unwrap();
+    fleet.run_for(TIMELY_MS);
+    fleet.publish_documents(&[LOGIN, &strict, &count]);
+    fleet.submit_login(1, "user", time_ms + 1, "machine");
+    fleet.run_for(REPAIR_MS);
+    !fleet.collect_alerts().is_empty()
+}
+
+#[test]
+fn a_rollback_of_a_rule_s_removal_keeps_its_old_evidence() {
+    assert!(has_alert_after_rollback(0));
+}
+
+#[test]
+#[should_panic(expected = "the rule has lost its old evidence")]
+fn a_rule_that_returns_after_four_days_keeps_its_old_evidence() {
+    let has_alert = has_alert_after_rollback(4 * DAY_MS);
+    assert!(has_alert, "the rule has lost its old evidence");
+}
+
 #[test]
 fn a_new_correlation_has_no_score_from_before_the_events_that_it_counts() {
     let strict = format_count("strict", "login", 50);
