@@ -2,7 +2,7 @@
 - Class: H
 - State: fixed
 - Found by: the rules tester, a model
-- Test: `crates/hmesh-correlate/tests/correlate/costs.rs`: `a_score_query_keeps_to_the_read_budget`, `the_witness_of_a_nested_rule_keeps_to_the_read_budget`; `thinning.rs`: `the_builtin_pack_thins_a_scanner_but_publishes_its_login_at_once`
+- Test: `crates/hmesh-correlate/tests/correlate/costs.rs`: `a_score_query_keeps_to_the_read_budget`, `the_witness_of_a_nested_rule_keeps_to_the_read_budget`; `thinning.rs`: `the_builtin_pack_thins_a_scanner_but_publishes_its_login_at_once`; `crates/hmesh-proto/src/tests/archives.rs`: `a_peer_gets_a_score_that_takes_several_slices`
 - Rerun: `hot_key_stall` already passed on 0.2, which thins its key. `large_key_stall`, with 4 million events that cannot be thinned, stopped acknowledgements for 1.6 s at a query and 4.0 s at a login on 0.2.1. A dev build of the fix stops them for 0.05 s and 0.26 s
 - Cost: score queries of over 65,536 facts take turns, and read their first slice twice
 

@@ -3,7 +3,7 @@
 - State: fixed
 - Found by: the rules tester, a model, from reading
 - Test: `crates/hmesh-correlate/tests/correlate/contract.rs`: `a_sum_takes_the_numbers_in_an_array`, `a_sum_takes_an_array_whose_values_another_rule_counts`, `a_sum_takes_an_array_although_an_outer_rule_has_another_input`, `an_array_has_one_sum_fact_whether_or_not_its_elements_are_recorded`
-- Rerun: none; they have no check
+- Rerun: `array_sum_after_upgrade` passes from 0.2.0 and from 0.2.1, and with 0.2.1 reading the new observations
 - Cost: an alert shows the sum in place of the elements, and so does a rule that is published later and counts the same field. If a rule needs the elements, the observation has one more value, which earlier releases ignore
 - Upgrade: a `value_sum` scores higher if another rule groups by or counts its array field, or an outer rule combines it with another input. Upgrade the consoles first: an earlier release quarantines a verdict that rests on such a sum
 

@@ -580,3 +580,31 @@ fn a_node_that_exceeds_its_budget_ranks_after_those_that_are_only_small() {
     let view = &fleet.get_mesh(0).context.membership.view;
     assert_eq!(view.order[view.capable_count..], expected);
 }
+
+#[test]
+fn a_peer_gets_a_score_that_takes_several_slices() {
+    const EVENT_COUNT: u32 = 70_000;
+    let mut fleet = Fleet::start(&[("port", 2)]);
+    // No flood of this rule is thinned.
+    let pack = ControlCommand::PublishRules(build_rule_pack(&[(SMALL_RULE, 2 * EVENT_COUNT)]));
+    fleet.submit_command(0, pack).unwrap();
+    fleet.run_for(TIMELY_MS);
+    let key = build_key(SMALL_RULE, "target");
+    fleet.submit_events(0, &key, 0..EVENT_COUNT);
+    fleet.run_for(TIMELY_MS);
+    let (archive, at_ms) = (
+        fleet.get_identity(0).node,
+        START_MS + i64::from(EVENT_COUNT),
+    );
+    let mut query = hmesh_correlate::ScoreQuery::new(key.clone(), at_ms);
+    assert!(fleet.get_mesh(0).poll_score(&mut query).is_pending());
+    fleet.apply_input(1, |mesh, now| {
+        mesh.request_lookup(now, "port", Some(archive), Lookup::Score(key, at_ms))
+    });
+    fleet.run_for(1000);
+    let (_, answer) = fleet.hosts[1].lookup_answers.pop_last().unwrap();
+    assert!(
+        matches!(&answer, Some(LookupAnswer::Score(reply)) if reply.score == f64::from(EVENT_COUNT)),
+        "{answer:?}"
+    );
+}
