@@ -4,7 +4,7 @@
 - Found by: an operator tester, a model
 - Test: `crates/hmesh-proto/src/tests/revocation.rs`: `alerts_from_a_backup_are_marked_for_a_later_revocation`
 - Rerun: `restore_loses_revoked_mark` and `:void_history` failed for the tester and pass now
-- Cost: one more row of `coverage` for each set of revocations. A process of a fleet with revocations checks its stored verdicts again at its first start after the upgrade, and at a start 90 days after that row was written
+- Cost: one more row of `coverage` for each set of revocations. A console of a fleet with revocations checks its stored verdicts again at its first start after the upgrade, and at a start 90 days after that row was written
 
 Stored verdicts were reported again only when a revocation arrived. The backup's coverage said that they were done, but not under which revocations. A crash before the marks were committed had the same effect.
 

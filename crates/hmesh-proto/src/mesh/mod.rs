@@ -160,9 +160,11 @@ impl Mesh {
     pub fn report_stored(&mut self, reported: &Coverage) {
         self.replicas.verdicts.reset_committed(reported.clone());
         self.queue_stored_reports(reported, ReportQueue::Backlog);
-        // The alerts may come from a backup that precedes a revocation.
+        // The alerts may come from a backup that precedes a revocation. A node also needs this pass to
+        // reopen the episodes of voided evidence, which may have been undecided when it stopped.
         if !self.context.logs.trust.revocations.is_empty()
-            && !reported.contains(get_revocation_marker(&self.context))
+            && (self.context.identity.role == Role::Node
+                || !reported.contains(get_revocation_marker(&self.context)))
         {
             let mut unreported = self.context.logs.held.clone();
             unreported.subtract(reported);

@@ -805,3 +805,20 @@ fn an_episode_that_voided_copies_hid_is_found_although_its_rule_has_changed_sinc
         assert!(!keeps_history || !fleet.has_verified_alert(console, &weak));
     }
 }
+
+#[test]
+fn a_start_reopens_the_episodes_of_voided_evidence_whatever_has_been_reported() {
+    let mut fleet = Fleet::start(&[("port", 3)]);
+    let key = fleet.find_key_decided_by(0, SMALL_RULE);
+    fleet.submit_events(1, &key, 0..2);
+    fleet.submit_events(2, &key, 2..3);
+    fleet.expect_alert(&key, TIMELY_MS);
+    revoke_at_console(&mut fleet, 2, false);
+    let context = &fleet.get_mesh(0).context;
+    let (mut reported, evaluation_count) =
+        (context.logs.held.clone(), context.counters.evaluations);
+    reported.insert_position(crate::reporter::get_revocation_marker(context));
+    fleet.apply_input(0, |mesh, _| mesh.report_stored(&reported));
+    fleet.run_for(TIMELY_MS);
+    assert!(fleet.get_mesh(0).context.counters.evaluations > evaluation_count);
+}
