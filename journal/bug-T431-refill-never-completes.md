@@ -6,7 +6,7 @@
 - Rerun: `refill_never_completes` failed before and passes now. `refill_copy`, `refill_old_tail`, `refill_stale_mirror` and `expired_announcement` pass
 - Cost: a new message, `Expired`, which 0.2.1 skips and counts, and a state value, `refill-expired`. A refill also carries the longest timespan before the retention period
 - Remaining: if the missing part of an interrupted refill expires, and the mirror deletes it and restarts before the vessel returns, only the ring decides the episodes that need refilled events and name no two hosts
-- Upgrade: the mirror and the vessel's nodes both need this release
+- Upgrade: the mirror and the vessel's nodes both need this release. In the check with a vessel of 0.2.1, that skipped the message, was refilled, and kept the bug
 
 The mirror offered expired chunks of a partly expired segment, and never sent them. Since the fix of T365, a vessel awaits the whole offer before it
 decides such episodes.
@@ -16,6 +16,6 @@ expired. Each node stops awaiting them, tells its neighbours, and stores them, s
 An omitted original now precedes the retention period by more than a timespan, and its copy is as old. Deciders already ignore such witnesses without two hosts, so no copy becomes a second source.
 
 A restarted mirror has forgotten what it deleted. The vessel cannot tell it from a mirror that never received those entries, while another mirror that has them is down. In that case an entry can be the original of a
-copy on board, and deciding would raise a false alert. Mirrors would have to store their deletions; that was not tried.
+copy on board, and deciding would raise a false alert. A mirror could store its deletions, which would cover its restart but not its replacement; that was not tried.
 
 An earlier attempt omitted the expired start of each log from the offer, and left 64 of 134,344 entries missing in the check.

@@ -17,6 +17,8 @@ pub struct RetainedHistory {
     pub complete_ms: i64,
     /// Whether the budget has no room for peers' evidence at all.
     pub is_exhausted: bool,
+    /// The size of the files in the data directory that the storage does not manage.
+    pub external_bytes: u64,
     /// The lowest event time that this node has logged since the value was taken.
     pub oldest_appended_ms: i64,
     /// The time by which data expires: this process's wall clock, as far as another site has confirmed it.
@@ -40,6 +42,7 @@ impl Default for RetainedHistory {
             floor_ms: i64::MIN,
             complete_ms: i64::MIN,
             is_exhausted: false,
+            external_bytes: 0,
             oldest_appended_ms: i64::MAX,
             confirmed_ms: None,
             retention_ms: 0,

@@ -70,7 +70,7 @@ impl Mesh {
 
     /// Sets the size of the files that share the disk budget with the storage.
     pub fn set_external_bytes(&mut self, byte_count: u64) {
-        self.retention.set_external_bytes(byte_count);
+        self.context.logs.history.external_bytes = byte_count;
     }
 
     /// Returns the rules in use.
@@ -320,7 +320,7 @@ impl Mesh {
             ("uplink_contact_age_seconds", "On a vessel, the time since the shore was last heard", get_age_seconds(self.shore_contact.get_contact_ms())),
             ("unsettled_age_seconds", "Age of the oldest held evidence that the ring has not settled", get_age_seconds(unsettled_ms)),
             ("evidence_age_seconds", "How far back the stored evidence reaches", get_age_seconds(storage.oldest_evidence_ms)),
-            ("storage_used_bytes", "Size of the data directory", storage.used_bytes + self.retention.get_external_bytes()),
+            ("storage_used_bytes", "Size of the data directory", storage.used_bytes + self.context.logs.history.external_bytes),
             ("storage_budget_bytes", "The disk budget", self.context.config.get_disk_budget_bytes()),
             ("storage_full", "1 while this node or its site's archives have no room for events", self.check_space().is_err().into()),
             ("storage_filling_seconds", "Time until this archive is full; 0 unless that is predicted", self.retention.predict_full_ms(&self.context).unwrap_or(0) as u64 / 1000),

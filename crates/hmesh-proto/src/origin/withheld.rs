@@ -217,6 +217,7 @@ impl WithheldLogs {
         // A wall clock that jumps ahead must not delete anything.
         let now_ms = context.unix_ms.min(context.clock.estimate_unix_ms());
         let has_room = context.logs.storage.get_status().used_bytes
+            + context.logs.history.external_bytes
             < context.config.get_disk_budget_bytes() / 100 * KEPT_PERCENT;
         let outage_ms = i64::from(has_room) * context.config.get_retention_ms();
         let expiry_ms = match checkpoint.rule_version == context.rules.version() {

@@ -23,8 +23,6 @@ const WARNING_MS: i64 = 14 * DAY_MS;
 
 #[derive(Default)]
 pub struct Budget {
-    /// The files of the data directory that the storage does not manage.
-    pub external_bytes: u64,
     pub(super) used_bytes: u64,
     /// Whether this node refuses events for its own lack of space.
     is_full: bool,
@@ -54,7 +52,7 @@ impl Budget {
         self.reviewed_count = context.counters.submitted_contributions;
         context.logs.storage.refresh_status();
         let status = context.logs.storage.get_status();
-        self.used_bytes = status.used_bytes + self.external_bytes;
+        self.used_bytes = status.used_bytes + context.logs.history.external_bytes;
         // The ring's index shrinks when a backlog has been evaluated, so it must not stop one.
         let lasting_bytes = self.used_bytes - status.ring_index_bytes;
         let exceeds = |bytes, percent: u64, is_active: bool| {

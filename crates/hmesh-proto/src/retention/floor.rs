@@ -115,7 +115,7 @@ impl Floor {
         let is_ahead =
             (1..=MAX_FLOOR_LEAD_MS).contains(&self.pressure_ms.saturating_sub(context.unix_ms));
         if budget.used_bytes < get_share_bytes(context, RECOVERY_PERCENT)
-            && (budget.external_bytes < self.step_external_bytes / 2
+            && (context.logs.history.external_bytes < self.step_external_bytes / 2
                 || !is_ahead && context.clock_ms >= self.next_step_ms + ROLE_LINGER_MS)
         {
             self.pressure_ms = i64::MIN;
@@ -132,7 +132,7 @@ impl Floor {
             return false;
         }
         self.next_step_ms = context.clock_ms + PRESSURE_STEP_INTERVAL_MS;
-        self.step_external_bytes = budget.external_bytes;
+        self.step_external_bytes = context.logs.history.external_bytes;
         let was_short = self.is_short(context);
         let newest_ms = context.unix_ms - MIN_KEPT_MS;
         let status = context.logs.storage.get_status();

@@ -92,15 +92,6 @@ impl Retention {
         self.budget.review_submissions(context);
     }
 
-    /// Returns the size of the files that share the budget with the storage.
-    pub fn get_external_bytes(&self) -> u64 {
-        self.budget.external_bytes
-    }
-
-    pub fn set_external_bytes(&mut self, byte_count: u64) {
-        self.budget.external_bytes = byte_count;
-    }
-
     pub fn send_clock_report(&self, context: &mut Context, connection: ConnectionId) {
         self.clocks.send_report(context, connection);
     }

@@ -136,6 +136,19 @@ fn a_withheld_log_is_deleted_after_the_longest_timespan_and_the_longest_outage()
     }
 }
 
+#[test]
+fn other_files_count_toward_the_budget_that_limits_withheld_logs() {
+    let mut fleet = Fleet::create(&[("port", 2)]);
+    fleet.hosts[0].config.disk_budget_mib = Some(100);
+    fleet.start_hosts();
+    fleet.get_mesh(0).set_external_bytes(76 << 20);
+    fleet.submit_events(0, &build_key(SMALL_RULE, "target"), 0..FLOOD_EVENT_COUNT);
+    fleet.run_for(HOUR_MS);
+    assert_eq!(count_withheld_logs(&mut fleet), 1);
+    fleet.run_for(3 * CLOSE_INTERVAL_MS);
+    assert_eq!(count_withheld_logs(&mut fleet), 0);
+}
+
 /// Publishes a higher threshold while a flooded vessel is cut off. Returns whether that pack alerts.
 fn has_alert_after_late_pack(disk_budget_mib: u32) -> bool {
     let mut fleet = Fleet::create(&[("vessel", 2), ("port", 1)]);
