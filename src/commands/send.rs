@@ -264,6 +264,8 @@ impl Sender<'_> {
             Some(error) => matches!(
                 error.status,
                 StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE
+// A reverse proxy sends these while its node restarts or is slow.
+| StatusCode::BAD_GATEWAY | StatusCode::GATEWAY_TIMEOUT
             ),
             // A server that has never answered is more likely a wrong URL than a restarting node.
             None => self.accepted_count + self.rejections.count > 0,

@@ -97,3 +97,25 @@ fn a_shift_keeps_a_log_without_years_contiguous_and_refuses_a_pipe() {
     let output = run_hmesh(&["send", "--shift", "/dev/null", "--url", &url]);
     expect_failure(output, "/dev/null is not a regular file");
 }
+
+#[test]
+fn the_gateway_errors_of_a_proxy_are_retried() {
+    use std::io::{BufRead, BufReader, Write};
+
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for (status, stream) in [502, 504, 200].into_iter().zip(listener.incoming()) {
+            let mut stream = stream.unwrap();
+            (BufReader::new(&stream).lines()).find(|line| line.as_ref().unwrap() == "event");
+            let body = r#"{"accepted":1,"rejected":[]}"#;
+            let headers = format!("Connection: close\r\nContent-Length: {}", body.len());
+            write!(stream, "HTTP/1.1 {status} Mock\r\n{headers}\r\n\r\n{body}").unwrap();
+        }
+    });
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "event\n").unwrap();
+    let path = file.path().to_str().unwrap();
+    let output = run_hmesh(&["send", path, "--url", &url, "--token", "token"]);
+    assert_eq!(expect_success(output), "1 accepted, 0 rejected\n");
+}

@@ -1,0 +1,9 @@
+# T561: `hmesh send` does not retry 502 or 504
+- Class: P
+- State: fixed
+- Found by: a lead of an earlier tester, a model
+- Test: `tests/system/node/send.rs`: `the_gateway_errors_of_a_proxy_are_retried`
+- Rerun: the lead has no check
+- Cost: none known
+
+Behind a reverse proxy, a node's restart gives 502 or 504 instead of a connection error. `hmesh send` then failed in the middle of a file. It now retries both, as it does 429 and 503.
