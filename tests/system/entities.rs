@@ -47,7 +47,8 @@ fn an_entity_without_an_alert_is_listed_in_pages_also_while_a_vessel_is_cut_off(
     fleet.send_failures_at("port-02-002", ADDRESS, 8, now_ms - 20 * 86_400_000);
     let expected_sites = json!({"port-01": 3, "port-02": 11, "vessel-01": 2});
     let report = wait_for_json(&fleet, "console", ENTITY_PATH, |report| {
-        report["sites"] == expected_sites
+        // The reply is a lower bound for 3 s after a holder has received a backlog.
+        report["sites"] == expected_sites && report["lower_bound"] == false
     });
     assert_eq!(
         json!([

@@ -1,5 +1,6 @@
 //! Keeps a console's store and its annotation logs equal. Each refills the other after a loss.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,14 +12,16 @@ use crate::{AlertStore, MeshView, StoreError};
 
 /// The longest delay before another console's annotation is stored.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// The longest time for which an alert waits for the first exchange.
+/// The longest time for which an alert, or an unlogged annotation, waits for the first exchange.
 const MAX_OUTPUT_DELAY: Duration = Duration::from_secs(10);
 
 /// The log entries that the database with `store_id` is known to hold.
 #[derive(Default)]
-struct SyncProgress {
+pub(crate) struct SyncProgress {
     store_id: String,
     stored: Coverage,
+    /// The voided entries, which it is known not to hold unless a valid entry repeats them.
+    voided: Coverage,
 }
 
 /// Copies annotations between `store` and the logs of `mesh`. It never completes.
@@ -28,10 +31,13 @@ pub fn run_annotation_sync(store: AlertStore, mesh: Arc<dyn MeshView>) -> impl F
     store.hold_outputs();
     async move {
         let mut progress = SyncProgress::default();
-        let mut held_since = None;
+        let (started_at, mut held_since) = (Instant::now(), None);
         loop {
             let has_annotations = mesh.has_annotations();
-            let result = progress.copy_annotations(&store, &*mesh).await;
+            // A restored store has other consoles' annotations. If this console signed them before
+            // their logs arrive, they would outlast the voiding of their authors.
+            let may_append = has_annotations || started_at.elapsed() >= MAX_OUTPUT_DELAY;
+            let result = progress.copy_annotations(&store, &*mesh, may_append).await;
             let has_timed_out = store.has_held_alerts()
                 && held_since.get_or_insert_with(Instant::now).elapsed() >= MAX_OUTPUT_DELAY;
             if has_annotations && result.is_ok() || has_timed_out {
@@ -47,23 +53,41 @@ pub fn run_annotation_sync(store: AlertStore, mesh: Arc<dyn MeshView>) -> impl F
 }
 
 impl SyncProgress {
-    async fn copy_annotations(
+    /// Stores the valid entries of the logs, and deletes the annotations that only voided entries hold.
+    /// With `may_append`, then appends the annotations that no log holds.
+    pub(crate) async fn copy_annotations(
         &mut self,
         store: &AlertStore,
         mesh: &dyn MeshView,
+        may_append: bool,
     ) -> Result<(), StoreError> {
         let store_id = store.read(verdicts::get_store_id).await?;
         if store_id != self.store_id {
             store.write(annotations::mark_all_unlogged).await?;
             *self = Self {
                 store_id,
-                stored: Coverage::default(),
+                ..Self::default()
             };
         }
+        let mut voided_ids = BTreeSet::new();
         loop {
             let payloads = mesh.read_annotations(&mut self.stored);
             if payloads.is_empty() {
-                break;
+                // This read is the last, so it finds every entry that the others have skipped as voided.
+                let batches =
+                    std::iter::repeat_with(|| mesh.read_voided_annotations(&mut self.voided));
+                let voided = batches.take_while(|batch| !batch.is_empty()).flatten();
+                let ids = Vec::from_iter(voided.map(|payload| annotations::compute_id(&payload)));
+                if ids.is_empty() {
+                    break;
+                }
+                voided_ids.extend(ids);
+                // A valid entry may hold the same annotation.
+                self.stored = Coverage::default();
+                continue;
+            }
+            for payload in &payloads {
+                voided_ids.remove(&annotations::compute_id(payload));
             }
             let insertion = store.write(move |transaction| {
                 (payloads.iter()).try_for_each(|payload| {
@@ -73,8 +97,14 @@ impl SyncProgress {
             insertion.await?;
             store.advance_revision();
         }
+        if !voided_ids.is_empty() {
+            store
+                .write(move |transaction| annotations::delete_annotations(transaction, voided_ids))
+                .await?;
+            store.advance_revision();
+        }
         let unlogged = store.read(annotations::list_unlogged).await?;
-        if !unlogged.is_empty() {
+        if may_append && !unlogged.is_empty() {
             mesh.append_annotations(unlogged);
         }
         Ok(())

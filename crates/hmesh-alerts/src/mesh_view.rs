@@ -1,5 +1,6 @@
 //! The interface to the running mesh, and what all lookups through it share.
 
+use std::collections::BTreeSet;
 use std::pin::Pin;
 use std::sync::Arc;
 
@@ -38,6 +39,9 @@ pub trait MeshView: Send + Sync {
 
     /// Returns some logged annotations that are not in `read`, and adds their positions to it.
     fn read_annotations(&self, read: &mut Coverage) -> Vec<Vec<u8>>;
+
+    /// Like [`Self::read_annotations`], for the entries whose signer's history is void.
+    fn read_voided_annotations(&self, read: &mut Coverage) -> Vec<Vec<u8>>;
 
     /// Appends `entries` to this console's annotation log.
     fn append_annotations(&self, entries: Vec<Vec<u8>>);
@@ -110,12 +114,42 @@ pub(crate) fn select_rules<'a>(
     })
 }
 
-/// Returns the keys under which `site` may hold evidence of `entity`. They include site-local keys
-/// only if `entity` has [`SITE_FIELD`].
+/// Returns the keys under which `site` may hold evidence of `entity`, whose values are canonical, as
+/// in an alert. They include site-local keys only if `entity` has [`SITE_FIELD`].
 pub(crate) fn build_keys(rules: &RuleSet, entity: &Entity, site: &str) -> Vec<Key> {
+    build_entity_keys(rules, entity, site, true)
+}
+
+/// Like [`build_keys`], for values that are either canonical or as in an event. The domain `a.` is
+/// a spelling of `a`, and also the canonical form of `a..`.
+pub(crate) fn build_query_keys(rules: &RuleSet, entity: &Entity, site: &str) -> Vec<Key> {
+    let keys =
+        [true, false].map(|is_canonical| build_entity_keys(rules, entity, site, is_canonical));
+    Vec::from_iter(BTreeSet::from_iter(keys.into_iter().flatten()))
+}
+
+/// Returns `values` with another dot after each one whose last dot `rule` removes.
+fn restore_trailing_dots(rule: &Rule, values: &[&str]) -> Option<Vec<String>> {
+    let count_dots = |value: &str| value.len() - value.trim_end_matches('.').len();
+    let described = rule.describe_entity(&rule.build_key(values).ok()?);
+    let restored = (values.iter().zip(described)).map(|(value, (_, canonical))| {
+        match count_dots(&canonical) < count_dots(value) {
+            true => format!("{value}."),
+            false => (*value).to_owned(),
+        }
+    });
+    Some(restored.collect())
+}
+
+fn build_entity_keys(rules: &RuleSet, entity: &Entity, site: &str, is_canonical: bool) -> Vec<Key> {
     let build_rule_keys = |rule: &Arc<Rule>| {
         let values = (rule.group_by().iter()).map(|field| entity.get(field).map(String::as_str));
-        let values: Vec<&str> = values.collect::<Option<_>>()?;
+        let mut values: Vec<&str> = values.collect::<Option<_>>()?;
+        let restored;
+        if is_canonical && values.iter().any(|value| value.ends_with('.')) {
+            restored = restore_trailing_dots(rule, &values)?;
+            values = restored.iter().map(String::as_str).collect();
+        }
         match entity.get(SITE_FIELD) {
             None => Some(vec![rule.build_key(&values).ok()?]),
             Some(own_site) if own_site.eq_ignore_ascii_case(site) => {
@@ -143,7 +177,8 @@ pub(crate) async fn fetch_evidence(
     }
 }
 
-/// Returns the `sites` that have not answered, or whose mirror has answered while they are cut off.
+/// Returns the `sites` that have not answered, or whose mirror has answered while they are cut off
+/// or have a backlog to upload.
 pub(crate) fn list_missing_sites(
     mesh: &dyn MeshView,
     sites: &[SiteReport],
@@ -152,7 +187,8 @@ pub(crate) fn list_missing_sites(
     let own_site = mesh.get_status().site;
     (sites.iter().zip(have_answered))
         .filter(|(report, has_answered)| {
-            !has_answered || !(report.connected || report.is_retired || report.site == own_site)
+            let is_current = report.connected && report.backlog_entries == 0;
+            !has_answered || !(is_current || report.is_retired || report.site == own_site)
         })
         .map(|(report, _)| MissingSite {
             site: report.site.clone(),

@@ -93,6 +93,10 @@ impl MeshView for MockMesh {
         Vec::new()
     }
 
+    fn read_voided_annotations(&self, _: &mut Coverage) -> Vec<Vec<u8>> {
+        Vec::new()
+    }
+
     fn append_annotations(&self, _: Vec<Vec<u8>>) {}
 
     fn send_lookup(

@@ -207,6 +207,10 @@ impl MeshView for MeshHandle {
         self.run_query(|mesh| mesh.read_annotations(read))
     }
 
+    fn read_voided_annotations(&self, read: &mut Coverage) -> Vec<Vec<u8>> {
+        self.run_query(|mesh| mesh.read_voided_annotations(read))
+    }
+
     fn append_annotations(&self, entries: Vec<Vec<u8>>) {
         self.apply_input(|state, now| state.mesh.append_annotations(now, entries));
     }

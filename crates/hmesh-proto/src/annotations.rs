@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use hmesh_identity::Role;
+use hmesh_identity::{Identity, Role};
 
 use crate::context::Context;
 use crate::log::{ANNOTATION_SCOPE, Coverage};
@@ -61,6 +61,35 @@ pub fn read_annotations(context: &mut Context, read: &mut Coverage) -> Vec<Vec<u
     let mut unread = context.logs.select_held(ANNOTATION_SCOPE, |_| true);
     unread.subtract(read);
     unread.subtract(&context.logs.revoked);
+    read_entries(context, unread, read)
+}
+
+/// Like [`read_annotations`], for the entries that `--void-history` has revoked. Another revocation
+/// leaves an annotation in the stores that have it, so that a console can sign it with a new key.
+pub fn read_voided_annotations(
+    context: &mut Context,
+    is_history_void: impl Fn(&Context, &Identity) -> bool,
+    read: &mut Coverage,
+) -> Vec<Vec<u8>> {
+    let revoked = Coverage::from_iter(context.logs.revoked.iter_site(ANNOTATION_SCOPE));
+    // A revocation may be undone, and then issued again.
+    *read = (read.iter())
+        .filter(|(log, range)| revoked.contains_range(*log, range))
+        .collect();
+    let mut unread = Coverage::default();
+    for (log, range) in revoked.iter() {
+        unread.extend((context.logs.held.intersect(log, range)).map(|held| (log, held)));
+    }
+    unread.subtract(read);
+    let unread = (unread.iter())
+        .filter(|(log, _)| {
+            (context.logs.get_origin(*log)).is_some_and(|origin| is_history_void(context, &origin))
+        })
+        .collect();
+    read_entries(context, unread, read)
+}
+
+fn read_entries(context: &mut Context, mut unread: Coverage, read: &mut Coverage) -> Vec<Vec<u8>> {
     std::iter::from_fn(|| unread.pop_position())
         .take(ENTRIES_PER_READ)
         .filter_map(|position| {

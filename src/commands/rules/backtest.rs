@@ -127,7 +127,8 @@ impl Evidence {
         site_names: &[String],
     ) -> anyhow::Result<()> {
         let fleet: FleetReport = client.fetch_json("/v1/fleet").await?;
-        let active_sites = (fleet.sites.into_iter()).map(|site| (site.site, !site.connected));
+        let active_sites = (fleet.sites.into_iter())
+            .map(|site| (site.site, !site.connected || site.backlog_entries > 0));
         let retired_sites = fleet.retired_sites.into_iter().map(|name| (name, false));
         let mut sites = BTreeMap::from_iter(active_sites.chain(retired_sites));
         for name in site_names {
@@ -139,8 +140,8 @@ impl Evidence {
         sites.retain(|name, _| site_names.is_empty() || site_names.contains(name));
         let progress = ProgressBar::new(sites.len() as u64);
         let mut answered_count = 0;
-        for (name, is_cut_off) in progress.wrap_iter(sites.iter()) {
-            let (mut cursor, mut is_partial) = (String::new(), *is_cut_off);
+        for (name, is_behind) in progress.wrap_iter(sites.iter()) {
+            let (mut cursor, mut is_partial) = (String::new(), *is_behind);
             loop {
                 let path = format!(
                     "/v1/observations?site={name}&since_ms={}{cursor}",

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::{ApiError, ApiState, check_length, resolve_limit};
 use crate::incident::{Entity, RelatedValues, clamp_time};
 use crate::mesh_view::{
-    EntityScore, MissingSite, SITE_FIELD, build_keys, fetch_evidence, list_missing_sites,
+    EntityScore, MissingSite, SITE_FIELD, build_query_keys, fetch_evidence, list_missing_sites,
     select_rules,
 };
 use crate::store::read_clock;
@@ -117,7 +117,7 @@ pub(super) async fn get_entity(
         let keys = {
             let mut local_entity = entity.clone();
             (local_entity.entry(SITE_FIELD.to_owned())).or_insert_with(|| report.site.clone());
-            build_keys(&rules, &local_entity, &report.site)
+            build_query_keys(&rules, &local_entity, &report.site)
         };
         let lookup = EvidenceLookup {
             max_facts: FACT_BUDGET / sites.len() / keys.len().max(1),

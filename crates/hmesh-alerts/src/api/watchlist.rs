@@ -6,16 +6,18 @@ use std::collections::BTreeSet;
 use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use hmesh_correlate::{KeyScore, RuleSet};
-use hmesh_proto::{Lookup, LookupAnswer};
+use hmesh_proto::{EvidenceLookup, Lookup, LookupAnswer};
 use rusqlite::Connection;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{ApiError, ApiState, parse_level, resolve_limit};
 use crate::incident::get_level_rank;
-use crate::mesh_view::{EntityScore, MeshView, SITE_FIELD, build_keys, list_missing_sites};
+use crate::mesh_view::{
+    EntityScore, MeshView, SITE_FIELD, build_keys, fetch_evidence, list_missing_sites,
+};
 use crate::store::incidents::RecentIncident;
 use crate::store::{incidents, read_clock};
 
@@ -29,16 +31,27 @@ pub(super) struct WatchlistParameters {
     level: Option<String>,
 }
 
-/// Returns the scores that `site` knows, and whether all its asked nodes answered.
+/// Returns the scores that `site` knows, and whether its holder has caught up and all asked nodes answered.
 async fn fetch_scores(mesh: &dyn MeshView, site: &str, lookup: &Lookup) -> (Vec<KeyScore>, bool) {
-    let Some(LookupAnswer::TopKeys { mut scores, owners }) =
+    // `LookupAnswer::TopKeys` has no `is_partial`. A lookup of no keys returns only that flag.
+    let empty_lookup = EvidenceLookup {
+        keys: Vec::new(),
+        times: read_clock().0..i64::MAX,
+        max_facts: 0,
+        returns_facts: true,
+        before: None,
+        max_events: 0,
+    };
+    let (evidence, answer) = join(fetch_evidence(mesh, site, empty_lookup), async {
         mesh.send_lookup(site, None, lookup.clone()).await
-    else {
+    })
+    .await;
+    let Some(LookupAnswer::TopKeys { mut scores, owners }) = answer else {
         return (Vec::new(), false);
     };
     let requests =
         (owners.into_iter()).map(|owner| mesh.send_lookup(site, Some(owner), lookup.clone()));
-    let mut is_complete = true;
+    let mut is_complete = evidence.is_some_and(|evidence| !evidence.is_partial);
     for answer in join_all(requests).await {
         match answer {
             Some(LookupAnswer::TopKeys { scores: owned, .. }) => scores.extend(owned),

@@ -1,17 +1,29 @@
 //! The `annotations` table.
 
 use hmesh_proto::Timestamp;
-use rusqlite::{Connection, Result, params};
+use rusqlite::{Connection, OptionalExtension, Result, params};
 
 use super::columns::{Json, compress_bytes, decompress_bytes, get_document};
 use super::{StoredAlert, closed_alerts, incidents, outbox};
 use crate::annotation::{Action, Annotation};
 use crate::incident::{Entity, Incident};
 
+/// Returns the primary key of the annotation whose JSON is `payload`.
+pub fn compute_id(payload: &[u8]) -> [u8; 16] {
+    xxhash_rust::xxh3::xxh3_128(payload).to_be_bytes()
+}
+
+fn get_muted_entity(annotation: &Annotation) -> Option<&Entity> {
+    match &annotation.action {
+        Action::Mute { entity, .. } => Some(entity),
+        _ => None,
+    }
+}
+
 /// Adds the annotation whose JSON is `payload`, and updates the incidents that it affects.
 /// `is_logged` says whether it comes from the annotation log. A repeat changes nothing else.
 pub fn insert_annotation(connection: &Connection, payload: &[u8], is_logged: bool) -> Result<()> {
-    let id = xxhash_rust::xxh3::xxh3_128(payload).to_be_bytes();
+    let id = compute_id(payload);
     let mut update = connection
         .prepare_cached("UPDATE annotations SET is_logged = max(is_logged, ?) WHERE id = ?")?;
     if update.execute(params![is_logged, id])? > 0 {
@@ -22,10 +34,7 @@ pub fn insert_annotation(connection: &Connection, payload: &[u8], is_logged: boo
     else {
         return Ok(());
     };
-    let muted_entity = match &annotation.action {
-        Action::Mute { entity, .. } => Some(Json(entity)),
-        _ => None,
-    };
+    let muted_entity = get_muted_entity(&annotation).map(Json);
     connection
         .prepare_cached(
             "INSERT INTO annotations
@@ -44,6 +53,39 @@ pub fn insert_annotation(connection: &Connection, payload: &[u8], is_logged: boo
     if is_logged && let Action::Mute { entity, .. } = &annotation.action {
         outbox::apply_mutes(connection, entity)?;
     }
+    update_incidents(
+        connection,
+        list_affected_incidents(connection, &annotation)?,
+    )
+}
+
+/// Deletes the annotations with `ids`, and undoes their effects on incidents and outputs.
+pub fn delete_annotations(
+    connection: &Connection,
+    ids: impl IntoIterator<Item = [u8; 16]>,
+) -> Result<()> {
+    let mut deleted = Vec::<Annotation>::new();
+    for id in ids {
+        let mut delete =
+            connection.prepare_cached("DELETE FROM annotations WHERE id = ? RETURNING document")?;
+        deleted.extend(delete.query_row([id], get_document).optional()?);
+    }
+    for annotation in &deleted {
+        if let Some(entity) = get_muted_entity(annotation) {
+            outbox::apply_mutes(connection, entity)?;
+        }
+        let affected = list_affected_incidents(connection, annotation)?;
+        closed_alerts::rebuild_links(connection, &annotation.alert_id)?;
+        update_incidents(connection, affected)?;
+    }
+    Ok(())
+}
+
+fn list_affected_incidents(
+    connection: &Connection,
+    annotation: &Annotation,
+) -> Result<Vec<Incident>> {
+    let muted_entity = get_muted_entity(annotation).map(Json);
     let mut affected = connection
         .prepare_cached(
             "SELECT document FROM incidents
@@ -57,6 +99,10 @@ pub fn insert_annotation(connection: &Connection, payload: &[u8], is_logged: boo
     )?);
     affected.sort_by_key(|incident| incident.id);
     affected.dedup_by_key(|incident| incident.id);
+    Ok(affected)
+}
+
+fn update_incidents(connection: &Connection, affected: Vec<Incident>) -> Result<()> {
     (affected.iter())
         .try_for_each(|incident| incidents::update_incident(connection, incident, |_| ()))
 }

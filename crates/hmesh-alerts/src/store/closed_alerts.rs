@@ -58,6 +58,21 @@ pub fn insert_links(connection: &Connection, annotation: &Annotation) -> Result<
     Ok(())
 }
 
+/// Replaces the links of `anchor_id` with those of its stored annotations.
+pub fn rebuild_links(connection: &Connection, anchor_id: &str) -> Result<()> {
+    if !has_table(connection)? {
+        return Ok(());
+    }
+    connection.execute("DELETE FROM closed_alerts WHERE anchor_id = ?", [anchor_id])?;
+    connection
+        .prepare_cached(
+            "SELECT document FROM annotations
+             WHERE incident IS (SELECT incident FROM alerts WHERE id = ?1) AND alert_id = ?1",
+        )?
+        .query_map([anchor_id], get_document)?
+        .try_for_each(|annotation| insert_links(connection, &annotation?))
+}
+
 /// Returns the incidents of the alerts that are linked to `anchor_id`.
 pub fn list_linked_incidents(connection: &Connection, anchor_id: &str) -> Result<Vec<Incident>> {
     if !has_table(connection)? {

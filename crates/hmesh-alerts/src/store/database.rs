@@ -9,7 +9,10 @@ use std::path::{Path, PathBuf};
 use parking_lot::Mutex;
 use rusqlite::{Connection, FileControl, MAIN_DB, OpenFlags, Result, ffi};
 
-use super::page_checksums::{CHECKED_VFS, CHECKSUM_BYTES, PAGE_BYTES, register_vfs};
+use super::page_checksums::{
+    CHECKED_VFS, CHECKSUM_BYTES, PAGE_BYTES, classify_errors, register_vfs,
+};
+use super::unchecked_pages::{add_checksums, check_content, count_unchecked_pages};
 use super::verdicts::get_store_id;
 use super::{AlertStoreOptions, StoreError};
 
@@ -33,7 +36,22 @@ impl Database {
         create_private_file(path)?;
         // `check_pages` reads single pages in tree order, so fill a cold page cache sequentially first.
         // It also reports any read error.
-        let _ = File::open(path).and_then(|mut file| io::copy(&mut file, &mut io::sink()));
+        if let Ok(page_count @ 1..) = count_unchecked_pages(path) {
+            tracing::info!(?path, page_count, "checking pages without checksums");
+            let mut writer = Self::connect(path, options)?.writer.into_inner();
+            let result = classify_errors(|| check_content(&mut writer));
+            drop(writer);
+            match result.and_then(|()| Ok(add_checksums(path)?)) {
+                Err(error) if error.is_corruption() => return Err(error),
+                // A full disk must not prevent the start.
+                Err(error) => tracing::warn!(%error, ?path, "cannot add page checksums"),
+                Ok(()) => {}
+            }
+        }
+        Self::connect(path, options)
+    }
+
+    fn connect(path: &Path, options: AlertStoreOptions) -> Result<Self, StoreError> {
         let mut writer = open_connection(path, options.cache_kib)?;
         writer.pragma_update(None, "wal_autocheckpoint", options.checkpoint_page_count)?;
         // SQLite recovers a commit that a killed process wrote but did not sync. A checkpoint syncs
@@ -124,7 +142,13 @@ pub fn open_connection(path: &Path, cache_kib: i64) -> Result<Connection> {
 
 /// Fails with `SQLITE_CORRUPT` if a page that is in use is damaged.
 pub fn check_pages(connection: &Connection) -> Result<()> {
-    let report: String = connection.query_row("PRAGMA quick_check(1)", [], |row| row.get(0))?;
+    check_pages_with(connection, "quick_check")
+}
+
+/// Fails with `SQLITE_CORRUPT` if `pragma`, which is `quick_check` or `integrity_check`, reports an error.
+pub fn check_pages_with(connection: &Connection, pragma: &str) -> Result<()> {
+    let report: String =
+        connection.query_row(&format!("PRAGMA {pragma}(1)"), [], |row| row.get(0))?;
     if report == "ok" {
         return Ok(());
     }

@@ -42,8 +42,12 @@ pub enum StoreError {
 impl StoreError {
     /// Whether the database file is damaged, so that a retry cannot succeed.
     pub(super) fn is_corruption(&self) -> bool {
-        use rusqlite::Error::{FromSqlConversionFailure, SqliteFailure};
+        use rusqlite::Error::{FromSqlConversionFailure, SqlInputError, SqliteFailure};
         match self {
+            // FTS5 reports a damaged `incident_search_config` as `SQLITE_ERROR`.
+            Self::Database(
+                SqliteFailure(_, Some(message)) | SqlInputError { msg: message, .. },
+            ) if message.starts_with("invalid fts5 file format") => true,
             Self::Database(SqliteFailure(error, _)) => matches!(
                 error.code,
                 ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase

@@ -31,6 +31,7 @@ mod rebuild;
 mod rollback;
 pub(crate) mod search;
 pub(crate) mod triage;
+mod unchecked_pages;
 pub(crate) mod verdicts;
 
 use std::path::{Path, PathBuf};

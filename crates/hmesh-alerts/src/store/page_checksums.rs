@@ -4,7 +4,8 @@
 //! but is not part of the bundled library.
 //!
 //! A checksum of zero means "unchecked". Pages are zeroed there in memory and in the WAL, so a
-//! checkpoint or a `VACUUM INTO` by the `sqlite3` shell yields a valid database.
+//! checkpoint or a `VACUUM INTO` by the `sqlite3` shell yields a valid database. The next start
+//! adds the checksums: see [`super::unchecked_pages`].
 //!
 //! It also records failed reads, which SQLite may report as corruption: see [`classify_errors`].
 
@@ -22,7 +23,7 @@ use super::StoreError;
 /// The bytes that SQLite must reserve at the end of each page.
 pub const CHECKSUM_BYTES: usize = 8;
 pub const PAGE_BYTES: usize = 4096;
-const CONTENT_BYTES: usize = PAGE_BYTES - CHECKSUM_BYTES;
+pub const CONTENT_BYTES: usize = PAGE_BYTES - CHECKSUM_BYTES;
 /// The VFS that verifies checksums.
 pub const CHECKED_VFS: &CStr = c"hmesh-checksums";
 /// The VFS for a database that has no checksums, or wrong ones.
@@ -73,7 +74,7 @@ pub fn check_reads() -> io::Result<()> {
 }
 
 /// The seed makes a page at the wrong `offset` invalid.
-fn compute_checksum(content: &[u8], offset: i64) -> [u8; CHECKSUM_BYTES] {
+pub fn compute_checksum(content: &[u8], offset: i64) -> [u8; CHECKSUM_BYTES] {
     xxhash_rust::xxh3::xxh3_64_with_seed(content, offset as u64).to_le_bytes()
 }
 

@@ -4,9 +4,11 @@ mod alerts;
 mod damage;
 mod expiry;
 mod incidents;
+mod mesh_view;
 mod migration;
 mod read_errors;
 mod triage;
+mod unchecked_pages;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -14,7 +16,7 @@ use std::sync::Arc;
 use serde_json::{Value, json};
 
 use crate::testing::MockMesh;
-use crate::{AlertStore, AlertStoreOptions, UserName, build_router};
+use crate::{AlertStore, AlertStoreOptions, MeshView, UserName, build_router};
 
 const DAY_MS: i64 = 86_400_000;
 
@@ -28,11 +30,19 @@ struct TestServer {
 
 impl TestServer {
     async fn start(data_directory: &Path, options: AlertStoreOptions) -> Self {
+        Self::start_with_mesh(data_directory, options, Arc::new(MockMesh)).await
+    }
+
+    async fn start_with_mesh(
+        data_directory: &Path,
+        options: AlertStoreOptions,
+        mesh: Arc<dyn MeshView>,
+    ) -> Self {
         let store = AlertStore::open(data_directory, options).unwrap();
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
-        let router = build_router(store.clone(), Arc::new(MockMesh))
-            .layer(axum::Extension(UserName("kim".to_owned())));
+        let router =
+            build_router(store.clone(), mesh).layer(axum::Extension(UserName("kim".to_owned())));
         let mut tasks = tokio::task::JoinSet::new();
         tasks.spawn(axum::serve(listener, router).into_future());
         let client = reqwest::Client::builder().no_proxy().build().unwrap();

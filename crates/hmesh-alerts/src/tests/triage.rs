@@ -20,7 +20,7 @@ pub async fn annotate(server: &TestServer, path: &str, body: Value) -> Value {
     reply
 }
 
-async fn list_forwarded(server: &TestServer) -> Vec<i64> {
+pub async fn list_forwarded(server: &TestServer) -> Vec<i64> {
     let outbox = Outbox::new(server.store.clone(), "siem".to_owned());
     let mut sequences = Vec::new();
     while let Some(entry) = outbox.load_entries(1).await.unwrap().pop() {

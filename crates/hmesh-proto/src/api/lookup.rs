@@ -108,7 +108,7 @@ pub struct EvidenceLookup {
     pub keys: Vec<Key>,
     /// The event times.
     pub times: Range<i64>,
-    /// The most facts to read for each key, from the newest.
+    /// The most facts to count for each key, from the newest.
     pub max_facts: usize,
     /// Whether to fill [`SiteEvidence::facts`].
     pub returns_facts: bool,
@@ -138,7 +138,8 @@ pub struct DescribedEvent {
 pub struct SiteEvidence {
     /// The number of distinct events that were read.
     pub event_count: u64,
-    /// Whether a limit left facts unread, an index is incomplete, or a flooded node may withhold events.
+    /// Whether a limit left facts unread, an index is incomplete, a backlog is arriving, or a flooded
+    /// node may withhold events.
     pub is_partial: bool,
     /// The time of the latest event of each detection rule.
     pub last_times_ms: BTreeMap<String, i64>,

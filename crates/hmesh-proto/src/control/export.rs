@@ -1,11 +1,11 @@
 //! The fleet's revocations as a file, with which a proof can be checked offline.
 
-use hmesh_identity::{PublicKey, Role, TrustRoot};
+use hmesh_identity::{Identity, PublicKey, Role, TrustRoot};
 use serde_bytes::{ByteBuf, Bytes};
 
 use super::precedence::select_revocations;
 use super::record::{decode_record, export_record};
-use super::revocation::update_revocations;
+use super::revocation::{is_signed_under, update_revocations, voids_history};
 use super::{Control, ControlCommand, ControlError, HeldRecord, Records};
 use crate::context::Context;
 use crate::encoding::{decode_versioned, encode_versioned};
@@ -25,6 +25,14 @@ impl Control {
             .filter_map(|(log, _)| export_record(&mut context.logs, *log).map(ByteBuf::from))
             .collect();
         encode_versioned(EXPORT_VERSION, &records)
+    }
+
+    /// Whether a revocation in force voids the history of `identity`.
+    pub fn is_history_void(&self, context: &Context, identity: &Identity) -> bool {
+        select_revocations(&self.records).iter().any(|revocation| {
+            is_signed_under(identity, revocation.key)
+                && voids_history(context, &self.records[&revocation.log])
+        })
     }
 }
 

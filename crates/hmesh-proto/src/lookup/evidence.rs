@@ -17,6 +17,8 @@ const FACTS_PER_SLICE: usize = 2048;
 const EVENTS_PER_SLICE: usize = 16;
 const MAX_KEYS: usize = 256;
 const MAX_EVENTS: usize = 1024;
+/// The most facts of one key that are read to fill a page. `max_facts` may be less than a page needs.
+const MAX_PAGE_FACTS: usize = 48 * MAX_EVENTS;
 const MAX_SAMPLES: usize = 256;
 /// Bounds the facts of an answer, and separately its described events, so that it fits a message.
 const MAX_PART_BYTES: usize = 3 << 20;
@@ -78,7 +80,7 @@ struct EventCopy {
 
 pub struct EvidenceJob {
     lookup: EvidenceLookup,
-    /// Each with whether it reads only for the page after `lookup.before`.
+    /// Each with whether it reads only for the page, and not for the counts.
     readers: Vec<(KeyPager, bool)>,
     event_keys: BTreeSet<LineKey>,
     /// The fingerprint of each entry. The facts of a rule that sums a field have another one.
@@ -91,9 +93,9 @@ pub struct EvidenceJob {
 }
 
 impl EvidenceJob {
-    pub fn new(mut lookup: EvidenceLookup) -> Self {
+    pub fn new(mut lookup: EvidenceLookup, is_partial: bool) -> Self {
         const FACT_BYTES_WITHOUT_ENTITY: usize = 64;
-        let is_partial = lookup.keys.len() > MAX_KEYS;
+        let is_partial = is_partial || lookup.keys.len() > MAX_KEYS;
         lookup.keys.truncate(MAX_KEYS);
         lookup.max_events = lookup.max_events.min(MAX_EVENTS);
         let mut readers = Vec::new();
@@ -109,7 +111,7 @@ impl EvidenceJob {
             if let Some(before) = lookup.before {
                 let times =
                     lookup.times.start..lookup.times.end.min(before.time_ms.saturating_add(1));
-                readers.push((KeyPager::new(key.clone(), times, max_facts), true));
+                readers.push((KeyPager::new(key.clone(), times, MAX_PAGE_FACTS), true));
             }
         }
         Self {
@@ -140,6 +142,9 @@ impl EvidenceJob {
     ) -> Option<LookupAnswer> {
         let mut read_count = 0;
         while let Some((mut reader, is_page)) = self.readers.pop() {
+            if is_page && self.is_page_full_from(reader.unread_times.end) {
+                continue;
+            }
             let facts = reader.read_slice(context, replicas.get_engine(&site)?);
             read_count += facts.len() + FACTS_PER_SLICE / EVENTS_PER_SLICE;
             facts
@@ -148,6 +153,10 @@ impl EvidenceJob {
             self.evidence.is_partial |= reader.is_truncated();
             if !reader.is_finished() {
                 self.readers.push((reader, is_page));
+            } else if reader.is_truncated() && !is_page && self.lookup.before.is_none() {
+                // The limit may have split the last millisecond.
+                let times = reader.unread_times.start..reader.unread_times.end + 1;
+                (self.readers).push((KeyPager::new(reader.key, times, MAX_PAGE_FACTS), true));
             }
             if read_count >= FACTS_PER_SLICE {
                 return None;
@@ -176,6 +185,12 @@ impl EvidenceJob {
             }
         }
         None
+    }
+
+    /// Whether the page has no room for an event before `time_ms`.
+    fn is_page_full_from(&self, time_ms: i64) -> bool {
+        self.page.len() >= self.lookup.max_events
+            && (self.page.keys().next_back()).is_none_or(|oldest| oldest.0.time_ms >= time_ms)
     }
 
     fn add_fact(&mut self, context: &mut Context, fact: Fact, is_page: bool) {

@@ -29,6 +29,7 @@ use crate::context::Context;
 use crate::replicas::Replicas;
 use crate::replication::Replicator;
 use crate::ring::RingOwner;
+use crate::timing::BACKLOG_PAUSE_MS;
 use crate::uplink::Gateway;
 use crate::wire::Message;
 
@@ -71,6 +72,23 @@ impl LookupJob {
             Self::Observations(_) => false,
         }
     }
+}
+
+/// Whether evidence of `site` that its nodes or other holders have is still arriving. A job reads the
+/// index after this call, so a transfer that ends during the job does not make its answer complete.
+fn is_catching_up(
+    context: &Context,
+    replicas: &Replicas,
+    replicator: &Replicator,
+    site: SiteId,
+) -> bool {
+    let pause_ms = BACKLOG_PAUSE_MS + context.links.slack_ms;
+    !replicas.is_indexed(site)
+        || replicator.is_receiving_backlog(context, replicas, site, pause_ms)
+        || match context.is_own_site(site) {
+            true => replicator.is_any_evidence_in_transit(),
+            false => (replicas.get_replica(&site)).is_none_or(|replica| !replica.is_synchronized),
+        }
 }
 
 #[derive(Default)]
@@ -136,7 +154,8 @@ impl Lookups {
                 },
             );
         } else if has_room && is_local {
-            self.start_job(context, request, (site, node), lookup);
+            let is_partial = is_catching_up(context, replicas, replicator, site);
+            self.start_job(context, request, (site, node), lookup, is_partial);
         } else {
             if !has_room {
                 context.count_drop("lookup_overload");
@@ -165,9 +184,12 @@ impl Lookups {
         request: RequestId,
         (site, node): (SiteId, Option<NodeId>),
         lookup: Lookup,
+        is_partial: bool,
     ) {
         let job = match lookup {
-            Lookup::Evidence(lookup) => LookupJob::Evidence(Box::new(EvidenceJob::new(lookup))),
+            Lookup::Evidence(lookup) => {
+                LookupJob::Evidence(Box::new(EvidenceJob::new(lookup, is_partial)))
+            }
             // `Mesh` answers this if the node has the evidence.
             Lookup::Score(..) => return self.finish_request(context, request, None),
             Lookup::Lines { keys, .. } => {
@@ -190,7 +212,8 @@ impl Lookups {
                 ))
             }
             Lookup::Observations { since_ms, cursor } => {
-                LookupJob::Observations(ObservationsJob::new(context, site, since_ms, cursor))
+                let job = ObservationsJob::new(context, site, since_ms, cursor, is_partial);
+                LookupJob::Observations(job)
             }
             Lookup::Changes {
                 mut key_hashes,

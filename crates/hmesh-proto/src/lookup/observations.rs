@@ -26,7 +26,13 @@ pub struct ObservationsJob {
 }
 
 impl ObservationsJob {
-    pub fn new(context: &Context, site: SiteId, since_ms: i64, cursor: Option<Position>) -> Self {
+    pub fn new(
+        context: &Context,
+        site: SiteId,
+        since_ms: i64,
+        cursor: Option<Position>,
+        is_partial: bool,
+    ) -> Self {
         let mut unread = context.logs.select_held(site, |log| {
             log.stream.is_evidence() && cursor.is_none_or(|cursor| log >= cursor.log)
         });
@@ -39,7 +45,10 @@ impl ObservationsJob {
             since_ms,
             deadline_ms: context.clock_ms + MAX_PAGE_MS,
             page_bytes: 0,
-            page: ObservationPage::default(),
+            page: ObservationPage {
+                is_partial,
+                ..ObservationPage::default()
+            },
         }
     }
 

@@ -88,6 +88,15 @@ impl Mesh {
         crate::annotations::read_annotations(&mut self.context, read)
     }
 
+    /// Like [`Self::read_annotations`], for the entries whose signer's history is void.
+    pub fn read_voided_annotations(&mut self, read: &mut Coverage) -> Vec<Vec<u8>> {
+        crate::annotations::read_voided_annotations(
+            &mut self.context,
+            |context, origin| self.control.is_history_void(context, origin),
+            read,
+        )
+    }
+
     /// Returns the verdict at `position`, if it is stored.
     pub fn read_verdict(&mut self, position: Position) -> Option<Vec<u8>> {
         self.context.logs.read_entry(position)

@@ -177,6 +177,38 @@ fn a_node_answers_old_lookups_through_an_archive() {
 }
 
 #[test]
+fn a_page_of_events_is_filled_beyond_the_limit_of_facts() {
+    let mut fleet = Fleet::start(&[("port", 1)]);
+    let key = build_key(LARGE_RULE, "target");
+    fleet.submit_events(0, &key, 0..20);
+    fleet.run_for(TIMELY_MS);
+    let mut before = None;
+    for expected_count in [8, 8, 4] {
+        let lookup = Lookup::Evidence(EvidenceLookup {
+            keys: vec![key.clone()],
+            times: 0..i64::MAX,
+            max_facts: 3,
+            returns_facts: true,
+            before,
+            max_events: 8,
+        });
+        fleet.apply_input(0, |mesh, now| {
+            mesh.request_lookup(now, "port", None, lookup)
+        });
+        fleet.run_for(1000);
+        let answer = fleet.hosts[0].lookup_answers.pop_last().unwrap().1;
+        let Some(LookupAnswer::Evidence(evidence)) = answer else {
+            panic!("{answer:?}");
+        };
+        assert_eq!(
+            (evidence.events.len(), evidence.facts.len()),
+            (expected_count, 3)
+        );
+        before = evidence.events.last().map(|event| event.key);
+    }
+}
+
+#[test]
 fn a_small_node_stays_within_its_budget_and_accepts_events_while_a_shore_site_is_unreachable() {
     let small = 0;
     let mut fleet = start_fleet(&[("port-a", 7), ("port-b", 1)], |host| {

@@ -129,3 +129,77 @@ fn a_failed_source_is_replaced_before_the_subscriptions_count_as_caught_up() {
         is_whole
     });
 }
+
+/// Returns `is_partial` of an evidence lookup and of a page of observations that `host` requests.
+fn fetch_partial_flags(fleet: &mut Fleet, host: HostIndex, site: &str) -> [bool; 2] {
+    let evidence = crate::Lookup::Evidence(crate::EvidenceLookup {
+        keys: vec![build_key(LARGE_RULE, "absent")],
+        times: 0..i64::MAX,
+        max_facts: 10,
+        returns_facts: true,
+        before: None,
+        max_events: 10,
+    });
+    let observations = crate::Lookup::Observations {
+        since_ms: fleet.now.unix_ms + DAY_MS,
+        cursor: None,
+    };
+    for lookup in [evidence, observations] {
+        fleet.apply_input(host, |mesh, now| {
+            mesh.request_lookup(now, site, None, lookup)
+        });
+    }
+    fleet.run_until(TIMELY_MS, |fleet| {
+        fleet.hosts[host].lookup_answers.len() == 2
+    });
+    [(); 2].map(
+        |()| match fleet.hosts[host].lookup_answers.pop_first().unwrap().1 {
+            Some(crate::LookupAnswer::Evidence(evidence)) => evidence.is_partial,
+            Some(crate::LookupAnswer::Observations(page)) => page.is_partial,
+            answer => panic!("{answer:?}"),
+        },
+    )
+}
+
+#[test]
+fn lookups_are_partial_while_a_backlog_of_the_own_site_arrives() {
+    let mut fleet = heal_split_site();
+    fleet.run_until(REPAIR_MS, |fleet| count_merged(fleet, SIBLING) > 0);
+    assert!(!has_whole_backlog(&mut fleet, SIBLING));
+    assert_eq!(fetch_partial_flags(&mut fleet, SIBLING, "port"), [true; 2]);
+    fleet.run_for(REPAIR_MS);
+    assert_eq!(fetch_partial_flags(&mut fleet, SIBLING, "port"), [false; 2]);
+}
+
+#[test]
+fn lookups_are_partial_while_a_vessel_uploads_a_backlog() {
+    const VESSEL: HostIndex = 2;
+    let mut fleet = Fleet::start(&[("port", 2), ("vessel", 1)]);
+    let console = fleet.console;
+    fleet.network.isolated = [VESSEL].into();
+    fleet.run_for(REPAIR_MS);
+    let contributions = (0..20_000)
+        .flat_map(|index| build_contributions(&build_key(LARGE_RULE, &index.to_string()), [0]));
+    fleet.submit_contributions(VESSEL, contributions.collect());
+    fleet.run_for(TIMELY_MS);
+    fleet.network.isolated.clear();
+    fleet.run_until(REPAIR_MS, |fleet| {
+        (0..VESSEL).all(|mirror| count_merged(fleet, mirror) > 0)
+    });
+    assert_eq!(
+        fetch_partial_flags(&mut fleet, console, "vessel"),
+        [true; 2]
+    );
+    fleet.run_for(REPAIR_MS);
+    // Live evidence is no backlog.
+    fleet.submit_events(VESSEL, &build_key(LARGE_RULE, "live"), 0..2);
+    fleet.run_until(REPAIR_MS, |fleet| count_merged(fleet, ROOT) == 20_002);
+    assert_eq!(
+        fetch_partial_flags(&mut fleet, console, "vessel"),
+        [false; 2]
+    );
+}
+
+fn count_merged(fleet: &mut Fleet, host: HostIndex) -> u64 {
+    fleet.get_mesh(host).context.counters.merged_contributions
+}

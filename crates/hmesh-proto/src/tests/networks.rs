@@ -164,6 +164,38 @@ fn annotations_reach_three_nodes_of_a_site_with_one_open_node() {
 }
 
 #[test]
+fn annotations_are_voided_only_with_their_console_s_history() {
+    for keeps_history in [true, false] {
+        let mut fleet = Fleet::start(&[("port", 1)]);
+        let console = fleet.console;
+        fleet.apply_input(console, |mesh, now| {
+            mesh.append_annotations(now, vec![vec![1]])
+        });
+        fleet.run_for(TIMELY_MS);
+        // This one reaches no holder before the revocation, which therefore does not retain it.
+        fleet.network.isolated = [console].into();
+        fleet.apply_input(console, |mesh, now| {
+            mesh.append_annotations(now, vec![vec![2]])
+        });
+        let identity = fleet.get_identity(console);
+        let command = super::revocation::build_revocation(identity, keeps_history);
+        fleet.submit_command(0, command.clone()).unwrap();
+        fleet.submit_command(console, command).unwrap();
+        fleet.run_for(TIMELY_MS);
+        for (host, voided_count) in [(0, 1), (console, 2)] {
+            fleet.restart_host(host);
+            let (mesh, mut read) = (fleet.get_mesh(host), Default::default());
+            let expected_count = if keeps_history { 0 } else { voided_count };
+            assert_eq!(
+                mesh.read_voided_annotations(&mut read).len(),
+                expected_count
+            );
+            assert!(mesh.read_voided_annotations(&mut read).is_empty());
+        }
+    }
+}
+
+#[test]
 fn plants_may_only_dial_out() {
     let mut fleet = Fleet::create(&[("port", 4), ("plant-a", 4), ("plant-b", 4), ("vessel", 2)]);
     (4..12).for_each(|host| fleet.hosts[host].interface.is_open = false);

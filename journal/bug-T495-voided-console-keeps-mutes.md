@@ -1,0 +1,18 @@
+# T495: `--void-history` of a console leaves its mutes and closes in force
+- Class: S, L
+- State: partly fixed
+- Found by: a tester, a model
+- Test: `crates/hmesh-alerts/src/tests/mesh_view.rs`: `voided_annotations_are_undone_unless_a_valid_entry_repeats_them`, `a_voided_close_no_longer_links_its_alerts_to_its_anchor`, and the expected failure `a_backup_from_before_a_revocation_restores_no_voided_annotation`; `crates/hmesh-proto/src/tests/networks.rs`: `annotations_are_voided_only_with_their_console_s_history`
+- Rerun: `voided_console_mute` failed before and passes now
+- Cost: after its start, a console appends annotations to its log only after its first exchange, or after 10 s. No format change
+- Remaining: a console whose store is from before the revocation, and whose logs are lost, signs the voided annotations as its own
+- Upgrade: upgrade all consoles before you void one. An older console signs voided annotations again at its next start, and those stay
+
+The `annotations` table records no origin, so a revocation removed nothing. At its next start a valid console found the rows in no valid log, and signed them again.
+
+Voided entries stay in the logs that hold them. The exchange now reads them too, and deletes each annotation that no valid entry repeats. Incidents reopen, and the outputs get
+the alerts that were muted. If the revocation is undone, the annotations return. A valid copy wins, because a stolen key could otherwise delete anyone's notes by repeating them.
+A revocation that keeps history deletes nothing, so a console that was cut off during a change of its key still signs its annotations with the new one.
+
+No peer sends voided entries to a new disk, and a backup names no signer. So a restored console cannot tell a voided annotation from a valid one whose logs are all lost, which it must sign again.
+Recording each signer's certificate in the store would separate the two for future backups. That was not tried.
