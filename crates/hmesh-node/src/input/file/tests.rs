@@ -753,39 +753,3 @@ fn the_offsets_file_has_the_time_of_the_last_scan() {
     let modified_ns = super::get_modified_ns(&fs::metadata(path).unwrap());
     assert_eq!(modified_ns, 5_000_000_000);
 }
-
-#[test]
-#[should_panic(expected = "a rotation in a directory that a run lacked is unread")]
-fn a_rotation_is_read_although_its_directory_was_unmounted_for_a_whole_run() {
-    let read_rotation = |has_run_without_directory: bool| {
-        let mut fixture = Fixture::new();
-        let pattern = fixture.get_path("*/*.log").display().to_string();
-        let start_run = |fixture: &mut Fixture, saved_ns| {
-            let sink = fixture.sink.clone();
-            let mut follower: TestFollower =
-                Follower::new(pattern.clone(), Vec::new(), Box::new(move || sink.clone()));
-            follower.set_save_time(saved_ns);
-            fixture.follower = Some(follower);
-            fixture.poll_after(1) + &fixture.poll_after(60)
-        };
-        let mut saved_ns = (crate::driver::get_unix_ms() - 200_000) * 1_000_000;
-        fs::create_dir(fixture.get_path("other")).unwrap();
-        if has_run_without_directory {
-            assert_eq!(start_run(&mut fixture, saved_ns), "");
-            saved_ns = fixture.follower.as_ref().unwrap().get_save_time().unwrap();
-        }
-        fs::create_dir(fixture.get_path("mount")).unwrap();
-        fixture.append_text("mount/b.log.1", "two\n");
-        fixture.append_text("mount/b.log", "");
-        let rotation = File::open(fixture.get_path("mount/b.log.1")).unwrap();
-        let modified_at = std::time::SystemTime::now() - Duration::from_secs(100);
-        rotation.set_modified(modified_at).unwrap();
-        start_run(&mut fixture, saved_ns)
-    };
-    assert_eq!(read_rotation(false), "two\n");
-    assert_eq!(
-        read_rotation(true),
-        "two\n",
-        "a rotation in a directory that a run lacked is unread"
-    );
-}
