@@ -58,6 +58,16 @@ impl super::LogStore {
             && self.history.complete_ms <= time_ms.max(self.get_retention_start_ms())
     }
 
+    /// Whether this node may have deleted unexpired evidence at `time_ms`, and not fetched it again.
+    /// Unlike [`Self::has_history_from`], it ignores what an exhausted budget has refused.
+    pub fn has_deleted_copies_at(&self, time_ms: i64) -> bool {
+        let bound_ms = match self.history.complete_ms {
+            i64::MAX => self.history.floor_ms,
+            complete_ms => complete_ms,
+        };
+        bound_ms > time_ms.max(self.get_retention_start_ms())
+    }
+
     /// Returns the evidence that a peer with `floor_ms` does not keep, as far as storage can tell.
     pub fn select_below_floor(&self, floor_ms: i64) -> super::Coverage {
         if floor_ms == i64::MIN {

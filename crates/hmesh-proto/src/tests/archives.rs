@@ -324,6 +324,32 @@ fn a_node_does_not_take_its_own_copy_for_a_second_source_after_deleting_the_othe
 }
 
 #[test]
+fn a_small_node_feeds_the_ring_no_copy_whose_original_it_has_deleted() {
+    let mut fleet = start_fleet(&[("port", 5)], |host| if host < 3 { 1000 } else { 100 });
+    let (copied, attack) = (
+        build_key(SMALL_RULE, "copied"),
+        build_key(SMALL_RULE, "attack"),
+    );
+    fleet.submit_events(3, &copied, 0..2);
+    fleet.submit_events(3, &attack, 0..2);
+    fleet.run_for(SETTLEMENT_MS);
+    for count in [96, 30] {
+        fleet.submit_contributions(0, build_filler(fleet.now.unix_ms)[..count].to_vec());
+        fleet.run_for(5 * REPAIR_MS);
+    }
+    (0..3).for_each(|host| fleet.stop_host(host));
+    fleet.run_for(REPAIR_MS);
+    // Host 3 acknowledges every event of `copied`.
+    fleet.submit_events(4, &copied, 0..2);
+    fleet.submit_events(3, &copied, 2..3);
+    fleet.submit_events(4, &attack, 2..3);
+    fleet.expect_no_alert(&copied, REPAIR_MS);
+    (0..3).for_each(|host| fleet.restart_host(host));
+    fleet.expect_alert(&attack, REPAIR_MS);
+    fleet.expect_no_alert(&copied, REPAIR_MS);
+}
+
+#[test]
 fn behind_a_firewall_the_open_nodes_keep_the_history_unless_they_are_small() {
     for budgets_mib in [[150; 3], [100, 100, 150]] {
         let mut fleet = Fleet::create(&[("port", 8), ("vessel", 1)]);

@@ -87,6 +87,24 @@ impl ServedFeed {
         }
     }
 
+    /// Removes the facts without a host whose other copies this node may have deleted. An owner would
+    /// take such a copy for a second source. They follow when the feed is no longer partial.
+    fn withhold_doubtful_copies(&mut self, context: &Context, facts: &mut Vec<Fact>) {
+        let count = facts.len();
+        facts.retain(
+            |Fact {
+                 source,
+                 contribution,
+                 ..
+             }| {
+                contribution.provenance.get_host().is_some()
+                    || !context.is_own_site(SiteId(source.site))
+                    || !context.logs.has_deleted_copies_at(contribution.time_ms)
+            },
+        );
+        self.is_partial |= facts.len() < count;
+    }
+
     /// Replaces the queued backlog with a scan of its chunks. A vessel's answers to window requests are
     /// not in the logs yet, and stay.
     fn spill_backlog(&mut self, logs: &LogStore) {
@@ -357,7 +375,8 @@ impl FeedServer {
             else {
                 continue;
             };
-            let facts = std::mem::take(&mut feed.queues[priority as usize]);
+            let mut facts = std::mem::take(&mut feed.queues[priority as usize]);
+            feed.withhold_doubtful_copies(context, &mut facts);
             if priority == Priority::Backlog {
                 feed.unspilled_count = 0;
             }

@@ -165,6 +165,7 @@ impl FeedServer {
         match facts {
             Some(mut facts) => {
                 facts.retain(|fact| is_ring_fact(context, fact));
+                feed.withhold_doubtful_copies(context, &mut facts);
                 send_facts(&mut context.links, connection, Priority::Backlog, &facts)
             }
             None => {
