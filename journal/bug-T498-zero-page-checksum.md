@@ -4,7 +4,7 @@
 - Found by: a tester, a model
 - Test: `crates/hmesh-alerts/src/tests/unchecked_pages.rs`: `the_first_start_adds_checksums_to_a_restored_backup`, `damaged_indexes_of_a_backup_give_no_wrong_answer`, `a_zeroed_last_sector_of_the_search_settings_is_repaired`, and the expected failure `a_changed_flag_in_a_backup_is_detected`
 - Rerun: `zero_page_checksum` failed before and passes now
-- Cost: the first start after a restore, or after a checkpoint by the `sqlite3` shell, runs `integrity_check` and rebuilds the search index. No format change
+- Cost: the first start after a restore, or after a checkpoint by the `sqlite3` shell, runs `integrity_check` and rebuilds the search index: 9.7 s instead of 1.1 s with 100,000 alerts, in a development build on a shared machine. No format change
 - Remaining: damage to a backup before its first start, in a value that has neither a checksum nor a second copy, such as an alert's `is_forwarded`
 
 A checksum of zero means "unchecked", so that the `sqlite3` shell can write a valid file. Nothing added checksums after a restore, so one flipped bit in an index listed an alert twice.
