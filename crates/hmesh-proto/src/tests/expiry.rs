@@ -125,9 +125,13 @@ fn an_emptied_node_awaits_no_expired_evidence_and_its_peer_reads_that_in_slices(
     let mut fleet = Fleet::start(&[("port", 2)]);
     fleet.stop_host(1);
     fleet.hosts[0].storage.lock_content().has_mixed_segments = true;
-    // Each batch has two chunks.
-    for index in 0..MAX_EXPIRED_READS as i64 + 8 {
-        fleet.submit_contributions(0, build_old_contributions(20 * DAY_MS + index));
+    // Each batch has two chunks. Its keys are new, because floods are not announced.
+    for batch_index in 0..MAX_EXPIRED_READS + 8 {
+        let mut contributions = build_old_contributions(20 * DAY_MS);
+        for (index, contribution) in contributions.iter_mut().enumerate() {
+            contribution.key = build_key(SMALL_RULE, &format!("{batch_index}-{index}"));
+        }
+        fleet.submit_contributions(0, contributions);
     }
     fleet.submit_contributions(0, build_old_contributions(0));
     restart_fleet_after(&mut fleet, 3 * DAY_MS);
@@ -144,8 +148,10 @@ fn an_emptied_node_awaits_no_expired_evidence_and_its_peer_reads_that_in_slices(
     fleet.restart_host(0);
     fleet.hosts[1].storage = MemoryStorage::default();
     fleet.restart_host(1);
-    fleet.run_until(REPAIR_MS, |fleet| fleet.get_mesh(1).get_status().ready);
-    fleet.run_for(1000);
+    fleet.run_until(REPAIR_MS, |fleet| {
+        fleet.get_mesh(1).context.counters.merged_contributions >= 128
+    });
+    fleet.run_for(2000);
     assert!(!fleet.get_mesh(1).replicator.lacks_announced_evidence());
 }
 
