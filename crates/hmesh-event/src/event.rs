@@ -203,12 +203,13 @@ impl<'a> Event<'a> {
                 follows_eviction: false,
             };
             let time_ms = self.time_ms.unwrap_or(0);
+            let hash_content = || {
+                combine_hash(occurrence.content_hash, time_ms.cast_unsigned())
+                    ^ u64::from(self.continuation_index)
+            };
             let hash_line = || match self.content {
                 Content::Document(_) => xxh3_64(self.line.as_bytes()),
-                Content::Message { .. } => {
-                    combine_hash(occurrence.content_hash, time_ms.cast_unsigned())
-                        ^ u64::from(self.continuation_index)
-                }
+                Content::Message { .. } => hash_content(),
             };
             if let Some(counter) = self.occurrence_counter {
                 if self.content.get_event_id().is_none() {
@@ -217,9 +218,11 @@ impl<'a> Event<'a> {
                     occurrence.follows_eviction = number == 0 && counter.has_evicted(time_ms);
                     occurrence.number = number;
                 }
-            } else if let (Some(position), Content::Message { .. }) = (self.position, self.content)
+            } else if let Some(position) = self.position
+                && (self.is_message() || self.unrecognised_program.is_some())
+                && self.content.get_event_id().is_none()
             {
-                let key = combine_hash(hash_line(), position.log_hash);
+                let key = combine_hash(hash_content(), position.log_hash);
                 occurrence.number =
                     (self.recent_lines).add_occurrences(key, position.offset, self.repeat_count);
             }

@@ -53,5 +53,8 @@ pub const BODY_FIELD: &str = "otlp.body";
 /// The field whose presence states that `user.name` is an attribute of the log line in `message`, and
 /// does not make the envelope an ECS document. It is no part of the event.
 pub const USER_ATTRIBUTE_FIELD: &str = "otlp.has_user_attribute";
+/// The field whose presence states that `message` is a shipped line, which may be JSON. It is no
+/// part of the event.
+pub const JSON_BODY_FIELD: &str = "otlp.has_json_body";
 /// The field for the time at which a shipper read a record. It applies only if there is no other time.
 pub const OBSERVED_TIME_FIELD: &str = "otlp.observed_time";

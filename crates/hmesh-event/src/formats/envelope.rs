@@ -3,8 +3,9 @@
 use super::nginx_entries::{Source, is_entry_continuation};
 use super::{MessageKind, parse_syslog_message, suricata, web, windows, zeek};
 use crate::{
-    BODY_FIELD, OBSERVED_TIME_FIELD, ParseError, USER_ATTRIBUTE_FIELD, ValueKind,
+    BODY_FIELD, JSON_BODY_FIELD, OBSERVED_TIME_FIELD, ParseError, USER_ATTRIBUTE_FIELD, ValueKind,
     entity::canonicalize_host,
+    fingerprint::Content,
     history::hash_key,
     is_derived_field, json,
     record::Record,
@@ -47,6 +48,39 @@ const TAG_FIELDS: &[&str] = &[
     "programname",
     "ident",
     "PROGRAM",
+];
+/// The tag fields that applications use too.
+const APPLICATION_TAG_FIELDS: &[&str] = &["appname", "ident"];
+/// Fields that an application's logger writes, and a parser of syslog does not.
+const LOGGER_FIELDS: &[&str] = &[
+    "event.id",
+    "level",
+    "levelname",
+    "log.level",
+    "log.logger",
+    "logger",
+    "logger_name",
+    "thread_name",
+];
+/// Where shippers put the priority of a syslog header.
+const PRIORITY_FIELDS: &[&str] = &[
+    "facility",
+    "pri",
+    "priority",
+    "severity",
+    "syslogfacility",
+    "syslogseverity",
+];
+/// Fields by which Beats, Logstash, the OpenTelemetry Collector, Vector, Docker and Fluent Bit mark a
+/// line that they have read.
+const SHIPPER_FIELDS: &[&str] = &[
+    "log.file.path",
+    "log.file.name",
+    "log.offset",
+    "agent.id",
+    "@metadata.beat",
+    "source_type",
+    "log",
 ];
 /// Where shippers put the name of the file that they read.
 const PATH_FIELDS: &[&str] = &["log.file.path", "log.file.name", "file"];
@@ -102,16 +136,6 @@ fn read_position(
     })
 }
 
-/// Returns the time of `document` as its position, if it has an `event.id`. Such documents of
-/// different times are different events, although a tag makes them count as log lines.
-fn derive_position(document: &Record<'_>) -> Option<LogPosition> {
-    let time_ms = (document.time_ms).filter(|_| !document.get("event.id").is_empty())?;
-    Some(LogPosition {
-        log_hash: 0,
-        offset: time_ms.cast_unsigned(),
-    })
-}
-
 /// Parses a line that starts with `{`.
 pub(crate) fn parse_json_line<'a>(
     line: &'a str,
@@ -120,7 +144,7 @@ pub(crate) fn parse_json_line<'a>(
     json::flatten_object(line, record)?;
     let (mut timestamp, mut message, mut original, mut body) = (None, None, None, None);
     let (mut has_ecs_fields, mut has_vendor_fields, mut has_derived_fields) = (false, false, false);
-    let (mut has_user_name, mut has_user_attribute) = (false, false);
+    let (mut has_user_name, mut has_user_attribute, mut has_json_body) = (false, false, false);
     for field in &record.fields {
         match field.name {
             "@timestamp" if field.kind != ValueKind::Null => {
@@ -134,6 +158,7 @@ pub(crate) fn parse_json_line<'a>(
             | "destination.ip" | "dns.question.name" => has_ecs_fields = true,
             "user.name" => has_user_name = true,
             USER_ATTRIBUTE_FIELD => has_user_attribute = true,
+            JSON_BODY_FIELD => has_json_body = true,
             "winlog.event_id"
             | "EventID"
             | "log_name"
@@ -148,8 +173,9 @@ pub(crate) fn parse_json_line<'a>(
             name => has_derived_fields |= is_derived_field(name),
         }
     }
-    if has_user_attribute {
-        (record.fields).retain(|field| field.name != USER_ATTRIBUTE_FIELD);
+    if has_user_attribute || has_json_body {
+        (record.fields)
+            .retain(|field| !matches!(field.name, USER_ATTRIBUTE_FIELD | JSON_BODY_FIELD));
     }
     let is_document = has_ecs_fields || (has_user_name && !has_user_attribute);
     has_ecs_fields |= has_user_name;
@@ -165,7 +191,11 @@ pub(crate) fn parse_json_line<'a>(
     let is_mapped = has_vendor_fields && map_vendor_record(has_ecs_fields, record).is_some();
     // A shipper that has parsed the header leaves only the rest of the line in `message`.
     let lines = [original, message.filter(|_| message != original)];
-    if !is_mapped && !is_document && unwrap_lines(lines, record).is_none() && !has_ecs_fields {
+    if !is_mapped
+        && !is_document
+        && unwrap_lines(lines, has_json_body, record).is_none()
+        && !has_ecs_fields
+    {
         record.unrecognised_program = Some(record.get_any(PROGRAM_FIELDS));
     }
     Ok(())
@@ -288,8 +318,13 @@ fn read_envelope_header<'a>(record: &mut Record<'a>) -> Header<'a> {
 }
 
 /// Makes the first of `lines` that has a known format the event, or else the first with a syslog header.
-fn unwrap_lines<'a>(lines: [Option<&'a str>; 2], record: &mut Record<'a>) -> Option<()> {
-    let mut candidates = (lines.into_iter().flatten()).filter_map(|line| unwrap_line(line, record));
+fn unwrap_lines<'a>(
+    lines: [Option<&'a str>; 2],
+    has_json_body: bool,
+    record: &mut Record<'a>,
+) -> Option<()> {
+    let mut candidates =
+        (lines.into_iter().flatten()).filter_map(|line| unwrap_line(line, has_json_body, record));
     let is_recognised = |inner: &Record<'_>| inner.unrecognised_program.is_none();
     let mut inner = candidates.next()?;
     if !is_recognised(&inner) {
@@ -299,9 +334,13 @@ fn unwrap_lines<'a>(lines: [Option<&'a str>; 2], record: &mut Record<'a>) -> Opt
     Some(())
 }
 
-/// Parses `line` if it has a syslog header or a known format. Its own time overrides the envelope's,
-/// which is usually the time at which the shipper read it.
-fn unwrap_line<'a>(line: &'a str, record: &mut Record<'a>) -> Option<Record<'a>> {
+/// Parses `line` if it has a syslog header or a known format, or is a shipper's JSON line. Its own
+/// time overrides the envelope's, which is usually the time at which the shipper read it.
+fn unwrap_line<'a>(
+    line: &'a str,
+    has_json_body: bool,
+    record: &mut Record<'a>,
+) -> Option<Record<'a>> {
     let envelope_header = read_envelope_header(record);
     let origin = [envelope_header.outer_host, record.get_any(PATH_FIELDS)];
     let names = [origin[0], origin[1], record.get("stream")];
@@ -325,8 +364,35 @@ fn unwrap_line<'a>(line: &'a str, record: &mut Record<'a>) -> Option<Record<'a>>
         inner.add_field("message", header.message, ValueKind::String);
     }
     inner.position = read_position(&BEATS_POSITION, &header, record);
-    if !has_header && inner.unrecognised_program.is_some() && inner.time_ms == record.time_ms {
-        inner.position = inner.position.or_else(|| derive_position(record));
+    if has_header || inner.unrecognised_program.is_none() {
+        return Some(inner);
     }
-    (has_header || has_tag || inner.unrecognised_program.is_none()).then_some(inner)
+    let has_own_identity = if has_tag {
+        kind == MessageKind::Document || !is_application_event(record)
+    } else {
+        let is_json = kind == MessageKind::Document && line.trim_ascii().starts_with('{');
+        (is_json && (has_json_body || !record.get_any(SHIPPER_FIELDS).is_empty())).then_some(())?;
+        has_own_time(&inner)
+    };
+    if !has_own_identity {
+        // Only the outer object tells this line from an equal one of the same second.
+        record.freeze_document();
+        (inner.content, inner.time_ms) = (record.content, record.time_ms);
+    }
+    Some(inner)
+}
+
+/// Returns whether the tag of `document` is an application's name for itself. Otherwise a shipper has
+/// parsed a syslog line, whose raw copy may arrive too.
+fn is_application_event(document: &Record<'_>) -> bool {
+    let has_field = |name: &&str| !document.get(name).is_empty();
+    LOGGER_FIELDS.iter().any(has_field)
+        && !PRIORITY_FIELDS.iter().any(has_field)
+        && (TAG_FIELDS.iter()).all(|name| APPLICATION_TAG_FIELDS.contains(name) || !has_field(name))
+}
+
+fn has_own_time(document: &Record<'_>) -> bool {
+    matches!(document.content, Some(Content::Message { .. }))
+        || !document.get("@timestamp").is_empty()
+        || !find_timestamp(document).is_empty()
 }

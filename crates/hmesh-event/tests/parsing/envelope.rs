@@ -162,20 +162,126 @@ fn the_message_of_a_wrapped_line_is_that_of_the_bare_line() {
     }
 }
 
+fn get_identity(line: &str) -> (Option<i64>, Vec<u32>) {
+    let time_ms = crate::parse_event(&mut hmesh_event::Parser::default(), line).time_ms;
+    (time_ms, get_fingerprints(line))
+}
+
 #[test]
-fn documents_with_a_tag_and_an_event_id_are_separate_events_of_one_stream() {
-    let mut parser = hmesh_event::Parser::default();
-    let mut get_fingerprint = |number: u32, has_id: bool| {
-        let time = format!("2027-01-08T09:59:00.{number}Z");
-        let mut document =
-            json!({"@timestamp": time, "appname": "portal", "message": "Login failed"});
-        if has_id {
-            document["event.id"] = number.into();
+fn an_application_event_with_a_tag_field_is_no_envelope() {
+    let raw_identity = get_identity("Jan  8 09:59:00 web portal: Login failed");
+    for (mut document, is_envelope) in [
+        (json!({"appname": "portal", "event.id": "7"}), false),
+        (json!({"appname": "portal", "level": "WARN"}), false),
+        (json!({"ident": "portal", "logger_name": "Login"}), false),
+        (json!({"ident": "portal", "site": "quay"}), true),
+        (
+            json!({"appname": "portal", "level": "warn", "facility": "user"}),
+            true,
+        ),
+        (
+            json!({"ident": "portal", "event.id": "7", "pri": "13"}),
+            true,
+        ),
+        (
+            json!({"log.syslog.appname": "portal", "event.id": "7"}),
+            true,
+        ),
+        (json!({"programname": "portal", "level": "warn"}), true),
+    ] {
+        document["@timestamp"] = "2027-01-08T09:59:00.250Z".into();
+        document["message"] = "Login failed".into();
+        let line = document.to_string();
+        assert_eq!(get_identity(&line) == raw_identity, is_envelope, "{line}");
+        assert_fields(&line, json!({"process.name": "portal"}));
+    }
+    let line = json!({"@timestamp": "2027-01-08T09:59:00.250Z", "appname": "sshd", "pid": 41, "level": "info", "message": FAILED_LOGIN.split_once(": ").unwrap().1});
+    assert_eq!(get_identity(&line.to_string()), get_identity(FAILED_LOGIN));
+}
+
+/// Returns envelopes of Filebeat, Docker, Vector and OTLP around `line`.
+fn wrap_shipped_line(line: &str, read_time: &str, offset: u32) -> [String; 4] {
+    [
+        json!({"@timestamp": read_time, "agent.id": "a", "log.file.path": "/a", "log.offset": offset, "message": line}),
+        json!({"time": read_time, "stream": "stdout", "log": format!("{line}\n")}),
+        json!({"timestamp": read_time, "source_type": "file", "message": line}),
+        json!({"@timestamp": read_time, hmesh_event::JSON_BODY_FIELD: true, "message": line}),
+    ]
+    .map(|envelope| envelope.to_string())
+}
+
+#[test]
+fn a_shipped_json_line_has_the_fields_and_the_identity_of_the_bare_line() {
+    for time in ["2027-01-08T09:00:00.250Z", "2027-01-08T09:59:00Z"] {
+        let line = json!({"time": time, "action": "login_failed"}).to_string();
+        for envelope in wrap_shipped_line(&line, "2027-01-08T09:59:00.500Z", 0) {
+            assert_fields(&envelope, json!({"action": "login_failed"}));
+            assert_eq!(get_identity(&envelope), get_identity(&line), "{envelope}");
         }
-        Vec::from_iter(crate::parse_event(&mut parser, &document.to_string()).get_fingerprints())
+        // An application may log a payload, which is not its event.
+        let event = json!({"@timestamp": time, "action": "received", "message": line});
+        assert_fields(&event.to_string(), json!({"action": "received"}));
+    }
+}
+
+#[test]
+fn a_shipped_json_line_without_a_time_keeps_the_identity_of_its_envelope() {
+    let [first, second] = ["2027-01-08T09:59:00.100Z", "2027-01-08T09:59:00.200Z"]
+        .map(|time| wrap_shipped_line(r#"{"action":"login_failed"}"#, time, 0));
+    for (first, second) in first.iter().zip(&second) {
+        assert_fields(
+            first,
+            json!({"action": "login_failed", "@timestamp": "2027-01-08T09:59:00.100Z"}),
+        );
+        assert_ne!(get_fingerprints(first), get_fingerprints(second));
+    }
+}
+
+#[test]
+fn equal_json_lines_at_two_offsets_count_as_in_their_file() {
+    let line = r#"{"time":"2027-01-08T09:00:00Z","action":"login_failed"}"#;
+    let list_fingerprints = |count_equal_lines, lines: &[&str]| {
+        let mut parser = hmesh_event::Parser::new(hmesh_event::ParserOptions {
+            count_equal_lines,
+            ..Default::default()
+        });
+        let get_first = |line: &&str| {
+            crate::parse_event(&mut parser, line)
+                .get_fingerprints()
+                .next()
+        };
+        Vec::from_iter(lines.iter().map(get_first))
     };
-    let [first, second, third, resent] = [1, 2, 3, 3].map(|number| get_fingerprint(number, true));
-    assert!(first != second && second != third && third != first);
-    assert_eq!(resent, first, "a resent event takes no new number");
-    assert_eq!(get_fingerprint(4, false), first);
+    let [[first, ..], [second, ..]] =
+        [0, 60].map(|offset| wrap_shipped_line(line, "2027-01-08T09:59:00Z", offset));
+    let expected = list_fingerprints(true, &[line, line]);
+    assert_eq!(
+        list_fingerprints(false, &[&first, &second, &second]),
+        [expected[0], expected[1], expected[0]]
+    );
+}
+
+#[test]
+fn a_record_after_a_tag_without_a_colon_equals_its_rfc_5424_message() {
+    const TIME: &str = "2027-01-08T09:59:00+00:00";
+    for message in [
+        r#"eventtime=1799402340000000000 logid="0000000013" type="traffic" srcip=203.0.113.9 dstport=22 action="deny""#,
+        "CEF:0|Vendor|Firewall|1|100|Blocked|5|src=203.0.113.9 dpt=22 act=deny",
+        r#"{"timestamp":"2027-01-08T09:00:00Z","event_type":"flow","src_ip":"203.0.113.9"}"#,
+        r#"2027/01/08 09:59:00 [error] 41#41: *7 user "a": password mismatch, client: 203.0.113.9, server: a"#,
+    ] {
+        for tag in ["-", "device"] {
+            let line = format!("{TIME} fw-1 {tag} {message}");
+            assert_fields(
+                &line,
+                json!({"source.ip": "203.0.113.9", "host.name": "fw-1"}),
+            );
+            let original = format!("<189>1 {TIME} fw-1 {tag} - - - {message}");
+            assert_eq!(get_identity(&line), get_identity(&original), "{line}");
+        }
+    }
+    assert_fields(
+        &format!(r#"{TIME} INFO request {{"id":1}}"#),
+        json!({"message": r#"request {"id":1}"#, "id": null}),
+    );
 }

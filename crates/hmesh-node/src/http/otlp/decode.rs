@@ -6,7 +6,9 @@ use std::fmt;
 
 use anyhow::{Result, ensure};
 use bytes::{Buf, Bytes};
-use hmesh_event::{BODY_FIELD, MAX_LINE_BYTES, OBSERVED_TIME_FIELD, USER_ATTRIBUTE_FIELD};
+use hmesh_event::{
+    BODY_FIELD, JSON_BODY_FIELD, MAX_LINE_BYTES, OBSERVED_TIME_FIELD, USER_ATTRIBUTE_FIELD,
+};
 use opentelemetry_proto::tonic::common::v1::{AnyValue, KeyValue, any_value};
 use opentelemetry_proto::tonic::logs::v1::LogRecord;
 use opentelemetry_proto::tonic::resource::v1::Resource;
@@ -236,6 +238,10 @@ pub fn convert_record(resource: &Map<String, Value>, record: LogRecord) -> Strin
         {
             Map::from_iter([(BODY_FIELD.into(), text.into())])
         }
+        Value::String(text) if text.starts_with('{') => Map::from_iter([
+            ("message".into(), text.into()),
+            (JSON_BODY_FIELD.into(), true.into()),
+        ]),
         _ if is_document(&body) => Map::from_iter([(BODY_FIELD.into(), body.to_string().into())]),
         Value::Object(fields) => fields,
         _ => Map::from_iter([("message".into(), body)]),

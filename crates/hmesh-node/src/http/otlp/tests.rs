@@ -191,6 +191,8 @@ fn attributes_and_the_observed_time_leave_the_identity_of_a_body_unchanged() {
         convert_body(document, 1 << 60),
         (parse_line(document).0, expected_fields)
     );
+    let line = r#"{"time":"2027-01-08T10:00:00.250Z","action":"login_failed"}"#;
+    assert_eq!(convert_body(line, 1 << 60).0, parse_line(line).0);
     let [first, second] = [1 << 60, 1 << 61].map(|time_ns| convert_body("text", time_ns).0);
     assert_ne!(first.0, second.0);
     assert_eq!(first.1, second.1);
