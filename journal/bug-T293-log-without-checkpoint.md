@@ -2,7 +2,7 @@
 - Class: L
 - State: partly fixed
 - Found by: the formats tester, a model
-- Test: `crates/hmesh-node/src/input/file/tests.rs`: `a_log_without_a_checkpoint_loses_no_rotation_from_before_the_start`, `a_rotation_from_before_the_start_is_read_although_its_log_has_never_appeared`, `a_rotation_that_appears_after_the_start_is_read_without_its_log`
+- Test: `crates/hmesh-node/src/input/file/tests.rs`: `a_log_without_a_checkpoint_loses_no_rotation_from_before_the_start`, `a_rotation_from_before_the_start_is_read_although_its_log_has_never_appeared`, `a_rotation_that_appears_after_the_start_is_read_without_its_log`; expected to fail: `a_rotation_is_read_although_its_directory_was_unmounted_for_a_whole_run`
 - Rerun: `rotation_without_checkpoint` failed for the tester and passes now
 - Cost: each poll inspects the pattern's directories, and lists one for 2 s after it changes. The first start after 0.2.1 may read the last rotations of an absent log again
 - Remaining: if `path` covers several directories and one stays unmounted for a whole run of the node, a log in it that the node has never seen can lose its earlier rotations
@@ -13,3 +13,5 @@ time stands in. That time also applies to a log that first appears long after th
 Rotations were found only from their log's name. Each scan now also derives the names of missing logs from the rotations in the pattern's new or changed
 directories. It reads those that changed since the previous scan, or, in a new directory, since the stop. A dated log such as `app-20270108.log` looks like a
 rotation of `app.log`. It is not read again once it is compressed, because its content is known ([T440](bug-T440-unopened-empty-log.md)).
+
+In the remaining case the run without the directory advances the saved time. Not tried: a saved time for each directory, which needs a new record in the offsets file.

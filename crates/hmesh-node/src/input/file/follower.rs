@@ -137,25 +137,31 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
                 *known_ns = checkpoint.modified_ns.min(*known_ns);
             }
         };
-        for mut checkpoint in orphans {
+        let mut orphans = Vec::from_iter(orphans.into_iter().map(|mut checkpoint| {
             // Release 0.1 stored the names of symbolic links.
             checkpoint.resolve_links();
+            add_known_time(&checkpoint);
             // A log that appears during the search must not make its failure final.
             let is_readable = checkpoint.has_readable_path();
-            if !self.resume_checkpoint(&checkpoint, &mut directories, now)
-                && !self.resume_as_rotation(&checkpoint, &mut directories, now)
-            {
-                if checkpoint.offset > 0 && checkpoint.missing_since_ms.is_none() {
-                    let (path, offset) = (checkpoint.path.display(), checkpoint.offset);
-                    tracing::warn!(%path, offset, "cannot find a rotated file; any lines after the offset are lost unless it reappears");
-                    self.missing_count += 1;
-                }
-                if !is_readable {
-                    checkpoint.missing_since_ms.get_or_insert(now_ms);
-                    self.missing.push(checkpoint.clone());
-                }
+            (checkpoint, is_readable)
+        }));
+        directories.repeat_search(|directories| {
+            orphans.retain(|(checkpoint, _)| {
+                !self.resume_checkpoint(checkpoint, directories, now)
+                    && !self.resume_as_rotation(checkpoint, directories, now)
+            });
+            orphans.is_empty()
+        });
+        for (mut checkpoint, is_readable) in orphans {
+            if checkpoint.offset > 0 && checkpoint.missing_since_ms.is_none() {
+                let (path, offset) = (checkpoint.path.display(), checkpoint.offset);
+                tracing::warn!(%path, offset, "cannot find a rotated file; any lines after the offset are lost unless it reappears");
+                self.missing_count += 1;
             }
-            add_known_time(&checkpoint);
+            if !is_readable {
+                checkpoint.missing_since_ms.get_or_insert(now_ms);
+                self.missing.push(checkpoint);
+            }
         }
         let scan_ns = (now_ms - MODIFICATION_TIME_RESOLUTION_MS).saturating_mul(1_000_000);
         let previous_scan_ns = self.scan_time_ns.replace(scan_ns);
@@ -188,22 +194,17 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
             }
         }
         self.stop_time_ns.get_or_insert(scan_ns);
-        let deferred = std::mem::take(&mut self.deferred_rotations).into_iter();
-        let mut rotations = Vec::from_iter(
-            (deferred.filter(|(_, rotated_path)| rotated_path.exists()))
-                .map(|paths| (paths, i64::MIN)),
-        );
-        for (path, known_ns) in known_times_ns {
-            let rotated_paths = directories.list_rotations(&path).into_iter();
-            rotations
-                .extend(rotated_paths.map(|rotated_path| ((path.clone(), rotated_path), known_ns)));
+        for (path, rotated_path) in std::mem::take(&mut self.deferred_rotations) {
+            self.open_or_defer_rotation(&path, rotated_path, i64::MIN, now);
         }
-        for ((path, rotated_path), known_ns) in rotations {
-            if let Err(error) = self.open_rotation(&path, &rotated_path, known_ns, now) {
-                self.deferred_rotations.insert((path, rotated_path.clone()));
-                self.failures.push((rotated_path, error));
+        directories.repeat_search(|directories| {
+            for (path, known_ns) in &known_times_ns {
+                for rotated_path in directories.list_rotations(path) {
+                    self.open_or_defer_rotation(path, rotated_path, *known_ns, now);
+                }
             }
-        }
+            known_times_ns.is_empty()
+        });
         self.resolve_pending_files(now);
         self.before_truncation.clear();
         self.remove_old_checkpoints(scan_ns);
@@ -406,6 +407,22 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
                 .unwrap_or(false)
     }
 
+    /// Calls [`Self::open_rotation`], and defers a rotation that exists but cannot be opened.
+    fn open_or_defer_rotation(
+        &mut self,
+        path: &Path,
+        rotated_path: PathBuf,
+        known_ns: i64,
+        now: Instant,
+    ) {
+        if let Err(error) = self.open_rotation(path, &rotated_path, known_ns, now)
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            (self.deferred_rotations).insert((path.to_owned(), rotated_path.clone()));
+            self.failures.push((rotated_path, error));
+        }
+    }
+
     /// Follows `rotated_path`, a rotation of `path`, unless it is older than `known_ns`, which is
     /// `i64::MIN` for a deferred rotation.
     fn open_rotation(
@@ -416,7 +433,10 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
         now: Instant,
     ) -> io::Result<()> {
         let metadata = fs::metadata(rotated_path)?;
-        if get_modified_ns(&metadata) < known_ns || self.is_followed(get_file_id(&metadata)) {
+        if get_modified_ns(&metadata) < known_ns
+            || self.is_followed(get_file_id(&metadata))
+            || (self.finished.iter()).any(|finished| finished.is_of_unchanged_file(&metadata))
+        {
             return Ok(());
         }
         if is_being_compressed(rotated_path) {
@@ -518,7 +538,10 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
                 checkpoints.extend(reader.list_recent_checkpoints());
             }
             // Nothing truncates a rotation, so its reader will reach this offset.
-            if !reader.is_matched && !reader.is_compressed() && !reader.is_pending() {
+            if (!reader.is_matched || (is_compressed && reader.is_deleted()))
+                && !reader.is_compressed()
+                && !reader.is_pending()
+            {
                 checkpoints.extend(Some(reader.read_end_offset()?).filter(is_related));
             }
         }

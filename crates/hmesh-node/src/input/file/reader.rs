@@ -118,6 +118,13 @@ impl CommittedOffset {
         (self.list_paths()).any(|path| path.is_file() && Content::open(path).is_ok())
     }
 
+    /// Returns whether `metadata` is of this checkpoint's file, with no later write.
+    pub fn is_of_unchanged_file(&self, metadata: &Metadata) -> bool {
+        (self.inode, self.modified_ns) == (metadata.ino(), get_modified_ns(metadata))
+            && self.created_at.is_some()
+            && self.created_at == metadata.created().ok()
+    }
+
     /// Returns whether `other` was taken in the same file, under the same name.
     pub fn has_same_inode(&self, other: &Self) -> bool {
         (self.inode, self.created_at, &self.path) == (other.inode, other.created_at, &other.path)
@@ -217,6 +224,10 @@ impl<S: LineSink> FileReader<S> {
     /// Returns whether the file is compressed, and so cannot grow.
     pub fn is_compressed(&self) -> bool {
         self.content.is_compressed()
+    }
+
+    pub fn is_deleted(&self) -> bool {
+        (self.content.get_metadata()).is_ok_and(|metadata| metadata.nlink() == 0)
     }
 
     pub fn is_pending(&self) -> bool {

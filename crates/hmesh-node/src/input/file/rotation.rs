@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::os::unix::fs::DirEntryExt;
 use std::path::{Path, PathBuf};
 
 use super::reader::get_modified_ns;
@@ -9,6 +10,8 @@ use super::reader::get_modified_ns;
 const COMPRESSION_SUFFIXES: [&str; 4] = [".gz", ".xz", ".bz2", ".zst"];
 /// A date has at least a year and a month. A shorter number, as in `app-2.log`, names another log.
 const MIN_DATE_DIGITS: usize = 6;
+/// Bounds a search in a directory whose other files change all the time.
+const MAX_SEARCH_COUNT: usize = 5;
 
 #[cfg(test)]
 thread_local! {
@@ -18,28 +21,51 @@ thread_local! {
 
 /// File names by directory, so that one poll lists each directory once.
 #[derive(Default)]
-pub struct DirectoryCache(BTreeMap<PathBuf, BTreeSet<String>>);
+pub struct DirectoryCache(BTreeMap<PathBuf, Listing>);
+
+/// The inode numbers of a directory's files, by name.
+type Listing = BTreeMap<String, u64>;
+
+fn read_listing(directory: &Path) -> Listing {
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    let files = entries.filter(|entry| {
+        entry.file_type().is_ok_and(|kind| kind.is_file()) || entry.path().is_file()
+    });
+    files
+        .filter_map(|entry| Some((entry.file_name().into_string().ok()?, entry.ino())))
+        .collect()
+}
 
 impl DirectoryCache {
-    fn list_names(&mut self, path: &Path) -> &BTreeSet<String> {
+    /// Calls `search` until it returns true, or no listed directory has changed during it. A file
+    /// that is renamed or compressed after the listing is not found under its listed name.
+    pub fn repeat_search(&mut self, mut search: impl FnMut(&mut Self) -> bool) {
+        for _ in 0..MAX_SEARCH_COUNT {
+            if search(self) {
+                return;
+            }
+            let mut is_changed = false;
+            for (directory, listing) in &mut self.0 {
+                let previous = std::mem::replace(listing, read_listing(directory));
+                is_changed |= previous != *listing;
+            }
+            if !is_changed {
+                return;
+            }
+        }
+    }
+
+    fn list_names(&mut self, path: &Path) -> &Listing {
         self.list_directory(path.parent().unwrap_or(path))
     }
 
-    fn list_directory(&mut self, directory: &Path) -> &BTreeSet<String> {
-        self.0.entry(directory.to_owned()).or_insert_with(|| {
-            let entries = fs::read_dir(directory).into_iter().flatten().flatten();
-            let files = entries.filter(|entry| {
-                entry.file_type().is_ok_and(|kind| kind.is_file()) || entry.path().is_file()
-            });
-            files
-                .flat_map(|entry| entry.file_name().into_string())
-                .collect()
-        })
+    fn list_directory(&mut self, directory: &Path) -> &Listing {
+        (self.0.entry(directory.to_owned())).or_insert_with(|| read_listing(directory))
     }
 
     /// Returns the files beside `path` whose names have no compression suffix.
     pub fn list_uncompressed(&mut self, path: &Path) -> Vec<PathBuf> {
-        (self.list_names(path).iter())
+        (self.list_names(path).keys())
             .filter(|name| strip_compression_suffix(name).is_none())
             .map(|name| path.with_file_name(name))
             .collect()
@@ -52,9 +78,9 @@ impl DirectoryCache {
         name_pattern: &glob::Pattern,
     ) -> Vec<PathBuf> {
         let names = self.list_directory(directory);
-        let log_names = (names.iter())
+        let log_names = (names.keys())
             .flat_map(|name| list_log_names(strip_compression_suffix(name).unwrap_or(name)))
-            .filter(|name| !names.contains(name) && name_pattern.matches(name));
+            .filter(|name| !names.contains_key(name) && name_pattern.matches(name));
         Vec::from_iter(
             BTreeSet::from_iter(log_names)
                 .iter()
@@ -70,12 +96,13 @@ impl DirectoryCache {
         let names = self.list_names(path);
         let is_rotation = |name: &&String| match strip_compression_suffix(name) {
             // While both names exist, the compression is in progress.
-            Some(name) => is_rotated_name(name, &log_name) && !names.contains(name),
+            Some(name) => is_rotated_name(name, &log_name) && !names.contains_key(name),
             None => is_rotated_name(name, &log_name),
         };
         let is_compressed_log = |name: &&String| strip_compression_suffix(name) == Some(&log_name);
         let stem = split_extension(&log_name).0;
         (names.range(stem.to_owned()..))
+            .map(|(name, _)| name)
             .take_while(|name| name.starts_with(stem))
             .filter(|name| is_rotation(name) || is_compressed_log(name))
             .map(|name| path.with_file_name(name))

@@ -753,3 +753,68 @@ fn the_offsets_file_has_the_time_of_the_last_scan() {
     let modified_ns = super::get_modified_ns(&fs::metadata(path).unwrap());
     assert_eq!(modified_ns, 5_000_000_000);
 }
+
+#[test]
+fn a_rotation_that_is_compressed_during_a_scan_is_found() {
+    for old_text in ["two\n", ""] {
+        let mut fixture = Fixture::new();
+        fixture.append_text("b.log", old_text);
+        assert_eq!(fixture.poll_after(1), old_text);
+        let checkpoints = fixture.follower.take().unwrap().get_checkpoints();
+        fs::rename(fixture.get_path("a.log"), fixture.get_path("a.log.1")).unwrap();
+        let (path, text) = (fixture.get_path("b.log.1"), format!("{old_text}three\n"));
+        fs::write(&path, &text).unwrap();
+        fs::write(fixture.get_path("b.log"), "").unwrap();
+        let (output_path, sink) = (fixture.get_path("b.log.1.gz"), fixture.sink.clone());
+        // The first sink is that of `a.log.1`, which the scan has found in its listing.
+        let create_sink = move || {
+            if fs::remove_file(&path).is_ok() {
+                fs::write(&output_path, compress_text(&text)).unwrap();
+            }
+            sink.clone()
+        };
+        let pattern = fixture.get_path("*.log").display().to_string();
+        let mut follower: TestFollower = Follower::new(pattern, checkpoints, Box::new(create_sink));
+        // On this clock the directory has long been idle, so no later scan lists it.
+        follower.get_time_ms = || crate::driver::get_unix_ms() + 60_000;
+        fixture.follower = Some(follower);
+        assert_eq!(fixture.poll_after(1), "three\n");
+        assert_eq!(fixture.follower.unwrap().missing_count, 0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a run without a directory hides its rotations")]
+fn a_rotation_is_read_although_its_directory_was_unmounted_for_a_whole_run() {
+    let read_rotation = |has_run_between: bool| {
+        let fixture = Fixture::new();
+        let (pattern, sink) = (fixture.get_path("*/*.log"), &fixture.sink);
+        let run_follower = |checkpoints, saved_ns| {
+            let mut follower =
+                Follower::new(pattern.display().to_string(), checkpoints, || sink.clone());
+            follower.set_save_time(saved_ns);
+            while follower.open_files(fixture.now) | follower.read_files(fixture.now) {}
+            (
+                follower.get_checkpoints(),
+                follower.get_save_time().unwrap(),
+            )
+        };
+        let mut saved = (Vec::new(), 0);
+        fs::create_dir(fixture.get_path("local")).unwrap();
+        fixture.append_text("local/a.log", "");
+        if has_run_between {
+            saved = run_follower(saved.0, saved.1);
+        }
+        fs::create_dir(fixture.get_path("mounted")).unwrap();
+        fixture.append_text("mounted/b.log.1", "two\n");
+        backdate_file(&fixture, "mounted/b.log.1");
+        run_follower(saved.0, saved.1);
+        sink.ingested.take()
+    };
+    assert_eq!(read_rotation(false), b"two\n");
+    assert_eq!(
+        read_rotation(true),
+        b"two\n",
+        "a run without a directory hides its rotations"
+    );
+}

@@ -1,0 +1,12 @@
+# T512: a rotation that is compressed or renamed during a scan is lost
+- Class: L
+- State: fixed
+- Found by: a developer's run of `rotation_fuzz`, a model
+- Test: `crates/hmesh-node/src/input/file/tests.rs`: `a_rotation_that_is_compressed_during_a_scan_is_found`
+- Rerun: RERUN
+- Cost: a scan that searches for rotations lists the directory at least twice
+
+One of two runs of `rotation_fuzz:zone-3` lost the last 16 lines before a `copytruncate` with `compress`. The cause was found by reading, and is also in 0.2.1: a scan
+lists a directory once. If logrotate then deletes `a.log.1`, the listing has no usable name for its content, the checkpoint is given up, and nothing searches again.
+
+A search is now repeated, up to five times, until a second listing equals the first.
