@@ -17,4 +17,4 @@ T414's searches are deleted. `NAME.gz` waits while it is no older than a nonempt
 An earlier attempt opened empty files and closed them once they proved to be copies. A copy whose first bytes appeared between that test and the read was read again.
 
 `logrotate_tests.rs` runs logrotate's steps on a simulated clock, with polls, pauses and restarts between any two, and requires each line exactly once.
-CI runs 304 seeds. It also showed [T510](bug-T510-finished-rotations-forgotten.md) and [T511](bug-T511-stop-while-behind.md).
+CI runs 305 seeds. It also showed [T510](bug-T510-finished-rotations-forgotten.md) and [T511](bug-T511-stop-while-behind.md).

@@ -3,10 +3,10 @@
 - State: fixed
 - Found by: a developer's run of `rotation_fuzz`, a model
 - Test: `crates/hmesh-node/src/input/file/tests.rs`: `a_rotation_that_is_compressed_during_a_scan_is_found`
-- Rerun: RERUN
+- Rerun: `rotation_fuzz:zone-3` passed its next run, but it had failed only one of two
 - Cost: a scan that searches for rotations lists the directory at least twice
 
-One of two runs of `rotation_fuzz:zone-3` lost the last 16 lines before a `copytruncate` with `compress`. The cause was found by reading, and is also in 0.2.1: a scan
+One of two runs of `rotation_fuzz:zone-3` lost the last 16 lines before a `copytruncate` with `compress`. The likely cause was found by reading and shown by the test, and is also in 0.2.1: a scan
 lists a directory once. If logrotate then deletes `a.log.1`, the listing has no usable name for its content, the checkpoint is given up, and nothing searches again.
 
 A search is now repeated, up to five times, until a second listing equals the first.

@@ -153,6 +153,14 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
             orphans.is_empty()
         });
         for (mut checkpoint, is_readable) in orphans {
+            // No signature finds an unread `a.log.1` that has become `a.log.2.gz`.
+            if checkpoint.is_before_first_content() {
+                for path in list_log_paths(&checkpoint.path) {
+                    let mut renamed = checkpoint.clone();
+                    renamed.path = path;
+                    add_known_time(&renamed);
+                }
+            }
             if checkpoint.offset > 0 && checkpoint.missing_since_ms.is_none() {
                 let (path, offset) = (checkpoint.path.display(), checkpoint.offset);
                 tracing::warn!(%path, offset, "cannot find a rotated file; any lines after the offset are lost unless it reappears");
@@ -537,12 +545,20 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
                 checkpoints.push(reader.checkpoint.clone());
                 checkpoints.extend(reader.list_recent_checkpoints());
             }
-            // Nothing truncates a rotation, so its reader will reach this offset.
-            if (!reader.is_matched || (is_compressed && reader.is_deleted()))
+            // Nothing truncates a rotation, so its reader will reach its end.
+            if is_compressed
+                && (!reader.is_matched || reader.is_deleted())
                 && !reader.is_compressed()
                 && !reader.is_pending()
+                && is_related(&reader.checkpoint)
             {
-                checkpoints.extend(Some(reader.read_end_offset()?).filter(is_related));
+                let end = reader.read_end_offset()?;
+                // After a restart, that reader could not resume in a copy without a signature.
+                if reader.checkpoint.offset == 0 && end.offset > 0 {
+                    self.readers[index].changed_at = now;
+                    return Ok(());
+                }
+                checkpoints.push(end);
             }
         }
         let reader = &mut self.readers[index];

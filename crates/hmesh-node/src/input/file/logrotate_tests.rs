@@ -95,6 +95,10 @@ impl Simulation {
         }
     }
 
+    fn get_instant(&self) -> Instant {
+        self.started_at + Duration::from_millis((TIME_MS.get() - START_MS) as u64)
+    }
+
     fn record_step(&mut self, step: String) {
         TIME_MS.set(TIME_MS.get() + 1);
         (self.history).push(format!("{} ms: {step}", TIME_MS.get() - START_MS));
@@ -222,7 +226,7 @@ impl Simulation {
             return false;
         }
         self.record_step("poll".into());
-        let now = self.started_at + Duration::from_millis((TIME_MS.get() - START_MS) as u64);
+        let now = self.get_instant();
         self.follower.as_mut().unwrap().open_files(now);
         self.save_checkpoints();
         let previous_length = self.sink.ingested.borrow().len();
@@ -259,6 +263,11 @@ impl Simulation {
             self.record_step(format!("is_paused = {}", self.is_paused));
             self.poll_files();
         } else {
+            if !self.is_paused && TIME_MS.get() % 2 == 0 {
+                self.record_step("scan without a read".into());
+                let now = self.get_instant();
+                self.follower.as_mut().unwrap().open_files(now);
+            }
             self.record_step("stop".into());
             self.is_paused = false;
             self.save_checkpoints();
@@ -312,7 +321,7 @@ impl Simulation {
 #[test]
 fn every_line_is_read_once_whenever_the_follower_polls_or_restarts() {
     // The last seeds each showed a fault.
-    for seed in (0..300).chain([703, 1546, 1757, 6823]) {
+    for seed in (0..300).chain([461, 703, 1546, 1757, 6823]) {
         let mut simulation = Simulation::new(seed);
         let counts = simulation.run_steps(2 + seed as usize % 40);
         let (options, history) = (simulation.options, simulation.history.join("\n"));

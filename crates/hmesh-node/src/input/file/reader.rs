@@ -125,6 +125,11 @@ impl CommittedOffset {
             && self.created_at == metadata.created().ok()
     }
 
+    /// Returns whether the file had content, none of which was read.
+    pub fn is_before_first_content(&self) -> bool {
+        self.offset == 0 && self.first_length > 0
+    }
+
     /// Returns whether `other` was taken in the same file, under the same name.
     pub fn has_same_inode(&self, other: &Self) -> bool {
         (self.inode, self.created_at, &self.path) == (other.inode, other.created_at, &other.path)

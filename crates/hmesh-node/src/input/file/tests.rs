@@ -818,3 +818,19 @@ fn a_rotation_is_read_although_its_directory_was_unmounted_for_a_whole_run() {
         "a run without a directory hides its rotations"
     );
 }
+
+#[test]
+fn a_stop_between_a_scan_and_a_read_loses_no_line_of_a_compressed_log() {
+    for old_text in ["two\n", ""] {
+        let mut fixture = Fixture::new();
+        fixture.append_text("b.log", old_text);
+        assert_eq!(fixture.poll_after(1), old_text);
+        fixture.append_text("b.log", "three\n");
+        let bytes = compress_text(&format!("{old_text}three\n"));
+        fs::write(fixture.get_path("b.log.1.gz"), bytes).unwrap();
+        fs::remove_file(fixture.get_path("b.log")).unwrap();
+        fixture.follower.as_mut().unwrap().open_files(fixture.now);
+        fixture.restart_follower();
+        assert_eq!(fixture.poll_after(1) + &fixture.poll_after(1), "three\n");
+    }
+}
