@@ -64,21 +64,22 @@ impl Publications {
 }
 
 impl PublicationTimes {
-    /// Returns the time of the publication with `date_ms` by a clock that shows `now_ms`, or `None`
-    /// if the sender does not know it.
-    fn convert_time(&self, date_ms: i64, now_ms: i64) -> Option<i64> {
+    /// Returns the time of the publication with `date_ms` by a clock that showed `requested_ms` at the
+    /// request, or `None` if the sender does not know it. So a delay in transit makes it no later.
+    fn convert_time(&self, date_ms: i64, requested_ms: i64) -> Option<i64> {
         let sender_ms = self.times_ms.get(&date_ms).copied().unwrap_or(date_ms);
         if sender_ms > self.unix_ms.saturating_add(MAX_CLOCK_SKEW_MS) {
             return None;
         }
-        // A smaller difference may be the time in transit.
-        let offset_ms = Some(now_ms.saturating_sub(self.unix_ms))
+        // A smaller difference may be the request's time in transit.
+        let offset_ms = Some(requested_ms.saturating_sub(self.unix_ms))
             .filter(|offset_ms| offset_ms.saturating_abs() > MAX_CLOCK_SKEW_MS);
         let converted_ms = sender_ms.saturating_add(offset_ms.unwrap_or(0));
-        // The sender's clock may have stepped ahead since the publication.
+        // The sender's clock may have stepped ahead since the publication. A time after the date can
+        // suppress alerts, so no difference of two clocks yields one.
         Some(
-            match sender_ms <= now_ms.saturating_add(MAX_CLOCK_SKEW_MS) {
-                true => converted_ms.max(sender_ms),
+            match sender_ms <= requested_ms.saturating_add(MAX_CLOCK_SKEW_MS) {
+                true => converted_ms.clamp(sender_ms, sender_ms.max(date_ms)),
                 false => converted_ms,
             },
         )
@@ -104,24 +105,29 @@ impl Context {
 
     /// Records the times of the new publications of the pack `sources`, which an operator has submitted here.
     pub fn record_submitted_pack(&mut self, sources: &[RuleSource]) {
-        let latest_ms = self.unix_ms.saturating_sub(self.clock_error_ms.min(0));
+        // Peers' clock reports lag by their time in transit, so a small error is none.
+        let error_ms = Some(self.clock_error_ms)
+            .filter(|error_ms| error_ms.saturating_abs() > MAX_CLOCK_SKEW_MS);
+        let median_ms = self.unix_ms.saturating_sub(error_ms.unwrap_or(0));
         // This process may also share a publisher's clock that is slow.
         self.record_times(sources, |date_ms, now_ms| {
             let is_date_ahead = date_ms.saturating_sub(now_ms) > MAX_CLOCK_SKEW_MS;
-            (if is_date_ahead { now_ms } else { latest_ms }, true)
+            (if is_date_ahead { now_ms } else { median_ms }, true)
         });
     }
 
     /// Records the times of the new publications of the pack `sources`, which a peer has sent with
-    /// `sender_times`. This process had all packs of other sites at `contact_ms`.
+    /// `sender_times`, for a request at the uptime `requested_ms`. This process had all packs of other sites at `contact_ms`.
     pub fn record_fetched_pack(
         &mut self,
         sources: &[RuleSource],
         sender_times: Option<&PublicationTimes>,
+        requested_ms: i64,
         contact_ms: Option<i64>,
     ) {
+        let elapsed_ms = self.clock.get_uptime_ms() - requested_ms;
         self.record_times(sources, |date_ms, now_ms| {
-            match sender_times.and_then(|times| times.convert_time(date_ms, now_ms)) {
+            match sender_times.and_then(|times| times.convert_time(date_ms, now_ms - elapsed_ms)) {
                 Some(time_ms) => (time_ms.min(now_ms), true),
                 None if date_ms.saturating_sub(now_ms) > MAX_CLOCK_SKEW_MS => {
                     (contact_ms.unwrap_or(now_ms).min(now_ms), false)

@@ -48,10 +48,11 @@ pub(super) fn record_fetched_pack(
     context: &mut Context,
     log: LogId,
     sender_times: Option<&PublicationTimes>,
+    requested_ms: i64,
 ) {
     if let Some(sources) = read_sources(context, log) {
         let contact_ms = load_contact(context);
-        context.record_fetched_pack(&sources, sender_times, contact_ms);
+        context.record_fetched_pack(&sources, sender_times, requested_ms, contact_ms);
     }
 }
 

@@ -26,6 +26,8 @@ struct Request {
     peer_hash: Option<u64>,
     omits_packs: bool,
     progress_ms: i64,
+    /// The uptime at the request.
+    requested_ms: i64,
     publication_times: Option<PublicationTimes>,
 }
 
@@ -198,6 +200,7 @@ impl Transfers {
             peer_hash,
             omits_packs,
             publication_times,
+            requested_ms,
             ..
         } = download.request.take()?;
         let pieces = download.partial.take()?.decode_pieces(context);
@@ -209,7 +212,12 @@ impl Transfers {
             match store_piece(context, piece) {
                 Ok(true) => {
                     has_new_record = true;
-                    record_fetched_pack(context, piece.chunk.log, publication_times.as_ref());
+                    record_fetched_pack(
+                        context,
+                        piece.chunk.log,
+                        publication_times.as_ref(),
+                        requested_ms,
+                    );
                 }
                 Ok(false) => {}
                 Err(refusal) => context.count_drop(refusal.get_reason()),
@@ -288,6 +296,7 @@ impl Transfers {
             connection,
             peer_hash: link.control_hash,
             progress_ms: context.clock_ms,
+            requested_ms: context.clock.get_uptime_ms(),
             publication_times: None,
         });
         let request = ControlMessage::Request {

@@ -934,6 +934,31 @@ fn an_earlier_episode_of_a_cut_off_vessel_is_retroactive_under_a_pack_from_a_clo
 }
 
 #[test]
+fn an_episode_during_a_slow_transfer_of_its_pack_is_not_retroactive() {
+    let mut fleet = start_fleet(&[LOGIN, &format_count("count", "login", 50)]);
+    fleet.network.isolated = [3, 4].into();
+    fleet.publish_documents(&[LOGIN, &format_count("count", "login", 2)]);
+    fleet.submit_logins(&[3, 4], "user");
+    fleet.run_for(90_000);
+    // The shore's reports are as old as after a transfer of that duration.
+    for host in 0..=fleet.console {
+        fleet.add_filter(host, |_, payload| {
+            if let Payload::Message(Message::Control(ControlMessage::PublicationTimes(_, times))) =
+                payload
+            {
+                times.unix_ms -= 90_000;
+            }
+            true
+        });
+    }
+    fleet.network.isolated.clear();
+    fleet.assert_alerts(REPAIR_MS, &["count user"]);
+    for host in [3, 4, fleet.console] {
+        assert!(!fleet.is_first_alert_retroactive(host));
+    }
+}
+
+#[test]
 fn a_slow_clock_at_a_start_or_until_a_step_leaves_no_wrong_time_of_a_publication() {
     let mut fleet = start_fleet_with_slow_clocks(PORT_AND_VESSEL);
     let assert_change_time = |fleet: &mut Fleet| {
