@@ -3,7 +3,7 @@
 - State: fixed
 - Found by: a tester of the fixes, a model
 - Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `an_episode_during_a_slow_transfer_of_its_pack_is_not_retroactive`
-- Rerun: `slow_pack_transfer` failed for the tester
+- Rerun: `slow_pack_transfer` failed for the tester and passes now, also with `:console`
 - Cost: none known
 
 A regression of the fix of [T300](bug-T300-future-dated-pack-suppresses-alerts.md), which no release had. The receiver compared the sender's clock with its own at the end of the transfer, and took the
