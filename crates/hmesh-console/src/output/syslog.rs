@@ -172,7 +172,14 @@ async fn deliver_frames<F: Future<Output = Result<Duration, DeliveryFailure>>>(
         true => LONG_HOLD_TIME,
         false => SHORT_HOLD_TIME,
     };
-    let duration = send(frames, hold_time).await?;
+    let duration = match send(frames.clone(), hold_time).await {
+        // A proxy's idle timeout may be below `LONG_HOLD_TIME`. If it has a backend, it answers a close promptly.
+        Err(failure) if hold_time == LONG_HOLD_TIME && failure.kind == FailureKind::Transient => {
+            let duration = send(frames, SHORT_HOLD_TIME).await.ok();
+            (duration.filter(|duration| *duration < SLOW_CLOSE_TIME)).ok_or(failure)?
+        }
+        result => result?,
+    };
     if (SLOW_CLOSE_TIME..LONG_HOLD_TIME).contains(&duration) {
         // A slow receiver keeps an idle connection open, and a proxy without a backend does not.
         needs_long_hold.store(true, Relaxed);
@@ -324,6 +331,17 @@ mod tests {
             assert!(is_delivered(&needs_long_hold, serve).await);
             assert!(!needs_long_hold.into_inner());
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_proxy_with_a_short_idle_timeout_ends_the_long_hold() {
+        let needs_long_hold = AtomicBool::new(true);
+        let serve = async |mut stream: DuplexStream| {
+            let mut bytes = Vec::new();
+            _ = tokio::time::timeout(Duration::from_secs(3), stream.read_to_end(&mut bytes)).await;
+        };
+        assert!(is_delivered(&needs_long_hold, serve).await);
+        assert!(!needs_long_hold.into_inner());
     }
 
     #[tokio::test]
