@@ -25,6 +25,8 @@ pub struct RetainedHistory {
     pub confirmed_ms: Option<i64>,
     /// The retention period in force, which is at least the configured one.
     pub retention_ms: i64,
+    /// The latest time below which this node has deleted expired entries, under any retention period.
+    pub expired_ms: i64,
     /// On a shore node, the configured retention periods of other sites.
     pub site_retentions_ms: BTreeMap<SiteId, i64>,
 }
@@ -46,6 +48,7 @@ impl Default for RetainedHistory {
             oldest_appended_ms: i64::MAX,
             confirmed_ms: None,
             retention_ms: 0,
+            expired_ms: i64::MIN,
             site_retentions_ms: BTreeMap::new(),
         }
     }

@@ -31,6 +31,8 @@ use crate::storage::Floors;
 use crate::timing::CLOCK_MARGIN_MS;
 use crate::wire::ClockReport;
 
+const EXPIRED_STATE_NAME: &str = "expired";
+
 pub struct Retention {
     clocks: PeerClocks,
     peer_retentions: PeerRetentions,
@@ -60,6 +62,8 @@ impl Retention {
     pub fn new(context: &mut Context) -> Self {
         (context.logs.storage).set_floors(Floors::keep_all(context.identity.node));
         let clocks = PeerClocks::load(context);
+        let expired_ms: Option<i64> = context.load_state(EXPIRED_STATE_NAME);
+        context.logs.history.expired_ms = expired_ms.unwrap_or(i64::MIN);
         // Otherwise the entries that await deletion would count as unsettled until the first expiry pass.
         let expiry_ms = get_expiry_ms(context);
         context.logs.extend_retention(expiry_ms);
@@ -267,6 +271,10 @@ impl Retention {
                 }),
         });
         let deleted_count = context.logs.expire_chunks(expiry_ms, undelivered_ms);
+        if deleted_count > 0 && expiry_ms > context.logs.history.expired_ms {
+            context.logs.history.expired_ms = expiry_ms;
+            context.store_state(EXPIRED_STATE_NAME, &Some(expiry_ms));
+        }
         context.logs.forget_deleted_sites(&released_sites);
         if context.clock_ms - self.pruned_ms >= get_lifetime_ms(context) {
             self.pruned_ms = context.clock_ms;

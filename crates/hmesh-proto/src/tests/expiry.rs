@@ -394,3 +394,21 @@ fn stored_evidence_counts_again_after_a_restart_with_a_longer_retention_period()
     fleet.submit_events(1, &key, 2..3);
     fleet.expect_alert(&key, REPAIR_MS);
 }
+
+#[test]
+fn copies_that_outlive_their_originals_are_no_second_source_under_a_longer_retention_period() {
+    let mut fleet = Fleet::start(&[("port", 3)]);
+    let key = build_key(SMALL_RULE, "target");
+    fleet.submit_events(0, &key, 0..3);
+    fleet.run_for(REPAIR_MS);
+    restart_fleet_after(&mut fleet, 10 * DAY_MS);
+    fleet.submit_events(1, &key, 0..2);
+    fleet.submit_events(2, &key, 2..3);
+    // These share a chunk with the copies.
+    corroborate_clocks(&mut fleet);
+    for retention_days in [2.0, 21.0] {
+        (fleet.hosts.iter_mut()).for_each(|host| host.config.retention_days = retention_days);
+        restart_fleet_after(&mut fleet, 0);
+        fleet.expect_no_alert(&key, 2 * REPAIR_MS);
+    }
+}
