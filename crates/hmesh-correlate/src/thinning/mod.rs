@@ -270,9 +270,14 @@ impl ObservationThinner {
     }
 
     /// Iterates over what [`release_all`](Self::release_all) would return, with duplicates.
+    /// The windows with the fewest set members come first.
     pub fn iter_unreleased(&self) -> impl Iterator<Item = Observation> {
-        (self.withholding.keys())
-            .flat_map(|episode| self.windows[episode].sets.values())
+        let mut windows = Vec::from_iter(self.withholding.keys().map(|key| &self.windows[key]));
+        windows.sort_by_cached_key(|window| {
+            window.sets.values().map(SufficientSet::len).sum::<usize>()
+        });
+        (windows.into_iter())
+            .flat_map(|window| window.sets.values())
             .flat_map(SufficientSet::iter_unreleased)
     }
 

@@ -87,6 +87,16 @@ fn a_collector_that_joins_a_flood_in_its_site_is_no_second_source() {
 }
 
 #[test]
+#[should_panic(expected = "the flood hides another host")]
+fn a_flood_hides_no_other_host_of_its_site() {
+    let other = build_copies(1, 2, "10.2.0.1", 5000..5003);
+    assert!(
+        has_episode_with_flood([other]),
+        "the flood hides another host"
+    );
+}
+
+#[test]
 #[should_panic(expected = "a copy of a withheld event is a second source")]
 fn a_collector_that_joins_a_flood_in_another_site_is_no_second_source() {
     assert!(

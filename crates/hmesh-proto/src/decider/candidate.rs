@@ -8,7 +8,6 @@ use hmesh_identity::SiteId;
 use super::arrivals::LateArrivals;
 use super::audit::Audits;
 use super::cancellation::SampleCheck;
-use super::own_flood::FloodChecks;
 use super::prover::Proving;
 use crate::wire::Priority;
 
@@ -65,7 +64,6 @@ pub struct Decider {
     pub(super) mask_hash: u64,
     pub(super) late_arrivals: LateArrivals,
     pub(super) audits: Audits,
-    pub(super) flood_checks: FloodChecks,
 }
 
 impl Decider {

@@ -18,7 +18,6 @@ mod audit;
 mod cancellation;
 mod candidate;
 mod mask;
-mod own_flood;
 mod prover;
 mod waits;
 mod writer;
@@ -377,9 +376,6 @@ impl Decider {
         let finding = self.find_witness(context, replicas, replicator, ring, &key, &candidate);
         let due_ms = match finding {
             Finding::Absent => {
-                if *tier == Tier::Site {
-                    self.flood_checks.schedule_check(context, replicas, episode);
-                }
                 if let Some(engine) = get_engine(context, replicas, ring, *tier) {
                     self.record_futile_search(context, engine, key);
                 }

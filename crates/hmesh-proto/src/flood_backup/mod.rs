@@ -13,5 +13,5 @@ pub use self::writer::BackupWriter;
 
 /// The interval between an origin's updates. With a holder's sync, it is below the 5 s of P4.
 const UPDATE_INTERVAL_MS: i64 = 2000;
-/// An origin releases its observations instead if their entries exceed this size.
+/// Unreleased entries beyond this size have no backup. Releasing them instead would stop thinning.
 const MAX_UNRELEASED_BYTES: usize = 2 << 20;

@@ -1,6 +1,6 @@
 //! Writing the backup of this node's unreleased observations, and sending it to its holders.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use hmesh_identity::NodeId;
 use rand::Rng;
@@ -85,7 +85,7 @@ impl Backup {
 }
 
 impl BackupWriter {
-    pub fn reconcile_backup(&mut self, context: &mut Context, origin: &mut Origin) {
+    pub fn reconcile_backup(&mut self, context: &mut Context, origin: &Origin) {
         if context.membership.view.enrolled_count < 2 {
             return;
         }
@@ -124,12 +124,8 @@ impl BackupWriter {
     }
 
     /// Adds the unreleased entries that the backup lacks, or replaces it if it is mostly obsolete.
-    fn update_backup(&mut self, context: &mut Context, origin: &mut Origin) {
-        let mut unreleased: BTreeSet<Vec<u8>> = origin.encode_unreleased();
-        if count_bytes(&unreleased) > MAX_UNRELEASED_BYTES {
-            origin.release_all_observations(context);
-            unreleased.clear();
-        }
+    fn update_backup(&mut self, context: &mut Context, origin: &Origin) {
+        let mut unreleased = origin.encode_unreleased(MAX_UNRELEASED_BYTES);
         let is_obsolete = |backup: &mut Backup| {
             let obsolete = (backup.entries.iter()).filter(|entry| !unreleased.contains(*entry));
             unreleased.is_empty()

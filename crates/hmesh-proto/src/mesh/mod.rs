@@ -463,15 +463,9 @@ impl Mesh {
             }
         }
         self.origin.release_due_observations(&mut self.context);
-        (self.backup_writer).reconcile_backup(&mut self.context, &mut self.origin);
+        (self.backup_writer).reconcile_backup(&mut self.context, &self.origin);
         self.backup_holder.publish_silent_backups(&mut self.context);
         self.route_signals();
-        self.decider.run_flood_checks(
-            &mut self.context,
-            &mut self.replicas,
-            &self.origin,
-            &self.replicator,
-        );
         self.decider
             .collect_candidates(&self.context, &mut self.replicas, &mut self.ring);
     }

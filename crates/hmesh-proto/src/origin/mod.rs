@@ -16,7 +16,7 @@ use self::translation::Translator;
 use self::withheld::WithheldLogs;
 use crate::api::{Output, SubmissionId, SubmitError};
 use crate::context::Context;
-use crate::log::{Coverage, Position, Stream, encode_observation};
+use crate::log::{Position, Stream, encode_observation};
 
 pub struct Origin {
     thinner: ObservationThinner,
@@ -136,34 +136,33 @@ impl Origin {
         );
     }
 
-    /// Whether [`Self::release_all_observations`] may have something to publish.
+    /// Whether [`Self::release_withheld_log`] may have something to publish.
     pub fn is_withholding(&self) -> bool {
         self.thinner.is_withholding()
     }
 
-    /// Returns the entries that [`Self::release_all_observations`] would publish.
-    pub fn encode_unreleased(&self) -> BTreeSet<Vec<u8>> {
-        let unreleased = self.thinner.iter_unreleased();
-        (unreleased.map(|observation| encode_observation(&observation))).collect()
+    /// Returns the first entries that [`Self::release_withheld_log`] would publish, up to `max_bytes`.
+    pub fn encode_unreleased(&self, max_bytes: usize) -> BTreeSet<Vec<u8>> {
+        let (mut entries, mut total_bytes) = (BTreeSet::new(), 0);
+        for observation in self.thinner.iter_unreleased() {
+            let entry = encode_observation(&observation);
+            if !entries.contains(&entry) {
+                total_bytes += entry.len();
+                if total_bytes > max_bytes {
+                    break;
+                }
+                entries.insert(entry);
+            }
+        }
+        entries
     }
 
-    /// Publishes every withheld observation that could ever matter under the current rules.
-    pub fn release_all_observations(&mut self, context: &mut Context) {
-        publish_released(context, &self.thinner.release_all());
-    }
-
-    /// Like [`Self::release_all_observations`], and closes the withheld log.
+    /// Publishes every withheld observation that could ever matter under the current rules, and
+    /// closes the withheld log.
     pub fn release_withheld_log(&mut self, context: &mut Context) {
         let log = context.close_log(context.identity.site, Stream::Withheld);
-        self.release_all_observations(context);
+        publish_released(context, &self.thinner.release_all());
         self.withheld.store_checkpoint(context, log);
-    }
-
-    /// Returns the withheld entries, without the logs that are known to precede `time_ms`.
-    pub fn select_withheld_since(&self, context: &Context, time_ms: i64) -> Coverage {
-        context.logs.select_held(context.identity.site, |log| {
-            log.stream == Stream::Withheld && !self.withheld.is_older(log, time_ms)
-        })
     }
 
     /// Starts thinning again what earlier runs withheld and did not close.

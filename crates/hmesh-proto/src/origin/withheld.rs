@@ -65,11 +65,6 @@ impl WithheldLogs {
         self.newest_unclosed_ms = self.newest_unclosed_ms.max(time_ms);
     }
 
-    /// Whether `log` is closed, and all its events precede `time_ms`.
-    pub fn is_older(&self, log: LogId, time_ms: i64) -> bool {
-        (self.checkpoint.closed_ms.get(&log)).is_some_and(|closed_ms| *closed_ms < time_ms)
-    }
-
     pub fn load(context: &mut Context) -> Self {
         let mut logs = WithheldLogs {
             checkpoint: context.load_state(STATE_NAME),

@@ -1,6 +1,7 @@
 //! The unreleased observations of a flood survive the loss of two disks, and are still thinned.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -32,9 +33,16 @@ fn is_detected(fleet: &mut Fleet, host: HostIndex, key: &Key, batch_index: u32) 
     contributions[0].time_ms += HOUR_MS + i64::from(batch_index * BATCH_SIZE);
     fleet.submit_contributions(host, contributions);
     fleet.run_for(REPAIR_MS);
-    let mut outcomes = fleet.hosts[fleet.console].outcomes.values();
-    outcomes
-        .any(|outcome| matches!(outcome, VerdictOutcome::Accepted { alert, .. } if alert.verified))
+    count_verified_alerts(fleet) > 0
+}
+
+fn count_verified_alerts(fleet: &Fleet) -> usize {
+    let outcomes = fleet.hosts[fleet.console].outcomes.values();
+    let ids = outcomes.filter_map(|outcome| match outcome {
+        VerdictOutcome::Accepted { alert, .. } if alert.verified => Some(&alert.id),
+        _ => None,
+    });
+    BTreeSet::from_iter(ids).len()
 }
 
 fn count_published_events(fleet: &mut Fleet, host: HostIndex) -> u64 {
@@ -213,4 +221,49 @@ fn the_backup_of_a_revoked_node_is_not_published() {
         let is_published = count_published_events(&mut fleet, 1) > published_count;
         assert_eq!(is_published, !is_revoked);
     }
+}
+
+/// Floods host 0 with keys whose unreleased entries exceed 2 MiB together, and with `small_key`.
+/// Returns the former keys.
+fn run_oversized_flood(fleet: &mut Fleet, small_key: &Key) -> Vec<Key> {
+    let keys = Vec::from_iter((0..10).map(|index| build_key(HUGE_RULE, &format!("{index:0250}"))));
+    for index in 0..40 {
+        for key in &keys {
+            fleet.submit_events(0, key, index * BATCH_SIZE..(index + 1) * BATCH_SIZE);
+        }
+        run_flood(fleet, small_key, index..index + 1);
+    }
+    keys
+}
+
+#[test]
+fn a_flood_above_the_backup_limit_is_thinned_and_a_smaller_one_is_backed_up() {
+    let mut fleet = Fleet::start(&[("port", 3)]);
+    let small_key = build_key(SMALL_RULE, "target");
+    let key_count = run_oversized_flood(&mut fleet, &small_key).len() as u64;
+    let expected_count = key_count * (64 + 900) + 64 + 3;
+    assert_eq!(count_published_events(&mut fleet, 1), expected_count);
+    destroy_host(&mut fleet, 0);
+    let batch_index = 39 - RECENT_BATCH_COUNT;
+    assert!(is_detected(&mut fleet, 1, &small_key, batch_index));
+}
+
+#[test]
+#[should_panic(expected = "entries above the backup limit were lost with their disk")]
+fn a_flood_above_the_backup_limit_survives_the_loss_of_its_disk() {
+    let mut fleet = Fleet::start(&[("port", 3)]);
+    let keys = run_oversized_flood(&mut fleet, &build_key(SMALL_RULE, "target"));
+    destroy_host(&mut fleet, 0);
+    for key in &keys {
+        let mut contributions = build_contributions(key, 0..1);
+        contributions[0].time_ms += HOUR_MS + i64::from(10 * BATCH_SIZE);
+        fleet.submit_contributions(1, contributions);
+    }
+    fleet.run_for(REPAIR_MS);
+    let alert_count = count_verified_alerts(&fleet);
+    assert!(alert_count >= 5, "{alert_count} alerts");
+    assert!(
+        alert_count == keys.len(),
+        "entries above the backup limit were lost with their disk"
+    );
 }
