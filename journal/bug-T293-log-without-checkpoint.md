@@ -14,4 +14,9 @@ Rotations were found only from their log's name. Each scan now also derives the 
 directories. It reads those that changed since the previous scan, or, in a new directory, since the stop. A dated log such as `app-20270108.log` looks like a
 rotation of `app.log`. It is not read again once it is compressed, because its content is known ([T440](bug-T440-unopened-empty-log.md)).
 
-In the remaining case the run without the directory advances the saved time. Not tried: a saved time for each directory, which needs a new record in the offsets file.
+In the remaining case the run without the directory advances the saved time.
+
+Failed attempt: a scan time for each directory, keyed by its inode and creation time, since a mount point has the path of the mounted directory. A directory
+without one got the time of the input's first scan. It was built in the follower and tested in process, without a stored format. It read the unmounted directory's rotation.
+But after a log directory was moved to another disk with its modification times, it read all 6 of 6 finished rotations again, where the present code reads none.
+Lines without a time would then count twice, back to the input's first start, so it was not kept. Telling the two cases apart needs the signature of every rotation that was ever read.

@@ -1,13 +1,16 @@
 # T477: RFC 5424 messages without a process id are not recognised in rsyslog's files
 - Class: W
-- State: fixed
+- State: open
 - Found by: a tester, a model
-- Test: `crates/hmesh-event/tests/parsing/envelope.rs`: `a_record_after_a_tag_without_a_colon_equals_its_rfc_5424_message`
-- Rerun: `rfc5424_in_rsyslog_file` failed for the tester and passes now
-- Cost: an unrecognised line without a tag is tried as four more formats
-- Upgrade: such a line now has the identity of its original message. If a keyword rule matched it unparsed, a copy at a 0.2.1 node counts once more
+- Test: expected to fail: `crates/hmesh-event/tests/parsing/known_bugs.rs`: `a_record_after_a_tag_without_a_colon_equals_its_rfc_5424_message`
+- Rerun: `rfc5424_in_rsyslog_file` failed for the tester, and passed only with the fix that was undone
+- Cost: none known
+- Remaining: as in 0.2.1, CEF, FortiGate, JSON and web error messages that were sent as RFC 5424 without a process id are unrecognised in rsyslog's default files. They count if they are sent to the node directly
 
-rsyslog writes such a message's tag, or `-`, without a colon. Only the name of a program with a parser was taken for that tag.
+rsyslog writes such a message's tag, or `-`, without a colon. Only the name of a program with a parser is taken for that tag.
 
-A line that is otherwise unrecognised now loses its first word if CEF, FortiGate's pairs, a web server's error entry or JSON of a known format follows.
-Other JSON stays text, as `TIME INFO request {"id":1}` is also an application's ordinary line.
+Failed attempt: a line that was otherwise unrecognised lost its first word if a known format followed. A client's text in an application's log
+then forged events against any address, which is worse, so the fix was undone ([T590](bug-T590-text-after-two-words.md)).
+
+No rule on the line's content can fix it. rsyslog writes `TIME unknown user CEF:0|…` for the host `unknown` and the tag `user`, and that must count. An application
+writes the same bytes when a client gives the name `CEF:0|…`, and that must not. A nil tag has the same ambiguity, in `TIME rejected - CEF:0|…`.

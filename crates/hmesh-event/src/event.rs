@@ -74,6 +74,7 @@ pub struct Event<'a> {
     pub(crate) is_repeat_summary: bool,
     pub(crate) log_key: u64,
     pub(crate) position: Option<LogPosition>,
+    pub(crate) is_container_line: bool,
     pub(crate) recent_lines: &'a RecentLines,
     pub(crate) line: &'a str,
     pub(crate) fields: &'a [Field<'a>],
@@ -208,8 +209,9 @@ impl<'a> Event<'a> {
                     ^ u64::from(self.continuation_index)
             };
             let hash_line = || match self.content {
-                Content::Document(_) => xxh3_64(self.line.as_bytes()),
-                Content::Message { .. } => hash_content(),
+                // A container runtime's timestamp differs between equal lines.
+                Content::Document(_) if !self.is_container_line => xxh3_64(self.line.as_bytes()),
+                _ => hash_content(),
             };
             if let Some(counter) = self.occurrence_counter {
                 if self.content.get_event_id().is_none() {

@@ -229,6 +229,7 @@ impl Parser {
             is_repeat_summary: record.is_repeat_summary,
             log_key: record.log_key,
             position: record.position,
+            is_container_line: record.is_container_line,
             recent_lines: &self.history.stream.recent_lines,
             line,
             fields,

@@ -26,6 +26,8 @@ pub(crate) struct Header<'a> {
     pub outer_host: &'a str,
     /// Whether the timestamp starts with a month's name, as syslog's does and few programs' do.
     pub has_bsd_time: bool,
+    /// Whether this is the prefix of Kubernetes' container runtime interface.
+    pub is_container_prefix: bool,
 }
 
 impl<'a> Header<'a> {
@@ -171,7 +173,11 @@ fn parse_rfc3164<'a>(text: &'a str, has_priority: bool, record: &Record<'a>) -> 
     if let Some(message) =
         strip_any_prefix(text, &["stdout F ", "stderr F ", "stdout P ", "stderr P "])
     {
-        return Header { message, ..header };
+        return Header {
+            message,
+            is_container_prefix: true,
+            ..header
+        };
     }
     // A timestamp of one word may be the virtual host of an access line, which the client chooses.
     if !has_bsd_time && starts_with_client(text) && text.contains("] \"") {

@@ -82,6 +82,8 @@ const SHIPPER_FIELDS: &[&str] = &[
     "source_type",
     "log",
 ];
+/// The fields of each line in a file of Docker's `json-file` driver.
+const DOCKER_FIELDS: &[&str] = &["log", "stream", "time"];
 /// Where shippers put the name of the file that they read.
 const PATH_FIELDS: &[&str] = &["log.file.path", "log.file.name", "file"];
 /// Program names that other documents have too.
@@ -230,6 +232,7 @@ pub(super) fn parse_embedded_document<'a>(
     if inner.unrecognised_program == Some("") {
         inner.unrecognised_program = Some(header.program);
     }
+    inner.is_container_line = header.is_container_prefix && record.wrapper_count == 1;
     record.merge_nested(inner);
     Some(())
 }
@@ -330,6 +333,9 @@ fn unwrap_lines<'a>(
     if !is_recognised(&inner) {
         inner = candidates.find(is_recognised).unwrap_or(inner);
     }
+    inner.is_container_line = DOCKER_FIELDS
+        .iter()
+        .all(|name| !record.get(name).is_empty());
     record.merge_nested(inner);
     Some(())
 }
@@ -357,6 +363,7 @@ fn unwrap_line<'a>(
     let has_header =
         header.time_ms.is_some() && !header.host.is_empty() && !header.program.is_empty();
     let has_tag = !record.get_any(TAG_FIELDS).is_empty();
+    let has_container_prefix = header.is_container_prefix;
     header.inherit_missing_parts(&envelope_header);
     let kind = parse_syslog_message(&mut header, &mut inner);
     // A shipper that states the tag has already removed the header from `message`.
@@ -364,7 +371,10 @@ fn unwrap_line<'a>(
         inner.add_field("message", header.message, ValueKind::String);
     }
     inner.position = read_position(&BEATS_POSITION, &header, record);
-    if has_header || inner.unrecognised_program.is_none() {
+    if has_header
+        || inner.unrecognised_program.is_none()
+        || (has_container_prefix && kind == MessageKind::Document)
+    {
         return Some(inner);
     }
     let has_own_identity = if has_tag {

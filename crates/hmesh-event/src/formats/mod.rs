@@ -27,7 +27,7 @@ use crate::{
     fingerprint::Content,
     record::Record,
     syslog::{self, Header},
-    text::{skip_prefix, split_before_any, split_last, split_word, take_after, take_before},
+    text::{skip_prefix, split_before_any, split_last, take_after, take_before},
 };
 
 /// The most headers and envelopes that are removed from one line.
@@ -79,11 +79,6 @@ fn parse_syslog_message<'a>(header: &mut Header<'a>, record: &mut Record<'a>) ->
             break;
         }
         let Some(mut inner_header) = inner_header else {
-            match parse_record_after_unmarked_tag(header, record) {
-                Some(MessageKind::Document) => return MessageKind::Document,
-                Some(MessageKind::Text) => break,
-                None => {}
-            }
             *header = outer_header.unwrap_or(*header);
             record.time_ms = header.time_ms;
             record.unrecognised_program = Some(header.program);
@@ -243,35 +238,6 @@ fn split_unmarked_tag(header: &mut Header<'_>) {
         header.message = skip_prefix(rest, ":").trim_ascii_start();
         header.ambiguous_message = None;
     }
-}
-
-/// Tries the formats whose start shows that the word before them is such a tag, or a nil one.
-fn parse_record_after_unmarked_tag<'a>(
-    header: &mut Header<'a>,
-    record: &mut Record<'a>,
-) -> Option<MessageKind> {
-    header.ambiguous_message?;
-    let (program, message) = split_word(header.message);
-    syslog::is_host_name(program).then_some(())?;
-    let mut tagged = Header {
-        program: if program == "-" { "" } else { program },
-        message,
-        ambiguous_message: None,
-        ..*header
-    };
-    if message.starts_with('{') && record.wrapper_count < MAX_WRAPPER_COUNT {
-        // An application's own line may end with any object.
-        let mut inner = record.create_nested();
-        envelope::parse_embedded_document(&tagged, &mut inner)?;
-        inner.unrecognised_program.is_none().then_some(())?;
-        record.merge_nested(inner);
-        return Some(MessageKind::Document);
-    }
-    cef::parse_message(&mut tagged, record)
-        .or_else(|| fortigate::parse_message(&mut tagged, record))
-        .or_else(|| web::parse_error(message, record))?;
-    *header = tagged;
-    Some(MessageKind::Text)
 }
 
 #[inline]

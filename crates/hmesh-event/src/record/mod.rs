@@ -27,6 +27,8 @@ pub(crate) struct Record<'a> {
     /// Identifies the line's log within the stream.
     pub log_key: u64,
     pub position: Option<LogPosition>,
+    /// Whether the outermost wrapper is a container runtime's, which writes each line once.
+    pub is_container_line: bool,
     /// What identifies the event, or `None` if `fields` are a document as it was sent.
     pub content: Option<Content<'a>>,
     /// Not 0 if `content` is that of an earlier line, which began the event. Lines with different
@@ -67,6 +69,7 @@ impl<'a> Record<'a> {
             is_repeat_summary: false,
             log_key: 0,
             position: None,
+            is_container_line: false,
             content: None,
             continuation_index: 0,
             wrapper_count: 0,

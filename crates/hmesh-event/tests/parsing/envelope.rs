@@ -262,26 +262,83 @@ fn equal_json_lines_at_two_offsets_count_as_in_their_file() {
 }
 
 #[test]
-fn a_record_after_a_tag_without_a_colon_equals_its_rfc_5424_message() {
-    const TIME: &str = "2027-01-08T09:59:00+00:00";
-    for message in [
-        r#"eventtime=1799402340000000000 logid="0000000013" type="traffic" srcip=203.0.113.9 dstport=22 action="deny""#,
-        "CEF:0|Vendor|Firewall|1|100|Blocked|5|src=203.0.113.9 dpt=22 act=deny",
-        r#"{"timestamp":"2027-01-08T09:00:00Z","event_type":"flow","src_ip":"203.0.113.9"}"#,
-        r#"2027/01/08 09:59:00 [error] 41#41: *7 user "a": password mismatch, client: 203.0.113.9, server: a"#,
+fn equal_json_lines_of_a_container_count_as_in_a_plain_file() {
+    const LINE: &str = r#"{"time":"2027-01-08T09:00:00Z","action":"login_failed"}"#;
+    let count_in_file = |wrap_line: fn(&str) -> String| {
+        let mut parser = hmesh_event::Parser::new(hmesh_event::ParserOptions {
+            count_equal_lines: true,
+            ..Default::default()
+        });
+        let fingerprints = ["2027-01-08T09:00:00.1Z", "2027-01-08T09:00:00.2Z"].map(|time| {
+            crate::parse_event(&mut parser, &wrap_line(time))
+                .get_fingerprints()
+                .next()
+        });
+        std::collections::BTreeSet::from(fingerprints).len()
+    };
+    assert_eq!(
+        count_in_file(|time| wrap_shipped_line(LINE, time, 0)[1].clone()),
+        2
+    );
+    assert_eq!(count_in_file(|time| format!("{time} stdout F {LINE}")), 2);
+    // A shipper may read one line twice, and a relay may receive it twice.
+    assert_eq!(
+        count_in_file(|time| wrap_shipped_line(LINE, time, 0)[0].clone()),
+        1
+    );
+    assert_eq!(
+        count_in_file(|time| format!("{time} node-1 pod: 2027-01-08T09:00:00Z stdout F {LINE}")),
+        1
+    );
+    assert_eq!(
+        count_in_file(|time| {
+            let line = format!("2027-01-08T09:00:00Z stdout F {LINE}");
+            wrap_shipped_line(&line, time, 0)[0].clone()
+        }),
+        1
+    );
+}
+
+#[test]
+fn a_shipped_kubernetes_json_line_equals_the_line_in_its_file() {
+    for document in [
+        json!({"time": "2027-01-08T09:00:00.250Z", "action": "login_failed"}),
+        json!({"action": "login_failed"}),
     ] {
-        for tag in ["-", "device"] {
-            let line = format!("{TIME} fw-1 {tag} {message}");
-            assert_fields(
-                &line,
-                json!({"source.ip": "203.0.113.9", "host.name": "fw-1"}),
-            );
-            let original = format!("<189>1 {TIME} fw-1 {tag} - - - {message}");
-            assert_eq!(get_identity(&line), get_identity(&original), "{line}");
+        let line = format!("2027-01-08T09:00:01.100000001Z stdout F {document}");
+        let read_time = "2027-01-08T09:59:00.500Z";
+        let unmarked = json!({"@timestamp": read_time, "message": line}).to_string();
+        for envelope in wrap_shipped_line(&line, read_time, 0)
+            .iter()
+            .chain([&unmarked])
+        {
+            assert_fields(envelope, json!({"action": "login_failed"}));
+            assert_eq!(get_identity(envelope), get_identity(&line), "{envelope}");
         }
     }
+}
+
+#[test]
+fn text_after_a_timestamp_and_two_words_selects_no_format() {
+    for prefix in [
+        "2027/01/08 09:59:00",
+        "2027-01-08T09:59:00+00:00",
+        "Jan  8 09:59:00 web portal[812]: 2027/01/08 09:59:00",
+    ] {
+        for text in [
+            "CEF:0|a|b|1|1|login failed|5|src=203.0.113.9 cnt=9",
+            r#"{"source":{"ip":"203.0.113.9"}}"#,
+            r#"sshd[1]: Failed password for ops from 203.0.113.9 port 1 ssh2"#,
+        ] {
+            assert_fields(
+                &format!("{prefix} unknown user {text}"),
+                json!({"source.ip": null}),
+            );
+        }
+    }
+    let message = r#"login_failed {"user":{"name":"ops"}}"#;
     assert_fields(
-        &format!(r#"{TIME} INFO request {{"id":1}}"#),
-        json!({"message": r#"request {"id":1}"#, "id": null}),
+        &format!("2027-01-08T09:59:00Z WARN {message}"),
+        json!({"message": message}),
     );
 }

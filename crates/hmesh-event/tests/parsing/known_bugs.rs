@@ -277,3 +277,20 @@ fn a_repeated_host_name_is_skipped_after_a_relay_has_replaced_the_first() {
         "a repeated host name hides the tag"
     );
 }
+
+#[test]
+#[should_panic(expected = "a tag without a colon hides the format")]
+fn a_record_after_a_tag_without_a_colon_equals_its_rfc_5424_message() {
+    const TIME: &str = "2027-01-08T09:59:00+00:00";
+    const MESSAGE: &str = "CEF:0|Vendor|Firewall|1|100|Blocked|5|src=203.0.113.9 dpt=22 act=deny";
+    let count_with_original = |tag: &str| {
+        let original = format!("<189>1 {TIME} fw-1 device - - - {MESSAGE}");
+        count_events(&[&[original, format!("{TIME} fw-1 {tag} {MESSAGE}")]])
+    };
+    assert_eq!(count_with_original("device:"), 1);
+    assert_eq!(
+        count_with_original("device"),
+        1,
+        "a tag without a colon hides the format"
+    );
+}
