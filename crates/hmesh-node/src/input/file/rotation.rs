@@ -78,8 +78,19 @@ impl DirectoryCache {
         name_pattern: &glob::Pattern,
     ) -> Vec<PathBuf> {
         let names = self.list_directory(directory);
+        let is_searched =
+            |name: &String| name_pattern.matches(name) && !directory.join(name).is_symlink();
         let log_names = (names.keys())
-            .flat_map(|name| list_log_names(strip_compression_suffix(name).unwrap_or(name)))
+            .flat_map(|name| {
+                let uncompressed_name = strip_compression_suffix(name);
+                let mut log_names = list_log_names(uncompressed_name.unwrap_or(name));
+                // A compressed file that is no rotation of a followed log was itself a log.
+                let own_name = uncompressed_name.filter(|name| {
+                    name_pattern.matches(name) && !log_names.iter().any(is_searched)
+                });
+                log_names.extend(own_name.map(str::to_owned));
+                log_names
+            })
             .filter(|name| !names.contains_key(name) && name_pattern.matches(name));
         Vec::from_iter(
             BTreeSet::from_iter(log_names)

@@ -834,3 +834,64 @@ fn a_stop_between_a_scan_and_a_read_loses_no_line_of_a_compressed_log() {
         assert_eq!(fixture.poll_after(1) + &fixture.poll_after(1), "three\n");
     }
 }
+
+#[test]
+fn a_log_that_is_created_and_compressed_between_two_scans_is_read_once() {
+    for (pattern, name, has_link) in [
+        ("b-*.log", "b-2027010", false),
+        ("b*.log", "b-2027010", true),
+        ("b*.log", "b", false),
+    ] {
+        for is_restarted in [false, true] {
+            let mut fixture = Fixture::new();
+            let start_follower = |fixture: &mut Fixture| {
+                let (previous, sink) = (fixture.follower.take(), fixture.sink.clone());
+                let mut follower: TestFollower = Follower::new(
+                    fixture.get_path(pattern).display().to_string(),
+                    previous
+                        .iter()
+                        .flat_map(Follower::get_checkpoints)
+                        .collect(),
+                    Box::new(move || sink.clone()),
+                );
+                if let Some(saved_ns) = previous.and_then(|previous| previous.get_save_time()) {
+                    follower.set_save_time(saved_ns);
+                }
+                fixture.follower = Some(follower);
+            };
+            let write_log = |fixture: &Fixture, day: u32| {
+                let log_name = format!("{name}{day}.log");
+                fixture.append_text(&log_name, &format!("{day}\n"));
+                if has_link {
+                    _ = fs::remove_file(fixture.get_path("b.log"));
+                    std::os::unix::fs::symlink(log_name, fixture.get_path("b.log")).unwrap();
+                }
+                let previous_name = format!("{name}{}.log", day - 1);
+                if fs::rename(fixture.get_path(&previous_name), fixture.get_path("old")).is_ok() {
+                    fs::copy(fixture.get_path("old"), fixture.get_path("a.log")).unwrap();
+                    fixture.compress_log(&format!("{previous_name}.gz"));
+                    fs::remove_file(fixture.get_path("old")).unwrap();
+                }
+            };
+            fixture.follower = None;
+            start_follower(&mut fixture);
+            write_log(&fixture, 1);
+            assert_eq!(fixture.poll_after(1), "1\n");
+            write_log(&fixture, 2);
+            write_log(&fixture, 3);
+            if is_restarted {
+                start_follower(&mut fixture);
+            }
+            let mut text = fixture.poll_after(1) + &fixture.poll_after(400);
+            write_log(&fixture, 4);
+            for _ in 0..2 {
+                text += &(fixture.poll_after(1) + &fixture.poll_after(400));
+                start_follower(&mut fixture);
+            }
+            text += &fixture.poll_after(1);
+            let mut lines = Vec::from_iter(text.lines());
+            lines.sort_unstable();
+            assert_eq!(lines, ["2", "3", "4"], "{pattern} {name} {is_restarted}");
+        }
+    }
+}
