@@ -332,7 +332,7 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
                 Ok(Progress::Behind) => is_behind = true,
                 Ok(Progress::Truncated) => {
                     self.orphans.push(reader.checkpoint.clone());
-                    (self.before_truncation).extend(reader.list_recent_checkpoints());
+                    (self.before_truncation).extend(reader.list_recent_checkpoints(u64::MAX));
                     return false;
                 }
                 // The shutdown interrupted it, and its checkpoint is about to be saved.
@@ -536,14 +536,19 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
             (checkpoint.list_paths())
                 .any(|path| log_paths.iter().any(|log_path| is_of_log(path, log_path)))
         };
-        let closed = self.finished.iter().chain(&self.before_truncation);
+        // Logs with names such as `10.1.2.3.log` are all related, as rotations of `10.log`.
+        let max_offset = self.readers[index].get_max_offset()?;
+        let closed = (self.finished.iter().chain(&self.before_truncation))
+            .filter(|closed| closed.offset <= max_offset);
         let mut checkpoints = Vec::from_iter(closed.filter(|closed| is_related(closed)).cloned());
         let is_compressed = self.readers[index].is_compressed();
         for reader in &mut self.readers {
             // An uncompressed copy of a matched file would be a prefix of it.
             if (is_compressed || !reader.is_matched) && is_related(&reader.checkpoint) {
-                checkpoints.push(reader.checkpoint.clone());
-                checkpoints.extend(reader.list_recent_checkpoints());
+                if reader.checkpoint.offset <= max_offset {
+                    checkpoints.push(reader.checkpoint.clone());
+                }
+                checkpoints.extend(reader.list_recent_checkpoints(max_offset));
             }
             // Nothing truncates a rotation, so its reader will reach its end.
             if is_compressed

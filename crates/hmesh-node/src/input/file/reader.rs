@@ -277,13 +277,26 @@ impl<S: LineSink> FileReader<S> {
         })
     }
 
-    /// Returns the checkpoints before the last blocks, the newest first.
-    pub fn list_recent_checkpoints(&self) -> impl Iterator<Item = CommittedOffset> {
-        (self.recent_offsets.iter()).map(|&(offset, signature)| CommittedOffset {
-            offset,
-            signature,
-            ..self.checkpoint.clone()
+    /// Returns an upper bound of the offsets in the file's content.
+    pub fn get_max_offset(&self) -> io::Result<u64> {
+        Ok(match self.is_compressed() {
+            true => u64::MAX,
+            false => self.content.get_metadata()?.len(),
         })
+    }
+
+    /// Returns the checkpoints before the last blocks, from offset 1 to `max_offset`, the newest first.
+    pub fn list_recent_checkpoints(
+        &self,
+        max_offset: u64,
+    ) -> impl Iterator<Item = CommittedOffset> {
+        (self.recent_offsets.iter())
+            .filter(move |(offset, _)| (1..=max_offset).contains(offset))
+            .map(|&(offset, signature)| CommittedOffset {
+                offset,
+                signature,
+                ..self.checkpoint.clone()
+            })
     }
 
     /// Returns whether this file starts with the content of `other`, and neither is compressed.
@@ -406,7 +419,15 @@ fn get_whole_lines_length(bytes: &[u8]) -> usize {
     memchr::memrchr(b'\n', bytes).map_or(0, |index| index + 1)
 }
 
+#[cfg(test)]
+thread_local! {
+    /// The number of calls of [`read_signature`].
+    pub static SIGNATURE_READ_COUNT: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+}
+
 fn read_signature(content: &mut Content, offset: u64) -> io::Result<u64> {
+    #[cfg(test)]
+    SIGNATURE_READ_COUNT.set(SIGNATURE_READ_COUNT.get() + 1);
     let bytes = content.read_range(offset.saturating_sub(SIGNATURE_BYTES)..offset)?;
     Ok(compute_signature(&bytes))
 }

@@ -895,3 +895,26 @@ fn a_log_that_is_created_and_compressed_between_two_scans_is_read_once() {
         }
     }
 }
+
+#[test]
+fn a_new_log_is_not_compared_at_offsets_beyond_its_length() {
+    let mut fixture = Fixture::new();
+    let names = Vec::from_iter((0..10).map(|index| format!("10.0.0.{index}.log")));
+    for _ in 0..3 {
+        for name in &names {
+            fixture.append_text(name, &format!("a line of {name}\n"));
+        }
+        fixture.poll_after(1);
+    }
+    for name in &names {
+        fs::rename(
+            fixture.get_path(name),
+            fixture.get_path(&format!("{name}.1")),
+        )
+        .unwrap();
+        fixture.append_text(name, "new\n");
+    }
+    super::reader::SIGNATURE_READ_COUNT.set(0);
+    assert_eq!(fixture.poll_after(1), "new\n".repeat(names.len()));
+    assert_eq!(super::reader::SIGNATURE_READ_COUNT.get(), 0);
+}
