@@ -8,3 +8,6 @@
 - Remaining: such a document has the time of its wrapper, or else of its receipt, so that a later copy counts again. `@timestamp` and Zeek's `ts` are not affected
 
 `find_timestamp` tells a time from a duration by requiring ten characters before the decimal point.
+
+Attempt: accepting a number with an exponent whose value has 10 to 19 digits passes the test. It changes the event's time, and so its identity.
+A copy at a 0.2.1 node would then count once more, which the upgrade's promise forbids, so it was not kept.
