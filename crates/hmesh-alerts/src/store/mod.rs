@@ -166,11 +166,14 @@ impl AlertStore {
     }
 
     /// Reads the positions of the stored verdicts. It blocks, so call it at the start only.
+    /// It omits those that another release has quarantined.
     pub fn get_coverage(&self) -> Coverage {
         let coverage = self.0.use_database(|database| {
             let writer = database.writer.lock();
             coverage::delete_inactive_coverage(&writer)?;
-            coverage::load_coverage(&writer)
+            let mut coverage = coverage::load_coverage(&writer)?;
+            coverage.subtract(&quarantine::load_unchecked_positions(&writer)?);
+            Ok(coverage)
         });
         coverage
             .inspect_err(

@@ -1,14 +1,19 @@
 //! The verdicts that failed their check.
+//!
+//! Each release checks them once, because an earlier one may have refused a true verdict. An entry's key `release` names the last
+//! one that did. If the verdict passed, the entry gets `is_accepted`. It stays, because the highest id is a counter.
 
+use hmesh_proto::{Coverage, Position};
 use rusqlite::{Connection, OptionalExtension, Result, params};
 use serde_json::value::RawValue;
 
-use super::columns::{Document, Json, Postcard, get_document, parse_json};
+use super::columns::{Document, Json, Postcard, get_document, get_postcard, parse_json};
 use super::outbox::queue_withdrawal;
 use super::verdicts::{PendingVerdict, StoredAlert};
 
 /// The most quarantine entries kept. A compromised node can write any number.
 const MAX_QUARANTINE_ENTRIES: i64 = 10_000;
+const RELEASE: &str = env!("CARGO_PKG_VERSION");
 
 /// Records `verdict`, and withdraws the unverified alert that came from it, if any.
 pub fn quarantine_verdict(
@@ -21,8 +26,10 @@ pub fn quarantine_verdict(
     let entry =
         serde_json::json!({"origin": origin, "reason": reason, "received_at": verdict.received_at});
     transaction.execute(
-        "INSERT OR IGNORE INTO quarantine (position, document) VALUES (?, ?)",
-        params![position, Json(entry)],
+        "INSERT INTO quarantine (position, document) VALUES (?1, json_set(?2, '$.release', ?3))
+         ON CONFLICT (position) DO UPDATE
+         SET document = json_set(iif(document ->> 'is_accepted', ?2, document), '$.release', ?3)",
+        params![position, Json(entry), RELEASE],
     )?;
     transaction.execute(
         "DELETE FROM quarantine WHERE id <= (SELECT max(id) FROM quarantine) - ?",
@@ -49,6 +56,28 @@ pub fn quarantine_verdict(
     Ok(())
 }
 
+/// Ends the quarantine of the verdict at `position`, if it has one.
+pub fn mark_accepted(transaction: &Connection, position: Position) -> Result<usize> {
+    transaction
+        .prepare_cached(
+            "UPDATE quarantine SET document = json_set(document, '$.is_accepted', 1) WHERE position = ?",
+        )?
+        .execute([Postcard(position)])
+}
+
+/// Returns the positions of the verdicts that another release has quarantined.
+pub fn load_unchecked_positions(connection: &Connection) -> Result<Coverage> {
+    let mut positions = Coverage::default();
+    let mut select = connection.prepare(
+        "SELECT position FROM quarantine
+         WHERE document ->> 'is_accepted' IS NULL AND document ->> 'release' IS NOT ?",
+    )?;
+    for position in select.query_map([RELEASE], get_postcard)? {
+        positions.insert_position(position?);
+    }
+    Ok(positions)
+}
+
 /// Returns the number of verdicts ever quarantined.
 pub fn count_quarantined(connection: &Connection) -> Result<i64> {
     connection
@@ -59,7 +88,10 @@ pub fn count_quarantined(connection: &Connection) -> Result<i64> {
 /// Returns the JSON of the last `limit` quarantine entries, the newest first.
 pub fn list_quarantined(connection: &Connection, limit: u32) -> Result<Vec<Box<RawValue>>> {
     connection
-        .prepare("SELECT document FROM quarantine ORDER BY id DESC LIMIT ?")?
+        .prepare(
+            "SELECT json_remove(document, '$.release') FROM quarantine
+             WHERE document ->> 'is_accepted' IS NULL ORDER BY id DESC LIMIT ?",
+        )?
         .query_map([limit], |row| parse_json(row.get_ref(0)?.as_bytes()?))?
         .collect()
 }

@@ -12,7 +12,7 @@ use super::columns::{
     Document, Postcard, compress_bytes, decompress_bytes, get_document, parse_postcard,
 };
 use super::incidents::{find_neighbors, merge_incident};
-use super::quarantine::quarantine_verdict;
+use super::quarantine::{mark_accepted, quarantine_verdict};
 use super::{coverage, outbox, triage};
 use crate::incident::{Incident, clamp_time};
 
@@ -86,6 +86,9 @@ pub fn store_verdicts(
                     false => ProofLocation::Logged(verdict.position),
                 };
                 store_alert(transaction, verdict, alert, proof)?;
+                if verdict.outcome.is_final() {
+                    mark_accepted(transaction, verdict.position)?;
+                }
             }
             VerdictOutcome::Quarantined {
                 origin,

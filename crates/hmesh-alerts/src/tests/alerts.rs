@@ -320,3 +320,32 @@ async fn a_background_checkpoint_moves_alerts_into_the_database_file() {
     let copy = TestServer::start(copy_directory.path(), AlertStoreOptions::for_console()).await;
     assert_eq!(copy.list_field("alerts", "", "sequence").await, [1]);
 }
+
+#[tokio::test]
+async fn a_verdict_that_another_release_quarantined_is_checked_again_once() {
+    let (directory, server) = TestServer::start_console().await;
+    let list_covered = async || {
+        server.store.flush().await.unwrap();
+        let coverage = server.store.get_coverage();
+        [0, 1, 2].map(|sequence| coverage.contains(build_position(sequence)))
+    };
+    (0..3).for_each(|sequence| submit_quarantined(&server.store, sequence));
+    let mut expected = server.get_json("/v1/quarantine").await;
+    // Release 0.2.1 wrote no `release`.
+    let sql = "UPDATE quarantine SET document = json_remove(document, '$.release')";
+    let connection = rusqlite::Connection::open(directory.path().join("alerts.sqlite")).unwrap();
+    connection.execute(sql, []).unwrap();
+    assert_eq!(list_covered().await, [false; 3]);
+
+    submit_alert(&server.store, 0, build_alert("a", 1));
+    submit_alert(&server.store, 1, build_unverified_alert("b"));
+    submit_quarantined(&server.store, 2);
+    assert_eq!(list_covered().await, [true, false, true]);
+    expected["verdicts"].as_array_mut().unwrap().pop();
+    assert_eq!(server.get_json("/v1/quarantine").await, expected);
+
+    // A revocation voids the accepted verdict.
+    submit_quarantined(&server.store, 0);
+    let quarantine = server.get_json("/v1/quarantine").await;
+    assert_eq!(quarantine["verdicts"].as_array().unwrap().len(), 3);
+}
