@@ -15,4 +15,8 @@ the alerts that were muted. If the revocation is undone, the annotations return.
 A revocation that keeps history deletes nothing, so a console that was cut off during a change of its key still signs its annotations with the new one.
 
 No peer sends voided entries to a new disk, and a backup names no signer. So a restored console cannot tell a voided annotation from a valid one whose logs are all lost, which it must sign again.
-Recording each signer's certificate in the store would separate the two for future backups. That was not tried.
+
+Attempt, not merged: a table recorded the certificates under which each annotation was logged, and the exchange deleted an unlogged annotation whose signers were all void. With a stub mesh that already
+knew the revocation, the expected failure above passed. A second test, in which the restored console did not know it yet, failed: the console signed the annotations as its own, and a valid copy wins from then on.
+Nothing orders a console's first append after its receipt of the revocations, and it appends after 10 s without a peer. The attempt also does nothing for existing backups, which name no signer.
+It was not run on real processes. Not tried, for lack of time: delaying the append of other consoles' annotations until the console has the fleet's control records.

@@ -33,6 +33,15 @@ impl Engine {
 
     /// Stores `facts` without looking for their episodes. [`Self::start_evaluation`] must follow.
     pub fn insert_unevaluated(&mut self, facts: &[Fact]) {
+        self.store_facts(facts, true);
+    }
+
+    /// Stores `facts` as evidence for the episodes that other inserts complete, and schedules no evaluation.
+    pub fn insert_history(&mut self, facts: &[Fact]) {
+        self.store_facts(facts, false);
+    }
+
+    fn store_facts(&mut self, facts: &[Fact], needs_evaluation: bool) {
         for fact in facts {
             let contribution = &fact.contribution;
             if !contribution.is_within_limits() {
@@ -45,10 +54,9 @@ impl Engine {
                 && let Some(insert) = bounds.prepare_insert(key_hash, fact)
             {
                 bounds.add_if_cached(&insert);
-                self.unevaluated
-                    .entry(rule)
-                    .or_default()
-                    .add_fact(contribution.time_ms);
+                if needs_evaluation {
+                    (self.unevaluated.entry(rule).or_default()).add_fact(contribution.time_ms);
+                }
                 self.invalidate_searches(&insert);
             }
             self.store.insert(key_hash, fact);

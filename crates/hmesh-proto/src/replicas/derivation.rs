@@ -42,6 +42,10 @@ pub struct IndexedRules {
     /// Whether this run started the index without any evidence.
     #[serde(skip)]
     has_started_empty: bool,
+    /// For a rule that left the pack in this run, and is not derived again yet: its older events have been
+    /// evaluated already.
+    #[serde(skip)]
+    evaluated_until_ms: BTreeMap<RuleId, i64>,
 }
 
 #[derive(Default)]
@@ -81,6 +85,7 @@ impl Derivation {
         let mut former_progress =
             indexed.map_or_else(BTreeMap::new, |rules| rules.progress.clone());
         former_progress.retain(|_, state| !(state.is_removed() && is_rollback_late));
+        let get_evaluated_until = |id| indexed?.evaluated_until_ms.get(&id).copied();
         for rule in context.rules.rules() {
             let former = former_progress.remove(&rule.id());
             // The witness of a required episode may lie anywhere in the window of the change.
@@ -104,10 +109,23 @@ impl Derivation {
                     state.oldest_ms = i64::MIN;
                 }
                 derivation.incomplete.push(rule.clone());
+                if let Some(time_ms) = get_evaluated_until(rule.id())
+                    && former.is_some_and(|former| former.is_removed() || !former.is_complete)
+                {
+                    // An episode of the absence may have events from one horizon before it.
+                    let time_ms = (time_ms.saturating_sub(rule.horizon_ms()))
+                        .min(required_ms.unwrap_or(i64::MAX));
+                    (derivation.rules.evaluated_until_ms).insert(rule.id(), time_ms);
+                }
             }
             derivation.rules.progress.insert(rule.id(), state);
         }
         for (id, mut state) in former_progress {
+            let until_ms = match state.is_complete && !state.is_removed() {
+                true => (pack.get_published_ms()).map(|time_ms| time_ms.min(context.unix_ms)),
+                false => get_evaluated_until(id),
+            };
+            (derivation.rules.evaluated_until_ms).extend(until_ms.map(|time_ms| (id, time_ms)));
             state.derivation_id = REMOVED_DERIVATION_ID;
             derivation.rules.progress.insert(id, state);
         }
@@ -151,6 +169,12 @@ impl Derivation {
             (self.rules.progress.get(&contribution.key.rule))
                 .is_some_and(|state| !state.is_complete && contribution.time_ms >= state.oldest_ms)
         });
+        let history = Vec::from_iter(facts.extract_if(.., |Fact { contribution, .. }| {
+            (self.rules.evaluated_until_ms.get(&contribution.key.rule))
+                .is_some_and(|until_ms| contribution.time_ms < *until_ms)
+        }));
+        engine.cancel_retractions(&history);
+        engine.insert_history(&history);
         engine.insert_or_restore(&facts);
         if self.current.is_empty() {
             self.start_next_period(context);
@@ -169,6 +193,10 @@ impl Derivation {
         }
         self.incomplete
             .retain(|rule| !self.rules.progress[&rule.id()].is_complete);
+        (self.rules.evaluated_until_ms).retain(|id, _| {
+            (self.rules.progress.get(id))
+                .is_some_and(|state| state.is_removed() || !state.is_complete)
+        });
         let age_ms = context.unix_ms.saturating_sub(self.period_start_ms);
         self.period_start_ms =
             (context.unix_ms).saturating_sub(age_ms.saturating_mul(2).max(FIRST_PERIOD_MS));

@@ -235,6 +235,42 @@ fn has_alert_after_rollback(absence_ms: i64) -> bool {
     !fleet.collect_alerts().is_empty()
 }
 
+/// Returns the users with an alert after a rule has left the pack and returned with a lower threshold.
+/// The events that arrive during its absence are `delay_ms` old.
+fn list_alerted_users_after_return(delay_ms: i64) -> Vec<String> {
+    let strict = format_count("strict", "login", 50);
+    let mut fleet = Fleet::start(&[("port", 2)]);
+    fleet.publish_documents(&[LOGIN, &strict, &format_count("count", "login", 10)]);
+    let submit_pair = |fleet: &mut Fleet, user, age_ms| {
+        for host in [0, 1] {
+            let time_ms = fleet.now.unix_ms - age_ms - host as i64;
+            fleet.submit_login(host, user, time_ms, "machine");
+        }
+        fleet.run_for(TIMELY_MS);
+    };
+    submit_pair(&mut fleet, "earlier", 2 * DAY_MS);
+    fleet.publish_documents(&[LOGIN, &strict]);
+    submit_pair(&mut fleet, "absence", delay_ms);
+    fleet.publish_documents(&[LOGIN, &strict, &format_count("count", "login", 2)]);
+    fleet.run_for(REPAIR_MS);
+    Vec::from_iter((fleet.collect_alerts().iter()).map(|alert| alert.entity["user.name"].clone()))
+}
+
+#[test]
+fn a_rule_that_returns_evaluates_its_absence_and_no_earlier_episode() {
+    assert_eq!(list_alerted_users_after_return(0), ["absence"]);
+}
+
+#[test]
+#[should_panic(expected = "late events of the absence have no alert")]
+fn a_rule_that_returns_evaluates_late_events_of_its_absence() {
+    let users = list_alerted_users_after_return(2 * DAY_MS);
+    assert!(
+        users.contains(&"absence".to_owned()),
+        "late events of the absence have no alert"
+    );
+}
+
 #[test]
 fn a_rollback_of_a_rule_s_removal_keeps_its_old_evidence() {
     assert!(has_alert_after_rollback(0));
