@@ -2,10 +2,10 @@
 - Class: L
 - State: partly fixed
 - Found by: the tester of the final fixes, a model
-- Test: `crates/hmesh-proto/src/tests/refill.rs`: `a_refill_completes_without_the_expired_start_of_a_log`, `a_refill_completes_without_the_expired_middle_of_a_log`, `a_refill_completes_if_its_missing_part_expires_during_an_interruption`; expected to fail: `a_refill_completes_if_a_restarted_mirror_has_deleted_its_missing_part`
+- Test: `crates/hmesh-proto/src/tests/refill.rs`: `a_refill_completes_without_the_expired_start_of_a_log`, `a_refill_completes_without_the_expired_middle_of_a_log`, `a_refill_completes_if_its_missing_part_expires_during_an_interruption`, `a_refill_completes_if_a_restarted_mirror_has_deleted_its_missing_part`; expected to fail: `a_refill_completes_if_an_emptied_mirror_never_held_its_expired_part`
 - Rerun: `refill_never_completes` failed before and passes now. `refill_copy`, `refill_old_tail`, `refill_stale_mirror` and `expired_announcement` pass
-- Cost: a new message, `Expired`, which 0.2.1 skips and counts, and a state value, `refill-expired`. A refill also carries the longest timespan before the retention period
-- Remaining: if the missing part of an interrupted refill expires, and the mirror deletes it and restarts before the vessel returns, only the ring decides the episodes that need refilled events and name no two hosts
+- Cost: a new message, `Expired`, which 0.2.1 skips and counts, and two state values, `refill-expired` and `expired-vessel-evidence`. A refill also carries the longest timespan before the retention period
+- Remaining: if the missing part of an interrupted refill expires, and the vessel returns to a mirror that never held it, or has lost its disk or deleted over 4,096 ranges since, only the ring decides the episodes that need refilled events and name no two hosts
 - Upgrade: the mirror and the vessel's nodes both need this release. In the check with a vessel of 0.2.1, that skipped the message, was refilled, and kept the bug
 
 The mirror offered expired chunks of a partly expired segment, and never sent them. Since the fix of T365, a vessel awaits the whole offer before it
@@ -15,7 +15,10 @@ A server now names the chunks that it skips as expired, and a mirror names those
 expired. Each node stops awaiting them, tells its neighbours, and stores them, since a node that was down can bring the old offer back. The message changes only what is awaited, so it hides no entry.
 An omitted original now precedes the retention period by more than a timespan, and its copy is as old. Deciders already ignore such witnesses without two hosts, so no copy becomes a second source.
 
-A restarted mirror has forgotten what it deleted. The vessel cannot tell it from a mirror that never received those entries, while another mirror that has them is down. In that case an entry can be the original of a
-copy on board, and deciding would raise a false alert. A mirror could store its deletions, which would cover its restart but not its replacement; that was not tried.
+A restarted mirror had forgotten what it deleted. It now stores that, and a gateway's request includes what its refill still awaits. The mirror uses the record only
+if the vessel's retention period starts after all that it has deleted, since otherwise another mirror may still have those entries.
+
+A mirror that never held the entries knows nothing of them. The vessel gets the same answer if they have not expired and another mirror that has them is down. In that case an entry can be the original of a
+copy on board, and deciding would raise a false alert. Only event times in the offer could tell the two apart; that change of the protocol was not tried.
 
 An earlier attempt omitted the expired start of each log from the offer, and left 64 of 134,344 entries missing in the check.

@@ -8,4 +8,9 @@
 - Remaining: during a vessel's refill and just after it, such alerts can be up to 30 s late on board
 
 A refill is announced like the backlog of a heal, and a decider waits for a backlog because it may show that one node has every event. Only the refill's events can, and the decider does not know their times.
-No fix was tried.
+
+Two fixes were coded and failed. The first did not wait if only a refill was announced and the witness had none of its entries. That passed this bug's test. The second did not wait
+if the witness was dated after the start of the refill. Both raised a false alert in `events_that_are_sent_again_to_two_nodes_during_a_refill_raise_no_alert`: one node had three events
+of a host whose clock is ten minutes ahead, and after the loss of the disks they are sent again to two nodes. Until the refill arrives, they look like new events.
+
+A mirror could send the newest event time of its offer, so that later events need no wait. That change of the protocol was not tried.

@@ -9,5 +9,5 @@
 The fix of [T494](bug-T494-raised-retention-period.md) indexed the entries again that had survived a shorter period. Their originals could be gone,
 and the guard of T48 knew only the present period.
 
-A node now stores the latest expiry time at which it deleted anything, and applies that guard to its site's events below it.
+A node now stores the newest time of the expired evidence that it has deleted ([T600](bug-T600-clock-step-stops-alerts.md)), and applies that guard to its site's events below it.
 It does not apply it to other sites, whose periods may always have been longer (T251).

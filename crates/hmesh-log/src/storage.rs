@@ -141,6 +141,8 @@ impl Floors {
 pub struct Discarded {
     /// Deleted because of their age.
     pub expired: Coverage,
+    /// The highest event time of the evidence in `expired`.
+    pub newest_evidence_ms: Option<i64>,
     /// Lost to corruption; peers may have them.
     pub damaged: Coverage,
     /// Still stored, but the verification could not read them.

@@ -145,8 +145,11 @@ impl Storage for MemoryStorage {
                     _ => evidence_before_ms.max(floors.get_replica_ms(log.site)),
                 }
         });
+        let expired = Vec::from_iter(expired.map(|(_, record)| record));
+        let evidence = (expired.iter()).filter(|record| record.log.stream.is_evidence());
         Discarded {
-            expired: expired.map(|(_, record)| get_positions(&record)).collect(),
+            newest_evidence_ms: evidence.map(|record| record.times.newest_ms).max(),
+            expired: expired.iter().map(get_positions).collect(),
             damaged: std::mem::take(&mut content.damaged),
             unreadable: Coverage::default(),
         }

@@ -25,8 +25,12 @@ pub struct RetainedHistory {
     pub confirmed_ms: Option<i64>,
     /// The retention period in force, which is at least the configured one.
     pub retention_ms: i64,
-    /// The latest time below which this node has deleted expired entries, under any retention period.
+    /// The evidence that this node has deleted as expired, under any retention period, precedes this time.
     pub expired_ms: i64,
+    /// On a mirror, the evidence of vessels that it has deleted for its age, also in earlier runs.
+    pub expired_vessel_evidence: super::Coverage,
+    /// The longest horizon of the current pack, and of those that a rollback may restore.
+    pub horizon_ms: i64,
     /// On a shore node, the configured retention periods of other sites.
     pub site_retentions_ms: BTreeMap<SiteId, i64>,
 }
@@ -49,6 +53,8 @@ impl Default for RetainedHistory {
             confirmed_ms: None,
             retention_ms: 0,
             expired_ms: i64::MIN,
+            expired_vessel_evidence: Default::default(),
+            horizon_ms: 0,
             site_retentions_ms: BTreeMap::new(),
         }
     }

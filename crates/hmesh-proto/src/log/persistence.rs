@@ -151,11 +151,17 @@ impl LogStore {
         };
         let Discarded {
             expired,
+            newest_evidence_ms,
             damaged: mut lost,
             mut unreadable,
         } = self
             .storage
             .expire(expiry_ms.min(undelivered_ms), expiry_ms);
+        // `expiry_ms` alone would stay in the future after a wrong clock has been corrected.
+        if let Some(newest_ms) = newest_evidence_ms {
+            let bound_ms = expiry_ms.min(newest_ms.saturating_add(1));
+            self.history.expired_ms = self.history.expired_ms.max(bound_ms);
+        }
         // A subscription may last for months, and only a site's own tree compares summaries.
         let mut damaged = lost.clone();
         while let Some((chunk, _)) = damaged.pop_chunk() {

@@ -35,6 +35,7 @@ impl Mesh {
             !self.tree.has_synchronized() && self.context.membership.view.ready_count > 1;
         if is_rejoining
             || self.replicator.is_awaiting_evidence(&self.context)
+            || (self.replicator).lacks_refilled_evidence_from(&self.context, start_ms)
             || !self.context.logs.has_history_from(start_ms)
             || !replica.derivation.is_derived(query.key.rule, start_ms)
             || !self.context.membership.is_ready()

@@ -151,6 +151,8 @@ pub struct Replicator {
     announced: AnnouncedEvidence,
     /// The evidence of this vessel's refill, until all of it has arrived.
     refill_positions: Coverage,
+    /// An upper bound of the event times in `refill_positions`, unless release 0.2.1 recorded those.
+    refill_newest_ms: Option<i64>,
     /// On a vessel, the evidence that a peer has named as expired. No refill awaits it.
     expired_positions: Coverage,
     backlog_source: BacklogSource,

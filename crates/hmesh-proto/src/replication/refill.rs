@@ -15,10 +15,12 @@ use crate::context::{Context, get_longest_horizon_ms};
 use crate::link::{SubscriptionKey, Urgency, get_site_keys, is_dialled};
 use crate::log::{ChunkId, Coverage, LogStore, Piece, Position, Stream};
 use crate::replicas::Replicas;
+use crate::timing::DAY_MS;
 use crate::wire::{Message, Purpose, SyncMessage};
 
 const STATE_NAME: &str = "refill-positions";
 const EXPIRED_STATE_NAME: &str = "refill-expired";
+const NEWEST_STATE_NAME: &str = "refill-newest";
 
 /// Whether a refill carries `stream`. Notices and settlements reach a vessel anyway.
 fn is_refilled_stream(stream: Stream) -> bool {
@@ -39,6 +41,11 @@ fn select_offer(
     // What a disk budget has deleted has not expired, and another mirror may have it.
     if logs.has_history_from(i64::MIN) {
         expired.extend(logs.get_deleted().select_common(requested).iter());
+    }
+    // After a raise of the retention period, another mirror may have what had expired here.
+    if logs.history.expired_ms <= since_ms {
+        let deleted = &logs.history.expired_vessel_evidence;
+        expired.extend(deleted.select_common(requested).iter());
     }
     offer.subtract(&logs.storage.select_older(since_ms));
     // A restarted gateway also requests the prefixes of logs that it has expired. A log is not ordered
@@ -70,6 +77,7 @@ impl Replicator {
         Self {
             refill_positions: context.load_state(STATE_NAME),
             expired_positions: context.load_state(EXPIRED_STATE_NAME),
+            refill_newest_ms: context.load_state(NEWEST_STATE_NAME),
             ..Self::default()
         }
     }
@@ -77,6 +85,12 @@ impl Replicator {
     /// Whether `position` belongs to a refill of which a part has yet to arrive.
     pub fn is_in_incomplete_refill(&self, position: Position) -> bool {
         self.refill_positions.contains(position)
+    }
+
+    /// Whether a refill has yet to bring evidence that may be dated `start_ms` or later.
+    pub fn lacks_refilled_evidence_from(&self, context: &Context, start_ms: i64) -> bool {
+        (self.refill_newest_ms).is_some_and(|newest_ms| start_ms <= newest_ms)
+            && !is_complete(&context.logs, &self.refill_positions)
     }
 
     /// Stores the evidence `positions` of a refill if they are new, and relays them except to `source`.
@@ -94,6 +108,9 @@ impl Replicator {
             return context.count_drop("announcement_over_limit");
         }
         self.refill_positions.extend(positions.iter_site(site));
+        // Inputs accept events up to a day ahead.
+        self.refill_newest_ms = Some(context.unix_ms + DAY_MS);
+        context.store_state(NEWEST_STATE_NAME, &self.refill_newest_ms);
         context.store_state(STATE_NAME, &self.refill_positions);
         for (key, outbound) in self.outbound.range(get_site_keys(site)) {
             if key.1 != source && outbound.purpose == Purpose::Tree {
@@ -188,7 +205,7 @@ impl Replicator {
         }
         let upload = (self.outbound.range(get_site_keys(site))).find(|(key, outbound)| {
             outbound.is_satellite_upload()
-                && !outbound.get_held_by_peer().is_empty()
+                && !(outbound.get_held_by_peer().is_empty() && self.refill_positions.is_empty())
                 && (self.inbound.get(key)).is_some_and(|inbound| inbound.is_caught_up())
         });
         let Some((&key, outbound)) = upload.filter(|_| self.has_whole_site(context)) else {
@@ -197,6 +214,8 @@ impl Replicator {
         let mut positions: Coverage = (outbound.get_held_by_peer().iter_site(site))
             .filter(|(log, _)| is_refilled_stream(log.stream))
             .collect();
+        // A restarted mirror names its deletions only in the answer to a request.
+        positions.extend(self.refill_positions.iter());
         context.logs.retain_missing(&mut positions);
         if !positions.is_empty() {
             let request = SyncMessage::RequestRefill {

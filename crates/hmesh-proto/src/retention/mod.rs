@@ -23,15 +23,22 @@ pub use self::site_retentions::handle_site_retentions;
 use crate::api::{ConnectionId, Problem, SubmitError};
 use crate::context::{Context, REPLICA_SYNC_MS, get_longest_horizon_ms};
 use crate::directory::is_shore_node;
+use crate::log::Coverage;
 use crate::replicas::Replicas;
 use crate::replication::Replicator;
 use crate::ring::RingOwner;
 use crate::routing::{list_other_archives, serves_history};
 use crate::storage::Floors;
-use crate::timing::CLOCK_MARGIN_MS;
+use crate::timing::{CLOCK_MARGIN_MS, DAY_MS};
 use crate::wire::ClockReport;
 
 const EXPIRED_STATE_NAME: &str = "expired";
+const VESSEL_STATE_NAME: &str = "expired-vessel-evidence";
+const HORIZON_STATE_NAME: &str = "longest-horizon";
+/// Bounds the size of the state value [`VESSEL_STATE_NAME`].
+const MAX_VESSEL_RANGES: usize = 4096;
+/// A horizon that has left the pack retains evidence this long, since a rollback may restore it.
+const HORIZON_LINGER_MS: i64 = 3 * DAY_MS;
 
 pub struct Retention {
     clocks: PeerClocks,
@@ -45,17 +52,45 @@ pub struct Retention {
     corrupt_record_count: u64,
     /// When the positions of wholly deleted logs were last forgotten.
     pruned_ms: i64,
+    /// The confirmed time since which the pack has had no rule with the retained horizon.
+    horizon_removed_ms: Option<i64>,
 }
 
 /// Returns how long evidence is stored.
 fn get_lifetime_ms(context: &Context) -> i64 {
     let retention_ms = context.logs.history.retention_ms;
-    retention_ms + get_longest_horizon_ms(context) + CLOCK_MARGIN_MS.min(retention_ms)
+    let horizon_ms = get_longest_horizon_ms(context).max(context.logs.history.horizon_ms);
+    retention_ms + horizon_ms + CLOCK_MARGIN_MS.min(retention_ms)
 }
 
 /// Returns the time below which data has expired.
 fn get_expiry_ms(context: &Context) -> i64 {
     context.logs.history.confirmed_ms.unwrap_or(0) - get_lifetime_ms(context)
+}
+
+/// Stores which evidence of vessels has expired here, since an interrupted refill may await it.
+fn store_expired_vessel_evidence(context: &mut Context) {
+    // What a disk budget has deleted has not expired.
+    if !context.logs.has_history_from(i64::MIN) {
+        return;
+    }
+    let mut deleted: Coverage = (context.logs.get_deleted().iter())
+        .filter(|(log, _)| {
+            log.stream.is_evidence()
+                && context.directory.is_vessel(log.site)
+                && !context.is_own_site(log.site)
+        })
+        .take(MAX_VESSEL_RANGES)
+        .collect();
+    let stored = &context.logs.history.expired_vessel_evidence;
+    if stored.is_superset(&deleted) {
+        return;
+    }
+    if stored.iter().count() < MAX_VESSEL_RANGES {
+        deleted.extend(stored.iter());
+    }
+    context.store_state(VESSEL_STATE_NAME, &deleted);
+    context.logs.history.expired_vessel_evidence = deleted;
 }
 
 impl Retention {
@@ -64,6 +99,9 @@ impl Retention {
         let clocks = PeerClocks::load(context);
         let expired_ms: Option<i64> = context.load_state(EXPIRED_STATE_NAME);
         context.logs.history.expired_ms = expired_ms.unwrap_or(i64::MIN);
+        context.logs.history.expired_vessel_evidence = context.load_state(VESSEL_STATE_NAME);
+        let (horizon_ms, horizon_removed_ms) = context.load_state(HORIZON_STATE_NAME);
+        context.logs.history.horizon_ms = horizon_ms;
         // Otherwise the entries that await deletion would count as unsettled until the first expiry pass.
         let expiry_ms = get_expiry_ms(context);
         context.logs.extend_retention(expiry_ms);
@@ -77,6 +115,7 @@ impl Retention {
             was_site_full: false,
             corrupt_record_count: 0,
             pruned_ms: 0,
+            horizon_removed_ms,
         }
     }
 
@@ -241,6 +280,24 @@ impl Retention {
         sites
     }
 
+    /// Follows the pack's longest horizon. A shorter one applies only when the time for a rollback has passed.
+    fn update_horizon(&mut self, context: &mut Context) {
+        let current_ms = get_longest_horizon_ms(context);
+        let history = &mut context.logs.history;
+        let removed_ms = self.horizon_removed_ms.or(history.confirmed_ms);
+        let delay_ms = HORIZON_LINGER_MS.min(history.retention_ms);
+        let is_final = (history.confirmed_ms.zip(removed_ms))
+            .is_some_and(|(now_ms, removed_ms)| now_ms - removed_ms >= delay_ms);
+        let state = match current_ms >= history.horizon_ms || is_final {
+            true => (current_ms, None),
+            false => (history.horizon_ms, removed_ms),
+        };
+        if state != (history.horizon_ms, self.horizon_removed_ms) {
+            (history.horizon_ms, self.horizon_removed_ms) = state;
+            context.store_state(HORIZON_STATE_NAME, &state);
+        }
+    }
+
     pub fn expire_data(
         &mut self,
         context: &mut Context,
@@ -250,6 +307,7 @@ impl Retention {
     ) {
         self.clocks.update_time(context);
         self.clocks.store_changes(context);
+        self.update_horizon(context);
         let expiry_ms = get_expiry_ms(context);
         self.update_deliveries(context, replicator);
         let undelivered_ms = self.find_oldest_undelivered_ms(context, replicas);
@@ -270,12 +328,16 @@ impl Retention {
                     undelivered_ms
                 }),
         });
+        let former_expired_ms = context.logs.history.expired_ms;
         let deleted_count = context.logs.expire_chunks(expiry_ms, undelivered_ms);
-        if deleted_count > 0 && expiry_ms > context.logs.history.expired_ms {
-            context.logs.history.expired_ms = expiry_ms;
-            context.store_state(EXPIRED_STATE_NAME, &Some(expiry_ms));
+        let expired_ms = context.logs.history.expired_ms;
+        if expired_ms > former_expired_ms {
+            context.store_state(EXPIRED_STATE_NAME, &Some(expired_ms));
         }
         context.logs.forget_deleted_sites(&released_sites);
+        if deleted_count > 0 {
+            store_expired_vessel_evidence(context);
+        }
         if context.clock_ms - self.pruned_ms >= get_lifetime_ms(context) {
             self.pruned_ms = context.clock_ms;
             context.logs.forget_deleted_logs();

@@ -666,3 +666,24 @@ fn a_peer_gets_a_score_that_takes_several_slices() {
         "{answer:?}"
     );
 }
+
+#[test]
+fn a_site_that_retires_one_of_three_large_archives_refuses_events_until_it_has_a_third_again() {
+    let mut fleet = start_fleet(&[("port", 6)], |host| if host < 3 { 5000 } else { 400 });
+    for _ in 0..4 {
+        fleet.submit_contributions(0, build_filler(fleet.now.unix_ms));
+        fleet.run_for(REPAIR_MS);
+    }
+    fleet.stop_host(2);
+    fleet.run_for(2 * REPAIR_MS);
+    try_submit_event(&mut fleet, 0).unwrap();
+    let node = fleet.get_identity(2).node;
+    (fleet.submit_command(fleet.console, ControlCommand::Retire { node })).unwrap();
+    fleet.run_for(2 * REPAIR_MS);
+    let result = try_submit_event(&mut fleet, 0);
+    assert_eq!(result, Err(SubmitError::ArchivesFull));
+    fleet.hosts[3].config.disk_budget_mib = Some(5000);
+    fleet.restart_host(3);
+    fleet.run_for(REPAIR_MS);
+    try_submit_event(&mut fleet, 0).unwrap();
+}

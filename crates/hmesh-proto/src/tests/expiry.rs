@@ -412,3 +412,41 @@ fn copies_that_outlive_their_originals_are_no_second_source_under_a_longer_reten
         fleet.expect_no_alert(&key, 2 * REPAIR_MS);
     }
 }
+
+#[test]
+fn a_pack_with_shorter_timespans_expires_no_evidence_for_three_days() {
+    let mut fleet = Fleet::start(&[("port", 2)]);
+    let publish_timespan = |fleet: &mut Fleet, timespan: &str| {
+        let mut sources = RULES.sources().to_vec();
+        sources[0].text = (sources[0].text).replace("timespan: 1h", timespan);
+        (fleet.submit_command(fleet.console, ControlCommand::PublishRules(sources))).unwrap();
+        fleet.run_for(2 * REPAIR_MS);
+    };
+    publish_timespan(&mut fleet, "timespan: 7d");
+    fleet.submit_contributions(0, build_old_contributions(0));
+    fleet.run_for(REPAIR_MS);
+    // A late event of the retention period can complete an episode of 7 days with this evidence.
+    restart_fleet_after(&mut fleet, 23 * DAY_MS);
+    publish_timespan(&mut fleet, "timespan: 1h");
+    for (downtime_ms, expected_count) in [(2 * DAY_MS, 128), (DAY_MS, 0)] {
+        restart_fleet_after(&mut fleet, downtime_ms);
+        let entry_count = count_stored_entries(&fleet, 0, Stream::Evidence);
+        assert_eq!(entry_count, expected_count);
+    }
+}
+
+#[test]
+fn new_events_without_a_host_alert_after_the_clocks_of_all_sites_were_a_month_ahead() {
+    let mut fleet = Fleet::start(&[("port", 3)]);
+    fleet.submit_contributions(0, build_old_contributions(HOUR_MS));
+    fleet.run_for(REPAIR_MS);
+    for offset_ms in [30 * DAY_MS, 0] {
+        (fleet.hosts.iter_mut()).for_each(|host| host.clock_offset_ms = offset_ms);
+        restart_fleet_after(&mut fleet, 0);
+        assert_eq!(count_stored_entries(&fleet, 0, Stream::Evidence), 0);
+    }
+    let key = build_key(SMALL_RULE, "target");
+    fleet.submit_events(0, &key, 0..2);
+    fleet.submit_events(1, &key, 2..3);
+    fleet.expect_alert(&key, TIMELY_MS);
+}

@@ -423,10 +423,84 @@ fn a_refill_completes_if_a_mirror_has_deleted_its_missing_part() {
 }
 
 #[test]
-#[should_panic(expected = "the refill never completes")]
 fn a_refill_completes_if_a_restarted_mirror_has_deleted_its_missing_part() {
     assert!(
         is_refill_complete_after_deletion(true),
         "the refill never completes"
     );
+}
+
+#[test]
+#[should_panic(expected = "the refill never completes")]
+fn a_refill_completes_if_an_emptied_mirror_never_held_its_expired_part() {
+    let (mut fleet, position) = interrupt_refill_before_expiry(false);
+    fleet.network.isolated = VESSEL.collect();
+    restart_fleet_after(&mut fleet, 2 * DAY_MS);
+    fleet.hosts[PORT].storage = MemoryStorage::default();
+    fleet.restart_host(PORT);
+    fleet.network.isolated.clear();
+    fleet.run_for(2 * REPAIR_MS);
+    let host_count = count_incomplete_hosts(&mut fleet, position);
+    assert_eq!(host_count, 0, "the refill never completes");
+}
+
+#[test]
+fn no_node_serves_a_partial_score_during_an_interrupted_refill() {
+    let (mut fleet, key) = (start_fleet(), build_key(SMALL_RULE, "target"));
+    submit_in_own_chunk(&mut fleet, 2, &key, 0..2);
+    fleet.submit_events(2, &key, 2..3);
+    let is_withheld = start_incomplete_refill(&mut fleet);
+    fleet.network.isolated = VESSEL.collect();
+    let list_scores = |fleet: &mut Fleet, at_ms| {
+        Vec::from_iter(VESSEL.map(|host| Some(fleet.get_mesh(host).get_score(&key, at_ms)?.score)))
+    };
+    fleet.run_for(REPAIR_MS);
+    assert_eq!(list_scores(&mut fleet, START_MS + 9), [None; 3]);
+    restart_fleet_after(&mut fleet, 3 * DAY_MS);
+    assert_eq!(list_scores(&mut fleet, START_MS + 9), [None; 3]);
+    let now_ms = fleet.now.unix_ms;
+    assert_eq!(list_scores(&mut fleet, now_ms), [Some(0.0); 3]);
+    is_withheld.set(false);
+    fleet.network.isolated.clear();
+    fleet.run_for(2 * REPAIR_MS);
+    assert_eq!(list_scores(&mut fleet, START_MS + 9), [Some(3.0); 3]);
+}
+
+#[test]
+fn archives_serve_scores_after_a_refill_of_evidence_below_the_floors_of_other_nodes() {
+    let mut fleet = Fleet::start(&[("port", 1), ("vessel", 7)]);
+    let key = build_key(SMALL_RULE, "target");
+    fleet.submit_contributions(2, build_old_contributions(5 * DAY_MS));
+    submit_in_own_chunk(&mut fleet, 2, &key, 0..2);
+    fleet.run_for(REPAIR_MS);
+    fleet.network.isolated = (1..8).collect();
+    (1..8).for_each(|host| fleet.stop_host(host));
+    wipe_hosts(&mut fleet, 1..8);
+    fleet.run_for(4 * REPAIR_MS);
+    assert!((1..8).any(|host| fleet.get_mesh(host).context.logs.history.floor_ms > i64::MIN));
+    fleet.network.isolated.clear();
+    fleet.run_for(2 * REPAIR_MS);
+    let scores = (1..8).filter_map(|host| fleet.get_mesh(host).get_score(&key, START_MS + 9));
+    assert_eq!(Vec::from_iter(scores.map(|reply| reply.score)), [2.0; 5]);
+}
+
+#[test]
+fn events_that_are_sent_again_to_two_nodes_during_a_refill_raise_no_alert() {
+    let (mut fleet, key) = (start_fleet(), build_key(SMALL_RULE, "target"));
+    // They are dated after the start of the refill, like new events.
+    let mut contributions = build_contributions(&key, 0..3);
+    (contributions.iter_mut()).for_each(|contribution| contribution.time_ms += HOUR_MS / 6);
+    fleet.submit_contributions(2, contributions.clone());
+    fleet.run_for(REPAIR_MS);
+    fleet.add_filter(PORT, |_, payload| !matches!(payload, Payload::Pieces(..)));
+    wipe_hosts(&mut fleet, VESSEL);
+    fleet.run_until(REPAIR_MS, |fleet| {
+        (VESSEL.into_iter()).all(|host| {
+            let mesh = fleet.get_mesh(host);
+            mesh.get_status().ready && mesh.replicator.lacks_announced_evidence()
+        })
+    });
+    fleet.submit_contributions(3, contributions.split_off(2));
+    fleet.submit_contributions(2, contributions);
+    fleet.expect_no_alert(&key, TIMELY_MS);
 }

@@ -23,16 +23,18 @@ impl Store {
             .memtable
             .iter_records()
             .filter(|record| record.times.newest_ms < get_log_limit_ms(record.log));
-        for (log, sequences) in expired
+        for (log, sequences, newest_ms) in expired
             .map(|record| {
                 (
                     record.log,
                     record.log.get_chunk_range(record.first_sequence),
+                    record.times.newest_ms,
                 )
             })
             .collect::<Vec<_>>()
         {
             self.discard_chunks(log, sequences);
+            self.record_expired_time(log, newest_ms);
         }
         self.memtable.update_oldest_evidence();
         let (mut deleted_count, mut result) = (0, Ok(()));
@@ -82,6 +84,11 @@ impl Store {
         result
     }
 
+    fn record_expired_time(&mut self, log: LogId, time_ms: i64) {
+        let newest_ms = &mut self.discarded.newest_evidence_ms;
+        *newest_ms = (*newest_ms).max(log.stream.is_evidence().then_some(time_ms));
+    }
+
     fn discard_chunks(&mut self, log: LogId, sequences: Range<u64>) {
         self.discarded.expired.extend(
             self.coverage
@@ -103,14 +110,18 @@ impl Store {
             .map(|run| (run.log, widen_to_chunks(run.log, &run.sequences)))
             .collect();
         let is_disk_full = self.sync_error == Some(io::ErrorKind::StorageFull);
-        let mut unexpired = Vec::new();
+        let (mut unexpired, mut expired_times) = (Vec::new(), Vec::new());
         for run in runs {
             let before_ms = get_limit_ms(run.log);
+            if run.times.newest_ms < before_ms {
+                expired_times.push((run.log, run.times.newest_ms));
+            }
             for index in self.find_unexpired_candidates(id, run, before_ms) {
-                if let Some(record) = self
-                    .try_read_chunk((run.log, index))?
-                    .filter(|record| record.times.newest_ms >= before_ms)
-                {
+                if let Some(record) = self.try_read_chunk((run.log, index))? {
+                    if record.times.newest_ms < before_ms {
+                        expired_times.push((run.log, record.times.newest_ms));
+                        continue;
+                    }
                     if is_disk_full {
                         return Ok(false);
                     }
@@ -138,6 +149,9 @@ impl Store {
         }
         for (log, sequences) in expired.iter() {
             self.discard_chunks(log, sequences);
+        }
+        for (log, time_ms) in expired_times {
+            self.record_expired_time(log, time_ms);
         }
         let mut name = self.catalog.remove_segment(id);
         // The manifest that omits the segment cannot be written until space is freed.

@@ -140,7 +140,8 @@ fn apply_random_change(
         }
         3..8 if can_expire => {
             let before_ms = time_ms - rng.random_range(20..150);
-            let discarded = store.expire(before_ms, before_ms).expired;
+            let result = store.expire(before_ms, before_ms);
+            let discarded = result.expired;
             let is_expired = |record: &StoredPiece| {
                 record.times.newest_ms < before_ms
                     && discarded
@@ -151,6 +152,12 @@ fn apply_random_change(
                         .next()
                         .is_some()
             };
+            let expired = (model.values())
+                .filter(|record| record.log.stream.is_evidence() && is_expired(record));
+            assert!(
+                expired.map(|record| record.times.newest_ms).max() <= result.newest_evidence_ms
+            );
+            assert!(result.newest_evidence_ms < Some(before_ms));
             assert_eq!(
                 discarded,
                 get_coverage(
