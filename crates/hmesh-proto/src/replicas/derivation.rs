@@ -79,13 +79,17 @@ impl Derivation {
         let is_catching_up = derivation.rules.has_started_empty
             && (pack.get_published_ms())
                 .is_some_and(|time_ms| time_ms < context.unix_ms - context.clock_ms);
-        let is_rollback_late = (pack.get_published_ms())
-            .zip(indexed.and_then(|rules| rules.published_ms))
-            .is_some_and(|(new_ms, old_ms)| new_ms.saturating_sub(old_ms) > MAX_ROLLBACK_DELAY_MS);
+        let get_evaluated_until = |id| indexed?.evaluated_until_ms.get(&id).copied();
+        let is_rollback_late = |id| {
+            (pack.get_published_ms())
+                .zip(get_evaluated_until(id).or(indexed.and_then(|rules| rules.published_ms)))
+                .is_some_and(|(new_ms, old_ms)| {
+                    new_ms.saturating_sub(old_ms) > MAX_ROLLBACK_DELAY_MS
+                })
+        };
         let mut former_progress =
             indexed.map_or_else(BTreeMap::new, |rules| rules.progress.clone());
-        former_progress.retain(|_, state| !(state.is_removed() && is_rollback_late));
-        let get_evaluated_until = |id| indexed?.evaluated_until_ms.get(&id).copied();
+        former_progress.retain(|id, state| !(state.is_removed() && is_rollback_late(*id)));
         for rule in context.rules.rules() {
             let former = former_progress.remove(&rule.id());
             // The witness of a required episode may lie anywhere in the window of the change.

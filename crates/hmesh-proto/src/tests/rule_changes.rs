@@ -272,6 +272,42 @@ fn a_rule_that_returns_evaluates_late_events_of_its_absence() {
 }
 
 #[test]
+fn a_rule_that_returns_after_weeks_raises_no_old_alert_although_the_pack_changed_meanwhile() {
+    let count = format_count("count", "login", 2);
+    let [strict, stricter] = [50, 51].map(|threshold| format_count("strict", "login", threshold));
+    let mut fleet = Fleet::start(&[("port", 2)]);
+    fleet.publish_documents(&[LOGIN, &strict, &count]);
+    let source = RuleSource {
+        path: "rules.yml".into(),
+        text: [LOGIN, &strict].join("\n---\n"),
+    };
+    let removed_ms = fleet.now.unix_ms - 14 * DAY_MS;
+    let pack = hmesh_rules::continue_pack(fleet.get_pack(0).sources(), &[source], removed_ms);
+    let command = ControlCommand::PublishRules(pack.unwrap().sources);
+    fleet.submit_command(fleet.console, command).unwrap();
+    fleet.run_for(TIMELY_MS);
+    // No two publications are over three days apart.
+    for age_days in [12, 10, 8, 6, 4, 2] {
+        let source = RuleSource {
+            path: "rules.yml".into(),
+            text: [LOGIN, &format_count("strict", "login", 60 + age_days)].join("\n---\n"),
+        };
+        let time_ms = fleet.now.unix_ms - i64::from(age_days) * DAY_MS;
+        let pack = hmesh_rules::continue_pack(fleet.get_pack(0).sources(), &[source], time_ms);
+        let command = ControlCommand::PublishRules(pack.unwrap().sources);
+        fleet.submit_command(fleet.console, command).unwrap();
+        fleet.run_for(TIMELY_MS);
+    }
+    for host in [0, 1] {
+        let time_ms = fleet.now.unix_ms - 5 * DAY_MS - host as i64;
+        fleet.submit_login(host, "user", time_ms, "machine");
+    }
+    fleet.run_for(TIMELY_MS);
+    fleet.publish_documents(&[LOGIN, &stricter, &count]);
+    fleet.assert_alerts(REPAIR_MS, &[]);
+}
+
+#[test]
 fn a_rollback_of_a_rule_s_removal_keeps_its_old_evidence() {
     assert!(has_alert_after_rollback(0));
 }
