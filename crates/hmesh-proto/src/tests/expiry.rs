@@ -395,22 +395,61 @@ fn stored_evidence_counts_again_after_a_restart_with_a_longer_retention_period()
     fleet.expect_alert(&key, REPAIR_MS);
 }
 
-#[test]
-fn copies_that_outlive_their_originals_are_no_second_source_under_a_longer_retention_period() {
-    let mut fleet = Fleet::start(&[("port", 3)]);
-    let key = build_key(SMALL_RULE, "target");
-    fleet.submit_events(0, &key, 0..3);
+/// Lets a shorter period delete the originals of surviving copies in `sites[0]`, and raises it again.
+fn expire_originals(sites: &[(&str, usize)], key: &Key, keeps_indexes: bool) -> Fleet {
+    let mut fleet = Fleet::create(sites);
+    for host in &fleet.hosts {
+        host.storage.lock_content().indexes = keeps_indexes.then(Default::default);
+    }
+    fleet.start_hosts();
+    fleet.submit_events(0, key, 0..3);
     fleet.run_for(REPAIR_MS);
     restart_fleet_after(&mut fleet, 10 * DAY_MS);
-    fleet.submit_events(1, &key, 0..2);
-    fleet.submit_events(2, &key, 2..3);
+    fleet.submit_events(1, key, 0..2);
+    fleet.submit_events(2, key, 2..3);
     // These share a chunk with the copies.
     corroborate_clocks(&mut fleet);
     for retention_days in [2.0, 21.0] {
         (fleet.hosts.iter_mut()).for_each(|host| host.config.retention_days = retention_days);
         restart_fleet_after(&mut fleet, 0);
-        fleet.expect_no_alert(&key, 2 * REPAIR_MS);
+        fleet.expect_no_alert(key, 2 * REPAIR_MS);
     }
+    fleet
+}
+
+#[test]
+fn copies_that_outlive_their_originals_are_no_second_source_under_a_longer_retention_period() {
+    let key = build_key(SMALL_RULE, "target");
+    expire_originals(&[("port", 3)], &key, false);
+}
+
+#[test]
+fn a_longer_retention_period_feeds_another_site_no_copy_without_its_original() {
+    let key = build_key(SMALL_RULE, "target");
+    expire_originals(&[("port-a", 3), ("port-b", 1)], &key, true);
+}
+
+#[test]
+#[should_panic(expected = "the emptied node takes a copy for a second source")]
+fn an_emptied_node_takes_no_copy_for_a_source_in_the_time_that_had_expired() {
+    let key = build_key(SMALL_RULE, "target");
+    let mut fleet = expire_originals(&[("port", 3)], &key, true);
+    fleet.hosts[0].storage = MemoryStorage::default();
+    fleet.restart_host(0);
+    fleet.run_for(2 * REPAIR_MS);
+    assert!(
+        fleet.list_alerts(0, &key).is_empty(),
+        "the emptied node takes a copy for a second source"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the surviving entries count nothing")]
+fn entries_that_survive_a_shorter_retention_period_count_although_it_deleted_others() {
+    let key = build_key(SMALL_RULE, "target");
+    let mut fleet = expire_originals(&[("port", 3)], &key, true);
+    let score = fleet.get_mesh(1).get_score(&key, START_MS + 10).unwrap();
+    assert_eq!(score.score, 3.0, "the surviving entries count nothing");
 }
 
 #[test]
