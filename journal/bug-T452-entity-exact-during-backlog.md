@@ -14,4 +14,5 @@ when the lookup arrives, it is receiving a backlog, lacks announced evidence, or
 such flag, so it asks for it with a lookup of no keys.
 
 With steady traffic on 14 nodes in 4 sites, none of 100 rounds of entity and watchlist requests was marked. The system test of an entity's pages now waits for
-`lower_bound` to be false, instead of asserting it on the first reply that has all events.
+`lower_bound` to be false, instead of asserting it on the first reply that has all events. Its reviewer noted that this is looser: it allows 30 s, because a starting cluster has backlogs at
+unpredictable times. The protocol tests assert that a lookup after the backlog is complete.
