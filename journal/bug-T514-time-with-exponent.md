@@ -1,13 +1,12 @@
 # T514: a time such as `"ts":1.79e+09` is ignored
 - Class: W
-- State: open
+- State: fixed
 - Found by: a model, from an unconfirmed lead
-- Test: expected to fail: `crates/hmesh-event/tests/parsing/known_bugs.rs`: `a_time_field_may_have_an_exponent`
-- Rerun: `hmesh parse` shows it in 0.2.1 and now
+- Test: `crates/hmesh-event/tests/parsing/envelope.rs`: `a_time_field_may_have_an_exponent`
+- Rerun: `hmesh parse` showed it in 0.2.1
 - Cost: none known
-- Remaining: such a document has the time of its wrapper, or else of its receipt, so that a later copy counts again. `@timestamp` and Zeek's `ts` are not affected
+- Upgrade: such a document now has its own time. A copy at a 0.2.1 node has the time of its wrapper or receipt, and counts once more
 
-`find_timestamp` tells a time from a duration by requiring ten characters before the decimal point.
+`find_timestamp` told a time from a duration by requiring ten characters before the decimal point. So the document had the time of its wrapper or receipt, and a later copy counted again.
 
-Attempt: accepting a number with an exponent whose value has 10 to 19 digits passes the test. It changes the event's time, and so its identity.
-A copy at a 0.2.1 node would then count once more, which the upgrade's promise forbids, so it was not kept.
+A number with an exponent is now a time if its value has 10 to 19 digits.

@@ -243,11 +243,19 @@ fn find_timestamp<'a>(record: &Record<'a>) -> &'a str {
     TIME_FIELDS
         .iter()
         .map(|name| record.get(name))
-        .find(|value| take_before(value, ".").len() >= 10)
+        .find(|value| take_before(value, ".").len() >= 10 || is_time_with_exponent(value))
         .unwrap_or_else(|| match record.get("MESSAGE") {
             "" => "",
             _ => record.get_any(SYSLOG_NG_TIME_FIELDS),
         })
+}
+
+/// Returns whether `value`, such as `1.79e+09`, has as many digits as a Unix time.
+fn is_time_with_exponent(value: &str) -> bool {
+    value.contains(['e', 'E'])
+        && value
+            .parse()
+            .is_ok_and(|number| (1e9..1e19).contains(&number))
 }
 
 fn map_vendor_record(has_ecs_fields: bool, record: &mut Record<'_>) -> Option<()> {

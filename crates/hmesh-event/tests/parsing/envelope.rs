@@ -342,3 +342,20 @@ fn text_after_a_timestamp_and_two_words_selects_no_format() {
         json!({"message": message}),
     );
 }
+
+#[test]
+fn a_time_field_may_have_an_exponent() {
+    let parse_time = |number: &str| {
+        let line = format!(r#"{{"ts":{number},"msg":"denied"}}"#);
+        crate::parse_event(&mut hmesh_event::Parser::default(), &line).time_ms
+    };
+    assert_eq!(parse_time("1790000000.25"), Some(1_790_000_000_250));
+    for duration in ["1.5e-05", "2e+08", "1e999", "12.5"] {
+        assert_eq!(parse_time(duration), None, "{duration}");
+    }
+    assert_eq!(
+        ["1.79e+09", "1.79000000025E9", "1.79e+12"].map(parse_time),
+        [0, 250, 0].map(|fraction_ms| Some(1_790_000_000_000 + fraction_ms)),
+        "a time with an exponent is ignored"
+    );
+}

@@ -244,24 +244,6 @@ fn documents_with_a_tag_and_different_fields_are_separate_events() {
 }
 
 #[test]
-#[should_panic(expected = "a time with an exponent is ignored")]
-fn a_time_field_may_have_an_exponent() {
-    let parse_time = |number: &str| {
-        let line = format!(r#"{{"ts":{number},"msg":"denied"}}"#);
-        parse_event(&mut Parser::default(), &line).time_ms
-    };
-    assert_eq!(parse_time("1790000000.25"), Some(1_790_000_000_250));
-    for duration in ["1.5e-05", "2e+08", "1e999", "12.5"] {
-        assert_eq!(parse_time(duration), None, "{duration}");
-    }
-    assert_eq!(
-        ["1.79e+09", "1.79000000025E9", "1.79e+12"].map(parse_time),
-        [0, 250, 0].map(|fraction_ms| Some(1_790_000_000_000 + fraction_ms)),
-        "a time with an exponent is ignored"
-    );
-}
-
-#[test]
 #[should_panic(expected = "a repeated host name hides the tag")]
 fn a_repeated_host_name_is_skipped_after_a_relay_has_replaced_the_first() {
     let count_with_original = |prefix: &str| {
