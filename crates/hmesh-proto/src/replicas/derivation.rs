@@ -42,10 +42,10 @@ pub struct IndexedRules {
     /// Whether this run started the index without any evidence.
     #[serde(skip)]
     has_started_empty: bool,
-    /// For a rule that left the pack in this run, and is not derived again yet: its older events have been
-    /// evaluated already.
+    /// For a rule that left the pack, and is not derived again yet: its older events have been evaluated
+    /// already. A checkpoint stores this separately, because version 2 has no such field.
     #[serde(skip)]
-    evaluated_until_ms: BTreeMap<RuleId, i64>,
+    pub(super) evaluated_until_ms: BTreeMap<RuleId, i64>,
 }
 
 #[derive(Default)]

@@ -49,8 +49,13 @@ struct IndexCheckpoint {
 
 /// Returns a checkpoint, and the retention period under which its index dropped facts. Version 2 has no period.
 fn decode_checkpoint(bytes: &[u8]) -> Option<(IndexCheckpoint, Option<i64>)> {
-    decode_versioned(CHECKPOINT_VERSION, bytes)
-        .or_else(|| Some((decode_versioned(2, bytes)?, None)))
+    let Some((checkpoint, retention_ms, until_ms)) = decode_versioned(CHECKPOINT_VERSION, bytes)
+    else {
+        return Some((decode_versioned(2, bytes)?, None));
+    };
+    let mut checkpoint: IndexCheckpoint = checkpoint;
+    checkpoint.rules.evaluated_until_ms = until_ms;
+    Some((checkpoint, retention_ms))
 }
 
 pub struct Replica {
@@ -450,9 +455,10 @@ impl Replicas {
                 floor_ms: Some(replica.floor_ms),
             };
             let retention_ms = Some(context.logs.history.retention_ms);
+            let until_ms = &replica.derivation.rules.evaluated_until_ms;
             (replica.engine).commit(encode_versioned(
                 CHECKPOINT_VERSION,
-                &(checkpoint, retention_ms),
+                &(checkpoint, retention_ms, until_ms),
             ));
         }
     }

@@ -272,10 +272,50 @@ fn a_rule_that_returns_evaluates_late_events_of_its_absence() {
 }
 
 #[test]
+#[should_panic(expected = "the rollback has evaluated an old episode")]
+fn a_rollback_raises_no_alert_for_a_settled_episode_of_two_hosts() {
+    let strict = format_count("strict", "login", 50);
+    let [high, low] = [10, 2].map(|threshold| format_count("count", "login", threshold));
+    let mut fleet = Fleet::start(&[("port", 2)]);
+    fleet.publish_documents(&[LOGIN, &strict, &high]);
+    for host in [0, 1] {
+        let time_ms = fleet.now.unix_ms - 2 * DAY_MS - host as i64;
+        fleet.submit_login(host, "user", time_ms, &format!("machine-{host}"));
+    }
+    fleet.run_for(HOUR_MS / 3);
+    fleet.publish_documents(&[LOGIN, &strict, &low]);
+    fleet.assert_alerts(REPAIR_MS, &[]);
+    fleet.publish_documents(&[LOGIN, &strict]);
+    fleet.publish_documents(&[LOGIN, &strict, &low]);
+    fleet.run_for(REPAIR_MS);
+    assert!(
+        fleet.collect_alerts().is_empty(),
+        "the rollback has evaluated an old episode"
+    );
+}
+
+#[test]
 fn a_rule_that_returns_after_weeks_raises_no_old_alert_although_the_pack_changed_meanwhile() {
+    assert_no_alert_after_long_absence(false);
+}
+
+#[test]
+fn a_restart_keeps_the_time_of_a_rule_s_removal() {
+    assert_no_alert_after_long_absence(true);
+}
+
+/// Removes a rule for two weeks, during which other rules change. With `has_restart`, the nodes restart
+/// after the first of those changes.
+fn assert_no_alert_after_long_absence(has_restart: bool) {
     let count = format_count("count", "login", 2);
     let [strict, stricter] = [50, 51].map(|threshold| format_count("strict", "login", threshold));
     let mut fleet = Fleet::start(&[("port", 2)]);
+    if has_restart {
+        for host in [0, 1] {
+            fleet.hosts[host].storage.lock_content().indexes = Some(Default::default());
+        }
+        restart_fleet_after(&mut fleet, 1000);
+    }
     fleet.publish_documents(&[LOGIN, &strict, &count]);
     let source = RuleSource {
         path: "rules.yml".into(),
@@ -297,6 +337,11 @@ fn a_rule_that_returns_after_weeks_raises_no_old_alert_although_the_pack_changed
         let command = ControlCommand::PublishRules(pack.unwrap().sources);
         fleet.submit_command(fleet.console, command).unwrap();
         fleet.run_for(TIMELY_MS);
+        if has_restart && age_days == 12 {
+            // An index is committed once a minute.
+            fleet.run_for(120_000);
+            restart_fleet_after(&mut fleet, 1000);
+        }
     }
     for host in [0, 1] {
         let time_ms = fleet.now.unix_ms - 5 * DAY_MS - host as i64;
