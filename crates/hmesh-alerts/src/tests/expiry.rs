@@ -78,3 +78,21 @@ async fn a_full_store_deletes_its_oldest_incidents_and_counts_them() {
     assert!(file_bytes < MAX_BYTES * 5 / 4, "{file_bytes}");
     assert!(server.store.get_used_bytes() > file_bytes);
 }
+
+#[tokio::test]
+#[should_panic(expected = "the deleted alert was inserted again")]
+async fn a_revocation_does_not_insert_a_deleted_alert_again() {
+    let directory = tempfile::tempdir().unwrap();
+    let server =
+        TestServer::start(directory.path(), AlertStoreOptions::for_node(-1, u64::MAX)).await;
+    for revoked in [false, true] {
+        let mut alert = build_alert("expired", 1);
+        alert.revoked = revoked;
+        submit_alert(&server.store, 0, alert);
+        assert!(server.list_field("alerts", "", "id").await.is_empty());
+    }
+    let next_window = read_clock().0 / TIMESPAN_MS + 1;
+    submit_alert(&server.store, 1, build_alert("ahead", next_window));
+    let sequences = server.list_field("alerts", "", "sequence").await;
+    assert!(sequences == [2], "the deleted alert was inserted again");
+}

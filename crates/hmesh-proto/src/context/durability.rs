@@ -31,10 +31,13 @@ pub enum ReportQueue {
     Backlog,
     /// Reported verdicts that a revocation may have changed.
     Revocation,
+    /// Verdicts that the driver already has under the current revocations. They only reopen the
+    /// episodes of voided evidence, because the driver may have deleted their alerts.
+    Reopening,
 }
 
 impl ReportQueue {
-    pub const ALL: [Self; 3] = [Self::Live, Self::Backlog, Self::Revocation];
+    pub const ALL: [Self; 4] = [Self::Live, Self::Backlog, Self::Revocation, Self::Reopening];
 }
 
 impl From<Priority> for ReportQueue {
@@ -51,7 +54,7 @@ impl From<Priority> for ReportQueue {
 pub struct SyncBatch {
     pub submissions: Vec<SubmissionId>,
     /// Verdicts to report, by [`ReportQueue`].
-    pub verdicts: [Coverage; 3],
+    pub verdicts: [Coverage; ReportQueue::ALL.len()],
     /// State values that may be stored only after this sync.
     states: BTreeMap<&'static str, Vec<u8>>,
 }
@@ -173,7 +176,7 @@ impl Context {
         &mut self,
         token: SyncToken,
         result: Result<(), String>,
-    ) -> Option<(i64, [Coverage; 3])> {
+    ) -> Option<(i64, [Coverage; ReportQueue::ALL.len()])> {
         let (_, mut batch) = self
             .durability
             .running

@@ -160,16 +160,21 @@ impl Mesh {
     pub fn report_stored(&mut self, reported: &Coverage) {
         self.replicas.verdicts.reset_committed(reported.clone());
         self.queue_stored_reports(reported, ReportQueue::Backlog);
-        // The alerts may come from a backup that precedes a revocation. A node also needs this pass to
-        // reopen the episodes of voided evidence, which may have been undecided when it stopped.
-        if !self.context.logs.trust.revocations.is_empty()
-            && (self.context.identity.role == Role::Node
-                || !reported.contains(get_revocation_marker(&self.context)))
-        {
-            let mut unreported = self.context.logs.held.clone();
-            unreported.subtract(reported);
-            self.queue_stored_reports(&unreported, ReportQueue::Revocation);
+        if self.context.logs.trust.revocations.is_empty() {
+            return;
         }
+        let queue = if !reported.contains(get_revocation_marker(&self.context)) {
+            // The alerts may come from a backup that precedes a revocation.
+            ReportQueue::Revocation
+        } else if self.context.identity.role == Role::Node {
+            // The episodes of voided evidence may have been undecided when the node stopped.
+            ReportQueue::Reopening
+        } else {
+            return;
+        };
+        let mut unreported = self.context.logs.held.clone();
+        unreported.subtract(reported);
+        self.queue_stored_reports(&unreported, queue);
     }
 
     /// Reports that every [`Output::Verdict`] so far is durable. A console gives receipts only for those.

@@ -31,7 +31,7 @@ pub struct VerdictTable {
     /// Stored verdicts that are not in the table yet.
     pub(super) unlisted: Coverage,
     /// Synced verdicts that the driver has not been given, by [`ReportQueue`].
-    unreported: [Coverage; 3],
+    unreported: [Coverage; ReportQueue::ALL.len()],
     /// Reported verdicts whose rule was unknown; they are reported again after a rule change.
     awaiting_rule: Coverage,
     /// The hashes of recently reported verdicts.

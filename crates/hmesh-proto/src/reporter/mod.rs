@@ -114,9 +114,17 @@ impl Reporter {
                     outcome: Box::new(VerdictOutcome::RevocationsApplied),
                 });
             } else if let Some(entry) = context.logs.read_entry(*position)
-                && (*queue != ReportQueue::Revocation || may_cite_revoked_key(context, &entry))
+                && (matches!(queue, ReportQueue::Live | ReportQueue::Backlog)
+                    || may_cite_revoked_key(context, &entry))
             {
-                self.report_verdict(context, replicas, ring, decider, *position, entry);
+                if *queue != ReportQueue::Reopening {
+                    self.report_verdict(context, replicas, ring, decider, *position, entry);
+                } else if let Ok(verdict) = context.check_verdict(&entry)
+                    && verdict.has_revoked_evidence
+                    && !context.logs.is_invalid_or_revoked(*position)
+                {
+                    decider.reopen_site_episode(context, replicas, verdict.body.get_episode());
+                }
             }
         }
         !positions.is_empty()

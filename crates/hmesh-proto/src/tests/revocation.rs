@@ -822,3 +822,22 @@ fn a_start_reopens_the_episodes_of_voided_evidence_whatever_has_been_reported() 
     fleet.run_for(TIMELY_MS);
     assert!(fleet.get_mesh(0).context.counters.evaluations > evaluation_count);
 }
+
+#[test]
+fn a_start_does_not_report_the_deleted_alerts_of_a_revoked_source_again() {
+    for keeps_history in [true, false] {
+        let mut fleet = Fleet::start(&[("port", 3)]);
+        let key = fleet.find_key_decided_by(0, SMALL_RULE);
+        fleet.submit_events(1, &key, 0..2);
+        fleet.submit_events(2, &key, 2..3);
+        fleet.expect_alert(&key, TIMELY_MS);
+        revoke_at_console(&mut fleet, 2, keeps_history);
+        let context = &fleet.get_mesh(0).context;
+        let mut reported = context.logs.held.clone();
+        reported.insert_position(crate::reporter::get_revocation_marker(context));
+        fleet.hosts[0].outcomes.clear();
+        fleet.apply_input(0, |mesh, _| mesh.report_stored(&reported));
+        fleet.run_for(TIMELY_MS);
+        assert!(fleet.list_alerts(0, &key).is_empty());
+    }
+}
