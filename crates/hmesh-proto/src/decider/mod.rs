@@ -35,8 +35,8 @@ use self::mask::build_mask;
 use self::prover::{Proving, request_proofs};
 use self::waits::{
     FEED_DELAY_MS, RANK_WAIT_MS, compute_ring_wait_ms, compute_site_wait_ms, follows_recent_upload,
-    may_have_deleted_copies, may_lack_copies, may_lack_refilled_copies, must_await_backlog,
-    must_await_copy, must_await_upload,
+    may_have_deleted_copies, may_lack_copies, may_lack_mirrored_copies, may_lack_refilled_copies,
+    must_await_backlog, must_await_copy, must_await_upload,
 };
 use crate::context::Context;
 use crate::encoding::compute_hash;
@@ -424,6 +424,11 @@ impl Decider {
                 // This may last for days, so the candidate stays too young to hold up a settlement.
                 candidate.created_ms = context.clock_ms;
                 candidate.one_host_witness_ms = None;
+                Some(context.clock_ms + UPLOAD_RETRY_MS)
+            }
+            Finding::Found(witness) if may_lack_mirrored_copies(context, ring, &witness) => {
+                // This may last for days, so the candidate stays too young to hold up a settlement.
+                candidate.created_ms = context.clock_ms;
                 Some(context.clock_ms + UPLOAD_RETRY_MS)
             }
             // The archives decide. A node that is fetching its history tries again.

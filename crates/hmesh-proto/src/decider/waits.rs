@@ -4,7 +4,9 @@ use hmesh_correlate::{Episode, Fact, Witness};
 use hmesh_identity::SiteId;
 
 use super::candidate::{Candidate, CandidateKey, Tier};
-use crate::context::{Context, get_received_site_status, is_site_status_fresh};
+use crate::context::{
+    Context, get_received_site_status, is_served_by_mirrors, is_site_status_fresh,
+};
 use crate::placement::REPLICA_COUNT;
 use crate::replicas::Replicas;
 use crate::replication::Replicator;
@@ -105,6 +107,20 @@ pub(super) fn may_lack_copies(
     may_have_underived_copies(context, replicas, witness)
         || may_have_expired_copies(context, witness)
         || tier == Tier::Ring && is_left_to_site(context, witness)
+}
+
+/// Whether `witness` is of one site, whose mirror may have deleted the copies that refute it. That
+/// site decides meanwhile.
+pub(super) fn may_lack_mirrored_copies(
+    context: &Context,
+    ring: &RingOwner,
+    witness: &Witness,
+) -> bool {
+    find_sole_site(&witness.facts).is_some_and(|site| {
+        !context.is_own_site(site)
+            && (context.directory.is_vessel(site) || is_served_by_mirrors(context, site))
+            && ring.may_have_partial_feed(site)
+    }) && !has_two_hosts(context, witness)
 }
 
 /// Whether [`may_lack_copies`] holds only until a vessel reports the end of its upload.

@@ -52,6 +52,8 @@ pub struct Feed {
     next_checkpoint_ms: i64,
     /// The last checkpoint, if the server had everything of its site that it could get.
     complete_checkpoint: Option<u64>,
+    /// Whether the last checkpoint was a first and empty one, as all are if the server lacks selected history.
+    is_partial: bool,
 }
 
 /// What a feed needs to send requests.
@@ -179,6 +181,11 @@ impl Feed {
             .received_checkpoint
             .take_if(|_| self.unfinished_id.is_none())
         {
+            let is_partial = checkpoint.is_first && checkpoint.changed.is_empty();
+            if !std::mem::replace(&mut self.is_partial, is_partial) && is_partial {
+                // The site may only have no evidence yet, which a second checkpoint shows.
+                self.next_checkpoint_ms = 0;
+            }
             let mut covered = self
                 .covered
                 .take()
@@ -254,6 +261,13 @@ impl RingOwner {
         (self.owner.as_ref())
             .and_then(|owner| owner.feeds.get(&position.log.site)?.covered.as_ref())
             .is_some_and(|covered| !covered.contains(position))
+    }
+
+    /// Whether the feed of `site` may lack selected facts. A load may select a time that the last
+    /// checkpoint did not.
+    pub fn may_have_partial_feed(&self, site: SiteId) -> bool {
+        (self.owner.as_ref().and_then(|owner| owner.feeds.get(&site)))
+            .is_some_and(|feed| !feed.loads.is_empty() || feed.is_partial)
     }
 
     pub fn is_feed_loading(&self, site: SiteId) -> bool {

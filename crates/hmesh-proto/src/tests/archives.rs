@@ -1,5 +1,6 @@
 //! Archives, floors and the disk budget. Every evidence entry takes 1 MiB.
 
+use super::partial_views::{ONE_HOST, submit_host_events};
 use super::retention::*;
 use super::slow_backlog::{ThrottledBacklog, is_backlog};
 use super::*;
@@ -349,6 +350,75 @@ fn a_small_node_feeds_the_ring_no_copy_whose_original_it_has_deleted() {
     fleet.expect_no_alert(&copied, REPAIR_MS);
 }
 
+/// The hosts of the vessel in [`start_fleet_with_small_mirror`].
+const VESSEL_HOSTS: [HostIndex; 2] = [4, 5];
+
+/// Starts a port with three archives, whose only open node is small and mirrors a vessel.
+fn start_fleet_with_small_mirror() -> Fleet {
+    let mut fleet = Fleet::create(&[("port", 4), ("vessel", 2)]);
+    (0..3).for_each(|host| fleet.hosts[host].interface.is_open = false);
+    fleet.configure_hosts();
+    fleet.hosts[3].storage.lock_content().bytes_per_entry = 1 << 20;
+    fleet.hosts[3].config.disk_budget_mib = Some(100);
+    fleet.start_hosts();
+    fleet.run_for(REPAIR_MS);
+    fleet
+}
+
+/// Makes the mirror delete the evidence so far, and restarts the ring owners, which then lack it too.
+fn overfill_small_mirror(fleet: &mut Fleet) {
+    fleet.run_for(SETTLEMENT_MS);
+    for count in [96, 30] {
+        let filler = build_filler(fleet.now.unix_ms)[..count].to_vec();
+        fleet.submit_contributions(VESSEL_HOSTS[1], filler);
+        fleet.run_for(5 * REPAIR_MS);
+    }
+    assert!(!fleet.get_mesh(3).context.logs.has_history_from(START_MS));
+    (0..3).for_each(|host| fleet.restart_host(host));
+    fleet.run_for(4 * REPAIR_MS);
+}
+
+#[test]
+fn a_small_mirror_feeds_the_ring_no_copy_whose_original_it_has_deleted() {
+    let [first, second] = VESSEL_HOSTS;
+    let mut fleet = start_fleet_with_small_mirror();
+    let [copied, attack] = ["copied", "attack"].map(|name| build_key(SMALL_RULE, name));
+    fleet.submit_events(first, &copied, 0..2);
+    fleet.submit_events(first, &attack, 0..2);
+    overfill_small_mirror(&mut fleet);
+    // The first node acknowledges every event of `copied`.
+    fleet.submit_events(second, &copied, 0..2);
+    fleet.submit_events(first, &copied, 2..3);
+    fleet.submit_events(second, &attack, 2..3);
+    fleet.expect_no_alert(&copied, 6 * REPAIR_MS);
+    assert!(fleet.has_verified_alert(fleet.console, &attack));
+}
+
+#[test]
+fn a_small_mirror_feeds_the_ring_a_late_event_that_completes_an_episode_of_the_port() {
+    let mut fleet = start_fleet_with_small_mirror();
+    let key = build_key(SMALL_RULE, "target");
+    fleet.submit_events(0, &key, 0..2);
+    for host in VESSEL_HOSTS {
+        fleet.submit_events(host, &build_key(SMALL_RULE, "other"), 0..1);
+    }
+    overfill_small_mirror(&mut fleet);
+    fleet.submit_events(VESSEL_HOSTS[0], &key, 2..3);
+    fleet.expect_alert(&key, REPAIR_MS);
+}
+
+#[test]
+fn a_small_mirror_causes_no_false_alert_with_copies_that_name_one_host() {
+    let [first, second] = VESSEL_HOSTS;
+    let mut fleet = start_fleet_with_small_mirror();
+    let key = build_key(SMALL_RULE, "target");
+    submit_host_events(&mut fleet, first, ONE_HOST, 0..2);
+    overfill_small_mirror(&mut fleet);
+    submit_host_events(&mut fleet, second, ONE_HOST, 0..2);
+    submit_host_events(&mut fleet, first, ONE_HOST, 2..3);
+    fleet.expect_no_alert(&key, 6 * REPAIR_MS);
+}
+
 #[test]
 fn behind_a_firewall_the_open_nodes_keep_the_history_unless_they_are_small() {
     for budgets_mib in [[150; 3], [100, 100, 150]] {
@@ -686,4 +756,84 @@ fn a_site_that_retires_one_of_three_large_archives_refuses_events_until_it_has_a
     fleet.restart_host(3);
     fleet.run_for(REPAIR_MS);
     try_submit_event(&mut fleet, 0).unwrap();
+}
+
+/// Returns a port whose small hosts 3 to 6 have a floor in the future. Hosts 0 to 2 are its
+/// archives, and host 0 has acknowledged three events of the user `archived`.
+fn start_port_with_future_floors() -> Fleet {
+    let mut fleet = start_fleet(&[("port", 7)], |host| if host < 3 { 9000 } else { 400 });
+    fleet.submit_events(0, &build_key(SMALL_RULE, "archived"), 0..3);
+    for _ in 0..4 {
+        let mut contributions = build_filler(fleet.now.unix_ms)[..96].to_vec();
+        for contribution in contributions.iter_mut().step_by(16) {
+            contribution.time_ms += DAY_MS / 3;
+        }
+        fleet.submit_contributions(0, contributions);
+        fleet.run_for(REPAIR_MS);
+    }
+    fleet.run_for(6 * REPAIR_MS);
+    let now_ms = fleet.now.unix_ms;
+    assert!((3..7).all(|host| fleet.get_mesh(host).context.logs.history.floor_ms > now_ms));
+    fleet
+}
+
+/// Submits the events `indexes` of `key`, dated from `start_ms` on.
+fn submit_events_from(
+    fleet: &mut Fleet,
+    host: HostIndex,
+    key: &Key,
+    start_ms: i64,
+    indexes: std::ops::Range<u32>,
+) {
+    let mut contributions = build_contributions(key, indexes);
+    (contributions.iter_mut()).for_each(|event| event.time_ms += start_ms - START_MS);
+    fleet.submit_contributions(host, contributions);
+}
+
+#[test]
+#[should_panic(expected = "the side with future floors has no alert")]
+fn a_cut_off_side_with_future_floors_detects_an_attack_without_hosts() {
+    let mut fleet = start_port_with_future_floors();
+    fleet.network.isolated = [0, 1, 2].into();
+    fleet.run_for(REPAIR_MS);
+    let (key, start_ms) = (build_key(SMALL_RULE, "attack"), fleet.now.unix_ms);
+    submit_events_from(&mut fleet, 3, &key, start_ms, 0..2);
+    fleet.run_for(5 * REPAIR_MS);
+    submit_events_from(&mut fleet, 4, &key, start_ms, 2..3);
+    fleet.run_for(REPAIR_MS);
+    assert!(
+        (3..7).any(|host| fleet.has_verified_alert(host, &key)),
+        "the side with future floors has no alert"
+    );
+}
+
+#[test]
+fn future_floors_cause_no_false_alert_and_the_archives_decide_after_the_heal() {
+    let mut fleet = start_port_with_future_floors();
+    fleet.network.isolated = [0, 1, 2].into();
+    fleet.run_for(REPAIR_MS);
+    let start_ms = fleet.now.unix_ms;
+    let [copied, attack] = ["copied", "attack"].map(|name| build_key(SMALL_RULE, name));
+    submit_events_from(&mut fleet, 3, &copied, start_ms, 0..2);
+    submit_events_from(&mut fleet, 3, &attack, start_ms, 0..2);
+    fleet.run_for(5 * REPAIR_MS);
+    // Host 3 acknowledges every event of `copied`.
+    submit_events_from(&mut fleet, 4, &copied, start_ms, 0..2);
+    submit_events_from(&mut fleet, 3, &copied, start_ms, 2..3);
+    submit_events_from(&mut fleet, 4, &attack, start_ms, 2..3);
+    fleet.expect_no_alert(&copied, REPAIR_MS);
+    fleet.network.isolated.clear();
+    fleet.expect_alert(&attack, 30_000);
+    fleet.expect_no_alert(&copied, REPAIR_MS);
+}
+
+#[test]
+fn a_cut_off_side_with_future_floors_takes_no_copy_of_an_archive_s_event_for_a_second_source() {
+    let mut fleet = start_port_with_future_floors();
+    let key = build_key(SMALL_RULE, "archived");
+    fleet.network.isolated = [0, 1, 2].into();
+    fleet.run_for(5 * REPAIR_MS);
+    fleet.submit_events(3, &key, 0..2);
+    fleet.submit_events(4, &key, 2..3);
+    fleet.expect_no_alert(&key, REPAIR_MS);
 }

@@ -232,9 +232,9 @@ fn a_decider_waits_for_an_original_as_long_as_the_backlog_advances() {
     }
 }
 
-const ONE_HOST: Option<&str> = Some("crane-7");
+pub(super) const ONE_HOST: Option<&str> = Some("crane-7");
 
-fn submit_host_events(
+pub(super) fn submit_host_events(
     fleet: &mut Fleet,
     node: HostIndex,
     host: Option<&str>,
