@@ -50,7 +50,8 @@ pub struct Follower<S, F> {
     /// The checkpoints of closed rotations, the last closed first.
     finished: Vec<CommittedOffset>,
     /// Earlier checkpoints of the files that the last poll found truncated. A copy lacks the lines
-    /// that were written between the two steps of `copytruncate`.
+    /// that were written between the two steps of `copytruncate`. Also the checkpoints whose file
+    /// this scan did not find by name.
     before_truncation: Vec<CommittedOffset>,
     /// Each log with a rotation that could not be opened, or is still being compressed. Each poll
     /// tries these rotations again.
@@ -165,6 +166,7 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
                 let (path, offset) = (checkpoint.path.display(), checkpoint.offset);
                 tracing::warn!(%path, offset, "cannot find a rotated file; any lines after the offset are lost unless it reappears");
                 self.missing_count += 1;
+                self.before_truncation.push(checkpoint.clone());
             }
             if !is_readable {
                 checkpoint.missing_since_ms.get_or_insert(now_ms);
@@ -536,15 +538,22 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
             (checkpoint.list_paths())
                 .any(|path| log_paths.iter().any(|log_path| is_of_log(path, log_path)))
         };
+        let is_compressed = self.readers[index].is_compressed();
+        // An archive with no rotated name, such as `a-1.log.gz`, may be of any log of its directory.
+        let is_candidate = |checkpoint: &CommittedOffset| match &log_paths[..] {
+            [log_path] if is_compressed => {
+                (checkpoint.list_paths()).any(|path| path.parent() == log_path.parent())
+            }
+            _ => is_related(checkpoint),
+        };
         // Logs with names such as `10.1.2.3.log` are all related, as rotations of `10.log`.
         let max_offset = self.readers[index].get_max_offset()?;
         let closed = (self.finished.iter().chain(&self.before_truncation))
             .filter(|closed| closed.offset <= max_offset);
-        let mut checkpoints = Vec::from_iter(closed.filter(|closed| is_related(closed)).cloned());
-        let is_compressed = self.readers[index].is_compressed();
+        let mut checkpoints = Vec::from_iter(closed.filter(|closed| is_candidate(closed)).cloned());
         for reader in &mut self.readers {
             // An uncompressed copy of a matched file would be a prefix of it.
-            if (is_compressed || !reader.is_matched) && is_related(&reader.checkpoint) {
+            if (is_compressed || !reader.is_matched) && is_candidate(&reader.checkpoint) {
                 if reader.checkpoint.offset <= max_offset {
                     checkpoints.push(reader.checkpoint.clone());
                 }

@@ -918,3 +918,24 @@ fn a_new_log_is_not_compared_at_offsets_beyond_its_length() {
     assert_eq!(fixture.poll_after(1), "new\n".repeat(names.len()));
     assert_eq!(super::reader::SIGNATURE_READ_COUNT.get(), 0);
 }
+
+#[test]
+fn an_archive_without_a_rotated_name_is_read_after_its_known_content() {
+    for name in ["a-1.log", "2027-01-09-a.log"] {
+        for (is_restarted, unread) in [(false, ""), (true, ""), (true, "two\n")] {
+            let mut fixture = Fixture::new();
+            fixture.append_text("a.log", unread);
+            fs::rename(fixture.get_path("a.log"), fixture.get_path(name)).unwrap();
+            fs::copy(fixture.get_path(name), fixture.get_path("a.log")).unwrap();
+            fixture.compress_log(&format!("{name}.gz"));
+            fs::remove_file(fixture.get_path(name)).unwrap();
+            if is_restarted {
+                fixture.restart_follower();
+            }
+            let text = fixture.poll_after(1) + &fixture.poll_after(400);
+            assert_eq!(text, unread, "{name} {is_restarted}");
+            fixture.restart_follower();
+            assert_eq!(fixture.poll_after(1), "", "{name} {is_restarted}");
+        }
+    }
+}
