@@ -389,7 +389,10 @@ fn unwrap_line<'a>(
         kind == MessageKind::Document || !is_application_event(record)
     } else {
         let is_json = kind == MessageKind::Document && line.trim_ascii().starts_with('{');
-        (is_json && (has_json_body || !record.get_any(SHIPPER_FIELDS).is_empty())).then_some(())?;
+        // A pipeline that keeps `event.original` may have corrected that line's fields.
+        let is_shipped =
+            !record.get_any(SHIPPER_FIELDS).is_empty() && record.get("event.original").is_empty();
+        (is_json && (has_json_body || is_shipped)).then_some(())?;
         has_own_time(&inner)
     };
     if !has_own_identity {

@@ -359,3 +359,16 @@ fn a_time_field_may_have_an_exponent() {
         "a time with an exponent is ignored"
     );
 }
+
+#[test]
+fn the_original_json_of_a_pipeline_s_document_overrides_no_field() {
+    let original = json!({"time": "2027-01-08T11:59:00", "client": "192.0.2.1:4711"}).to_string();
+    let expected = json!({"@timestamp": "2027-01-08T09:59:00.000Z", "client": "192.0.2.1"});
+    for message in [original.as_str(), "Login failed"] {
+        let mut document = expected.clone();
+        document["log.file.path"] = "/a".into();
+        document["event.original"] = original.as_str().into();
+        document["message"] = message.into();
+        assert_fields(&document.to_string(), expected.clone());
+    }
+}
