@@ -4,7 +4,7 @@ Each `bug-*.md` file records one bug. The other files record design decisions an
 
 ## Bugs
 
-Of 285 entries, 223 are fixed, 44 partly fixed and 18 open. The README's
+Of 350 entries, 283 are fixed, 56 partly fixed and 11 open. The README's
 [known issues](../README.md#known-issues) say what a user still sees.
 
 - **Ids:** T was found by a tester, K was known in release 0.1, J and P were admitted in the journal or the documents, and U concerns
@@ -24,7 +24,7 @@ Of 285 entries, 223 are fixed, 44 partly fixed and 18 open. The README's
 | [T7](bug-T7-many-file-inputs.md) | 520 file inputs exhaust the blocking pool | H | fixed | `more_file_inputs_than_blocking_threads_are_all_read` | none known |
 | [T8](bug-T8-nested-backlog.md) | a day's backlog under a nested rule stalls a site | H | fixed | `a_backlog_under_a_short_outer_timespan_is_read_a_few_times` | none known |
 | [T9](bug-T9-nested-groups.md) | many inner groups keep every node busy | H | fixed | `a_costly_search_that_finds_nothing_is_not_repeated_for_each_event` | the alert of a key whose last search was costly and found nothing waits up to 2 s |
-| [T10](bug-T10-hot-key-stall.md) | a score query or a login of a scanner blocks the event loop | H | partly fixed | `the_builtin_pack_thins_a_scanner_but_publishes_its_login_at_once`; fails: `a_score_query_keeps_to_the_read_budget` | none known |
+| [T10](bug-T10-hot-key-stall.md) | a score query or a login of a scanner blocks the event loop | H | fixed | `a_score_query_keeps_to_the_read_budget` | score queries of over 65,536 facts take turns, and read their first slice twice |
 | [T11](bug-T11-line-fetch-blocks-uplink.md) | fetching log lines delays a vessel's alerts, and calls its nodes unreachable | W | fixed | `lines_cross_an_uplink_behind_live_traffic_and_may_take_long` | a large request takes as long as the link needs. An origin scans its lines once for each page of 16 KiB |
 | [T12](bug-T12-many-correlations.md) | hundreds of correlations delay late cross-site alerts, and a short half-life disables thinning | P | fixed | `a_scan_of_many_rules_with_few_facts_needs_few_calls` | none known |
 | [T13](bug-T13-settled-without-mirrors.md) | the ring settles while a vessel's three mirrors are down | L | fixed | `an_episode_is_found_after_its_other_part_settled_without_the_mirrors_of_a_vessel` | format and protocol change. A holder logs one small entry after each change of the holders. It serves no round in its first 30 s or with a failing disk. After the fault, owners load the returning site's whole history once |
@@ -71,7 +71,7 @@ Of 285 entries, 223 are fixed, 44 partly fixed and 18 open. The README's
 | [T54](bug-T54-nested-json.md) | JSON inside a journal entry or an envelope scores 0 | W | fixed | `a_json_record_is_recognised_inside_a_journal_entry_and_nested_wrappers` | none known |
 | [T55](bug-T55-send-shift.md) | `hmesh send --shift` sends nothing or half, and exits 0 | W | fixed | `a_shift_keeps_a_log_without_years_contiguous_and_refuses_a_pipe` | none known |
 | [T56](bug-T56-octet-count-without-priority.md) | octet-counted syslog without a priority gives no evidence | W | fixed | `an_octet_count_may_precede_a_timestamp` | none known |
-| [T57](bug-T57-nested-rules.md) | nested rules give false and missed alerts | W | partly fixed | `repeated_events_of_one_inner_episode_count_once`; fails: `an_ordered_rule_of_six_steps_needs_an_episode_for_each` | the evaluation of a nested rule has a second test for two sources; not measured. A verdict is also accepted if it holds as 0.2.0 counted |
+| [T57](bug-T57-nested-rules.md) | nested rules give false and missed alerts | W | partly fixed | `repeated_events_of_one_inner_episode_count_once`; fails: `an_ordered_rule_of_six_steps_needs_another_group_or_window_for_each` | the evaluation of a nested rule has a second test for two sources; not measured. A verdict is also accepted if it holds as 0.2.0 counted |
 | [T58](bug-T58-field-mapping-and-rule-scope.md) | standard field names, a misplaced `group-by`, empty values and a filter's `logsource` | W | fixed | `a_standard_name_matches_the_normalized_value_and_the_native_one` | none known |
 | [T59](bug-T59-time-modifiers-and-values.md) | time modifiers test the wrong time, and three values match wrongly | W | fixed | `time_parts_come_from_the_event_time_in_every_accepted_format` | `field: null` scans the event's field names when the field is missing |
 | [T60](bug-T60-store-id-after-rollback.md) | a restored disk reuses sequence numbers under one store_id | L | partly fixed | `a_restart_keeps_the_store_id_and_an_old_copy_of_the_directory_does_not`; fails: `a_rollback_that_keeps_the_inodes_reuses_no_sequence` | a reboot, a moved data directory or a forward step of the clock by a second changes `store_id`, so followers read all alerts again |
@@ -94,7 +94,7 @@ Of 285 entries, 223 are fixed, 44 partly fixed and 18 open. The README's
 | [T76](bug-T76-interrupted-backlog.md) | an interrupted backlog makes one host two sources | W | partly fixed | `an_upload_that_lacks_the_originals_of_one_host_raises_no_alert_ashore`; fails: `a_side_of_a_cut_takes_no_copy_for_a_second_source` | if one site has all the evidence and it names one host, or on a vessel none, the alert waits out that site's outage. It is lost if that site never returns. It can be lost if a vessel has lost some of that evidence, and the ring owners restart while it is away or within 30 s of its backlog |
 | [T77](bug-T77-redundant-pair-race.md) | one host alerts when the collector that missed events gets the last one first | W | partly fixed | `the_collector_that_missed_events_of_one_host_may_get_the_last_one_first`; fails: `the_collector_that_missed_events_without_a_host_may_get_the_last_one_first` | an alert whose events all name one host comes about 1 s later |
 | [T78](bug-T78-removed-rule-leaves-sample-unverified.md) | a sampled alert cannot be verified once its rule has left the pack | P | fixed | `a_sample_is_completed_after_its_rule_has_left_the_pack` | a new proof query. For each such alert, a holder of each site reads the segments of the alert's period; not measured. The alert is verified after 30 s instead of 10 s |
-| [T79](bug-T79-flood-hides-host-with-same-label.md) | a flood hides an attack on another host with the same first label, or with an address | L | partly fixed | `a_flood_hides_no_events_of_a_site_that_shares_none`; fails: `a_flood_hides_no_other_host_of_its_site` | one lookup in a key's list of sites for each evaluated event; not measured. If one host logs to collectors in two sites, and the second starts to receive in the middle of a flood, that host now raises an alert, as it could in 0.1 |
+| [T79, T573, T574](bug-T79-flood-hides-host-with-same-label.md) | a flood hides an attack on another host with the same first label, or with an address | L | partly fixed | `a_flood_hides_no_events_of_a_site_that_shares_none`; fails: `a_flood_hides_no_other_host_of_its_site` | one lookup in a key's list of sites for each evaluated event; not measured. If one host logs to collectors in two sites, and the second starts to receive in the middle of a flood, that host now raises an alert, as it could in 0.1 |
 | [T79b](bug-T79b-value-sum-lines.md) | the original lines of a `value_sum` alert are reported as not kept | W | fixed | `the_evidence_of_a_sum_has_the_fingerprints_of_its_lines` | none known |
 | [T80](bug-T80-relay-renames-host.md) | one host that logs to two collectors raises an alert when a relay changes its host | W | partly fixed | `a_host_that_a_relay_renames_is_one_source`; fails: `a_flood_of_a_host_that_a_relay_renames_is_one_source` | two real hosts are one source if every line of one equals a line of the other in the same second; those lines already count once (T50) |
 | [T81](bug-T81-expired-mute.md) | a mute that has ended hides later alerts about earlier events | L | fixed | `a_mute_that_has_ended_covers_only_the_events_of_its_period` | none known |
@@ -153,7 +153,7 @@ Of 285 entries, 223 are fixed, 44 partly fixed and 18 open. The README's
 | [T261](bug-T261-second-close-omits-closed-alerts.md) | a refill reopens an incident whose second close omitted the closed alerts | W | fixed | `a_second_close_covers_an_alert_that_outlives_the_anchor_of_the_first` | each close stores the id of every alert of the incident, 35 bytes each before compression |
 | [T262](bug-T262-restart-during-refill-is-ready.md) | a console that restarts during its refill is ready at once | W | fixed | `a_console_that_restarts_during_its_refill_is_not_ready` | one more state value in the WAL, `refilling`, which 0.2.0 ignores |
 | [T263](bug-T263-advice-to-repeat-revocations.md) | the upgrade guide advises a repeated revocation under 0.1, which can void history | L | fixed | none, as the fault is in the guide and in release 0.1 | the keys that a voided operator had revoked are valid from the upgrade until their revocations are repeated |
-| [T270](bug-T270-disk-loss-during-a-flood.md) | a disk that is lost during a flood takes acknowledged events that an episode needs | L | open | fails: `the_end_of_a_running_flood_survives_the_loss_of_its_disk` | none |
+| [T270](bug-T270-disk-loss-during-a-flood.md) | a disk that is lost during a flood takes acknowledged events that an episode needs | L | partly fixed | `the_end_of_a_running_flood_survives_the_loss_of_its_disk`; fails: `a_flood_above_the_backup_limit_survives_the_loss_of_its_disk` | two new messages inside a site, and state values named `flood-backup-N`. A flooded node keeps links to two members, and sends each one message every 2 s, which they sync. A node that fails or is cut off for 10 s in a flood has a few more sets published. |
 | [T271](bug-T271-site-ignores-copies-in-other-site.md) | one host alerts if the node that has all its events is in another site | W | open | fails: `a_collector_in_another_site_that_has_every_event_is_the_only_source` | none |
 | [T272](bug-T272-score-before-a-new-rule.md) | a new correlation's score is 0 for events from before its publication | W | fixed | `a_new_correlation_has_no_score_from_before_the_events_that_it_counts` | `/v1/score` answers 503 while a node indexes a new correlation, and 400 for a time before the window of its publication |
 | [T273](bug-T273-cut-between-root-and-successor.md) | one broken link inside a site leaves the second node's events on a single disk | L | fixed | `evidence_reaches_every_node_in_time_although_one_link_of_the_tree_is_cut` | after a real failure of the root, the next two nodes have a second subscription until the root is declared dead |
@@ -166,54 +166,119 @@ Of 285 entries, 223 are fixed, 44 partly fixed and 18 open. The README's
 | [T290](bug-T290-copytruncate-at-offset-zero.md) | a `copytruncate` while the node is behind loses a rotation, if the file was empty before | L | fixed | `copytruncate_of_a_file_that_was_empty_at_the_last_poll_loses_no_line` | one listing of the directory when an empty file gets its first line |
 | [T291](bug-T291-late-mount.md) | a log directory that appears after the start loses the rotations since the stop | L | fixed | `a_checkpoint_waits_for_a_directory_that_appears_after_the_start` | the offsets file keeps the checkpoint of a log that is gone for 7 days, with the new field `missing_since_ms`. `rotated_file_missing` still counts it once |
 | [T292](bug-T292-muted-alert-closes-reopened-incident.md) | a muted alert closes an incident that a new site had reopened | W | fixed | `a_retroactive_alert_does_not_close_an_incident_that_its_site_had_reopened` | a console that gets the muted or retroactive alert before the site's events, as in a refill, shows the incident closed, and one that gets it afterwards shows it open |
-| [T293](bug-T293-log-without-checkpoint.md) | a log that did not exist at the stop loses its rotations | L | partly fixed | `a_log_without_a_checkpoint_loses_no_rotation_from_before_the_start`; fails: `a_rotation_that_appears_after_the_start_is_read_without_its_log` | none known |
+| [T293](bug-T293-log-without-checkpoint.md) | a log that did not exist at the stop loses its rotations | L | partly fixed | `a_log_without_a_checkpoint_loses_no_rotation_from_before_the_start`; fails: `a_rotation_is_read_although_its_directory_was_unmounted_for_a_whole_run` | each poll inspects the pattern's directories, and lists one for 2 s after it changes. The first start after 0.2.1 may read the last rotations of an absent log again |
 | [T294](bug-T294-client-chosen-address.md) | a Host header or an NTLM workstation name becomes the client's address | S | partly fixed | `a_host_header_with_spaces_is_not_the_client`; fails: `a_virtual_host_with_a_comma_is_not_the_client` | a request with status 400 and two possible clients has no address or user. In a file with virtual hosts, a line of another format that ends like such a request is not parsed. Nor does event 4776 if a relay writes its client's address as the workstation |
 | [T295](bug-T295-zeek-log-name.md) | Zeek records are given to the wrong log, or to none | W | fixed | `a_shipper_may_interleave_the_headers_of_two_zeek_logs` | a rule for one Zeek log can match a JSON record of another log that has no `_path` and the same field |
 | [T296](bug-T296-syslog-ng-json-time-ignored.md) | syslog-ng's JSON envelope gets the time of receipt, so its copies count twice | W | fixed | `a_syslog_ng_envelope_has_the_time_of_its_line` | none known |
-| [T300](bug-T300-future-dated-pack-suppresses-alerts.md) | a pack from a clock that is ahead suppresses alerts after the clock is corrected | L | partly fixed | `a_pack_from_a_clock_that_is_ahead_applies_from_its_arrival`; fails: `a_pack_from_a_clock_that_is_ahead_applies_at_a_port_that_was_cut_off` | two more state values, `publication-arrivals` and `control-contact`, which a delegate writes every 10 minutes. A delegate that returns from an outage to such a pack can alert on episodes of that outage from before the publication. A node whose clock is behind evaluates more of the past. Until the wrong date, no alert of a changed rule is `retroactive`, so the outputs get them all |
-| [T301](bug-T301-revocation-after-restart-voids-history.md) | revoking a cut-off vessel's gateway voids its history if the remaining node has restarted | L | partly fixed | `a_restarted_node_retains_the_history_of_its_revoked_gateway`; fails: `a_node_with_a_new_disk_retains_the_history_of_its_only_peer` | one more state value, `first-start`. A node that was stopped during a revocation, and then reaches only the revoked node for 10 s, retains what that sends, as a running node that is cut off with it does |
+| [T300](bug-T300-future-dated-pack-suppresses-alerts.md) | a pack from a clock that is ahead suppresses alerts after the clock is corrected | L | fixed | `a_pack_from_a_clock_that_is_ahead_applies_from_its_arrival` | a new message, `PublicationTimes`, before each transfer of a pack. Three state values: `publication-arrivals`, `publication-known-times` and `control-contact`, which a delegate writes every 10 minutes. A node whose clock is behind evaluates more of the past |
+| [T301](bug-T301-revocation-after-restart-voids-history.md) | revoking a cut-off vessel's gateway voids its history if the remaining node has restarted | L | partly fixed | `a_restarted_node_retains_the_history_of_its_revoked_gateway`; fails: `a_node_with_a_new_disk_retains_the_history_of_its_only_peer` | one more state value, `first-start`. A node that was stopped during a revocation, and then reaches only the revoked node for 10 s, retains what that sends, as a running node that is cut off with it does. If it learns of the revocation in its first 10 s, it does so 10 s later |
 | [T302](bug-T302-upgrade-leaves-superseded-pack-unknown.md) | after the upgrade, alerts under a pack that 0.1 had superseded stay unverified | W | fixed | `the_first_start_after_an_upgrade_learns_the_rules_of_superseded_packs` | the first start after an upgrade from 0.1 or 0.2.0 compiles every stored pack |
 | [T303](bug-T303-repeated-self-revocation-undoes-commands.md) | repeating an operator's self-revocation on a cut-off vessel undoes its commands | S, L | partly fixed | `a_repeat_retains_the_first_revocation_s_commands_from_either_directory`; fails: `a_self_revocation_that_is_repeated_without_its_first_list_keeps_the_pack` | `hmesh revoke` of an operator writes `.retained-KEY.json` beside the certificate and in the signer's directory |
 | [T304](bug-T304-site-authority-revocation-loses-settled-episodes.md) | after a site authority's revocation, its ring owners' settled episodes are never decided again | L | fixed | `settled_episodes_are_decided_again_if_a_revocation_keeps_only_other_nodes_history` | the ring evaluates the retention period once after each revocation of a site authority. If one is issued while 0.2.0 nodes remain, they and the upgraded ones ignore each other's settlements, and evaluate more |
 | [T305](bug-T305-revocation-limit-voids-history.md) | after 256 answers to revocations, a node retains no more history | L | fixed | `holders_retain_a_history_after_300_earlier_revocations` | a compromised node can make each node store 32 KiB more for each revoked key. A 0.2.0 node refuses a holder's records beyond 256 until it is upgraded |
 | [T307](bug-T307-voided-source-episodes-not-decided-again.md) | after `--void-history` of a source, a port does not decide again the episodes that hold without it | L | fixed | `an_episode_of_one_host_is_decided_again_without_a_voided_source` | after a revocation that voids evidence of a site, its nodes check their stored verdicts once more, as they already did for episodes that they had forgotten |
 | [T308](bug-T308-retired-sites-keep-retention.md) | retired sites keep their retention period in force | H | fixed | `retired_sites_do_not_extend_the_retention_period_of_a_port` | none known |
-| [T309](bug-T309-upgrade-within-one-second.md) | one host alerts if the upgrade from 0.1 splits one second's events, and a second collector gets the first part | W | open | fails: `a_node_that_acknowledged_one_second_in_two_releases_is_its_only_source` | none |
+| [T309](bug-T309-upgrade-within-one-second.md) | one host alerts if the upgrade from 0.1 splits one second's events, and a second collector gets the first part | W | partly fixed | `a_node_holds_the_events_to_which_release_0_1_gave_the_same_fingerprint`; fails: `a_node_that_acknowledged_one_second_in_two_releases_is_its_only_source` | a search tests each fact's version once more; not measured |
 | [T310](bug-T310-score-on-an-emptied-node.md) | an emptied node scores 0 for old events that arrived before the rule pack | W | fixed | `a_node_with_an_empty_disk_scores_the_old_events_that_arrive_before_the_pack` | an emptied node reads the evidence that it received before the pack a second time. It can then raise `retroactive` alerts for episodes of that evidence from before the publication, as it already did for evidence that arrived after the pack |
 | [T311](bug-T311-archive-ready-without-history.md) | an emptied archive is ready before it has copied the history | P | fixed | `an_emptied_archive_reports_that_it_copies_the_history_until_it_has_it` | a running node that becomes an archive is not ready until it has the history |
 | [T315](bug-T315-otlp-user-name-attribute.md) | an OTLP `user.name` attribute stops the body from being parsed | W | fixed | `a_user_name_attribute_leaves_the_body_a_log_line` | the stored line of such a record has the extra field `otlp.has_user_attribute` |
 | [T316](bug-T316-copytruncate-false-missing-file.md) | `auth.log*` with `copytruncate` gives false missing-file warnings | P | fixed | `a_scan_before_the_truncation_is_read_leaves_the_copy_to_its_checkpoint` | none known |
 | [T317](bug-T317-c-uri-extension-never-matches.md) | Sigma's `c-uri-extension` maps to a field that no parser fills | W | fixed | `a_request_has_the_extension_of_its_last_path_segment` | two short searches in the path of each web request |
-| [T318](bug-T318-stable-id-changes-after-refill.md) | an incident's `stable_id` can change after a refill | P | open | fails: `a_stable_id_works_after_a_refill_without_its_expired_alert` | none |
+| [T318](bug-T318-stable-id-changes-after-refill.md) | an incident's `stable_id` can change after a refill | P | partly fixed | `a_refill_of_any_closed_alerts_keeps_the_triage_and_the_stable_id`; fails: `a_stable_id_works_after_a_refill_without_its_expired_alert` | see [T328](bug-T328-refill-loses-single-close.md) |
 | [T325](bug-T325-former-archive-deletes-history.md) | former archives delete the history while their successors still copy it | L | fixed | `former_archives_keep_the_history_until_their_successors_have_it` | one more state value, `history-handoff`. A former archive or server frees its disk later |
 | [T326](bug-T326-floor-rises-before-handoff.md) | a node deletes old evidence before it has sent it to the returning archives | L | fixed | `a_node_keeps_old_evidence_until_it_has_sent_it_to_a_returned_archive` | see T325 |
 | [T327](bug-T327-revocation-under-future-dated-pack.md) | under a future-dated pack, a revocation evaluates nothing again | L | fixed | `a_voided_node_s_copies_hide_no_attack_under_a_pack_that_is_dated_ahead` | none known |
-| [T328](bug-T328-refill-loses-single-close.md) | a refill loses a single close whose anchor alert has expired | W | open | fails: `a_single_close_covers_an_alert_that_outlives_its_anchor` | none |
+| [T328](bug-T328-refill-loses-single-close.md) | a refill loses a single close whose anchor alert has expired | W | fixed | `a_single_close_covers_an_alert_that_outlives_its_anchor` | one more table, `closed_alerts`, in a store that gets a close before its alerts. The schema version is unchanged, and earlier releases ignore the table |
 | [T335](bug-T335-summary-of-another-host.md) | a repeat summary is matched with another host's events | W | partly fixed | `a_repeat_summary_with_an_ambiguous_host_needs_a_copy_of_its_first_line`; fails: `a_repeat_summary_takes_no_events_of_another_host_whose_first_line_shares_its_second` | if the host name is missing or has a domain, and the node with the full copies lacks the first line, the repeats count twice, as in 0.2.0. So they do if two paths to one node give one host two domains. A node has a table of 512 KiB, and hashes the host name of each matched message that has a domain |
-| [T336](bug-T336-burst-evicts-original-lines.md) | a burst deletes original lines that fit the budget | L | open | fails: `lines_that_await_compression_evict_no_others` | none |
+| [T336](bug-T336-burst-evicts-original-lines.md) | a burst deletes original lines that fit the budget | L | fixed | `lines_that_await_compression_evict_no_others` | above the budget, an ingest worker compresses and syncs before its next step. Until then the store exceeds the budget by the lines of the steps in progress |
 | [T337](bug-T337-rotation-of-absent-log.md) | a log that is created and rotated while the node is behind is lost | L | fixed | `a_log_that_reappears_late_loses_no_rotation_and_repeats_none` | with `nocreate`, a compressor that gives a finished rotation a new modification time has it read again |
-| [T338](bug-T338-array-sum-across-upgrade.md) | an event with a summed array counts twice across the upgrade | W | fixed | `an_array_changes_no_fingerprint_of_a_fact_without_its_amount` | an array adds nothing to a sum that an outer rule combines with another input, as in 0.2.0. By reading, an event can still count twice if it is sent both before and after the publication of such an outer rule, and that rule counts the earlier copy |
+| [T338](bug-T338-array-sum-across-upgrade.md) | an event with a summed array counts twice across the upgrade | W | fixed | `an_array_changes_no_fingerprint_of_a_fact_without_its_amount` | by reading, an event can still count twice if it is sent both before and after the publication of such an outer rule, and that rule counts the earlier copy |
 | [T339](bug-T339-summary-after-pause.md) | a node that resumes from a pause counts a repeat summary beside its site's full copies | W | partly fixed | `a_paused_node_is_resuming_until_it_has_the_evidence_of_its_site`; fails: `full_copies_add_nothing_to_an_earlier_repeat_summary` | after a pause, a batch with a summary and the later ones of its input wait 3 to 10 s. A file that is truncated in that time is as exposed as during the pause. Each batch is searched once for `message repeated` |
 | [T340](bug-T340-matched-rotation-compressed.md) | a rotation that the pattern matched is read again after its compression | W | fixed | `a_rotation_that_the_pattern_matched_is_resumed_after_its_compression` | none known |
 | [T341](bug-T341-extra-column-status-400.md) | an access line with an extra column and status 400 has no address | W | fixed | `an_extra_column_keeps_the_client_of_a_rejected_request` | `CLIENT - WORD - -` with status 400 still has no address, since a Host header can produce it |
 | [T350](bug-T350-slow-clock-reopens-incidents.md) | a rule change reopens closed incidents if the decider's clock is over a minute slow | W | fixed | `an_alert_of_earlier_events_is_retroactive_although_its_deciders_clock_is_slow` | if a pack was dated ahead, an alert of a changed rule that reaches a server only after that date is `retroactive` there |
 | [T351](bug-T351-score-before-a-rule-is-503.md) | a ready node answers 503 for ever for a score from before a new correlation | P | fixed | `an_archive_tells_a_node_that_a_score_precedes_its_rule` | one more kind of lookup answer, which 0.2.0 skips |
-| [T352](bug-T352-future-pack-vessel-lists-no-own-alert.md) | after a future-dated pack, a vessel that was cut off does not list its own episodes of the outage | P | open | fails: `a_vessel_that_was_cut_off_lists_its_episode_under_a_pack_from_a_clock_that_is_ahead` | none |
+| [T352](bug-T352-future-pack-vessel-lists-no-own-alert.md) | after a future-dated pack, a vessel that was cut off does not list its own episodes of the outage | P | fixed | `a_vessel_that_was_cut_off_lists_its_episode_under_a_pack_from_a_clock_that_is_ahead` | see [T300](bug-T300-future-dated-pack-suppresses-alerts.md) |
 | [T365](bug-T365-refill-makes-one-host-two-sources.md) | the refill of a vessel raises false alerts for one host that logs to two collectors | W | fixed | `an_interrupted_refill_makes_no_copy_a_second_source` | on board, an episode that needs refilled events and names no two hosts waits for the end of the refill. If a part of the refill never arrives, only the ring decides it. One more state value, `refill-positions`, and a message inside the vessel, `RefillFollows`, which 0.2.0 skips |
 | [T366](bug-T366-refill-omits-log-with-old-last-chunk.md) | a refill omits a whole log if its last chunk has only expired events | W | fixed | `a_refill_carries_the_current_evidence_of_a_log_that_ends_with_expired_events` | for each request, a mirror reads the expired chunks at the end of a requested log, unless their whole segment has expired |
 | [T367](bug-T367-stale-mirror-prevents-refill.md) | an emptied vessel whose first mirror is behind is not refilled while that uplink lasts | W | fixed | `a_mirror_refills_a_vessel_with_what_it_gets_from_another_mirror_later` | a mirror sends a gateway one `Omit` after it has received a backlog or a new log of that vessel from another mirror |
 | [T390](bug-T390-console-clock-ahead-suppresses-alerts.md) | a pack published on a console whose clock stays ahead suppresses alerts | L | fixed | `a_live_alert_is_not_retroactive_at_a_console_that_shares_the_publishers_wrong_clock` | none known |
-| [T391](bug-T391-slow-site-reopens-on-board.md) | a rule change reopens closed incidents on the nodes of a site whose clocks are over a minute slow | W | open | fails: `an_alert_of_earlier_events_is_retroactive_at_a_site_whose_clocks_are_slow` | none |
+| [T391](bug-T391-slow-site-reopens-on-board.md) | a rule change reopens closed incidents on the nodes of a site whose clocks are over a minute slow | W | fixed | `an_alert_of_earlier_events_is_retroactive_at_a_site_whose_clocks_are_slow` | see [T300](bug-T300-future-dated-pack-suppresses-alerts.md) |
 | [T400](bug-T400-retained-commands-not-synced.md) | a power loss can empty the file of retained commands, which blocks `hmesh revoke` | P | fixed | `a_repeat_retains_the_first_revocation_s_commands_from_either_directory` | the file has mode 600 |
 | [T401](bug-T401-republished-pack-takes-reused-name.md) | an old pack that a stale server publishes again gives a rule the evidence of its name's later holder | W, L | partly fixed | `the_history_of_an_old_pack_that_was_published_again_counts_for_no_other_rule`; fails: `an_old_pack_that_a_stale_server_publishes_again_keeps_its_history` | none known |
-| [T410](bug-T410-kill-in-burst-evicts-lines.md) | a kill during a burst deletes original lines that fit the budget | L | open | fails: `lines_that_await_compression_evict_no_others_at_a_restart` | none |
+| [T410](bug-T410-kill-in-burst-evicts-lines.md) | a kill during a burst deletes original lines that fit the budget | L | fixed | `lines_that_await_compression_evict_no_others_at_a_restart` | a start reads the first bytes of each segment of lines. Above the budget, it compresses segments before it serves |
 | [T411](bug-T411-syslog-file-taken-for-access-log.md) | one line makes a syslog file an access log | W | fixed | `a_syslog_line_with_an_address_and_a_nil_tag_starts_no_access_log` | none known |
 | [T412](bug-T412-host-header-forges-public-client.md) | a public client chooses its address in a file that starts with `$http_host` | S | fixed | `a_rejected_request_with_a_second_public_address_has_no_client` | a request with status 400 has no address or user if a column before the time, other than the first, is another public address. That includes a user name, and the server's own address in `CLIENT - - HOST` |
 | [T413](bug-T413-stop-during-file-read.md) | SIGTERM during a file read saves an offset before stored lines | W | fixed | `a_shutdown_lets_the_block_in_progress_finish_and_starts_no_other` | a stop can take 2 s longer. A block that needs more is abandoned and read again, as after a kill |
-| [T414](bug-T414-empty-numbered-log.md) | an empty log that is named like a rotation of another log loses its own rotation | L | fixed | `an_empty_log_with_the_name_of_a_rotation_keeps_its_rotation_across_a_restart` | each poll lists the directory of such a file |
-| [T430](bug-T430-slow-peers-outvote-the-console.md) | a rule change reopens closed incidents at the console if most of its peers' clocks are slow | W | open | fails: `an_alert_of_earlier_events_is_retroactive_although_most_of_the_consoles_peers_are_slow` | none |
-| [T431](bug-T431-refill-never-completes.md) | a refill that includes expired chunks never completes | L | open | fails: `a_refill_completes_without_the_expired_start_of_a_log` | none |
-| [T440, T441, T442, T443](bug-T440-unopened-empty-log.md) | an empty log that is named like a rotation stays unopened | L, W | open | fails: `an_empty_log_with_the_name_of_a_rotation_is_read_after_its_deletion` | none |
+| [T414](bug-T414-empty-numbered-log.md) | an empty log that is named like a rotation of another log loses its own rotation | L | fixed | `an_empty_log_with_the_name_of_a_rotation_keeps_its_rotation_across_a_restart` | none known |
+| [T430](bug-T430-slow-peers-outvote-the-console.md) | a rule change reopens closed incidents at the console if most of its peers' clocks are slow | W | fixed | `an_alert_of_earlier_events_is_retroactive_although_most_of_the_consoles_peers_are_slow` | see [T300](bug-T300-future-dated-pack-suppresses-alerts.md) |
+| [T431](bug-T431-refill-never-completes.md) | a refill that includes expired chunks never completes | L | partly fixed | `a_refill_completes_without_the_expired_start_of_a_log`; fails: `a_refill_completes_if_an_emptied_mirror_never_held_its_expired_part` | a new message, `Expired`, which 0.2.1 skips and counts, and two state values, `refill-expired` and `expired-vessel-evidence`. A refill also carries the longest timespan before the retention period |
+| [T440, T441, T442, T443](bug-T440-unopened-empty-log.md) | an empty log that is named like a rotation stays unopened | L, W | fixed | `an_empty_log_with_the_name_of_a_rotation_is_read_after_its_deletion` | a possible copy holds a descriptor. No format change |
+| [T450](bug-T450-future-events-fill-small-nodes.md) | one host whose clock is ahead makes every small node refuse events for hours | H | fixed | `a_small_node_accepts_events_although_some_of_its_peers_evidence_is_dated_ahead` | until the wrong date has passed, such a node keeps none of its peers' evidence and leaves lookups to the archives. It had ranked last already |
+| [T451](bug-T451-refused-requests-store-lines.md) | refused requests delete the original lines of acknowledged events, and take a full site to 100% | L | fixed | `a_node_at_its_disk_budget_stores_no_lines_of_retried_requests` | while a node refuses events, each batch keeps the lines of one submission in memory |
+| [T452](bug-T452-entity-exact-during-backlog.md) | `/v1/entity` reports "no events" as exact while a backlog arrives | W | fixed | `lookups_are_partial_while_a_vessel_uploads_a_backlog` | the watchlist sends each site one more, empty lookup. `lower_bound` stays true for about 3 s after a backlog. No format change |
+| [T453](bug-T453-full-archive-gets-all-lookups.md) | one full archive makes other nodes answer 503 to old scores | P | fixed | `old_lookups_avoid_an_archive_that_exceeds_its_budget` | none known |
+| [T454](bug-T454-full-node-stays-a-tree-parent.md) | a full small node stays a parent in the tree and drops its children's evidence | P | fixed | `a_node_that_exceeds_its_budget_ranks_after_those_that_are_only_small` | none known |
+| [T455](bug-T455-withheld-events-kept-above-three-quarters.md) | withheld events stay for the retention period although over three quarters of the budget are used | P | fixed | `other_files_count_toward_the_budget_that_limits_withheld_logs` | a node with many alerts or lines reaches the limit of [T70](bug-T70-withheld-deleted-before-pack.md) sooner, at the documented three quarters |
+| [T456](bug-T456-deferred-lines-ignore-the-budget.md) | deferred lines ignore the disk budget | P | fixed | `deferred_lines_stay_within_their_share_of_the_disk_budget` | a node with a budget below 1 GiB keeps fewer deferred lines |
+| [T457](bug-T457-feed-without-history.md) | a ring owner raises false alerts from the feed of a node that has deleted history | W | fixed | `a_small_node_feeds_the_ring_no_copy_whose_original_it_has_deleted` | an episode that needs a late event without a host waits while its site's feed server lacks the history of that time |
+| [T470](bug-T470-syslog-output-behind-proxy.md) | a `syslog+tcp` output loses alerts while its receiver is down behind a TCP proxy | L | partly fixed | `the_close_of_a_proxy_without_a_backend_is_no_confirmation`; fails: `the_close_of_a_proxy_after_a_long_timeout_is_no_confirmation` | each TCP or TLS batch of up to 64 alerts takes 0.2 s longer, for which the next one waits. A receiver that closes after 1 to 4 s gets an empty connection for 4 s more |
+| [T471](bug-T471-shipped-json-line.md) | an application's JSON line has no fields if it comes through Beats or OTLP | W | fixed | `a_shipped_json_line_has_the_fields_and_the_identity_of_the_bare_line` | the stored line of such an OTLP record has the extra field `otlp.has_json_body` |
+| [T472](bug-T472-message-keeps-header.md) | through Beats or OTLP, `message` keeps its syslog header | W | fixed | `the_message_of_a_wrapped_line_is_that_of_the_bare_line` | none known |
+| [T473](bug-T473-json-with-tag-collapses.md) | JSON events with a field such as `appname` count once a second | W | partly fixed | `an_application_event_with_a_tag_field_is_no_envelope`; fails: `documents_with_a_tag_and_different_fields_are_separate_events` | a shipper's copy of an unrecognised syslog line counts beside the raw line if the shipper adds `level` or an `event.id` to `appname` or `ident`, and omits the priority |
+| [T474](bug-T474-false-octet-count.md) | a line that looks like an octet count discards the rest of a TCP syslog connection | S, L | fixed | `a_line_that_imitates_an_octet_count_hides_no_later_message` | in a connection whose first message ends at a newline, a later octet-counted message cannot contain one |
+| [T475](bug-T475-own-cef-alert-counts.md) | a console's own CEF alert counts as a login when it returns through the log pipeline | W | fixed | `a_cef_correlation_event_is_no_login_or_firewall_action` | none known |
+| [T476](bug-T476-list-comment-and-empty-filter.md) | a comment after a list's value, or a filter with `rules: []`, disables detection | W | fixed | `a_comment_after_a_domain_is_skipped_and_one_after_other_text_is_reported` | none known |
+| [T477](bug-T477-tag-without-colon.md) | RFC 5424 messages without a process id are not recognised in rsyslog's files | W | open | fails: `a_record_after_a_tag_without_a_colon_equals_its_rfc_5424_message` | none known |
+| [T478](bug-T478-commands-print-c1-controls.md) | four commands print a log's C1 control characters raw | S | fixed | `parse_and_test_escape_the_control_characters_of_a_log` | none known |
+| [T479](bug-T479-reload-of-invalid-file.md) | SIGHUP accepts a configuration that a start refuses, and drops its tokens | P | fixed | `sighup_reloads_tokens_and_certificates_and_keeps_those_that_fail_to_load` | none known |
+| [T490](bug-T490-repeated-void-readmits-keys.md) | repeating an operator's `--void-history` on a cut-off vessel readmits the keys that it had revoked | S | fixed | `a_repeated_void_of_an_operator_keeps_the_revocations_that_its_server_lacks` | `hmesh revoke` of an operator also writes `.retained-revocations-KEY.json` |
+| [T491](bug-T491-new-key-signs-withheld-events.md) | a new key under the old name signs the old key's withheld events | W | fixed | `a_new_key_of_the_same_name_signs_nothing_from_the_former_withheld_log` | as T45: what the former key had withheld and not yet released is never published |
+| [T492](bug-T492-repair-drops-intact-alerts.md) | one bad page in `alerts.sqlite` deletes intact alerts that have expired in the mesh | L | fixed | `a_repair_keeps_the_rows_of_every_intact_page` | a repair reads the file once more |
+| [T493](bug-T493-restore-loses-revoked-mark.md) | after a restore of `alerts.sqlite`, the alerts of a revoked key are not marked | W | fixed | `alerts_from_a_backup_are_marked_for_a_later_revocation` | one more row of `coverage` for each set of revocations. A console of a fleet with revocations checks its stored verdicts again at its first start after the upgrade, and at a start 90 days after that row was written |
+| [T494](bug-T494-raised-retention-period.md) | after `retention_days` is lowered and raised again, stored evidence counts 0 | L, W | partly fixed | `stored_evidence_counts_again_after_a_restart_with_a_longer_retention_period`; fails: `entries_that_survive_a_shorter_retention_period_count_although_it_deleted_others` | an index's checkpoint has version 3, which adds the period. Version 2 is still read, and 0.2.1 rebuilds an index of version 3 |
+| [T495](bug-T495-voided-console-keeps-mutes.md) | `--void-history` of a console leaves its mutes and closes in force | S, L | partly fixed | `voided_annotations_are_undone_unless_a_valid_entry_repeats_them`; fails: `a_backup_from_before_a_revocation_restores_no_voided_annotation` | after its start, a console appends annotations to its log only after its first exchange, or after 10 s. No format change |
+| [T496](bug-T496-voided-copies-before-rule-change.md) | a port never finds the episodes that voided copies hid, if the rule has changed since | L | fixed | `an_episode_that_voided_copies_hid_is_found_although_its_rule_has_changed_since` | a revocation that voids stored evidence makes its site evaluate all its history under the current rules. After a threshold was lowered, that lists earlier episodes as retroactive alerts |
+| [T497](bug-T497-two-broken-links.md) | if the root cannot reach its next two nodes, their events stay on those two disks | L | fixed | `evidence_reaches_every_node_in_time_although_the_root_is_cut_from_its_successors` | none known |
+| [T498](bug-T498-zero-page-checksum.md) | a restored backup has no page checksums, and a zeroed last sector passes its check | W, H | partly fixed | `the_first_start_adds_checksums_to_a_restored_backup`; fails: `a_changed_flag_in_a_backup_is_detected` | the first start after a restore, or after a checkpoint by the `sqlite3` shell, runs `integrity_check` and rebuilds the search index: 9.7 s instead of 1.1 s with 100,000 alerts, in a development build on a shared machine. No format change |
+| [T499](bug-T499-rollback-loses-old-evidence.md) | the rollback of a rule's removal loses the by-node episodes of a vessel's outage | L | partly fixed | `a_rollback_of_a_rule_s_removal_keeps_its_old_evidence`; fails: `a_rule_that_returns_after_four_days_keeps_its_old_evidence` | the rollback reads the stored entries once, and alerts on the episodes of the rule's absence |
+| [T500](bug-T500-restart-forgets-reopened-episodes.md) | a restart forgets the episodes that `--void-history` of another site's node had reopened | L | fixed | `a_start_reopens_the_episodes_of_voided_evidence_whatever_has_been_reported` | in a fleet with a revocation, a node decodes its stored verdicts once more after every start, at the lowest priority |
+| [T510](bug-T510-finished-rotations-forgotten.md) | a restart reads the rotation of an absent or numbered log again | W | fixed | `a_restart_does_not_read_the_rotation_of_a_missing_log_again` | the offsets file keeps the newest finished rotation even if its log is gone |
+| [T511](bug-T511-stop-while-behind.md) | a stop while the file input is blocked loses the rotations of a new log | L | fixed | `the_offsets_file_has_the_time_of_the_last_scan` | none known |
+| [T512](bug-T512-rotation-during-scan.md) | a rotation that is compressed or renamed during a scan is lost | L | fixed | `a_rotation_that_is_compressed_during_a_scan_is_found` | a scan that searches for rotations lists the directory at least twice |
+| [T513](bug-T513-stop-before-first-read.md) | a stop between a scan and a read loses the first lines of a compressed log | L | fixed | `a_stop_between_a_scan_and_a_read_loses_no_line_of_a_compressed_log` | such a compressed rotation is opened for one more poll |
+| [T514](bug-T514-time-with-exponent.md) | a time such as `"ts":1.79e+09` is ignored | W | fixed | `a_time_field_may_have_an_exponent` | none known |
+| [T515](bug-T515-repeated-host-after-relay.md) | UniFi's sshd line is not recognised after a relay replaces its host | W | open | fails: `a_repeated_host_name_is_skipped_after_a_relay_has_replaced_the_first` | none known |
+| [T520](bug-T520-burst-exhausts-archive.md) | a burst takes an archive past 100% of its budget, so that it refuses the backlog of a vessel | P | fixed | `a_burst_of_events_leaves_a_full_archive_room_for_the_backlog_of_a_vessel` | one more listing of the storage's directory for each 80 contributions per MiB of the budget |
+| [T521](bug-T521-handoff-to-exhausted-node.md) | a node deletes the last copy of evidence after a handoff that the receiver refused | L | fixed | `a_node_keeps_old_evidence_while_the_returned_archives_exceed_their_budgets` | a handoff to an archive ends 3 s later. A former archive or mirror keeps its copy while its successors exceed their budgets |
+| [T522](bug-T522-expired-reads-block-event-loop.md) | a subscription reads all expired chunks of a segment in one turn of the event loop | P | fixed | `an_emptied_node_awaits_no_expired_evidence_and_its_peer_reads_that_in_slices` | see T431 |
+| [T530](bug-T530-slow-source-is-retroactive.md) | after a rule change, live alerts from sources with slow clocks go to no output | L | fixed | `an_episode_after_a_change_is_not_retroactive_although_its_sources_clocks_are_slow` | none known |
+| [T531](bug-T531-slow-start-dates-pack.md) | a node that starts with a slow clock stores a wrong time of a pack for good | P | fixed | `a_slow_clock_at_a_start_or_until_a_step_leaves_no_wrong_time_of_a_publication` | a node that gets a pack while its clock is slow, and is restarted before the clock is set, keeps the earlier time. It then evaluates more of the past after a revocation, and misses nothing |
+| [T532](bug-T532-slow-publisher-reopens-incidents.md) | a pack that is published with a slow clock reopens closed incidents | W | partly fixed | `an_alert_of_earlier_events_is_retroactive_under_a_pack_from_a_clock_that_is_slow`; fails: `an_earlier_episode_of_a_cut_off_vessel_is_retroactive_under_a_pack_from_a_clock_that_is_slow` | none known |
+| [T533](bug-T533-verify-proof-before-rename.md) | the published pack does not verify a proof from before a rename | W | fixed | `the_published_pack_verifies_a_proof_from_before_its_renames` | none known |
+| [T550](bug-T550-ordered-alternative-reuses-episode.md) | an ordered rule with `or` takes one inner episode for two steps | W | fixed | `an_alternative_that_lists_an_inner_rule_twice_needs_two_of_its_episodes` | none known |
+| [T551](bug-T551-emptied-vessel-serves-partial-scores.md) | an emptied vessel without an uplink serves scores that lack its earlier evidence | W | partly fixed | `no_node_serves_a_partial_score_during_an_interrupted_refill`; fails: `an_emptied_vessel_without_an_uplink_serves_no_partial_score` | availability. While a refill is incomplete, `/v1/score` on board answers 503 for windows that start less than a day after the refill's start. One more state value, `refill-newest` |
+| [T552](bug-T552-refill-delays-alerts-on-board.md) | a refill delays the alerts on board of new events that name no two hosts | P | open | fails: `new_events_without_a_host_alert_in_time_on_board_during_a_refill` | none |
+| [T560](bug-T560-domain-with-two-dots.md) | a domain that ends in `..` has an empty entity page | W | fixed | `the_entity_of_a_domain_with_two_trailing_dots_has_its_key` | none known |
+| [T561](bug-T561-send-stops-at-gateway-errors.md) | `hmesh send` does not retry 502 or 504 | P | fixed | `the_gateway_errors_of_a_proxy_are_retried` | none known |
+| [T562](bug-T562-entity-pages-end-early.md) | the pages of an entity end early if a key's share of the budget is below `limit` | W | fixed | `a_page_of_events_is_filled_beyond_the_limit_of_facts` | a holder may read up to 49,152 more facts of a key to fill a page. No format change |
+| [T570](bug-T570-summary-of-withheld-events.md) | a repeat summary of withheld events makes one host two sources | W | fixed | `a_repeat_summary_of_withheld_events_is_no_second_source` | a flood again hides a second host of its site with the same first label, as in 0.2.1 |
+| [T571, T601](bug-T571-restored-copies.md) | after `retention_days` is raised, copies that outlived their originals raise false alerts | W | fixed | `copies_that_outlive_their_originals_are_no_second_source_under_a_longer_retention_period` | one more state value. In the time that a shorter period had expired, a site decides only episodes with two hosts |
+| [T572](bug-T572-backup-limit-undoes-thinning.md) | above 2 MiB of unreleased entries, a flood is no longer thinned | P | fixed | `a_flood_above_the_backup_limit_is_thinned_and_a_smaller_one_is_backed_up` | entries beyond the limit have no backup, so [T270](bug-T270-disk-loss-during-a-flood.md) is only partly fixed |
+| [T580](bug-T580-slow-pack-transfer.md) | a pack that takes over a minute to cross an uplink makes live alerts `retroactive` | L | fixed | `an_episode_during_a_slow_transfer_of_its_pack_is_not_retroactive` | none known |
+| [T581](bug-T581-syslog-output-stays-in-long-hold.md) | after one slow delivery, a syslog output behind a proxy with an idle timeout under 4 s confirms nothing | H | fixed | `a_proxy_with_a_short_idle_timeout_ends_the_long_hold` | behind such a proxy, the batch of a slow delivery arrives again (twice in all, in the check) |
+| [T582](bug-T582-quarantine-outlasts-upgrade.md) | a verdict that an earlier release quarantined stays quarantined after the upgrade | L | fixed | `a_verdict_that_another_release_quarantined_is_checked_again_once` | the first start of a release checks the quarantined verdicts again, at most 10,000. A quarantine entry has up to two more JSON keys, and the schema is unchanged |
+| [T590](bug-T590-text-after-two-words.md) | a client's text after a timestamp and two words forges events | S | fixed | `text_after_a_timestamp_and_two_words_selects_no_format` | [T477](bug-T477-tag-without-colon.md) is open again |
+| [T591](bug-T591-equal-json-lines-of-a-container.md) | equal JSON lines in a followed Docker or Kubernetes file count once | W | fixed | `equal_json_lines_of_a_container_count_as_in_a_plain_file` | none known |
+| [T592](bug-T592-shipped-kubernetes-json-line.md) | a JSON line with Kubernetes' prefix has no fields through Beats or OTLP | W | fixed | `a_shipped_kubernetes_json_line_equals_the_line_in_its_file` | none known |
+| [T593](bug-T593-log-compressed-between-scans.md) | a log that is created and compressed while the node is down or paused is lost | L | fixed | `a_log_that_is_created_and_compressed_between_two_scans_is_read_once` | none known |
+| [T594](bug-T594-address-named-logs-stall-input.md) | rotating 1,000 logs that are named by address stalls the file input | H | fixed | `a_new_log_is_not_compared_at_offsets_beyond_its_length` | none known |
+| [T600](bug-T600-clock-step-stops-alerts.md) | after a corrected clock step, a site decides no episode without two hosts until the wrong date | L | fixed | `new_events_without_a_host_alert_after_the_clocks_of_all_sites_were_a_month_ahead` | none known |
+| [T602](bug-T602-emptied-node-forgets-expiry.md) | a replaced disk forgets that a shorter period had expired the originals | W | open | fails: `an_emptied_node_takes_no_copy_for_a_source_in_the_time_that_had_expired` | none |
+| [T604](bug-T604-future-floor-stops-detection.md) | small nodes with a floor in the future decide no episode without hosts when cut off from the archives | P | open | none yet | none |
+| [T609](bug-T609-short-pack-expires-evidence.md) | a pack with short timespans expires evidence that its rollback needs | L | fixed | `a_pack_with_shorter_timespans_expires_no_evidence_for_three_days` | after a pack shortens the longest timespan, the disk space is freed three days later. One more state value, `longest-horizon` |
+| [T610](bug-T610-returning-rule-evaluates-history.md) | a rule that returns evaluates the whole retention period | W | partly fixed | `a_rule_that_returns_evaluates_its_absence_and_no_earlier_episode`; fails: `a_rule_that_returns_evaluates_late_events_of_its_absence` | none known |
+| [T611](bug-T611-three-day-limit-restarts.md) | each publication restarts the three days in which a removed rule counts as rolled back | W | partly fixed | `a_rule_that_returns_after_weeks_raises_no_old_alert_although_the_pack_changed_meanwhile` | none known |
 | [K1](bug-K1-copy-counts-twice.md) | a line counts twice if it arrives by two paths | W | fixed | `copies_through_files_relays_and_datagrams_count_once` | none known |
 | [K2](bug-K2-undated-copies.md) | undated or relayed lines count twice | W | fixed | `copies_through_files_relays_and_datagrams_count_once` | none known |
 | [K3](bug-K3-redundant-pair.md) | hosts behind a redundant pair of collectors never alert | W | fixed | `ten_hosts_behind_a_redundant_pair_are_two_sources` | none known |
@@ -279,13 +344,13 @@ Of 285 entries, 223 are fixed, 44 partly fixed and 18 open. The README's
 | [J11](bug-J11-repeated-hour.md) | times in autumn's repeated hour are an hour off | W | partly fixed | `the_repeated_hour_is_resolved_by_the_order_of_the_stream_or_by_the_clock`; fails: `a_line_of_the_repeated_hour_has_one_time_however_late_it_arrives` | in that hour, a line can count twice if one path has the context and a delayed one does not |
 | [J12](bug-J12-half-written-line.md) | a half-written last line counts after a delay | W | fixed | `a_partial_line_blames_nobody_and_counts_once_when_it_is_complete` | the last line of a saved file does not count if it has no newline and ends with an entity |
 | [J13](bug-J13-resumed-feed-marks-evidence-late.md) | a resumed feed marks punctual evidence as late, and three mistakes in rules | W | fixed | `a_contribution_that_a_resumed_feed_repeats_is_not_late` | a contribution that is really late has an unknown delay if a scan brings it and the feed had newer events before it resumed |
-| [J14](bug-J14-unbounded-reads-and-expiry.md) | whole-key reads stall a node, and some data never expires or is loaded again | H | open | fails: `a_score_query_keeps_to_the_read_budget` | none |
-| [J15](bug-J15-unserved-alert.md) | with the decider's disk full and the console down, nobody serves the alert | P | partly fixed | `the_sites_of_an_episode_serve_it_if_its_decider_cannot_sync` | as T33 |
+| [J14](bug-J14-unbounded-reads-and-expiry.md) | whole-key reads stall a node, and some data never expires or is loaded again | H | partly fixed | fails: `a_check_of_copies_keeps_to_the_read_budget` | as T10 |
+| [J15](bug-J15-unserved-alert.md) | with the decider's disk full and the console down, nobody serves the alert | P | partly fixed | `the_sites_of_an_episode_serve_it_if_its_decider_cannot_sync`; fails: `alerts_stay_timely_when_any_mirror_sends_but_receives_nothing` | as T33 |
 | [J16](bug-J16-slow-alerts-on-the-uplink.md) | alerts are late during a restore, after all mirrors fail, and at 64 kbit/s | P | partly fixed | `alerts_stay_timely_when_all_mirrors_fail`; fails: `a_site_detects_in_time_while_a_mirror_restores_it` | none known |
 | [J17](bug-J17-slow-acknowledgements-and-unthinned-floods.md) | acknowledgements are slow on a shared disk, and some floods are not thinned | P | open | fails: `a_flood_with_long_gaps_is_thinned` | none |
-| [J18](bug-J18-loosened-checks.md) | checks were loosened after failures | P | partly fixed | `each_promise_check_fails_on_a_record_that_violates_it` | a load's record file has version 6, so `hmesh load check` reads no record of 0.2.0 |
+| [J18](bug-J18-loosened-checks.md) | checks were loosened after failures | P | partly fixed | `each_promise_check_fails_on_a_record_that_violates_it`; fails: `an_alert_on_the_events_of_one_node_fails_the_check` | a load's record file has version 6, so `hmesh load check` reads no record of 0.2.0 |
 | [U1](bug-U1-site-splits-after-new-addresses.md) | a site splits when its nodes change their addresses | L | fixed | `every_member_learns_a_new_address_before_the_next_node_moves` | a probe's answer is 7 bytes longer (19 over IPv6). While a member is silent, each node lists it to one peer every 2 s |
-| [U2](bug-U2-late-alerts-after-a-large-heal.md) | after a cut of 6,000 nodes, late alerts take up to 168 s | P | open | none. It needs 6,000 nodes on 72 machines, which CI cannot run | none |
+| [U2](bug-U2-late-alerts-after-a-large-heal.md) | after a cut of 6,000 nodes, late alerts take up to 168 s | P | open | none. It needs 6,000 nodes on 72 machines, which CI cannot run. The simulator cannot show it either: the hosts were saturated, and its computation takes no time | none |
 | [U3](bug-U3-limit-on-proof-requests.md) | the limit on a storm's open proof requests had run only in the simulator | P | fixed | `a_storm_of_alerts_ashore_delays_no_alert_of_another_rule` | none known |
 | [U4](bug-U4-refused-commit.md) | faults of an earlier refused commit | W | fixed | `a_wrapped_line_keeps_its_own_time_host_and_identity` | none known |
 | [U5](bug-U5-equal-messages-of-different-hosts.md) | equal messages of different hosts are merged | W | open | fails: `equal_messages_of_two_hosts_on_two_connections_are_two_events` | see T50 |
@@ -297,6 +362,6 @@ Of 285 entries, 223 are fixed, 44 partly fixed and 18 open. The README's
 | [Lead](bug-lead-pending-verdicts.md) | a slow alert store stops the process | H | fixed | `paused_reports_wait_in_the_log` | none known |
 | [Lead](bug-lead-ping-amplification.md) | an unauthenticated ping gets twelve times its size back | S | fixed | `a_flood_of_unauthenticated_pings_is_not_amplified` | during such a flood, a node with an empty disk learns more slowly of members that its `peers` do not list |
 | [Lead](bug-lead-renewal-of-revoked-key.md) | `ca renew` readmits a key that was revoked through its site authority | S | partly fixed | `a_certificate_of_a_revoked_site_authority_is_not_renewed`; fails: `a_revocation_by_a_copy_of_the_certificate_prevents_a_renewal` | `hmesh revoke` writes to the CA's directory |
-| [Leads on rules](bug-lead-rules.md) | floods, arrays in sums, and large nested witnesses | W | partly fixed | `a_sum_takes_the_numbers_in_an_array`; fails: `a_sum_takes_an_array_whose_values_another_rule_counts` | an alert shows the sum in place of the elements, and so does a rule that is published later and counts the same field |
+| [Leads on rules](bug-lead-rules.md) | floods, arrays in sums, and large nested witnesses | W | fixed | `a_sum_takes_the_numbers_in_an_array` | an alert shows the sum in place of the elements, and so does a rule that is published later and counts the same field. If a rule needs the elements, the observation has one more value, which earlier releases ignore |
 | [Lead](bug-lead-sigbus-on-full-disk.md) | a start on a full disk with 1 KiB blocks dies without a log line | H | fixed | `a_mapping_without_disk_blocks_is_refused` | none known; it needs Linux 5.14 |
 | [Lead](bug-lead-stale-wal-blocks.md) | blocks of an older WAL pass the checksums | L | fixed | `blocks_of_an_older_wal_are_not_replayed` | format: a WAL's header checksums include its number; older files are still read |

@@ -2,15 +2,49 @@
 
 ## Unconfirmed leads
 
-- A fuzz run with changes of time zone doubled lines of numbered logs with logrotate's `extension .log`.
-- With logrotate's `nocreate` and `compress`, a rotation within 2 s of a stop seems to be read again.
-- Logs that are named like each other's rotations showed double counts and losses that were not all traced. T414 was one cause.
-- From reading: `subtract_expired` reads chunks in one turn of the event loop, which large segments of mixed ages could stall.
-- From reading: a handoff of history counts as stored once it is sent, even if the archive is over its budget.
-- From reading: a node that boots with a slow clock stores a wrong arrival time of a pack for good.
-- After two upgrades with renames, `hmesh verify` with the current pack refused 4 and 5 proofs. They probably need the earlier pack.
+- After a change of time zone, logrotate's `copy` doubled lines. So did inputs that read another log's rotations, such as `log.10.0.0.1` and `log.10.0.0.11`.
+- A vessel's node that is killed in its first minute, after a lowered threshold and a revocation, sometimes alerts on old episodes. Its index is probably rebuilt.
+- Events that are sent again after a rule change, and precede its look-back, raise an alert that is not `retroactive`. It may reopen an incident.
+- Twice, a vessel never listed an episode of its own that the shore had decided while one of its two nodes was down.
+- Once, a small node's score omitted its own event 0.5 s after the acknowledgement.
+- With the built-in pack, 250 brute-forcing addresses at one collector were not thinned.
+- Parsing an OTLP request takes time in proportion to its resource's size times its records: 8.1 s for 728 KB. Other senders waited at most 66 ms.
 - Two alerts were about 55 s late during a console's refill, on a saturated host.
 - One production run had one false alert of one host, which a split port decided 43 s after the heal (T76). It was not traced.
+- From reading: a mirror with a shorter retention period than its vessel may name originals as expired, whose copies then pass for a source.
+- From reading: a small node may keep a wrong floor after its clock steps back, and steady backlog traffic may keep delaying a handoff's confirmation.
+- From reading: new archives skip an exhausted one, although it may have the only history.
+- From reading: a node with a slow clock may pass on a shifted publication time as known.
+
+## Release 0.2.2: cost
+
+c7fae0a (0.2.1) against 89dd9a4, alternately, three runs each, with the commands and the hardware of the 0.2.0 comparison below.
+
+| figure | before | after |
+| --- | --- | --- |
+| thousands of raw lines per CPU second | 376, 262, 324 | 347, 380, 328 |
+| detection at a vessel, median of 22 alerts, ms | 408, 408, 411 | 411, 409, 409 |
+| acknowledgement p99, ms | 5, 6, 6 | 6, 6, 6 |
+| median node, % of a core | 0.90, 0.90, 0.95 | 0.90, 1.00, 0.95 |
+| median node, MB | 26.3, 26.3, 26.3 | 26.5, 26.3, 26.4 |
+| a vessel's uplink under four attacks a second, kbit/s | 125, 126, 126 | 126, 123, 123 |
+
+HEAL_TABLE
+
+Flood backups cost traffic inside a site. Under a scanner, a node sent 54.1 packets a second instead of 51.3, against a limit of 54.8. An earlier
+run with a shorter warm-up exceeded its limit. With 100 flooding addresses, their collector sent 55 KB/s on the LAN, about 100 times as much.
+
+## Release 0.2.2: checks
+
+| check | build | result |
+| --- | --- | --- |
+| `cargo test` in a fresh clone, on 2 cores | c7fae0a | passes in 15 minutes, without the build |
+| an independent record of requests under random faults, five runs with about 230,000 events | c7fae0a | no inflated score, and no duplicate or lost alert. Four runs listed every required episode. The fifth missed 83, all with file inputs on full nodes, which the harness counted as acknowledged |
+| simulator, 500 `random` and 300 `extended` seeds | 89dd9a4 | no broken promise |
+| the 147 reproductions | 87c0616, before its rebase | 142 pass. `equal_access_lines` (T50), `rsyslog_restart` (T52) and `input_edge_cases` (J10) fail. The trigger of `expired_reupload` cannot fire. `expired_port_node` stopped in its setup, under `faketime`, and passed when run again |
+MORE_CHECKS
+
+Three testers, all models, tested 0.2.1, and seven more tested the fixes. TESTER_RESULT
 
 ## Release 0.2.1: cost
 
