@@ -4,7 +4,7 @@ Each `bug-*.md` file records one bug. The other files record design decisions an
 
 ## Bugs
 
-Of 350 entries, 283 are fixed, 56 partly fixed and 11 open. The README's
+Of 354 entries, 287 are fixed, 56 partly fixed and 11 open. The README's
 [known issues](../README.md#known-issues) say what a user still sees.
 
 - **Ids:** T was found by a tester, K was known in release 0.1, J and P were admitted in the journal or the documents, and U concerns
@@ -273,12 +273,16 @@ Of 350 entries, 283 are fixed, 56 partly fixed and 11 open. The README's
 | [T592](bug-T592-shipped-kubernetes-json-line.md) | a JSON line with Kubernetes' prefix has no fields through Beats or OTLP | W | fixed | `a_shipped_kubernetes_json_line_equals_the_line_in_its_file` | none known |
 | [T593](bug-T593-log-compressed-between-scans.md) | a log that is created and compressed while the node is down or paused is lost | L | fixed | `a_log_that_is_created_and_compressed_between_two_scans_is_read_once` | none known |
 | [T594](bug-T594-address-named-logs-stall-input.md) | rotating 1,000 logs that are named by address stalls the file input | H | fixed | `a_new_log_is_not_compared_at_offsets_beyond_its_length` | none known |
-| [T600](bug-T600-clock-step-stops-alerts.md) | after a corrected clock step, a site decides no episode without two hosts until the wrong date | L | fixed | `new_events_without_a_host_alert_after_the_clocks_of_all_sites_were_a_month_ahead` | none known |
+| [T600, T620](bug-T600-clock-step-stops-alerts.md) | after a corrected clock step, a site decides no episode without two hosts until the wrong date | L | fixed | `new_events_without_a_host_alert_after_the_clocks_of_all_sites_were_a_month_ahead` | a rebuilt index has the false alerts of [T602](bug-T602-emptied-node-forgets-expiry.md), as in 0.2.1 |
 | [T602](bug-T602-emptied-node-forgets-expiry.md) | a replaced disk forgets that a shorter period had expired the originals | W | open | fails: `an_emptied_node_takes_no_copy_for_a_source_in_the_time_that_had_expired` | none |
-| [T604](bug-T604-future-floor-stops-detection.md) | small nodes with a floor in the future decide no episode without hosts when cut off from the archives | P | open | none yet | none |
+| [T603](bug-T603-small-mirror-feeds-copies.md) | a ring owner raises false alerts from the feed of a mirror that has deleted history | W | fixed | `a_small_mirror_feeds_the_ring_no_copy_whose_original_it_has_deleted` | while a site's mirror lacks the history that the ring asks for, only that site decides its episodes without two hosts. A feed of a site without evidence takes one more checkpoint |
+| [T604](bug-T604-future-floor-stops-detection.md) | small nodes with a floor in the future decide no episode without hosts when cut off from the archives | P | open | fails: `a_cut_off_side_with_future_floors_detects_an_attack_without_hosts` | none |
 | [T609](bug-T609-short-pack-expires-evidence.md) | a pack with short timespans expires evidence that its rollback needs | L | fixed | `a_pack_with_shorter_timespans_expires_no_evidence_for_three_days` | after a pack shortens the longest timespan, the disk space is freed three days later. One more state value, `longest-horizon` |
 | [T610](bug-T610-returning-rule-evaluates-history.md) | a rule that returns evaluates the whole retention period | W | partly fixed | `a_rule_that_returns_evaluates_its_absence_and_no_earlier_episode`; fails: `a_rule_that_returns_evaluates_late_events_of_its_absence` | none known |
-| [T611](bug-T611-three-day-limit-restarts.md) | each publication restarts the three days in which a removed rule counts as rolled back | W | partly fixed | `a_rule_that_returns_after_weeks_raises_no_old_alert_although_the_pack_changed_meanwhile` | none known |
+| [T611](bug-T611-three-day-limit-restarts.md) | each publication restarts the three days in which a removed rule counts as rolled back | W | fixed | `a_rule_that_returns_after_weeks_raises_no_old_alert_although_the_pack_changed_meanwhile` | version 3 of an index's checkpoint, which no earlier release writes, also has the time of each removal |
+| [T612](bug-T612-restart-lists-deleted-alerts.md) | after a revocation, a node's restart lists its deleted alerts again | W | partly fixed | `a_start_does_not_report_the_deleted_alerts_of_a_revoked_source_again`; fails: `a_revocation_does_not_insert_a_deleted_alert_again` | none known |
+| [T630](bug-T630-original-overrides-pipeline.md) | raw JSON in `event.original` overrides the fields that Logstash has normalised | W | fixed | `the_original_json_of_a_pipeline_s_document_overrides_no_field` | as in 0.2.1, a Logstash pipeline must parse an application's JSON itself |
+| [T631](bug-T631-renamed-archive-is-read-again.md) | a log that is renamed and compressed under a name that is no known rotation is read again | W | fixed | `an_archive_without_a_rotated_name_is_read_after_its_known_content` | such an archive is compared with every checkpoint of its directory, in one more decompression |
 | [K1](bug-K1-copy-counts-twice.md) | a line counts twice if it arrives by two paths | W | fixed | `copies_through_files_relays_and_datagrams_count_once` | none known |
 | [K2](bug-K2-undated-copies.md) | undated or relayed lines count twice | W | fixed | `copies_through_files_relays_and_datagrams_count_once` | none known |
 | [K3](bug-K3-redundant-pair.md) | hosts behind a redundant pair of collectors never alert | W | fixed | `ten_hosts_behind_a_redundant_pair_are_two_sources` | none known |

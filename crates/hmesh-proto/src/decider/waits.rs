@@ -185,13 +185,12 @@ pub(super) fn may_have_deleted_copies(context: &Context, witness: &Witness) -> b
 }
 
 /// The same, because a site expires whole chunks, and so may keep a copy for longer than its original.
-/// Such an episode precedes that site's retention period, or a shorter one that it had before.
+/// Such an episode precedes that site's retention period.
 fn may_have_expired_copies(context: &Context, witness: &Witness) -> bool {
     let history = &context.logs.history;
     let is_expired = |fact: &Fact| {
         let site_retention_ms = history.site_retentions_ms.get(&SiteId(fact.source.site));
-        let is_own_site = context.is_own_site(SiteId(fact.source.site));
-        let retention_ms = match is_own_site {
+        let retention_ms = match context.is_own_site(SiteId(fact.source.site)) {
             true => context.config.get_retention_ms(),
             false => history
                 .retention_ms
@@ -200,7 +199,6 @@ fn may_have_expired_copies(context: &Context, witness: &Witness) -> bool {
         let horizon_ms = (context.rules.get_rule(fact.contribution.key.rule))
             .map_or(0, |rule| rule.horizon_ms());
         fact.contribution.time_ms < history.confirmed_ms.unwrap_or(0) - retention_ms - horizon_ms
-            || is_own_site && fact.contribution.time_ms < history.expired_ms
     };
     witness.facts.iter().any(is_expired) && !has_two_hosts(context, witness)
 }

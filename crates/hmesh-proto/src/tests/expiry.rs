@@ -396,10 +396,10 @@ fn stored_evidence_counts_again_after_a_restart_with_a_longer_retention_period()
 }
 
 /// Lets a shorter period delete the originals of surviving copies in `sites[0]`, and raises it again.
-fn expire_originals(sites: &[(&str, usize)], key: &Key, keeps_indexes: bool) -> Fleet {
+fn expire_originals(sites: &[(&str, usize)], key: &Key) -> Fleet {
     let mut fleet = Fleet::create(sites);
     for host in &fleet.hosts {
-        host.storage.lock_content().indexes = keeps_indexes.then(Default::default);
+        host.storage.lock_content().indexes = Some(Default::default());
     }
     fleet.start_hosts();
     fleet.submit_events(0, key, 0..3);
@@ -420,20 +420,20 @@ fn expire_originals(sites: &[(&str, usize)], key: &Key, keeps_indexes: bool) -> 
 #[test]
 fn copies_that_outlive_their_originals_are_no_second_source_under_a_longer_retention_period() {
     let key = build_key(SMALL_RULE, "target");
-    expire_originals(&[("port", 3)], &key, false);
+    expire_originals(&[("port", 3)], &key);
 }
 
 #[test]
 fn a_longer_retention_period_feeds_another_site_no_copy_without_its_original() {
     let key = build_key(SMALL_RULE, "target");
-    expire_originals(&[("port-a", 3), ("port-b", 1)], &key, true);
+    expire_originals(&[("port-a", 3), ("port-b", 1)], &key);
 }
 
 #[test]
 #[should_panic(expected = "the emptied node takes a copy for a second source")]
 fn an_emptied_node_takes_no_copy_for_a_source_in_the_time_that_had_expired() {
     let key = build_key(SMALL_RULE, "target");
-    let mut fleet = expire_originals(&[("port", 3)], &key, true);
+    let mut fleet = expire_originals(&[("port", 3)], &key);
     fleet.hosts[0].storage = MemoryStorage::default();
     fleet.restart_host(0);
     fleet.run_for(2 * REPAIR_MS);
@@ -447,7 +447,7 @@ fn an_emptied_node_takes_no_copy_for_a_source_in_the_time_that_had_expired() {
 #[should_panic(expected = "the surviving entries count nothing")]
 fn entries_that_survive_a_shorter_retention_period_count_although_it_deleted_others() {
     let key = build_key(SMALL_RULE, "target");
-    let mut fleet = expire_originals(&[("port", 3)], &key, true);
+    let mut fleet = expire_originals(&[("port", 3)], &key);
     let score = fleet.get_mesh(1).get_score(&key, START_MS + 10).unwrap();
     assert_eq!(score.score, 3.0, "the surviving entries count nothing");
 }
@@ -476,8 +476,17 @@ fn a_pack_with_shorter_timespans_expires_no_evidence_for_three_days() {
 
 #[test]
 fn new_events_without_a_host_alert_after_the_clocks_of_all_sites_were_a_month_ahead() {
+    expect_alert_after_clock_step(HOUR_MS);
+}
+
+#[test]
+fn new_events_without_a_host_alert_after_a_clock_step_has_expired_an_event_that_is_dated_ahead() {
+    expect_alert_after_clock_step(-8 * HOUR_MS);
+}
+
+fn expect_alert_after_clock_step(expired_age_ms: i64) {
     let mut fleet = Fleet::start(&[("port", 3)]);
-    fleet.submit_contributions(0, build_old_contributions(HOUR_MS));
+    fleet.submit_contributions(0, build_old_contributions(expired_age_ms));
     fleet.run_for(REPAIR_MS);
     for offset_ms in [30 * DAY_MS, 0] {
         (fleet.hosts.iter_mut()).for_each(|host| host.clock_offset_ms = offset_ms);
