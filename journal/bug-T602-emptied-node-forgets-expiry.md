@@ -5,9 +5,9 @@
 - Test: expected to fail: `crates/hmesh-proto/src/tests/expiry.rs`: `an_emptied_node_takes_no_copy_for_a_source_in_the_time_that_had_expired`
 - Rerun: `restored_copies_elsewhere:wiped` fails, also on 0.2.1
 - Cost: none
-- Remaining: after `retention_days` is raised, an emptied node can alert on one host's events from the time that had expired, if two collectors' partial copies have outlived the complete one
+- Remaining: after `retention_days` is raised, a node with an empty disk or a rebuilt index can alert on one host's events from the time that had expired, if two collectors' partial copies have outlived the complete one
 
-The guard of [T571](bug-T571-restored-copies.md) is a value in each node's own state. An emptied node copies the surviving entries from its peers, but not that value.
+Such a node indexes every entry that has survived, and nothing tells it that their originals had expired.
 
-Sending the value to the site's members was not tried. It would let one node's wrong clock, or a compromised node, stop every decision of its site that lacks two hosts,
-as the local value did in T600.
+The first fix of [T571](bug-T571-restored-copies.md) required two hosts below a stored time. That covered a rebuilt index but no empty disk, and after a wrong clock it stopped
+live detection ([T600, T620](bug-T600-clock-step-stops-alerts.md)), so it was undone. Sending that time to the site's members was not tried. It would spread the same fault.

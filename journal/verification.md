@@ -11,6 +11,10 @@
 - Parsing an OTLP request takes time in proportion to its resource's size times its records: 8.1 s for 728 KB. Other senders waited at most 66 ms.
 - Two alerts were about 55 s late during a console's refill, on a saturated host.
 - One production run had one false alert of one host, which a split port decided 43 s after the heal (T76). It was not traced.
+- With `nocreate` and `compress`, two logs were doubled in one run with changes of time zone.
+- With `hmesh parse`, an application's `message` of the form `TIME stdout F {…}` overrides the application's own fields.
+- From reading: a node that is no archive may answer scores with 503 for a day, if a refill has evidence below its floor.
+- From reading: after an upgrade, a false verdict from the quarantine may return as an unverified alert if its rule has been removed.
 - From reading: a mirror with a shorter retention period than its vessel may name originals as expired, whose copies then pass for a source.
 - From reading: a small node may keep a wrong floor after its clock steps back, and steady backlog traffic may keep delaying a handoff's confirmation.
 - From reading: new archives skip an exhausted one, although it may have the only history.
@@ -29,7 +33,17 @@ c7fae0a (0.2.1) against 89dd9a4, alternately, three runs each, with the commands
 | median node, MB | 26.3, 26.3, 26.3 | 26.5, 26.3, 26.4 |
 | a vessel's uplink under four attacks a second, kbit/s | 125, 126, 126 | 126, 123, 123 |
 
-HEAL_TABLE
+The same for 0f5083b, with `hmesh bench heal --topology 1000 --duration-s 100 --seed 7`, on a host with other tenants. No run had a missed, false or duplicate alert among 398.
+Later commits were not timed.
+
+| figure | before | after |
+| --- | --- | --- |
+| last of 113 late alerts, s | 4.0, 5.5, 4.7 | 5.2, 4.6, 4.1 |
+| detection p99, ms | 564, 583, 491 | 506, 492, 545 |
+| acknowledgement p99, ms | 37, 76, 32 | 44, 27, 24 |
+| slowest acknowledgement, ms | 1,458, 1,727, 1,294 | 1,764, 1,635, 1,226 |
+| median node, % of a core | 1.08, 1.15, 1.03 | 1.17, 1.03, 1.05 |
+| thousands of raw lines per CPU second | 385, 208, 302 | 278, 244, 326 |
 
 Flood backups cost traffic inside a site. Under a scanner, a node sent 54.1 packets a second instead of 51.3, against a limit of 54.8. An earlier
 run with a shorter warm-up exceeded its limit. With 100 flooding addresses, their collector sent 55 KB/s on the LAN, about 100 times as much.
@@ -42,9 +56,11 @@ run with a shorter warm-up exceeded its limit. With 100 flooding addresses, thei
 | an independent record of requests under random faults, five runs with about 230,000 events | c7fae0a | no inflated score, and no duplicate or lost alert. Four runs listed every required episode. The fifth missed 83, all with file inputs on full nodes, which the harness counted as acknowledged |
 | simulator, 500 `random` and 300 `extended` seeds | 89dd9a4 | no broken promise |
 | the 147 reproductions | 87c0616, before its rebase | 142 pass. `equal_access_lines` (T50), `rsyslog_restart` (T52) and `input_edge_cases` (J10) fail. The trigger of `expired_reupload` cannot fire. `expired_port_node` stopped in its setup, under `faketime`, and passed when run again |
-MORE_CHECKS
+| the same | 0f5083b | 143 pass. The same three fail, and the trigger of `expired_reupload` cannot fire |
+| an independent record of requests: 32 nodes, 360 s, 39,345 events and 53 faults | 0f5083b | all 2,232 required episodes listed, and no score inflated. Flags: 76 of 3,752 checks of sources, all within P1's exceptions for copies; one low score 0.4 s after a resume; and 2 of 27,494 requests without a reply, probably on stale connections |
+| the same during an upgrade from 0.2.1, node by node: 16 nodes and 40,332 events | 0f5083b | all 2,303 required episodes listed. 17 of 3,321 checks of sources were flagged, all for floods without a host |
 
-Three testers, all models, tested 0.2.1, and seven more tested the fixes. TESTER_RESULT
+Three testers, all models, tested 0.2.1, and eight more tested the fixes. TESTER_RESULT
 
 ## Release 0.2.1: cost
 

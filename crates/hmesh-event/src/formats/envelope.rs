@@ -23,7 +23,6 @@ const TIME_FIELDS: &[&str] = &[
     "date",
     "EventTime",
     "TimeCreated",
-    OBSERVED_TIME_FIELD,
 ];
 /// Where syslog-ng puts the time of its `MESSAGE`. Only `DATE` lacks the year and zone.
 const SYSLOG_NG_TIME_FIELDS: &[&str] = &["ISODATE", "DATE"];
@@ -240,10 +239,12 @@ pub(super) fn parse_embedded_document<'a>(
 /// Returns the first of [`TIME_FIELDS`] that is long enough for a timestamp, as a duration is not, or
 /// else syslog-ng's time.
 fn find_timestamp<'a>(record: &Record<'a>) -> &'a str {
-    TIME_FIELDS
-        .iter()
-        .map(|name| record.get(name))
-        .find(|value| take_before(value, ".").len() >= 10 || is_time_with_exponent(value))
+    let is_exact = |value: &&str| take_before(value, ".").len() >= 10;
+    let values = TIME_FIELDS.iter().map(|name| record.get(name));
+    // A time with an exponent may be rounded, so it precedes only the time of receipt.
+    (values.clone().find(is_exact))
+        .or_else(|| values.clone().find(|value| is_time_with_exponent(value)))
+        .or_else(|| Some(record.get(OBSERVED_TIME_FIELD)).filter(is_exact))
         .unwrap_or_else(|| match record.get("MESSAGE") {
             "" => "",
             _ => record.get_any(SYSLOG_NG_TIME_FIELDS),

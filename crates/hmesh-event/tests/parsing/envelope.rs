@@ -344,6 +344,14 @@ fn text_after_a_timestamp_and_two_words_selects_no_format() {
 }
 
 #[test]
+fn a_rounded_time_with_an_exponent_overrides_no_other_time() {
+    for name in ["time", "timestamp", "date"] {
+        let line = format!(r#"{{"ts":1.79952e+09,"{name}":"2027-01-08T09:59:00Z"}}"#);
+        assert_fields(&line, json!({"@timestamp": "2027-01-08T09:59:00.000Z"}));
+    }
+}
+
+#[test]
 fn a_time_field_may_have_an_exponent() {
     let parse_time = |number: &str| {
         let line = format!(r#"{{"ts":{number},"msg":"denied"}}"#);
