@@ -18,6 +18,12 @@ static LIMIT: LazyLock<u64> = LazyLock::new(|| {
 });
 static USED_COUNT: AtomicU64 = AtomicU64::new(0);
 
+#[cfg(test)]
+thread_local! {
+    /// The number of further permits that this thread may hold. Parallel tests share `USED_COUNT`.
+    pub static FREE_PERMIT_COUNT: std::cell::Cell<i64> = const { std::cell::Cell::new(1 << 32) };
+}
+
 /// Raises the soft limit to the hard limit. Call it before the first [`DescriptorPermit::acquire`].
 pub fn raise_descriptor_limit() -> io::Result<()> {
     let mut limit = getrlimit(Resource::Nofile);
@@ -42,6 +48,10 @@ impl DescriptorPermit {
             DescriptorUse::Http => *LIMIT / 8 * 7,
         };
         let (used_count, permit) = (USED_COUNT.fetch_add(1, Relaxed), Self(()));
+        #[cfg(test)]
+        if FREE_PERMIT_COUNT.replace(FREE_PERMIT_COUNT.get() - 1) <= 0 {
+            return Err(io::Error::other("FREE_PERMIT_COUNT is 0"));
+        }
         if used_count >= max_count {
             return Err(io::Error::other(format!(
                 "{used_count} connections and files are open, and the descriptor limit is {}",
@@ -55,5 +65,7 @@ impl DescriptorPermit {
 impl Drop for DescriptorPermit {
     fn drop(&mut self) {
         USED_COUNT.fetch_sub(1, Relaxed);
+        #[cfg(test)]
+        FREE_PERMIT_COUNT.set(FREE_PERMIT_COUNT.get() + 1);
     }
 }

@@ -1,10 +1,11 @@
 //! The bytes of a log file, which rotation may have compressed.
 
 use std::fs::{File, Metadata};
-use std::io::{self, Read, Seek};
+use std::io::{self, Read};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
 
 use crate::descriptors::{DescriptorPermit, DescriptorUse};
 
@@ -13,9 +14,9 @@ const COMPRESSED_PREFIXES: [&[u8; 3]; 4] = [b"\x1f\x8b\x08", b"\x28\xb5\x2f", b"
 
 /// An open file.
 pub struct Content {
-    file: File,
+    file: Arc<File>,
     decompression: Option<Decompression>,
-    _permit: DescriptorPermit,
+    permit: Arc<DescriptorPermit>,
 }
 
 struct Decompression {
@@ -26,24 +27,37 @@ struct Decompression {
     window: Vec<u8>,
 }
 
+/// Reads a shared descriptor at an offset of its own.
+struct FileCursor {
+    file: Arc<File>,
+    offset: u64,
+}
+
+impl Read for FileCursor {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = self.file.read_at(buffer, self.offset)?;
+        self.offset += length as u64;
+        Ok(length)
+    }
+}
+
 impl Content {
     pub fn open(path: &Path) -> io::Result<Self> {
         let permit = DescriptorPermit::acquire(DescriptorUse::Input)?;
-        Self::from_file(File::open(path)?, permit)
+        Self::from_file(Arc::new(File::open(path)?), Arc::new(permit))
     }
 
-    /// Opens the same file again, even if it has been renamed or deleted. A compressed file has one
-    /// position for both, so `self` must be rewound before its next read.
+    /// Opens the same file again, even if it has been renamed or deleted. Both share one
+    /// descriptor, so this succeeds when no permit is free.
     pub fn reopen(&self) -> io::Result<Self> {
-        let permit = DescriptorPermit::acquire(DescriptorUse::Input)?;
-        Self::from_file(self.file.try_clone()?, permit)
+        Self::from_file(self.file.clone(), self.permit.clone())
     }
 
-    fn from_file(file: File, permit: DescriptorPermit) -> io::Result<Self> {
+    fn from_file(file: Arc<File>, permit: Arc<DescriptorPermit>) -> io::Result<Self> {
         let mut content = Self {
             file,
             decompression: None,
-            _permit: permit,
+            permit,
         };
         content.rewind()?;
         Ok(content)
@@ -56,9 +70,12 @@ impl Content {
         if self.file.read_at(&mut prefix, 0)? == prefix.len()
             && COMPRESSED_PREFIXES.contains(&&prefix)
         {
-            self.file.rewind()?;
+            let cursor = FileCursor {
+                file: self.file.clone(),
+                offset: 0,
+            };
             self.decompression = Some(Decompression {
-                decoder: Box::new(hmesh_event::decompress_stream(self.file.try_clone()?)?),
+                decoder: Box::new(hmesh_event::decompress_stream(cursor)?),
                 position: 0,
                 window: Vec::new(),
             });

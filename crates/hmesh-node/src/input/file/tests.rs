@@ -5,8 +5,10 @@ use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
+use super::content::Content;
 use super::follower::Follower;
 use super::reader::{CommittedOffset, LineSink};
+use crate::descriptors::FREE_PERMIT_COUNT;
 
 /// Records its input. Only text that contains `!` is evidence.
 #[derive(Clone, Default)]
@@ -938,4 +940,47 @@ fn an_archive_without_a_rotated_name_is_read_after_its_known_content() {
             assert_eq!(fixture.poll_after(1), "", "{name} {is_restarted}");
         }
     }
+}
+
+#[test]
+fn an_archive_that_takes_the_last_descriptor_permit_is_read_and_closed() {
+    let mut fixture = Fixture::new();
+    FREE_PERMIT_COUNT.set(1);
+    fixture.append_text("a.log", "two\n");
+    fs::rename(fixture.get_path("a.log"), fixture.get_path("a.log.1")).unwrap();
+    fs::copy(fixture.get_path("a.log.1"), fixture.get_path("a.log")).unwrap();
+    fixture.compress_log("a.log.1.gz");
+    fs::remove_file(fixture.get_path("a.log.1")).unwrap();
+    assert_eq!(fixture.poll_after(1), "two\n");
+    assert_eq!(FREE_PERMIT_COUNT.get(), 0);
+    // The deleted file is closed, and the next poll gives its permit to the archive.
+    assert_eq!(fixture.poll_after(400) + &fixture.poll_after(1), "");
+    fixture.append_text("b.log", "three\n");
+    assert_eq!(fixture.poll_after(1), "three\n");
+}
+
+#[test]
+fn a_compressed_file_uses_one_descriptor() {
+    let fixture = Fixture::new();
+    fixture.compress_log("a.log.1.gz");
+    let path = fixture.get_path("a.log.1.gz").canonicalize().unwrap();
+    let mut content = Content::open(&path).unwrap().reopen().unwrap();
+    let descriptor_count = (fs::read_dir("/proc/self/fd").unwrap().flatten())
+        .filter(|entry| fs::read_link(entry.path()).is_ok_and(|target| target == path))
+        .count();
+    assert_eq!(descriptor_count, 1);
+    assert_eq!(content.read_range(0..10).unwrap(), b"one\n");
+}
+
+#[test]
+#[should_panic(expected = "the archive's known lines were read again")]
+fn an_archive_named_as_a_rotation_of_another_log_is_read_after_its_known_content() {
+    let mut fixture = Fixture::new();
+    let path = fixture.get_path("old-20270109.log");
+    fs::rename(fixture.get_path("a.log"), &path).unwrap();
+    fs::copy(&path, fixture.get_path("a.log")).unwrap();
+    fixture.compress_log("old-20270109.log.gz");
+    fs::remove_file(path).unwrap();
+    let text = fixture.poll_after(1) + &fixture.poll_after(400);
+    assert_eq!(text, "", "the archive's known lines were read again");
 }
