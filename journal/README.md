@@ -4,7 +4,7 @@ Each `bug-*.md` file records one bug. The other files record design decisions an
 
 ## Bugs
 
-Of 354 entries, 287 are fixed, 56 partly fixed and 11 open. The README's
+Of 357 entries, 289 are fixed, 57 partly fixed and 11 open. The README's
 [known issues](../README.md#known-issues) say what a user still sees.
 
 - **Ids:** T was found by a tester, K was known in release 0.1, J and P were admitted in the journal or the documents, and U concerns
@@ -263,7 +263,7 @@ Of 354 entries, 287 are fixed, 56 partly fixed and 11 open. The README's
 | [T561](bug-T561-send-stops-at-gateway-errors.md) | `hmesh send` does not retry 502 or 504 | P | fixed | `the_gateway_errors_of_a_proxy_are_retried` | none known |
 | [T562](bug-T562-entity-pages-end-early.md) | the pages of an entity end early if a key's share of the budget is below `limit` | W | fixed | `a_page_of_events_is_filled_beyond_the_limit_of_facts` | a holder may read up to 49,152 more facts of a key to fill a page. No format change |
 | [T570](bug-T570-summary-of-withheld-events.md) | a repeat summary of withheld events makes one host two sources | W | fixed | `a_repeat_summary_of_withheld_events_is_no_second_source` | a flood again hides a second host of its site with the same first label, as in 0.2.1 |
-| [T571, T601](bug-T571-restored-copies.md) | after `retention_days` is raised, copies that outlived their originals raise false alerts | W | fixed | `copies_that_outlive_their_originals_are_no_second_source_under_a_longer_retention_period` | one more state value. In the time that a shorter period had expired, a site decides only episodes with two hosts |
+| [T571, T601](bug-T571-restored-copies.md) | after `retention_days` is raised, copies that outlived their originals raise false alerts | W | fixed | `copies_that_outlive_their_originals_are_no_second_source_under_a_longer_retention_period` | one more state value. T494 is only partly fixed |
 | [T572](bug-T572-backup-limit-undoes-thinning.md) | above 2 MiB of unreleased entries, a flood is no longer thinned | P | fixed | `a_flood_above_the_backup_limit_is_thinned_and_a_smaller_one_is_backed_up` | entries beyond the limit have no backup, so [T270](bug-T270-disk-loss-during-a-flood.md) is only partly fixed |
 | [T580](bug-T580-slow-pack-transfer.md) | a pack that takes over a minute to cross an uplink makes live alerts `retroactive` | L | fixed | `an_episode_during_a_slow_transfer_of_its_pack_is_not_retroactive` | none known |
 | [T581](bug-T581-syslog-output-stays-in-long-hold.md) | after one slow delivery, a syslog output behind a proxy with an idle timeout under 4 s confirms nothing | H | fixed | `a_proxy_with_a_short_idle_timeout_ends_the_long_hold` | behind such a proxy, the batch of a slow delivery arrives again (twice in all, in the check) |
@@ -282,7 +282,10 @@ Of 354 entries, 287 are fixed, 56 partly fixed and 11 open. The README's
 | [T611](bug-T611-three-day-limit-restarts.md) | each publication restarts the three days in which a removed rule counts as rolled back | W | fixed | `a_rule_that_returns_after_weeks_raises_no_old_alert_although_the_pack_changed_meanwhile` | version 3 of an index's checkpoint, which no earlier release writes, also has the time of each removal |
 | [T612](bug-T612-restart-lists-deleted-alerts.md) | after a revocation, a node's restart lists its deleted alerts again | W | partly fixed | `a_start_does_not_report_the_deleted_alerts_of_a_revoked_source_again`; fails: `a_revocation_does_not_insert_a_deleted_alert_again` | none known |
 | [T630](bug-T630-original-overrides-pipeline.md) | raw JSON in `event.original` overrides the fields that Logstash has normalised | W | fixed | `the_original_json_of_a_pipeline_s_document_overrides_no_field` | as in 0.2.1, a Logstash pipeline must parse an application's JSON itself |
-| [T631](bug-T631-renamed-archive-is-read-again.md) | a log that is renamed and compressed under a name that is no known rotation is read again | W | fixed | `an_archive_without_a_rotated_name_is_read_after_its_known_content` | such an archive is compared with every checkpoint of its directory, in one more decompression |
+| [T631](bug-T631-renamed-archive-is-read-again.md) | a log that is renamed and compressed under a name that is no known rotation is read again | W | partly fixed | `an_archive_without_a_rotated_name_is_read_after_its_known_content`; fails: `an_archive_named_as_a_rotation_of_another_log_is_read_after_its_known_content` | such an archive is compared with every checkpoint of its directory, in one more decompression |
+| [T632](bug-T632-pending-archives-hold-descriptors.md) | after a rotation over the descriptor budget, pending archives hold the descriptors, and no new file is opened | H | fixed | `an_archive_that_takes_the_last_descriptor_permit_is_read_and_closed` | none known |
+| [T640](bug-T640-partial-feed-hides-episode.md) | a ring owner that waits for a partial feed misses an episode of a vessel and a port | L | fixed | `copies_from_a_small_mirror_hide_no_episode_with_later_events_of_the_port` | none known |
+| [T641](bug-T641-renamed-archives-stall-input.md) | renaming and compressing 1,000 logs of one directory stalls the file input | P | fixed | none in CI, since only a timed test shows it | none known |
 | [K1](bug-K1-copy-counts-twice.md) | a line counts twice if it arrives by two paths | W | fixed | `copies_through_files_relays_and_datagrams_count_once` | none known |
 | [K2](bug-K2-undated-copies.md) | undated or relayed lines count twice | W | fixed | `copies_through_files_relays_and_datagrams_count_once` | none known |
 | [K3](bug-K3-redundant-pair.md) | hosts behind a redundant pair of collectors never alert | W | fixed | `ten_hosts_behind_a_redundant_pair_are_two_sources` | none known |

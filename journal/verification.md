@@ -60,7 +60,8 @@ run with a shorter warm-up exceeded its limit. With 100 flooding addresses, thei
 | an independent record of requests: 32 nodes, 360 s, 39,345 events and 53 faults | 0f5083b | all 2,232 required episodes listed, and no score inflated. Flags: 76 of 3,752 checks of sources, all within P1's exceptions for copies; one low score 0.4 s after a resume; and 2 of 27,494 requests without a reply, probably on stale connections |
 | the same during an upgrade from 0.2.1, node by node: 16 nodes and 40,332 events | 0f5083b | all 2,303 required episodes listed. 17 of 3,321 checks of sources were flagged, all for floods without a host |
 
-Three testers, all models, tested 0.2.1, and eight more tested the fixes. TESTER_RESULT
+Three testers, all models, tested 0.2.1, and eight more tested the fixes. Each found new bugs, most of the later ones caused by fixes, so more are likely.
+No tester tried the fixes of T620, T632, T640 and T641.
 
 ## Release 0.2.1: cost
 

@@ -526,7 +526,9 @@ impl Decider {
             witness = recent;
         }
         for _ in 0..MAX_LATER_SEARCHES {
-            if !may_lack_copies(context, replicas, *tier, &witness) {
+            if !may_lack_copies(context, replicas, *tier, &witness)
+                && !may_lack_mirrored_copies(context, ring, &witness)
+            {
                 break;
             }
             let later = evaluate_visible(context, replicas, ring, *tier, |engine, is_visible| {

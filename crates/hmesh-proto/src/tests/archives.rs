@@ -408,6 +408,20 @@ fn a_small_mirror_feeds_the_ring_a_late_event_that_completes_an_episode_of_the_p
 }
 
 #[test]
+fn copies_from_a_small_mirror_hide_no_episode_with_later_events_of_the_port() {
+    let [first, second] = VESSEL_HOSTS;
+    let mut fleet = start_fleet_with_small_mirror();
+    let key = build_key(SMALL_RULE, "target");
+    fleet.submit_events(first, &key, 0..2);
+    overfill_small_mirror(&mut fleet);
+    fleet.submit_events(second, &key, 0..2);
+    fleet.submit_events(first, &key, 2..3);
+    fleet.run_for(TIMELY_MS);
+    fleet.submit_events(0, &key, 3..6);
+    fleet.expect_alert(&key, REPAIR_MS);
+}
+
+#[test]
 fn a_small_mirror_causes_no_false_alert_with_copies_that_name_one_host() {
     let [first, second] = VESSEL_HOSTS;
     let mut fleet = start_fleet_with_small_mirror();

@@ -557,7 +557,10 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
                 if reader.checkpoint.offset <= max_offset {
                     checkpoints.push(reader.checkpoint.clone());
                 }
-                checkpoints.extend(reader.list_recent_checkpoints(max_offset));
+                // Only a copy of a truncated log can end before the last checkpoint.
+                if is_related(&reader.checkpoint) {
+                    checkpoints.extend(reader.list_recent_checkpoints(max_offset));
+                }
             }
             // Nothing truncates a rotation, so its reader will reach its end.
             if is_compressed
