@@ -2,7 +2,7 @@
 - Class: W
 - State: open
 - Found by: a tester of the fixes, a model
-- Test: expected to fail: `crates/hmesh-proto/src/tests/expiry.rs`: `an_emptied_node_takes_no_copy_for_a_source_in_the_time_that_had_expired`
+- Test: expected to fail: `crates/hmesh-proto/src/tests/expiry.rs`: `an_emptied_node_takes_no_copy_for_a_source_in_the_time_that_had_expired`, `a_rebuilt_index_takes_no_copy_for_a_source_in_the_time_that_had_expired`
 - Rerun: `restored_copies_elsewhere:wiped` fails, also on 0.2.1
 - Cost: none
 - Remaining: after `retention_days` is raised, a node with an empty disk or a rebuilt index can alert on one host's events from the time that had expired, if two collectors' partial copies have outlived the complete one

@@ -15,6 +15,7 @@
 - With `hmesh parse`, an application's `message` of the form `TIME stdout F {…}` overrides the application's own fields.
 - From reading: a node that is no archive may answer scores with 503 for a day, if a refill has evidence below its floor.
 - From reading: after an upgrade, a false verdict from the quarantine may return as an unverified alert if its rule has been removed.
+- From reading: while a vessel is split internally and its mirror lacks history, nobody may decide its episodes without two hosts.
 - From reading: a mirror with a shorter retention period than its vessel may name originals as expired, whose copies then pass for a source.
 - From reading: a small node may keep a wrong floor after its clock steps back, and steady backlog traffic may keep delaying a handoff's confirmation.
 - From reading: new archives skip an exhausted one, although it may have the only history.

@@ -444,6 +444,19 @@ fn an_emptied_node_takes_no_copy_for_a_source_in_the_time_that_had_expired() {
 }
 
 #[test]
+#[should_panic(expected = "a rebuilt index takes a copy for a second source")]
+fn a_rebuilt_index_takes_no_copy_for_a_source_in_the_time_that_had_expired() {
+    let key = build_key(SMALL_RULE, "target");
+    let mut fleet = expire_originals(&[("port", 3)], &key);
+    (fleet.hosts.iter()).for_each(|host| host.storage.lock_content().indexes = None);
+    restart_fleet_after(&mut fleet, 0);
+    assert!(
+        fleet.list_alerts(fleet.console, &key).is_empty(),
+        "a rebuilt index takes a copy for a second source"
+    );
+}
+
+#[test]
 #[should_panic(expected = "the surviving entries count nothing")]
 fn entries_that_survive_a_shorter_retention_period_count_although_it_deleted_others() {
     let key = build_key(SMALL_RULE, "target");
