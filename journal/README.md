@@ -4,7 +4,7 @@ Each `bug-*.md` file records one bug. The other files record design decisions an
 
 ## Bugs
 
-Of 357 entries, 289 are fixed, 57 partly fixed and 11 open. The README's
+Of 358 entries, 290 are fixed, 57 partly fixed and 11 open. The README's
 [known issues](../README.md#known-issues) say what a user still sees.
 
 - **Ids:** T was found by a tester, K was known in release 0.1, J and P were admitted in the journal or the documents, and U concerns
@@ -286,6 +286,7 @@ Of 357 entries, 289 are fixed, 57 partly fixed and 11 open. The README's
 | [T632](bug-T632-pending-archives-hold-descriptors.md) | after a rotation over the descriptor budget, pending archives hold the descriptors, and no new file is opened | H | fixed | `an_archive_that_takes_the_last_descriptor_permit_is_read_and_closed` | none known |
 | [T640](bug-T640-partial-feed-hides-episode.md) | a ring owner that waits for a partial feed misses an episode of a vessel and a port | L | fixed | `copies_from_a_small_mirror_hide_no_episode_with_later_events_of_the_port` | none known |
 | [T641](bug-T641-renamed-archives-stall-input.md) | renaming and compressing 1,000 logs of one directory stalls the file input | P | fixed | none in CI, since only a timed test shows it | none known |
+| [T650](bug-T650-late-reply-undoes-move.md) | a late reply for the previous incident undoes a move on the analysts' page | P | fixed | `crates/hmesh-alerts/web/tests/triage.test.js`: "a late reply for the previous incident does not undo a move" | none known |
 | [K1](bug-K1-copy-counts-twice.md) | a line counts twice if it arrives by two paths | W | fixed | `copies_through_files_relays_and_datagrams_count_once` | none known |
 | [K2](bug-K2-undated-copies.md) | undated or relayed lines count twice | W | fixed | `copies_through_files_relays_and_datagrams_count_once` | none known |
 | [K3](bug-K3-redundant-pair.md) | hosts behind a redundant pair of collectors never alert | W | fixed | `ten_hosts_behind_a_redundant_pair_are_two_sources` | none known |

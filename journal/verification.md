@@ -9,6 +9,7 @@
 - Once, a small node's score omitted its own event 0.5 s after the acknowledgement.
 - With the built-in pack, 250 brute-forcing addresses at one collector were not thinned.
 - Parsing an OTLP request takes time in proportion to its resource's size times its records: 8.1 s for 728 KB. Other senders waited at most 66 ms.
+- On a saturated machine, the browser test of a double click once saw no change of state. The cause is unknown.
 - Two alerts were about 55 s late during a console's refill, on a saturated host.
 - One production run had one false alert of one host, which a split port decided 43 s after the heal (T76). It was not traced.
 - With `nocreate` and `compress`, two logs were doubled in one run with changes of time zone.
@@ -62,7 +63,7 @@ run with a shorter warm-up exceeded its limit. With 100 flooding addresses, thei
 | the same during an upgrade from 0.2.1, node by node: 16 nodes and 40,332 events | 0f5083b | all 2,303 required episodes listed. 17 of 3,321 checks of sources were flagged, all for floods without a host |
 
 Three testers, all models, tested 0.2.1, and eight more tested the fixes. Each found new bugs, most of the later ones caused by fixes, so more are likely.
-No tester tried the fixes of T620, T632, T640 and T641.
+No tester tried the fixes of T620, T632, T640, T641 and T650.
 
 ## Release 0.2.1: cost
 

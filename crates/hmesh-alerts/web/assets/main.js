@@ -66,8 +66,14 @@ function showRoute() {
   viewController.abort();
   const { signal } = (viewController = new AbortController());
   detailPane?.close();
+  let shownId = route.id;
   detailPane = route.id
-    ? new DetailPane(route.id, users, (incident) => listPane.selectIncident(incident))
+    ? new DetailPane(route.id, users, (incident) => {
+        // The route may have changed before its `hashchange` event has closed this pane.
+        if (getRoute().id !== shownId) return;
+        shownId = incident.stable_id;
+        listPane.selectIncident(incident);
+      })
     : undefined;
   updateContent(
     "detail-pane",

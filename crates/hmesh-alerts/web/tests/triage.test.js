@@ -123,6 +123,25 @@ test("filters survive a reload, and a few keys triage an incident", async () => 
   await findIncident("user29").getByText("acknowledged").waitFor();
 });
 
+test("a late reply for the previous incident does not undo a move", async () => {
+  let releaseReplies;
+  const released = new Promise((resolve) => (releaseReplies = resolve));
+  await page.addInitScript(
+    `addEventListener("hashchange", (event) => window.isHashChangeHeld && event.stopImmediatePropagation())`,
+  );
+  await page.route("**/v1/incidents/*", (route) => released.then(() => route.continue()));
+  await page.reload();
+  await findIncident("user28").waitFor();
+  // The reply arrives after the key and before its `hashchange` event.
+  await page.evaluate("window.isHashChangeHeld = true");
+  await page.keyboard.type("j");
+  releaseReplies();
+  await page.getByRole("heading", { name: "user29" }).waitFor();
+  await page.evaluate(`window.isHashChangeHeld = false; dispatchEvent(new Event("hashchange"))`);
+  await page.getByRole("heading", { name: "user28" }).waitFor();
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
 test("a bulk close closes the selected incidents", async () => {
   await clickButton("Select all");
   await page.getByLabel("Select user25").uncheck();
