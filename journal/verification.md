@@ -9,7 +9,6 @@
 - Once, a small node's score omitted its own event 0.5 s after the acknowledgement.
 - With the built-in pack, 250 brute-forcing addresses at one collector were not thinned.
 - Parsing an OTLP request takes time in proportion to its resource's size times its records: 8.1 s for 728 KB. Other senders waited at most 66 ms.
-- On a saturated machine, the browser test of a double click once saw no change of state. The cause is unknown.
 - Two alerts were about 55 s late during a console's refill, on a saturated host.
 - One production run had one false alert of one host, which a split port decided 43 s after the heal (T76). It was not traced.
 - With `nocreate` and `compress`, two logs were doubled in one run with changes of time zone.

@@ -38,6 +38,8 @@ test("an analyst's actions appear in the history, and a reader's are refused", a
   await sendGuesses("backup");
   await cluster.waitForServer("console");
   await signIn(getToken("kim"));
+  // The warning about disconnected sites moves the page when it ends, also during a double click.
+  await page.locator("#site-count", { hasText: "4/4" }).waitFor();
   await openIncident("backup");
   await page.getByLabel("Note").fill("Called the vessel");
   await page.getByLabel("Assigned to").selectOption("lee");
