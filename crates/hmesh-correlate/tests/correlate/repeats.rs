@@ -152,9 +152,10 @@ fn full_copies_add_nothing_to_an_earlier_repeat_summary() {
     let full = Vec::from_iter((0..6).map(format_failure));
     let reduced = [format_failure(0), format_summary(5, 5)];
     assert_eq!(compute_score(&[&full, &reduced], false).score, 6.0);
+    let score = compute_score(&[&reduced, &full], false).score;
+    assert!((6.0..=11.0).contains(&score), "score={score}");
     assert_eq!(
-        compute_score(&[&reduced, &full], false).score,
-        6.0,
+        score, 6.0,
         "a repeat summary and its later full copies count twice"
     );
 }
@@ -234,9 +235,10 @@ fn a_repeat_summary_takes_no_events_of_another_host_whose_first_line_shares_its_
         compute_score(&[&full, &reduced], false).score
     };
     assert_eq!(count_events(["ftp-1 ", "ftp-2 "]), 11.0);
+    let score = count_events(["ftp.dmz.example ", "ftp.ot.example "]);
+    assert!((6.0..=11.0).contains(&score), "score={score}");
     assert_eq!(
-        count_events(["ftp.dmz.example ", "ftp.ot.example "]),
-        11.0,
+        score, 11.0,
         "a summary takes the events of another node's host with its first label"
     );
 }

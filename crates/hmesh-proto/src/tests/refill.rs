@@ -336,8 +336,10 @@ fn an_emptied_vessel_without_an_uplink_serves_no_partial_score() {
     wipe_hosts(&mut fleet, VESSEL);
     fleet.run_for(REPAIR_MS);
     let reply = fleet.get_mesh(1).get_score(&key, START_MS + 9);
+    let score = reply.map(|reply| reply.score);
+    assert!(score <= Some(2.0), "score={score:?}");
     assert!(
-        reply.is_none_or(|reply| reply.score == 2.0),
+        score.is_none_or(|score| score == 2.0),
         "the score omits the evidence at the mirrors"
     );
 }

@@ -173,24 +173,37 @@ fn a_port_that_is_retired_while_cut_off_delivers_its_alerts_and_evidence() {
 
 /// A known bug: nothing but its writer's signature supports an evaluation.
 #[test]
-#[should_panic(expected = "the condition is false after 30000 ms")]
+#[should_panic(expected = "a false settlement hides the episode")]
 fn a_false_settlement_of_one_shore_node_hides_no_late_episode() {
-    let mut fleet = Fleet::start(&[("port-a", 3), ("port-b", 1)]);
-    let (key, compromised) = (build_key(SMALL_RULE, "target"), 2);
-    fleet.submit_events(3, &key, 0..2);
-    wait_for_settlement(&mut fleet, 3);
-    fleet.run_for(TIMELY_MS);
-    restart_fleet_after(&mut fleet, DAY_MS);
-    let piece = sign_events(&fleet.get_credentials(0), &key, 2..3);
-    let (site, settled) = (piece.chunk.log.site, [(piece.chunk.log, 0..1)]);
-    fleet.apply_input(compromised, |mesh, _| {
-        let shore_sites = mesh.context.directory.list_shore_sites();
-        let settled = settled.into_iter().collect();
-        (mesh.replicas).append_evaluation(&mut mesh.context, site, &settled, START_MS, shore_sites)
-    });
-    fleet.run_for(TIMELY_MS);
-    fleet.inject_piece(compromised, 0, &piece);
-    fleet.expect_alert(&key, 30_000);
+    let has_alert = |is_compromised: bool| {
+        let mut fleet = Fleet::start(&[("port-a", 3), ("port-b", 1)]);
+        let (key, compromised) = (build_key(SMALL_RULE, "target"), 2);
+        fleet.submit_events(3, &key, 0..2);
+        wait_for_settlement(&mut fleet, 3);
+        fleet.run_for(TIMELY_MS);
+        restart_fleet_after(&mut fleet, DAY_MS);
+        let piece = sign_events(&fleet.get_credentials(0), &key, 2..3);
+        let (site, settled) = (piece.chunk.log.site, [(piece.chunk.log, 0..1)]);
+        if is_compromised {
+            fleet.apply_input(compromised, |mesh, _| {
+                let shore_sites = mesh.context.directory.list_shore_sites();
+                let settled = settled.into_iter().collect();
+                (mesh.replicas).append_evaluation(
+                    &mut mesh.context,
+                    site,
+                    &settled,
+                    START_MS,
+                    shore_sites,
+                )
+            });
+        }
+        fleet.run_for(TIMELY_MS);
+        fleet.inject_piece(compromised, 0, &piece);
+        fleet.run_for(30_000);
+        fleet.has_verified_alert(fleet.console, &key)
+    };
+    assert!(has_alert(false));
+    assert!(has_alert(true), "a false settlement hides the episode");
 }
 
 #[test]
