@@ -3,7 +3,7 @@
 - State: partly fixed
 - Found by: a tester, a model
 - Test: `crates/hmesh-alerts/src/tests/mesh_view.rs`: `voided_annotations_are_undone_unless_a_valid_entry_repeats_them`, `a_voided_close_no_longer_links_its_alerts_to_its_anchor`, and the expected failure `a_backup_from_before_a_revocation_restores_no_voided_annotation`; `crates/hmesh-proto/src/tests/networks.rs`: `annotations_are_voided_only_with_their_console_s_history`
-- Rerun: `voided_console_mute` failed before and passes now
+- Rerun: `voided_console_mute` failed before and passes now. The protocol's test fails if no revocation voids annotations, and if every one does
 - Cost: after its start, a console appends annotations to its log only after its first exchange, or after 10 s. No format change
 - Remaining: a console whose store is from before the revocation, and whose logs are lost, signs the voided annotations as its own
 - Upgrade: upgrade all consoles before you void one. An older console signs voided annotations again at its next start, and those stay

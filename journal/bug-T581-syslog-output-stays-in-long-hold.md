@@ -3,7 +3,7 @@
 - State: fixed
 - Found by: a tester, a model
 - Test: `crates/hmesh-console/src/output/syslog.rs`: `a_proxy_with_a_short_idle_timeout_ends_the_long_hold`
-- Rerun: `syslog_long_hold_latch` failed for the tester and passes now. `syslog_output_through_proxy` passes
+- Rerun: `syslog_long_hold_latch` failed for the tester and passes now. `syslog_output_through_proxy` passes. Without the second attempt, the test fails
 - Cost: behind such a proxy, the batch of a slow delivery arrives again (twice in all, in the check)
 
 A regression of T470's fix, which no release had. After a close that took 1 to 4 s, every connection was held open for 4 s until one succeeded. The proxy's idle timeout closed each of them first.

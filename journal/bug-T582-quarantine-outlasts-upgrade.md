@@ -3,7 +3,7 @@
 - State: fixed
 - Found by: a tester, a model
 - Test: `crates/hmesh-alerts/src/tests/alerts.rs`: `a_verdict_that_another_release_quarantined_is_checked_again_once`
-- Rerun: `array_sum_rolling_upgrade` failed for the tester and passes now
+- Rerun: `array_sum_rolling_upgrade` failed for the tester and passes now. If the coverage keeps the entries of other releases, the test fails
 - Cost: the first start of a release checks the quarantined verdicts again, at most 10,000. A quarantine entry has up to two more JSON keys, and the schema is unchanged
 - Upgrade: true verdicts that an earlier release quarantined become alerts and go to the outputs, if the verdict logs still hold them
 
