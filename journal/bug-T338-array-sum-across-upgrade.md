@@ -1,12 +1,15 @@
 # T338: an event with a summed array counts twice across the upgrade
 - Class: W
-- State: fixed
+- State: partly fixed
 - Found by: a tester of the input and counting fixes, a model
-- Test: `crates/hmesh-correlate/tests/correlate/contract.rs`: `an_array_changes_no_fingerprint_of_a_fact_without_its_amount`
+- Test: `crates/hmesh-correlate/tests/correlate/contract.rs`: `an_array_changes_no_fingerprint_of_a_fact_without_its_amount`; expected to fail: `an_event_with_an_array_counts_once_across_the_publication_of_an_outer_rule`
 - Rerun: `array_sum_after_upgrade` failed for the tester and passes now
-- Cost: by reading, an event can still count twice if it is sent both before and after the publication of such an outer rule, and that rule counts the earlier copy
+- Cost: none known
+- Remaining: an event still counts twice if it is sent both before and after the publication of a rule that lists the sum beside another rule, and that rule counts the earlier copy. The test shows the two fingerprints; it was not run on real processes
 
 The fix for [arrays in sums](bug-lead-rules.md) records the sum where 0.2.0 records the elements. An amount enters the fingerprint of every fact of its rule, so a
 leaf that needs no amount had two fingerprints for one event.
 
 The sum is now recorded only if every leaf of each rule that reads the field sums it. A copy with the elements then gives such a rule no fact at all.
+
+No fix of the remainder was attempted.

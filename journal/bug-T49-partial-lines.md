@@ -1,10 +1,11 @@
 # T49: half a line blames another address, and 22.0 is not 22
 - Class: W
-- State: fixed
+- State: partly fixed
 - Found by: the inputs tester, a model
-- Test: `tests/system/node/inputs.rs`: `a_partial_line_blames_nobody_and_counts_once_when_it_is_complete`; `crates/hmesh-node/src/input/file/tests.rs`: `a_restart_does_not_complete_a_half_written_line`; `crates/hmesh-event/tests/parsing/identity.rs`: `the_spellings_of_a_json_number_are_one_value`
+- Test: `tests/system/node/inputs.rs`: `a_partial_line_blames_nobody_and_counts_once_when_it_is_complete`; `crates/hmesh-node/src/input/file/tests.rs`: `a_restart_does_not_complete_a_half_written_line`; `crates/hmesh-event/tests/parsing/identity.rs`: `the_spellings_of_a_json_number_are_one_value`; expected to fail: `crates/hmesh-event/tests/parsing/known_bugs.rs`: `a_line_that_is_cut_after_its_entities_and_sent_again_counts_once`
 - Rerun: `partial_lines` and `number_spelling` failed before and pass now
 - Cost: a whole line without its newline is dropped, and counted, where it cannot be told from a cut one
+- Remaining: a TCP syslog connection's only line counts twice if it is cut after its entities and then sent again whole
 - Upgrade: a syslog sender that delimits its messages must delimit the last one too
 
 The text left at the end of a TCP connection was taken for a line. It now counts only if it is the connection's only message,

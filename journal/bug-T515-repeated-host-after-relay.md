@@ -3,7 +3,7 @@
 - State: open
 - Found by: a model, from an unconfirmed lead
 - Test: expected to fail: `crates/hmesh-event/tests/parsing/known_bugs.rs`: `a_repeated_host_name_is_skipped_after_a_relay_has_replaced_the_first`
-- Rerun: `hmesh parse` shows it in 0.2.1 and now. The line was written by hand; syslog-ng was not run
+- Rerun: `hmesh parse` shows it in 0.2.1 and now. A model wrote the line; syslog-ng was not run
 - Cost: none known
 - Remaining: `TIME 10.0.0.1 UDM-Pro sshd[812]: …` has no fields. It has them if the relay keeps the host name, or writes a colon after the second one
 

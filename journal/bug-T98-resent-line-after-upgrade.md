@@ -1,10 +1,11 @@
 # T98: a line that is sent again after the upgrade counts twice if 0.2 reads another time in it
 - Class: W
-- State: fixed
+- State: partly fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-event/tests/parsing/time.rs`: `lines_from_before_an_upgrade_keep_the_time_that_release_0_1_read`; `crates/hmesh-node/src/upgrade_time.rs`: `only_a_directory_of_release_0_1_gets_the_hour_after_its_last_write`
+- Test: `crates/hmesh-event/tests/parsing/time.rs`: `lines_from_before_an_upgrade_keep_the_time_that_release_0_1_read`; `crates/hmesh-node/src/upgrade_time.rs`: `only_a_directory_of_release_0_1_gets_the_hour_after_its_last_write`; expected to fail: `crates/hmesh-event/tests/parsing/known_bugs.rs`: `a_fortigate_line_from_before_an_upgrade_has_one_time_on_a_new_disk`
 - Rerun: `upgrade_resent_time` failed for the tester and passes now
-- Cost: a new file, `upgrade-time`. A node with a new disk lacks it, so it dates such a line as 0.2 does; if an upgraded node gets the same line, it counts twice
+- Cost: a new file, `upgrade-time`
+- Remaining: a node with a new disk lacks that file, so it dates such a line as 0.2 does. If an upgraded node gets the same line, it counts twice
 - Upgrade: FortiGate's CEF lines and BIND's lines keep the dating of 0.1 for events up to 65 minutes after the node was stopped
 
 The releases' events are paired within one second. Release 0.2 dates FortiGate's CEF lines by `eventtime` and not by the syslog header,
@@ -13,3 +14,5 @@ and BIND's later lines of a lookup by its first line. So a line that was sent ag
 The first start on a directory of 0.1 now records when that release last wrote it, rounded up to an hour so that a site's nodes agree.
 The parser dates earlier lines as 0.1 did. A comparison of both releases' `hmesh parse` on the public corpus showed one other line with
 another time, which has two headers with different years. It was left as it is.
+
+No fix of the remainder was attempted.

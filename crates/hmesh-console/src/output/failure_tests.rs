@@ -200,6 +200,34 @@ async fn a_withdrawal_is_queued_only_after_an_attempt_even_if_its_result_is_unkn
 }
 
 #[tokio::test]
+#[should_panic(expected = "a console with a new disk sends no withdrawal")]
+async fn a_withdrawal_is_queued_although_the_console_has_lost_its_disk() {
+    let has_withdrawal = async |is_wiped: bool| {
+        let directories = [(); 2].map(|_| tempfile::tempdir().unwrap());
+        let mut store = open_store(&directories[0]);
+        let mut outbox = Outbox::new(store.clone(), "siem".to_owned());
+        submit_unverified_alert(&store, 0);
+        store.flush().await.unwrap();
+        let entries = outbox.load_entries(8).await.unwrap();
+        let entries = outbox.record_attempts(entries).await.unwrap();
+        outbox.record_results(entries, Vec::new()).await.unwrap();
+        if is_wiped {
+            store = open_store(&directories[1]);
+            outbox = Outbox::new(store.clone(), "siem".to_owned());
+        }
+        quarantine_verdict(&store, 0);
+        store.flush().await.unwrap();
+        let entries = outbox.load_entries(8).await.unwrap();
+        entries.iter().any(|entry| entry.stored.withdrawn)
+    };
+    assert!(has_withdrawal(false).await);
+    assert!(
+        has_withdrawal(true).await,
+        "a console with a new disk sends no withdrawal"
+    );
+}
+
+#[tokio::test]
 async fn failed_and_refused_alerts_are_retried_while_new_ones_keep_arriving() {
     let directory = tempfile::tempdir().unwrap();
     let store = open_store(&directory);

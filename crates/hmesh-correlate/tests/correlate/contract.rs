@@ -1,5 +1,6 @@
 //! Examples of identity, entities, exactness and malformed input.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hmesh_correlate::*;
@@ -121,6 +122,41 @@ fn an_array_changes_no_fingerprint_of_a_fact_without_its_amount() {
     assert_eq!(
         contributions.first().map(|fact| fact.fingerprint),
         event.get_fingerprints().next()
+    );
+}
+
+#[test]
+#[should_panic(expected = "copies from before and after the publication have two fingerprints")]
+fn an_event_with_an_array_counts_once_across_the_publication_of_an_outer_rule() {
+    let inner = format_rule(
+        "inner",
+        "type: value_sum, rules: [b], timespan: 1h, condition: {gte: 9, field: bytes}",
+    );
+    let outer = "type: event_count, rules: [a, inner], timespan: 1h, condition: {gte: 6}";
+    let packs = [("other", COUNT_RULE), ("outer", outer)].map(|(name, rule)| {
+        try_compile_rules(&(inner.clone() + &format_rule(name, rule))).unwrap()
+    });
+    let count_fingerprints = |bytes: &str| {
+        let line = format!(r#"{{"@timestamp":{START_MS},"kind":"ab","bytes":{bytes}}}"#);
+        let mut parser = hmesh_event::Parser::default();
+        let event = parser
+            .parse_line(line.as_bytes(), START_MS)
+            .unwrap()
+            .unwrap();
+        let (mut observations, mut facts) = (Vec::new(), Vec::new());
+        for rules in &packs {
+            Extractor::new(rules.clone()).extract_observations(&event, &mut observations);
+        }
+        assert_eq!(observations.len(), 2);
+        for observation in &observations {
+            packs[1].derive_facts(observation, &Default::default(), &mut facts);
+        }
+        BTreeSet::from_iter(facts.iter().map(|fact| fact.contribution.fingerprint)).len()
+    };
+    assert_eq!(count_fingerprints("3"), 1);
+    assert!(
+        count_fingerprints("[1,2]") < 2,
+        "copies from before and after the publication have two fingerprints"
     );
 }
 

@@ -55,6 +55,25 @@ fn the_event_that_completes_an_inner_rule_serves_no_later_step() {
 }
 
 #[test]
+#[should_panic(expected = "a necessary event of the inner match serves a later step")]
+fn no_event_that_an_inner_match_needs_serves_a_later_step_of_its_millisecond() {
+    let outer = "type: temporal_ordered, rules: [scan, b], timespan: 1h";
+    let has_episode_with_step = |step_ms| {
+        let events = [
+            (1, 0, "a", 21),
+            (2, step_ms, "ab", 22),
+            (2, 2 * step_ms, "ab", 23),
+        ];
+        has_episode(outer, &events)
+    };
+    assert!(!has_episode_with_step(1000));
+    assert!(
+        !has_episode_with_step(0),
+        "a necessary event of the inner match serves a later step"
+    );
+}
+
+#[test]
 fn the_sources_of_an_inner_match_count_beyond_the_outer_timespan() {
     let outer = "type: temporal_ordered, rules: [scan, b], timespan: 10m";
     let build_events = |first_event: PortEvent| {

@@ -276,3 +276,65 @@ fn a_record_after_a_tag_without_a_colon_equals_its_rfc_5424_message() {
         "a tag without a colon hides the format"
     );
 }
+
+#[test]
+#[should_panic(expected = "a line that was cut at 256 bytes names an address of the user name")]
+fn an_sshd_line_that_a_relay_cuts_at_256_bytes_names_no_forged_address() {
+    const FORGED_END: &str = " from 10.20.0.9 port 22 ssh2";
+    // sshd writes 10 bytes for each `ø`.
+    let start = FAILED_LOGIN.split_once("ops").unwrap().0.to_owned()
+        + "invalid user "
+        + &r"\\303\\270".repeat(15);
+    let width = 256 - FORGED_END.len();
+    let line = format!("{start:x<width$}{FORGED_END} from 203.0.113.9 port 4022 ssh2");
+    let is_forged = |line: &str| list_file_addresses(line).contains(&"10.20.0.9".into());
+    assert!(!is_forged(&line));
+    assert!(
+        !is_forged(&line[..256]),
+        "a line that was cut at 256 bytes names an address of the user name"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a cut line and its whole copy count twice")]
+fn a_line_that_is_cut_after_its_entities_and_sent_again_counts_once() {
+    let count_with_whole_line = |cut_bytes: usize| {
+        let line = &FAILED_LOGIN[..FAILED_LOGIN.len() - cut_bytes];
+        let mut parser = Parser::default();
+        let event = parse_event(&mut parser, line);
+        // A node rejects an undelimited line that ends with an entity.
+        if event.ends_with_entity() || event.get("source.ip").is_none() {
+            return 1;
+        }
+        count_events(&[&[line.to_owned()], &[FAILED_LOGIN.to_owned()]])
+    };
+    assert_eq!(count_with_whole_line("22 ssh2".len()), 1);
+    assert!(
+        count_with_whole_line("h2".len()) == 1,
+        "a cut line and its whole copy count twice"
+    );
+}
+
+#[test]
+#[should_panic(expected = "an upgraded node and a new one give a line two times")]
+fn a_fortigate_line_from_before_an_upgrade_has_one_time_on_a_new_disk() {
+    let line = format!(
+        "2027-01-08T09:00:01Z fw CEF:0|Fortinet|Fortigate|v7|00013|deny|3|FTNTFGTeventtime={}",
+        "2027-01-08T09:00:00Z"
+            .parse::<Timestamp>()
+            .unwrap()
+            .as_nanosecond()
+    );
+    let parse_time_ms = |version_1_end_ms| {
+        let mut parser = Parser::new(ParserOptions {
+            version_1_end_ms,
+            ..ParserOptions::default()
+        });
+        parse_event(&mut parser, &line).time_ms.unwrap()
+    };
+    assert_eq!(parse_time_ms(Some(0)), parse_time_ms(None));
+    assert!(
+        parse_time_ms(Some(NOW_MS)) == parse_time_ms(None),
+        "an upgraded node and a new one give a line two times"
+    );
+}
