@@ -13,6 +13,6 @@ A site that reports a backlog is now in `missing_sites`, and the backtest warns 
 when the lookup arrives, it is receiving a backlog, lacks announced evidence, or has not caught up with the other mirrors. The watchlist's answer has no
 such flag, so it asks for it with a lookup of no keys.
 
-With steady traffic on 14 nodes in 4 sites, none of 100 rounds of entity and watchlist requests was marked. The system test of an entity's pages now waits for
-`lower_bound` to be false, instead of asserting it on the first reply that has all events. Its reviewer noted that this is looser: it allows 30 s, because a starting cluster has backlogs at
-unpredictable times. The protocol tests assert that a lookup after the backlog is complete.
+With steady traffic on 14 nodes in 4 sites, none of 100 rounds of entity and watchlist requests was marked. The system test of an entity's pages first waits
+for the backlogs of the cluster's start to end. It then sends its events, and asserts that the first reply with all of them is exact, as it did before the fix. It passed 40 of 40 runs,
+five at a time on two cores of a saturated machine.

@@ -37,6 +37,10 @@ fn an_entity_without_an_alert_is_listed_in_pages_also_while_a_vessel_is_cut_off(
     let fleet = Fleet::start(&[("port", 2, 2), ("vessel", 1, 2)]);
     // A vessel's evidence can reach its mirror before its first report reaches the console.
     fleet.wait_until_connected();
+    // The reply is a lower bound until 3 s after the holders' initial backlogs.
+    wait_for_json(&fleet, "console", ENTITY_PATH, |report| {
+        report["lower_bound"] == false
+    });
     let now_ms = jiff::Timestamp::now().as_millisecond();
     let copied = fleet.send_failures_at("port-01-001", ADDRESS, 3, now_ms - 1000);
     fleet
@@ -47,8 +51,7 @@ fn an_entity_without_an_alert_is_listed_in_pages_also_while_a_vessel_is_cut_off(
     fleet.send_failures_at("port-02-002", ADDRESS, 8, now_ms - 20 * 86_400_000);
     let expected_sites = json!({"port-01": 3, "port-02": 11, "vessel-01": 2});
     let report = wait_for_json(&fleet, "console", ENTITY_PATH, |report| {
-        // The reply is a lower bound for 3 s after a holder has received a backlog.
-        report["sites"] == expected_sites && report["lower_bound"] == false
+        report["sites"] == expected_sites
     });
     assert_eq!(
         json!([
