@@ -2,16 +2,17 @@
 - Class: W
 - State: partly fixed
 - Found by: a tester, a model. A regression of [T499](bug-T499-rollback-loses-old-evidence.md)'s fix that no release had
-- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `a_rule_that_returns_evaluates_its_absence_and_no_earlier_episode`; expected to fail: `a_rule_that_returns_evaluates_late_events_of_its_absence`, `a_rollback_raises_no_alert_for_a_settled_episode_of_two_hosts`
-- Rerun: `rollback_evaluates_history` and `:tuned` failed for the tester and pass now. `:settled` still fails with 50 old alerts. `rollback_during_outage` still passes
-- Cost: none known
-- Remaining: old episodes of two hosts still alert if the rule returns with a threshold that was lowered after them (`:settled`), as in 0.2.1. New with this fix, though as in 0.2.1: events from over a horizon before the removal that reach their site during the absence are not evaluated until another event arrives
+- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `a_rule_that_returns_evaluates_its_absence_and_no_earlier_episode`, `a_rule_that_returns_evaluates_late_events_of_its_absence`, `a_restart_keeps_the_positions_that_preceded_a_rule_s_removal`, `a_rollback_raises_no_alert_for_a_settled_episode_of_two_hosts`; expected to fail: `an_index_that_was_rebuilt_during_a_rule_s_absence_evaluates_its_late_events`
+- Rerun: `rollback_evaluates_history:settled` failed on 0.2.2, with 50 old alerts, and passes now. `rollback_evaluates_history`, `:tuned` and `rollback_during_outage` still pass
+- Cost: after a rule's removal, an index's checkpoint has version 4, with the log positions of that moment. Release 0.2.2 rebuilds such an index after a downgrade. After a pack with a new rule, late evidence makes ring owners load its period again
+- Remaining: an index that was rebuilt during the absence, or applied the removal under 0.2.2, has no positions. It evaluates from one horizon before the removal, and so misses episodes of one host in older events that arrived during the absence
 
 A rule that returned was derived as far back as before, and every derived fact was also evaluated. A threshold that had been lowered since then raised alerts for weeks of old activity.
 
-An index now remembers when the rule left the pack. Facts from over one horizon before that are stored as evidence, and not evaluated.
+An index remembers when the rule left the pack ([T611](bug-T611-three-day-limit-restarts.md)). Facts from over one horizon before that are stored as evidence, and not evaluated.
+In 0.2.2 that also skipped late events which arrived during the absence. The index now remembers the positions that it had at the removal, and evaluates every other entry, whatever its time.
 
-That time is in the index's checkpoint ([T611](bug-T611-three-day-limit-restarts.md)).
+Old episodes of two hosts came from the ring. An owner keeps a period for up to two hours after it was last needed, and loaded a returning rule for all of it.
+It now first drops the periods that no unsettled entry needs. That is safe only because the absence's entries are unsettled again ([T710](bug-T710-ring-skips-a-rules-absence.md)).
 
-By the code, the episodes of two hosts come from the ring: `RingOwner::handle_new_rules` requests a full load of each rule that the previous pack lacked, and an owner does not know when that rule was removed.
-No fix was tried, for lack of time. Not tried: evaluating by log position instead of by event time, which would cover the late events.
+A rebuilt index cannot tell which entries preceded the removal. Evaluating all of them is the original bug. Other triggers of old alerts are [T711](bug-T711-empty-disk-evaluates-history.md).

@@ -240,6 +240,11 @@ impl RulePack {
         self.lineage.publications_ms.last().copied()
     }
 
+    /// Returns the dates of the publications that this pack descends from, and its own, in that order.
+    pub fn get_publications_ms(&self) -> &[i64] {
+        &self.lineage.publications_ms
+    }
+
     /// Makes each publication take effect at the time that `times_ms` has for its date, or else at
     /// `now_ms`, but never after its date.
     pub fn correct_future_times(&mut self, times_ms: &BTreeMap<i64, i64>, now_ms: i64) {

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hmesh_correlate::{RuleSet, RuleSource};
+use hmesh_correlate::{Rule, RuleSet, RuleSource};
 use hmesh_rules::RenameHistory;
 
 use super::Context;
@@ -13,6 +13,9 @@ use crate::wire::PublicationTimes;
 
 /// How far clocks may differ before a publication's date counts as wrong.
 pub const MAX_CLOCK_SKEW_MS: i64 = 60_000;
+/// A rule that returns within this time is evaluated for its absence too. After a longer one, that
+/// would raise many old alerts.
+pub const MAX_ROLLBACK_DELAY_MS: i64 = 3 * 86_400_000;
 
 const TIMES_STATE: &str = "publication-arrivals";
 const KNOWN_TIMES_STATE: &str = "publication-known-times";
@@ -29,6 +32,16 @@ pub struct Publications {
     held_dates_ms: BTreeSet<i64>,
     /// For the id of each held pack, the dates of the last changes of its correlations.
     changes_by_pack: BTreeMap<u32, BTreeSet<i64>>,
+    /// For the original name of each correlation that was removed, the dates of the held packs that lack it.
+    absent_dates_ms: BTreeMap<String, BTreeSet<i64>>,
+}
+
+/// The consecutive publications between the removal of a rule and its return.
+pub struct Absence<'a> {
+    /// Their dates, starting with that of the removal. Never empty.
+    pub dates_ms: &'a [i64],
+    /// Whether the rule returned within [`MAX_ROLLBACK_DELAY_MS`].
+    pub is_rolled_back: bool,
 }
 
 impl Publications {
@@ -45,6 +58,27 @@ impl Publications {
         self.held_dates_ms.extend(history.iter_publications());
         let changes_ms = history.iter_last_changes().collect();
         (self.changes_by_pack).insert(RuleSet::compute_pack_id(sources), changes_ms);
+        for (name, date_ms) in history.iter_removed_correlations() {
+            (self.absent_dates_ms.entry(name.to_owned()).or_default()).insert(date_ms);
+        }
+    }
+
+    /// Returns the absences of `rule` from the packs that `rules` descend from, oldest first.
+    pub fn list_absences<'a>(&self, rules: &'a RuleSet, rule: &Rule) -> Vec<Absence<'a>> {
+        let Some(absent_ms) = self.absent_dates_ms.get(&rule.definition().original_name) else {
+            return Vec::new();
+        };
+        (rules.pack().get_publications_ms())
+            .split_inclusive(|date_ms| !absent_ms.contains(date_ms))
+            .filter_map(|run| {
+                let (returned_ms, dates_ms) = run.split_last()?;
+                let duration_ms = returned_ms.saturating_sub(*dates_ms.first()?);
+                Some(Absence {
+                    dates_ms,
+                    is_rolled_back: duration_ms <= MAX_ROLLBACK_DELAY_MS,
+                })
+            })
+            .collect()
     }
 
     /// Whether the pack `pack_id` has a correlation that last changed at the date `changed_ms`.
@@ -75,12 +109,15 @@ impl PublicationTimes {
         let offset_ms = Some(requested_ms.saturating_sub(self.unix_ms))
             .filter(|offset_ms| offset_ms.saturating_abs() > MAX_CLOCK_SKEW_MS);
         let converted_ms = sender_ms.saturating_add(offset_ms.unwrap_or(0));
-        // The sender's clock may have stepped ahead since the publication. A time after the date can
-        // suppress alerts, so no difference of two clocks yields one.
+        // The sender's clock may have stepped either way since the publication. A later time can
+        // suppress alerts, so a difference of two clocks yields one only if that confirms the date.
         Some(
-            match sender_ms <= requested_ms.saturating_add(MAX_CLOCK_SKEW_MS) {
-                true => converted_ms.clamp(sender_ms, sender_ms.max(date_ms)),
-                false => converted_ms,
+            if sender_ms > requested_ms.saturating_add(MAX_CLOCK_SKEW_MS) {
+                converted_ms
+            } else if converted_ms.abs_diff(date_ms) <= MAX_CLOCK_SKEW_MS as u64 {
+                sender_ms.max(date_ms)
+            } else {
+                sender_ms
             },
         )
     }

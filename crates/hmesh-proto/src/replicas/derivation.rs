@@ -1,21 +1,18 @@
 //! Derives the facts of new and changed rules from a site's stored entries, newest first.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hmesh_correlate::{Engine, Fact, Rule, RuleId};
 use hmesh_identity::SiteId;
 use serde::{Deserialize, Serialize};
 
-use crate::context::Context;
+use crate::context::{Context, MAX_ROLLBACK_DELAY_MS};
 use crate::log::Coverage;
 
 const CHUNKS_PER_SLICE: usize = 64;
 /// The first period that is derived. Each further one doubles the age reached.
 const FIRST_PERIOD_MS: i64 = 3_600_000;
-/// A rule that returns within this time is derived as far back as before, so its absence is evaluated
-/// too. After a longer one, that would raise many old alerts, and it is derived like a new rule.
-const MAX_ROLLBACK_DELAY_MS: i64 = 3 * 86_400_000;
 /// The derivation id of a rule that is not in the pack.
 const REMOVED_DERIVATION_ID: u32 = 0;
 
@@ -46,6 +43,36 @@ pub struct IndexedRules {
     /// already. A checkpoint stores this separately, because version 2 has no such field.
     #[serde(skip)]
     pub(super) evaluated_until_ms: BTreeMap<RuleId, i64>,
+    /// Limits `evaluated_until_ms` to the entries that preceded the removal. Stored separately too.
+    #[serde(skip)]
+    pub(super) removals: Vec<Removal>,
+}
+
+/// The rules that left the pack together, and the entries that the index had by then.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Removal {
+    rules: BTreeSet<RuleId>,
+    indexed: Coverage,
+}
+
+impl IndexedRules {
+    /// Whether `fact` is only evidence for other events, because its own episodes need no evaluation.
+    fn is_history(&self, fact: &Fact) -> bool {
+        let rule = &fact.contribution.key.rule;
+        (self.evaluated_until_ms.get(rule))
+            .is_some_and(|until_ms| fact.contribution.time_ms < *until_ms)
+            && (self.removals.iter()).all(|removal| {
+                !removal.rules.contains(rule) || removal.indexed.contains(fact.source.into())
+            })
+    }
+
+    /// Drops the removals of the rules that have no `evaluated_until_ms`.
+    fn prune_removals(&mut self) {
+        self.removals.retain_mut(|removal| {
+            (removal.rules).retain(|id| self.evaluated_until_ms.contains_key(id));
+            !removal.rules.is_empty()
+        });
+    }
 }
 
 #[derive(Default)]
@@ -63,8 +90,13 @@ pub struct Derivation {
 
 impl Derivation {
     /// Starts deriving the current rules for an index that holds `indexed`. `None` stands for an
-    /// index into which every entry has yet to be inserted anyway.
-    pub fn start(context: &Context, site: SiteId, indexed: Option<&IndexedRules>) -> Self {
+    /// index into which every entry has yet to be inserted anyway. The index lacks `unindexed`.
+    pub fn start(
+        context: &Context,
+        site: SiteId,
+        indexed: Option<&IndexedRules>,
+        unindexed: &Coverage,
+    ) -> Self {
         let mut derivation = Derivation {
             derived_ms: i64::MAX,
             period_start_ms: i64::MAX,
@@ -90,6 +122,10 @@ impl Derivation {
         let mut former_progress =
             indexed.map_or_else(BTreeMap::new, |rules| rules.progress.clone());
         former_progress.retain(|id, state| !(state.is_removed() && is_rollback_late(*id)));
+        derivation.rules.removals = indexed.map_or_else(Vec::new, |rules| rules.removals.clone());
+        for removal in &mut derivation.rules.removals {
+            removal.rules.retain(|id| former_progress.contains_key(id));
+        }
         for rule in context.rules.rules() {
             let former = former_progress.remove(&rule.id());
             // The witness of a required episode may lie anywhere in the window of the change.
@@ -98,7 +134,18 @@ impl Derivation {
                 .and_then(|rules| pack.find_first_change_ms(rule.name(), rules.published_ms))
                 .map(|time_ms| time_ms.saturating_sub(time_ms.rem_euclid(rule.timespan_ms())))
                 .map(|time_ms| time_ms.saturating_sub(rule.horizon_ms()));
-            let former_ms = former.map(|former| former.oldest_ms);
+            // The index has forgotten a rule that returns late, or was built during its absence.
+            let absence = (indexed.and_then(|rules| rules.published_ms))
+                .filter(|_| former.is_none() && required_ms.is_some())
+                .and_then(|date_ms| {
+                    (context
+                        .publications
+                        .list_absences(&context.rules, rule)
+                        .into_iter())
+                    .find(|absence| absence.dates_ms.contains(&date_ms))
+                });
+            let former_ms =
+                (former.map(|former| former.oldest_ms)).or(absence.as_ref().map(|_| i64::MIN));
             let mut state = RuleProgress {
                 derivation_id: rule.derivation_id(),
                 oldest_ms: (former_ms.into_iter().chain(required_ms).min()).unwrap_or(i64::MIN),
@@ -113,9 +160,14 @@ impl Derivation {
                     state.oldest_ms = i64::MIN;
                 }
                 derivation.incomplete.push(rule.clone());
-                if let Some(time_ms) = get_evaluated_until(rule.id())
-                    && former.is_some_and(|former| former.is_removed() || !former.is_complete)
-                {
+                let until_ms = match absence {
+                    Some(absence) if absence.is_rolled_back => Some(absence.dates_ms[0]),
+                    Some(_) => Some(i64::MAX),
+                    None => get_evaluated_until(rule.id()).filter(|_| {
+                        former.is_some_and(|former| former.is_removed() || !former.is_complete)
+                    }),
+                };
+                if let Some(time_ms) = until_ms {
                     // An episode of the absence may have events from one horizon before it.
                     let time_ms = (time_ms.saturating_sub(rule.horizon_ms()))
                         .min(required_ms.unwrap_or(i64::MAX));
@@ -124,15 +176,25 @@ impl Derivation {
             }
             derivation.rules.progress.insert(rule.id(), state);
         }
+        let mut removed_rules = BTreeSet::new();
         for (id, mut state) in former_progress {
-            let until_ms = match state.is_complete && !state.is_removed() {
-                true => (pack.get_published_ms()).map(|time_ms| time_ms.min(context.unix_ms)),
-                false => get_evaluated_until(id),
+            let until_ms = if state.is_complete && !state.is_removed() {
+                removed_rules.insert(id);
+                (pack.get_published_ms()).map(|time_ms| time_ms.min(context.unix_ms))
+            } else {
+                get_evaluated_until(id)
             };
             (derivation.rules.evaluated_until_ms).extend(until_ms.map(|time_ms| (id, time_ms)));
             state.derivation_id = REMOVED_DERIVATION_ID;
             derivation.rules.progress.insert(id, state);
         }
+        let mut removal = Removal {
+            rules: removed_rules,
+            indexed: held.clone(),
+        };
+        removal.indexed.subtract(unindexed);
+        derivation.rules.removals.push(removal);
+        derivation.rules.prune_removals();
         if !derivation.incomplete.is_empty() {
             derivation.older = held;
         }
@@ -173,10 +235,7 @@ impl Derivation {
             (self.rules.progress.get(&contribution.key.rule))
                 .is_some_and(|state| !state.is_complete && contribution.time_ms >= state.oldest_ms)
         });
-        let history = Vec::from_iter(facts.extract_if(.., |Fact { contribution, .. }| {
-            (self.rules.evaluated_until_ms.get(&contribution.key.rule))
-                .is_some_and(|until_ms| contribution.time_ms < *until_ms)
-        }));
+        let history = Vec::from_iter(facts.extract_if(.., |fact| self.rules.is_history(fact)));
         engine.cancel_retractions(&history);
         engine.insert_history(&history);
         engine.insert_or_restore(&facts);
@@ -201,6 +260,7 @@ impl Derivation {
             (self.rules.progress.get(id))
                 .is_some_and(|state| state.is_removed() || !state.is_complete)
         });
+        self.rules.prune_removals();
         let age_ms = context.unix_ms.saturating_sub(self.period_start_ms);
         self.period_start_ms =
             (context.unix_ms).saturating_sub(age_ms.saturating_mul(2).max(FIRST_PERIOD_MS));

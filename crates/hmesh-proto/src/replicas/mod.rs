@@ -28,8 +28,10 @@ use crate::trust::NodeKeys;
 const IDLE_MS: i64 = 3000;
 /// A first mirror dials no other, so it seems synchronized until they have dialled it.
 const DISCOVERY_MS: i64 = 30_000;
-/// An index whose checkpoint has neither this version nor the previous one is rebuilt.
+/// An index whose checkpoint has an unknown version is rebuilt.
 const CHECKPOINT_VERSION: u8 = 3;
+/// The version of a checkpoint that also has [`IndexedRules::removals`].
+const REMOVALS_CHECKPOINT_VERSION: u8 = 4;
 const INDEXED_CHUNKS_PER_SLICE: usize = 64;
 /// About 14 MB. With more, old facts are evaluated in one pass after their backlog. A node that copies
 /// the history onto an empty disk evaluates no candidate until it is ready.
@@ -49,12 +51,15 @@ struct IndexCheckpoint {
 
 /// Returns a checkpoint, and the retention period under which its index dropped facts. Version 2 has no period.
 fn decode_checkpoint(bytes: &[u8]) -> Option<(IndexCheckpoint, Option<i64>)> {
-    let Some((checkpoint, retention_ms, until_ms)) = decode_versioned(CHECKPOINT_VERSION, bytes)
+    let Some(((checkpoint, retention_ms, until_ms), removals)) =
+        decode_versioned(REMOVALS_CHECKPOINT_VERSION, bytes)
+            .or_else(|| Some((decode_versioned(CHECKPOINT_VERSION, bytes)?, Vec::new())))
     else {
         return Some((decode_versioned(2, bytes)?, None));
     };
     let mut checkpoint: IndexCheckpoint = checkpoint;
     checkpoint.rules.evaluated_until_ms = until_ms;
+    checkpoint.rules.removals = removals;
     Some((checkpoint, retention_ms))
 }
 
@@ -189,11 +194,7 @@ impl Replicas {
         let (checkpoint, retention_ms) = (engine.get_checkpoint())
             .and_then(|bytes| decode_checkpoint(&bytes))
             .unzip();
-        let derivation = Derivation::start(
-            context,
-            site,
-            checkpoint.as_ref().map(|checkpoint| &checkpoint.rules),
-        );
+        let has_checkpoint = checkpoint.is_some();
         let checkpoint = checkpoint.unwrap_or_else(|| {
             engine.clear();
             IndexCheckpoint::default()
@@ -202,6 +203,8 @@ impl Replicas {
             .logs
             .select_held(site, |log| log.stream.is_evidence());
         unindexed.subtract(&checkpoint.indexed);
+        let indexed_rules = has_checkpoint.then_some(&checkpoint.rules);
+        let derivation = Derivation::start(context, site, indexed_rules, &unindexed);
         let mut replica = Replica {
             engine,
             derivation,
@@ -346,7 +349,9 @@ impl Replicas {
     pub fn handle_new_rules(&mut self, context: &mut Context) {
         for (site, replica) in &mut self.sites {
             replica.engine.set_rules(context.rules.clone());
-            replica.derivation = Derivation::start(context, *site, Some(&replica.derivation.rules));
+            let indexed_rules = Some(&replica.derivation.rules);
+            replica.derivation =
+                Derivation::start(context, *site, indexed_rules, &replica.unindexed);
         }
         self.reload_settlements(context);
     }
@@ -397,10 +402,10 @@ impl Replicas {
             if replica.engine.is_damaged() && context.durability.failure.is_none() {
                 tracing::warn!("an evidence index is damaged; rebuilding it from the logs");
                 replica.engine.clear();
-                replica.derivation = Derivation::start(context, *site, None);
                 replica.unindexed = context
                     .logs
                     .select_held(*site, |log| log.stream.is_evidence());
+                replica.derivation = Derivation::start(context, *site, None, &replica.unindexed);
             }
             if replica.engine.has_unevaluated_facts()
                 && context.clock_ms - replica.deferred_ms >= BACKLOG_PAUSE_MS
@@ -455,11 +460,12 @@ impl Replicas {
                 floor_ms: Some(replica.floor_ms),
             };
             let retention_ms = Some(context.logs.history.retention_ms);
-            let until_ms = &replica.derivation.rules.evaluated_until_ms;
-            (replica.engine).commit(encode_versioned(
-                CHECKPOINT_VERSION,
-                &(checkpoint, retention_ms, until_ms),
-            ));
+            let rules = &replica.derivation.rules;
+            let fields = (checkpoint, retention_ms, &rules.evaluated_until_ms);
+            replica.engine.commit(match rules.removals.is_empty() {
+                true => encode_versioned(CHECKPOINT_VERSION, &fields),
+                false => encode_versioned(REMOVALS_CHECKPOINT_VERSION, &(fields, &rules.removals)),
+            });
         }
     }
 }

@@ -156,6 +156,17 @@ impl Owner {
             .min();
         let low_watermark_ms =
             (expiry_ms + self.get_longest_horizon_ms()).max(needed_ms.unwrap_or(i64::MIN));
+        self.raise_low_watermarks(low_watermark_ms);
+    }
+
+    /// Raises the low watermarks to what the unsettled entries and `oldest_ms` require. A load evaluates
+    /// all that it brings, so that of a new rule must omit the periods that only [`LINGER_MS`] retains.
+    pub(super) fn drop_settled_periods(&mut self, context: &Context, oldest_ms: i64) {
+        let required_ms = self.find_required_ms(context).min(oldest_ms);
+        self.raise_low_watermarks(add_slack(context, required_ms));
+    }
+
+    fn raise_low_watermarks(&mut self, low_watermark_ms: i64) {
         for state in self.partitions.values_mut() {
             state.low_watermark_ms = state.low_watermark_ms.max(low_watermark_ms);
         }

@@ -227,6 +227,10 @@ impl RingOwner {
         if owner.rules == former_rules {
             return;
         }
+        let new_rules = (owner.rules.iter()).filter(|rule| !former_rules.contains(rule));
+        if let Some(horizon_ms) = new_rules.map(|rule| rule.horizon_ms).max() {
+            owner.drop_settled_periods(context, context.unix_ms - horizon_ms);
+        }
         let (live, full_loads) = (owner.build_live_selector(), owner.build_full_loads());
         let new_loads = Vec::from_iter(
             (full_loads.iter().cloned())

@@ -111,6 +111,14 @@ fn start_fleet(documents: &[&str]) -> Fleet {
     fleet
 }
 
+/// Restarts every node with new indexes, whose commits survive further restarts.
+fn enable_saved_indexes(fleet: &mut Fleet) {
+    for host in 0..fleet.console {
+        fleet.hosts[host].storage.lock_content().indexes = Some(Default::default());
+    }
+    restart_fleet_after(fleet, 1000);
+}
+
 #[test]
 fn renames_keep_every_episode_and_alert_id_although_a_vessel_is_cut_off() {
     let mut fleet = start_fleet(&[LOGIN, &format_count("count", "login", 3)]);
@@ -236,10 +244,11 @@ fn has_alert_after_rollback(absence_ms: i64) -> bool {
 }
 
 /// Returns the users with an alert after a rule has left the pack and returned with a lower threshold.
-/// The events that arrive during its absence are `delay_ms` old.
-fn list_alerted_users_after_return(delay_ms: i64) -> Vec<String> {
+/// The events that arrive during its absence are `delay_ms` old, and `interrupt` is called after them.
+fn list_alerted_users_after_return(delay_ms: i64, interrupt: fn(&mut Fleet)) -> Vec<String> {
     let strict = format_count("strict", "login", 50);
     let mut fleet = Fleet::start(&[("port", 2)]);
+    enable_saved_indexes(&mut fleet);
     fleet.publish_documents(&[LOGIN, &strict, &format_count("count", "login", 10)]);
     let submit_pair = |fleet: &mut Fleet, user, age_ms| {
         for host in [0, 1] {
@@ -251,6 +260,7 @@ fn list_alerted_users_after_return(delay_ms: i64) -> Vec<String> {
     submit_pair(&mut fleet, "earlier", 2 * DAY_MS);
     fleet.publish_documents(&[LOGIN, &strict]);
     submit_pair(&mut fleet, "absence", delay_ms);
+    interrupt(&mut fleet);
     fleet.publish_documents(&[LOGIN, &strict, &format_count("count", "login", 2)]);
     fleet.run_for(REPAIR_MS);
     Vec::from_iter((fleet.collect_alerts().iter()).map(|alert| alert.entity["user.name"].clone()))
@@ -258,13 +268,29 @@ fn list_alerted_users_after_return(delay_ms: i64) -> Vec<String> {
 
 #[test]
 fn a_rule_that_returns_evaluates_its_absence_and_no_earlier_episode() {
-    assert_eq!(list_alerted_users_after_return(0), ["absence"]);
+    assert_eq!(list_alerted_users_after_return(0, |_| {}), ["absence"]);
+}
+
+#[test]
+fn a_rule_that_returns_evaluates_late_events_of_its_absence() {
+    let users = list_alerted_users_after_return(2 * DAY_MS, |_| {});
+    assert_eq!(users, ["absence"]);
+}
+
+#[test]
+fn a_restart_keeps_the_positions_that_preceded_a_rule_s_removal() {
+    let users = list_alerted_users_after_return(2 * DAY_MS, |fleet| {
+        // An index is committed once a minute.
+        fleet.run_for(120_000);
+        restart_fleet_after(fleet, 1000);
+    });
+    assert_eq!(users, ["absence"]);
 }
 
 #[test]
 #[should_panic(expected = "late events of the absence have no alert")]
-fn a_rule_that_returns_evaluates_late_events_of_its_absence() {
-    let users = list_alerted_users_after_return(2 * DAY_MS);
+fn an_index_that_was_rebuilt_during_a_rule_s_absence_evaluates_its_late_events() {
+    let users = list_alerted_users_after_return(2 * DAY_MS, enable_saved_indexes);
     assert!(
         users.contains(&"absence".to_owned()),
         "late events of the absence have no alert"
@@ -272,7 +298,135 @@ fn a_rule_that_returns_evaluates_late_events_of_its_absence() {
 }
 
 #[test]
-#[should_panic(expected = "the rollback has evaluated an old episode")]
+fn an_index_that_was_rebuilt_during_a_rule_s_absence_keeps_the_rule_s_old_evidence() {
+    let [strict, count] =
+        [("strict", 50), ("count", 2)].map(|(name, limit)| format_count(name, "login", limit));
+    let mut fleet = Fleet::start(&[("port", 2)]);
+    fleet.publish_documents(&[LOGIN, &strict, &count]);
+    let time_ms = fleet.now.unix_ms - 2 * DAY_MS;
+    fleet.submit_login(0, "earlier", time_ms, "machine");
+    fleet.publish_documents(&[LOGIN, &strict]);
+    for host in [0, 1] {
+        fleet.submit_login(host, "absence", fleet.now.unix_ms - host as i64, "machine");
+    }
+    fleet.run_for(TIMELY_MS);
+    restart_fleet_after(&mut fleet, DAY_MS);
+    fleet.publish_documents(&[LOGIN, &strict, &count]);
+    fleet.submit_login(1, "earlier", time_ms + 1, "machine");
+    fleet.assert_alerts(REPAIR_MS, &["count absence", "count earlier"]);
+}
+
+#[test]
+fn a_rule_that_returns_evaluates_the_settled_cross_site_episodes_of_its_absence() {
+    let [strict, count] =
+        [("strict", 50), ("count", 2)].map(|(name, limit)| format_count(name, "login", limit));
+    for (absence_ms, expected) in [(DAY_MS, &["count user"][..]), (4 * DAY_MS, &[])] {
+        let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 1)]);
+        fleet.publish_documents(&[LOGIN, &strict, &count]);
+        fleet.publish_documents(&[LOGIN, &strict]);
+        fleet.submit_logins(&[0, 1], "user");
+        fleet.run_for(SETTLEMENT_MS);
+        restart_fleet_after(&mut fleet, absence_ms);
+        fleet.publish_documents(&[LOGIN, &strict, &count]);
+        fleet.assert_alerts(REPAIR_MS, expected);
+    }
+}
+
+#[test]
+fn a_new_timespan_does_not_evaluate_the_time_since_an_earlier_rollback() {
+    let [strict, count] =
+        [("strict", 50), ("count", 10)].map(|(name, limit)| format_count(name, "login", limit));
+    let mut fleet = Fleet::start(&[("port", 2)]);
+    fleet.publish_documents(&[LOGIN, &strict, &count]);
+    fleet.publish_documents(&[LOGIN, &strict]);
+    fleet.publish_documents(&[LOGIN, &strict, &count]);
+    for host in [0, 1] {
+        fleet.submit_login(host, "user", fleet.now.unix_ms - host as i64, "machine");
+    }
+    fleet.run_for(TIMELY_MS);
+    restart_fleet_after(&mut fleet, 2 * DAY_MS);
+    let changed = format_count("count", "login", 2).replace("6h", "5h");
+    fleet.publish_documents(&[LOGIN, &strict, &changed]);
+    fleet.assert_alerts(REPAIR_MS, &[]);
+}
+
+/// Returns a fleet whose settled events of two days ago meet only the threshold of its last pack,
+/// and the time of the last one.
+fn start_fleet_with_lowered_threshold() -> (Fleet, i64) {
+    let mut fleet = Fleet::start(&[("port", 3)]);
+    enable_saved_indexes(&mut fleet);
+    fleet.publish_documents(&[LOGIN, &format_count("count", "login", 10)]);
+    let time_ms = fleet.now.unix_ms;
+    for host in [0, 1] {
+        let machine = format!("machine-{host}");
+        fleet.submit_login(host, "user", time_ms - host as i64, &machine);
+    }
+    fleet.run_for(SETTLEMENT_MS);
+    restart_fleet_after(&mut fleet, 2 * DAY_MS);
+    fleet.publish_documents(&[LOGIN, &format_count("count", "login", 2)]);
+    fleet.assert_alerts(REPAIR_MS, &[]);
+    (fleet, time_ms)
+}
+
+#[test]
+#[should_panic(expected = "an empty disk has evaluated an old episode")]
+fn a_node_with_an_empty_disk_raises_no_old_alert_under_a_lowered_threshold() {
+    let (mut fleet, _) = start_fleet_with_lowered_threshold();
+    fleet.restart_host(1);
+    fleet.assert_alerts(REPAIR_MS, &[]);
+    fleet.hosts[1].storage = MemoryStorage::default();
+    fleet.restart_host(1);
+    fleet.run_for(REPAIR_MS);
+    assert!(
+        fleet.collect_alerts().is_empty(),
+        "an empty disk has evaluated an old episode"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a resend has raised a live alert")]
+fn events_that_are_sent_again_after_a_change_raise_no_live_alert() {
+    let (mut fleet, time_ms) = start_fleet_with_lowered_threshold();
+    for index in [0, 1] {
+        fleet.submit_login(2, "user", time_ms - index, &format!("machine-{index}"));
+    }
+    fleet.run_for(REPAIR_MS);
+    assert!(
+        fleet.collect_alerts().iter().all(|alert| alert.retroactive),
+        "a resend has raised a live alert"
+    );
+}
+
+#[test]
+fn a_peer_whose_clock_has_stepped_back_does_not_delay_a_pack_that_is_dated_ahead() {
+    let mut fleet = start_fleet(&[LOGIN, &format_count("count", "login", 50)]);
+    fleet.network.isolated = [3, 4].into();
+    let source = RuleSource {
+        path: "rules.yml".into(),
+        text: [LOGIN, &format_count("count", "login", 2)].join("\n---\n"),
+    };
+    let published_ms = fleet.now.unix_ms;
+    let future_ms = published_ms + 30 * DAY_MS;
+    let pack = hmesh_rules::continue_pack(fleet.get_pack(0).sources(), &[source], future_ms);
+    let command = ControlCommand::PublishRules(pack.unwrap().sources);
+    fleet.submit_command(fleet.console, command).unwrap();
+    for host in [3, 4] {
+        fleet.submit_login(host, "user", published_ms + host as i64, "machine");
+    }
+    fleet.run_for(TIMELY_MS);
+    enable_saved_indexes(&mut fleet);
+    fleet.run_for(120_000);
+    for host in [0, 1, 2] {
+        fleet.hosts[host].clock_offset_ms = -DAY_MS;
+    }
+    restart_fleet_after(&mut fleet, 2 * DAY_MS);
+    fleet.network.isolated.clear();
+    fleet.assert_alerts(REPAIR_MS, &["count user"]);
+    assert!(!fleet.hosts[3].outcomes.is_empty());
+    assert!(!fleet.is_first_alert_retroactive(3));
+}
+
+#[test]
 fn a_rollback_raises_no_alert_for_a_settled_episode_of_two_hosts() {
     let strict = format_count("strict", "login", 50);
     let [high, low] = [10, 2].map(|threshold| format_count("count", "login", threshold));
@@ -311,10 +465,7 @@ fn assert_no_alert_after_long_absence(has_restart: bool) {
     let [strict, stricter] = [50, 51].map(|threshold| format_count("strict", "login", threshold));
     let mut fleet = Fleet::start(&[("port", 2)]);
     if has_restart {
-        for host in [0, 1] {
-            fleet.hosts[host].storage.lock_content().indexes = Some(Default::default());
-        }
-        restart_fleet_after(&mut fleet, 1000);
+        enable_saved_indexes(&mut fleet);
     }
     fleet.publish_documents(&[LOGIN, &strict, &count]);
     let source = RuleSource {
@@ -358,7 +509,6 @@ fn a_rollback_of_a_rule_s_removal_keeps_its_old_evidence() {
 }
 
 #[test]
-#[should_panic(expected = "the rule has lost its old evidence")]
 fn a_rule_that_returns_after_four_days_keeps_its_old_evidence() {
     let has_alert = has_alert_after_rollback(4 * DAY_MS);
     assert!(has_alert, "the rule has lost its old evidence");

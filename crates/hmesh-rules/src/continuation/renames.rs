@@ -14,6 +14,8 @@ pub struct RenameHistory {
     /// The publications whose renames `original_names` includes.
     included_ms: BTreeSet<i64>,
     last_changes_ms: BTreeSet<i64>,
+    /// The original names of the correlations of earlier packs that this one lacks.
+    removed_names: Vec<String>,
 }
 
 impl RenameHistory {
@@ -24,6 +26,9 @@ impl RenameHistory {
         lineage.map_or_else(Self::default, |lineage| Self {
             original_names: lineage.original_names,
             last_changes_ms: lineage.changed_ms.into_values().collect(),
+            removed_names: (lineage.removed_rules.into_iter())
+                .filter_map(|rule| rule.is_correlation.then_some(rule.original_name))
+                .collect(),
             published_ms: lineage.publications_ms.last().copied(),
             included_ms: lineage
                 .publications_ms
@@ -41,6 +46,11 @@ impl RenameHistory {
     /// Iterates over the dates of the last changes of the pack's correlations.
     pub fn iter_last_changes(&self) -> impl Iterator<Item = i64> {
         self.last_changes_ms.iter().copied()
+    }
+
+    /// Iterates over the original name of each removed correlation, with the date of this pack.
+    pub fn iter_removed_correlations(&self) -> impl Iterator<Item = (&str, i64)> {
+        (self.removed_names.iter()).filter_map(|name| Some((name.as_str(), self.published_ms?)))
     }
 
     /// Whether `other` records a rename, and this pack does not descend from it.
