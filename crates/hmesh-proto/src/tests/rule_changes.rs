@@ -2,6 +2,7 @@
 
 use hmesh_correlate::{Extractor, RuleSet, RuleSource};
 use hmesh_event::Parser;
+use hmesh_identity::Role;
 
 use super::revocation::build_revocation;
 use super::*;
@@ -1388,4 +1389,54 @@ fn redundant_collectors_are_two_sources_exactly_if_their_events_name_two_hosts()
         }
         fleet.assert_alerts(REPAIR_MS, &["count flooded_hosts", "count hosts"]);
     }
+}
+
+#[test]
+#[should_panic(expected = "the republished rule has lost its evidence")]
+fn a_pack_that_is_published_again_after_a_voided_rename_keeps_its_evidence() {
+    let (login, count) = (
+        LOGIN.replace("name: login", "name: sign_in"),
+        format_count("count", "sign_in", 2),
+    );
+    let run_republication = |is_voided: bool| {
+        let mut fleet = Fleet::start(&[("port", 2)]);
+        fleet.publish_documents(&[LOGIN, &format_count("count", "login", 2)]);
+        fleet.publish_documents(&[&login, &count]);
+        fleet.submit_logins(&[0], "user");
+        let second = issue_credentials(&AUTHORITY, "second", "office", Role::Operator);
+        let submit_as_second = |fleet: &mut Fleet, command| {
+            let (record, console) = (
+                sign_control(&second, fleet.now.unix_ms, command),
+                fleet.console,
+            );
+            (fleet.apply_input(console, |mesh, now| mesh.submit_control(now, &record))).unwrap();
+            fleet.run_for(TIMELY_MS);
+        };
+        if is_voided {
+            submit_as_second(&mut fleet, build_revocation(OPERATOR.identity(), false));
+        }
+        let source = RuleSource {
+            path: "rules.yml".into(),
+            text: format!("{login}\n---\n{count}"),
+        };
+        let previous = fleet.get_pack(0);
+        let pack = hmesh_rules::continue_pack(previous.sources(), &[source], fleet.now.unix_ms);
+        submit_as_second(
+            &mut fleet,
+            ControlCommand::PublishRules(pack.unwrap().sources),
+        );
+        fleet.submit_logins(&[1], "user");
+        fleet.run_for(TIMELY_MS);
+        let has_alert = !fleet.collect_alerts().is_empty();
+        fleet.hosts[1].storage = MemoryStorage::default();
+        fleet.restart_host(1);
+        fleet.run_for(REPAIR_MS);
+        assert_eq!(fleet.get_pack(0).version(), fleet.get_pack(1).version());
+        has_alert
+    };
+    assert!(run_republication(false));
+    assert!(
+        run_republication(true),
+        "the republished rule has lost its evidence"
+    );
 }

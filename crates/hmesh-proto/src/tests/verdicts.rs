@@ -526,3 +526,30 @@ fn a_large_witness_with_one_timestamp_is_verified_and_exported_in_full() {
         assert_eq!(exported.evidence.len(), event_count as usize);
     }
 }
+
+#[test]
+fn a_false_verdict_is_refused_again_after_its_rule_has_left_the_pack() {
+    let mut fleet = Fleet::start(&[("port", 3)]);
+    let (key, console) = (build_key(SMALL_RULE, "target"), fleet.console);
+    let command = ControlCommand::PublishRules(build_largest_pack(3));
+    fleet.submit_command(0, command).unwrap();
+    fleet.run_for(TIMELY_MS);
+    fleet.submit_events(1, &key, 0..1);
+    fleet.submit_events(2, &key, 1..2);
+    let mut body = build_verdict(&key, fleet.prove_own_evidence(&[1, 2]));
+    let rules = fleet.get_mesh(FORGER).get_rules();
+    (body.rule, body.fact_count) = (rules.rules()[0].clone(), 2);
+    fleet.log_verdict(FORGER, body);
+    fleet.run_for(TIMELY_MS);
+    assert_eq!(fleet.list_quarantine_reasons().len(), 1);
+    let command = ControlCommand::PublishRules(build_rule_pack(&[(LARGE_RULE, 480)]));
+    fleet.submit_command(0, command).unwrap();
+    fleet.run_for(TIMELY_MS);
+    fleet.hosts[console].outcomes.clear();
+    fleet.restart_host(console);
+    fleet.run_for(TIMELY_MS);
+    assert_eq!(
+        fleet.list_quarantine_reasons(),
+        [VerdictError::Unsupported.to_string()]
+    );
+}

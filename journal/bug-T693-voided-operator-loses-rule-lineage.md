@@ -1,0 +1,16 @@
+# T693: after `--void-history` of an operator, publishing the same rules again loses open episodes and repeats alerts
+- Class: L
+- State: open
+- Found by: an operator tester of 0.2.2, a model
+- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: expected to fail: `a_pack_that_is_published_again_after_a_voided_rename_keeps_its_evidence`
+- Rerun: `republished_after_void` failed for the tester, and was not run again
+- Cost: none
+- Remaining: rules that the voided operator had renamed lose their earlier events, and an episode that continues gets a second alert. `rules publish` warns of the first. A console that is refilled afterwards lists the alerts under the voided packs as unverified. A revocation without `--void-history` has neither effect
+
+Evidence and alert ids hash a rule's original name, which only the lineage of the voided packs records. The next publication continues the last valid pack, so a renamed rule is a new one.
+
+Tried: the new pack inherits the renames of voided packs, as it does those that a cut-off server had missed. The episode then alerted. But no peer sends a voided pack, so a node with an empty disk
+compiled another rule version than the others. Such nodes derive different facts, and refuse each other's settlement rounds.
+
+Not tried: letting `rules publish` continue the voided lineage, so that the valid operator signs it. A thief can write any lineage, and a server cannot tell that pack from the honest operator's,
+since one key signed both. A forged rename would then make every rule lose its earlier events after the revocation, also in fleets that are unaffected today.
