@@ -20,11 +20,7 @@ pub fn insert_positions(
             .push(position);
     }
     for (log, positions) in positions_by_log {
-        let mut coverage: Coverage = transaction
-            .prepare_cached("SELECT ranges FROM coverage WHERE log = ?")?
-            .query_row([Postcard(log)], get_postcard)
-            .optional()?
-            .unwrap_or_default();
+        let mut coverage = load_log_coverage(transaction, log)?;
         for position in positions {
             coverage.insert_position(position);
         }
@@ -33,6 +29,28 @@ pub fn insert_positions(
             .execute(params![Postcard(log), Postcard(coverage)])?;
     }
     Ok(())
+}
+
+fn load_log_coverage(connection: &Connection, log: LogId) -> Result<Coverage> {
+    let coverage = connection
+        .prepare_cached("SELECT ranges FROM coverage WHERE log = ?")?
+        .query_row([Postcard(log)], get_postcard)
+        .optional()?;
+    Ok(coverage.unwrap_or_default())
+}
+
+/// Returns those of `positions` that are in the stored coverage.
+pub fn select_covered(
+    connection: &Connection,
+    positions: impl Iterator<Item = Position>,
+) -> Result<Coverage> {
+    let (mut requested, mut covered) = (Coverage::default(), Coverage::default());
+    positions.for_each(|position| requested.insert_position(position));
+    for log in requested.iter_logs() {
+        let stored = load_log_coverage(connection, log)?;
+        covered.extend(stored.select_common(&requested).iter());
+    }
+    Ok(covered)
 }
 
 /// Returns the positions of all verdicts whose final outcome is stored.
@@ -47,11 +65,11 @@ pub fn load_coverage(connection: &Connection) -> Result<Coverage> {
     Ok(coverage)
 }
 
-/// Forgets the logs that have long been inactive; every restart of a node begins a new one. If the
-/// mesh still holds such a log, its verdicts are reported again and deduplicated.
-pub fn delete_inactive_coverage(connection: &Connection) -> Result<usize> {
+/// Forgets the logs that have been inactive for 90 days more than `retention_ms`; every restart of a node
+/// begins a new one. If the mesh still holds such a log, its verdicts are reported again and deduplicated.
+pub fn delete_inactive_coverage(connection: &Connection, retention_ms: i64) -> Result<usize> {
     connection.execute(
-        "DELETE FROM coverage WHERE updated_at < unixepoch('now', '-90 days')",
-        [],
+        "DELETE FROM coverage WHERE updated_at < unixepoch('now', '-90 days') - ?",
+        [retention_ms / 1000],
     )
 }

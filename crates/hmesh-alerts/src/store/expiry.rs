@@ -10,6 +10,7 @@ use rusqlite::{Connection, OptionalExtension, Result};
 
 use super::columns::get_document;
 use super::incidents::delete_incident;
+use super::{coverage, quarantine, unverified_verdicts};
 use crate::incident::Incident;
 
 /// When incidents are deleted.
@@ -25,6 +26,16 @@ pub fn advance_uptime(transaction: &Connection, elapsed: Duration) -> Result<usi
     transaction
         .prepare_cached("UPDATE metadata SET uptime_ms = uptime_ms + ?")?
         .execute([elapsed.as_millis() as i64])
+}
+
+/// Deletes `incident`, and makes the unverified verdicts of its alerts final, so that no start reports them again.
+fn expire_incident(transaction: &Connection, incident: &Incident) -> Result<()> {
+    let positions = unverified_verdicts::take_positions(transaction, incident.id)?;
+    for position in &positions {
+        quarantine::mark_listed(transaction, *position)?;
+    }
+    coverage::insert_positions(transaction, positions.into_iter())?;
+    delete_incident(transaction, incident)
 }
 
 /// Deletes up to `max_count` incidents that exceed `limits`. Returns the number of alerts that were
@@ -44,7 +55,7 @@ pub fn delete_oldest(
         .query_map([limits.retention_ms, now.0, max_count as i64], get_document)?
         .collect::<Result<Vec<Incident>>>()?;
     for incident in &expired {
-        delete_incident(transaction, incident)?;
+        expire_incident(transaction, incident)?;
     }
     let used_bytes: i64 = transaction
         .prepare_cached(
@@ -65,7 +76,7 @@ pub fn delete_oldest(
             .query_row([], get_document)
             .optional()?;
         let Some(incident) = oldest else { break };
-        delete_incident(transaction, &incident)?;
+        expire_incident(transaction, &incident)?;
         evicted_count += incident.alert_count as i64;
     }
     Ok(evicted_count)

@@ -2,7 +2,8 @@
 //!
 //! Invariants:
 //! - An episode id has at most one alert, and an alert keeps its sequence.
-//! - A verdict's position enters the coverage in the transaction that stores its outcome.
+//! - A verdict's position enters the coverage in the transaction that stores its final outcome, or that
+//!   deletes its alert. So a covered verdict without an alert was quarantined, or its alert was deleted.
 //! - Every commit is synced before a reader sees it, so a sequence that was served is never
 //!   assigned again under the same `store_id`.
 //! - A read sees every verdict submitted before it, unless they exceed one batch or the disk
@@ -32,6 +33,7 @@ mod rollback;
 pub(crate) mod search;
 pub(crate) mod triage;
 mod unchecked_pages;
+mod unverified_verdicts;
 pub(crate) mod verdicts;
 
 use std::path::{Path, PathBuf};
@@ -170,7 +172,8 @@ impl AlertStore {
     pub fn get_coverage(&self) -> Coverage {
         let coverage = self.0.use_database(|database| {
             let writer = database.writer.lock();
-            coverage::delete_inactive_coverage(&writer)?;
+            let retention_ms = (self.0.options.limits).map_or(0, |limits| limits.retention_ms);
+            coverage::delete_inactive_coverage(&writer, retention_ms)?;
             let mut coverage = coverage::load_coverage(&writer)?;
             coverage.subtract(&quarantine::load_unchecked_positions(&writer)?);
             Ok(coverage)
@@ -525,7 +528,7 @@ impl Shared {
                     return Err(build_corruption_error("the file was rolled back".into()));
                 }
                 expiry::advance_uptime(transaction, elapsed)?;
-                verdicts::store_verdicts(transaction, batch, self.options.stores_proofs)?;
+                verdicts::store_verdicts(transaction, batch, &self.options)?;
                 let evicted_count = match self.options.limits {
                     Some(limits) => {
                         expiry::delete_oldest(transaction, limits, now, 2 * batch.len())?

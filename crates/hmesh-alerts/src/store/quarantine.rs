@@ -2,6 +2,7 @@
 //!
 //! Each release checks them once, because an earlier one may have refused a true verdict. An entry's key `release` names the last
 //! one that did. If the verdict passed, the entry gets `is_accepted`. It stays, because the highest id is a counter.
+//! On a node, an entry has `was_listed` if its verdict had been accepted before, so that a deleted alert is not inserted again.
 
 use hmesh_proto::{Coverage, Position};
 use rusqlite::{Connection, OptionalExtension, Result, params};
@@ -65,6 +66,29 @@ pub fn mark_accepted(transaction: &Connection, position: Position) -> Result<usi
         .execute([Postcard(position)])
 }
 
+/// Records that the episode of the verdict at `position` has been listed, if that verdict has an entry.
+pub fn mark_listed(transaction: &Connection, position: Position) -> Result<usize> {
+    transaction
+        .prepare_cached(
+            "UPDATE quarantine SET document = json_set(document, '$.was_listed', 1) WHERE position = ?",
+        )?
+        .execute([Postcard(position)])
+}
+
+/// Whether a quarantine may have kept the covered verdict at `position` from ever being listed. For a
+/// verdict without an entry, that is so once any entry has been evicted.
+pub fn may_be_unlisted(connection: &Connection, position: Position) -> Result<bool> {
+    connection
+        .prepare_cached(
+            "SELECT coalesce(
+                 (SELECT coalesce(document ->> 'is_accepted', document ->> 'was_listed') IS NULL
+                  FROM quarantine WHERE position = ?),
+                 (SELECT min(id) FROM quarantine) > 1,
+                 0)",
+        )?
+        .query_row([Postcard(position)], |row| row.get(0))
+}
+
 /// Returns the positions of the verdicts that another release has quarantined.
 pub fn load_unchecked_positions(connection: &Connection) -> Result<Coverage> {
     let mut positions = Coverage::default();
@@ -89,7 +113,7 @@ pub fn count_quarantined(connection: &Connection) -> Result<i64> {
 pub fn list_quarantined(connection: &Connection, limit: u32) -> Result<Vec<Box<RawValue>>> {
     connection
         .prepare(
-            "SELECT json_remove(document, '$.release') FROM quarantine
+            "SELECT json_remove(document, '$.release', '$.was_listed') FROM quarantine
              WHERE document ->> 'is_accepted' IS NULL ORDER BY id DESC LIMIT ?",
         )?
         .query_map([limit], |row| parse_json(row.get_ref(0)?.as_bytes()?))?

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hmesh_proto::{Alert, Position, Timestamp, VerdictOutcome};
+use hmesh_proto::{Alert, Coverage, Position, Timestamp, VerdictOutcome};
 use rusqlite::{Connection, OptionalExtension, Result, params};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -12,8 +12,8 @@ use super::columns::{
     Document, Postcard, compress_bytes, decompress_bytes, get_document, parse_postcard,
 };
 use super::incidents::{find_neighbors, merge_incident};
-use super::quarantine::{mark_accepted, quarantine_verdict};
-use super::{coverage, outbox, triage};
+use super::quarantine::{mark_accepted, mark_listed, may_be_unlisted, quarantine_verdict};
+use super::{AlertStoreOptions, coverage, outbox, triage, unverified_verdicts};
 use crate::incident::{Incident, clamp_time};
 
 /// An alert as the API serves it.
@@ -76,18 +76,28 @@ pub struct AlertRow {
 pub fn store_verdicts(
     transaction: &Connection,
     verdicts: &[PendingVerdict],
-    stores_proofs: bool,
+    options: &AlertStoreOptions,
 ) -> Result<()> {
+    let positions = verdicts.iter().map(|verdict| verdict.position);
+    // Only a store with limits deletes alerts.
+    let covered = match options.limits {
+        Some(_) => coverage::select_covered(transaction, positions)?,
+        None => Coverage::default(),
+    };
     for verdict in verdicts {
+        let was_listed =
+            covered.contains(verdict.position) && !may_be_unlisted(transaction, verdict.position)?;
         match &*verdict.outcome {
             VerdictOutcome::Accepted { alert, proof } => {
-                let proof = match stores_proofs {
+                let proof = match options.stores_proofs {
                     true => ProofLocation::Stored(proof.clone()),
                     false => ProofLocation::Logged(verdict.position),
                 };
-                store_alert(transaction, verdict, alert, proof)?;
+                store_alert(transaction, verdict, alert, proof, was_listed)?;
                 if verdict.outcome.is_final() {
                     mark_accepted(transaction, verdict.position)?;
+                } else if options.limits.is_some() {
+                    unverified_verdicts::insert_position(transaction, &alert.id, verdict.position)?;
                 }
             }
             VerdictOutcome::Quarantined {
@@ -102,6 +112,9 @@ pub fn store_verdicts(
                     mark_revoked(transaction, stored)?;
                 }
                 quarantine_verdict(transaction, verdict, origin, reason)?;
+                if was_listed {
+                    mark_listed(transaction, verdict.position)?;
+                }
             }
             VerdictOutcome::RevocationsApplied => {}
         }
@@ -110,11 +123,13 @@ pub fn store_verdicts(
     coverage::insert_positions(transaction, final_verdicts.map(|verdict| verdict.position))
 }
 
+/// Inserts or updates `alert`. With `was_listed`, a missing alert has been deleted, and is not inserted.
 fn store_alert(
     transaction: &Connection,
     verdict: &PendingVerdict,
     alert: &Alert,
     proof: ProofLocation,
+    was_listed: bool,
 ) -> Result<()> {
     let existing = find_alert(transaction, &alert.id)?;
     let (sequence, received_at) = match &existing {
@@ -127,6 +142,7 @@ fn store_alert(
             return Ok(());
         }
         Some(existing) => (existing.sequence, existing.received_at),
+        None if was_listed => return Ok(()),
         None => (get_last_sequence(transaction)? + 1, verdict.received_at),
     };
     let stored = StoredAlert {

@@ -8,14 +8,14 @@ use super::{DAY_MS, TestServer};
 use crate::testing::{build_alert, build_position, submit_alert};
 use crate::{AlertStore, AlertStoreOptions, Outbox};
 
-fn build_unverified_alert(user_name: &str) -> Alert {
+pub(super) fn build_unverified_alert(user_name: &str) -> Alert {
     Alert {
         verified: false,
         ..build_alert(user_name, 1)
     }
 }
 
-fn submit_quarantined(store: &AlertStore, log_sequence: u64) {
+pub(super) fn submit_quarantined(store: &AlertStore, log_sequence: u64) {
     let outcome = VerdictOutcome::Quarantined {
         origin: "port-01-009".to_owned(),
         reason: "bad signature".to_owned(),

@@ -1,11 +1,13 @@
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
-use hmesh_proto::Timestamp;
+use hmesh_proto::{Alert, Timestamp};
 
+use super::alerts::{build_unverified_alert, submit_quarantined};
 use super::{DAY_MS, TestServer};
 use crate::AlertStoreOptions;
 use crate::store::read_clock;
-use crate::testing::{TIMESPAN_MS, build_alert, submit_alert};
+use crate::store::verdicts::get_last_sequence;
+use crate::testing::{TIMESPAN_MS, build_alert, build_position, submit_alert};
 
 #[tokio::test]
 async fn a_node_deletes_expired_incidents_and_never_reuses_their_sequences() {
@@ -80,7 +82,6 @@ async fn a_full_store_deletes_its_oldest_incidents_and_counts_them() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the deleted alert was inserted again")]
 async fn a_revocation_does_not_insert_a_deleted_alert_again() {
     let directory = tempfile::tempdir().unwrap();
     let server =
@@ -95,4 +96,111 @@ async fn a_revocation_does_not_insert_a_deleted_alert_again() {
     submit_alert(&server.store, 1, build_alert("ahead", next_window));
     let sequences = server.list_field("alerts", "", "sequence").await;
     assert!(sequences == [2], "the deleted alert was inserted again");
+}
+
+/// Starts a node that deletes each alert of 1970 in the commit that inserts it.
+async fn start_expiring_node() -> (tempfile::TempDir, TestServer) {
+    let directory = tempfile::tempdir().unwrap();
+    let options = AlertStoreOptions::for_node(-1, u64::MAX);
+    let server = TestServer::start(directory.path(), options).await;
+    (directory, server)
+}
+
+/// Commits `alert` as the verdict at `log_sequence`, and returns whether it got a sequence.
+async fn commit_alert(server: &TestServer, log_sequence: u64, alert: Alert) -> bool {
+    let former_sequence = server.store.read(get_last_sequence).await.unwrap();
+    submit_alert(&server.store, log_sequence, alert);
+    server.store.read(get_last_sequence).await.unwrap() > former_sequence
+}
+
+#[tokio::test]
+async fn a_verdict_that_leaves_the_quarantine_is_inserted_only_if_it_was_never_listed() {
+    let (_directory, server) = start_expiring_node().await;
+    assert!(commit_alert(&server, 0, build_alert("deleted", 1)).await);
+    for log_sequence in [0, 1, 0, 1] {
+        submit_quarantined(&server.store, log_sequence);
+        server.store.flush().await.unwrap();
+    }
+    let quarantine = server.get_json("/v1/quarantine").await.to_string();
+    assert!(quarantine.contains("bad signature") && !quarantine.contains("was_listed"));
+    assert!(!commit_alert(&server, 0, build_alert("deleted", 1)).await);
+    assert!(commit_alert(&server, 1, build_alert("unlisted", 1)).await);
+    assert!(!commit_alert(&server, 1, build_alert("unlisted", 1)).await);
+}
+
+/// Quarantines the verdicts at 0 and 1, and evicts the entry of the first.
+async fn start_node_with_evicted_entry() -> (tempfile::TempDir, TestServer) {
+    let (directory, server) = start_expiring_node().await;
+    (0..2).for_each(|log_sequence| submit_quarantined(&server.store, log_sequence));
+    let eviction = (server.store)
+        .write(|transaction| transaction.execute("DELETE FROM quarantine WHERE id = 1", []));
+    assert_eq!(eviction.await.unwrap(), 1);
+    (directory, server)
+}
+
+#[tokio::test]
+async fn a_verdict_whose_quarantine_entry_was_evicted_is_inserted() {
+    let (_directory, server) = start_node_with_evicted_entry().await;
+    assert!(commit_alert(&server, 0, build_alert("unlisted", 1)).await);
+}
+
+#[tokio::test]
+async fn the_verdict_of_a_deleted_unverified_alert_is_final() {
+    let (_directory, server) = start_expiring_node().await;
+    submit_quarantined(&server.store, 1);
+    for (log_sequence, user_name) in [(0, "deleted"), (1, "once-quarantined")] {
+        assert!(commit_alert(&server, log_sequence, build_unverified_alert(user_name)).await);
+        assert!((server.store.get_coverage()).contains(build_position(log_sequence)));
+        assert!(!commit_alert(&server, log_sequence, build_unverified_alert(user_name)).await);
+    }
+    let listed = Alert {
+        verified: false,
+        ..build_alert("ahead", read_clock().0 / TIMESPAN_MS + 1)
+    };
+    assert!(commit_alert(&server, 2, listed).await);
+    assert!(!server.store.get_coverage().contains(build_position(2)));
+}
+
+#[tokio::test]
+async fn a_node_keeps_the_coverage_of_an_inactive_log_beyond_its_retention_period() {
+    let directory = tempfile::tempdir().unwrap();
+    let options = AlertStoreOptions::for_node(100 * DAY_MS, u64::MAX);
+    let server = TestServer::start(directory.path(), options).await;
+    submit_alert(&server.store, 0, build_alert("a", 1));
+    for is_expected in [true, false] {
+        let sql = "UPDATE coverage SET updated_at = updated_at - 100 * 86400";
+        let update = (server.store).write(|transaction| transaction.execute(sql, []));
+        assert_eq!(update.await.unwrap(), 1);
+        let coverage = server.store.get_coverage();
+        assert_eq!(coverage.contains(build_position(0)), is_expected);
+    }
+}
+
+#[tokio::test]
+async fn a_deletion_makes_every_verdict_of_an_episode_final_unless_its_alert_was_withdrawn() {
+    let (_directory, server) = start_expiring_node().await;
+    // One commit has all of these.
+    for (log_sequence, user_name) in (0..).zip(["verified", "verified", "withdrawn", "withdrawn"]) {
+        submit_alert(
+            &server.store,
+            log_sequence,
+            build_unverified_alert(user_name),
+        );
+    }
+    submit_alert(&server.store, 4, build_alert("verified", 1));
+    submit_quarantined(&server.store, 2);
+    server.store.flush().await.unwrap();
+    for log_sequence in 0..2 {
+        assert!(!commit_alert(&server, log_sequence, build_unverified_alert("verified")).await);
+    }
+    assert!(commit_alert(&server, 3, build_unverified_alert("withdrawn")).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the deleted alert was inserted again")]
+async fn a_deleted_alert_is_not_inserted_again_after_a_quarantine_entry_was_evicted() {
+    let (_directory, server) = start_node_with_evicted_entry().await;
+    assert!(commit_alert(&server, 2, build_alert("deleted", 1)).await);
+    let is_inserted = commit_alert(&server, 2, build_alert("deleted", 1)).await;
+    assert!(!is_inserted, "the deleted alert was inserted again");
 }
