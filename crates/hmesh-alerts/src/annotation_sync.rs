@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hmesh_proto::Coverage;
+use rusqlite::Connection;
 use tokio::time::Instant;
 
-use crate::store::{annotations, verdicts};
+use crate::store::{annotation_signers, annotations, verdicts};
 use crate::{AlertStore, MeshView, StoreError};
 
 /// The longest delay before another console's annotation is stored.
@@ -54,7 +55,8 @@ pub fn run_annotation_sync(store: AlertStore, mesh: Arc<dyn MeshView>) -> impl F
 
 impl SyncProgress {
     /// Stores the valid entries of the logs, and deletes the annotations that only voided entries hold.
-    /// With `may_append`, then appends the annotations that no log holds.
+    /// With `may_append`, then appends the annotations that no log holds. One that was logged before
+    /// waits until a peer has sent its annotations and revocations, and is deleted if its signers are void.
     pub(crate) async fn copy_annotations(
         &mut self,
         store: &AlertStore,
@@ -69,6 +71,7 @@ impl SyncProgress {
                 ..Self::default()
             };
         }
+        let voided_keys = (mesh.list_voided_keys()).filter(|_| mesh.has_annotations());
         let mut voided_ids = BTreeSet::new();
         loop {
             let payloads = mesh.read_annotations(&mut self.stored);
@@ -86,16 +89,26 @@ impl SyncProgress {
                 self.stored = Coverage::default();
                 continue;
             }
-            for payload in &payloads {
+            for (payload, _) in &payloads {
                 voided_ids.remove(&annotations::compute_id(payload));
             }
             let insertion = store.write(move |transaction| {
-                (payloads.iter()).try_for_each(|payload| {
+                (payloads.iter()).try_for_each(|(payload, keys)| {
+                    let id = annotations::compute_id(payload);
+                    annotation_signers::insert_signer(transaction, id, keys)?;
                     annotations::insert_annotation(transaction, payload, true)
                 })
             });
             insertion.await?;
             store.advance_revision();
+        }
+        let mut list_appendable: fn(&Connection) -> _ = annotations::list_unsigned;
+        if let Some(keys) = voided_keys {
+            // No peer sends a voided entry to a console that was restored without its logs.
+            let ids =
+                store.read(move |connection| annotation_signers::list_voided(connection, &keys));
+            voided_ids.extend(ids.await?);
+            list_appendable = annotations::list_unlogged;
         }
         if !voided_ids.is_empty() {
             store
@@ -103,7 +116,7 @@ impl SyncProgress {
                 .await?;
             store.advance_revision();
         }
-        let unlogged = store.read(annotations::list_unlogged).await?;
+        let unlogged = store.read(list_appendable).await?;
         if may_append && !unlogged.is_empty() {
             mesh.append_annotations(unlogged);
         }

@@ -5,7 +5,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 
 use hmesh_correlate::{Key, KeyScore, Rule, RuleSet};
-use hmesh_identity::NodeId;
+use hmesh_identity::{NodeId, PublicKey};
 use hmesh_proto::{
     Coverage, EvidenceLookup, LineKey, Lookup, LookupAnswer, Position, SiteEvidence, SiteReport,
     Status, Timestamp,
@@ -38,7 +38,11 @@ pub trait MeshView: Send + Sync {
     fn has_annotations(&self) -> bool;
 
     /// Returns some logged annotations that are not in `read`, and adds their positions to it.
-    fn read_annotations(&self, read: &mut Coverage) -> Vec<Vec<u8>>;
+    /// Each comes with the keys of its signer and of that signer's site authority.
+    fn read_annotations(&self, read: &mut Coverage) -> Vec<(Vec<u8>, Vec<PublicKey>)>;
+
+    /// Returns the keys whose whole history is void, once the revocations have been compared with a peer's.
+    fn list_voided_keys(&self) -> Option<BTreeSet<PublicKey>>;
 
     /// Like [`Self::read_annotations`], for the entries whose signer's history is void.
     fn read_voided_annotations(&self, read: &mut Coverage) -> Vec<Vec<u8>>;

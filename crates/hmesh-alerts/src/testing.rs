@@ -1,9 +1,10 @@
 //! Synthetic verdicts and a mock mesh for tests and benchmarks.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hmesh_correlate::RuleSet;
-use hmesh_identity::{NodeId, SiteId};
+use hmesh_identity::{NodeId, PublicKey, SiteId};
 use hmesh_proto::{
     Alert, AlertEvidence, Coverage, LineKey, LogId, Lookup, LookupAnswer, Position, SiteReport,
     Status, Stream, Timestamp, VerdictOutcome, Window,
@@ -89,7 +90,11 @@ impl MeshView for MockMesh {
         false
     }
 
-    fn read_annotations(&self, _: &mut Coverage) -> Vec<Vec<u8>> {
+    fn list_voided_keys(&self) -> Option<BTreeSet<PublicKey>> {
+        None
+    }
+
+    fn read_annotations(&self, _: &mut Coverage) -> Vec<(Vec<u8>, Vec<PublicKey>)> {
         Vec::new()
     }
 

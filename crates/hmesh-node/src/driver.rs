@@ -4,14 +4,14 @@
 //! the driver's thread, and then wake the driver task to process the outputs. No call crosses a
 //! thread, and the task has no tick of its own: it sleeps until the mesh's next deadline.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hmesh_alerts::{AlertStore, MeshFuture, MeshView};
 use hmesh_correlate::{Observation, RuleSet};
-use hmesh_identity::NodeId;
+use hmesh_identity::{NodeId, PublicKey};
 use hmesh_net::{Transport, TransportEvent, TransportMetrics};
 use hmesh_proto::{
     ControlError, Coverage, LineKey, Lookup, LookupAnswer, Mesh, Now, Output, Position, RequestId,
@@ -203,7 +203,11 @@ impl MeshView for MeshHandle {
         self.run_query(|mesh| mesh.has_annotations())
     }
 
-    fn read_annotations(&self, read: &mut Coverage) -> Vec<Vec<u8>> {
+    fn list_voided_keys(&self) -> Option<BTreeSet<PublicKey>> {
+        self.run_query(|mesh| mesh.list_voided_keys())
+    }
+
+    fn read_annotations(&self, read: &mut Coverage) -> Vec<(Vec<u8>, Vec<PublicKey>)> {
         self.run_query(|mesh| mesh.read_annotations(read))
     }
 

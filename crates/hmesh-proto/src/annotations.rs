@@ -6,10 +6,10 @@
 
 use std::collections::BTreeSet;
 
-use hmesh_identity::{Identity, Role};
+use hmesh_identity::{Identity, PublicKey, Role};
 
 use crate::context::Context;
-use crate::log::{ANNOTATION_SCOPE, Coverage};
+use crate::log::{ANNOTATION_SCOPE, Coverage, LogId};
 use crate::placement::REPLICA_COUNT;
 use crate::replication::Replicator;
 use crate::routing::{list_member_peers, require_peer_link};
@@ -57,11 +57,21 @@ pub fn has_annotations(replicator: &Replicator) -> bool {
 }
 
 /// Returns some stored annotations that are not in `read`, and adds their positions to it.
-pub fn read_annotations(context: &mut Context, read: &mut Coverage) -> Vec<Vec<u8>> {
+pub fn read_annotations(
+    context: &mut Context,
+    read: &mut Coverage,
+) -> Vec<(Vec<u8>, Vec<PublicKey>)> {
     let mut unread = context.logs.select_held(ANNOTATION_SCOPE, |_| true);
     unread.subtract(read);
     unread.subtract(&context.logs.revoked);
-    read_entries(context, unread, read)
+    (read_entries(context, unread, read).into_iter())
+        .map(|(log, entry)| {
+            let origin = context.logs.get_origin(log);
+            let keys =
+                (origin.iter()).flat_map(|origin| [Some(origin.public_key), origin.issuer_key]);
+            (entry, keys.flatten().collect())
+        })
+        .collect()
 }
 
 /// Like [`read_annotations`], for the entries that `--void-history` has revoked. Another revocation
@@ -86,14 +96,20 @@ pub fn read_voided_annotations(
             (context.logs.get_origin(*log)).is_some_and(|origin| is_history_void(context, &origin))
         })
         .collect();
-    read_entries(context, unread, read)
+    Vec::from_iter((read_entries(context, unread, read).into_iter()).map(|(_, entry)| entry))
 }
 
-fn read_entries(context: &mut Context, mut unread: Coverage, read: &mut Coverage) -> Vec<Vec<u8>> {
+fn read_entries(
+    context: &mut Context,
+    mut unread: Coverage,
+    read: &mut Coverage,
+) -> Vec<(LogId, Vec<u8>)> {
     std::iter::from_fn(|| unread.pop_position())
         .take(ENTRIES_PER_READ)
         .filter_map(|position| {
-            (context.logs.read_entry(position)).inspect(|_| read.insert_position(position))
+            let entry = context.logs.read_entry(position)?;
+            read.insert_position(position);
+            Some((position.log, entry))
         })
         .collect()
 }

@@ -4,7 +4,7 @@ use hmesh_proto::Timestamp;
 use rusqlite::{Connection, OptionalExtension, Result, params};
 
 use super::columns::{Json, compress_bytes, decompress_bytes, get_document};
-use super::{StoredAlert, closed_alerts, incidents, outbox};
+use super::{StoredAlert, annotation_signers, closed_alerts, incidents, outbox};
 use crate::annotation::{Action, Annotation};
 use crate::incident::{Entity, Incident};
 
@@ -114,10 +114,24 @@ pub fn mark_all_unlogged(connection: &Connection) -> Result<usize> {
 
 /// Returns the JSON of some annotations that no log is known to hold.
 pub fn list_unlogged(connection: &Connection) -> Result<Vec<Vec<u8>>> {
+    select_unlogged(connection, "")
+}
+
+/// Like [`list_unlogged`], without the annotations that have a recorded signer.
+pub fn list_unsigned(connection: &Connection) -> Result<Vec<Vec<u8>>> {
+    let condition = match annotation_signers::has_table(connection)? {
+        true => "AND NOT EXISTS (SELECT 1 FROM annotation_signers WHERE id = annotations.id)",
+        false => "",
+    };
+    select_unlogged(connection, condition)
+}
+
+fn select_unlogged(connection: &Connection, condition: &str) -> Result<Vec<Vec<u8>>> {
     connection
-        .prepare_cached(
-            "SELECT document FROM annotations WHERE NOT is_logged ORDER BY time_ms LIMIT 256",
-        )?
+        .prepare_cached(&format!(
+            "SELECT document FROM annotations WHERE NOT is_logged {condition}
+             ORDER BY time_ms LIMIT 256"
+        ))?
         .query_map([], |row| decompress_bytes(row.get_ref(0)?.as_bytes()?))?
         .collect()
 }

@@ -14,6 +14,7 @@
 //! A node defers commits until somebody reads, because its verdict log already holds the verdicts
 //! durably: after a crash the mesh reports again whatever the coverage lacks.
 
+pub(crate) mod annotation_signers;
 pub(crate) mod annotations;
 mod checkpoint;
 mod closed_alerts;

@@ -1,9 +1,10 @@
 //! What the store and the API make of a mesh's annotation logs and lookup answers.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hmesh_correlate::{RuleSet, RuleSource};
-use hmesh_identity::{NodeId, Uplink};
+use hmesh_identity::{NodeId, PublicKey, Uplink};
 use hmesh_proto::{
     Coverage, LineKey, Lookup, LookupAnswer, Position, SiteEvidence, SiteReport, Status, Timestamp,
 };
@@ -37,6 +38,9 @@ correlation:
   condition: { gte: 2 }
 ";
 
+const SIGNER_KEY: PublicKey = PublicKey([1; 32]);
+const OTHER_KEY: PublicKey = PublicKey([2; 32]);
+
 /// A mesh with one connected vessel that has no events.
 #[derive(Default)]
 struct StubMesh {
@@ -44,6 +48,10 @@ struct StubMesh {
     entries: Mutex<Vec<(Vec<u8>, bool)>>,
     backlog_entries: u64,
     is_partial: bool,
+    /// `None` until a peer has sent its revocations.
+    voided_keys: Option<BTreeSet<PublicKey>>,
+    /// The signer of the log's entries, if it is not `SIGNER_KEY`.
+    signer_key: Option<PublicKey>,
 }
 
 impl StubMesh {
@@ -92,8 +100,13 @@ impl MeshView for StubMesh {
         true
     }
 
-    fn read_annotations(&self, read: &mut Coverage) -> Vec<Vec<u8>> {
-        self.read_entries(read, false)
+    fn list_voided_keys(&self) -> Option<BTreeSet<PublicKey>> {
+        self.voided_keys.clone()
+    }
+
+    fn read_annotations(&self, read: &mut Coverage) -> Vec<(Vec<u8>, Vec<PublicKey>)> {
+        let entries = self.read_entries(read, false).into_iter();
+        Vec::from_iter(entries.map(|entry| (entry, vec![self.signer_key.unwrap_or(SIGNER_KEY)])))
     }
 
     fn read_voided_annotations(&self, read: &mut Coverage) -> Vec<Vec<u8>> {
@@ -225,12 +238,15 @@ async fn voided_annotations_are_undone_unless_a_valid_entry_repeats_them() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a backup without the annotation logs restores voided annotations")]
 async fn a_backup_from_before_a_revocation_restores_no_voided_annotation() {
     let (_directory, server) =
         start_annotated_console(&StubMesh::default(), &mut SyncProgress::default()).await;
     // No peer sends a revoked entry to a new disk.
-    let (empty_mesh, mut progress) = (StubMesh::default(), SyncProgress::default());
+    let empty_mesh = StubMesh {
+        voided_keys: Some([SIGNER_KEY].into()),
+        ..StubMesh::default()
+    };
+    let mut progress = SyncProgress::default();
     (progress
         .copy_annotations(&server.store, &empty_mesh, true)
         .await)
@@ -239,6 +255,61 @@ async fn a_backup_from_before_a_revocation_restores_no_voided_annotation() {
         list_states(&server).await,
         ["open"; 2],
         "a backup without the annotation logs restores voided annotations"
+    );
+}
+
+#[tokio::test]
+async fn a_restored_console_signs_logged_annotations_again_only_once_it_knows_the_revocations() {
+    let (_directory, server) =
+        start_annotated_console(&StubMesh::default(), &mut SyncProgress::default()).await;
+    annotate(&server, "1/notes", json!({"text": "new"})).await;
+    let (mut mesh, mut progress) = (StubMesh::default(), SyncProgress::default());
+    for (voided_keys, expected_count) in [(None, 1), (Some([OTHER_KEY].into()), 4)] {
+        mesh.voided_keys = voided_keys;
+        (progress.copy_annotations(&server.store, &mesh, true).await).unwrap();
+        assert_eq!(mesh.entries.lock().len(), expected_count);
+        assert_eq!(list_states(&server).await, ["closed"; 2]);
+    }
+}
+
+#[tokio::test]
+async fn a_restored_console_keeps_an_annotation_that_had_a_valid_signer_too() {
+    let mut mesh = StubMesh::default();
+    let (_directory, server) = start_annotated_console(&mesh, &mut SyncProgress::default()).await;
+    mesh.signer_key = Some(OTHER_KEY);
+    let empty_mesh = StubMesh {
+        voided_keys: Some([OTHER_KEY].into()),
+        ..StubMesh::default()
+    };
+    for mesh in [&mesh, &empty_mesh] {
+        let mut progress = SyncProgress::default();
+        (progress.copy_annotations(&server.store, mesh, true).await).unwrap();
+    }
+    assert_eq!(list_states(&server).await, ["closed"; 2]);
+    assert_eq!(empty_mesh.entries.lock().len(), 3);
+}
+
+#[tokio::test]
+#[should_panic(expected = "a backup without signers restores voided annotations")]
+async fn a_backup_of_release_0_2_2_restores_no_voided_annotation() {
+    let (_directory, server) =
+        start_annotated_console(&StubMesh::default(), &mut SyncProgress::default()).await;
+    let sql = "DROP TABLE annotation_signers";
+    let deletion = (server.store).write(|transaction| transaction.execute_batch(sql));
+    deletion.await.unwrap();
+    let empty_mesh = StubMesh {
+        voided_keys: Some([SIGNER_KEY].into()),
+        ..StubMesh::default()
+    };
+    let mut progress = SyncProgress::default();
+    (progress
+        .copy_annotations(&server.store, &empty_mesh, true)
+        .await)
+        .unwrap();
+    assert_eq!(
+        list_states(&server).await,
+        ["open"; 2],
+        "a backup without signers restores voided annotations"
     );
 }
 

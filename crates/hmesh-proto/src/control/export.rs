@@ -1,5 +1,7 @@
 //! The fleet's revocations as a file, with which a proof can be checked offline.
 
+use std::collections::BTreeSet;
+
 use hmesh_identity::{Identity, PublicKey, Role, TrustRoot};
 use serde_bytes::{ByteBuf, Bytes};
 
@@ -25,6 +27,17 @@ impl Control {
             .filter_map(|(log, _)| export_record(&mut context.logs, *log).map(ByteBuf::from))
             .collect();
         encode_versioned(EXPORT_VERSION, &records)
+    }
+
+    /// Returns the keys of the revocations that keep no node's history, or `None` before the first
+    /// comparison of the records with a peer's.
+    pub fn list_voided_keys(&self) -> Option<BTreeSet<PublicKey>> {
+        self.has_compared_records.then(|| {
+            (select_revocations(&self.records).iter())
+                .filter(|revocation| revocation.origins.is_empty())
+                .map(|revocation| revocation.key)
+                .collect()
+        })
     }
 
     /// Whether a revocation in force voids the history of `identity`.

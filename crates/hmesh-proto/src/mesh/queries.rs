@@ -1,9 +1,10 @@
 //! Questions that the HTTP API asks of the mesh.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hmesh_correlate::{Key, RuleSet};
-use hmesh_identity::{NodeId, Role, SiteId};
+use hmesh_identity::{NodeId, PublicKey, Role, SiteId};
 
 use super::Mesh;
 use crate::api::{Metric, Metrics, Owners, Roles, SiteReport, Status};
@@ -84,7 +85,8 @@ impl Mesh {
     }
 
     /// Returns some stored annotations that are not in `read`, and adds their positions to it.
-    pub fn read_annotations(&mut self, read: &mut Coverage) -> Vec<Vec<u8>> {
+    /// Each comes with the keys of its signer and of that signer's site authority.
+    pub fn read_annotations(&mut self, read: &mut Coverage) -> Vec<(Vec<u8>, Vec<PublicKey>)> {
         crate::annotations::read_annotations(&mut self.context, read)
     }
 
@@ -95,6 +97,11 @@ impl Mesh {
             |context, origin| self.control.is_history_void(context, origin),
             read,
         )
+    }
+
+    /// Returns the keys whose whole history is void, once the revocations have been compared with a peer's.
+    pub fn list_voided_keys(&self) -> Option<BTreeSet<PublicKey>> {
+        self.control.list_voided_keys()
     }
 
     /// Returns the verdict at `position`, if it is stored.

@@ -153,12 +153,13 @@ fn annotations_reach_three_nodes_of_a_site_with_one_open_node() {
         mesh.append_annotations(now, vec![vec![1]])
     });
     fleet.run_for(TIMELY_MS);
+    let console_key = fleet.get_identity(fleet.console).public_key;
     for host in [0, 1, 2, 5] {
         assert_eq!(
             fleet
                 .get_mesh(host)
                 .read_annotations(&mut Default::default()),
-            [[1]]
+            [(vec![1], vec![console_key])]
         );
     }
 }
@@ -193,6 +194,31 @@ fn annotations_are_voided_only_with_their_console_s_history() {
             assert!(mesh.read_voided_annotations(&mut read).is_empty());
         }
     }
+}
+
+#[test]
+fn a_wiped_console_lists_the_voided_keys_only_after_it_has_reached_a_peer() {
+    let mut fleet = Fleet::start(&[("port", 3)]);
+    for (host, keeps_history) in [(1, true), (2, false)] {
+        let command = super::revocation::build_revocation(fleet.get_identity(host), keeps_history);
+        fleet.submit_command(0, command).unwrap();
+    }
+    let (console, voided_key) = (fleet.console, fleet.get_identity(2).public_key);
+    fleet.stop_host(console);
+    fleet.hosts[console].storage = Default::default();
+    fleet.run_for(REPAIR_MS);
+    fleet.network.isolated = [console].into();
+    fleet.restart_host(console);
+    fleet.run_for(REPAIR_MS);
+    assert_eq!(fleet.get_mesh(console).list_voided_keys(), None);
+    fleet.network.isolated.clear();
+    fleet.run_until(30_000, |fleet| {
+        fleet.get_mesh(console).list_voided_keys().is_some()
+    });
+    assert_eq!(
+        fleet.get_mesh(console).list_voided_keys(),
+        Some([voided_key].into())
+    );
 }
 
 #[test]
