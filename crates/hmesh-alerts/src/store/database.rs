@@ -17,6 +17,16 @@ use super::verdicts::get_store_id;
 use super::{AlertStoreOptions, StoreError};
 
 const SCHEMA_VERSION: i64 = 2;
+/// A console's second copies of the values that have no checksum of their own. A repair reads the
+/// first, and the check of a restored backup compares each with its table. The negated time keeps
+/// the query planner from choosing that index.
+const COPY_INDEXES: &str = "
+    CREATE INDEX IF NOT EXISTS outputs_copy ON outputs (name, last_sequence);
+    CREATE INDEX IF NOT EXISTS metadata_copy ON metadata (last_sequence);
+    CREATE INDEX IF NOT EXISTS coverage_copy ON coverage (log, ranges);
+    CREATE INDEX IF NOT EXISTS alerts_copy ON alerts (sequence) WHERE NOT is_forwarded;
+    CREATE INDEX IF NOT EXISTS annotations_copy ON annotations (-time_ms);
+    CREATE INDEX IF NOT EXISTS quarantine_copy ON quarantine (document)";
 
 /// An open, checked database.
 pub struct Database {
@@ -61,12 +71,11 @@ impl Database {
         }
         check_pages(&writer)?;
         initialize_schema(&mut writer)?;
-        // The index is a second copy for a repair. A full disk must not prevent the start.
-        let sql = "CREATE INDEX IF NOT EXISTS outputs_copy ON outputs (name, last_sequence)";
+        // A full disk must not prevent the start.
         if options.has_outputs
-            && let Err(error) = writer.execute_batch(sql)
+            && let Err(error) = writer.execute_batch(COPY_INDEXES)
         {
-            tracing::warn!(%error, ?path, "cannot copy the outputs' progress");
+            tracing::warn!(%error, ?path, "cannot create the indexes that hold second copies");
         }
         Ok(Self {
             store_id: get_store_id(&writer)?,

@@ -15,9 +15,13 @@ use rusqlite::{Connection, Result, Row, ffi, params_from_iter};
 use serde::Deserialize;
 
 use super::columns::{decompress_bytes, get_document, parse_json, parse_postcard};
-use super::database::{Database, check_pages, list_files, open_with_vfs, run_transaction};
+use super::database::{
+    Database, build_corruption_error, check_pages, list_files, open_with_vfs, run_transaction,
+};
 use super::leaf_pages::LeafPages;
-use super::page_checksums::{CHECKED_VFS, UNCHECKED_VFS, check_reads, classify_errors};
+use super::page_checksums::{
+    CHECKED_VFS, UNCHECKED_VFS, check_reads, classify_errors, ignore_checksums,
+};
 use super::verdicts::{AlertRow, ProofLocation, insert_alert};
 use super::{AlertStoreOptions, StoreError, annotations, incidents, read_clock, triage};
 use crate::incident::IncidentState;
@@ -185,7 +189,10 @@ fn salvage_database(path: &Path, new: &Connection) -> Result<()> {
 /// Copies the outputs' progress. Its rows have no checksums of their own, so each table needs one
 /// B-tree whose pages are all intact: its own, or its index.
 fn salvage_outputs(path: &Path, new: &Connection) -> Result<()> {
-    let old = open_with_vfs(path, CHECKED_VFS)?;
+    let mut old = open_with_vfs(path, CHECKED_VFS)?;
+    if old.prepare("SELECT 1 FROM outputs").is_err() {
+        old = open_with_damaged_schema(path)?;
+    }
     let copy_table = |table: &str, [first, second]: [&str; 2], insert: &str| {
         copy_rows(&old, first, new, insert).or_else(|_| {
             new.execute_batch(&format!("DELETE FROM {table}"))?;
@@ -206,6 +213,29 @@ fn salvage_outputs(path: &Path, new: &Connection) -> Result<()> {
         "SELECT output, 1, sequence FROM outbox INDEXED BY sqlite_autoindex_outbox_2",
     ];
     copy_table("outbox", selects, insert)
+}
+
+/// Opens the database at `path` without checking the pages of its schema. Those may name a wrong root
+/// page, so both B-trees of each output table must be intact and agree.
+fn open_with_damaged_schema(path: &Path) -> Result<Connection> {
+    let old = open_with_vfs(path, CHECKED_VFS)?;
+    // The transaction keeps the first page in the cache.
+    let sql = "PRAGMA writable_schema = ON; BEGIN; SELECT 1 FROM sqlite_schema WHERE rootpage < 0";
+    ignore_checksums(|| old.execute_batch(sql))?;
+    for (table, index) in [
+        ("outputs", "outputs_copy"),
+        ("outbox", "sqlite_autoindex_outbox_2"),
+    ] {
+        old.prepare(&format!("SELECT 1 FROM {table} INDEXED BY {index}"))?;
+        let report: String =
+            old.query_row(&format!("PRAGMA integrity_check({table})"), [], |row| {
+                row.get(0)
+            })?;
+        if report != "ok" {
+            return Err(build_corruption_error(report));
+        }
+    }
+    Ok(old)
 }
 
 /// A table whose rows a repair copies.

@@ -417,6 +417,39 @@ async fn damage_in_the_output_queues_repeats_no_delivery() {
 }
 
 #[tokio::test]
+async fn damage_in_the_schema_loses_no_delivery_and_repeats_none_if_the_queues_are_found() {
+    let (directory, server) = start_filled_server().await;
+    let outbox = Outbox::new(server.store.clone(), "siem".to_owned());
+    let mut delivered = outbox.load_entries(100).await.unwrap();
+    let failed = vec![delivered.remove(4)];
+    outbox.record_results(delivered, failed).await.unwrap();
+    server.store.run_checkpoint().await.unwrap();
+    let base = copy_store(directory.path());
+    fs::remove_file(base.path().join("alerts.sqlite-wal")).unwrap();
+    let content = fs::read(base.path().join("alerts.sqlite")).unwrap();
+    let find_text = |text: &str| {
+        let mut windows = content.windows(text.len());
+        windows.rposition(|bytes| bytes == text.as_bytes()).unwrap() as u64
+    };
+    for (offset, expected_count) in [
+        (4095, 1),
+        (find_text("CREATE TABLE facet_counts"), 1),
+        // The root page precedes the definition.
+        (find_text("CREATE TABLE outbox") - 1, ALERT_COUNT),
+        (find_text("CREATE TABLE outputs") - 1, ALERT_COUNT),
+    ] {
+        let copy = copy_store(base.path());
+        flip_bit(&copy.path().join("alerts.sqlite"), offset * 8);
+        let repaired = TestServer::start(copy.path(), AlertStoreOptions::for_console()).await;
+        assert!(copy.path().join("alerts.sqlite.corrupt").exists());
+        let outbox = Outbox::new(repaired.store.clone(), "siem".to_owned());
+        let entries = outbox.load_entries(100).await.unwrap();
+        assert_eq!(entries.len() as u64, expected_count, "offset {offset}");
+        assert!(entries.iter().any(|entry| entry.stored.sequence == 5));
+    }
+}
+
+#[tokio::test]
 #[should_panic(expected = "an output sends delivered alerts again")]
 async fn damage_in_both_copies_of_the_outputs_progress_repeats_no_delivery() {
     let (directory, server) = start_filled_server().await;

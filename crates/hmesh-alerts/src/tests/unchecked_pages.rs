@@ -89,10 +89,46 @@ async fn a_zeroed_last_sector_of_the_search_settings_is_repaired() {
 }
 
 #[tokio::test]
+async fn a_changed_value_without_a_checksum_in_a_backup_is_detected() {
+    let (directory, _) = restore_backup().await;
+    let sql = "INSERT INTO quarantine VALUES (1, x'00', '{\"release\":\"a\"}')";
+    run_sql(directory.path(), sql);
+    for (table, change) in [
+        ("alerts", "is_forwarded = 0 WHERE sequence = 2"),
+        ("metadata", "last_sequence = 8"),
+        (
+            "coverage",
+            "ranges = unhex(substr(hex(ranges), 1, length(hex(ranges)) - 2) || '7f')",
+        ),
+        ("annotations", "time_ms = time_ms + 1"),
+        ("quarantine", "document = '{\"release\":\"b\"}'"),
+    ] {
+        // Only the table's pages get the change, as from damage.
+        let (changed, damaged) = (copy_store(directory.path()), copy_store(directory.path()));
+        run_sql(changed.path(), &format!("UPDATE {table} SET {change}"));
+        let paths = [&changed, &damaged].map(|copy| copy.path().join("alerts.sqlite"));
+        let [source, mut content] = paths.each_ref().map(|path| fs::read(path).unwrap());
+        let shell = rusqlite::Connection::open(&paths[0]).unwrap();
+        let mut select = (shell.prepare("SELECT pgoffset FROM dbstat WHERE name = ?")).unwrap();
+        for offset in select
+            .query_map([table], |row| row.get::<_, u32>(0))
+            .unwrap()
+        {
+            let start = offset.unwrap() as usize;
+            content[start..][..PAGE_BYTES].copy_from_slice(&source[start..][..PAGE_BYTES]);
+        }
+        fs::write(&paths[1], content).unwrap();
+        drop(AlertStore::open(damaged.path(), AlertStoreOptions::for_console()).unwrap());
+        assert!(is_repaired(damaged.path()), "{table}");
+    }
+}
+
+#[tokio::test]
 #[should_panic(expected = "a changed flag in a backup keeps an alert from the outputs")]
 async fn a_changed_flag_in_a_backup_is_detected() {
     let (directory, _) = restore_backup().await;
-    let sql = "UPDATE alerts SET is_forwarded = 0 WHERE sequence = 2";
+    // A backup of release 0.2.2 lacks this index.
+    let sql = "DROP INDEX alerts_copy; UPDATE alerts SET is_forwarded = 0 WHERE sequence = 2";
     run_sql(directory.path(), sql);
     let outbox = Outbox::new(start_console(directory.path()).await.store, "siem".into());
     let entries = outbox.load_entries(2).await.unwrap();
