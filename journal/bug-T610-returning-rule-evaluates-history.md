@@ -3,7 +3,7 @@
 - State: partly fixed
 - Found by: a tester, a model. A regression of [T499](bug-T499-rollback-loses-old-evidence.md)'s fix that no release had
 - Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `a_rule_that_returns_evaluates_its_absence_and_no_earlier_episode`, `a_rule_that_returns_evaluates_late_events_of_its_absence`, `a_restart_keeps_the_positions_that_preceded_a_rule_s_removal`, `a_rollback_raises_no_alert_for_a_settled_episode_of_two_hosts`; expected to fail: `an_index_that_was_rebuilt_during_a_rule_s_absence_evaluates_its_late_events`
-- Rerun: `rollback_evaluates_history:settled` failed on 0.2.2, with 50 old alerts, and passes now. `rollback_evaluates_history`, `:tuned` and `rollback_during_outage` still pass
+- Rerun: `rollback_evaluates_history:settled` failed on 0.2.2, with 50 old alerts, and passes now. `rollback_evaluates_history`, `:tuned` and `rollback_during_outage` still pass. With real processes, a rule was also removed under 0.2.2 and returned under this build, and the reverse: both evaluated the absence. After the downgrade, 0.2.2 showed its own remainder of T499
 - Cost: after a rule's removal, an index's checkpoint has version 4, with the log positions of that moment. Release 0.2.2 rebuilds such an index after a downgrade. After a pack with a new rule, late evidence makes ring owners load its period again
 - Remaining: an index that was rebuilt during the absence, or applied the removal under 0.2.2, has no positions. It evaluates from one horizon before the removal, and so misses episodes of one host in older events that arrived during the absence
 
