@@ -15,9 +15,9 @@
 //! | `replicas` | the index of each held site |
 //! | `origin` | appending and thinning this node's observations |
 //! | `replication` | subscriptions, which move log entries |
-//! | `control`, `annotations` | operators' commands, and analysts' actions |
 //! | `tree` | the subscriptions inside a site |
 //! | `flood_backup` | copies of unreleased observations at two members |
+//! | `control`, `annotations` | operators' commands, and analysts' actions |
 //! | `route_check`, `uplink` | whether other sites answer; a vessel's gateway |
 //! | `ring` | owners, feeds and settlement |
 //! | `fleet`, `site_status` | links to shore sites, the subscriptions of mirrors and consoles, and sites' reports |

@@ -33,6 +33,7 @@ use crate::alert::Timestamp;
 use crate::api::{ConnectionId, SubmissionId};
 use crate::context::{Context, MAX_CLOCK_SKEW_MS, Publications, Signal};
 use crate::encoding::compute_hash;
+use crate::flood_backup::BackupHolder;
 use crate::log::{FLEET_SCOPE, LogId, Piece, Position, Refusal, Stream};
 use crate::verdict::list_rule_digests;
 use crate::wire::ControlMessage;
@@ -164,6 +165,7 @@ impl Control {
     pub fn handle_record(
         &mut self,
         context: &mut Context,
+        backups: &mut BackupHolder,
         record: &[u8],
     ) -> Result<SubmissionId, ControlError> {
         let (piece, entry) = decode_record(record)?;
@@ -193,6 +195,7 @@ impl Control {
         }
         self.append_piece(context, &piece)?;
         self.history_knowledge.last_sender = None;
+        self.publish_revoked_backups(context, backups);
         self.apply_records(context);
         Ok(context.acknowledge_after_sync())
     }
@@ -278,6 +281,17 @@ impl Control {
             },
         );
         self.new_logs.push(log);
+    }
+
+    /// Adds to the held logs the flood backups of the nodes whose history a new revocation keeps, so
+    /// that this node's answer retains them. Once the revocation applies, they would be refused.
+    fn publish_revoked_backups(&self, context: &mut Context, backups: &mut BackupHolder) {
+        for log in &self.new_logs {
+            if let ControlCommand::RevokeKeepingHistory { origins, .. } = &self.records[log].command
+            {
+                backups.publish_backups_of(context, origins);
+            }
+        }
     }
 
     fn apply_records(&mut self, context: &mut Context) {
@@ -403,23 +417,28 @@ impl Control {
     pub fn handle_revocation(
         &mut self,
         context: &mut Context,
+        backups: &mut BackupHolder,
         connection: ConnectionId,
         record: &[u8],
     ) {
         let sender = context.links.get_peer(connection).cloned();
-        self.apply_revocation_record(context, sender, record);
+        self.apply_revocation_record(context, backups, sender, record);
         self.answer_revocation(context, connection, record);
     }
 
     fn apply_revocation_record(
         &mut self,
         context: &mut Context,
+        backups: &mut BackupHolder,
         sender: Option<Arc<Identity>>,
         record: &[u8],
     ) {
         self.history_knowledge.last_sender = sender;
         match decode_record(record).and_then(|(piece, _)| self.append_piece(context, &piece)) {
-            Ok(()) => self.apply_records(context),
+            Ok(()) => {
+                self.publish_revoked_backups(context, backups);
+                self.apply_records(context);
+            }
             Err(_) => context.count_drop("control_unauthorized"),
         }
     }
@@ -443,7 +462,13 @@ impl Control {
     }
 
     /// Applies the new records, and fetches more from the peers whose hash differs.
-    pub fn reconcile_control(&mut self, context: &mut Context, is_gateway: bool) {
+    pub fn reconcile_control(
+        &mut self,
+        context: &mut Context,
+        backups: &mut BackupHolder,
+        is_gateway: bool,
+    ) {
+        self.publish_revoked_backups(context, backups);
         self.retain_deferred_history(context);
         self.close_rejected_connections(context);
         if !self.new_logs.is_empty() {

@@ -12,6 +12,7 @@ use super::{Control, ControlCommand, decode_record};
 use crate::api::ConnectionId;
 use crate::context::Context;
 use crate::directory::{is_shore_node, is_vessel_node};
+use crate::flood_backup::BackupHolder;
 use crate::link::is_dialled;
 use crate::wire::Message;
 
@@ -105,6 +106,7 @@ impl Control {
     pub fn handle_rejected_message(
         &mut self,
         context: &mut Context,
+        backups: &mut BackupHolder,
         connection: ConnectionId,
         payload: &[u8],
     ) {
@@ -128,7 +130,7 @@ impl Control {
                 && !context.is_expired(&signer)
         });
         if is_answer {
-            self.apply_revocation_record(context, Some(peer), &record);
+            self.apply_revocation_record(context, backups, Some(peer), &record);
         }
         // Each end may take the other for revoked.
         self.answer_revocation(context, connection, &record);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hmesh_identity::Identity;
+use hmesh_identity::{Identity, NodeId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -83,6 +83,17 @@ fn publish_update(context: &mut Context, update: &Update) {
     }
 }
 
+impl HeldBackup {
+    fn publish(&mut self, context: &mut Context) {
+        self.published_ms = Some(context.clock_ms);
+        for (index, _) in self.updates.values() {
+            if let Some(update) = load_update(context, *index) {
+                publish_update(context, &update);
+            }
+        }
+    }
+}
+
 impl BackupHolder {
     pub fn load(context: &mut Context) -> Self {
         let mut holder = Self::default();
@@ -158,16 +169,20 @@ impl BackupHolder {
             } else if context.clock_ms - backup.updated_ms
                 >= SILENCE_TIMEOUT_MS + context.links.slack_ms
             {
-                backup.published_ms = Some(context.clock_ms);
-                for (index, _) in backup.updates.values() {
-                    if let Some(update) = load_update(context, *index) {
-                        publish_update(context, &update);
-                    }
-                }
+                backup.publish(context);
             }
         }
         for log in expired_logs {
             self.remove_backup(context, log);
+        }
+    }
+
+    /// Publishes the backups of `origins` without waiting for their timeout.
+    pub fn publish_backups_of(&mut self, context: &mut Context, origins: &[NodeId]) {
+        for (log, backup) in &mut self.backups {
+            if backup.published_ms.is_none() && origins.contains(&log.origin) {
+                backup.publish(context);
+            }
         }
     }
 

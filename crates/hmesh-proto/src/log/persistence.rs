@@ -56,15 +56,17 @@ impl LogStore {
     }
 
     /// Makes the next sync store the chunk `id` of this node's own log again, since the stored copy
-    /// may have undetected damage. Returns false, and does not, unless an intact copy has `entry`.
+    /// may have undetected damage. Returns false, and does not, unless an intact copy has `entry`
+    /// at a position that is not revoked.
     pub fn rewrite_entry(&mut self, id: ChunkId, entry: &[u8]) -> bool {
         if !self.holds_chunk(id) || !self.verify_chunk(id) {
             return false;
         }
-        let chunk = self.open_chunk(id);
-        let has_entry = chunk.iter_from(0).any(|held| held == entry);
+        let offset = (self.open_chunk(id).iter_from(0)).position(|held| held == entry);
+        let has_entry =
+            offset.is_some_and(|offset| !self.revoked.contains(id.get_position(offset as u8)));
         if has_entry {
-            chunk.stored_count = 0;
+            self.open_chunk(id).stored_count = 0;
             self.unstored.insert(id);
         }
         has_entry

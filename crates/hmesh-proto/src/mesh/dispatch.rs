@@ -32,7 +32,12 @@ impl Mesh {
 
     pub(super) fn dispatch_message(&mut self, connection: ConnectionId, payload: &[u8]) {
         let Some(peer) = self.context.links.get_peer(connection).cloned() else {
-            return (self.control).handle_rejected_message(&mut self.context, connection, payload);
+            return (self.control).handle_rejected_message(
+                &mut self.context,
+                &mut self.backup_holder,
+                connection,
+                payload,
+            );
         };
         let Some((message, has_unknown_fields)) = Message::decode_known_part(payload) else {
             // The stream's dictionaries and byte counts cannot skip a message.
@@ -100,10 +105,12 @@ impl Mesh {
             Message::RequestSites { known } => {
                 handle_sites_request(&mut self.context, connection, known)
             }
-            Message::Revocation(record) => {
-                self.control
-                    .handle_revocation(&mut self.context, connection, &record)
-            }
+            Message::Revocation(record) => self.control.handle_revocation(
+                &mut self.context,
+                &mut self.backup_holder,
+                connection,
+                &record,
+            ),
             Message::Sites(records) => handle_sites(&mut self.context, connection, records),
             Message::Servers(list) => handle_servers(&mut self.context, connection, list),
             Message::Dialled { address, is_seed } => {

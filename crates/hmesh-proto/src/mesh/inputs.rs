@@ -259,7 +259,9 @@ impl Mesh {
         record: &[u8],
     ) -> Result<SubmissionId, ControlError> {
         self.advance_clock(now);
-        let result = self.control.handle_record(&mut self.context, record);
+        let result = self
+            .control
+            .handle_record(&mut self.context, &mut self.backup_holder, record);
         self.route_signals();
         result
     }

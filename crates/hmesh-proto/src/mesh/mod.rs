@@ -381,8 +381,11 @@ impl Mesh {
                 .reconcile_tree(&mut self.context, &self.replicas, &mut self.replicator);
             self.context.membership.refresh_view();
         }
-        self.control
-            .reconcile_control(&mut self.context, self.gateway.get_uplink().is_some());
+        self.control.reconcile_control(
+            &mut self.context,
+            &mut self.backup_holder,
+            self.gateway.get_uplink().is_some(),
+        );
         announce_changes(&mut self.context);
         if is_vessel_node(&self.context.identity) {
             self.gateway.reconcile_gateway(

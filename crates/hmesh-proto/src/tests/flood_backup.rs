@@ -223,6 +223,26 @@ fn the_backup_of_a_revoked_node_is_not_published() {
     }
 }
 
+#[test]
+fn a_revocation_that_keeps_the_history_keeps_the_backup() {
+    let key = build_key(SMALL_RULE, "target");
+    // The server of the command is a holder, a node of another site, or the console.
+    for (server, is_stopped) in [(1, false), (1, true), (3, false), (4, false), (4, true)] {
+        let mut fleet = Fleet::start(&[("port-a", 3), ("port-b", 1)]);
+        run_flood(&mut fleet, &key, 0..40);
+        if is_stopped {
+            fleet.stop_host(0);
+        }
+        let command = build_revocation(fleet.get_identity(0), true);
+        fleet.submit_command(server, command).unwrap();
+        fleet.run_for(REPAIR_MS);
+        assert!(
+            is_detected(&mut fleet, 3, &key, 39 - RECENT_BATCH_COUNT),
+            "server {server}, is_stopped {is_stopped}"
+        );
+    }
+}
+
 /// Floods host 0 with keys whose unreleased entries exceed 2 MiB together, and with `small_key`.
 /// Returns the former keys.
 fn run_oversized_flood(fleet: &mut Fleet, small_key: &Key) -> Vec<Key> {

@@ -10,7 +10,11 @@ fn only_the_newest_pack_of_an_unrevoked_operator_applies() {
     let mut control = Control::new(RULES.clone());
     let mut publish_pack = |signer: &Credentials, time_ms, rule| {
         let command = ControlCommand::PublishRules(build_rule_pack(&[(rule, 5)]));
-        control.handle_record(&mut context, &sign_control(signer, time_ms, command))
+        control.handle_record(
+            &mut context,
+            &mut Default::default(),
+            &sign_control(signer, time_ms, command),
+        )
     };
     assert_eq!(
         publish_pack(&issue_node("peer", "port"), 3, "by_node"),
@@ -30,7 +34,11 @@ fn only_the_newest_pack_of_an_unrevoked_operator_applies() {
     };
     let successor = issue_credentials(&AUTHORITY, "successor", "office", Role::Operator);
     control
-        .handle_record(&mut context, &sign_control(&successor, 4, revocation))
+        .handle_record(
+            &mut context,
+            &mut Default::default(),
+            &sign_control(&successor, 4, revocation),
+        )
         .unwrap();
     assert_eq!(context.rules.version(), RULES.version());
 }
@@ -95,7 +103,12 @@ fn assert_in_any_order(
         let connection = accept_link(&mut context, &issue_node("peer", "port"));
         // A peer sends a refused record again while the hashes differ.
         for index in order.repeat(2) {
-            control.handle_revocation(&mut context, connection, records[index]);
+            control.handle_revocation(
+                &mut context,
+                &mut Default::default(),
+                connection,
+                records[index],
+            );
         }
         for is_restarted in [false, true] {
             if is_restarted {
@@ -105,7 +118,7 @@ fn assert_in_any_order(
                 control = Control::new(RULES.clone());
                 control.load_control(&mut context);
             }
-            control.reconcile_control(&mut context, false);
+            control.reconcile_control(&mut context, &mut Default::default(), false);
             hashes.insert(context.directory.control_hash);
             for (keys, is_revoked) in [(expected_revoked, true), (expected_valid, false)] {
                 for identity in keys.iter().map(|key| key.identity()) {
@@ -199,7 +212,9 @@ fn a_revoked_peer_can_deliver_only_a_valid_revocation_of_the_operator_that_revok
     let connection = accept_link(&mut context, &peer);
     for target in [&thief, &peer] {
         let record = sign_revocation(&owner, target, true, &[]);
-        control.handle_record(&mut context, &record).unwrap();
+        control
+            .handle_record(&mut context, &mut Default::default(), &record)
+            .unwrap();
     }
     for (signer, target, is_applied) in [
         (&thief, &owner, false),
@@ -208,7 +223,12 @@ fn a_revoked_peer_can_deliver_only_a_valid_revocation_of_the_operator_that_revok
     ] {
         let record = sign_revocation(signer, target, true, &[]);
         let payload = crate::wire::Message::Revocation(record.into()).encode();
-        control.handle_rejected_message(&mut context, connection, &payload);
+        control.handle_rejected_message(
+            &mut context,
+            &mut Default::default(),
+            connection,
+            &payload,
+        );
         assert_eq!(context.logs.trust.is_revoked(target.identity()), is_applied);
     }
 }
@@ -219,15 +239,20 @@ fn a_pack_dated_in_the_future_is_refused_from_a_client_and_can_be_replaced() {
     let mut control = Control::new(RULES.clone());
     let future_ms = START_MS + 365 * 86_400_000;
     let future = sign_pack(&OPERATOR, future_ms, "future");
-    let result = control.handle_record(&mut context, &future);
+    let result = control.handle_record(&mut context, &mut Default::default(), &future);
     assert!(matches!(result, Err(ControlError::IssuedInFuture(_))));
     assert_eq!(control.find_min_issue_ms(&context), None);
 
     // A server with the same wrong clock has accepted it.
     let connection = accept_link(&mut context, &issue_node("peer", "port"));
-    control.handle_revocation(&mut context, connection, &future);
+    control.handle_revocation(&mut context, &mut Default::default(), connection, &future);
     let min_issue_ms = control.find_min_issue_ms(&context).unwrap();
-    (control.handle_record(&mut context, &sign_pack(&OPERATOR, min_issue_ms, "next"))).unwrap();
+    (control.handle_record(
+        &mut context,
+        &mut Default::default(),
+        &sign_pack(&OPERATOR, min_issue_ms, "next"),
+    ))
+    .unwrap();
     assert!(context.rules.find_rule("next").is_some());
 }
 
@@ -236,7 +261,12 @@ fn the_first_start_after_an_upgrade_learns_the_rules_of_superseded_packs() {
     let (mut context, _) = create_node("port");
     let mut control = Control::new(RULES.clone());
     for (time_ms, rule) in [(1, "superseded"), (2, "latest")] {
-        (control.handle_record(&mut context, &sign_pack(&OPERATOR, time_ms, rule))).unwrap();
+        (control.handle_record(
+            &mut context,
+            &mut Default::default(),
+            &sign_pack(&OPERATOR, time_ms, rule),
+        ))
+        .unwrap();
     }
     let expected = std::mem::take(&mut context.known_rules);
     // Release 0.1 stored only the digests of verdict version 1.
