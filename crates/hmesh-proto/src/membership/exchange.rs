@@ -111,7 +111,7 @@ impl Membership {
                     instance: self.instance,
                     observed: address,
                 };
-                self.send_probe(address, &key, false, ack);
+                self.send_probe(address, &key, has_certificate, ack);
                 // The interval ends the exchange if only pings get through. Other pings do not
                 // count, since they may have gone to a former address.
                 if let Some(member) = self.members.get_mut(&sender)
@@ -200,11 +200,13 @@ impl Membership {
             return;
         };
         let key = member.authentication.as_ref().map(|(_, key)| *key);
+        // A renewal keeps the key, so only this tells the member of it. The answer has its certificate.
+        let with_certificate = !member.is_responsive();
         let alternatives = (member.candidates.iter().copied())
             .filter(|address| !member.is_responsive() && Some(*address) != member.address);
         for address in Vec::from_iter(member.address.into_iter().chain(alternatives)) {
             match key {
-                Some(key) => self.send_probe(address, &key, false, kind.clone()),
+                Some(key) => self.send_probe(address, &key, with_certificate, kind.clone()),
                 None => self.send_hello(address),
             }
         }

@@ -28,6 +28,7 @@ mod probes;
 mod read_errors;
 mod refill;
 mod relays;
+mod renewal;
 mod retention;
 mod revocation;
 mod rule_changes;

@@ -841,38 +841,3 @@ fn a_start_does_not_report_the_deleted_alerts_of_a_revoked_source_again() {
         assert!(fleet.list_alerts(0, &key).is_empty());
     }
 }
-
-#[test]
-fn a_renewed_node_logs_the_repeats_of_entries_that_its_former_issuer_s_revocation_voided() {
-    let mut fleet = Fleet::create(&[("port", 3)]);
-    let identity = fleet.get_identity(2).clone();
-    let issuer_key = hmesh_identity::PrivateKey::from_seed([7; 32]);
-    let issuer =
-        (AUTHORITY.delegate_site("port", identity.uplink, issuer_key, identity.expires_ms))
-            .unwrap();
-    // The key depends only on the fleet and the name, so both certificates have the same one.
-    let enrolled = issue_credentials(&issuer, &identity.name, "port", identity.role);
-    let renewed = std::mem::replace(&mut fleet.hosts[2].credentials, enrolled);
-    fleet.start_hosts();
-    let key = build_key(SMALL_RULE, "target");
-    fleet.submit_events(2, &key, 0..2);
-    fleet.run_for(REPAIR_MS);
-    fleet.hosts[2].credentials = renewed;
-    fleet.restart_host(2);
-    fleet.run_for(REPAIR_MS);
-    let command = ControlCommand::RevokeKeepingHistory {
-        node: hmesh_identity::NodeId::from_names("port", "site-ca"),
-        public_key: issuer.private_key().public_key(),
-        retained: Vec::new(),
-        site: identity.site,
-        origins: Vec::new(),
-    };
-    fleet.submit_command(fleet.console, command).unwrap();
-    fleet.run_for(REPAIR_MS);
-    fleet.submit_events(0, &key, 2..3);
-    fleet.run_for(REPAIR_MS);
-    assert!(fleet.hosts[fleet.console].outcomes.is_empty());
-    fleet.submit_events(2, &key, 0..2);
-    fleet.run_for(REPAIR_MS);
-    assert!(!fleet.hosts[fleet.console].outcomes.is_empty());
-}

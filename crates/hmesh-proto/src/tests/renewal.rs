@@ -1,0 +1,79 @@
+//! Nodes that a site authority enrolled are renewed by the fleet's, and the site authority is revoked.
+
+use hmesh_identity::{Credentials, NodeId, PrivateKey};
+
+use super::*;
+
+const ISSUER_SEED: [u8; 32] = [7; 32];
+
+/// Starts a site whose first `enrolled_count` nodes have a site authority's certificates. Returns it,
+/// and their renewed credentials.
+fn start_enrolled_site(node_count: usize, enrolled_count: usize) -> (Fleet, Vec<Credentials>) {
+    let mut fleet = Fleet::create(&[("port", node_count)]);
+    let renewed = Vec::from_iter(fleet.hosts[..enrolled_count].iter_mut().map(|host| {
+        let identity = host.credentials.identity();
+        let issuer_key = PrivateKey::from_seed(ISSUER_SEED);
+        let issuer =
+            AUTHORITY.delegate_site("port", identity.uplink, issuer_key, identity.expires_ms);
+        // The key depends only on the fleet and the name, so both certificates have the same one.
+        let enrolled = issue_credentials(&issuer.unwrap(), &identity.name, "port", identity.role);
+        std::mem::replace(&mut host.credentials, enrolled)
+    }));
+    fleet.start_hosts();
+    (fleet, renewed)
+}
+
+fn renew_hosts(fleet: &mut Fleet, renewed: Vec<Credentials>) {
+    for (host, credentials) in renewed.into_iter().enumerate() {
+        fleet.hosts[host].credentials = credentials;
+        fleet.restart_host(host);
+        fleet.run_for(REPAIR_MS);
+    }
+}
+
+fn revoke_site_authority(fleet: &mut Fleet) {
+    let command = ControlCommand::RevokeKeepingHistory {
+        node: NodeId::from_names("port", "site-ca"),
+        public_key: PrivateKey::from_seed(ISSUER_SEED).public_key(),
+        retained: Vec::new(),
+        site: fleet.get_identity(0).site,
+        origins: Vec::new(),
+    };
+    fleet.submit_command(fleet.console, command).unwrap();
+    fleet.run_for(REPAIR_MS);
+}
+
+#[test]
+fn a_renewed_node_logs_the_repeats_of_its_void_entries() {
+    let (mut fleet, renewed) = start_enrolled_site(3, 1);
+    let key = build_key(SMALL_RULE, "target");
+    fleet.submit_events(0, &key, 0..2);
+    fleet.run_for(REPAIR_MS);
+    renew_hosts(&mut fleet, renewed);
+    revoke_site_authority(&mut fleet);
+    fleet.submit_events(2, &key, 2..3);
+    fleet.run_for(REPAIR_MS);
+    assert!(fleet.hosts[fleet.console].outcomes.is_empty());
+    fleet.submit_events(0, &key, 0..2);
+    fleet.run_for(REPAIR_MS);
+    assert!(!fleet.hosts[fleet.console].outcomes.is_empty());
+}
+
+#[test]
+fn renewed_nodes_stay_members_when_their_former_issuer_is_revoked() {
+    for is_peer_down in [false, true] {
+        let (mut fleet, renewed) = start_enrolled_site(2, 2);
+        fleet.run_for(60_000);
+        // A start exchanges certificates with the configured peers anyway.
+        (0..2).for_each(|host| fleet.hosts[host].config.peers.clear());
+        if is_peer_down {
+            fleet.stop_host(1);
+        }
+        renew_hosts(&mut fleet, renewed);
+        revoke_site_authority(&mut fleet);
+        for host in 0..2 {
+            let view = &fleet.get_mesh(host).context.membership.view;
+            assert_eq!(view.ready_count, 2, "is_peer_down {is_peer_down}");
+        }
+    }
+}
