@@ -48,6 +48,9 @@ pub enum Action {
         /// See [`hmesh_proto::Alert::original_rule`].
         #[serde(default, skip_serializing_if = "Option::is_none")]
         original_rule: Option<String>,
+        /// The server's clock, if the annotation's `time` is ahead of it. It then replaces `time` as the start.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        since: Option<Timestamp>,
         until: Option<Timestamp>,
     },
     /// An action of a later release. It is stored, and has no effect.

@@ -271,6 +271,7 @@ pub(super) async fn set_mute(
                 entity,
                 original_rule: triage::find_original_rule(connection, incident, &rule)?,
                 rule,
+                since: None,
                 until,
             }]))
         },

@@ -8,6 +8,9 @@ use super::{StoredAlert, annotation_signers, closed_alerts, incidents, outbox};
 use crate::annotation::{Action, Annotation};
 use crate::incident::{Entity, Incident};
 
+/// A mute whose `time` is further ahead of the clock records its start separately.
+const MAX_MUTE_DELAY_MS: i64 = 1000;
+
 /// Returns the primary key of the annotation whose JSON is `payload`.
 pub fn compute_id(payload: &[u8]) -> [u8; 16] {
     xxhash_rust::xxh3::xxh3_128(payload).to_be_bytes()
@@ -163,7 +166,10 @@ pub fn annotate_incident(
         .max()
         .unwrap_or(0);
     let alert_id = find_anchor(connection, incident)?;
-    for action in actions {
+    for mut action in actions {
+        if let Action::Mute { since, .. } = &mut action {
+            *since = (earliest_time_ms - now.0 > MAX_MUTE_DELAY_MS).then_some(now);
+        }
         let annotation = Annotation {
             alert_id: alert_id.clone(),
             time: now.max(Timestamp(earliest_time_ms)),
@@ -228,6 +234,7 @@ pub fn list_active_mutes(connection: &Connection, now: Timestamp) -> Result<Vec<
             rule,
             original_rule,
             until,
+            ..
         } = &annotation.action
         else {
             return false;

@@ -16,16 +16,17 @@ const MAX_SCOPE_LIST_LENGTH: usize = 32;
 
 /// Whether the latest of `mutes` that precedes the decision of `alert` covers it.
 pub fn is_muted(mutes: &[Annotation], alert: &Alert) -> bool {
-    let mut earlier = (mutes.iter().rev()).filter(|mute| mute.time <= alert.detected_at);
     let alert_rule = alert.original_rule.as_ref().unwrap_or(&alert.rule);
-    let period = earlier.find_map(|mute| match &mute.action {
+    let period = mutes.iter().rev().find_map(|mute| match &mute.action {
         Action::Mute {
             rule,
             original_rule,
+            since,
             until,
             ..
         } if original_rule.as_ref().unwrap_or(rule) == alert_rule => {
-            Some(until.map(|until| mute.time..until))
+            let start = since.unwrap_or(mute.time);
+            (start <= alert.detected_at).then(|| until.map(|until| start..until))
         }
         _ => None,
     });
@@ -121,6 +122,17 @@ pub fn apply_annotations(connection: &Connection, incident: &mut Incident) -> Re
 
 const SELECT_ALERTS: &str = "SELECT document, id FROM alerts
     WHERE incident = ? AND withdrawn_sequence = 0 ORDER BY sequence";
+
+/// Whether any listed alert of `incident` is retroactive.
+pub fn has_retroactive_alert(connection: &Connection, incident: &Incident) -> Result<bool> {
+    let mut select = connection.prepare_cached(SELECT_ALERTS)?;
+    for stored in select.query_map([incident.id], get_document::<StoredAlert>)? {
+        if stored?.alert.retroactive {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
 
 fn are_all_alerts_muted(connection: &Connection, incident: &Incident) -> Result<bool> {
     let mutes = list_entity_mutes(connection, &incident.entity)?;

@@ -11,10 +11,10 @@ use super::annotations::list_entity_mutes;
 use super::columns::{
     Document, Postcard, compress_bytes, decompress_bytes, get_document, parse_postcard,
 };
-use super::incidents::{find_neighbors, merge_incident};
+use super::incidents::{find_neighbors, merge_incident, update_incident};
 use super::quarantine::{mark_accepted, mark_listed, may_be_unlisted, quarantine_verdict};
 use super::{AlertStoreOptions, coverage, outbox, triage, unverified_verdicts};
-use crate::incident::{Incident, clamp_time};
+use crate::incident::{AlertFlag, Incident, clamp_time};
 
 /// An alert as the API serves it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -136,8 +136,19 @@ fn store_alert(
         Some(existing) if existing.alert.verified || !alert.verified => {
             let is_same_verdict = (&alert.detected_by, clamp_time(alert.detected_at.0))
                 == (&existing.alert.detected_by, existing.alert.detected_at);
+            let mut stored = existing.clone();
+            // An unverified alert may have been listed before its rule pack arrived.
+            if is_same_verdict
+                && !stored.alert.verified
+                && stored.alert.retroactive
+                && !alert.retroactive
+            {
+                stored.alert.retroactive = false;
+                update_document(transaction, &stored)?;
+                undo_retroactivity(transaction, &stored)?;
+            }
             if alert.revoked && is_same_verdict {
-                mark_revoked(transaction, existing.clone())?;
+                mark_revoked(transaction, stored)?;
             }
             return Ok(());
         }
@@ -168,7 +179,30 @@ fn store_alert(
         params![Document(&stored), proof.encode()?, sequence],
     )?;
     outbox::requeue_alert(transaction, sequence)?;
-    merge_changed_alert(transaction, &stored)
+    merge_changed_alert(transaction, &stored)?;
+    if !alert.retroactive && existing.is_some_and(|existing| existing.alert.retroactive) {
+        undo_retroactivity(transaction, &stored)?;
+    }
+    Ok(())
+}
+
+/// Gives the outputs the alert `stored`, which is no longer retroactive, unless it is muted or they have it.
+/// Its incident loses the flag if no other alert has it.
+fn undo_retroactivity(transaction: &Connection, stored: &StoredAlert) -> Result<()> {
+    let mutes = list_entity_mutes(transaction, &stored.alert.entity)?;
+    let sql = "UPDATE alerts SET is_forwarded = 1 WHERE sequence = ? AND NOT is_forwarded";
+    if !triage::is_muted(&mutes, &stored.alert) && transaction.execute(sql, [stored.sequence])? > 0
+    {
+        outbox::requeue_alert(transaction, stored.sequence)?;
+    }
+    for incident in find_neighbors(transaction, &Incident::from_alert(stored))? {
+        if !triage::has_retroactive_alert(transaction, &incident)? {
+            update_incident(transaction, &incident, |incident| {
+                incident.flags.remove(&AlertFlag::Retroactive);
+            })?;
+        }
+    }
+    Ok(())
 }
 
 /// Records that the decider or a source of the listed alert `stored` has been revoked since.
@@ -176,11 +210,16 @@ fn mark_revoked(transaction: &Connection, mut stored: StoredAlert) -> Result<()>
     if std::mem::replace(&mut stored.alert.revoked, true) {
         return Ok(());
     }
+    update_document(transaction, &stored)
+}
+
+/// Replaces the document of the listed alert `stored`, and updates its incident.
+fn update_document(transaction: &Connection, stored: &StoredAlert) -> Result<()> {
     transaction.execute(
         "UPDATE alerts SET document = ? WHERE sequence = ?",
-        params![Document(&stored), stored.sequence],
+        params![Document(stored), stored.sequence],
     )?;
-    merge_changed_alert(transaction, &stored)
+    merge_changed_alert(transaction, stored)
 }
 
 /// Updates the incident that already holds `stored`.

@@ -638,3 +638,79 @@ async fn a_close_ends_an_earlier_acknowledgement_that_its_console_had_not_receiv
         assert_eq!(states, ["closed"], "last_window {last_window}");
     }
 }
+
+#[tokio::test]
+async fn an_alert_that_was_retroactive_only_before_its_pack_arrived_goes_to_the_outputs() {
+    for (verified, is_muted) in [(true, false), (false, false), (true, true)] {
+        let (_directory, server) = TestServer::start_console().await;
+        let window = read_clock().0 / TIMESPAN_MS + 2;
+        submit_alert(&server.store, 0, build_alert("a", window - 1));
+        assert_eq!(server.put_state(1, "closed", 1).await, 200);
+        assert_eq!(list_forwarded(&server).await, [1]);
+        if is_muted {
+            let until = Timestamp(read_clock().0 + DAY_MS);
+            annotate(
+                &server,
+                "1/mute",
+                json!({"rule": "login_count", "until": until}),
+            )
+            .await;
+        }
+        let submit_report = |verified, retroactive| {
+            let alert = Alert {
+                verified,
+                retroactive,
+                ..build_alert("a", window)
+            };
+            submit_alert(&server.store, 1, alert);
+        };
+        submit_report(false, true);
+        assert!(list_forwarded(&server).await.is_empty());
+        let expected_state = if is_muted { "closed" } else { "open" };
+        // The repeat sends nothing.
+        for expected in [Vec::from_iter((!is_muted).then_some(2)), Vec::new()] {
+            submit_report(verified, false);
+            assert_eq!(list_forwarded(&server).await, expected);
+            assert_eq!(
+                server.list_field("incidents", "", "state").await,
+                [expected_state]
+            );
+            assert_eq!(
+                server.list_field("incidents", "", "flags").await,
+                [json!([])]
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_mute_and_its_end_apply_at_once_after_an_annotation_from_a_fast_clock() {
+    let (_directory, server) = TestServer::start_console().await;
+    let first = build_alert("a", 1);
+    let (now_ms, window) = (read_clock().0, read_clock().0 / TIMESPAN_MS);
+    let time = Timestamp(now_ms + 10 * DAY_MS);
+    let note = json!({"alert_id": first.id, "time": time, "user": "kim", "action": "add_note", "text": "a"});
+    submit_alert(&server.store, 0, first);
+    let insertion = server.store.write(move |transaction| {
+        annotations::insert_annotation(transaction, note.to_string().as_bytes(), true)
+    });
+    insertion.await.unwrap();
+    assert_eq!(list_forwarded(&server).await, [1]);
+    for (log_sequence, until, expected) in [
+        (2, Some(Timestamp(now_ms + DAY_MS)), vec![]),
+        (3, None, vec![3]),
+    ] {
+        annotate(
+            &server,
+            "1/mute",
+            json!({"rule": "login_count", "until": until}),
+        )
+        .await;
+        submit_alert(
+            &server.store,
+            log_sequence,
+            build_alert("a", window + log_sequence as i64),
+        );
+        assert_eq!(list_forwarded(&server).await, expected);
+    }
+}
