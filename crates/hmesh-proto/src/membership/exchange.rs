@@ -111,7 +111,7 @@ impl Membership {
                     instance: self.instance,
                     observed: address,
                 };
-                self.send_probe(address, &key, has_certificate, ack);
+                self.send_probe(address, &key, false, ack);
                 // The interval ends the exchange if only pings get through. Other pings do not
                 // count, since they may have gone to a former address.
                 if let Some(member) = self.members.get_mut(&sender)
@@ -200,7 +200,7 @@ impl Membership {
             return;
         };
         let key = member.authentication.as_ref().map(|(_, key)| *key);
-        // A renewal keeps the key, so only this tells the member of it. The answer has its certificate.
+        // A renewal keeps the key, so only this tells the member of it.
         let with_certificate = !member.is_responsive();
         let alternatives = (member.candidates.iter().copied())
             .filter(|address| !member.is_responsive() && Some(*address) != member.address);
