@@ -106,7 +106,17 @@ impl WithheldLogs {
                 let changed_ms = (context.rules.pack())
                     .find_first_change_ms(rule.name(), checkpoint.published_ms)
                     .unwrap_or(context.unix_ms);
-                changed_ms.saturating_sub(rule.horizon_ms())
+                // A rule that has been rolled back is evaluated for its absence too.
+                let absences = context.publications.list_absences(&context.rules, rule);
+                let removed_ms = (absences.iter())
+                    .filter(|absence| {
+                        absence.is_rolled_back
+                            && absence.dates_ms.last().copied() >= checkpoint.published_ms
+                    })
+                    .map(|absence| absence.dates_ms[0]);
+                removed_ms
+                    .fold(changed_ms, i64::min)
+                    .saturating_sub(rule.horizon_ms())
             })
             .min()
             .unwrap_or(i64::MAX);
@@ -209,11 +219,14 @@ impl WithheldLogs {
             return;
         }
         let horizons_ms = context.rules.rules().iter().map(|rule| rule.horizon_ms());
-        // A wall clock that jumps ahead must not delete anything.
-        let now_ms = context.unix_ms.min(context.clock.estimate_unix_ms());
         let has_room = context.logs.storage.get_status().used_bytes
             + context.logs.history.external_bytes
             < context.config.get_disk_budget_bytes() / 100 * KEPT_PERCENT;
+        // A wall clock that jumps or starts ahead must not delete anything. Only a lack of room cannot
+        // wait for a first confirmation.
+        let wall_ms = context.unix_ms.min(context.clock.estimate_unix_ms());
+        let unconfirmed_ms = if has_room { 0 } else { wall_ms };
+        let now_ms = wall_ms.min(context.logs.history.confirmed_ms.unwrap_or(unconfirmed_ms));
         let outage_ms = i64::from(has_room) * context.config.get_retention_ms();
         let expiry_ms = match checkpoint.rule_version == context.rules.version() {
             true => now_ms - horizons_ms.max().unwrap_or(0) - outage_ms,

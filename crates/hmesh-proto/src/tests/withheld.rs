@@ -104,6 +104,36 @@ fn a_pack_that_keeps_the_flooded_rule_publishes_nothing_more() {
 }
 
 #[test]
+fn a_rule_that_returns_gets_the_withheld_events_of_its_absence() {
+    let mut fleet = Fleet::start(&[("port", 2)]);
+    let publish_rules = |fleet: &mut Fleet, has_large_rule: bool| {
+        let mut sources = build_rule_pack(&[(SMALL_RULE, 3)]);
+        if has_large_rule {
+            sources[0].text += "---\ntitle: many\nname: many\ncorrelation: {type: event_count, \
+                rules: [login], group-by: [user.name], timespan: 1h, condition: {gte: 500}}\n";
+        }
+        let previous = fleet.get_mesh(0).get_rules();
+        let pack = hmesh_rules::continue_pack(previous.sources(), &sources, fleet.now.unix_ms);
+        let command = ControlCommand::PublishRules(pack.unwrap().sources);
+        fleet.submit_command(0, command).unwrap();
+        fleet.run_for(TIMELY_MS);
+    };
+    publish_rules(&mut fleet, true);
+    publish_rules(&mut fleet, false);
+    let (key, first_ms) = (build_key(SMALL_RULE, "target"), fleet.now.unix_ms);
+    submit_events_at(&mut fleet, 0, &key, first_ms, 0..FLOOD_EVENT_COUNT);
+    submit_events_at(&mut fleet, 1, &key, first_ms + 10_000, 0..1);
+    fleet.run_for(CLOSE_INTERVAL_MS + REPAIR_MS);
+    restart_fleet_after(&mut fleet, 3 * HOUR_MS);
+    publish_rules(&mut fleet, true);
+    fleet.run_until(REPAIR_MS, |fleet| {
+        (fleet.hosts[fleet.console].outcomes.values()).any(|outcome| {
+            matches!(outcome, VerdictOutcome::Accepted { alert, .. } if alert.score >= 500.0)
+        })
+    });
+}
+
+#[test]
 fn a_late_flood_and_one_dated_ahead_are_thinned_again() {
     for (first_ms, delay_ms) in [
         (START_MS - 5 * HOUR_MS, CLOSE_INTERVAL_MS),
@@ -134,6 +164,21 @@ fn a_withheld_log_is_deleted_after_the_longest_timespan_and_the_longest_outage()
         fleet.run_for(3 * CLOSE_INTERVAL_MS);
         assert_eq!(count_withheld_logs(&mut fleet), 0);
     }
+}
+
+#[test]
+fn a_start_with_a_clock_that_is_ahead_deletes_no_withheld_log() {
+    let (mut fleet, key) = start_flooded_fleet(START_MS);
+    fleet.run_for(CLOSE_INTERVAL_MS);
+    for offset_ms in [30 * DAY_MS, 0] {
+        fleet.hosts[0].clock_offset_ms = offset_ms;
+        fleet.restart_host(0);
+        fleet.run_for(CLOSE_INTERVAL_MS + REPAIR_MS);
+        assert_eq!(count_withheld_logs(&mut fleet), 1);
+    }
+    publish_threshold(&mut fleet, 1, 500);
+    fleet.run_for(TIMELY_MS);
+    expect_completion(&mut fleet, &key, START_MS + 10_000, 500.0);
 }
 
 #[test]
