@@ -7,7 +7,9 @@
 //! matters. All between are redundant, whatever other nodes hold. The same goes for the first and
 //! newest event of each counted value, and of two hosts. journal/thinning.md has the argument.
 //!
-//! The newest set matters only after its slice, so it is released then, or when the flood pauses.
+//! The newest set matters only after its slice, so it is released then, or when the flood pauses. That of
+//! a later step of an ordered rule may matter at any time. If that step is a detection rule, its set is
+//! small, and is also released at short intervals.
 
 mod sufficient_set;
 pub(crate) mod term;
@@ -54,7 +56,7 @@ pub struct ObservationThinner {
     site_name: String,
     is_satellite: bool,
     windows: BTreeMap<Episode, ThinningWindow>,
-    /// The windows with unreleased events, each with the earliest end of those events' slices.
+    /// The windows with unreleased events, each with the event time from which an episode may need those.
     withholding: BTreeMap<Episode, i64>,
     total_set_size: usize,
     next_cleanup_ms: i64,
@@ -239,6 +241,9 @@ impl ObservationThinner {
             if is_withheld {
                 let end_ms = self.withholding.entry(episode.clone()).or_insert(i64::MAX);
                 *end_ms = item.term.end_ms.min(*end_ms);
+                if item.is_later_step {
+                    *end_ms = (observation.time_ms + MAX_RELEASE_DELAY_MS).min(*end_ms);
+                }
             }
         }
     }

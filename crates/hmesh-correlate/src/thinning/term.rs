@@ -40,6 +40,9 @@ pub(crate) struct Item {
     pub slot: Slot,
     pub units: u128,
     pub sufficient_units: u128,
+    /// Whether the term's detection rule follows another step of an ordered rule. Its first set may
+    /// precede that step.
+    pub is_later_step: bool,
 }
 
 impl Item {
@@ -75,6 +78,8 @@ impl Item {
             slot: (event, get_token(value, edge.counted_token)),
             units: plan.get_units(edge, value),
             sufficient_units: get_set_units(stage, edge.input),
+            is_later_step: stage.kind == Kind::TemporalOrdered
+                && stage.inputs[edge.input].step_mask > 1,
         })
     }
 
@@ -91,6 +96,7 @@ impl Item {
             slot: (0, host.map_or(0, |host| host.hash.into())),
             units: 1,
             sufficient_units: 2,
+            is_later_step: false,
         }
     }
 }

@@ -372,6 +372,37 @@ fn a_lagging_flood_is_released_by_the_wall_clock() {
     );
 }
 
+/// Floods one node with events of `a` while another gets one of `b`. Returns the number of published
+/// events, if those show an episode after the longest pause.
+fn count_events_until_ordered_episode(rules: &Arc<RuleSet>) -> Option<usize> {
+    let (mut origin, mut other) = (Origin::new(rules, 1), Origin::new(rules, 2));
+    origin.run_flood(50_000, 100, 0, format_kind_a);
+    other.acknowledge_fields(START_MS + 50_000, r#""kind":"b","host.name":"other""#);
+    origin.run_flood(MAX_PAUSE_MS + 1000, 100, 0, format_kind_a);
+    let episodes = find_episodes(rules, [&origin.published, &other.published]);
+    (!episodes.is_empty()).then_some(origin.published_count)
+}
+
+#[test]
+fn a_flood_of_a_later_step_completes_an_ordered_episode_within_the_longest_pause() {
+    let rules = compile_rule("type: temporal_ordered, rules: [b, a], timespan: 1d");
+    let event_count = count_events_until_ordered_episode(&rules).unwrap();
+    assert!(event_count < 80, "{event_count}");
+}
+
+#[test]
+#[should_panic(expected = "the episode waits for the end of the slice")]
+fn a_flood_of_a_nested_later_step_completes_an_ordered_episode_within_the_longest_pause() {
+    let outer = "type: temporal_ordered, rules: [b, burst], timespan: 1d";
+    let inner = "type: event_count, rules: [a], timespan: 1h, condition: {gte: 10}";
+    let text = format_rule("main", outer) + &format_rule("burst", inner);
+    let rules = try_compile_rules(&text).unwrap();
+    assert!(
+        count_events_until_ordered_episode(&rules).is_some(),
+        "the episode waits for the end of the slice"
+    );
+}
+
 #[test]
 fn a_scanner_costs_64_events_and_two_sufficient_sets_a_slice_at_any_rate() {
     let risk = "type: risk_score, weights: {a: 25}, condition: {gte: 100}";
