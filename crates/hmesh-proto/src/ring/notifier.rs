@@ -2,7 +2,8 @@
 //!
 //! A decider sends each notice once. The first holder of the decider's site later asks a holder of
 //! every vessel in the verdict whether it has logged the episode, until it has. A verdict that this
-//! site cannot sync, and so cannot serve, goes to the shore sites in it as well.
+//! site cannot sync, and so cannot serve, goes to the shore sites in it as well. The first holder of
+//! a vessel does the same with its notices, since one of them may be all that is left of a verdict.
 
 use std::collections::BTreeMap;
 
@@ -72,9 +73,12 @@ impl Notifier {
     fn visit_verdicts(&mut self, context: &mut Context, replicas: &Replicas) {
         let mut unvisited = Coverage::default();
         for (site, replica) in replicas.iter_replicas() {
-            if replica.is_first_holder && !context.directory.is_vessel(*site) {
-                let verdicts =
-                    (context.logs).select_held(*site, |log| log.stream == Stream::Verdict);
+            if replica.is_first_holder {
+                let stream = match context.directory.is_vessel(*site) {
+                    true => Stream::Notice,
+                    false => Stream::Verdict,
+                };
+                let verdicts = (context.logs).select_held(*site, |log| log.stream == stream);
                 unvisited.extend(verdicts.iter());
             }
         }

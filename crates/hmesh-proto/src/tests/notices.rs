@@ -38,6 +38,27 @@ fn a_vessel_lists_the_alerts_whose_notices_were_lost_with_its_mirrors() {
 }
 
 #[test]
+fn a_vessel_lists_the_alerts_that_have_survived_only_as_the_notices_of_another_vessel() {
+    let mut fleet = Fleet::start(&[("port", 2), ("vessel-a", 1), ("vessel-b", 1)]);
+    let vessel = 3;
+    let keys = submit_split_attacks(&mut fleet, 2, vessel);
+    fleet.run_for(REPAIR_MS);
+    let site = fleet.get_identity(vessel).site;
+    // As if each decider had lost its disk during a cut that let only one notice pass.
+    for host in 0..=vessel {
+        fleet.stop_host(host);
+        (fleet.hosts[host].storage.lock_content().chunks).retain(|(log, _), _| {
+            log.stream != Stream::Verdict && (log.site, log.stream) != (site, Stream::Notice)
+        });
+    }
+    fleet.hosts[vessel].outcomes.clear();
+    (0..=vessel).for_each(|host| fleet.restart_host(host));
+    fleet.run_until(30_000, |fleet| {
+        keys.iter().all(|key| fleet.has_verified_alert(vessel, key))
+    });
+}
+
+#[test]
 fn the_sites_of_an_episode_serve_it_if_its_decider_cannot_sync() {
     let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 1), ("port-c", 1)]);
     fleet.stop_host(fleet.console);
