@@ -2,13 +2,16 @@
 - Class: H
 - State: partly fixed
 - Found by: a model that read the journal
-- Test: as T10; expected to fail: `crates/hmesh-correlate/tests/correlate/costs.rs`: `a_check_of_copies_keeps_to_the_read_budget`
+- Test: as T10; `crates/hmesh-correlate/tests/correlate/costs.rs`: `a_check_of_copies_keeps_to_the_read_budget`, `a_search_for_a_wider_witness_keeps_to_the_read_budget`; `crates/hmesh-proto/src/tests/partial_views.rs`: `a_later_witness_is_found_behind_more_facts_than_one_slice_reads`; expected to fail: `a_search_without_unproven_copies_keeps_to_the_read_budget`
 - Rerun: as T10; the other two parts were only read
 - Cost: as T10
-- Remaining: a ring owner reads a whole key in one call when it audits copies, or replaces a witness without two hosts. Without a console, verdicts never expire. One host whose clock is ten days behind makes every new ring owner load ten days
+- Remaining: a ring owner reads a whole key in one call after a server has failed to prove its copies. Without a console, verdicts never expire. One host whose clock is ten days behind makes every new ring owner load ten days
 
-[T10](bug-T10-hot-key-stall.md) fixes the reads of score queries and nested rules. The four in `engine/copies.rs` have no budget either. They were found by reading, need a key of millions of facts
-that cannot be thinned and names no two hosts, and were not changed: each would have to keep its progress in the decider's candidate.
+[T10](bug-T10-hot-key-stall.md) fixes the reads of score queries and nested rules. The four in `engine/copies.rs` were found by reading, and need a key of millions of facts
+that cannot be thinned and names no two hosts. Three now read in slices: an audit keeps its position, and a candidate keeps its search for a witness with more sites or hosts. Either is repeated if the
+episode got new facts meanwhile, and the witness of a suspended search is never decided.
+
+The evaluation after a failed audit still reads in one call. It must exclude every unproven copy that is stored at that moment. In slices, a server could add forged copies faster than they are excluded.
 
 A verdict expires only on a console's receipt (T15), since P5 promises its delivery after any outage. That has no fix, and so no test. Take a fleet that will never have a console, and one whose console
 first connects a day after any chosen expiry. Until then every node has the same inputs in both, and in the second it must keep the verdict.

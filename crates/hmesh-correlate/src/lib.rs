@@ -31,7 +31,9 @@ mod token_bucket;
 mod versions;
 
 pub use busy_keys::BusyKeys;
-pub use engine::{Engine, Limits, ScanCursor, ScanQuery, ScoreQuery, Statistics};
+pub use engine::{
+    Engine, Limits, ScanCursor, ScanQuery, ScoreQuery, Statistics, WiderWitnessSearch,
+};
 pub use evidence::*;
 pub use extractor::Extractor;
 pub use hmesh_event::RepeatSummary;

@@ -47,14 +47,19 @@ pub fn get_own_servers(context: &Context) -> &[NodeId] {
     }
 }
 
-/// Returns the ready archives of this site that keep everything, except this node. Those that may refuse
-/// evidence for lack of space are listed only if there are no others.
-pub fn list_other_archives(context: &Context) -> Vec<NodeId> {
+/// Returns the ready archives of this site that keep everything, except this node: those that may refuse
+/// evidence for lack of space, and the others.
+pub fn partition_other_archives(context: &Context) -> (Vec<NodeId>, Vec<NodeId>) {
     let view = &context.membership.view;
-    let (exhausted, others): (Vec<_>, Vec<_>) = (view.archives.iter().copied())
+    (view.archives.iter().copied())
         .filter(|node| *node != context.identity.node && view.get_ready().contains(node))
         .filter(|node| !context.membership.is_limited(*node))
-        .partition(|node| context.membership.is_member_exhausted(*node));
+        .partition(|node| context.membership.is_member_exhausted(*node))
+}
+
+/// Returns the other archives that have room, or else those that have none.
+pub fn list_other_archives(context: &Context) -> Vec<NodeId> {
+    let (exhausted, others) = partition_other_archives(context);
     if others.is_empty() { exhausted } else { others }
 }
 

@@ -27,6 +27,7 @@ use std::ops::{Range, RangeInclusive};
 
 use backfill::Backfill;
 use bounds::{Assessment, Bounds, Insert};
+pub use copies::WiderWitnessSearch;
 use reader::{FactStore, select_key};
 pub use scan::{ScanCursor, ScanQuery};
 pub use score::ScoreQuery;

@@ -306,9 +306,8 @@ fn the_witness_of_a_nested_rule_keeps_to_the_read_budget() {
     assert_eq!(repeated, Finding::Found(witness));
 }
 
-#[test]
-#[should_panic(expected = "one call reads all copies of the key")]
-fn a_check_of_copies_keeps_to_the_read_budget() {
+/// Returns an engine with a small budget in which nodes 1 and 3 have a copy of each of 1,000 events.
+fn create_engine_with_copies() -> (Engine, Episode) {
     let rules = compile_rule("type: event_count, rules: [a], timespan: 1h, condition: {gte: 5}");
     let mut origins = Origins::new(&rules);
     let facts = Vec::from_iter((0..2000).flat_map(|index| {
@@ -321,11 +320,61 @@ fn a_check_of_copies_keeps_to_the_read_budget() {
     let episode = rules.rules()[0].get_episode(&facts[0].contribution.key, START_MS);
     let mut engine = create_small_budget_engine(rules);
     engine.insert_facts(&facts);
-    let mut copy_count = 0;
-    engine.visit_copies(&episode, |_| copy_count += 1);
-    assert!(copy_count > 0);
+    (engine, episode)
+}
+
+#[test]
+fn a_check_of_copies_keeps_to_the_read_budget() {
+    let (mut engine, episode) = create_engine_with_copies();
+    let (mut copy_count, mut unread_ms) = (0, Some(i64::MIN));
+    while let Some(start_ms) = unread_ms {
+        let first_read = engine.get_read_count();
+        unread_ms = engine.visit_copies(&episode, start_ms, |_| copy_count += 1);
+        assert!(
+            engine.get_read_count() - first_read < 512,
+            "one call reads all copies of the key"
+        );
+    }
+    assert_eq!(copy_count, 2000);
+}
+
+#[test]
+#[should_panic(expected = "one call reads all evidence of the key")]
+fn a_search_without_unproven_copies_keeps_to_the_read_budget() {
+    let (mut engine, episode) = create_engine_with_copies();
+    engine.find_witness_without(&episode, &Default::default(), &|_| true);
     assert!(
         engine.get_read_count() < 512,
-        "one call reads all copies of the key"
+        "one call reads all evidence of the key"
     );
+}
+
+#[test]
+fn a_search_for_a_wider_witness_keeps_to_the_read_budget() {
+    let rules = compile_rule("type: event_count, rules: [a], timespan: 1h, condition: {gte: 5}");
+    let mut origins = Origins::new(&rules);
+    let mut acknowledge_event = |node, index, host: &str| {
+        let fields = format!(r#""kind":"a","host.name":"{host}""#);
+        origins.acknowledge_event(node, START_MS + index, &fields)
+    };
+    // The second node appears in the middle, and the second host at the end.
+    let mut facts = Vec::from_iter(
+        (0..4000).flat_map(|index| acknowledge_event(1 + u64::from(index == 2000), index, "one")),
+    );
+    facts.extend(acknowledge_event(2, 4000, "two"));
+    let episode = rules.rules()[0].get_episode(&facts[0].contribution.key, START_MS);
+    let mut engine = create_small_budget_engine(rules);
+    engine.insert_facts(&facts);
+    let witness = collect_witnesses(&mut engine).into_values().next().unwrap();
+    assert_eq!(witness.time_ms, START_MS + 2000);
+    let mut search = WiderWitnessSearch::new(witness);
+    let wider = loop {
+        let first_read = engine.get_read_count();
+        let progress = engine.poll_wider_witness(&episode, &mut search, &|_| true);
+        assert!(engine.get_read_count() - first_read < 1024);
+        if let std::task::Poll::Ready(wider) = progress {
+            break wider;
+        }
+    };
+    assert_eq!(wider.unwrap().time_ms, START_MS + 4000);
 }

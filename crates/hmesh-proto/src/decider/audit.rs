@@ -40,9 +40,27 @@ struct Audit {
     started_ms: i64,
     due_ms: i64,
     attempt_count: u32,
+    /// The event time from which the copies have yet to be read.
+    unread_ms: Option<i64>,
+    /// When the engine first reported copies again. Reads in several slices may have missed those.
+    changed_ms: Option<i64>,
     /// The copies that were stored at `started_ms`, up to one request's worth for each site.
     unproven: BTreeMap<SiteId, BTreeSet<Fact>>,
     requests: BTreeMap<(u64, ConnectionId), SiteId>,
+}
+
+impl Audit {
+    fn new(started_ms: i64) -> Self {
+        Audit {
+            started_ms,
+            due_ms: started_ms,
+            attempt_count: 0,
+            unread_ms: Some(i64::MIN),
+            changed_ms: None,
+            unproven: BTreeMap::new(),
+            requests: BTreeMap::new(),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -111,30 +129,41 @@ impl Decider {
         }
     }
 
-    /// Does nothing if an audit of `episode` is running, or if all its copies are proven.
     fn start_audit(&mut self, context: &Context, ring: &mut RingOwner, episode: Episode) {
-        if self.audits.running.contains_key(&episode) {
-            return;
+        match self.audits.running.get_mut(&episode) {
+            Some(audit) => _ = audit.changed_ms.get_or_insert(context.clock_ms),
+            None => self.read_copies(context, ring, episode, Audit::new(context.clock_ms)),
         }
-        let mut unproven = BTreeMap::<SiteId, BTreeSet<Fact>>::new();
-        self.visit_unproven_copies(ring, &episode, |copy| {
-            let copies = unproven.entry(SiteId(copy.source.site)).or_default();
-            if copies.len() < MAX_PROVEN_FACTS {
-                copies.insert(copy);
-            }
+    }
+
+    /// Reads the next slice of copies. The audit ends if all copies are proven.
+    fn read_copies(
+        &mut self,
+        context: &Context,
+        ring: &mut RingOwner,
+        episode: Episode,
+        mut audit: Audit,
+    ) {
+        audit.unread_ms = audit.unread_ms.and_then(|start_ms| {
+            self.visit_unproven_copies(ring, &episode, start_ms, |copy| {
+                let copies = audit.unproven.entry(SiteId(copy.source.site)).or_default();
+                if copies.len() < MAX_PROVEN_FACTS {
+                    copies.insert(copy);
+                }
+            })
         });
-        if !unproven.is_empty() {
-            let audit = Audit {
-                started_ms: context.clock_ms,
-                due_ms: context.clock_ms
+        if audit.unread_ms.is_none() {
+            if !audit.unproven.is_empty() {
+                audit.due_ms = context.clock_ms
                     + i64::from(context.config.uplink_signature_interval_ms)
-                    + HEAD_TRANSIT_MS,
-                attempt_count: 0,
-                unproven,
-                requests: BTreeMap::new(),
-            };
-            self.audits.running.insert(episode, audit);
+                    + HEAD_TRANSIT_MS;
+            } else if let Some(changed_ms) = audit.changed_ms {
+                audit = Audit::new(changed_ms);
+            } else {
+                return;
+            }
         }
+        self.audits.running.insert(episode, audit);
     }
 
     fn advance_audit(
@@ -152,6 +181,9 @@ impl Decider {
                 == Poll::Ready(true)
         {
             return;
+        }
+        if audit.unread_ms.is_some() {
+            return self.read_copies(context, ring, episode, audit);
         }
         if !audit.unproven.is_empty() {
             if audit.attempt_count < MAX_ATTEMPTS {
@@ -203,15 +235,14 @@ impl Decider {
         &self,
         ring: &mut RingOwner,
         episode: &Episode,
+        start_ms: i64,
         mut visit: impl FnMut(Fact),
-    ) {
-        if let Some(engine) = ring.get_engine() {
-            engine.visit_copies(episode, |copy| {
-                if !self.audits.proven_copies.contains(&copy) {
-                    visit(copy);
-                }
-            });
-        }
+    ) -> Option<i64> {
+        ring.get_engine()?.visit_copies(episode, start_ms, |copy| {
+            if !self.audits.proven_copies.contains(&copy) {
+                visit(copy);
+            }
+        })
     }
 
     /// Returns the unproven copies from `sites`, including those newer than the failed audit: a
@@ -224,11 +255,14 @@ impl Decider {
         sites: &BTreeSet<SiteId>,
     ) -> BTreeSet<Source> {
         let mut copies = BTreeSet::new();
-        self.visit_unproven_copies(ring, episode, |copy| {
-            if sites.contains(&SiteId(copy.source.site)) {
-                copies.insert(copy);
-            }
-        });
+        let mut unread_ms = Some(i64::MIN);
+        while let Some(start_ms) = unread_ms {
+            unread_ms = self.visit_unproven_copies(ring, episode, start_ms, |copy| {
+                if sites.contains(&SiteId(copy.source.site)) {
+                    copies.insert(copy);
+                }
+            });
+        }
         // P1 forbids ignoring an authentic copy in this node's own site, whatever the server did.
         let local_proof = (context.logs).build_proof(copies.iter().map(|copy| copy.source.into()));
         let proven = verify_copies(context, episode, &local_proof);

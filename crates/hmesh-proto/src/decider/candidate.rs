@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hmesh_correlate::{Episode, Fact, Key, RuleId, Source};
+use hmesh_correlate::{Episode, Fact, Key, RuleId, Source, WiderWitnessSearch};
 use hmesh_identity::SiteId;
 
 use super::arrivals::LateArrivals;
@@ -29,6 +29,10 @@ pub type CandidateKey = (Tier, Episode);
 pub struct Candidate {
     pub proving: Option<Proving>,
     pub sample_check: SampleCheck,
+    /// The suspended replacement of a witness that may lack copies, and the number of earlier ones.
+    pub wider_search: Option<(WiderWitnessSearch, usize)>,
+    /// When the episode first got new facts during `wider_search`, which may have missed them.
+    pub changed_ms: Option<i64>,
     /// Evidence whose proof could not be had in this round.
     pub unproven_sources: BTreeSet<Source>,
     pub unproven_sites: BTreeSet<SiteId>,
@@ -49,6 +53,14 @@ pub struct Candidate {
     pub attempted_ms: i64,
     /// `None` while the episode exists only with masked evidence.
     pub due_ms: Option<i64>,
+}
+
+impl Candidate {
+    /// Whether no proof of `source` has failed in this round.
+    pub fn is_provable(&self, source: &Source) -> bool {
+        !self.unproven_sources.contains(source)
+            && !self.unproven_sites.contains(&SiteId(source.site))
+    }
 }
 
 #[derive(Default)]

@@ -25,7 +25,7 @@ mod writer;
 use std::collections::BTreeSet;
 use std::task::Poll;
 
-use hmesh_correlate::{Engine, Episode, Finding, Source};
+use hmesh_correlate::{Engine, Episode, Finding, Source, WiderWitnessSearch};
 use hmesh_identity::SiteId;
 
 use self::cancellation::poll_decided;
@@ -35,8 +35,9 @@ use self::mask::build_mask;
 use self::prover::{Proving, request_proofs};
 use self::waits::{
     FEED_DELAY_MS, RANK_WAIT_MS, compute_ring_wait_ms, compute_site_wait_ms, follows_recent_upload,
-    may_have_deleted_copies, may_lack_copies, may_lack_mirrored_copies, may_lack_refilled_copies,
-    must_await_backlog, must_await_copy, must_await_upload,
+    may_have_deleted_copies, may_lack_copies, may_lack_expired_originals, may_lack_mirrored_copies,
+    may_lack_refilled_copies, must_await_backlog, must_await_copy, must_await_upload,
+    needs_wider_witness,
 };
 use crate::context::Context;
 use crate::encoding::compute_hash;
@@ -181,6 +182,11 @@ impl Decider {
     ) {
         let due_ms = context.clock_ms + wait_ms;
         let key = (tier, episode);
+        if let Some(candidate) = self.candidates.get_mut(&key)
+            && candidate.wider_search.is_some()
+        {
+            candidate.changed_ms.get_or_insert(context.clock_ms);
+        }
         let is_scheduled = |candidate: &Candidate| {
             candidate.due_ms.is_some_and(|scheduled_ms| {
                 scheduled_ms <= due_ms || tier == Tier::Site || candidate.proving.is_some()
@@ -373,7 +379,16 @@ impl Decider {
             return self.put_candidate(key, candidate, Some(context.clock_ms + delay_ms));
         }
         context.counters.evaluations += 1;
-        let finding = self.find_witness(context, replicas, replicator, ring, &key, &candidate);
+        let Poll::Ready(finding) =
+            self.poll_witness(context, replicas, replicator, ring, &key, &mut candidate)
+        else {
+            return self.put_candidate(key, candidate, Some(context.clock_ms));
+        };
+        // A search in several slices that has found no usable witness is repeated for new facts.
+        let changed_ms = candidate.changed_ms.take().filter(|_| {
+            matches!(&finding, Finding::Found(witness)
+                if needs_wider_witness(context, replicas, ring, *tier, witness))
+        });
         let due_ms = match finding {
             Finding::Absent => {
                 if let Some(engine) = get_engine(context, replicas, ring, *tier) {
@@ -418,7 +433,7 @@ impl Decider {
                     &mut candidate,
                 ) || may_lack_copies(context, replicas, *tier, &witness) =>
             {
-                if !must_await_upload(context, replicas, &witness) {
+                if !must_await_upload(context, replicas, &witness) && changed_ms.is_none() {
                     return;
                 }
                 // This may last for days, so the candidate stays too young to hold up a settlement.
@@ -478,10 +493,56 @@ impl Decider {
                 Some(proving.get_due_ms(context.clock_ms))
             }
         };
+        if let Some(changed_ms) = changed_ms {
+            candidate.created_ms = changed_ms;
+            return self.put_candidate(key, candidate, Some(context.clock_ms));
+        }
         self.put_candidate(key, candidate, due_ms);
     }
 
     /// Returns the earliest witness that lacks no copies, or else the last one that was found.
+    fn poll_witness(
+        &self,
+        context: &mut Context,
+        replicas: &mut Replicas,
+        replicator: &Replicator,
+        ring: &mut RingOwner,
+        key @ (tier, episode): &CandidateKey,
+        candidate: &mut Candidate,
+    ) -> Poll<Finding> {
+        // The witness of a suspended search is never decided, since copies may have refuted it meanwhile.
+        let suspended = candidate.wider_search.take().filter(|(search, _)| {
+            needs_wider_witness(context, replicas, ring, *tier, &search.witness)
+        });
+        let (mut search, first_index) = match suspended {
+            Some(suspended) => suspended,
+            None => match self.find_witness(context, replicas, replicator, ring, key, candidate) {
+                Finding::Found(witness) => (WiderWitnessSearch::new(witness), 0),
+                finding => return Poll::Ready(finding),
+            },
+        };
+        for index in first_index..MAX_LATER_SEARCHES {
+            if !needs_wider_witness(context, replicas, ring, *tier, &search.witness) {
+                break;
+            }
+            let wider = evaluate_visible(context, replicas, ring, *tier, |engine, is_visible| {
+                let is_usable =
+                    |source: &Source| is_visible(source) && candidate.is_provable(source);
+                engine.poll_wider_witness(episode, &mut search, &is_usable)
+            });
+            match wider {
+                Some(Poll::Ready(Some(witness))) => search = WiderWitnessSearch::new(witness),
+                Some(Poll::Pending) => {
+                    candidate.wider_search = Some((search, index));
+                    return Poll::Pending;
+                }
+                _ => break,
+            }
+        }
+        Poll::Ready(Finding::Found(search.witness))
+    }
+
+    /// Returns the earliest witness, without the evidence whose originals may be missing if that suffices.
     fn find_witness(
         &self,
         context: &mut Context,
@@ -493,10 +554,7 @@ impl Decider {
     ) -> Finding {
         let excluded = (!candidate.suspect_sites.is_empty())
             .then(|| self.find_unproven_copies(context, ring, episode, &candidate.suspect_sites));
-        let is_provable = |source: &Source| {
-            !candidate.unproven_sources.contains(source)
-                && !candidate.unproven_sites.contains(&SiteId(source.site))
-        };
+        let is_provable = |source: &Source| candidate.is_provable(source);
         let finding = evaluate_visible(context, replicas, ring, *tier, |engine, is_visible| {
             let is_usable = |source: &Source| is_visible(source) && is_provable(source);
             match (engine.find_witness(episode, &is_usable), &excluded) {
@@ -512,32 +570,27 @@ impl Decider {
         let Some(Finding::Found(mut witness)) = finding else {
             return finding.unwrap_or(Finding::Absent);
         };
-        // The evidence since the loss of the disks may suffice without the refill.
-        if may_lack_refilled_copies(context, replicator, &witness)
+        // The evidence since the loss of the disks, or since an expiry, may suffice without the earlier.
+        let lacks_originals = may_lack_expired_originals(context, &witness);
+        let has_survived_expiry = |source: &Source| {
+            (context
+                .logs
+                .history
+                .find_partial_expiry_ms((*source).into()))
+            .is_some()
+        };
+        if (lacks_originals || may_lack_refilled_copies(context, replicator, &witness))
             && let Some(Finding::Found(recent)) =
                 evaluate_visible(context, replicas, ring, *tier, |engine, is_visible| {
                     engine.find_witness(episode, &|source: &Source| {
                         is_visible(source)
                             && is_provable(source)
                             && !replicator.is_in_incomplete_refill((*source).into())
+                            && !(lacks_originals && has_survived_expiry(source))
                     })
                 })
         {
             witness = recent;
-        }
-        for _ in 0..MAX_LATER_SEARCHES {
-            if !may_lack_copies(context, replicas, *tier, &witness)
-                && !may_lack_mirrored_copies(context, ring, &witness)
-            {
-                break;
-            }
-            let later = evaluate_visible(context, replicas, ring, *tier, |engine, is_visible| {
-                let is_usable = |source: &Source| is_visible(source) && is_provable(source);
-                (engine.extend_witness_across_sites(episode, &witness, &is_usable))
-                    .or_else(|| engine.find_later_witness(episode, &witness, &is_usable))
-            });
-            let Some(later) = later.flatten() else { break };
-            witness = later;
         }
         Finding::Found(witness)
     }

@@ -123,6 +123,18 @@ pub(super) fn may_lack_mirrored_copies(
     }) && !has_two_hosts(context, witness)
 }
 
+/// Whether a decider should look for a witness with more sites or hosts than `witness`.
+pub(super) fn needs_wider_witness(
+    context: &Context,
+    replicas: &Replicas,
+    ring: &RingOwner,
+    tier: Tier,
+    witness: &Witness,
+) -> bool {
+    may_lack_copies(context, replicas, tier, witness)
+        || may_lack_mirrored_copies(context, ring, witness)
+}
+
 /// Whether [`may_lack_copies`] holds only until a vessel reports the end of its upload.
 pub(super) fn must_await_upload(context: &Context, replicas: &Replicas, witness: &Witness) -> bool {
     find_sole_vessel(context, witness).is_some()
@@ -201,6 +213,18 @@ fn may_have_expired_copies(context: &Context, witness: &Witness) -> bool {
         fact.contribution.time_ms < history.confirmed_ms.unwrap_or(0) - retention_ms - horizon_ms
     };
     witness.facts.iter().any(is_expired) && !has_two_hosts(context, witness)
+        || may_lack_expired_originals(context, witness)
+}
+
+/// The same, because of an expiry under a shorter period or a wrong clock.
+pub(super) fn may_lack_expired_originals(context: &Context, witness: &Witness) -> bool {
+    witness.facts.iter().any(|fact| {
+        (context
+            .logs
+            .history
+            .find_partial_expiry_ms(fact.source.into()))
+        .is_some_and(|before_ms| fact.contribution.time_ms < before_ms)
+    }) && !has_two_hosts(context, witness)
 }
 
 /// The same, because a new rule was not derived as far back. Such an episode precedes the publication.

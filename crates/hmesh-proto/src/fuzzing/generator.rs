@@ -381,6 +381,10 @@ impl<'a> Generator<'a> {
             7 => SyncMessage::EvidenceFollows(self.generate_coverage()),
             8 if self.generate_value() => SyncMessage::Expired(self.generate_coverage()),
             8 => SyncMessage::Omit(self.generate_coverage()),
+            9 if self.generate_value() => SyncMessage::PartlyExpired(crate::log::PartialExpiry {
+                before_ms: self.generate_time(),
+                positions: self.generate_coverage(),
+            }),
             9 => SyncMessage::Restore(self.generate_coverage()),
             _ => SyncMessage::RequestHeads {
                 hop_count: self.generate_value(),

@@ -3,9 +3,17 @@
 use std::collections::BTreeMap;
 
 use hmesh_identity::SiteId;
+use serde::{Deserialize, Serialize};
 
 /// Bounds the time for which reads of expired chunks block the event loop. A segment can have 80,000.
 pub const MAX_EXPIRED_READS: usize = 1024;
+
+/// The evidence at `positions` that precedes `before_ms` may be copies whose originals have expired.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PartialExpiry {
+    pub before_ms: i64,
+    pub positions: super::Coverage,
+}
 
 /// Archives keep the whole retention period. Other nodes keep their own logs, and a recent part of
 /// the rest.
@@ -29,6 +37,8 @@ pub struct RetainedHistory {
     pub expired_ms: i64,
     /// On a mirror, the evidence of vessels that it has deleted for its age, also in earlier runs.
     pub expired_vessel_evidence: super::Coverage,
+    /// For each site, what has survived an expiry that reached into the present retention period.
+    pub partial_expiries: BTreeMap<SiteId, PartialExpiry>,
     /// The longest horizon of the current pack, and of those that a rollback may restore.
     pub horizon_ms: i64,
     /// On a shore node, the configured retention periods of other sites.
@@ -39,6 +49,14 @@ impl RetainedHistory {
     /// Returns the time from which the evidence of episodes is retained.
     pub fn get_guaranteed_ms(&self) -> i64 {
         (self.confirmed_ms.unwrap_or(0) - self.retention_ms).max(0)
+    }
+
+    /// Returns the time before which the originals of the entry at `position` may be gone, if it has
+    /// survived an expiry that reached into the present retention period.
+    pub fn find_partial_expiry_ms(&self, position: super::Position) -> Option<i64> {
+        (self.partial_expiries.get(&position.log.site))
+            .filter(|expiry| expiry.positions.contains(position))
+            .map(|expiry| expiry.before_ms)
     }
 }
 
@@ -54,6 +72,7 @@ impl Default for RetainedHistory {
             retention_ms: 0,
             expired_ms: i64::MIN,
             expired_vessel_evidence: Default::default(),
+            partial_expiries: BTreeMap::new(),
             horizon_ms: 0,
             site_retentions_ms: BTreeMap::new(),
         }

@@ -10,7 +10,7 @@ mod settlement;
 mod store;
 mod verification;
 
-pub use self::history::MAX_EXPIRED_READS;
+pub use self::history::{MAX_EXPIRED_READS, PartialExpiry};
 pub use self::settlement::*;
 pub use accept::Refusal;
 pub use hmesh_log::*;

@@ -112,7 +112,7 @@ impl Lookups {
         mut lookup: Lookup,
     ) -> RequestId {
         let request = RequestId(context.allocate_id());
-        let node = node.or_else(|| find_archive(context, site, &lookup));
+        let node = node.or_else(|| find_archive(context, replicator, site, &lookup));
         let has_room = self.has_room_for(&lookup);
         let is_for_lines = matches!(lookup, Lookup::Lines { .. });
         let is_local = replicas.get_replica(&site).is_some()

@@ -62,7 +62,12 @@ pub(super) fn find_link_toward_origin(
 }
 
 /// Returns the archive that answers `lookup`, if this node lacks evidence that it selects.
-pub fn find_archive(context: &Context, site: SiteId, lookup: &Lookup) -> Option<NodeId> {
+pub fn find_archive(
+    context: &Context,
+    replicator: &Replicator,
+    site: SiteId,
+    lookup: &Lookup,
+) -> Option<NodeId> {
     let oldest_ms = match lookup {
         Lookup::Evidence(lookup) => lookup.times.start,
         Lookup::Score(key, at_ms) => {
@@ -70,7 +75,10 @@ pub fn find_archive(context: &Context, site: SiteId, lookup: &Lookup) -> Option<
         }
         _ => return None,
     };
-    if !context.is_own_site(site) || context.logs.has_history_from(oldest_ms) {
+    // A node never receives the part of a refill below its floor, so only an archive sees it end.
+    let awaits_refill = !context.logs.has_history_from(i64::MIN)
+        && replicator.lacks_refilled_evidence_from(context, oldest_ms);
+    if !context.is_own_site(site) || context.logs.has_history_from(oldest_ms) && !awaits_refill {
         return None;
     }
     // A node that has never heard a dead archive takes a sixth member for one, which ranks last.

@@ -8,15 +8,18 @@ use crate::directory::is_shore_node;
 use crate::fleet::{
     handle_dialled, handle_hashes, handle_servers, handle_sites, handle_sites_request,
 };
-use crate::link::{Link, LinkKind, SubscriptionKey, is_dialled};
-use crate::log::Entries;
+use crate::link::{Link, LinkKind, SubscriptionKey, get_site_keys, is_dialled};
+use crate::log::{Coverage, Entries, PartialExpiry};
+use crate::replication::send_partial_expiry;
 use crate::retention::{handle_receipt_request, handle_site_retentions};
 use crate::site_status::handle_site_status;
 use crate::tree::{
     broadcast_suspicion, handle_addresses_request, handle_members_request, handle_summary_request,
 };
 use crate::uplink::handle_silent_mirror;
-use crate::wire::{Decoder, FeedReply, Fragment, Message, OutlineMessage, Priority, SiteMessage};
+use crate::wire::{
+    Decoder, FeedReply, Fragment, Message, OutlineMessage, Priority, SiteMessage, SyncMessage,
+};
 use hmesh_correlate::VALID_TIMES_MS;
 
 /// With more than this waiting for the disk, peers' entries are refused.
@@ -85,6 +88,9 @@ impl Mesh {
             Message::Heartbeat { .. } => {}
             Message::Pieces(priority, batch) => self.handle_pieces(connection, priority, &batch),
             Message::Urgent { fragment, .. } => self.handle_fragment(connection, fragment),
+            Message::Sync(site, SyncMessage::PartlyExpired(expiry)) => {
+                self.route_partial_expiry((site, connection), expiry)
+            }
             Message::Sync(site, message) => self.replicator.handle_sync_message(
                 &mut self.context,
                 &mut self.replicas,
@@ -291,6 +297,15 @@ impl Mesh {
                 );
             }
             _ => self.context.reject_link(connection, "message_unauthorized"),
+        }
+    }
+
+    fn route_partial_expiry(&mut self, key: SubscriptionKey, expiry: PartialExpiry) {
+        let is_from_feed = self.ring.get_feed_link(key.0) == Some(key.1);
+        if (self.replicator).handle_partial_expiry(&mut self.context, key, expiry, is_from_feed) {
+            for (key, _) in self.feed_server.iter_feeds(get_site_keys(key.0)) {
+                send_partial_expiry(&mut self.context, *key, &Coverage::default());
+            }
         }
     }
 

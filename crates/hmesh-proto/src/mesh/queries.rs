@@ -125,7 +125,12 @@ impl Mesh {
 
     /// Returns the archive to which this node would forward `lookup` about its own site.
     pub fn find_archive(&self, lookup: &crate::Lookup) -> Option<NodeId> {
-        crate::lookup::find_archive(&self.context, self.context.identity.site, lookup)
+        crate::lookup::find_archive(
+            &self.context,
+            &self.replicator,
+            self.context.identity.site,
+            lookup,
+        )
     }
 
     pub(super) fn find_origin_name(&mut self, node: NodeId) -> Option<String> {

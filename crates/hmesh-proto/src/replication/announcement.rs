@@ -65,10 +65,8 @@ impl Replicator {
             positions.subtract(covered);
             positions.subtract(&context.logs.revoked);
             context.logs.subtract_expired(&mut positions);
-            // Flood logs are not announced, but summaries must omit their expired chunks too.
-            outbound.unannounced = (positions.iter())
-                .filter(|(log, _)| log.stream == Stream::Evidence)
-                .collect();
+            // This includes flood logs, since only they show that a node holds the events that it withholds.
+            outbound.unannounced = positions;
         }
     }
 

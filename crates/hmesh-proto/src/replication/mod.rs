@@ -14,6 +14,7 @@ mod expected;
 mod expired;
 mod floor;
 mod outbound;
+mod partial_expiry;
 mod receive;
 mod recent;
 mod refill;
@@ -36,6 +37,7 @@ use self::backlog_source::{BacklogOffer, BacklogSource};
 pub use self::early_upload::EarlyUpload;
 use self::early_upload::LiveChanges;
 pub use self::outbound::Outbound;
+pub use self::partial_expiry::{review_partial_expiries, send_partial_expiry};
 use self::recent::RecentChunks;
 use self::resumption::build_sketch_answer;
 pub use self::send::{ChangeClass, request_heads};
@@ -347,6 +349,9 @@ impl Replicator {
                         self.start_subscription(context, key, purpose);
                     }
                 }
+                if purpose.carries_stream(Stream::Evidence, !is_dialled(connection)) {
+                    send_partial_expiry(context, key, &covered);
+                }
                 if purpose == Purpose::Mirror && context.directory.is_vessel(site) {
                     self.expect_backlog(context, key, covered);
                 } else if purpose == Purpose::Tree {
@@ -376,6 +381,8 @@ impl Replicator {
             SyncMessage::Expired(positions) => {
                 self.handle_expired_positions(context, key, &positions)
             }
+            // `Mesh` routes this, since it also concerns feeds.
+            SyncMessage::PartlyExpired(_) => {}
             SyncMessage::EvidenceFollows(positions) => {
                 self.handle_announced_positions(context, replicas, key, positions)
             }

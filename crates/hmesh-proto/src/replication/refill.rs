@@ -10,8 +10,9 @@
 use hmesh_identity::{SiteId, Uplink};
 
 use super::expired::{extract_positions, send_expired_positions};
+use super::partial_expiry::{get_oldest_needed_ms, load_partial_expiries, send_refill_expiry};
 use super::{Replicator, is_within_range_limit};
-use crate::context::{Context, get_longest_horizon_ms};
+use crate::context::Context;
 use crate::link::{SubscriptionKey, Urgency, get_site_keys, is_dialled};
 use crate::log::{ChunkId, Coverage, LogStore, Piece, Position, Stream};
 use crate::replicas::Replicas;
@@ -74,6 +75,7 @@ fn is_complete(logs: &LogStore, positions: &Coverage) -> bool {
 
 impl Replicator {
     pub fn load(context: &mut Context) -> Self {
+        load_partial_expiries(context);
         Self {
             refill_positions: context.load_state(STATE_NAME),
             expired_positions: context.load_state(EXPIRED_STATE_NAME),
@@ -220,9 +222,7 @@ impl Replicator {
         if !positions.is_empty() {
             let request = SyncMessage::RequestRefill {
                 positions,
-                // The first episodes of the retention period need evidence from before it.
-                since_ms: context.logs.history.get_guaranteed_ms()
-                    - get_longest_horizon_ms(context),
+                since_ms: get_oldest_needed_ms(context),
             };
             context.links.send(key.1, Message::Sync(site, request));
         }
@@ -300,6 +300,7 @@ impl Replicator {
             }) {
                 let (offer, expired) = select_offer(&mut context.logs, site, &positions, since_ms);
                 send_expired_positions(context, (site, connection), expired);
+                send_refill_expiry(context, (site, connection), &offer, since_ms);
                 outbound.queue_refill(offer);
                 context.links.schedule_flush(connection, Urgency::Immediate);
             }

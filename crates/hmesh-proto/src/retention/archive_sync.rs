@@ -13,7 +13,7 @@ use rand::seq::IndexedRandom;
 use crate::api::ConnectionId;
 use crate::context::Context;
 use crate::replication::{Outbound, Replicator};
-use crate::routing::list_other_archives;
+use crate::routing::partition_other_archives;
 use crate::tree::require_member_link;
 use crate::wire::{Priority, Purpose};
 
@@ -96,7 +96,9 @@ impl ArchiveSync {
         context: &mut Context,
         replicator: &mut Replicator,
     ) -> bool {
-        let archives = list_other_archives(context);
+        // An exhausted archive may have the only copy of the history.
+        let (exhausted, mut archives) = partition_other_archives(context);
+        archives.extend(exhausted);
         // One at a time, or each would send everything.
         match archives
             .iter()
@@ -121,8 +123,7 @@ impl ArchiveSync {
 
     /// Sends an archive what it lacks, if a check is due. Returns whether that allows a handoff to end.
     pub fn continue_check(&mut self, context: &mut Context, replicator: &mut Replicator) -> bool {
-        let mut archives = list_other_archives(context);
-        archives.retain(|archive| !context.membership.is_member_exhausted(*archive));
+        let (_, archives) = partition_other_archives(context);
         if (self.checked_archive).is_none_or(|archive| !archives.contains(&archive)) {
             (self.checked_archive, self.sent_ms) = (None, None);
         }

@@ -25,7 +25,7 @@ use crate::context::{Context, REPLICA_SYNC_MS, get_longest_horizon_ms};
 use crate::directory::is_shore_node;
 use crate::log::Coverage;
 use crate::replicas::Replicas;
-use crate::replication::Replicator;
+use crate::replication::{Replicator, review_partial_expiries};
 use crate::ring::RingOwner;
 use crate::routing::{list_other_archives, serves_history};
 use crate::storage::Floors;
@@ -195,6 +195,7 @@ impl Retention {
         replicator: &mut Replicator,
     ) {
         self.apply_longer_retention(context, replicas, replicator);
+        review_partial_expiries(context);
         self.floor.reconcile_floor(context, replicas, replicator);
     }
 

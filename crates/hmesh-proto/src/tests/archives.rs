@@ -851,3 +851,119 @@ fn a_cut_off_side_with_future_floors_takes_no_copy_of_an_archive_s_event_for_a_s
     fleet.submit_events(4, &key, 2..3);
     fleet.expect_no_alert(&key, REPAIR_MS);
 }
+
+#[test]
+fn emptied_archives_copy_the_history_from_one_that_exceeds_its_budget() {
+    let mut fleet = start_fleet(&[("port", 20)], |host| if host < 3 { 2000 } else { 100 });
+    let key = build_key(LARGE_RULE, "target");
+    fleet.submit_events(0, &key, 0..3);
+    (0..6).for_each(|index| fleet.submit_contributions(0, build_filler(START_MS - index)));
+    age_fleet(&mut fleet);
+    fleet.get_mesh(0).set_external_bytes(2000 << 20);
+    fleet.run_for(TIMELY_MS);
+    let backlog = ThrottledBacklog::install(&mut fleet, 0, 1);
+    for host in 1..3 {
+        fleet.hosts[host].storage = MemoryStorage::default();
+        fleet.restart_host(host);
+    }
+    for _ in 0..REPAIR_MS / 2000 {
+        backlog.run_for(&mut fleet, 500);
+        for host in 1..3 {
+            let mesh = fleet.get_mesh(host);
+            if mesh.get_status().ready && !mesh.is_copying_history() {
+                let entry_count = mesh.context.counters.merged_contributions;
+                assert!(
+                    entry_count >= 6 * 128,
+                    "host {host} has {entry_count} entries"
+                );
+            }
+        }
+    }
+    for host in 1..3 {
+        let reply = fleet.get_mesh(host).get_score(&key, START_MS + 9);
+        assert_eq!(reply.map(|reply| reply.score), Some(3.0));
+    }
+}
+
+#[test]
+fn a_floor_that_a_wrong_clock_has_set_ends_with_the_correction_of_that_clock() {
+    let small = 3;
+    let mut fleet = start_fleet(
+        &[("port", 4)],
+        |host| if host == small { 100 } else { 1000 },
+    );
+    fleet.hosts[small].clock_offset_ms = 30 * DAY_MS;
+    fleet.get_mesh(small).set_external_bytes(85 << 20);
+    fleet.run_for(REPAIR_MS);
+    // The usage stays above the share at which any floor ends.
+    fleet.get_mesh(small).set_external_bytes(50 << 20);
+    fleet.run_for(TIMELY_MS);
+    fleet.hosts[small].clock_offset_ms = 0;
+    fleet.run_for(REPAIR_MS);
+    let (key, start_ms) = (build_key(SMALL_RULE, "target"), fleet.now.unix_ms);
+    submit_events_from(&mut fleet, 0, &key, start_ms, 0..2);
+    fleet.run_for(2 * REPAIR_MS);
+    let reply = fleet.get_mesh(small).get_score(&key, start_ms + 9);
+    assert_eq!(reply.map(|reply| reply.score), Some(2.0));
+}
+
+/// Returns the score that the API of `host` serves: its own, or else an archive's.
+pub(super) fn fetch_score(
+    fleet: &mut Fleet,
+    host: HostIndex,
+    key: &Key,
+    at_ms: i64,
+) -> Option<f64> {
+    if let Some(reply) = fleet.get_mesh(host).get_score(key, at_ms) {
+        return Some(reply.score);
+    }
+    let site = fleet.get_identity(host).site_name.clone();
+    fleet.hosts[host].lookup_answers.clear();
+    fleet.apply_input(host, |mesh, now| {
+        mesh.request_lookup(now, &site, None, Lookup::Score(key.clone(), at_ms))
+    });
+    fleet.run_until(TIMELY_MS, |fleet| {
+        !fleet.hosts[host].lookup_answers.is_empty()
+    });
+    match fleet.hosts[host].lookup_answers.pop_last()?.1? {
+        LookupAnswer::Score(reply) => Some(reply.score),
+        _ => None,
+    }
+}
+
+#[test]
+#[should_panic(expected = "the archive's score omits the event")]
+fn a_score_that_an_archive_answers_includes_the_last_event_of_the_asking_node() {
+    let small = 15;
+    let mut fleet = start_fleet(&[("port", 16)], |host| if host < 5 { 1000 } else { 100 });
+    fleet.get_mesh(small).set_external_bytes(85 << 20);
+    fleet.run_for(REPAIR_MS);
+    for index in 0..20 {
+        let (key, start_ms) = (build_key(LARGE_RULE, &index.to_string()), fleet.now.unix_ms);
+        submit_events_from(&mut fleet, small, &key, start_ms, 0..1);
+        assert!(fleet.get_mesh(small).get_score(&key, start_ms).is_none());
+        let score = fetch_score(&mut fleet, small, &key, start_ms);
+        assert_eq!(score, Some(1.0), "the archive's score omits the event");
+        fleet.run_for(130);
+    }
+}
+
+#[test]
+fn a_split_vessel_whose_mirror_lacks_history_decides_after_its_heal() {
+    let mut fleet = Fleet::create(&[("port", 6), ("vessel", 2)]);
+    let (mirror, key) = (5, build_key(SMALL_RULE, "target"));
+    (0..mirror).for_each(|host| fleet.hosts[host].interface.is_open = false);
+    fleet.configure_hosts();
+    fleet.hosts[mirror].config.disk_budget_mib = Some(100);
+    fleet.start_hosts();
+    fleet.get_mesh(mirror).set_external_bytes(85 << 20);
+    fleet.run_for(5 * REPAIR_MS);
+    fleet.network.cut_pair = Some([6, 7]);
+    fleet.run_for(REPAIR_MS);
+    let start_ms = fleet.now.unix_ms;
+    submit_events_from(&mut fleet, 6, &key, start_ms, 0..2);
+    submit_events_from(&mut fleet, 7, &key, start_ms, 2..3);
+    fleet.run_for(SETTLEMENT_MS);
+    fleet.network.cut_pair = None;
+    fleet.expect_alert(&key, 30_000);
+}

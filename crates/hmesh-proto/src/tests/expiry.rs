@@ -125,7 +125,7 @@ fn an_emptied_node_awaits_no_expired_evidence_and_its_peer_reads_that_in_slices(
     let mut fleet = Fleet::start(&[("port", 2)]);
     fleet.stop_host(1);
     fleet.hosts[0].storage.lock_content().has_mixed_segments = true;
-    // Each batch has two chunks. Its keys are new, because floods are not announced.
+    // Each batch has two chunks. Its keys are new, so that none is thinned.
     for batch_index in 0..MAX_EXPIRED_READS + 8 {
         let mut contributions = build_old_contributions(20 * DAY_MS);
         for (index, contribution) in contributions.iter_mut().enumerate() {
@@ -430,7 +430,6 @@ fn a_longer_retention_period_feeds_another_site_no_copy_without_its_original() {
 }
 
 #[test]
-#[should_panic(expected = "the emptied node takes a copy for a second source")]
 fn an_emptied_node_takes_no_copy_for_a_source_in_the_time_that_had_expired() {
     let key = build_key(SMALL_RULE, "target");
     let mut fleet = expire_originals(&[("port", 3)], &key);
@@ -444,7 +443,6 @@ fn an_emptied_node_takes_no_copy_for_a_source_in_the_time_that_had_expired() {
 }
 
 #[test]
-#[should_panic(expected = "a rebuilt index takes a copy for a second source")]
 fn a_rebuilt_index_takes_no_copy_for_a_source_in_the_time_that_had_expired() {
     let key = build_key(SMALL_RULE, "target");
     let mut fleet = expire_originals(&[("port", 3)], &key);
@@ -454,6 +452,52 @@ fn a_rebuilt_index_takes_no_copy_for_a_source_in_the_time_that_had_expired() {
         fleet.list_alerts(fleet.console, &key).is_empty(),
         "a rebuilt index takes a copy for a second source"
     );
+}
+
+#[test]
+fn emptied_nodes_make_no_ring_owner_or_peer_take_a_copy_for_a_source_in_the_time_that_had_expired()
+{
+    let key = build_key(SMALL_RULE, "target");
+    let mut fleet = expire_originals(&[("port-a", 3), ("port-b", 1)], &key);
+    // In the end, no disk has been present at the deletion.
+    for hosts in [&[0, 1][..], &[2, 3]] {
+        for &host in hosts {
+            fleet.hosts[host].storage = MemoryStorage::default();
+            fleet.restart_host(host);
+        }
+        fleet.expect_no_alert(&key, 2 * REPAIR_MS);
+    }
+    restart_fleet_after(&mut fleet, 0);
+    fleet.expect_no_alert(&key, 0);
+}
+
+#[test]
+fn copies_whose_originals_had_expired_hide_no_episode_of_new_entries() {
+    let key = build_key(SMALL_RULE, "target");
+    let mut fleet = expire_originals(&[("port", 3)], &key);
+    (fleet.hosts.iter()).for_each(|host| host.storage.lock_content().indexes = None);
+    restart_fleet_after(&mut fleet, 0);
+    fleet.submit_events(0, &key, 10..12);
+    fleet.expect_no_alert(&key, TIMELY_MS);
+    fleet.submit_events(1, &key, 12..13);
+    fleet.expect_alert(&key, TIMELY_MS);
+}
+
+#[test]
+fn one_node_whose_retention_period_was_too_short_hides_no_episode_that_its_peers_have_kept() {
+    let mut fleet = Fleet::create(&[("port", 3)]);
+    let key = build_key(SMALL_RULE, "target");
+    fleet.hosts[0].config.retention_days = 2.0;
+    fleet.start_hosts();
+    fleet.submit_events(1, &key, 0..1);
+    fleet.run_for(REPAIR_MS);
+    restart_fleet_after(&mut fleet, 10 * DAY_MS);
+    fleet.submit_events(2, &key, 1..2);
+    corroborate_clocks(&mut fleet);
+    fleet.hosts[0].config.retention_days = 21.0;
+    restart_fleet_after(&mut fleet, 0);
+    fleet.submit_events(1, &key, 2..3);
+    fleet.expect_alert(&key, TIMELY_MS);
 }
 
 #[test]

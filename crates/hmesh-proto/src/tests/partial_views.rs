@@ -262,6 +262,42 @@ fn has_timely_alert_after_race(host: Option<&str>, other: HostIndex, has_copy: b
 }
 
 #[test]
+fn a_healed_node_waits_for_the_flood_log_that_shows_the_originals() {
+    let (origin, other, healed) = (0, 1, 2);
+    let mut fleet = Fleet::start(&[("port", 3)]);
+    let key = build_key(SMALL_RULE, "target");
+    fleet.network.isolated = [healed].into();
+    fleet.run_for(REPAIR_MS);
+    submit_host_events(&mut fleet, origin, ONE_HOST, 0..200);
+    fleet.run_for(TIMELY_MS);
+    submit_host_events(&mut fleet, other, ONE_HOST, 100..103);
+    fleet.expect_no_alert(&key, REPAIR_MS);
+    let delayed = Rc::new(RefCell::new(Vec::new()));
+    for sender in [origin, other] {
+        let captured = delayed.clone();
+        fleet.add_filter(sender, move |recipient, payload| {
+            if let Payload::Pieces(priority, pieces) = payload
+                && recipient == healed
+            {
+                let floods = pieces.extract_if(.., |piece| piece.chunk.log.stream == Stream::Flood);
+                let delayed = floods.map(|piece| (sender, Payload::Pieces(*priority, vec![piece])));
+                captured.borrow_mut().extend(delayed);
+            }
+            true
+        });
+    }
+    fleet.network.isolated.clear();
+    fleet.run_until(REPAIR_MS, |_| !delayed.borrow().is_empty());
+    fleet.expect_no_alert(&key, 2 * TIMELY_MS);
+    (fleet.hosts.iter_mut()).for_each(|host| host.filters.clear());
+    for (sender, payload) in delayed.take() {
+        send_if_connected(&mut fleet, sender, healed, &payload);
+    }
+    fleet.expect_no_alert(&key, REPAIR_MS);
+    assert!(!fleet.get_mesh(healed).replicator.lacks_announced_evidence());
+}
+
+#[test]
 fn the_collector_that_missed_events_of_one_host_may_get_the_last_one_first() {
     for other in [1, 2] {
         assert!(!has_timely_alert_after_race(ONE_HOST, other, true));
@@ -456,6 +492,36 @@ fn an_unreachable_sites_witness_of_one_host_hides_no_later_witness() {
             assert!(fleet.has_verified_alert(fleet.console, &build_key(SMALL_RULE, "target")));
         }
     }
+}
+
+#[test]
+fn a_later_witness_is_found_behind_more_facts_than_one_slice_reads() {
+    const FACT_COUNT: u32 = 70_000;
+    let mut fleet = cut_off_witness_of_one_host("port-c");
+    let key = build_key(SMALL_RULE, "target");
+    for owner in 0..2 {
+        fleet.apply_input(owner, |mesh, _| {
+            let engine = mesh.ring.get_engine().unwrap();
+            let first = engine.load_facts(&key, START_MS..START_MS + 1, 1).remove(0);
+            // They stand for a flood of that host which its origin cannot thin.
+            engine.insert_facts(&Vec::from_iter((10..FACT_COUNT).map(|index| {
+                let mut fact = first.clone();
+                fact.contribution.time_ms += i64::from(index);
+                (fact.contribution.fingerprint, fact.source.sequence) = (index, index.into());
+                fact
+            })));
+        });
+    }
+    // These have one time, so that the witness needs no fact without a proof.
+    let contributions = build_contributions(&key, FACT_COUNT..FACT_COUNT + 4);
+    let mut observations = Vec::from_iter(contributions.iter().map(build_observation));
+    for (observation, host) in observations.iter_mut().zip(["a", "b", "c", "d"]) {
+        observation.host = Some(Value::new(&hmesh_event::canonicalize_value("", host)));
+        observation.time_ms = contributions[0].time_ms;
+    }
+    fleet.submit_observations(0, &observations[..3]);
+    fleet.submit_observations(1, &observations[3..]);
+    fleet.expect_alert(&key, TIMELY_MS);
 }
 
 #[test]

@@ -484,6 +484,12 @@ fn archives_serve_scores_after_a_refill_of_evidence_below_the_floors_of_other_no
     fleet.run_for(2 * REPAIR_MS);
     let scores = (1..8).filter_map(|host| fleet.get_mesh(host).get_score(&key, START_MS + 9));
     assert_eq!(Vec::from_iter(scores.map(|reply| reply.score)), [2.0; 5]);
+    // No floor reaches into this window.
+    for host in 1..8 {
+        let now_ms = fleet.now.unix_ms;
+        let score = super::archives::fetch_score(&mut fleet, host, &key, now_ms);
+        assert_eq!(score, Some(2.0), "host {host}");
+    }
 }
 
 #[test]
@@ -505,4 +511,24 @@ fn events_that_are_sent_again_to_two_nodes_during_a_refill_raise_no_alert() {
     fleet.submit_contributions(3, contributions.split_off(2));
     fleet.submit_contributions(2, contributions);
     fleet.expect_no_alert(&key, TIMELY_MS);
+}
+
+#[test]
+fn a_refill_from_a_mirror_with_a_shorter_retention_period_makes_no_copy_a_second_source() {
+    let mut fleet = Fleet::create(&[("port", 1), ("vessel", VESSEL.len())]);
+    fleet.hosts[PORT].config.retention_days = 3.0;
+    fleet.start_hosts();
+    let key = build_key(SMALL_RULE, "target");
+    fleet.submit_events(1, &key, 0..3);
+    fleet.run_for(REPAIR_MS);
+    restart_fleet_after(&mut fleet, 10 * DAY_MS);
+    fleet.submit_events(2, &key, 0..2);
+    fleet.submit_events(3, &key, 2..3);
+    // These share a chunk with the copies.
+    super::retention::corroborate_clocks(&mut fleet);
+    fleet.expect_no_alert(&key, REPAIR_MS);
+    wipe_hosts(&mut fleet, VESSEL);
+    fleet.expect_no_alert(&key, 2 * REPAIR_MS);
+    let score = fleet.get_mesh(1).get_score(&key, START_MS + 9);
+    assert_eq!(score.unwrap().score, 3.0);
 }

@@ -15,7 +15,7 @@ use super::FactBatch;
 use super::Sketch;
 use crate::api::{Channel, Health, Lookup, LookupAnswer, RequestId};
 use crate::encoding::encode;
-use crate::log::{ChunkId, Coverage, LogId, Position, Proof};
+use crate::log::{ChunkId, Coverage, LogId, PartialExpiry, Position, Proof};
 
 /// One of the two flow-controlled channels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -153,6 +153,8 @@ pub enum SyncMessage {
     RefillFollows(Coverage),
     /// Evidence that is too old to be sent, although it may have been announced. Release 0.2.1 sends none.
     Expired(Coverage),
+    /// Precedes a backlog, a refill or a feed that may lack originals. Release 0.2.2 sends none.
+    PartlyExpired(PartialExpiry),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -18,6 +18,7 @@ use crate::context::{Context, is_served_by_mirrors};
 use crate::link::{Links, SiteStatusCursor, SubscriptionKey, Urgency, get_site_keys};
 use crate::log::{Coverage, LogId, LogStore, Position, Stream};
 use crate::replicas::{Replica, Replicas, may_hold_site};
+use crate::replication::send_partial_expiry;
 use crate::ring::selector::is_ring_fact;
 use crate::timing::BACKLOG_PAUSE_MS;
 use crate::wire::{FeedCheckpoint, FeedReply, FeedRequest, Message, Priority, Selector};
@@ -214,6 +215,7 @@ impl FeedServer {
             replicas.open_settlement_state(context, site);
             self.feeds.entry(key).or_default();
             self.subscribers.clear();
+            send_partial_expiry(context, key, &Coverage::default());
             context.request_reconciliation();
         }
         let Some(feed) = self.feeds.get_mut(&key) else {

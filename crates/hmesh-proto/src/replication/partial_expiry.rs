@@ -1,0 +1,149 @@
+//! Records the evidence that has survived a deletion which the present retention period would not make.
+//!
+//! After a raise of the period or the correction of a clock, a surviving entry may be a copy whose
+//! original is gone. The record names positions, so it never covers a later event, whatever its time.
+//! A subscriber adopts it only for the entries that it lacks, since it may have the others' originals.
+
+use hmesh_identity::SiteId;
+
+use super::{Replicator, is_within_range_limit};
+use crate::context::{Context, get_longest_horizon_ms};
+use crate::link::{SubscriptionKey, get_site_keys, is_dialled};
+use crate::log::{Coverage, PartialExpiry, Stream};
+use crate::wire::{Message, SyncMessage};
+
+const STATE_NAME: &str = "partial-expiries";
+
+/// Returns the time of the oldest evidence that an episode of the retention period can need.
+pub(super) fn get_oldest_needed_ms(context: &Context) -> i64 {
+    context.logs.history.get_guaranteed_ms() - get_longest_horizon_ms(context)
+}
+
+pub(super) fn load_partial_expiries(context: &mut Context) {
+    context.logs.history.partial_expiries = context.load_state(STATE_NAME);
+}
+
+fn store_partial_expiries(context: &mut Context) {
+    context.store_state(STATE_NAME, &context.logs.history.partial_expiries.clone());
+}
+
+/// Adds `added` to the record of `site`. Returns whether that has changed.
+fn merge_partial_expiry(context: &mut Context, site: SiteId, added: &PartialExpiry) -> bool {
+    let expiries = &mut context.logs.history.partial_expiries;
+    let mut merged = expiries.get(&site).cloned().unwrap_or_default();
+    merged.before_ms = merged.before_ms.max(added.before_ms);
+    merged.positions.extend(added.positions.iter());
+    let has_changed = expiries.get(&site) != Some(&merged);
+    if has_changed {
+        expiries.insert(site, merged);
+        store_partial_expiries(context);
+    }
+    has_changed
+}
+
+/// Removes the records whose time has expired again, and makes one of this node's own deletions.
+pub fn review_partial_expiries(context: &mut Context) {
+    let (site, needed_ms) = (context.identity.site, get_oldest_needed_ms(context));
+    let expiries = &mut context.logs.history.partial_expiries;
+    let expired = expiries.extract_if(.., |_, expiry| expiry.before_ms <= needed_ms);
+    if expired.count() > 0 {
+        store_partial_expiries(context);
+    }
+    let history = &context.logs.history;
+    let recorded_ms = (history.partial_expiries.get(&site)).map(|expiry| expiry.before_ms);
+    if history.expired_ms > recorded_ms.unwrap_or(needed_ms) {
+        let expiry = PartialExpiry {
+            before_ms: history.expired_ms,
+            positions: (context.logs).select_held(site, |log| log.stream.is_evidence()),
+        };
+        merge_partial_expiry(context, site, &expiry);
+    }
+}
+
+/// Sends the record of the site of `key`, if there is one, without the positions in `covered`.
+pub fn send_partial_expiry(context: &mut Context, key: SubscriptionKey, covered: &Coverage) {
+    if let Some(mut expiry) = context.logs.history.partial_expiries.get(&key.0).cloned() {
+        expiry.positions.subtract(covered);
+        send_positions(context, key, expiry);
+    }
+}
+
+/// Tells a vessel if this mirror has expired evidence from `since_ms` on, which `offer` therefore lacks.
+pub(super) fn send_refill_expiry(
+    context: &mut Context,
+    key: SubscriptionKey,
+    offer: &Coverage,
+    since_ms: i64,
+) {
+    let logs = &context.logs;
+    let before_ms = logs.history.expired_ms.max(logs.get_retention_start_ms());
+    if before_ms > since_ms {
+        let positions = offer.clone();
+        send_positions(
+            context,
+            key,
+            PartialExpiry {
+                before_ms,
+                positions,
+            },
+        );
+    }
+    // The vessel's own record was on the lost disks.
+    send_partial_expiry(context, key, &Coverage::default());
+}
+
+fn send_positions(
+    context: &mut Context,
+    (site, connection): SubscriptionKey,
+    expiry: PartialExpiry,
+) {
+    if !expiry.positions.is_empty() {
+        let message = Message::Sync(site, SyncMessage::PartlyExpired(expiry));
+        context.links.send(connection, message);
+    }
+}
+
+impl Replicator {
+    /// Adopts and relays the record from the subscription or, if `is_from_feed`, the feed `key`.
+    /// Returns whether it has added anything.
+    pub fn handle_partial_expiry(
+        &self,
+        context: &mut Context,
+        key @ (site, source): SubscriptionKey,
+        expiry: PartialExpiry,
+        is_from_feed: bool,
+    ) -> bool {
+        let mut added = PartialExpiry {
+            before_ms: expiry.before_ms.min(context.unix_ms),
+            positions: (expiry.positions.iter_site(site))
+                .filter(|(log, _)| log.stream.is_evidence())
+                .collect(),
+        };
+        if !is_from_feed {
+            context.logs.retain_missing(&mut added.positions);
+        }
+        if !(is_from_feed || self.inbound.contains_key(&key))
+            || added.positions.is_empty()
+            || added.before_ms <= get_oldest_needed_ms(context)
+        {
+            return false;
+        }
+        if (context.logs.history.partial_expiries.get(&site))
+            .is_some_and(|known| !is_within_range_limit(&known.positions, &added.positions))
+        {
+            context.count_drop("announcement_over_limit");
+            return false;
+        }
+        if !merge_partial_expiry(context, site, &added) {
+            return false;
+        }
+        for (key, outbound) in self.outbound.range(get_site_keys(site)) {
+            if key.1 != source
+                && (outbound.purpose).carries_stream(Stream::Evidence, !is_dialled(key.1))
+            {
+                send_positions(context, *key, added.clone());
+            }
+        }
+        true
+    }
+}
