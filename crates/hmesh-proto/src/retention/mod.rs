@@ -48,6 +48,8 @@ pub struct Retention {
     floor: Floor,
     /// The retention period for which the subscriptions and the indexes are complete.
     retention_ms: i64,
+    /// The latest confirmed time since they were last extended.
+    confirmed_ms: i64,
     was_site_full: bool,
     corrupt_record_count: u64,
     /// When the positions of wholly deleted logs were last forgotten.
@@ -112,6 +114,7 @@ impl Retention {
             budget: Budget::default(),
             floor: Floor::load(context),
             retention_ms: context.logs.history.retention_ms,
+            confirmed_ms: context.logs.history.confirmed_ms.unwrap_or(0),
             was_site_full: false,
             corrupt_record_count: 0,
             pruned_ms: 0,
@@ -162,7 +165,8 @@ impl Retention {
         self.peer_retentions.send_periods(context, replicator, ring);
     }
 
-    /// If the retention period has grown, fetches, indexes and evaluates what the former one excluded.
+    /// If the retention period has grown, or the confirmed time has stepped back by more than
+    /// [`CLOCK_MARGIN_MS`], fetches, indexes and evaluates what the former period excluded.
     fn apply_longer_retention(
         &mut self,
         context: &mut Context,
@@ -170,7 +174,12 @@ impl Retention {
         replicator: &mut Replicator,
     ) {
         let retention_ms = context.logs.history.retention_ms;
-        let growth_ms = retention_ms - std::mem::replace(&mut self.retention_ms, retention_ms);
+        let mut growth_ms = retention_ms - std::mem::replace(&mut self.retention_ms, retention_ms);
+        let confirmed_ms = context.logs.history.confirmed_ms.unwrap_or(0);
+        self.confirmed_ms = self.confirmed_ms.max(confirmed_ms);
+        if self.confirmed_ms - confirmed_ms > CLOCK_MARGIN_MS {
+            growth_ms += std::mem::replace(&mut self.confirmed_ms, confirmed_ms) - confirmed_ms;
+        }
         if growth_ms <= 0 {
             return;
         }

@@ -555,3 +555,18 @@ fn expect_alert_after_clock_step(expired_age_ms: i64) {
     fleet.submit_events(1, &key, 2..3);
     fleet.expect_alert(&key, TIMELY_MS);
 }
+
+#[test]
+fn events_count_right_after_a_clock_step_is_corrected_without_a_restart() {
+    let mut fleet = Fleet::start(&[("port-a", 2), ("port-b", 2)]);
+    for (offset_ms, duration_ms) in [(30 * DAY_MS, 70_000), (0, 3000)] {
+        (fleet.hosts.iter_mut()).for_each(|host| host.clock_offset_ms = offset_ms);
+        fleet.run_for(duration_ms);
+    }
+    for (user, other_host) in [("local", 1), ("remote", 2)] {
+        let key = build_key(SMALL_RULE, user);
+        fleet.submit_events(0, &key, 0..2);
+        fleet.submit_events(other_host, &key, 2..3);
+        fleet.expect_alert(&key, TIMELY_MS);
+    }
+}
