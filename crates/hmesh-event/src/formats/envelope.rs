@@ -380,21 +380,20 @@ fn unwrap_line<'a>(
         inner.add_field("message", header.message, ValueKind::String);
     }
     inner.position = read_position(&BEATS_POSITION, &header, record);
-    if has_header
-        || inner.unrecognised_program.is_none()
-        || (has_container_prefix && kind == MessageKind::Document)
-    {
+    if has_header || inner.unrecognised_program.is_none() {
         return Some(inner);
     }
     let has_own_identity = if has_tag {
         kind == MessageKind::Document || !is_application_event(record)
     } else {
-        let is_json = kind == MessageKind::Document && line.trim_ascii().starts_with('{');
+        let is_json = kind == MessageKind::Document
+            && (has_container_prefix || line.trim_ascii().starts_with('{'));
         // A pipeline that keeps `event.original` may have corrected that line's fields.
         let is_shipped =
             !record.get_any(SHIPPER_FIELDS).is_empty() && record.get("event.original").is_empty();
-        (is_json && (has_json_body || is_shipped)).then_some(())?;
-        has_own_time(&inner)
+        let is_container_envelope = has_container_prefix && has_only_envelope_fields(record);
+        (is_json && (has_json_body || is_shipped || is_container_envelope)).then_some(())?;
+        has_container_prefix || has_own_time(&inner)
     };
     if !has_own_identity {
         // Only the outer object tells this line from an equal one of the same second.
@@ -411,6 +410,16 @@ fn is_application_event(document: &Record<'_>) -> bool {
     LOGGER_FIELDS.iter().any(has_field)
         && !PRIORITY_FIELDS.iter().any(has_field)
         && (TAG_FIELDS.iter()).all(|name| APPLICATION_TAG_FIELDS.contains(name) || !has_field(name))
+}
+
+/// Returns whether `document` states no more than a line, its time and its host.
+fn has_only_envelope_fields(document: &Record<'_>) -> bool {
+    let names = [
+        &["message", "@timestamp", OBSERVED_TIME_FIELD],
+        TIME_FIELDS,
+        HOST_FIELDS,
+    ];
+    (document.fields.iter()).all(|field| names.iter().any(|names| names.contains(&field.name)))
 }
 
 fn has_own_time(document: &Record<'_>) -> bool {

@@ -380,3 +380,26 @@ fn the_original_json_of_a_pipeline_s_document_overrides_no_field() {
         assert_fields(&document.to_string(), expected.clone());
     }
 }
+
+#[test]
+fn a_message_with_the_kubernetes_prefix_overrides_no_field_of_an_application() {
+    let text = r#"2027-01-08T09:00:00Z stdout F {"client":"203.0.113.9","role":"admin"}"#;
+    let time = "2027-01-08T09:59:00.000Z";
+    for mut document in [
+        json!({}),
+        json!({"level": "warn", "host": "web"}),
+        json!({"log.file.path": "/a", "event.original": text}),
+    ] {
+        for (name, value) in [
+            ("@timestamp", time),
+            ("client", "192.0.2.1"),
+            ("message", text),
+        ] {
+            document[name] = value.into();
+        }
+        assert_fields(
+            &document.to_string(),
+            json!({"@timestamp": time, "client": "192.0.2.1", "message": text, "role": null}),
+        );
+    }
+}

@@ -338,3 +338,23 @@ fn a_fortigate_line_from_before_an_upgrade_has_one_time_on_a_new_disk() {
         "an upgraded node and a new one give a line two times"
     );
 }
+
+#[test]
+#[should_panic(expected = "a client's text chose an application's field")]
+fn a_message_that_imitates_a_log_line_overrides_no_field_of_an_application() {
+    let get_client = |text: &str| {
+        let line = serde_json::json!({"time": "2027-01-08T09:59:00Z", "client": "192.0.2.1", "message": text}).to_string();
+        let mut parser = Parser::default();
+        parse_event(&mut parser, &line)
+            .get("client")
+            .map(str::to_owned)
+    };
+    let text = r#"Jan  8 09:59:00 web app[1]: {"client":"203.0.113.9"}"#;
+    let expected = Some("192.0.2.1".to_owned());
+    assert_eq!(get_client(&format!("unknown user {text}")), expected);
+    assert_eq!(
+        get_client(text),
+        expected,
+        "a client's text chose an application's field"
+    );
+}

@@ -31,7 +31,7 @@ pub enum Item {
     Line(String),
     /// A record over [`MAX_LINE_BYTES`] was skipped.
     TooLong,
-    /// A record was skipped because of this decoding error.
+    /// A record was skipped because of this error.
     Invalid(String),
 }
 
@@ -47,6 +47,14 @@ const BODY: Field = (5, "body");
 const STRING_VALUE_KEY: u8 = 0x0a;
 const BYTES_VALUE_KEY: u8 = 0x3a;
 
+/// Each record repeats its resource's attributes. This is the most that those may total in one
+/// request, as JSON: 64 KiB for each of the 8,192 records of a Collector's default batch.
+pub const MAX_REPEATED_BYTES: usize = 512 << 20;
+/// A resource counts as at least this much for each value, which takes as long to convert and parse.
+const MIN_VALUE_BYTES: usize = 64;
+/// The shortest record with its framing, in either encoding.
+const MIN_RECORD_BYTES: usize = 2;
+
 /// Decodes an `ExportLogsServiceRequest`.
 pub struct RequestDecoder {
     encoding: Encoding,
@@ -54,6 +62,12 @@ pub struct RequestDecoder {
     scope_logs: FieldReader,
     log_records: FieldReader,
     resource_attributes: Map<String, Value>,
+    /// What each record of the present resource deducts from `remaining_bytes`.
+    resource_bytes: usize,
+    /// The unused part of [`MAX_REPEATED_BYTES`].
+    remaining_bytes: usize,
+    /// Why the records of the present resource are skipped, if they are.
+    resource_error: Option<String>,
 }
 
 impl RequestDecoder {
@@ -64,6 +78,9 @@ impl RequestDecoder {
             scope_logs: FieldReader::Json(Bytes::new()),
             log_records: FieldReader::Json(Bytes::new()),
             resource_attributes: Map::new(),
+            resource_bytes: 0,
+            remaining_bytes: MAX_REPEATED_BYTES,
+            resource_error: None,
         })
     }
 
@@ -74,6 +91,10 @@ impl RequestDecoder {
                 if record.len() > MAX_LINE_BYTES {
                     return Ok(Some(Item::TooLong));
                 }
+                if let Some(error) = &self.resource_error {
+                    return Ok(Some(Item::Invalid(error.clone())));
+                }
+                self.remaining_bytes = self.remaining_bytes.saturating_sub(self.resource_bytes);
                 let result = decode_message(self.encoding, record.clone())
                     .or_else(|error| decode_with_bytes_body(self.encoding, record).ok_or(error));
                 return Ok(Some(match result {
@@ -84,6 +105,7 @@ impl RequestDecoder {
                 self.log_records = FieldReader::new(self.encoding, logs, LOG_RECORDS)?;
             } else if let Some(logs) = self.resource_logs.read_message()? {
                 self.decode_resource(logs.clone())?;
+                self.resource_error = self.check_repeated_bytes(logs.clone())?;
                 self.scope_logs = FieldReader::new(self.encoding, logs, SCOPE_LOGS)?;
             } else {
                 return Ok(None);
@@ -103,7 +125,41 @@ impl RequestDecoder {
             let resource: Resource = decode_message(self.encoding, resource)?;
             self.resource_attributes = convert_attributes(resource.attributes);
         }
+        let value_count: usize = self.resource_attributes.values().map(count_values).sum();
+        let json_length = serde_json::to_vec(&self.resource_attributes)?.len();
+        self.resource_bytes = json_length.max(value_count * MIN_VALUE_BYTES);
         Ok(())
+    }
+
+    /// Returns an error message if the records of `resource_logs` would exceed [`MAX_REPEATED_BYTES`].
+    fn check_repeated_bytes(&self, resource_logs: Bytes) -> Result<Option<String>> {
+        let (resource_bytes, mut record_count) = (self.resource_bytes, 0);
+        let max_record_count = self.remaining_bytes / resource_bytes;
+        if resource_logs.len() / MIN_RECORD_BYTES <= max_record_count {
+            return Ok(None);
+        }
+        let mut scope_logs = FieldReader::new(self.encoding, resource_logs, SCOPE_LOGS)?;
+        while let Some(logs) = scope_logs.read_message()? {
+            let mut log_records = FieldReader::new(self.encoding, logs, LOG_RECORDS)?;
+            while log_records.read_message()?.is_some() {
+                record_count += 1;
+            }
+        }
+        Ok((record_count > max_record_count).then(|| {
+            format!(
+                "{record_count} records each repeat a resource that counts as {resource_bytes} bytes, the limit is {} MiB a request; send smaller batches",
+                MAX_REPEATED_BYTES >> 20
+            )
+        }))
+    }
+}
+
+/// Returns the number of values in `value`, including itself.
+fn count_values(value: &Value) -> usize {
+    1 + match value {
+        Value::Array(elements) => elements.iter().map(count_values).sum(),
+        Value::Object(fields) => fields.values().map(count_values).sum(),
+        _ => 0,
     }
 }
 
@@ -238,10 +294,13 @@ pub fn convert_record(resource: &Map<String, Value>, record: LogRecord) -> Strin
         {
             Map::from_iter([(BODY_FIELD.into(), text.into())])
         }
-        Value::String(text) if text.starts_with('{') => Map::from_iter([
-            ("message".into(), text.into()),
-            (JSON_BODY_FIELD.into(), true.into()),
-        ]),
+        // A container runtime's prefix may precede the JSON.
+        Value::String(text) if text.starts_with('{') || text.trim_ascii_end().ends_with('}') => {
+            Map::from_iter([
+                ("message".into(), text.into()),
+                (JSON_BODY_FIELD.into(), true.into()),
+            ])
+        }
         _ if is_document(&body) => Map::from_iter([(BODY_FIELD.into(), body.to_string().into())]),
         Value::Object(fields) => fields,
         _ => Map::from_iter([("message".into(), body)]),

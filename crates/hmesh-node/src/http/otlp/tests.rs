@@ -11,7 +11,9 @@ use proptest::test_runner::RngSeed;
 use prost::Message;
 use serde_json::json;
 
-use super::decode::{Encoding, Item, RequestDecoder, convert_attributes, convert_record};
+use super::decode::{
+    Encoding, Item, MAX_REPEATED_BYTES, RequestDecoder, convert_attributes, convert_record,
+};
 
 fn decode_request(encoding: Encoding, body: Vec<u8>) -> anyhow::Result<Vec<Item>> {
     let mut decoder = RequestDecoder::new(encoding, body.into())?;
@@ -232,4 +234,62 @@ fn a_user_name_attribute_leaves_the_body_a_log_line() {
             parse_line(&document.to_string())
         );
     }
+}
+
+#[test]
+fn a_resource_that_its_records_repeat_past_the_limit_loses_no_other() {
+    const RESOURCE_BYTES: usize = 512 << 10;
+    let build_logs = |value_bytes: usize, record_count: usize| {
+        let attribute = json!({"key": "a", "value": {"stringValue": "a".repeat(value_bytes)}});
+        let scopes = vec![json!({"logRecords": [{}]}); record_count];
+        json!({"resource": {"attributes": [attribute]}, "scopeLogs": scopes})
+    };
+    let max_count = MAX_REPEATED_BYTES / RESOURCE_BYTES;
+    let value_bytes = RESOURCE_BYTES - r#"{"a":""}"#.len();
+    // The second resource is past the limit only together with the first.
+    let counts = [1, max_count, max_count - 1];
+    let logs = counts.map(|record_count| build_logs(value_bytes, record_count));
+    let request = serde_json::from_value(json!({"resourceLogs": logs})).unwrap();
+    for (encoding, body) in encode_request(&request) {
+        let mut decoder = RequestDecoder::new(encoding, body.into()).unwrap();
+        let mut decode_item = || decoder.decode_record().unwrap().unwrap();
+        assert!(matches!(decode_item(), Item::Line(_)));
+        for _ in 0..max_count {
+            let is_rejected =
+                matches!(decode_item(), Item::Invalid(error) if error.contains("512 MiB"));
+            assert!(is_rejected, "a record past the limit was converted");
+        }
+        assert!(matches!(decode_item(), Item::Line(_)));
+    }
+}
+
+#[test]
+fn each_value_of_a_resource_counts_as_64_bytes() {
+    let values = vec![json!({"boolValue": true}); 8191];
+    let attribute = json!({"key": "a", "value": {"arrayValue": {"values": values}}});
+    for (record_count, is_accepted) in [(1024, true), (1025, false)] {
+        let scope = json!({"logRecords": vec![json!({}); record_count]});
+        let logs = json!({"resource": {"attributes": [attribute]}, "scopeLogs": [scope]});
+        let body = json!({"resourceLogs": [logs]}).to_string();
+        let mut decoder = RequestDecoder::new(Encoding::Json, body.into()).unwrap();
+        let item = decoder.decode_record().unwrap();
+        assert_eq!(matches!(item, Some(Item::Line(_))), is_accepted);
+    }
+}
+
+#[test]
+fn a_kubernetes_json_line_has_its_fields_beside_any_attribute() {
+    let line = r#"2027-01-08T09:00:01.1Z stdout F {"action":"login_failed"}"#;
+    let record = json!({"body": {"stringValue": line}});
+    let envelope = convert_record(
+        json!({"service.name": "portal"}).as_object().unwrap(),
+        serde_json::from_value(record).unwrap(),
+    );
+    let [bare, wrapped] = [line, &envelope].map(|line| {
+        let mut parser = hmesh_event::Parser::default();
+        let event = parser.parse_line(line.as_bytes(), 0).unwrap().unwrap();
+        assert_eq!(event.get("action"), Some("login_failed"));
+        (event.time_ms, Vec::from_iter(event.get_fingerprints()))
+    });
+    assert_eq!(wrapped, bare);
 }
