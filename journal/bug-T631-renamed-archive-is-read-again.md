@@ -1,11 +1,10 @@
 # T631: a log that is renamed and compressed under a name that is no known rotation is read again
 - Class: W
-- State: partly fixed
+- State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-node/src/input/file/tests.rs`: `an_archive_without_a_rotated_name_is_read_after_its_known_content`; expected failure: `an_archive_named_as_a_rotation_of_another_log_is_read_after_its_known_content`
-- Rerun: `renamed_archive` failed for the tester and passes now; `dated_log_compressed:kill` and `address_named_logs:address-1000` pass
+- Test: `crates/hmesh-node/src/input/file/tests.rs`: `an_archive_without_a_rotated_name_is_read_after_its_known_content`, `an_archive_named_as_a_rotation_of_another_log_is_read_after_its_known_content`
+- Rerun: `renamed_archive` failed for the tester and passes now; `dated_log_compressed:kill` and `address_named_logs:address-1000` pass. `archive_of_other_log` counted 20 events for 15 lines on 0.2.2, and passes now
 - Cost: such an archive is compared with every checkpoint of its directory, in one more decompression
-- Remaining: a log that is compressed under the name of another log's rotation, such as `old-20270109.log.gz` for `app.log`, is read again if `path` matches that other log. Its lines without a zone count twice if the zone has changed since the first reading
 
 With `path = "*.log"`, an application renamed `app.log` to `app-1.log` and compressed it. The node read the whole archive again, so after a change of zone
 each earlier line without a zone counted twice. This was a regression of T593's fix, and was in no release.
@@ -17,5 +16,5 @@ That case still logs "cannot find a rotated file".
 The archive starts at a committed offset, not at the end of the deleted file, whose reader could not resume in it after a restart. So both readers may read the
 lines that were unread at the compression, in the same zone.
 
-An archive that is named as a rotation of another log is still compared only with the checkpoints of related names. The unit test shows that it is read again.
-That case was not run on real processes, and no fix was attempted.
+0.2.2 still read an archive again that was named as a rotation of another log, such as `old-20270109.log.gz` for `app.log`. If no checkpoint of a related name matches,
+it is now compared with those of the directory's files that have disappeared: open files that are deleted, and checkpoints that the same scan did not find.

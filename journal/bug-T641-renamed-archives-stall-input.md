@@ -2,7 +2,7 @@
 - Class: P
 - State: fixed
 - Found by: a tester of the fixes, a model
-- Test: none in CI, since only a timed test shows it
+- Test: `crates/hmesh-node/src/input/file/tests.rs`: `an_archive_without_a_rotated_name_is_compared_once_with_each_other_log`, which counts signature reads and fails without the fix
 - Rerun: `many_renamed_archives` failed for the tester, with a delay of 20.7 s, and passes now. `renamed_archive` still passes
 - Cost: none known
 

@@ -9,8 +9,14 @@ use std::sync::Arc;
 
 use crate::descriptors::{DescriptorPermit, DescriptorUse};
 
-/// The magic numbers of gzip, zstd, xz and bzip2.
-const COMPRESSED_PREFIXES: [&[u8; 3]; 4] = [b"\x1f\x8b\x08", b"\x28\xb5\x2f", b"\xfd7z", b"BZh"];
+/// A rotation differs from another file in its first block, so comparisons use small ones.
+pub const COMPARISON_BYTES: u64 = 64 << 10;
+
+#[cfg(test)]
+thread_local! {
+    /// The number of decoders that were created.
+    pub static DECODER_COUNT: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+}
 
 /// An open file.
 pub struct Content {
@@ -20,11 +26,14 @@ pub struct Content {
 }
 
 struct Decompression {
-    decoder: Box<dyn Read>,
+    /// The first read creates it, since thousands of archives may be waiting.
+    decoder: Option<Box<dyn Read + Send>>,
     /// The number of bytes that `decoder` has produced.
     position: u64,
     /// The last of those bytes.
     window: Vec<u8>,
+    /// Whether `decoder` has met damage, or the end of an incomplete file.
+    has_failed: bool,
 }
 
 /// Reads a shared descriptor at an offset of its own.
@@ -43,6 +52,11 @@ impl Read for FileCursor {
 
 impl Content {
     pub fn open(path: &Path) -> io::Result<Self> {
+        // Tests may run as root, whom no mode restricts.
+        #[cfg(test)]
+        if std::os::unix::fs::MetadataExt::mode(&path.metadata()?) & 0o444 == 0 {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
         let permit = DescriptorPermit::acquire(DescriptorUse::Input)?;
         Self::from_file(Arc::new(File::open(path)?), Arc::new(permit))
     }
@@ -65,19 +79,15 @@ impl Content {
 
     /// Detects compression anew, and lets the next range start anywhere.
     pub fn rewind(&mut self) -> io::Result<()> {
-        let mut prefix = [0; 3];
+        let mut prefix = [0; hmesh_event::MAGIC_NUMBER_BYTES];
         self.decompression = None;
-        if self.file.read_at(&mut prefix, 0)? == prefix.len()
-            && COMPRESSED_PREFIXES.contains(&&prefix)
-        {
-            let cursor = FileCursor {
-                file: self.file.clone(),
-                offset: 0,
-            };
+        let length = self.file.read_at(&mut prefix, 0)?;
+        if hmesh_event::is_compressed(&prefix[..length]) {
             self.decompression = Some(Decompression {
-                decoder: Box::new(hmesh_event::decompress_stream(cursor)?),
+                decoder: None,
                 position: 0,
                 window: Vec::new(),
+                has_failed: false,
             });
         }
         Ok(())
@@ -91,6 +101,11 @@ impl Content {
         self.decompression.is_some()
     }
 
+    /// Returns whether decompression has failed since the last rewind.
+    pub fn has_failed(&self) -> bool {
+        (self.decompression.as_ref()).is_some_and(|decompression| decompression.has_failed)
+    }
+
     /// Returns `range` of the uncompressed content, or less if that ends earlier. In a compressed
     /// file, no range may start before the previous one.
     pub fn read_range(&mut self, range: Range<u64>) -> io::Result<Vec<u8>> {
@@ -98,6 +113,7 @@ impl Content {
             decoder,
             position,
             window,
+            has_failed,
         }) = &mut self.decompression
         else {
             let end = range.end.min(self.file.metadata()?.len());
@@ -105,13 +121,27 @@ impl Content {
             self.file.read_exact_at(&mut bytes, range.start)?;
             return Ok(bytes);
         };
+        let decoder = match decoder {
+            Some(decoder) => decoder,
+            None if range.is_empty() => return Ok(Vec::new()),
+            None => {
+                #[cfg(test)]
+                DECODER_COUNT.set(DECODER_COUNT.get() + 1);
+                let cursor = FileCursor {
+                    file: self.file.clone(),
+                    offset: 0,
+                };
+                decoder.insert(hmesh_event::decompress_stream(cursor)?)
+            }
+        };
         let kept_length = position.saturating_sub(range.start) as usize;
         window.drain(..window.len().saturating_sub(kept_length));
         let mut skipped = decoder.take(range.start.saturating_sub(*position));
-        *position += io::copy(&mut skipped, &mut io::sink())?;
+        *position += io::copy(&mut skipped, &mut io::sink()).inspect_err(|_| *has_failed = true)?;
         let result = decoder
             .take(range.end.saturating_sub(*position))
             .read_to_end(window);
+        *has_failed |= result.is_err();
         let added_length = window.len() - kept_length;
         *position += added_length as u64;
         // The lines before the damage in a file are returned first.

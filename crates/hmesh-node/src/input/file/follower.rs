@@ -10,6 +10,7 @@
 //! A file with the name of a rotation may be a log, a rotation or a copy. It is opened like any
 //! other, and is pending until [`Follower::resolve_pending_files`] can tell from its content.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self};
 use std::io;
@@ -18,10 +19,12 @@ use std::time::{Duration, Instant};
 
 use super::content::Content;
 use super::reader::{
-    CommittedOffset, DeviceInode, FileReader, LineSink, Progress, get_file_id, get_modified_ns,
+    CommittedOffset, DeviceInode, FileReader, LineSink, Progress, get_changed_ns, get_file_id,
+    get_modified_ns,
 };
 use super::rotation::{
-    DirectoryCache, has_compression_suffix, is_being_compressed, is_of_log, list_log_paths,
+    DirectoryCache, differs_from_input, has_compression_suffix, is_being_compressed, is_of_log,
+    list_log_paths,
 };
 use crate::driver::get_unix_ms;
 
@@ -36,6 +39,8 @@ const MIN_FINISHED_COUNT: usize = 2;
 const MAX_MISSING_MS: i64 = 7 * 86_400_000;
 /// A log that appears after this many others gets only the rotations since the previous scan.
 const MAX_SEEN_PATHS: usize = 65_536;
+/// Each archive that is being read keeps a decoder and a block in memory, so further ones wait.
+const MAX_ACTIVE_ARCHIVES: usize = 8;
 
 pub struct Follower<S, F> {
     pattern: String,
@@ -179,6 +184,17 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
         for checkpoint in self.open_matching_files(now) {
             add_known_time(&checkpoint);
         }
+        // rsync replaces a log before it delivers the rotation that has the rest of the old file.
+        for reader in self.readers.iter().filter(|reader| reader.is_replaced) {
+            // It also resets the directory's modification time, but not its change time.
+            let directory = reader.checkpoint.path.parent().map(fs::metadata);
+            if let Some(Ok(metadata)) = directory
+                && Some(get_modified_ns(&metadata).max(get_changed_ns(&metadata)))
+                    >= previous_scan_ns
+            {
+                add_known_time(&reader.checkpoint);
+            }
+        }
         // A log may have been both created and rotated since the last scan, or while the node was down.
         if previous_scan_ns.is_none() {
             let newest_ns = (known_times_ns.values().max().copied()).max(self.get_finished_time());
@@ -230,8 +246,14 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
         previous_scan_ns: Option<i64>,
     ) -> Vec<PathBuf> {
         let (pattern, mut paths) = (Path::new(&self.pattern), Vec::new());
-        let parent = pattern.parent().unwrap_or(pattern).to_string_lossy();
-        for directory in expand_pattern(&parent).into_iter().flatten() {
+        let parent = pattern.parent().unwrap_or(pattern);
+        // `a/**/*.log` covers `a`, but the expansion of `a/**` omits it.
+        let root = parent.parent().filter(|_| parent.ends_with("**"));
+        let parents = [parent].into_iter().chain(root);
+        for directory in parents
+            .flat_map(|path| expand_pattern(&path.to_string_lossy()))
+            .flatten()
+        {
             let Ok(metadata) = fs::metadata(&directory) else {
                 continue;
             };
@@ -303,10 +325,14 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
     /// Reads one block of each open file. Returns whether more input is available.
     pub fn read_files(&mut self, now: Instant) -> bool {
         let mut failures = std::mem::take(&mut self.failures);
-        let mut is_behind = false;
+        let (mut is_behind, mut archive_count) = (false, 0);
         self.readers.retain_mut(|reader| {
+            if reader.is_compressed() && archive_count == MAX_ACTIVE_ARCHIVES {
+                return true;
+            }
+            let is_idle = |reader: &FileReader<S>| now >= reader.changed_at + ROTATION_GRACE_TIME;
             let is_closing = (reader.is_compressed() && !reader.is_pending())
-                || (!reader.is_matched && now >= reader.changed_at + ROTATION_GRACE_TIME);
+                || (!reader.is_matched && is_idle(reader) && !reader.has_new_length());
             let start = (reader.is_matched && reader.checkpoint.offset == 0)
                 .then(|| reader.checkpoint.clone());
             let result = reader.read_block(now, is_closing);
@@ -331,7 +357,10 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
                     return false;
                 }
                 Ok(Progress::AtEnd) => {}
-                Ok(Progress::Behind) => is_behind = true,
+                Ok(Progress::Behind) => {
+                    is_behind = true;
+                    archive_count += usize::from(reader.is_compressed());
+                }
                 Ok(Progress::Truncated) => {
                     self.orphans.push(reader.checkpoint.clone());
                     (self.before_truncation).extend(reader.list_recent_checkpoints(u64::MAX));
@@ -341,7 +370,8 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 Err(error) => {
                     failures.push((reader.checkpoint.path.clone(), error));
-                    return !is_closing;
+                    // The writer of an incomplete archive may still be at work.
+                    return !is_closing || (reader.is_compressed() && !is_idle(reader));
                 }
             }
             true
@@ -378,7 +408,7 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
                         && self.readers[index].pending_logs.contains(path)
                         && (self.resume_pending(index, checkpoint, now)).unwrap_or(false)
                 })
-                || (directories.list_rotations(path).iter())
+                || (sort_newest_first(directories.list_rotations(path)).iter())
                     .any(|path| self.try_resume(path, checkpoint, now))
                 || (directories.list_uncompressed(path).iter())
                     .any(|path| self.try_resume(path, checkpoint, now))
@@ -449,7 +479,10 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
         {
             return Ok(());
         }
-        if is_being_compressed(rotated_path) {
+        // Each poll retries a deferred rotation, so only the first attempt compares the contents.
+        if is_being_compressed(rotated_path)
+            && (known_ns == i64::MIN || !differs_from_input(rotated_path))
+        {
             (self.deferred_rotations).insert((path.to_owned(), rotated_path.to_owned()));
             return Ok(());
         }
@@ -463,7 +496,8 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
         .filter(|other| log_paths.iter().any(|log_path| log_path == other))
         .filter(|other| *other != path && is_of_log(other, path))
         .min_by_key(|other| other.as_os_str().len());
-        let checkpoint = CommittedOffset::from_start(specific_path.unwrap_or(path), &content)?;
+        let checkpoint =
+            CommittedOffset::from_start(specific_path.unwrap_or(path), &content.get_metadata()?);
         if self.add_reader(rotated_path, content, &checkpoint, now)?
             && let Some(reader) = self.readers.last_mut()
         {
@@ -492,11 +526,15 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
                 indexes_by_path.entry(path.clone()).or_default().push(index);
             }
         }
+        let deleted = (self.readers.iter())
+            .filter(|reader| !reader.is_matched && reader.is_deleted())
+            .map(|reader| &reader.checkpoint);
+        let removed = Vec::from_iter(deleted.chain(&self.before_truncation).cloned());
         for index in indexes {
             let log_paths = self.readers[index].pending_logs.iter();
             let originals = log_paths.filter_map(|path| indexes_by_path.get(path));
             let originals = Vec::from_iter(originals.flatten().copied());
-            if let Err(error) = self.resolve_pending_file(index, &originals, now) {
+            if let Err(error) = self.resolve_pending_file(index, &originals, &removed, now) {
                 let reader = &mut self.readers[index];
                 reader.changed_at = now;
                 self.failures.push((reader.checkpoint.path.clone(), error));
@@ -510,6 +548,7 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
         &mut self,
         index: usize,
         originals: &[usize],
+        removed: &[CommittedOffset],
         now: Instant,
     ) -> io::Result<()> {
         for original_index in originals {
@@ -520,19 +559,35 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
                 if original.has_prefix(reader)? {
                     return Ok(());
                 }
+                // logrotate's `copy` leaves the log whole. A damaged archive is no copy.
+                let copy_end =
+                    (reader.is_compressed() && original.is_matched && !original.is_compressed())
+                        .then(|| original.find_end_of_copy(reader).ok()?)
+                        .flatten();
                 if original.is_truncated()? {
                     // It may have unread lines, so it must not be closed as idle.
                     reader.changed_at = now;
                     return Ok(());
                 }
+                if let Some(end) = copy_end.map(|end| reader.checkpoint.with_position_of(&end))
+                    && self.resume_pending(index, &end, now)?
+                {
+                    return Ok(());
+                }
             }
         }
-        self.resume_after_known_content(index, now)
+        self.resume_after_known_content(index, removed, now)
     }
 
     /// Starts the pending reader `index` at the last checkpoint of its possible logs that was taken
-    /// in the same content, or at offset 0.
-    fn resume_after_known_content(&mut self, index: usize, now: Instant) -> io::Result<()> {
+    /// in the same content, or at offset 0. An archive may also be of a file that has disappeared, whose
+    /// checkpoint is in `removed`.
+    fn resume_after_known_content(
+        &mut self,
+        index: usize,
+        removed: &[CommittedOffset],
+        now: Instant,
+    ) -> io::Result<()> {
         let log_paths = self.readers[index].pending_logs.clone();
         let is_related = |checkpoint: &CommittedOffset| {
             (checkpoint.list_paths())
@@ -579,7 +634,16 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
             }
         }
         let reader = &mut self.readers[index];
-        if let Some(known) = reader.find_last_checkpoint(checkpoints)? {
+        let mut known = reader.find_last_checkpoint(checkpoints)?;
+        // `a.log` may have become `old-20270109.log.gz`, which is named as a rotation of `old.log`.
+        if known.is_none() && is_compressed && log_paths.len() > 1 {
+            let is_beside = |checkpoint: &&CommittedOffset| {
+                (checkpoint.list_paths()).any(|path| path.parent() == log_paths[0].parent())
+            };
+            known =
+                reader.find_last_checkpoint(removed.iter().filter(is_beside).cloned().collect())?;
+        }
+        if let Some(known) = known {
             let start = reader.checkpoint.clone();
             let is_modified = reader.is_matched && reader.is_modified_since(&start);
             if self.resume_pending(index, &start.with_position_of(&known), now)? {
@@ -616,9 +680,21 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
         if has_compression_suffix(path) && fs::metadata(path)?.len() == 0 {
             return Ok(());
         }
-        let content = Content::open(path)?;
+        let mut content = Content::open(path)?;
         if !content.is_compressed() {
-            let checkpoint = CommittedOffset::from_start(path, &content)?;
+            let mut checkpoint = CommittedOffset::from_start(path, &content.get_metadata()?);
+            // rsync replaces a file with a longer copy, whose known lines must not count again.
+            for reader in &mut self.readers {
+                if reader.is_matched
+                    && reader.checkpoint.offset > 0
+                    && !reader.is_compressed()
+                    && reader.checkpoint.path.as_os_str() == checkpoint.path.as_os_str()
+                    && reader.is_continued_by(&mut content).unwrap_or(false)
+                    && !reader.is_truncated().unwrap_or(true)
+                {
+                    checkpoint = checkpoint.with_position_of(&reader.checkpoint);
+                }
+            }
             self.add_reader(path, content, &checkpoint, now)?;
         }
         Ok(())
@@ -649,6 +725,7 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
         for reader in &mut self.readers {
             if reader.is_matched != matched_ids.contains(&reader.id) {
                 (reader.is_matched, reader.changed_at) = (!reader.is_matched, now);
+                reader.is_replaced = !reader.is_matched && reader.is_deleted();
                 rotated.extend((!reader.is_matched).then(|| reader.checkpoint.clone()));
             }
         }
@@ -658,8 +735,28 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
                 io::Error::other("no regular file matches yet"),
             ));
         }
+        self.add_unreadable_logs(&failures);
         self.failures.append(&mut failures);
         rotated
+    }
+
+    /// Gives a checkpoint to each log that `failures` shows to be unreadable, to date its unread rotations.
+    fn add_unreadable_logs(&mut self, failures: &[(PathBuf, io::Error)]) {
+        let mut paths = BTreeSet::from_iter(failures.iter().filter_map(|(path, error)| {
+            (error.kind() == io::ErrorKind::PermissionDenied && !has_compression_suffix(path))
+                .then_some(path)
+        }));
+        for path in self.missing.iter().flat_map(CommittedOffset::list_paths) {
+            paths.remove(path);
+        }
+        for path in paths {
+            // A checkpoint cannot name a path that is not UTF-8, so each poll would add one.
+            if let (Some(_), Ok(metadata)) = (path.to_str(), fs::metadata(path)) {
+                let mut checkpoint = CommittedOffset::from_start(path, &metadata);
+                checkpoint.missing_since_ms = Some((self.get_time_ms)());
+                self.missing.push(checkpoint);
+            }
+        }
     }
 
     /// Follows `content`, the file at `path`. Returns false if `checkpoint` was taken in other content.
@@ -680,6 +777,12 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
         self.readers.push(reader);
         Ok(true)
     }
+}
+
+/// An archive is decompressed to be compared, and an old one is the least likely to match.
+fn sort_newest_first(mut paths: Vec<PathBuf>) -> Vec<PathBuf> {
+    paths.sort_by_cached_key(|path| Reverse(path.metadata().ok().as_ref().map(get_modified_ns)));
+    paths
 }
 
 fn expand_pattern(pattern: &str) -> Vec<glob::GlobResult> {

@@ -11,7 +11,7 @@ use hmesh_event::MAX_LINE_BYTES;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::content::Content;
+use super::content::{COMPARISON_BYTES, Content};
 
 /// Holds the longest accepted line with CRLF, so a block without a newline is a rejected line.
 const BLOCK_BYTES: u64 = MAX_LINE_BYTES as u64 + 2;
@@ -27,6 +27,8 @@ const FINAL_LINE_DELAY: Duration = Duration::from_secs(2);
 const STALLED_WRITER_DELAY: Duration = Duration::from_secs(3600);
 /// A buffered writer leaves a file at a multiple of this length.
 const WRITER_BUFFER_BYTES: u64 = 4096;
+/// An incomplete archive must be decompressed from its start again, once it has not grown for this time.
+const ARCHIVE_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// At four polls a second, this covers the time between the two steps of `copytruncate`.
 const MAX_RECENT_OFFSETS: usize = 64;
 
@@ -68,9 +70,8 @@ pub struct CommittedOffset {
 }
 
 impl CommittedOffset {
-    /// Returns the start of `content`, which is `path` or one of its rotations.
-    pub fn from_start(path: &Path, content: &Content) -> io::Result<Self> {
-        let metadata = content.get_metadata()?;
+    /// Returns the start of the file of `metadata`, which is `path` or one of its rotations.
+    pub fn from_start(path: &Path, metadata: &Metadata) -> Self {
         let mut checkpoint = Self {
             path: path.to_string_lossy().into_owned().into(),
             link_path: None,
@@ -78,13 +79,13 @@ impl CommittedOffset {
             created_at: metadata.created().ok(),
             offset: 0,
             signature: xxh3_64(&[]),
-            modified_ns: get_modified_ns(&metadata),
+            modified_ns: get_modified_ns(metadata),
             first_length: metadata.len(),
             is_finished: false,
             missing_since_ms: None,
         };
         checkpoint.resolve_links();
-        Ok(checkpoint)
+        checkpoint
     }
 
     /// Returns this file's checkpoint at the offset and the signature of `other`.
@@ -140,6 +141,10 @@ pub fn get_modified_ns(metadata: &Metadata) -> i64 {
     (metadata.mtime().saturating_mul(1_000_000_000)).saturating_add(metadata.mtime_nsec())
 }
 
+pub fn get_changed_ns(metadata: &Metadata) -> i64 {
+    (metadata.ctime().saturating_mul(1_000_000_000)).saturating_add(metadata.ctime_nsec())
+}
+
 /// The device and inode numbers.
 pub type DeviceInode = (u64, u64);
 
@@ -164,11 +169,15 @@ pub struct FileReader<S> {
     pub changed_at: Instant,
     /// Whether the input's pattern matches a name of the file.
     pub is_matched: bool,
+    /// Whether the file was deleted by the time that the pattern stopped matching it.
+    pub is_replaced: bool,
     /// The logs of which the file may be a copy, by its name. Nothing is read while there are any.
     pub pending_logs: Vec<PathBuf>,
     content: Content,
     sink: S,
     length: u64,
+    /// The file's length when its decompression failed.
+    failed_length: Option<u64>,
     /// Whether the wait for the newline of the present unterminated line was logged.
     is_wait_logged: bool,
     /// Whether the present unterminated line was tried, and gave no evidence.
@@ -216,17 +225,19 @@ impl<S: LineSink> FileReader<S> {
             },
             changed_at: now,
             is_matched: true,
+            is_replaced: false,
             pending_logs: Vec::new(),
             content,
             sink,
             length: metadata.len(),
+            failed_length: None,
             is_wait_logged: false,
             is_final_line_tried: false,
             recent_offsets: VecDeque::new(),
         }))
     }
 
-    /// Returns whether the file is compressed, and so cannot grow.
+    /// Returns whether the file is compressed, and so cannot grow once it is complete.
     pub fn is_compressed(&self) -> bool {
         self.content.is_compressed()
     }
@@ -269,7 +280,10 @@ impl<S: LineSink> FileReader<S> {
 
     /// Returns the position at the present end of the file, which must not be compressed.
     pub fn read_end_offset(&mut self) -> io::Result<CommittedOffset> {
-        let offset = self.content.get_metadata()?.len();
+        self.read_position(self.content.get_metadata()?.len())
+    }
+
+    fn read_position(&mut self, offset: u64) -> io::Result<CommittedOffset> {
         Ok(CommittedOffset {
             offset,
             signature: read_signature(&mut self.content, offset)?,
@@ -306,6 +320,39 @@ impl<S: LineSink> FileReader<S> {
         Ok(!self.is_compressed()
             && !other.is_compressed()
             && read_signature(&mut self.content, length)? == read_signature(other, length)?)
+    }
+
+    /// Returns the position at the end of `other`, if that has content and this file has all of it
+    /// before its offset. This file must not be compressed.
+    pub fn find_end_of_copy(&mut self, other: &Self) -> io::Result<Option<CommittedOffset>> {
+        let (mut copy, mut offset) = (other.content.reopen()?, 0);
+        loop {
+            let block = copy.read_range(offset..offset + COMPARISON_BYTES)?;
+            let end = offset + block.len() as u64;
+            if block.is_empty() {
+                return (offset > 0).then(|| self.read_position(offset)).transpose();
+            }
+            if end > self.checkpoint.offset || self.content.read_range(offset..end)? != block {
+                return Ok(None);
+            }
+            offset = end;
+        }
+    }
+
+    /// Returns whether the file's length has changed since the last [`Self::read_block`].
+    pub fn has_new_length(&self) -> bool {
+        (self.content.get_metadata()).is_ok_and(|metadata| metadata.len() != self.length)
+    }
+
+    /// Returns whether `other` starts with all that this file has before its offset.
+    pub fn is_continued_by(&mut self, other: &mut Content) -> io::Result<bool> {
+        for start in (0..self.checkpoint.offset).step_by(COMPARISON_BYTES as usize) {
+            let range = start..self.checkpoint.offset.min(start + COMPARISON_BYTES);
+            if self.content.read_range(range.clone())? != other.read_range(range)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Returns false if the file still has the modification time of `checkpoint`.
@@ -357,11 +404,18 @@ impl<S: LineSink> FileReader<S> {
         if self.is_pending() {
             return Ok(Progress::AtEnd);
         }
+        let create_error = || io::Error::other("the compressed file is incomplete or damaged");
+        if let Some(failed_length) = self.failed_length {
+            if length == failed_length || now < self.changed_at + ARCHIVE_RETRY_DELAY {
+                return Err(create_error());
+            }
+            self.content.rewind()?;
+        }
         // One read covers the signature and the block, so a truncation cannot fall between them.
         let prefix_length = offset.min(SIGNATURE_BYTES) as usize;
-        let mut bytes = self
-            .content
-            .read_range(offset - prefix_length as u64..offset + BLOCK_BYTES)?;
+        let result = (self.content).read_range(offset - prefix_length as u64..offset + BLOCK_BYTES);
+        self.failed_length = self.content.has_failed().then_some(length);
+        let mut bytes = result?;
         let (prefix, block) = bytes.split_at(prefix_length.min(bytes.len()));
         if compute_signature(prefix) != self.checkpoint.signature {
             return Ok(Progress::Truncated);
@@ -383,6 +437,9 @@ impl<S: LineSink> FileReader<S> {
         let whole_length = get_whole_lines_length(block).max(skipped_length);
         let is_final_line = whole_length == 0 && is_at_end;
         if is_final_line {
+            if self.failed_length.is_some() {
+                return Err(create_error());
+            }
             if block.is_empty()
                 || self.is_final_line_tried
                 || !(is_closing || self.check_final_line_delay(block, now))
@@ -407,11 +464,13 @@ impl<S: LineSink> FileReader<S> {
             self.checkpoint.offset += consumed_length as u64;
             self.checkpoint.signature = signature;
         }
-        Ok(if is_at_end && !is_closing_with_rest {
-            Progress::AtEnd
-        } else {
-            Progress::Behind
-        })
+        Ok(
+            if is_at_end && !is_closing_with_rest && self.failed_length.is_none() {
+                Progress::AtEnd
+            } else {
+                Progress::Behind
+            },
+        )
     }
 }
 

@@ -5,6 +5,7 @@ use std::fs;
 use std::os::unix::fs::DirEntryExt;
 use std::path::{Path, PathBuf};
 
+use super::content::{COMPARISON_BYTES, Content};
 use super::reader::get_modified_ns;
 
 const COMPRESSION_SUFFIXES: [&str; 4] = [".gz", ".xz", ".bz2", ".zst"];
@@ -84,9 +85,12 @@ impl DirectoryCache {
             .flat_map(|name| {
                 let uncompressed_name = strip_compression_suffix(name);
                 let mut log_names = list_log_names(uncompressed_name.unwrap_or(name));
-                // A compressed file that is no rotation of a followed log was itself a log.
+                // A compressed file may itself have been a log, as `a-20270108.log` beside `a.log` may,
+                // unless its name only appends to that of a followed log.
                 let own_name = uncompressed_name.filter(|name| {
-                    name_pattern.matches(name) && !log_names.iter().any(is_searched)
+                    name_pattern.matches(name)
+                        && !(log_names.iter())
+                            .any(|log_name| name.starts_with(log_name) && is_searched(log_name))
                 });
                 log_names.extend(own_name.map(str::to_owned));
                 log_names
@@ -105,13 +109,27 @@ impl DirectoryCache {
         SEARCH_COUNT.set(SEARCH_COUNT.get() + 1);
         let log_name = path.file_name().unwrap_or_default().to_string_lossy();
         let names = self.list_names(path);
+        let (stem, extension) = split_extension(&log_name);
+        // `worker.2.1` is named as a rotation of `worker.1` too, whose extension is a number.
+        let is_of_other_log = |name: &str| {
+            name.strip_suffix(extension).is_some_and(|other| {
+                is_rotated_name(name, other)
+                    && other != log_name
+                    && !is_rotated_name(other, &log_name)
+                    && names.contains_key(other)
+            })
+        };
+        let is_own_name = |name: &str| is_rotated_name(name, &log_name) && !is_of_other_log(name);
         let is_rotation = |name: &&String| match strip_compression_suffix(name) {
-            // While both names exist, the compression is in progress.
-            Some(name) => is_rotated_name(name, &log_name) && !names.contains_key(name),
-            None => is_rotated_name(name, &log_name),
+            // While both names exist with one content, the compression is in progress.
+            Some(input_name) => {
+                is_own_name(input_name)
+                    && (!names.contains_key(input_name)
+                        || differs_from_input(&path.with_file_name(name)))
+            }
+            None => is_own_name(name),
         };
         let is_compressed_log = |name: &&String| strip_compression_suffix(name) == Some(&log_name);
-        let stem = split_extension(&log_name).0;
         (names.range(stem.to_owned()..))
             .map(|(name, _)| name)
             .take_while(|name| name.starts_with(stem))
@@ -145,6 +163,18 @@ pub fn is_being_compressed(path: &Path) -> bool {
                 if input.len() > 0 && get_modified_ns(&output) >= get_modified_ns(&input)
         )
     })
+}
+
+/// Returns whether the archive `path` is known to start with other content than the file that has
+/// its name without the suffix. logrotate leaves such files behind when `compress` is enabled.
+pub fn differs_from_input(path: &Path) -> bool {
+    let compare_starts = || -> std::io::Result<bool> {
+        let mut output = Content::open(path)?;
+        let start = output.read_range(0..COMPARISON_BYTES)?;
+        let mut input = Content::open(&path.with_extension(""))?;
+        Ok(output.is_compressed() && input.read_range(0..start.len() as u64)? != start)
+    };
+    compare_starts().unwrap_or(false)
 }
 
 /// Returns whether `path` is `log_path`, or is named as its uncompressed rotation.
@@ -202,6 +232,23 @@ fn is_rotated_name(name: &str, log_name: &str) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_log_whose_name_ends_with_a_number_has_no_rotation_of_another_log() {
+        let directory = tempfile::tempdir().unwrap();
+        // No log is named `w.3`, so `w.3.1` has its number before the extension.
+        let expected = ["w.1.1", "w.1.1.1", "w.1.2.gz", "w.3.1"];
+        for name in ["w.1", "w.2", "w.2.1", "w.11", "w.11.1.gz"]
+            .iter()
+            .chain(&expected)
+        {
+            fs::write(directory.path().join(name), "").unwrap();
+        }
+        assert_eq!(
+            DirectoryCache::default().list_rotations(&directory.path().join("w.1")),
+            expected.map(|name| directory.path().join(name))
+        );
+    }
 
     #[test]
     fn a_rotated_name_adds_a_number_or_a_date() {

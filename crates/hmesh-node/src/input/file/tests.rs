@@ -32,6 +32,7 @@ pub(super) type TestFollower = Follower<RecordingSink, Box<dyn FnMut() -> Record
 
 struct Fixture {
     directory: tempfile::TempDir,
+    pattern: &'static str,
     sink: RecordingSink,
     follower: Option<TestFollower>,
     now: Instant,
@@ -42,6 +43,7 @@ impl Fixture {
     fn new() -> Self {
         let mut fixture = Self {
             directory: tempfile::tempdir().unwrap(),
+            pattern: "*.log",
             sink: RecordingSink::default(),
             follower: None,
             now: Instant::now(),
@@ -63,7 +65,7 @@ impl Fixture {
 
     fn start_follower(&mut self, checkpoints: Vec<CommittedOffset>) {
         let (pattern, sink) = (
-            self.get_path("*.log").display().to_string(),
+            self.get_path(self.pattern).display().to_string(),
             self.sink.clone(),
         );
         self.follower = Some(Follower::new(
@@ -973,14 +975,411 @@ fn a_compressed_file_uses_one_descriptor() {
 }
 
 #[test]
-#[should_panic(expected = "the archive's known lines were read again")]
 fn an_archive_named_as_a_rotation_of_another_log_is_read_after_its_known_content() {
+    for (is_restarted, unread) in [(false, ""), (true, ""), (true, "two\n")] {
+        let mut fixture = Fixture::new();
+        for name in ["old-20270109.log", "old-20270110.log"] {
+            fixture.append_text("a.log", unread);
+            let path = fixture.get_path(name);
+            fs::rename(fixture.get_path("a.log"), &path).unwrap();
+            fs::copy(&path, fixture.get_path("a.log")).unwrap();
+            fixture.compress_log(&format!("{name}.gz"));
+            fs::remove_file(path).unwrap();
+            if is_restarted {
+                fixture.restart_follower();
+            }
+            let text = fixture.poll_after(1) + &fixture.poll_after(400);
+            assert_eq!(text, unread, "the archive's known lines were read again");
+            fixture.append_text("a.log", "next\n");
+            assert_eq!(fixture.poll_after(1), "next\n");
+        }
+    }
+}
+
+#[test]
+fn an_archive_without_a_rotated_name_is_compared_once_with_each_other_log() {
+    const LOG_COUNT: usize = 5;
     let mut fixture = Fixture::new();
-    let path = fixture.get_path("old-20270109.log");
-    fs::rename(fixture.get_path("a.log"), &path).unwrap();
-    fs::copy(&path, fixture.get_path("a.log")).unwrap();
-    fixture.compress_log("old-20270109.log.gz");
-    fs::remove_file(path).unwrap();
-    let text = fixture.poll_after(1) + &fixture.poll_after(400);
-    assert_eq!(text, "", "the archive's known lines were read again");
+    let names = Vec::from_iter((0..LOG_COUNT).map(|index| format!("b{index}.log")));
+    for _ in 0..10 {
+        for name in &names {
+            fixture.append_text(name, &format!("a line of {name}\n"));
+        }
+        fixture.poll_after(1);
+    }
+    for name in &names {
+        let bytes = compress_text(&fs::read_to_string(fixture.get_path(name)).unwrap());
+        fs::write(fixture.get_path(&format!("old-{name}.gz")), bytes).unwrap();
+        fs::remove_file(fixture.get_path(name)).unwrap();
+    }
+    super::reader::SIGNATURE_READ_COUNT.set(0);
+    assert_eq!(fixture.poll_after(1), "");
+    // Each archive is compared with the deleted logs, `a.log` and the earlier archives.
+    let read_count = super::reader::SIGNATURE_READ_COUNT.get();
+    assert!(
+        (LOG_COUNT..=2 * LOG_COUNT * LOG_COUNT).contains(&read_count),
+        "{read_count}"
+    );
+}
+
+/// Returns what a restart reads of a new `a.log.2.gz`, after `text` was read from `a.log`.
+fn read_archive_after_text(text: &str, archive: &[u8]) -> String {
+    let mut fixture = Fixture::new();
+    fixture.append_text("a.log", text);
+    assert_eq!(fixture.poll_after(1), text);
+    fixture.restart_follower();
+    fs::write(fixture.get_path("a.log.2.gz"), archive).unwrap();
+    let text = fixture.poll_after(1);
+    fixture.restart_follower();
+    text + &fixture.poll_after(1)
+}
+
+#[test]
+fn a_compressed_copy_of_the_start_of_its_log_is_not_read_again() {
+    let long_text = String::from_iter((0..30_000).map(|number| format!("{number}\n")));
+    let text = format!("{long_text}last\n");
+    for copy in ["one\n".into(), "one\n0".into(), format!("one\n{long_text}")] {
+        assert!(read_archive_after_text(&text, &compress_text(&copy)).is_empty());
+    }
+    // A rotation is read if it differs anywhere.
+    for rotation in [
+        format!("two\n{long_text}"),
+        format!("one\n{long_text}end\n"),
+    ] {
+        assert!(read_archive_after_text(&text, &compress_text(&rotation)) == rotation);
+    }
+}
+
+#[test]
+fn an_old_uncompressed_rotation_hides_no_archive_of_its_name() {
+    let mut fixture = Fixture::new();
+    for name in ["a.log.2", "a.log.3"] {
+        fixture.append_text(name, "old\n");
+        backdate_file(&fixture, name);
+    }
+    fixture.restart_follower();
+    fixture.append_text("a.log", "two\n");
+    fixture.compress_log("a.log.3.gz");
+    fixture.append_text("a.log", "three\n");
+    fixture.compress_log("a.log.2.gz");
+    assert_eq!(fixture.poll_after(1), "two\nthree\n");
+}
+
+/// Returns what is read of an archive of `text` whose writer waits `delay_s` after `cut_length` bytes.
+fn read_slow_archive(text: &str, cut_length: usize, delay_s: u64) -> String {
+    let mut fixture = Fixture::new();
+    let (path, bytes) = (fixture.get_path("b.log.1.gz"), compress_text(text));
+    let mut writer = File::create(path).unwrap();
+    writer.write_all(&bytes[..cut_length]).unwrap();
+    // On this clock the directory has long been idle, so only the next scan lists it.
+    fixture.follower.as_mut().unwrap().get_time_ms = || crate::driver::get_unix_ms() + 60_000;
+    let start = fixture.poll_after(1) + &fixture.poll_after(delay_s);
+    writer.write_all(&bytes[cut_length..]).unwrap();
+    start + &fixture.poll_after(1) + &fixture.poll_after(3) + &fixture.poll_after(400)
+}
+
+#[test]
+fn an_archive_is_read_once_wherever_its_writer_pauses() {
+    let text = "two!\nthree!\nfour!";
+    for cut_length in [0].into_iter().chain(2..compress_text(text).len()) {
+        assert_eq!(
+            read_slow_archive(text, cut_length, 200),
+            text,
+            "{cut_length}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "the rest of a stalled archive is not read")]
+fn an_archive_is_read_although_its_writer_pauses_for_over_5_minutes() {
+    let text = "two\nthree\n";
+    assert_eq!(read_slow_archive(text, 20, 200), text);
+    assert_eq!(
+        read_slow_archive(text, 20, 400),
+        text,
+        "the rest of a stalled archive is not read"
+    );
+}
+
+/// Returns what is read of a dated log that was compressed between two scans.
+fn read_dated_archive(pattern: &'static str, create_log: fn(&Fixture)) -> String {
+    let mut fixture = Fixture::new();
+    fixture.pattern = pattern;
+    fixture.restart_follower();
+    fixture.append_text("b-20270102.log", "");
+    create_log(&fixture);
+    assert_eq!(fixture.poll_after(1), "");
+    fs::write(
+        fixture.get_path("b-20270101.log.gz"),
+        compress_text("two\n"),
+    )
+    .unwrap();
+    fixture.poll_after(1) + &fixture.poll_after(400)
+}
+
+#[test]
+fn a_hard_link_to_a_dated_log_hides_no_archive() {
+    let text = read_dated_archive("*.log", |fixture| {
+        fs::hard_link(
+            fixture.get_path("b-20270102.log"),
+            fixture.get_path("b.log"),
+        )
+        .unwrap();
+    });
+    assert_eq!(text, "two\n");
+}
+
+#[test]
+fn an_idle_log_hides_no_archive_of_a_dated_log() {
+    assert_eq!(read_dated_archive("*.log", |_| {}), "two\n");
+    let text = read_dated_archive("*.log", |fixture| fixture.append_text("b.log", ""));
+    assert_eq!(
+        text, "two\n",
+        "an idle log hides the archive of a dated one"
+    );
+}
+
+#[test]
+#[should_panic(expected = "an idle log hides the archive of a dated one")]
+fn an_idle_log_hides_no_archive_of_a_log_that_appends_a_date_to_its_name() {
+    let [control, text] = ["b", "a"].map(|stem| {
+        let mut fixture = Fixture::new();
+        fixture.pattern = "*.log*";
+        fixture.restart_follower();
+        assert_eq!(fixture.poll_after(1), "");
+        let path = fixture.get_path(&format!("{stem}.log-20270101.gz"));
+        fs::write(path, compress_text("two\n")).unwrap();
+        fixture.poll_after(1)
+    });
+    assert_eq!(control, "two\n");
+    assert_eq!(
+        text, "two\n",
+        "an idle log hides the archive of a dated one"
+    );
+}
+
+#[test]
+fn a_recursive_pattern_finds_the_archives_of_its_top_directory() {
+    assert_eq!(read_dated_archive("**/*.log", |_| {}), "two\n");
+}
+
+#[test]
+fn a_zstd_rotation_may_start_with_a_skippable_frame() {
+    let mut fixture = Fixture::new();
+    // An empty skippable frame, and a frame with one raw block.
+    let bytes = b"\x50\x2a\x4d\x18\0\0\0\0\x28\xb5\x2f\xfd\x20\x08\x41\0\0one\ntwo\n";
+    fs::write(fixture.get_path("a.log.1.zst"), bytes).unwrap();
+    fs::write(fixture.get_path("a.log"), "").unwrap();
+    assert_eq!(fixture.poll_after(1), "two\n");
+}
+
+/// Returns the lines of a log that was rotated while `set_readable` kept the follower from opening it.
+fn read_rotation_of_unopened_log(is_restarted: bool, set_readable: fn(PathBuf, bool)) -> String {
+    let mut fixture = Fixture::new();
+    fixture.append_text("b.log", "two\n");
+    backdate_file(&fixture, "b.log");
+    set_readable(fixture.get_path("b.log"), false);
+    assert_eq!(fixture.poll_after(1), "");
+    fs::rename(fixture.get_path("b.log"), fixture.get_path("b.log.1")).unwrap();
+    fixture.append_text("b.log", "three\n");
+    set_readable(fixture.get_path("b.log"), false);
+    assert_eq!(fixture.poll_after(1) + &fixture.poll_after(400), "");
+    if is_restarted {
+        fixture.restart_follower();
+    }
+    for name in ["b.log", "b.log.1"] {
+        set_readable(fixture.get_path(name), true);
+    }
+    fixture.poll_after(1) + &fixture.poll_after(400)
+}
+
+#[test]
+fn a_log_that_was_rotated_while_unreadable_is_read_once_its_mode_is_corrected() {
+    for is_restarted in [false, true] {
+        let text = read_rotation_of_unopened_log(is_restarted, |path, is_readable| {
+            let mode = if is_readable { 0o644 } else { 0o200 };
+            fs::set_permissions(path, std::os::unix::fs::PermissionsExt::from_mode(mode)).unwrap();
+        });
+        assert_eq!(text, "two\nthree\n");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the rotation of a waiting log is not read")]
+fn a_log_that_was_rotated_while_it_waited_for_a_descriptor_is_read() {
+    let text = read_rotation_of_unopened_log(false, |_, is_readable| {
+        FREE_PERMIT_COUNT.set(if is_readable { 10 } else { 0 });
+    });
+    assert!(text.contains("three\n"));
+    assert!(
+        text.contains("two\n"),
+        "the rotation of a waiting log is not read"
+    );
+}
+
+/// Replaces `name` with a new file, as rsync does.
+fn replace_file(fixture: &Fixture, name: &str, bytes: &[u8]) {
+    fs::write(fixture.get_path("new"), bytes).unwrap();
+    fs::rename(fixture.get_path("new"), fixture.get_path(name)).unwrap();
+}
+
+/// Returns what is read of the rotation `name`, which arrives `delay_s` after its new log.
+fn read_late_rotation(name: &str, bytes: &[u8], delay_s: u64) -> String {
+    let mut fixture = Fixture::new();
+    replace_file(&fixture, "a.log", b"three\n");
+    assert_eq!(
+        fixture.poll_after(1) + &fixture.poll_after(delay_s),
+        "three\n"
+    );
+    replace_file(&fixture, name, bytes);
+    // `rsync -a` gives the directory the modification time of its source.
+    backdate_file(&fixture, ".");
+    [1, 1, 400, 1]
+        .map(|seconds| fixture.poll_after(seconds))
+        .concat()
+}
+
+#[test]
+fn a_rotation_that_arrives_after_its_new_log_is_read() {
+    assert_eq!(read_late_rotation("a.log.1", b"one\ntwo\n", 200), "two\n");
+    let bytes = compress_text("one\ntwo\n");
+    assert_eq!(read_late_rotation("a.log.1.gz", &bytes, 200), "two\n");
+}
+
+#[test]
+#[should_panic(expected = "a late rotation is not read")]
+fn a_rotation_that_arrives_over_5_minutes_after_its_new_log_is_read() {
+    let text = read_late_rotation("a.log.1", b"one\ntwo\n", 400);
+    assert_eq!(text, "two\n", "a late rotation is not read");
+}
+
+/// Returns the number of decoders for a `copytruncate` to an archive of `copy`, beside `old_count` old ones.
+fn count_decoders(copy: &str, old_count: usize) -> usize {
+    let mut fixture = Fixture::new();
+    for day in 1..=old_count {
+        let name = format!("a.log-2027010{day}.gz");
+        fs::write(fixture.get_path(&name), compress_text("old\n")).unwrap();
+        backdate_file(&fixture, &name);
+    }
+    fs::write(fixture.get_path("a.log-20270109.gz"), compress_text(copy)).unwrap();
+    fs::write(fixture.get_path("a.log"), "").unwrap();
+    super::content::DECODER_COUNT.set(0);
+    assert_eq!(fixture.poll_after(1), "two\n");
+    super::content::DECODER_COUNT.get()
+}
+
+#[test]
+fn a_checkpoint_is_sought_in_the_newest_rotation_first() {
+    assert_eq!(
+        count_decoders("one\ntwo\n", 5),
+        count_decoders("one\ntwo\n", 0)
+    );
+}
+
+#[test]
+#[should_panic(expected = "old archives were decompressed")]
+fn a_checkpoint_that_no_new_rotation_has_is_not_sought_in_every_old_archive() {
+    let counts = [4, 8].map(|old_count| count_decoders("two\n", old_count));
+    assert_eq!(counts[0], counts[1], "old archives were decompressed");
+}
+
+/// Returns what is read of `b.log`, which is replaced with each of `contents`.
+fn read_replaced_file(contents: [&str; 2]) -> String {
+    let mut fixture = Fixture::new();
+    let texts = contents.map(|content| {
+        replace_file(&fixture, "b.log", content.as_bytes());
+        fixture.poll_after(1) + &fixture.poll_after(3)
+    });
+    texts.concat() + &fixture.poll_after(400)
+}
+
+#[test]
+fn a_cut_line_of_a_replaced_file_gives_its_evidence_once() {
+    assert_eq!(
+        read_replaced_file(["two!", "two! rest\nthree\n"]),
+        "two!three\n"
+    );
+    assert_eq!(read_replaced_file(["two!", "other\n"]), "two!other\n");
+}
+
+#[test]
+#[should_panic(expected = "a cut line gives evidence twice")]
+fn a_line_of_a_replaced_file_that_a_buffer_cut_gives_its_evidence_once() {
+    let start = format!("{:4096}", "!");
+    let text = read_replaced_file([&start, &format!("{start}rest\n")]);
+    assert!(text.contains("rest\n"));
+    assert_eq!(
+        text.matches('!').count(),
+        1,
+        "a cut line gives evidence twice"
+    );
+}
+
+#[test]
+fn a_log_that_is_replaced_with_a_longer_copy_is_not_read_again() {
+    assert_eq!(
+        read_replaced_file(["two\n", "two\nthree\n"]),
+        "two\nthree\n"
+    );
+    // An equal signature at the offset does not make a file a copy.
+    let [first, second] = ["two", "six"].map(|start| format!("{start:2000}\n"));
+    assert!(read_replaced_file([&first, &second]) == first + &second);
+}
+
+#[test]
+#[should_panic(expected = "a shortened log is read again")]
+fn a_log_that_has_lost_its_last_line_is_not_read_again() {
+    let mut fixture = Fixture::new();
+    fixture.append_text("a.log", "two\n");
+    assert_eq!(fixture.poll_after(1), "two\n");
+    fixture.restart_follower();
+    fs::write(fixture.get_path("a.log"), "one\n").unwrap();
+    assert_eq!(fixture.poll_after(1), "", "a shortened log is read again");
+}
+
+#[test]
+fn a_renamed_file_that_has_grown_during_a_pause_stays_open() {
+    let mut fixture = Fixture::new();
+    fs::rename(fixture.get_path("a.log"), fixture.get_path("old")).unwrap();
+    assert_eq!(fixture.poll_after(1), "");
+    for (seconds, line) in [(305, "two\n"), (1, "three\n")] {
+        fixture.append_text("old", line);
+        assert_eq!(fixture.poll_after(seconds), line);
+    }
+}
+
+#[test]
+fn a_backlog_of_archives_is_read_with_few_decoders() {
+    let mut fixture = Fixture::new();
+    let mut expected_length = 0;
+    for number in 1..=10 {
+        let text = format!("{number:999}\n").repeat(1100);
+        let path = fixture.get_path(&format!("b.log.{number}.gz"));
+        fs::write(path, compress_text(&text)).unwrap();
+        expected_length += text.len();
+    }
+    super::content::DECODER_COUNT.set(0);
+    let follower = fixture.follower.as_mut().unwrap();
+    assert!(follower.open_files(fixture.now) && follower.read_files(fixture.now));
+    assert_eq!(super::content::DECODER_COUNT.get(), 8);
+    assert_eq!(fixture.poll_after(1).len(), expected_length);
+}
+
+#[test]
+#[should_panic(expected = "another log's rotation is read")]
+fn a_log_that_is_named_by_address_has_no_rotation_of_an_absent_log() {
+    let [control, text] = ["10.0.0.5", "10.0.0.1"].map(|name| {
+        let mut fixture = Fixture::new();
+        fixture.pattern = name;
+        fixture.follower = None;
+        fixture.append_text(name, "");
+        fixture.restart_follower();
+        assert_eq!(fixture.poll_after(1), "");
+        fixture.append_text("10.0.0.2.1", "two\n");
+        fixture.restart_follower();
+        fixture.poll_after(1)
+    });
+    assert_eq!(control, "");
+    assert_eq!(text, "", "another log's rotation is read");
 }
