@@ -81,7 +81,9 @@ impl Replicator {
         let key = (site, source);
         if let Some(evidence) = self.accept_refill_offer(context, key, &positions) {
             self.record_refill_positions(context, key, evidence.clone());
-            positions = evidence;
+            positions = (evidence.iter())
+                .filter(|(log, _)| log.stream == Stream::Evidence)
+                .collect();
         } else if (self.inbound.get(&key)).is_none_or(|inbound| inbound.purpose != Purpose::Tree) {
             return;
         }

@@ -73,6 +73,30 @@ fn is_complete(logs: &LogStore, positions: &Coverage) -> bool {
     missing.is_empty()
 }
 
+/// Whether all that this node lacks of `positions` is revoked. [`LogStore::revoked`] has only held logs.
+fn is_remainder_revoked(logs: &mut LogStore, positions: &Coverage) -> bool {
+    if !logs.trust.has_revocations() {
+        return false;
+    }
+    let mut missing = positions.clone();
+    logs.retain_missing(&mut missing);
+    missing.iter().all(|(log, range)| {
+        // The key of a log that has not begun to arrive is one of those of its origin's other logs.
+        let origins: Vec<_> = match logs.get_origin(log) {
+            Some(origin) => vec![origin],
+            None => (positions.iter_logs())
+                .filter(|other| other.origin == log.origin)
+                .filter_map(|other| logs.get_origin(other))
+                .collect(),
+        };
+        !origins.is_empty()
+            && origins.iter().all(|origin| {
+                (logs.trust.find_revoked_start(origin, log))
+                    .is_some_and(|start| start <= range.start)
+            })
+    })
+}
+
 impl Replicator {
     pub fn load(context: &mut Context) -> Self {
         load_partial_expiries(context);
@@ -169,7 +193,11 @@ impl Replicator {
 
     /// Forgets the positions of a refill once all have arrived.
     pub fn finish_complete_refill(&mut self, context: &mut Context) {
-        if !self.refill_positions.is_empty() && is_complete(&context.logs, &self.refill_positions) {
+        let positions = &self.refill_positions;
+        if !positions.is_empty()
+            && (is_complete(&context.logs, positions)
+                || is_remainder_revoked(&mut context.logs, positions))
+        {
             self.refill_positions = Coverage::default();
             context.store_state(STATE_NAME, &self.refill_positions);
         }
@@ -262,7 +290,8 @@ impl Replicator {
             entry_count = awaited.count_entries(),
             "a mirror refills this vessel"
         );
-        let evidence = (awaited.iter()).filter(|(log, _)| log.stream == Stream::Evidence);
+        // An origin's flood log may hold the originals of another node's copies.
+        let evidence = (awaited.iter()).filter(|(log, _)| log.stream.is_evidence());
         Some(evidence.collect())
     }
 

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
 
+use super::partial_views::{ONE_HOST, submit_host_events};
 use super::retention::{build_old_contributions, count_stored_entries};
 use super::*;
 use crate::log::Position;
@@ -231,6 +232,72 @@ fn an_interrupted_refill_makes_no_copy_a_second_source() {
     fleet.run_for(60_000);
     assert!(!fleet.has_verified_alert(fleet.console, &copied));
     assert!(fleet.has_verified_alert(1, &open));
+}
+
+/// Returns a fleet whose refill lacks only the flood log of host 2, which has the originals of the
+/// copies at host 3. The flood log is withheld while the second result is set.
+fn start_refill_without_flood_log(key: &Key) -> (Fleet, Rc<Cell<bool>>) {
+    let mut fleet = start_fleet();
+    submit_host_events(&mut fleet, 2, ONE_HOST, 0..200);
+    fleet.run_for(REPAIR_MS);
+    submit_host_events(&mut fleet, 3, ONE_HOST, 100..102);
+    fleet.expect_no_alert(key, REPAIR_MS);
+    assert!(count_stored_entries(&fleet, PORT, Stream::Flood) > 0);
+    let is_withheld = Rc::new(Cell::new(true));
+    let is_filtering = is_withheld.clone();
+    fleet.add_filter(PORT, move |_, payload| {
+        if let Payload::Pieces(_, pieces) = payload {
+            pieces.retain(|piece| piece.chunk.log.stream != Stream::Flood || !is_filtering.get());
+        }
+        true
+    });
+    wipe_hosts(&mut fleet, VESSEL);
+    fleet.run_for(REPAIR_MS);
+    (fleet, is_withheld)
+}
+
+fn count_hosts_with_score(fleet: &mut Fleet, key: &Key) -> usize {
+    VESSEL
+        .filter(|host| fleet.get_mesh(*host).get_score(key, START_MS + 9).is_some())
+        .count()
+}
+
+#[test]
+fn a_refill_that_lacks_a_flood_log_makes_no_copy_a_second_source() {
+    let key = build_key(SMALL_RULE, "target");
+    let (mut fleet, is_withheld) = start_refill_without_flood_log(&key);
+    fleet.expect_no_alert(&key, 0);
+    assert_eq!(count_hosts_with_score(&mut fleet, &key), 0);
+    is_withheld.set(false);
+    VESSEL.for_each(|host| fleet.restart_host(host));
+    fleet.expect_no_alert(&key, REPAIR_MS);
+    assert_eq!(count_hosts_with_score(&mut fleet, &key), VESSEL.len());
+}
+
+#[test]
+fn a_refill_completes_if_its_missing_flood_log_is_revoked() {
+    let key = build_key(SMALL_RULE, "target");
+    let (mut fleet, _) = start_refill_without_flood_log(&key);
+    assert_eq!(count_hosts_with_score(&mut fleet, &key), 0);
+    fleet.stop_host(2);
+    let command = super::revocation::build_revocation(fleet.get_identity(2), false);
+    fleet.submit_command(fleet.console, command).unwrap();
+    fleet.run_for(REPAIR_MS);
+    for host in [1, 3] {
+        assert!(fleet.get_mesh(host).get_score(&key, START_MS + 9).is_some());
+    }
+}
+
+#[test]
+fn a_refill_completes_if_its_missing_flood_log_expires() {
+    let (mut fleet, _) = start_refill_without_flood_log(&build_key(SMALL_RULE, "target"));
+    let log = (fleet.get_mesh(PORT).context.logs.held.iter_logs())
+        .find(|log| log.stream == Stream::Flood)
+        .unwrap();
+    let position = Position { log, sequence: 0 };
+    assert_eq!(count_incomplete_hosts(&mut fleet, position), VESSEL.len());
+    restart_fleet_after(&mut fleet, 30 * DAY_MS);
+    assert_eq!(count_incomplete_hosts(&mut fleet, position), 0);
 }
 
 #[test]
