@@ -115,6 +115,9 @@ pub struct Outbound {
     pub(super) duplicate_verdicts: DuplicateVerdicts,
     /// Positions that the peer held at the subscription and this node lacked. They are not relayed.
     held_by_peer: Coverage,
+    /// The verdicts that the peer lacks and this node has deleted. It starts as `Some`, even if empty,
+    /// since a tree neighbour may have deleted verdicts that this node has never received.
+    pub(super) deleted_verdicts: Option<Coverage>,
     /// A gateway's `RequestRefill`, until this mirror can serve it.
     pub(super) refill_request: Option<(Coverage, i64)>,
     /// Positions that the peer takes from another neighbour. They do not join `backlog`.
@@ -163,6 +166,10 @@ impl Outbound {
             .collect();
         let mut held_by_peer = covered.clone();
         logs.retain_missing(&mut held_by_peer);
+        let mut deleted_verdicts: Coverage = (logs.get_deleted().iter_site(site))
+            .filter(|(log, _)| log.stream.is_verdict())
+            .collect();
+        deleted_verdicts.subtract(covered);
         let recent_chunks = select_recent_chunks(&missing, logs);
         let mut outbound = Outbound {
             purpose,
@@ -189,6 +196,7 @@ impl Outbound {
             backlog: missing,
             duplicate_verdicts: DuplicateVerdicts::default(),
             held_by_peer,
+            deleted_verdicts: Some(deleted_verdicts),
             refill_request: None,
             omitted: Coverage::default(),
             last_backlog_logs: [None; 2],

@@ -66,6 +66,9 @@ fn take_piece(
                 logs.record_stored_expired(id, entry_count);
                 (skipped.positions).insert(id.log, id.get_range(0..entry_count));
                 skipped.chunk_count += 1;
+            } else if id.log.stream.is_verdict() {
+                let deleted = outbound.deleted_verdicts.get_or_insert_default();
+                deleted.insert(id.log, id.get_range_from(0));
             }
             continue;
         };

@@ -11,7 +11,7 @@ pub(super) const RELEASE_PERCENT: u64 = 50;
 /// From this share, a node that may do so raises its floor.
 pub(super) const PRESSURE_PERCENT: u64 = 80;
 /// From this share an archive is full. The rest is for the backlogs of other sites.
-const FULL_PERCENT: u64 = 90;
+pub(super) const FULL_PERCENT: u64 = 90;
 /// A state ends this far below the share at which it began.
 const HYSTERESIS_PERCENT: u64 = 3;
 /// About twice the space of a contribution in the logs and the index.

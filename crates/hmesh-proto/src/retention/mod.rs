@@ -9,6 +9,7 @@ mod delivery;
 mod floor;
 mod peer_clocks;
 mod site_retentions;
+mod verdict_fetch;
 
 use hmesh_identity::{Identity, Role, SiteId};
 
@@ -20,6 +21,7 @@ use self::floor::{Floor, MIN_KEPT_MS};
 use self::peer_clocks::PeerClocks;
 use self::site_retentions::PeerRetentions;
 pub use self::site_retentions::handle_site_retentions;
+use self::verdict_fetch::VerdictFetch;
 use crate::api::{ConnectionId, Problem, SubmitError};
 use crate::context::{Context, REPLICA_SYNC_MS, get_longest_horizon_ms};
 use crate::directory::is_shore_node;
@@ -46,6 +48,7 @@ pub struct Retention {
     deliveries: Deliveries,
     budget: Budget,
     floor: Floor,
+    verdict_fetch: VerdictFetch,
     /// The retention period for which the subscriptions and the indexes are complete.
     retention_ms: i64,
     /// The latest confirmed time since they were last extended.
@@ -113,6 +116,7 @@ impl Retention {
             deliveries: Deliveries::default(),
             budget: Budget::default(),
             floor: Floor::load(context),
+            verdict_fetch: VerdictFetch::default(),
             retention_ms: context.logs.history.retention_ms,
             confirmed_ms: context.logs.history.confirmed_ms.unwrap_or(0),
             was_site_full: false,
@@ -206,6 +210,8 @@ impl Retention {
         self.apply_longer_retention(context, replicas, replicator);
         review_partial_expiries(context);
         self.floor.reconcile_floor(context, replicas, replicator);
+        self.verdict_fetch.was_limited |= self.floor.is_limited(context);
+        (self.verdict_fetch).continue_fetch(context, replicator, &self.budget);
     }
 
     /// Makes the next pass read the settlement logs again.

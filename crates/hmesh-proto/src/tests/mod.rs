@@ -35,6 +35,7 @@ mod rule_changes;
 mod settlement;
 mod sites;
 mod slow_backlog;
+mod small_servers;
 mod split_sites;
 mod tree;
 mod uplink;
