@@ -10,5 +10,4 @@ Only the pack shows that an event was acknowledged under the changed rule. So th
 The report after the pack's arrival replaced the alert, but not that decision.
 
 When an unverified alert stops being retroactive, the store now queues it for the outputs unless it is muted, and corrects its incident's flag. That also holds if it stays unverified, as a sample does.
-
-An unconfirmed lead, from the code: a console that has the changed rule, but not yet a later pack under which the late events were acknowledged, lists the alert as verified and retroactive, and does not check it again.
+[T741](bug-T741-verdict-before-later-pack.md) is the same for a verified alert.

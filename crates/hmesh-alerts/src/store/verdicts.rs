@@ -137,12 +137,8 @@ fn store_alert(
             let is_same_verdict = (&alert.detected_by, clamp_time(alert.detected_at.0))
                 == (&existing.alert.detected_by, existing.alert.detected_at);
             let mut stored = existing.clone();
-            // An unverified alert may have been listed before its rule pack arrived.
-            if is_same_verdict
-                && !stored.alert.verified
-                && stored.alert.retroactive
-                && !alert.retroactive
-            {
+            // The alert may have been listed before the pack of its rule or of its events arrived.
+            if is_same_verdict && stored.alert.retroactive && !alert.retroactive {
                 stored.alert.retroactive = false;
                 update_document(transaction, &stored)?;
                 undo_retroactivity(transaction, &stored)?;

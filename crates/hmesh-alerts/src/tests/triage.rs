@@ -641,7 +641,12 @@ async fn a_close_ends_an_earlier_acknowledgement_that_its_console_had_not_receiv
 
 #[tokio::test]
 async fn an_alert_that_was_retroactive_only_before_its_pack_arrived_goes_to_the_outputs() {
-    for (verified, is_muted) in [(true, false), (false, false), (true, true)] {
+    for (was_verified, verified, is_muted) in [
+        (false, true, false),
+        (false, false, false),
+        (true, true, false),
+        (false, true, true),
+    ] {
         let (_directory, server) = TestServer::start_console().await;
         let window = read_clock().0 / TIMESPAN_MS + 2;
         submit_alert(&server.store, 0, build_alert("a", window - 1));
@@ -664,7 +669,7 @@ async fn an_alert_that_was_retroactive_only_before_its_pack_arrived_goes_to_the_
             };
             submit_alert(&server.store, 1, alert);
         };
-        submit_report(false, true);
+        submit_report(was_verified, true);
         assert!(list_forwarded(&server).await.is_empty());
         let expected_state = if is_muted { "closed" } else { "open" };
         // The repeat sends nothing.

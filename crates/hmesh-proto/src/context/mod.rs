@@ -54,7 +54,7 @@ pub enum Signal {
     },
     /// The index of this node's site was committed with this undecided episode.
     CandidateRecovered(Episode),
-    /// `Context::known_rules` has grown.
+    /// `Context::known_rules` has grown, or a pack has arrived.
     RulesLearned,
     /// `Context::rules` was replaced.
     RulesReplaced,

@@ -81,6 +81,11 @@ impl Publications {
             .collect()
     }
 
+    /// Whether the pack `pack_id` is held.
+    pub fn has_pack(&self, pack_id: u32) -> bool {
+        self.changes_by_pack.contains_key(&pack_id)
+    }
+
     /// Whether the pack `pack_id` has a correlation that last changed at the date `changed_ms`.
     pub fn has_change(&self, pack_id: u32, changed_ms: i64) -> bool {
         (self.changes_by_pack.get(&pack_id)).is_some_and(|dates_ms| dates_ms.contains(&changed_ms))

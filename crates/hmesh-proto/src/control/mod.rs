@@ -267,6 +267,7 @@ impl Control {
                 let sources = std::mem::take(sources);
                 let history = RenameHistory::read(&sources);
                 context.publications.insert_pack(&sources, &history);
+                context.signals.push_back(Signal::RulesLearned);
                 history
             }
             _ => RenameHistory::default(),

@@ -80,11 +80,15 @@ fn emit_alert(
     proof: Vec<u8>,
 ) {
     let is_rule_known = context.is_rule_known(&verdict.rule_digest);
-    if !is_rule_known {
-        replicas.verdicts.await_rule(position);
-    }
     let mut alert = verdict.build_alert(is_rule_known);
     alert.retroactive = is_retroactive(context, verdict);
+    // A pack that is still in transit may show that the alert is not retroactive.
+    let awaits_pack = alert.retroactive
+        && (verdict.facts.iter().flat_map(|proven| &proven.observation))
+            .any(|observation| !context.publications.has_pack(observation.pack_id));
+    if !is_rule_known || awaits_pack {
+        replicas.verdicts.await_rule(position);
+    }
     let origins = verdict.facts.iter().map(|proven| &proven.origin);
     alert.revoked =
         (origins.chain([&verdict.decider])).any(|signer| context.logs.trust.is_revoked(signer));

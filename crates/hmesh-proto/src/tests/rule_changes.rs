@@ -838,6 +838,62 @@ fn events_under_a_reused_name_count_for_no_other_rule() {
     assert!(fleet.collect_alerts().is_empty(), "logins count as probes");
 }
 
+/// Returns a fleet whose console has listed an alert of late events, and lacks the pack under which they
+/// were acknowledged. That pack is withheld until the flag is cleared.
+fn list_alert_before_later_pack() -> (Fleet, std::rc::Rc<std::cell::Cell<bool>>) {
+    let mut fleet = Fleet::start(&[("port", 2)]);
+    let (console, count) = (fleet.console, format_count("count", "login", 2));
+    fleet.publish_documents(&[LOGIN, &format_count("count", "login", 50)]);
+    let time_ms = fleet.now.unix_ms - 1000;
+    fleet.publish_documents(&[LOGIN, &count]);
+    let is_withheld = std::rc::Rc::new(std::cell::Cell::new(true));
+    for host in 0..console {
+        let is_withheld = is_withheld.clone();
+        fleet.add_filter(host, move |recipient, payload| {
+            let is_control = match payload {
+                Payload::Pieces(_, pieces) => {
+                    (pieces.iter()).any(|piece| piece.chunk.log.stream == Stream::Control)
+                }
+                _ => matches!(payload, Payload::Message(Message::Control(_))),
+            };
+            !(is_withheld.get() && recipient == console && is_control)
+        });
+    }
+    fleet.publish_documents_at(0, &[LOGIN, &format!("{count}\n# a comment")]);
+    for host in 0..console {
+        fleet.submit_login(host, "late", time_ms, &format!("machine-{host}"));
+    }
+    fleet.run_for(REPAIR_MS);
+    assert!(fleet.collect_alerts()[0].retroactive);
+    (fleet, is_withheld)
+}
+
+#[test]
+fn an_alert_is_reported_again_when_the_pack_of_its_events_arrives() {
+    let (mut fleet, is_withheld) = list_alert_before_later_pack();
+    is_withheld.set(false);
+    fleet.run_until(120_000, |fleet| !fleet.collect_alerts()[0].retroactive);
+}
+
+#[test]
+#[should_panic(expected = "the alert stays retroactive")]
+fn an_alert_is_reported_again_when_the_pack_of_its_events_arrives_after_a_restart() {
+    let (mut fleet, is_withheld) = list_alert_before_later_pack();
+    let console = fleet.console;
+    // The verdict is verified, so the alert store's coverage has it.
+    let reported = fleet.get_mesh(console).context.logs.held.clone();
+    fleet.apply_input(console, |mesh, _| {
+        mesh.replicas.verdicts = Default::default();
+        mesh.report_stored(&reported);
+    });
+    is_withheld.set(false);
+    fleet.run_for(120_000);
+    assert!(
+        !fleet.collect_alerts()[0].retroactive,
+        "the alert stays retroactive"
+    );
+}
+
 #[test]
 fn a_pack_from_a_clock_that_is_ahead_applies_from_its_arrival() {
     let mut fleet = start_fleet(&[LOGIN, &format_count("lowered", "login", 50)]);
