@@ -63,6 +63,21 @@ fn is_being_derived(context: &Context, replicas: &Replicas, episode: &Episode) -
     })
 }
 
+/// Whether `witness` is of this site, whose nodes may have yet to publish withheld originals under its
+/// new rule. No message reports the end of that pass, so it is awaited for [`COPY_WAIT_MS`].
+fn must_await_thinning(context: &Context, replicas: &Replicas, witness: &Witness) -> bool {
+    let rule = witness.facts[0].contribution.key.rule;
+    let start = (replicas.get_replica(&context.identity.site))
+        .and_then(|replica| replica.derivation.get_start(rule))
+        .filter(|start| context.clock_ms < start.clock_ms + COPY_WAIT_MS);
+    start.is_some_and(|start| {
+        start.has_flood
+            && find_sole_site(&witness.facts) == Some(context.identity.site)
+            && (witness.facts.iter()).any(|fact| fact.contribution.time_ms < start.unix_ms)
+            && has_one_host(context, witness)
+    })
+}
+
 fn has_two_hosts(context: &Context, witness: &Witness) -> bool {
     let key = &witness.facts[0].contribution.key;
     (context.rules.get_rule(key.rule))
@@ -266,7 +281,8 @@ fn has_own_copies(context: &Context, replicas: &mut Replicas, witness: &Witness)
     })
 }
 
-/// Whether a backlog or a derivation may yet show that one node acknowledged all events of `witness`.
+/// Whether a backlog, a derivation or a thinning pass may yet show that one node acknowledged all
+/// events of `witness`.
 pub(super) fn must_await_backlog(
     context: &Context,
     replicas: &mut Replicas,
@@ -278,7 +294,9 @@ pub(super) fn must_await_backlog(
 ) -> bool {
     let other_site = find_sole_site(&witness.facts).filter(|site| !context.is_own_site(*site));
     let has_two_hosts = has_two_hosts(context, witness);
-    if !has_two_hosts && *tier == Tier::Site && is_being_derived(context, replicas, episode) {
+    if !has_two_hosts && *tier == Tier::Site && is_being_derived(context, replicas, episode)
+        || must_await_thinning(context, replicas, witness)
+    {
         return true;
     }
     let awaits_own_copies = *tier == Tier::Ring

@@ -25,6 +25,7 @@ const FEED_SLICE_FACTOR: usize = 6;
 struct SliceSchedule {
     /// The pause for each millisecond of delay.
     pause_factor: i64,
+    min_pause_ms: i64,
     max_pause_ms: i64,
     /// The start of the running slice, or else the end of the last.
     slice_ms: i64,
@@ -39,6 +40,7 @@ impl SliceSchedule {
     fn new(pause_factor: i64, max_pause_ms: i64) -> Self {
         SliceSchedule {
             pause_factor,
+            min_pause_ms: 0,
             max_pause_ms,
             slice_ms: 0,
             is_running: false,
@@ -58,7 +60,7 @@ impl SliceSchedule {
 
     /// The pause counts from the last slice, so no series of delays stops the work.
     fn extend_pause(&mut self, delay_ms: i64) {
-        let pause_ms = (self.pause_factor * delay_ms).clamp(0, self.max_pause_ms);
+        let pause_ms = (self.pause_factor * delay_ms).clamp(self.min_pause_ms, self.max_pause_ms);
         self.paused_until_ms = self.paused_until_ms.max(self.slice_ms + pause_ms);
     }
 
@@ -125,6 +127,14 @@ impl Mesh {
     /// While `is_paused`, stored verdicts wait for their [`crate::Output::Verdict`].
     pub fn set_reports_paused(&mut self, is_paused: bool) {
         self.bulk.are_reports_paused = is_paused;
+    }
+
+    /// Pauses the backlog for at least `pause_ms` after each slice, which takes no virtual time.
+    #[cfg(test)]
+    pub(crate) fn set_min_backlog_pause(&mut self, pause_ms: i64) {
+        let backlog = &mut self.bulk.backlog;
+        backlog.min_pause_ms = pause_ms;
+        backlog.max_pause_ms = backlog.max_pause_ms.max(pause_ms);
     }
 
     /// Whether the backlog pauses in favour of the nodes for which alerts wait. It needs no timer,

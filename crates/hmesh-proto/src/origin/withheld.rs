@@ -106,6 +106,9 @@ impl WithheldLogs {
                 let changed_ms = (context.rules.pack())
                     .find_first_change_ms(rule.name(), checkpoint.published_ms)
                     .unwrap_or(context.unix_ms);
+                // Copies are derived for the whole window of the change, so their originals must be too.
+                let window_start_ms =
+                    changed_ms.saturating_sub(changed_ms.rem_euclid(rule.timespan_ms()));
                 // A rule that has been rolled back is evaluated for its absence too.
                 let absences = context.publications.list_absences(&context.rules, rule);
                 let removed_ms = (absences.iter())
@@ -115,7 +118,7 @@ impl WithheldLogs {
                     })
                     .map(|absence| absence.dates_ms[0]);
                 removed_ms
-                    .fold(changed_ms, i64::min)
+                    .fold(window_start_ms, i64::min)
                     .saturating_sub(rule.horizon_ms())
             })
             .min()

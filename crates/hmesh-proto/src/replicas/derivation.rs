@@ -8,7 +8,7 @@ use hmesh_identity::SiteId;
 use serde::{Deserialize, Serialize};
 
 use crate::context::{Context, MAX_ROLLBACK_DELAY_MS};
-use crate::log::Coverage;
+use crate::log::{Coverage, Stream};
 
 const CHUNKS_PER_SLICE: usize = 64;
 /// The first period that is derived. Each further one doubles the age reached.
@@ -31,6 +31,15 @@ impl RuleProgress {
     }
 }
 
+/// When this node started to derive a rule. Origins then start to thin their withheld logs again.
+#[derive(Clone, Copy)]
+pub struct DerivationStart {
+    pub clock_ms: i64,
+    pub unix_ms: i64,
+    /// Whether the site has a flood log in the time that is derived, and so may have withheld events.
+    pub has_flood: bool,
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct IndexedRules {
     /// The publication of the pack that has these rules.
@@ -39,6 +48,9 @@ pub struct IndexedRules {
     /// Whether this run started the index without any evidence.
     #[serde(skip)]
     has_started_empty: bool,
+    /// The last start in this run of each rule's derivation.
+    #[serde(skip)]
+    starts: BTreeMap<RuleId, DerivationStart>,
     /// For a rule that left the pack, and is not derived again yet: its older events have been evaluated
     /// already. A checkpoint stores this separately, because version 2 has no such field.
     #[serde(skip)]
@@ -123,6 +135,7 @@ impl Derivation {
             indexed.map_or_else(BTreeMap::new, |rules| rules.progress.clone());
         former_progress.retain(|id, state| !(state.is_removed() && is_rollback_late(*id)));
         derivation.rules.removals = indexed.map_or_else(Vec::new, |rules| rules.removals.clone());
+        derivation.rules.starts = indexed.map_or_else(BTreeMap::new, |rules| rules.starts.clone());
         for removal in &mut derivation.rules.removals {
             removal.rules.retain(|id| former_progress.contains_key(id));
         }
@@ -160,6 +173,15 @@ impl Derivation {
                     state.oldest_ms = i64::MIN;
                 }
                 derivation.incomplete.push(rule.clone());
+                let mut floods =
+                    (context.logs).select_held(site, |log| log.stream == Stream::Flood);
+                floods.subtract(&context.logs.storage.select_older(state.oldest_ms));
+                let start = DerivationStart {
+                    clock_ms: context.clock_ms,
+                    unix_ms: context.unix_ms,
+                    has_flood: !floods.is_empty(),
+                };
+                derivation.rules.starts.insert(rule.id(), start);
                 let until_ms = match absence {
                     Some(absence) if absence.is_rolled_back => Some(absence.dates_ms[0]),
                     Some(_) => Some(i64::MAX),
@@ -206,6 +228,10 @@ impl Derivation {
         (self.rules.progress.get(&rule))
             .filter(|state| !state.is_removed())
             .is_some_and(|state| state.is_complete || self.derived_ms <= time_ms)
+    }
+
+    pub fn get_start(&self, rule: RuleId) -> Option<DerivationStart> {
+        self.rules.starts.get(&rule).copied()
     }
 
     /// Whether the index has the facts of `rule` at `time_ms` only from entries that followed the pack.

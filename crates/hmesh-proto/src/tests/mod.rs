@@ -37,6 +37,7 @@ mod sites;
 mod slow_backlog;
 mod small_servers;
 mod split_sites;
+mod thinning_passes;
 mod tree;
 mod uplink;
 mod verdicts;
