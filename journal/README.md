@@ -4,7 +4,7 @@ Each `bug-*.md` file records one bug. The other files record design decisions an
 
 ## Bugs
 
-Of 358 entries, 290 are fixed, 57 partly fixed and 11 open. The README's
+Of 402 entries, 316 are fixed, 70 partly fixed and 16 open. The README's
 [known issues](../README.md#known-issues) say what a user still sees.
 
 - **Ids:** T was found by a tester, K was known in release 0.1, J and P were admitted in the journal or the documents, and U concerns
@@ -57,13 +57,13 @@ Of 358 entries, 290 are fixed, 57 partly fixed and 11 open. The README's
 | [T40](bug-T40-revoked-server.md) | a revoked server confirms commands that never leave it | S | partly fixed | `a_revoked_server_refuses_commands`; fails: `a_command_at_a_server_that_was_revoked_while_cut_off_fails_or_takes_effect` | none known |
 | [T41](bug-T41-revoked-history-upload.md) | a revoked node's history is uploaded at every reconnect | P | fixed | `a_reconnect_does_not_upload_voided_evidence_again` | none known |
 | [T42](bug-T42-expired-site-authority.md) | an expired site authority issues an expired certificate | P | fixed | `an_expired_site_authority_issues_nothing_and_changes_no_file` | none known |
-| [T43](bug-T43-sshd-truncation.md) | a truncated sshd line blames an address in the user name | S | fixed | `a_message_that_sshd_truncated_names_no_address` | such lines give no evidence against the real client either |
+| [T43](bug-T43-sshd-truncation.md) | a truncated sshd line blames an address in the user name | S | partly fixed | `a_message_that_sshd_truncated_names_no_address`; fails: `an_sshd_line_that_a_relay_cuts_at_256_bytes_names_no_forged_address` | such lines give no evidence against the real client either |
 | [T44](bug-T44-client-text-chooses-format.md) | a client's text chooses the log format | S | partly fixed | `the_virtual_host_does_not_choose_the_format`; fails: `a_url_with_a_newline_forges_no_nginx_entry` | a few comparisons for each line, not measured |
 | [T45](bug-T45-inherited-withheld-log.md) | replacement hardware signs the withheld events of the old data directory | W | fixed | `a_replacement_node_signs_nothing_from_an_inherited_withheld_log` | what the old name had withheld and not yet released is never published |
 | [T46](bug-T46-escaped-user-names.md) | accounts with escaped bytes become one user | W | fixed | `escaped_bytes_of_a_user_name_are_decoded` | none known |
 | [T47](bug-T47-shipper-restart.md) | a restarted shipper doubles its evidence | W | fixed | `a_record_that_a_restarted_shipper_reads_again_keeps_its_identity` | JSON events that differ only in a shipper's own fields are one event |
 | [T48](bug-T48-expired-originals.md) | originals expire before their copies, and a replaced disk raises false alerts | W | fixed | `copies_that_outlive_their_originals_are_no_second_source` | an episode with two sources only by node is no longer decided once its evidence is older than its site's retention period plus the rule's timespan |
-| [T49](bug-T49-partial-lines.md) | half a line blames another address, and 22.0 is not 22 | W | fixed | `a_partial_line_blames_nobody_and_counts_once_when_it_is_complete` | a whole line without its newline is dropped, and counted, where it cannot be told from a cut one |
+| [T49](bug-T49-partial-lines.md) | half a line blames another address, and 22.0 is not 22 | W | partly fixed | `a_partial_line_blames_nobody_and_counts_once_when_it_is_complete`; fails: `a_line_that_is_cut_after_its_entities_and_sent_again_counts_once` | a whole line without its newline is dropped, and counted, where it cannot be told from a cut one |
 | [T50](bug-T50-equal-lines-of-several-servers.md) | equal lines of several servers count as one event | W | open | fails: `equal_lines_in_the_files_of_two_web_servers_are_two_events` | none |
 | [T51](bug-T51-rsyslog-queue.md) | the printed rsyslog configuration discards messages in an outage | L | fixed | `rsyslog_keeps_logging_while_the_node_answers_no_message` | rsyslog writes every message to its disk queue |
 | [T52](bug-T52-rsyslog-restart.md) | an rsyslog restart during an outage loses messages | L | partly fixed | `a_full_disk_stops_a_relp_client_and_keeps_what_it_has_sent`; fails: `rsyslog_keeps_the_messages_without_a_response_through_its_restart` | a node with a failing disk refuses RELP sessions |
@@ -83,7 +83,7 @@ Of 358 entries, 290 are fixed, 57 partly fixed and 11 open. The README's
 | [T66](bug-T66-paused-minority.md) | a node that was paused during a cut decides on its old view | W | fixed | `a_paused_member_s_late_answer_makes_no_majority` | none known |
 | [T67](bug-T67-long-poll-after-full-disk.md) | after a full disk, a long poll sleeps through stored alerts | W | fixed | `a_commit_after_a_full_disk_wakes_the_waiting_requests` | none known |
 | [T67](bug-T67-no-events-rule.md) | `HmeshNoEvents` never fires for a node that has had no event | W | fixed | `accepted_events_are_exported_before_the_first_one` | none known |
-| [T68, J7](bug-T68-withdrawal-reaches-no-output.md) | a withdrawal never reaches an output | W | fixed | `a_withdrawal_and_the_genuine_alert_follow_an_unverified_alert_with_their_own_keys` | one more commit before a batch with an unverified alert; a new kind of message |
+| [T68, J7](bug-T68-withdrawal-reaches-no-output.md) | a withdrawal never reaches an output | W | partly fixed | `a_withdrawal_and_the_genuine_alert_follow_an_unverified_alert_with_their_own_keys`; fails: `a_withdrawal_is_queued_although_the_console_has_lost_its_disk` | one more commit before a batch with an unverified alert; a new kind of message |
 | [T69](bug-T69-skipped-pack-loses-episodes.md) | two publications during one outage lose the cut-off site's site-local episodes | L | fixed | `a_port_that_skips_a_pack_applies_its_changes_since_that_publication` | `lineage.json` grows by 14 bytes for each publication and each change of a correlation. Index checkpoints of earlier 0.2 builds are rebuilt |
 | [T70](bug-T70-withheld-deleted-before-pack.md) | a cut-off site deletes withheld events that a later pack needs | L | partly fixed | `a_pack_that_arrives_after_a_long_outage_gets_the_withheld_events_since_its_publication`; fails: `a_late_pack_gets_the_withheld_events_of_a_node_whose_budget_is_nearly_used` | a flooded node keeps its withheld events for the retention period too, within 75% of its disk budget |
 | [T71](bug-T71-rollback-forgets-renames.md) | publishing a former pack again loses a renamed rule's evidence, and repeats its alerts | L, W | fixed | `a_rule_keeps_its_original_name_through_a_removal_or_a_rollback` | the generated `lineage.json` keeps the last 4,096 removed rules, at about 150 bytes each |
@@ -113,7 +113,7 @@ Of 358 entries, 290 are fixed, 57 partly fixed and 11 open. The README's
 | [T94](bug-T94-bulk-close-unseen-alert.md) | a bulk close closes an alert that arrived after the selection | W | fixed | `crates/hmesh-alerts/web/tests/triage.test.js`: `a bulk close leaves an incident open that gained an alert after the selection` | none known |
 | [T95](bug-T95-stale-server-forgets-renames.md) | a rollback, or a publication at a cut-off server, forgets renames | L, W | partly fixed | `a_pack_from_a_server_that_missed_renames_keeps_their_evidence_and_alert_ids`; fails: `events_under_a_reused_name_count_for_no_other_rule` | a pack that inherits renames has another rule version than the one that `rules publish` printed. Each node then reads its own logs once, and the affected events are stored and sent twice. One more state value, `detection-renames` |
 | [T97](bug-T97-upgrade-ignores-site-local.md) | evidence of 0.1 ignores a `site-local` that is published after the upgrade | W, L | fixed | `evidence_of_release_0_1_follows_a_later_site_local` | one allocation for each entry of 0.1 that is read |
-| [T98](bug-T98-resent-line-after-upgrade.md) | a line that is sent again after the upgrade counts twice if 0.2 reads another time in it | W | fixed | `lines_from_before_an_upgrade_keep_the_time_that_release_0_1_read` | a new file, `upgrade-time`. A node with a new disk lacks it, so it dates such a line as 0.2 does; if an upgraded node gets the same line, it counts twice |
+| [T98](bug-T98-resent-line-after-upgrade.md) | a line that is sent again after the upgrade counts twice if 0.2 reads another time in it | W | partly fixed | `lines_from_before_an_upgrade_keep_the_time_that_release_0_1_read`; fails: `a_fortigate_line_from_before_an_upgrade_has_one_time_on_a_new_disk` | a new file, `upgrade-time` |
 | [T101](bug-T101-two-authorities-issue-one-name.md) | two authorities issue one name, and its two nodes count as one source | L | fixed | `two_keys_with_one_name_are_two_sources` | one lookup for each piece of the own site's evidence, and the certificates of its logs are read at the start; not measured. No format change |
 | [T102](bug-T102-retired-site-missing-from-lookups.md) | the entity page and the backtest omit a retired site's evidence | W | fixed | `a_retired_sites_evidence_stays_in_lookups_and_backtests` | `/v1/fleet` has a new field, `retired_sites` |
 | [T103](bug-T103-settled-under-losing-pack.md) | evidence that settled under a losing pack is never evaluated under the winning one | L | fixed | `evidence_that_settled_under_a_losing_pack_is_evaluated_under_the_winning_one` | a holder that lacks the newest pack also takes that pack's settlements for outdated, until it has the pack |
@@ -192,7 +192,7 @@ Of 358 entries, 290 are fixed, 57 partly fixed and 11 open. The README's
 | [T335](bug-T335-summary-of-another-host.md) | a repeat summary is matched with another host's events | W | partly fixed | `a_repeat_summary_with_an_ambiguous_host_needs_a_copy_of_its_first_line`; fails: `a_repeat_summary_takes_no_events_of_another_host_whose_first_line_shares_its_second` | if the host name is missing or has a domain, and the node with the full copies lacks the first line, the repeats count twice, as in 0.2.0. So they do if two paths to one node give one host two domains. A node has a table of 512 KiB, and hashes the host name of each matched message that has a domain |
 | [T336](bug-T336-burst-evicts-original-lines.md) | a burst deletes original lines that fit the budget | L | fixed | `lines_that_await_compression_evict_no_others` | above the budget, an ingest worker compresses and syncs before its next step. Until then the store exceeds the budget by the lines of the steps in progress |
 | [T337](bug-T337-rotation-of-absent-log.md) | a log that is created and rotated while the node is behind is lost | L | fixed | `a_log_that_reappears_late_loses_no_rotation_and_repeats_none` | with `nocreate`, a compressor that gives a finished rotation a new modification time has it read again |
-| [T338](bug-T338-array-sum-across-upgrade.md) | an event with a summed array counts twice across the upgrade | W | fixed | `an_array_changes_no_fingerprint_of_a_fact_without_its_amount` | by reading, an event can still count twice if it is sent both before and after the publication of such an outer rule, and that rule counts the earlier copy |
+| [T338](bug-T338-array-sum-across-upgrade.md) | an event with a summed array counts twice across the upgrade | W | partly fixed | `an_array_changes_no_fingerprint_of_a_fact_without_its_amount`; fails: `an_event_with_an_array_counts_once_across_the_publication_of_an_outer_rule` | none known |
 | [T339](bug-T339-summary-after-pause.md) | a node that resumes from a pause counts a repeat summary beside its site's full copies | W | partly fixed | `a_paused_node_is_resuming_until_it_has_the_evidence_of_its_site`; fails: `full_copies_add_nothing_to_an_earlier_repeat_summary` | after a pause, a batch with a summary and the later ones of its input wait 3 to 10 s. A file that is truncated in that time is as exposed as during the pause. Each batch is searched once for `message repeated` |
 | [T340](bug-T340-matched-rotation-compressed.md) | a rotation that the pattern matched is read again after its compression | W | fixed | `a_rotation_that_the_pattern_matched_is_resumed_after_its_compression` | none known |
 | [T341](bug-T341-extra-column-status-400.md) | an access line with an extra column and status 400 has no address | W | fixed | `an_extra_column_keeps_the_client_of_a_rejected_request` | `CLIENT - WORD - -` with status 400 still has no address, since a Host header can produce it |
@@ -237,11 +237,11 @@ Of 358 entries, 290 are fixed, 57 partly fixed and 11 open. The README's
 | [T492](bug-T492-repair-drops-intact-alerts.md) | one bad page in `alerts.sqlite` deletes intact alerts that have expired in the mesh | L | fixed | `a_repair_keeps_the_rows_of_every_intact_page` | a repair reads the file once more |
 | [T493](bug-T493-restore-loses-revoked-mark.md) | after a restore of `alerts.sqlite`, the alerts of a revoked key are not marked | W | fixed | `alerts_from_a_backup_are_marked_for_a_later_revocation` | one more row of `coverage` for each set of revocations. A console of a fleet with revocations checks its stored verdicts again at its first start after the upgrade, and at a start 90 days after that row was written |
 | [T494](bug-T494-raised-retention-period.md) | after `retention_days` is lowered and raised again, stored evidence counts 0 | L, W | partly fixed | `stored_evidence_counts_again_after_a_restart_with_a_longer_retention_period`; fails: `entries_that_survive_a_shorter_retention_period_count_although_it_deleted_others` | an index's checkpoint has version 3, which adds the period. Version 2 is still read, and 0.2.1 rebuilds an index of version 3 |
-| [T495](bug-T495-voided-console-keeps-mutes.md) | `--void-history` of a console leaves its mutes and closes in force | S, L | partly fixed | `voided_annotations_are_undone_unless_a_valid_entry_repeats_them`; fails: `a_backup_from_before_a_revocation_restores_no_voided_annotation` | after its start, a console appends annotations to its log only after its first exchange, or after 10 s. No format change |
+| [T495](bug-T495-voided-console-keeps-mutes.md) | `--void-history` of a console leaves its mutes and closes in force | S, L | partly fixed | `voided_annotations_are_undone_unless_a_valid_entry_repeats_them`; fails: `a_backup_of_release_0_2_2_restores_no_voided_annotation` | after its start, a console appends annotations to its log only after its first exchange, or after 10 s. One that was logged before waits for a peer without a timeout. `alerts.sqlite` has one more table, which earlier releases ignore |
 | [T496](bug-T496-voided-copies-before-rule-change.md) | a port never finds the episodes that voided copies hid, if the rule has changed since | L | fixed | `an_episode_that_voided_copies_hid_is_found_although_its_rule_has_changed_since` | a revocation that voids stored evidence makes its site evaluate all its history under the current rules. After a threshold was lowered, that lists earlier episodes as retroactive alerts |
 | [T497](bug-T497-two-broken-links.md) | if the root cannot reach its next two nodes, their events stay on those two disks | L | fixed | `evidence_reaches_every_node_in_time_although_the_root_is_cut_from_its_successors` | none known |
-| [T498](bug-T498-zero-page-checksum.md) | a restored backup has no page checksums, and a zeroed last sector passes its check | W, H | partly fixed | `the_first_start_adds_checksums_to_a_restored_backup`; fails: `a_changed_flag_in_a_backup_is_detected` | the first start after a restore, or after a checkpoint by the `sqlite3` shell, runs `integrity_check` and rebuilds the search index: 9.7 s instead of 1.1 s with 100,000 alerts, in a development build on a shared machine. No format change |
-| [T499](bug-T499-rollback-loses-old-evidence.md) | the rollback of a rule's removal loses the by-node episodes of a vessel's outage | L | partly fixed | `a_rollback_of_a_rule_s_removal_keeps_its_old_evidence`; fails: `a_rule_that_returns_after_four_days_keeps_its_old_evidence` | the rollback reads the stored entries once, and alerts on the episodes of the rule's absence |
+| [T498](bug-T498-zero-page-checksum.md) | a restored backup has no page checksums, and a zeroed last sector passes its check | W, H | partly fixed | `the_first_start_adds_checksums_to_a_restored_backup`; fails: `a_changed_flag_in_a_backup_is_detected` | the first start after a restore, or after a checkpoint by the `sqlite3` shell, runs `integrity_check` and rebuilds the search index: 9.7 s instead of 1.1 s with 100,000 alerts, in a development build on a shared machine. A console has five more indexes, which earlier releases maintain too, so a commit also updates those of its last sequence and its coverage |
+| [T499](bug-T499-rollback-loses-old-evidence.md) | the rollback of a rule's removal loses the by-node episodes of a vessel's outage | L | fixed | `a_rollback_of_a_rule_s_removal_keeps_its_old_evidence` | a rule's return reads the stored entries once. Within three days, it alerts on the episodes of the rule's absence |
 | [T500](bug-T500-restart-forgets-reopened-episodes.md) | a restart forgets the episodes that `--void-history` of another site's node had reopened | L | fixed | `a_start_reopens_the_episodes_of_voided_evidence_whatever_has_been_reported` | in a fleet with a revocation, a node decodes its stored verdicts once more after every start, at the lowest priority |
 | [T510](bug-T510-finished-rotations-forgotten.md) | a restart reads the rotation of an absent or numbered log again | W | fixed | `a_restart_does_not_read_the_rotation_of_a_missing_log_again` | the offsets file keeps the newest finished rotation even if its log is gone |
 | [T511](bug-T511-stop-while-behind.md) | a stop while the file input is blocked loses the rotations of a new log | L | fixed | `the_offsets_file_has_the_time_of_the_last_scan` | none known |
@@ -274,19 +274,63 @@ Of 358 entries, 290 are fixed, 57 partly fixed and 11 open. The README's
 | [T593](bug-T593-log-compressed-between-scans.md) | a log that is created and compressed while the node is down or paused is lost | L | fixed | `a_log_that_is_created_and_compressed_between_two_scans_is_read_once` | none known |
 | [T594](bug-T594-address-named-logs-stall-input.md) | rotating 1,000 logs that are named by address stalls the file input | H | fixed | `a_new_log_is_not_compared_at_offsets_beyond_its_length` | none known |
 | [T600, T620](bug-T600-clock-step-stops-alerts.md) | after a corrected clock step, a site decides no episode without two hosts until the wrong date | L | fixed | `new_events_without_a_host_alert_after_the_clocks_of_all_sites_were_a_month_ahead` | a rebuilt index has the false alerts of [T602](bug-T602-emptied-node-forgets-expiry.md), as in 0.2.1 |
-| [T602](bug-T602-emptied-node-forgets-expiry.md) | a replaced disk forgets that a shorter period had expired the originals | W | open | fails: `an_emptied_node_takes_no_copy_for_a_source_in_the_time_that_had_expired` | none |
+| [T602](bug-T602-emptied-node-forgets-expiry.md) | a replaced disk forgets that a shorter period had expired the originals | W | fixed | `an_emptied_node_takes_no_copy_for_a_source_in_the_time_that_had_expired` | one more state value, and a new message, `PartlyExpired`, which 0.2.2 skips. With one constant period and correct clocks, neither is needed. After a raise, an episode without two hosts is not decided from entries of the time that had expired |
 | [T603](bug-T603-small-mirror-feeds-copies.md) | a ring owner raises false alerts from the feed of a mirror that has deleted history | W | fixed | `a_small_mirror_feeds_the_ring_no_copy_whose_original_it_has_deleted` | while a site's mirror lacks the history that the ring asks for, only that site decides its episodes without two hosts. A feed of a site without evidence takes one more checkpoint |
 | [T604](bug-T604-future-floor-stops-detection.md) | small nodes with a floor in the future decide no episode without hosts when cut off from the archives | P | open | fails: `a_cut_off_side_with_future_floors_detects_an_attack_without_hosts` | none |
 | [T609](bug-T609-short-pack-expires-evidence.md) | a pack with short timespans expires evidence that its rollback needs | L | fixed | `a_pack_with_shorter_timespans_expires_no_evidence_for_three_days` | after a pack shortens the longest timespan, the disk space is freed three days later. One more state value, `longest-horizon` |
-| [T610](bug-T610-returning-rule-evaluates-history.md) | a rule that returns evaluates the whole retention period | W | partly fixed | `a_rule_that_returns_evaluates_its_absence_and_no_earlier_episode`; fails: `a_rule_that_returns_evaluates_late_events_of_its_absence` | none known |
+| [T610](bug-T610-returning-rule-evaluates-history.md) | a rule that returns evaluates the whole retention period | W | partly fixed | `a_rule_that_returns_evaluates_its_absence_and_no_earlier_episode`; fails: `an_index_that_was_rebuilt_during_a_rule_s_absence_evaluates_its_late_events` | after a rule's removal, an index's checkpoint has version 4, with the log positions of that moment. Release 0.2.2 rebuilds such an index after a downgrade. After a pack with a new rule, late evidence makes ring owners load its period again |
 | [T611](bug-T611-three-day-limit-restarts.md) | each publication restarts the three days in which a removed rule counts as rolled back | W | fixed | `a_rule_that_returns_after_weeks_raises_no_old_alert_although_the_pack_changed_meanwhile` | version 3 of an index's checkpoint, which no earlier release writes, also has the time of each removal |
-| [T612](bug-T612-restart-lists-deleted-alerts.md) | after a revocation, a node's restart lists its deleted alerts again | W | partly fixed | `a_start_does_not_report_the_deleted_alerts_of_a_revoked_source_again`; fails: `a_revocation_does_not_insert_a_deleted_alert_again` | none known |
+| [T612](bug-T612-restart-lists-deleted-alerts.md) | after a revocation, a node's restart lists its deleted alerts again | W | partly fixed | `a_start_does_not_report_the_deleted_alerts_of_a_revoked_source_again`; fails: `a_deleted_alert_is_not_inserted_again_after_a_quarantine_entry_was_evicted` | a node reads a log's coverage once more in each commit. A quarantine entry may have one more key, which the API omits |
 | [T630](bug-T630-original-overrides-pipeline.md) | raw JSON in `event.original` overrides the fields that Logstash has normalised | W | fixed | `the_original_json_of_a_pipeline_s_document_overrides_no_field` | as in 0.2.1, a Logstash pipeline must parse an application's JSON itself |
-| [T631](bug-T631-renamed-archive-is-read-again.md) | a log that is renamed and compressed under a name that is no known rotation is read again | W | partly fixed | `an_archive_without_a_rotated_name_is_read_after_its_known_content`; fails: `an_archive_named_as_a_rotation_of_another_log_is_read_after_its_known_content` | such an archive is compared with every checkpoint of its directory, in one more decompression |
+| [T631](bug-T631-renamed-archive-is-read-again.md) | a log that is renamed and compressed under a name that is no known rotation is read again | W | fixed | `an_archive_without_a_rotated_name_is_read_after_its_known_content` | such an archive is compared with every checkpoint of its directory, in one more decompression |
 | [T632](bug-T632-pending-archives-hold-descriptors.md) | after a rotation over the descriptor budget, pending archives hold the descriptors, and no new file is opened | H | fixed | `an_archive_that_takes_the_last_descriptor_permit_is_read_and_closed` | none known |
 | [T640](bug-T640-partial-feed-hides-episode.md) | a ring owner that waits for a partial feed misses an episode of a vessel and a port | L | fixed | `copies_from_a_small_mirror_hide_no_episode_with_later_events_of_the_port` | none known |
-| [T641](bug-T641-renamed-archives-stall-input.md) | renaming and compressing 1,000 logs of one directory stalls the file input | P | fixed | none in CI, since only a timed test shows it | none known |
+| [T641](bug-T641-renamed-archives-stall-input.md) | renaming and compressing 1,000 logs of one directory stalls the file input | P | fixed | `an_archive_without_a_rotated_name_is_compared_once_with_each_other_log` | none known |
 | [T650](bug-T650-late-reply-undoes-move.md) | a late reply for the previous incident undoes a move on the analysts' page | P | fixed | `crates/hmesh-alerts/web/tests/triage.test.js`: "a late reply for the previous incident does not undo a move" | none known |
+| [T651](bug-T651-double-click-test.md) | the browser test of a double click fails if the fleet's warning ends during the click | P | fixed | `crates/hmesh-alerts/web/tests/triage.test.js`: "a double click sets the state once" | none known |
+| [T660](bug-T660-boot-clock-deletes-withheld-events.md) | a node that starts with its clock ahead deletes its withheld events | L | fixed | `a_start_with_a_clock_that_is_ahead_deletes_no_withheld_log` | withheld logs stay until another site has confirmed the time, like other evidence |
+| [T661](bug-T661-flood-delays-ordered-alert.md) | a flood of a later step delays an ordered rule's alert for minutes | P | partly fixed | `a_flood_of_a_later_step_completes_an_ordered_episode_within_the_longest_pause`; fails: `a_flood_of_a_nested_later_step_completes_an_ordered_episode_within_the_longest_pause` | a flood of such a step publishes its entity's newest sets every 20 s |
+| [T662](bug-T662-small-servers-delete-verdicts.md) | a site whose dialable nodes are small never delivers the alerts of a console outage | L | fixed | `a_small_server_delivers_the_alerts_of_a_console_outage` | a node whose budget has limited it subscribes once to each archive for every new console, mirror or uplink, and for every batch. Deleted verdicts arrive at up to 512 a second, and wait while that node is above 90% of its budget. No format or protocol change |
+| [T663](bug-T663-refill-omits-flood-logs.md) | a vessel's refill raises false alerts for one flooding host that logs to two collectors | W | fixed | `a_refill_that_lacks_a_flood_log_makes_no_copy_a_second_source` | a refill is complete only when its flood logs have arrived, so on board the scores and the refilled episodes without two hosts wait longer. No format or protocol change |
+| [T664](bug-T664-heal-decides-before-flood-logs.md) | after a cut, a node raises false alerts before the flood logs have reached it | W | fixed | `a_healed_node_waits_for_the_flood_log_that_shows_the_originals` | after a heal, scores get 503 and episodes without two hosts wait until the flood logs have arrived too, the latter for at most 30 s |
+| [T665](bug-T665-returning-rule-omits-withheld-events.md) | a rule that returns is not evaluated on the floods of its absence | L | fixed | `a_rule_that_returns_gets_the_withheld_events_of_its_absence` | at a rollback, an origin reads the withheld logs of up to three more days |
+| [T670](bug-T670-old-rotation-hides-archive.md) | an old `auth.log.2` hides every later `auth.log.2.gz` | L | fixed | `an_old_uncompressed_rotation_hides_no_archive_of_its_name` | a search decompresses 64 KiB of each archive that has an uncompressed namesake |
+| [T671](bug-T671-slowly-written-archive.md) | an archive that takes over 2 s to write is read in part | L | partly fixed | `an_archive_is_read_once_wherever_its_writer_pauses`; fails: `an_archive_is_read_although_its_writer_pauses_for_over_5_minutes` | a damaged archive stays open for 5 minutes, and counts as `file_unreadable` meanwhile |
+| [T672](bug-T672-log-hides-dated-archives.md) | an `auth.log` hides the dated logs that are created and compressed during an outage | L | partly fixed | `a_hard_link_to_a_dated_log_hides_no_archive`; fails: `an_idle_log_hides_no_archive_of_a_log_that_appends_a_date_to_its_name` | after a change of a directory, the scans of 2 s inspect each such archive |
+| [T673](bug-T673-recursive-pattern-skips-top-directory.md) | `DIR/**/*.log` misses the logs of DIR that are created and compressed during an outage | L | fixed | `a_recursive_pattern_finds_the_archives_of_its_top_directory` | none known |
+| [T674](bug-T674-pzstd-rotation.md) | a rotation from pzstd is taken for plain text | L | fixed | `a_zstd_rotation_may_start_with_a_skippable_frame` | none known |
+| [T675](bug-T675-log-rotated-while-unreadable.md) | a log that is rotated while the node may not read it is never read | L | partly fixed | `a_log_that_was_rotated_while_unreadable_is_read_once_its_mode_is_corrected`; fails: `a_log_that_was_rotated_while_it_waited_for_a_descriptor_is_read` | none known |
+| [T676](bug-T676-rotation-arrives-after-its-log.md) | a rotation that arrives after its new log, as from rsync, is never read | L | partly fixed | `a_rotation_that_arrives_after_its_new_log_is_read`; fails: `a_rotation_that_arrives_over_5_minutes_after_its_new_log_is_read` | further searches for 5 minutes after a log is replaced |
+| [T677](bug-T677-cut-line-of-replaced-file.md) | a half-written last line of a copied log counts again in the next copy | W | partly fixed | `a_cut_line_of_a_replaced_file_gives_its_evidence_once`; fails: `a_line_of_a_replaced_file_that_a_buffer_cut_gives_its_evidence_once` | none known |
+| [T678](bug-T678-dated-archives-stall-input.md) | after `copytruncate` with `dateext`, every old archive is decompressed before a new line is read | P | partly fixed | `a_checkpoint_is_sought_in_the_newest_rotation_first`; fails: `a_checkpoint_that_no_new_rotation_has_is_not_sought_in_every_old_archive` | none known |
+| [T679](bug-T679-replaced-or-shortened-log-read-again.md) | a log is read again after a replacement, the loss of its end, or a change of `path` | W | partly fixed | `a_log_that_is_replaced_with_a_longer_copy_is_not_read_again`; fails: `a_log_that_has_lost_its_last_line_is_not_read_again` | a file that replaces an open log is compared with it, up to the first block that differs |
+| [T680](bug-T680-growing-rotation-closed-after-pause.md) | a renamed log that still grows is closed after a pause of 5 minutes | L | fixed | `a_renamed_file_that_has_grown_during_a_pause_stays_open` | none known |
+| [T681](bug-T681-archive-backlog-memory.md) | catching up on compressed rotations takes 1.4 MiB for each | H | fixed | `a_backlog_of_archives_is_read_with_few_decoders` | none known |
+| [T682](bug-T682-rotation-of-another-input.md) | the input of `10.0.0.1` reads `10.0.0.2.1`, the rotation of another log | W | partly fixed | `a_log_whose_name_ends_with_a_number_has_no_rotation_of_another_log`; fails: `a_log_that_is_named_by_address_has_no_rotation_of_an_absent_log` | such a logger's rotation is not read after an outage if another log has its name without the last number |
+| [T690](bug-T690-resent-events-match-void-entries.md) | a renewed node drops resent events whose first copies are void | L | fixed | `a_renewed_node_logs_the_repeats_of_its_void_entries` | none known |
+| [T691](bug-T691-authority-revocation-splits-renewed-site.md) | revoking a site authority splits a site of renewed nodes | L | fixed | `renewed_nodes_stay_members_when_their_former_issuer_is_revoked` | a probe to a silent member carries a certificate. The format is unchanged |
+| [T692](bug-T692-revocation-discards-flood-backup.md) | a plain revocation during a flood voids the node's flood backup | L | fixed | `a_revocation_that_keeps_the_history_keeps_the_backup` | none known |
+| [T693](bug-T693-voided-operator-loses-rule-lineage.md) | after `--void-history` of an operator, publishing the same rules again loses open episodes and repeats alerts | L | open | fails: `a_pack_that_is_published_again_after_a_voided_rename_keeps_its_evidence` | none |
+| [T694](bug-T694-events-after-clock-correction.md) | after a corrected clock step, peers refuse new evidence as expired | L, W | fixed | `events_count_right_after_a_clock_step_is_corrected_without_a_restart` | a node whose clock steps back by over a day restarts its subscriptions, and indexes its older evidence again |
+| [T695](bug-T695-verdict-before-pack-reaches-no-output.md) | an alert that reaches the console before its rule pack never goes to the outputs | L | fixed | `an_alert_that_was_retroactive_only_before_its_pack_arrived_goes_to_the_outputs` | none known |
+| [T696](bug-T696-mute-is-dated-in-the-future.md) | a mute has no effect if its incident was annotated while a console's clock was ahead | W | fixed | `a_mute_and_its_end_apply_at_once_after_an_annotation_from_a_fast_clock` | such a mute has one more field, `since`. Earlier releases ignore it, and start the mute at its `time` |
+| [T710](bug-T710-ring-skips-a-rules-absence.md) | a rollback of a rule's removal misses the cross-site episodes of its absence | L | fixed | `a_rule_that_returns_evaluates_the_settled_cross_site_episodes_of_its_absence` | after a rollback, ring owners load the evidence of the absence again: up to three days, or more if late events arrived |
+| [T711](bug-T711-empty-disk-evaluates-history.md) | after a threshold is lowered, an empty disk or late evidence alerts on old activity | W | open | fails: `a_node_with_an_empty_disk_raises_no_old_alert_under_a_lowered_threshold` | none |
+| [T712](bug-T712-resend-after-change-is-not-retroactive.md) | events that are sent again after a rule change raise an alert that is not `retroactive` | W | open | fails: `events_that_are_sent_again_after_a_change_raise_no_live_alert` | none |
+| [T713](bug-T713-slow-peer-delays-a-publication.md) | a peer whose clock has stepped back passes on a later time of a publication | L | fixed | `a_peer_whose_clock_has_stepped_back_does_not_delay_a_pack_that_is_dated_ahead` | if a pack is dated ahead and comes through a peer whose clock was slow all along, its time is early by that offset. Episodes of that interval are then not `retroactive` |
+| [T720](bug-T720-refill-keeps-scores-unavailable.md) | after a refill, a node that is no archive answers scores with 503 for a day | P | fixed | `archives_serve_scores_after_a_refill_of_evidence_below_the_floors_of_other_nodes` | none known |
+| [T721](bug-T721-floor-of-a-wrong-clock.md) | a small node keeps a floor in the future after its clock steps back | P | fixed | `a_floor_that_a_wrong_clock_has_set_ends_with_the_correction_of_that_clock` | none known |
+| [T722](bug-T722-new-archive-skips-exhausted-one.md) | new archives take their history for complete without asking an exhausted archive | W | fixed | `emptied_archives_copy_the_history_from_one_that_exceeds_its_budget` | a node that copies the history also subscribes once to each exhausted archive |
+| [T723](bug-T723-refill-from-short-mirror.md) | a refill from a mirror with a shorter retention period raises false alerts | W | fixed | `a_refill_from_a_mirror_with_a_shorter_retention_period_makes_no_copy_a_second_source` | as T602 |
+| [T724](bug-T724-notice-of-a-lost-verdict.md) | a vessel never lists an alert whose verdict has survived only as another vessel's notice | L | fixed | `a_vessel_lists_the_alerts_that_have_survived_only_as_the_notices_of_another_vessel` | for an alert of several vessels, about 40 bytes ashore for each pair of them. A vessel's new first mirror reads its notices once, 512 a second |
+| [T725](bug-T725-forwarded-score-omits-own-event.md) | a score that an archive answers can omit the event that the asking node has just acknowledged | P | open | fails: `a_score_that_an_archive_answers_includes_the_last_event_of_the_asking_node` | none |
+| [T730](bug-T730-otlp-resource-times-records.md) | an OTLP request takes time in proportion to its resource's size times its records | P | fixed | `a_resource_that_its_records_repeat_past_the_limit_loses_no_other` | a request may be scanned once more, to count its records |
+| [T731](bug-T731-kubernetes-prefix-in-application-message.md) | a `message` of the form `TIME stdout F {…}` overrides an application's own fields | W | fixed | `a_message_with_the_kubernetes_prefix_overrides_no_field_of_an_application` | none known |
+| [T732](bug-T732-message-imitates-log-line.md) | a client that chooses an application's whole `message` can choose the event's fields | W | open | fails: `a_message_that_imitates_a_log_line_overrides_no_field_of_an_application` | none known |
+| [T733](bug-T733-compressed-copy-is-read-again.md) | the archives of logrotate's `copy` are read again | W | fixed | `a_compressed_copy_of_the_start_of_its_log_is_not_read_again` | a new archive is compared with its open log, up to the first block of 64 KiB that differs |
+| [T740](bug-T740-restart-lists-deleted-unverified-alerts.md) | a node's restart lists its deleted unverified alerts again | W | fixed | `the_verdict_of_a_deleted_unverified_alert_is_final` | a node's `alerts.sqlite` has one more table, with a row for each unverified verdict of a listed alert. Earlier releases ignore it |
+| [T741](bug-T741-verdict-before-later-pack.md) | an alert that reaches the console before the pack of its events stays retroactive | L, W | partly fixed | `an_alert_is_reported_again_when_the_pack_of_its_events_arrives`; fails: `an_alert_is_reported_again_when_the_pack_of_its_events_arrives_after_a_restart` | until the next start, each new pack makes a server check the retroactive verdicts again whose events name a pack that it lacks |
+| [T760](bug-T760-small-mirror-refills-no-vessel-alerts.md) | small mirrors do not refill a console with a vessel's alerts | L | open | fails: `a_small_mirror_refills_a_console_with_the_alerts_of_a_vessel` | none |
 | [K1](bug-K1-copy-counts-twice.md) | a line counts twice if it arrives by two paths | W | fixed | `copies_through_files_relays_and_datagrams_count_once` | none known |
 | [K2](bug-K2-undated-copies.md) | undated or relayed lines count twice | W | fixed | `copies_through_files_relays_and_datagrams_count_once` | none known |
 | [K3](bug-K3-redundant-pair.md) | hosts behind a redundant pair of collectors never alert | W | fixed | `ten_hosts_behind_a_redundant_pair_are_two_sources` | none known |
@@ -352,7 +396,7 @@ Of 358 entries, 290 are fixed, 57 partly fixed and 11 open. The README's
 | [J11](bug-J11-repeated-hour.md) | times in autumn's repeated hour are an hour off | W | partly fixed | `the_repeated_hour_is_resolved_by_the_order_of_the_stream_or_by_the_clock`; fails: `a_line_of_the_repeated_hour_has_one_time_however_late_it_arrives` | in that hour, a line can count twice if one path has the context and a delayed one does not |
 | [J12](bug-J12-half-written-line.md) | a half-written last line counts after a delay | W | fixed | `a_partial_line_blames_nobody_and_counts_once_when_it_is_complete` | the last line of a saved file does not count if it has no newline and ends with an entity |
 | [J13](bug-J13-resumed-feed-marks-evidence-late.md) | a resumed feed marks punctual evidence as late, and three mistakes in rules | W | fixed | `a_contribution_that_a_resumed_feed_repeats_is_not_late` | a contribution that is really late has an unknown delay if a scan brings it and the feed had newer events before it resumed |
-| [J14](bug-J14-unbounded-reads-and-expiry.md) | whole-key reads stall a node, and some data never expires or is loaded again | H | partly fixed | fails: `a_check_of_copies_keeps_to_the_read_budget` | as T10 |
+| [J14](bug-J14-unbounded-reads-and-expiry.md) | whole-key reads stall a node, and some data never expires or is loaded again | H | partly fixed | `a_check_of_copies_keeps_to_the_read_budget`; fails: `a_search_without_unproven_copies_keeps_to_the_read_budget` | as T10 |
 | [J15](bug-J15-unserved-alert.md) | with the decider's disk full and the console down, nobody serves the alert | P | partly fixed | `the_sites_of_an_episode_serve_it_if_its_decider_cannot_sync`; fails: `alerts_stay_timely_when_any_mirror_sends_but_receives_nothing` | as T33 |
 | [J16](bug-J16-slow-alerts-on-the-uplink.md) | alerts are late during a restore, after all mirrors fail, and at 64 kbit/s | P | partly fixed | `alerts_stay_timely_when_all_mirrors_fail`; fails: `a_site_detects_in_time_while_a_mirror_restores_it` | none known |
 | [J17](bug-J17-slow-acknowledgements-and-unthinned-floods.md) | acknowledgements are slow on a shared disk, and some floods are not thinned | P | open | fails: `a_flood_with_long_gaps_is_thinned` | none |

@@ -226,3 +226,8 @@ fn data_directories_of_release_0_2_1_open_without_loss() {
 fn data_directories_of_release_0_2_2_open_without_loss() {
     check_fixture(&Path::new(DIRECTORY).join("v2-0.2.2"), false);
 }
+
+#[test]
+fn data_directories_of_release_0_2_3_open_without_loss() {
+    check_fixture(&Path::new(DIRECTORY).join("v2-0.2.3"), false);
+}
