@@ -25,6 +25,7 @@ mod error;
 mod expiry;
 pub(crate) mod incidents;
 mod leaf_pages;
+mod muted_attempts;
 mod outbox;
 mod page_checksums;
 pub(crate) mod quarantine;

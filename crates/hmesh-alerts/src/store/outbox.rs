@@ -8,7 +8,7 @@ use super::annotations::list_entity_mutes;
 use super::columns::{Json, get_document};
 use super::triage::is_muted;
 use super::verdicts::get_last_sequence;
-use super::{AlertStore, StoreError, StoredAlert};
+use super::{AlertStore, StoreError, StoredAlert, muted_attempts};
 use crate::incident::Entity;
 
 /// The inclusive ranges of the stored failure counts of failed and of refused alerts.
@@ -225,6 +225,10 @@ pub fn queue_withdrawal(transaction: &Connection, sequence: i64) -> rusqlite::Re
          AND name NOT IN (SELECT value FROM json_each(?))",
         params![sequence, Json(unsent_outputs)],
     )?;
+    for output in muted_attempts::take_outputs(transaction, sequence)? {
+        let sql = "REPLACE INTO outbox VALUES (?, 0, ?)";
+        transaction.execute(sql, params![output, sequence])?;
+    }
     Ok(())
 }
 
@@ -255,6 +259,9 @@ pub fn apply_mutes(transaction: &Connection, entity: &Entity) -> rusqlite::Resul
         let is_forwarded = !is_muted(&mutes, &stored.alert)
             && (was_forwarded || is_first || !stored.alert.retroactive);
         if is_forwarded != was_forwarded {
+            if was_forwarded && !stored.alert.verified {
+                muted_attempts::record_outputs(transaction, stored.sequence)?;
+            }
             let sql = "UPDATE alerts SET is_forwarded = ? WHERE sequence = ?";
             transaction.execute(sql, params![is_forwarded, stored.sequence])?;
             transaction.execute("DELETE FROM outbox WHERE sequence = ?", [stored.sequence])?;

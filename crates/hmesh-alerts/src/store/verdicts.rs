@@ -174,6 +174,7 @@ fn store_alert(
         "UPDATE alerts SET unverified_position = NULL, document = ?, proof = ? WHERE sequence = ?",
         params![Document(&stored), proof.encode()?, sequence],
     )?;
+    super::muted_attempts::take_outputs(transaction, sequence)?;
     outbox::requeue_alert(transaction, sequence)?;
     merge_changed_alert(transaction, &stored)?;
     if !alert.retroactive && existing.is_some_and(|existing| existing.alert.retroactive) {

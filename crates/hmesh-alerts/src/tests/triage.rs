@@ -336,6 +336,46 @@ async fn a_mute_and_its_end_apply_to_the_alerts_that_arrived_first() {
 }
 
 #[tokio::test]
+async fn a_withdrawal_follows_a_mute_only_to_the_outputs_that_attempted_the_alert() {
+    let (_directory, first) = TestServer::start_console().await;
+    submit_alert(&first.store, 0, build_alert("a", 1));
+    for until in [Some(Timestamp(read_clock().0 + DAY_MS)), None] {
+        let body = json!({"rule": "login_count", "until": until});
+        annotate(&first, "1/mute", body).await;
+    }
+    let payloads = first.store.read(annotations::list_unlogged).await.unwrap();
+    // The second annotation ends the mute.
+    for annotation_count in [1, 2] {
+        let (_directory, second) = TestServer::start_console().await;
+        let alert = Alert {
+            verified: false,
+            ..build_alert("a", read_clock().0 / TIMESPAN_MS + 2)
+        };
+        submit_alert(&second.store, 0, alert);
+        second.store.flush().await.unwrap();
+        let outboxes = ["siem", "attempted", "loaded", "idle"]
+            .map(|name| Outbox::new(second.store.clone(), name.to_owned()));
+        assert_eq!(list_forwarded(&second).await, [1]);
+        let entries = outboxes[1].load_entries(8).await.unwrap();
+        outboxes[1].record_attempts(entries).await.unwrap();
+        outboxes[2].load_entries(8).await.unwrap();
+        for payload in payloads[..annotation_count].iter().cloned() {
+            let insertion = second.store.write(move |transaction| {
+                annotations::insert_annotation(transaction, &payload, true)
+            });
+            insertion.await.unwrap();
+        }
+        super::alerts::submit_quarantined(&second.store, 0);
+        second.store.flush().await.unwrap();
+        for (outbox, expected) in outboxes.iter().zip([&[true][..], &[true], &[], &[]]) {
+            let entries = outbox.load_entries(8).await.unwrap();
+            let flags = Vec::from_iter(entries.iter().map(|entry| entry.stored.withdrawn));
+            assert_eq!(flags, expected, "annotation_count={annotation_count}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn an_acknowledged_incident_keeps_its_state_when_it_joins_a_closed_one() {
     let (_directory, server) = TestServer::start_console().await;
     let get_states = async || server.list_field("incidents", "", "state").await;
