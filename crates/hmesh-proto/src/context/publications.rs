@@ -34,6 +34,8 @@ pub struct Publications {
     changes_by_pack: BTreeMap<u32, BTreeSet<i64>>,
     /// For the original name of each correlation that was removed, the dates of the held packs that lack it.
     absent_dates_ms: BTreeMap<String, BTreeSet<i64>>,
+    /// For the id of each held pack that lacks a removed correlation, its date.
+    dates_by_pack: BTreeMap<u32, i64>,
 }
 
 /// The consecutive publications between the removal of a rule and its return.
@@ -57,10 +59,19 @@ impl Publications {
     pub fn insert_pack(&mut self, sources: &[RuleSource], history: &RenameHistory) {
         self.held_dates_ms.extend(history.iter_publications());
         let changes_ms = history.iter_last_changes().collect();
-        (self.changes_by_pack).insert(RuleSet::compute_pack_id(sources), changes_ms);
+        let pack_id = RuleSet::compute_pack_id(sources);
+        self.changes_by_pack.insert(pack_id, changes_ms);
         for (name, date_ms) in history.iter_removed_correlations() {
             (self.absent_dates_ms.entry(name.to_owned()).or_default()).insert(date_ms);
+            self.dates_by_pack.insert(pack_id, date_ms);
         }
+    }
+
+    /// Whether the held pack `pack_id` is dated `since_ms` or later, and `rule` had been removed from it.
+    pub fn is_rule_absent(&self, rule: &Rule, pack_id: u32, since_ms: i64) -> bool {
+        (self.dates_by_pack.get(&pack_id))
+            .zip(self.absent_dates_ms.get(&rule.definition().original_name))
+            .is_some_and(|(date_ms, absent_ms)| *date_ms >= since_ms && absent_ms.contains(date_ms))
     }
 
     /// Returns the absences of `rule` from the packs that `rules` descend from, oldest first.

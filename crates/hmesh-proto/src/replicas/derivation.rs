@@ -1,5 +1,6 @@
 //! Derives the facts of new and changed rules from a site's stored entries, newest first.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -245,15 +246,28 @@ impl Derivation {
             return false;
         }
         let mut facts = Vec::new();
+        // An index without a `Removal` knows an entry of the absence only by the pack that matched it.
+        let absence_entries = RefCell::new(BTreeSet::new());
         for (chunk, offsets) in
             std::iter::from_fn(|| self.current.pop_chunk()).take(CHUNKS_PER_SLICE)
         {
             context
                 .logs
                 .derive_facts(chunk, offsets, &mut facts, |observation, origin, facts| {
-                    self.incomplete
-                        .iter()
-                        .for_each(|rule| rule.derive_facts(observation, origin, facts))
+                    for rule in &self.incomplete {
+                        rule.derive_facts(observation, origin, facts);
+                        if let Some(&until_ms) = self.rules.evaluated_until_ms.get(&rule.id())
+                            && (context.publications).is_rule_absent(
+                                rule,
+                                observation.pack_id,
+                                until_ms,
+                            )
+                        {
+                            absence_entries
+                                .borrow_mut()
+                                .insert((rule.id(), origin.source));
+                        }
+                    }
                 });
         }
         // Older events are not derived from every log, so some of their copies would be missing.
@@ -261,7 +275,11 @@ impl Derivation {
             (self.rules.progress.get(&contribution.key.rule))
                 .is_some_and(|state| !state.is_complete && contribution.time_ms >= state.oldest_ms)
         });
-        let history = Vec::from_iter(facts.extract_if(.., |fact| self.rules.is_history(fact)));
+        let absence_entries = absence_entries.into_inner();
+        let history = Vec::from_iter(facts.extract_if(.., |fact| {
+            self.rules.is_history(fact)
+                && !absence_entries.contains(&(fact.contribution.key.rule, fact.source))
+        }));
         engine.cancel_retractions(&history);
         engine.insert_history(&history);
         engine.insert_or_restore(&facts);

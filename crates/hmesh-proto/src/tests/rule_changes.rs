@@ -289,13 +289,9 @@ fn a_restart_keeps_the_positions_that_preceded_a_rule_s_removal() {
 }
 
 #[test]
-#[should_panic(expected = "late events of the absence have no alert")]
 fn an_index_that_was_rebuilt_during_a_rule_s_absence_evaluates_its_late_events() {
     let users = list_alerted_users_after_return(2 * DAY_MS, enable_saved_indexes);
-    assert!(
-        users.contains(&"absence".to_owned()),
-        "late events of the absence have no alert"
-    );
+    assert_eq!(users, ["absence"]);
 }
 
 #[test]
