@@ -359,7 +359,8 @@ async fn a_withdrawal_follows_a_mute_only_to_the_outputs_that_attempted_the_aler
         let entries = outboxes[1].load_entries(8).await.unwrap();
         outboxes[1].record_attempts(entries).await.unwrap();
         outboxes[2].load_entries(8).await.unwrap();
-        for payload in payloads[..annotation_count].iter().cloned() {
+        for payload in &payloads[..annotation_count] {
+            let payload = payload.clone();
             let insertion = second.store.write(move |transaction| {
                 annotations::insert_annotation(transaction, &payload, true)
             });

@@ -295,6 +295,41 @@ fn an_index_that_was_rebuilt_during_a_rule_s_absence_evaluates_its_late_events()
 }
 
 #[test]
+#[should_panic(expected = "entries of a cut-off node that arrived in the absence have no alert")]
+fn an_index_that_was_rebuilt_during_a_rule_s_absence_evaluates_entries_of_the_earlier_pack() {
+    let [strict, count] =
+        [("strict", 50), ("count", 2)].map(|(name, limit)| format_count(name, "login", limit));
+    let has_alert = |is_rebuilt: bool| {
+        let mut fleet = Fleet::start(&[("port", 2)]);
+        enable_saved_indexes(&mut fleet);
+        fleet.publish_documents(&[LOGIN, &strict, &count]);
+        fleet.network.isolated = [1].into();
+        let time_ms = fleet.now.unix_ms - 2 * DAY_MS;
+        for host in [0, 1] {
+            fleet.submit_login(host, "user", time_ms + host as i64, "machine");
+        }
+        fleet.publish_documents(&[LOGIN, &strict]);
+        fleet.stop_host(0);
+        fleet.network.isolated.clear();
+        fleet.run_for(REPAIR_MS + 120_000);
+        fleet.restart_host(0);
+        fleet.run_for(REPAIR_MS);
+        assert!(fleet.collect_alerts().is_empty());
+        if is_rebuilt {
+            enable_saved_indexes(&mut fleet);
+        }
+        fleet.publish_documents(&[LOGIN, &strict, &count]);
+        fleet.run_for(REPAIR_MS);
+        !fleet.collect_alerts().is_empty()
+    };
+    assert!(has_alert(false));
+    assert!(
+        has_alert(true),
+        "entries of a cut-off node that arrived in the absence have no alert"
+    );
+}
+
+#[test]
 fn an_index_that_was_rebuilt_during_a_rule_s_absence_keeps_the_rule_s_old_evidence() {
     let [strict, count] =
         [("strict", 50), ("count", 2)].map(|(name, limit)| format_count(name, "login", limit));
