@@ -22,5 +22,8 @@ A member stores at most 16 MiB of one sender, on disk and in memory, and deletes
 An earlier attempt released the set every 4 s. It passed the test, but undid thinning, which P9 needs: a scanner at one event a second had
 3,600 of 3,600 events published, and one under the built-in pack 35,959 of 36,000.
 
-Releasing everything once the sets exceeded 2 MiB was tried too, and stopped thinning ([T572](bug-T572-backup-limit-undoes-thinning.md)). A larger backup was not tried: it must fit
-one message of 8 MiB, and all of it crosses the uplink whenever a holder publishes it.
+Releasing everything once the sets exceeded 2 MiB was tried too, and stopped thinning ([T572](bug-T572-backup-limit-undoes-thinning.md)).
+
+A limit of 6 MiB was tried in the protocol harness. It saved all 10 episodes of the expected-failure test, but only 16 of 20 with twice the keys, although their 5.1 MB were within the limit; the cause was not found. With its obsolete
+entries, that backup grew to 9.7 MB. A new holder must get it in one message of at most 8 MiB, and all of it crosses the uplink whenever a holder publishes it. A holder also stored 21 MB of one sender, which failed
+`a_holder_limits_the_backups_of_one_sender_and_deletes_them_after_their_publication`. A backup in several messages was not tried.

@@ -19,6 +19,10 @@ A restarted mirror had forgotten what it deleted. It now stores that, and a gate
 if the vessel's retention period starts after all that it has deleted, since otherwise another mirror may still have those entries.
 
 A mirror that never held the entries knows nothing of them. The vessel gets the same answer if they have not expired and another mirror that has them is down. In that case an entry can be the original of a
-copy on board, and deciding would raise a false alert. Only event times in the offer could tell the two apart; that change of the protocol was not tried.
+copy on board, and deciding would raise a false alert. Only event times in the offer could tell the two apart.
+
+A prototype sent them in a new message, by hour. The gateway stored them, and ended the wait once an hour had expired. It passed the expected-failure test and the other tests of refills. But only the gateway had the times, and in one of three
+runs in which a node of the vessel also lost its disk, the refill never completed. The mirror also read every offered chunk in one step, before it sent any. A full fix must relay the times and read them in slices, so a fix exists in principle. There was
+no time to build it and test it against earlier releases.
 
 An earlier attempt omitted the expired start of each log from the offer, and left 64 of 134,344 entries missing in the check.

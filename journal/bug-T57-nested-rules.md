@@ -29,5 +29,9 @@ Longer rules have a counter of their own if each repeated correlation has one gr
 For the other long rules the exact counter was tried, with resources that expire and with events of equal steps taken in one order. It passed the tests. But 600 events in 20 bursts
 did not finish within 30 s under either of two rules of 20 and 22 steps, and that would stop the node for all rules. Requiring another window for each step would miss two groups of one window, which alert rightly today.
 
+For a match that needs several events of one millisecond, a reservation was tried in code: the match takes a minimal set of the shared events, and those serve no other step. It passed the expected-failure test, but
+lost true alerts, because it reserves the events even if no chain uses that match. Under `[scan, b, b]`, one scan and then three events of one millisecond that match both rules raised no alert, and
+`long_ordered_rules_have_the_naive_score` got 2 instead of 4. An exact counter must choose the set for each chain, among all subsets of the millisecond's events; that was not tried.
+
 The naive evaluator of the property tests and the oracle follow the other new definitions, and the former also this one. The oracle permits the new sources but does not
 require them. An outer `gte: 0` missed nothing in the new property test.

@@ -2,10 +2,10 @@
 - Class: W
 - State: partly fixed
 - Found by: a tester, a model. A regression of [T499](bug-T499-rollback-loses-old-evidence.md)'s fix that no release had
-- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `a_rule_that_returns_evaluates_its_absence_and_no_earlier_episode`, `a_rule_that_returns_evaluates_late_events_of_its_absence`, `a_restart_keeps_the_positions_that_preceded_a_rule_s_removal`, `a_rollback_raises_no_alert_for_a_settled_episode_of_two_hosts`; expected to fail: `an_index_that_was_rebuilt_during_a_rule_s_absence_evaluates_its_late_events`
+- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `a_rule_that_returns_evaluates_its_absence_and_no_earlier_episode`, `a_rule_that_returns_evaluates_late_events_of_its_absence`, `a_restart_keeps_the_positions_that_preceded_a_rule_s_removal`, `a_rollback_raises_no_alert_for_a_settled_episode_of_two_hosts`, `an_index_that_was_rebuilt_during_a_rule_s_absence_evaluates_its_late_events`; expected to fail: `an_index_that_was_rebuilt_during_a_rule_s_absence_evaluates_entries_of_the_earlier_pack`
 - Rerun: `rollback_evaluates_history:settled` failed on 0.2.2, with 50 old alerts, and passes now. `rollback_evaluates_history`, `:tuned` and `rollback_during_outage` still pass. With real processes, a rule was also removed under 0.2.2 and returned under this build, and the reverse: both evaluated the absence. After the downgrade, 0.2.2 showed its own remainder of T499
 - Cost: after a rule's removal, an index's checkpoint has version 4, with the log positions of that moment. Release 0.2.2 rebuilds such an index after a downgrade. After a pack with a new rule, late evidence makes ring owners load its period again
-- Remaining: an index that was rebuilt during the absence, or applied the removal under 0.2.2, has no positions. It evaluates from one horizon before the removal, and so misses episodes of one host in older events that arrived during the absence
+- Remaining: an index that was rebuilt during the absence, or applied the removal under 0.2.2, has no positions. It misses episodes of one host from over one horizon before the removal, if a node acknowledged their last events under the earlier pack and they arrived during the absence, as after a cut
 
 A rule that returned was derived as far back as before, and every derived fact was also evaluated. A threshold that had been lowered since then raised alerts for weeks of old activity.
 
@@ -15,4 +15,7 @@ In 0.2.2 that also skipped late events which arrived during the absence. The ind
 Old episodes of two hosts came from the ring. An owner keeps a period for up to two hours after it was last needed, and loaded a returning rule for all of it.
 It now first drops the periods that no unsettled entry needs. That is safe only because the absence's entries are unsettled again ([T710](bug-T710-ring-skips-a-rules-absence.md)).
 
-A rebuilt index cannot tell which entries preceded the removal. Evaluating all of them is the original bug. Other triggers of old alerts are [T711](bug-T711-empty-disk-evaluates-history.md).
+A rebuilt index has no positions, but each entry names the pack that matched it. It now also evaluates the entries whose pack lacked the rule, unless that pack is from over one horizon before the removal.
+
+An entry of the earlier pack is the same whether it arrived before the removal or after it, and the logs have no arrival times. So the logs alone cannot tell which of those were evaluated, and evaluating all of them is the original bug.
+Storing the positions outside the index would cover a rebuild on the same disk, and was not tried. Other triggers of old alerts are [T711](bug-T711-empty-disk-evaluates-history.md).

@@ -19,10 +19,15 @@ matched with the newest copies of the last 10 minutes, which are those that it w
 
 The first version read the index for every summary, and took 40 s for that flood. A key with a long read is now skipped for a minute of event time.
 
-A summary is written after its last repeat, so the full copies normally come first. Two fixes for the other order were rejected by
-reasoning, and not tried in code:
+A summary is written after its last repeat, so the full copies normally come first. Two fixes for the other order were rejected:
 
 - **Relabelling a late full copy as one of the summary's events.** An acknowledged event would then rest on another node's entry. A
-  compromised node could sign one summary with a long interval, and so merge its peers' events into it.
+  compromised node could sign one summary with a long interval, and so merge its peers' events into it. A prototype in the harness of
+  `repeats.rs` passed the expected-failure test, but counted 6 of the 10 events of the second execution below.
 - **Pairing in the evaluator.** It could cover every order, but each fact needs the message and the interval. That changes the index and the
-  feeds, and the two releases would derive different facts from one entry.
+  feeds, and the two releases would derive different facts from one entry. It was not tried in code.
+
+No fix for that order exists with today's entries. In one execution, a file has a line at second 0 and a summary of five at second 5. In the
+other, it has that line and five equal lines at second 5. Both give the same observations, which the prototype checked. Another path then
+delivers one such line for each of the seconds 0 to 5. The first execution has 6 events, and the second at least 10. So a fix needs an entry
+that marks a summary, and cannot cover the entries of earlier releases.

@@ -15,4 +15,7 @@ The first start on a directory of 0.1 now records when that release last wrote i
 The parser dates earlier lines as 0.1 did. A comparison of both releases' `hmesh parse` on the public corpus showed one other line with
 another time, which has two headers with different years. It was left as it is.
 
-No fix of the remainder was attempted.
+No dating is right on a node with a new disk that has reached no peer, and such a node must acknowledge. Take a line whose header and `eventtime` are over a second apart, and that another node has already logged.
+In one execution that node ran 0.1, and signed the header's time. In the other it always ran 0.2, and signed `eventtime`. The new node gets the same input in both, and its entry has one time, so it counts the line twice in one of them.
+
+This does not cover a node that first learns `upgrade-time` from its peers, or an entry with both times. Each needs a new message or format, and neither was tried.
