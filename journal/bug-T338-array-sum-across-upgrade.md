@@ -12,4 +12,8 @@ leaf that needs no amount had two fingerprints for one event.
 
 The sum is now recorded only if every leaf of each rule that reads the field sums it. A copy with the elements then gives such a rule no fact at all.
 
-No fix of the remainder was attempted.
+Two fixes of the remainder were tried in code. Each passed the expected-failure test:
+
+- **Always recording the elements beside the sum.** Release 0.2.0 then derives no amount. With real processes, a console and a vessel's node of 0.2.0 listed 0 of 10 alerts of two upgraded nodes, and 10 of 10 without the change.
+  That trades a rare double count for missed alerts in an ordinary upgrade. It becomes possible once no fleet has 0.2.0, and does not cover the entries that are stored by then.
+- **Always putting the sum into the fingerprint.** It failed `an_array_changes_no_fingerprint_of_a_fact_without_its_amount`: an event that is sent again across the upgrade counts twice, which is the original bug.
