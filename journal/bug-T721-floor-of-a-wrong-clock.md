@@ -1,12 +1,14 @@
 # T721: a small node keeps a floor in the future after its clock steps back
 - Class: P
-- State: fixed
+- State: open
 - Found by: a model that read the code; reproduced in the protocol's harness
-- Test: `crates/hmesh-proto/src/tests/archives.rs`: `a_floor_that_a_wrong_clock_has_set_ends_with_the_correction_of_that_clock`
-- Rerun: only that test, which fails without the fix
-- Cost: none known
+- Test: expected to fail: `crates/hmesh-proto/src/tests/archives.rs`: `a_floor_that_a_wrong_clock_has_set_ends_with_the_correction_of_that_clock`
+- Rerun: only that test
+- Cost: none
+- Remaining: a node that ran short of space while its clock was far ahead needs an archive for its scores and its episodes without two hosts, until that date or until it uses under 25% of its budget
 
 A node that ran short of space while its clock was a month ahead set its floor by that clock. If it then used 25 to 80% of its budget, the floor stayed. Until that date it kept none of its
 peers' evidence, so it needed an archive for every score and for every episode without two hosts.
 
-A floor that is further ahead than any event can be is now dropped, and the node fetches its history again. A floor that is less than two days ahead is [T604](bug-T604-future-floor-stops-detection.md)'s case.
+Dropping a floor that is further ahead than any event can be passed the test. It was undone, because a clock that becomes slow looks the same, and that node then refused events
+([T780](bug-T780-slow-clock-drops-floor.md)). A floor that is less than two days ahead is [T604](bug-T604-future-floor-stops-detection.md)'s case.

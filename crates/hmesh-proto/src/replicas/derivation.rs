@@ -148,7 +148,8 @@ impl Derivation {
                 .and_then(|rules| pack.find_first_change_ms(rule.name(), rules.published_ms))
                 .map(|time_ms| time_ms.saturating_sub(time_ms.rem_euclid(rule.timespan_ms())))
                 .map(|time_ms| time_ms.saturating_sub(rule.horizon_ms()));
-            // The index has forgotten a rule that returns late, or was built during its absence.
+            // The index may have been built during the rule's absence. A rule that returns late is derived
+            // like a new one, since the ring evaluates all the facts that it loads.
             let absence = (indexed.and_then(|rules| rules.published_ms))
                 .filter(|_| former.is_none() && required_ms.is_some())
                 .and_then(|date_ms| {
@@ -156,7 +157,7 @@ impl Derivation {
                         .publications
                         .list_absences(&context.rules, rule)
                         .into_iter())
-                    .find(|absence| absence.dates_ms.contains(&date_ms))
+                    .find(|absence| absence.is_rolled_back && absence.dates_ms.contains(&date_ms))
                 });
             let former_ms =
                 (former.map(|former| former.oldest_ms)).or(absence.as_ref().map(|_| i64::MIN));
@@ -184,8 +185,7 @@ impl Derivation {
                 };
                 derivation.rules.starts.insert(rule.id(), start);
                 let until_ms = match absence {
-                    Some(absence) if absence.is_rolled_back => Some(absence.dates_ms[0]),
-                    Some(_) => Some(i64::MAX),
+                    Some(absence) => Some(absence.dates_ms[0]),
                     None => get_evaluated_until(rule.id()).filter(|_| {
                         former.is_some_and(|former| former.is_removed() || !former.is_complete)
                     }),

@@ -111,10 +111,6 @@ impl Floor {
 
     /// Gives up an eighth of the history if space is short. Returns whether to expire data now.
     pub(super) fn relieve_pressure(&mut self, context: &mut Context, budget: &Budget) -> bool {
-        // Only a clock that has since stepped back can have set such a floor.
-        if self.pressure_ms > context.unix_ms + MAX_FLOOR_LEAD_MS {
-            self.pressure_ms = i64::MIN;
-        }
         // A floor in the future leaves the disk nearly empty, and a lower one would fill it again.
         let is_ahead =
             (1..=MAX_FLOOR_LEAD_MS).contains(&self.pressure_ms.saturating_sub(context.unix_ms));

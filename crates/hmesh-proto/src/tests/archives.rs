@@ -886,6 +886,7 @@ fn emptied_archives_copy_the_history_from_one_that_exceeds_its_budget() {
 }
 
 #[test]
+#[should_panic(expected = "the node has kept the floor of its wrong clock")]
 fn a_floor_that_a_wrong_clock_has_set_ends_with_the_correction_of_that_clock() {
     let small = 3;
     let mut fleet = start_fleet(
@@ -904,7 +905,26 @@ fn a_floor_that_a_wrong_clock_has_set_ends_with_the_correction_of_that_clock() {
     submit_events_from(&mut fleet, 0, &key, start_ms, 0..2);
     fleet.run_for(2 * REPAIR_MS);
     let reply = fleet.get_mesh(small).get_score(&key, start_ms + 9);
-    assert_eq!(reply.map(|reply| reply.score), Some(2.0));
+    let reply = reply.expect("the node has kept the floor of its wrong clock");
+    assert_eq!(reply.score, 2.0);
+}
+
+#[test]
+fn a_clock_that_steps_back_does_not_lower_the_floor() {
+    let small = 3;
+    let mut fleet = start_fleet(
+        &[("port", 4)],
+        |host| if host == small { 100 } else { 1000 },
+    );
+    fleet.get_mesh(small).set_external_bytes(85 << 20);
+    fleet.run_for(REPAIR_MS);
+    fleet.get_mesh(small).set_external_bytes(50 << 20);
+    fleet.run_for(TIMELY_MS);
+    let floor_ms = fleet.get_mesh(small).context.logs.history.floor_ms;
+    assert!(floor_ms > START_MS - DAY_MS);
+    fleet.hosts[small].clock_offset_ms = -5 * DAY_MS;
+    fleet.run_for(REPAIR_MS);
+    assert!(fleet.get_mesh(small).context.logs.history.floor_ms >= floor_ms);
 }
 
 /// Returns the score that the API of `host` serves: its own, or else an archive's.
