@@ -9,3 +9,5 @@
 With its clock three days slow for 20 s, a node of 16 MiB took its floor for one of a fast clock, and dropped it. It fetched twice its budget, and refused 99 of the next 100 events.
 
 T721's fix is undone. That bug only makes a node depend on the archives.
+
+The check still failed after that, because a node that runs short of space under the slow clock replaced its floor with a lower one, as in 0.2.2. A lack of space now only raises the floor.

@@ -150,7 +150,7 @@ impl Floor {
                 .saturating_add(1)
                 .min(context.unix_ms + MAX_FLOOR_LEAD_MS);
         }
-        self.pressure_ms = pressure_ms.max(if is_ahead { self.pressure_ms } else { i64::MIN });
+        self.pressure_ms = self.pressure_ms.max(pressure_ms);
         if !was_short && self.is_short(context) {
             tracing::warn!(
                 budget_mib = context.config.disk_budget_mib,

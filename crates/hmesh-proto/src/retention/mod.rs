@@ -170,7 +170,7 @@ impl Retention {
     }
 
     /// If the retention period has grown, or the confirmed time has stepped back by more than
-    /// [`CLOCK_MARGIN_MS`], fetches, indexes and evaluates what the former period excluded.
+    /// [`CLOCK_MARGIN_MS`], fetches and evaluates what the former period excluded.
     fn apply_longer_retention(
         &mut self,
         context: &mut Context,
@@ -178,17 +178,20 @@ impl Retention {
         replicator: &mut Replicator,
     ) {
         let retention_ms = context.logs.history.retention_ms;
-        let mut growth_ms = retention_ms - std::mem::replace(&mut self.retention_ms, retention_ms);
+        let growth_ms = retention_ms - std::mem::replace(&mut self.retention_ms, retention_ms);
         let confirmed_ms = context.logs.history.confirmed_ms.unwrap_or(0);
         self.confirmed_ms = self.confirmed_ms.max(confirmed_ms);
-        if self.confirmed_ms - confirmed_ms > CLOCK_MARGIN_MS {
-            growth_ms += std::mem::replace(&mut self.confirmed_ms, confirmed_ms) - confirmed_ms;
-        }
-        if growth_ms <= 0 {
+        let has_stepped_back = self.confirmed_ms - confirmed_ms > CLOCK_MARGIN_MS;
+        if growth_ms <= 0 && !has_stepped_back {
             return;
         }
+        self.confirmed_ms = confirmed_ms;
         let expiry_ms = get_expiry_ms(context);
         context.logs.extend_retention(expiry_ms);
+        if has_stepped_back {
+            // This only admits new facts. The entries that have survived may be copies without originals.
+            replicas.expire_facts(expiry_ms, context.logs.history.floor_ms);
+        }
         replicas.extend_indexes(context, growth_ms);
         replicas.reload_settlements(context);
         replicator.restart_subscriptions(context);

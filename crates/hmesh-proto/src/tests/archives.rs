@@ -925,6 +925,9 @@ fn a_clock_that_steps_back_does_not_lower_the_floor() {
     fleet.hosts[small].clock_offset_ms = -5 * DAY_MS;
     fleet.run_for(REPAIR_MS);
     assert!(fleet.get_mesh(small).context.logs.history.floor_ms >= floor_ms);
+    fleet.get_mesh(small).set_external_bytes(85 << 20);
+    fleet.run_for(TIMELY_MS);
+    assert!(fleet.get_mesh(small).context.logs.history.floor_ms >= floor_ms);
 }
 
 /// Returns the score that the API of `host` serves: its own, or else an archive's.

@@ -558,15 +558,49 @@ fn expect_alert_after_clock_step(expired_age_ms: i64) {
 
 #[test]
 fn events_count_right_after_a_clock_step_is_corrected_without_a_restart() {
-    let mut fleet = Fleet::start(&[("port-a", 2), ("port-b", 2)]);
-    for (offset_ms, duration_ms) in [(30 * DAY_MS, 70_000), (0, 3000)] {
+    for expired_count in [0, 2] {
+        let mut fleet = Fleet::start(&[("port-a", 2), ("port-b", 2)]);
+        fleet.submit_events(0, &build_key(SMALL_RULE, "expired"), 0..expired_count);
+        step_clocks_and_return(&mut fleet, 30 * DAY_MS);
+        for (user, other_host) in [("local", 1), ("remote", 2)] {
+            let key = build_key(SMALL_RULE, user);
+            fleet.submit_events(0, &key, 0..2);
+            fleet.submit_events(other_host, &key, 2..3);
+            fleet.expect_alert(&key, TIMELY_MS);
+        }
+    }
+}
+
+/// Moves every wall clock ahead by `step_ms` for two expiry passes.
+fn step_clocks_and_return(fleet: &mut Fleet, step_ms: i64) {
+    for (offset_ms, duration_ms) in [(step_ms, 130_000), (0, 3000)] {
         (fleet.hosts.iter_mut()).for_each(|host| host.clock_offset_ms = offset_ms);
         fleet.run_for(duration_ms);
     }
-    for (user, other_host) in [("local", 1), ("remote", 2)] {
-        let key = build_key(SMALL_RULE, user);
-        fleet.submit_events(0, &key, 0..2);
-        fleet.submit_events(other_host, &key, 2..3);
-        fleet.expect_alert(&key, TIMELY_MS);
+}
+
+#[test]
+fn copies_that_a_mirror_kept_during_a_clock_step_are_no_second_source() {
+    let mut fleet = Fleet::start(&[("port", 2), ("vessel", 3)]);
+    for host in &fleet.hosts {
+        host.storage.lock_content().indexes = Some(Default::default());
     }
+    restart_fleet_after(&mut fleet, 10 * DAY_MS);
+    let key = build_key(SMALL_RULE, "target");
+    fleet.submit_events(2, &key, 0..3);
+    fleet.run_for(REPAIR_MS);
+    for (host, event_ids) in [(3, 0..2), (4, 2..3)] {
+        fleet.submit_events(host, &key, event_ids);
+        // This shares a chunk with the copies, and keeps it from expiring.
+        let mut current = build_contributions(&build_key(SMALL_RULE, &host.to_string()), [0]);
+        current[0].time_ms = fleet.now.unix_ms;
+        fleet.submit_contributions(host, current);
+    }
+    fleet.run_for(REPAIR_MS);
+    step_clocks_and_return(&mut fleet, 15 * DAY_MS);
+    for host in [0, 1] {
+        fleet.run_for(2 * REPAIR_MS);
+        fleet.restart_host(host);
+    }
+    fleet.expect_no_alert(&key, 2 * REPAIR_MS);
 }
