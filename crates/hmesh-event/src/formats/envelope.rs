@@ -412,12 +412,15 @@ fn is_application_event(document: &Record<'_>) -> bool {
         && (TAG_FIELDS.iter()).all(|name| APPLICATION_TAG_FIELDS.contains(name) || !has_field(name))
 }
 
-/// Returns whether `document` states no more than a line, its time and its host.
+/// Returns whether `document` states no more than a line, its time, its host and its file.
 fn has_only_envelope_fields(document: &Record<'_>) -> bool {
-    let names = [
+    let names: [&[&str]; _] = [
         &["message", "@timestamp", OBSERVED_TIME_FIELD],
+        // Logstash and Fluentd add these.
+        &["@version", "event.original", "path", "tag", "tags", "type"],
         TIME_FIELDS,
         HOST_FIELDS,
+        PATH_FIELDS,
     ];
     (document.fields.iter()).all(|field| names.iter().any(|names| names.contains(&field.name)))
 }

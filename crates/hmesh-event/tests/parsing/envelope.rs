@@ -382,6 +382,20 @@ fn the_original_json_of_a_pipeline_s_document_overrides_no_field() {
 }
 
 #[test]
+fn a_kubernetes_json_line_is_unwrapped_from_logstash_and_fluentd() {
+    let text = r#"2027-01-08T09:00:00Z stdout F {"action":"login_failed"}"#;
+    for mut document in [
+        json!({"@version": "1", "event": {"original": text}, "log": {"file": {"path": "/a"}}}),
+        json!({"@version": "1", "path": "/a", "host": "web", "tags": ["a"], "type": "pod"}),
+        json!({"tag": "kubernetes.a"}),
+    ] {
+        document["@timestamp"] = "2027-01-08T09:00:05Z".into();
+        document["message"] = text.into();
+        assert_fields(&document.to_string(), json!({"action": "login_failed"}));
+    }
+}
+
+#[test]
 fn a_message_with_the_kubernetes_prefix_overrides_no_field_of_an_application() {
     let text = r#"2027-01-08T09:00:00Z stdout F {"client":"203.0.113.9","role":"admin"}"#;
     let time = "2027-01-08T09:59:00.000Z";

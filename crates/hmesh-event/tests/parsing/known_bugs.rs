@@ -295,22 +295,43 @@ fn an_sshd_line_that_a_relay_cuts_at_256_bytes_names_no_forged_address() {
     );
 }
 
+/// Returns the number of events if `whole_line` is sent without its last `cut_bytes`, and then whole.
+fn count_with_whole_line(whole_line: &str, cut_bytes: usize) -> usize {
+    let line = &whole_line[..whole_line.len() - cut_bytes];
+    let mut parser = Parser::default();
+    let event = parse_event(&mut parser, line);
+    // A node rejects an undelimited line that ends with an entity.
+    let has_entity = ["source.ip", "user.name"]
+        .iter()
+        .any(|name| event.get(name).is_some());
+    if event.ends_with_entity() || !has_entity {
+        return 1;
+    }
+    count_events(&[&[line.to_owned()], &[whole_line.to_owned()]])
+}
+
+#[test]
+fn a_line_that_is_cut_after_its_entities_and_sent_again_counts_once() {
+    let closed = "Jan  8 10:00:00 a sshd[7]: Connection closed by authenticating user root 203.0.113.9 port 22 [preauth]";
+    for (line, start) in [(FAILED_LOGIN, " from "), (closed, " port ")] {
+        assert!(!parse_event(&mut Parser::default(), line).ends_with_entity());
+        for cut_bytes in 1..=line.len() - line.rfind(start).unwrap() {
+            assert_eq!(
+                count_with_whole_line(line, cut_bytes),
+                1,
+                "{line} {cut_bytes}"
+            );
+        }
+    }
+}
+
 #[test]
 #[should_panic(expected = "a cut line and its whole copy count twice")]
-fn a_line_that_is_cut_after_its_entities_and_sent_again_counts_once() {
-    let count_with_whole_line = |cut_bytes: usize| {
-        let line = &FAILED_LOGIN[..FAILED_LOGIN.len() - cut_bytes];
-        let mut parser = Parser::default();
-        let event = parse_event(&mut parser, line);
-        // A node rejects an undelimited line that ends with an entity.
-        if event.ends_with_entity() || event.get("source.ip").is_none() {
-            return 1;
-        }
-        count_events(&[&[line.to_owned()], &[FAILED_LOGIN.to_owned()]])
-    };
-    assert_eq!(count_with_whole_line("22 ssh2".len()), 1);
+fn a_line_that_is_cut_in_an_optional_field_and_sent_again_counts_once() {
+    let line = "Jan  8 10:00:00 a kernel: IN=eth0 OUT= SRC=203.0.113.9 DST=10.0.0.1 PROTO=TCP SPT=4000 DPT=22 WINDOW=1024 RES=0x00 SYN URGP=0 MARK=0x10";
+    assert_eq!(count_with_whole_line(line, 0), 1);
     assert!(
-        count_with_whole_line("h2".len()) == 1,
+        count_with_whole_line(line, "0".len()) == 1,
         "a cut line and its whole copy count twice"
     );
 }
