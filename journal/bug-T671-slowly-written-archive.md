@@ -10,3 +10,5 @@
 The reader of an incomplete archive was dropped at its first error. It now stays open, and takes only whole lines. Once the file has grown and then been idle for 2 s, it is decompressed again and read from the offset.
 
 Like a renamed log, it is closed after 5 minutes without growth. A damaged archive looks the same as a stalled one, and would otherwise keep its descriptor for good.
+
+Keeping an incomplete archive open until it is deleted was tried, and passed the expected-failure test. But with 5 free descriptors and 5 damaged archives, a new log was still unread a day later, and each archive still counted as `file_unreadable`. That loss is worse, so the attempt was not kept.

@@ -9,4 +9,4 @@
 
 `auth-DATE.log.gz` was left to the search for the rotations of `auth.log`. That never ran if `auth.log` was a hard link that had been opened under its dated name, or an idle log. Such an archive is now also a missing log of its own.
 
-Doing so for `auth.log-DATE.gz` too passed the tests, and was undone. By reading, each change of a directory would then cost time quadratic in a log's rotations, with an ordinary pattern such as `auth.log*`.
+Doing so for `auth.log-DATE.gz` too passed the tests, and was undone. With an ordinary pattern such as `auth.log*`, each scan in the 2 s after a change of the directory then took 22 ms for 365 archives, 118 ms for 1,000 and 786 ms for 3,650, in a test build. That is for each log, and blocks the input.

@@ -37,8 +37,9 @@ const MODIFICATION_TIME_RESOLUTION_MS: i64 = 2000;
 const MIN_FINISHED_COUNT: usize = 2;
 /// How long a checkpoint waits for its log, whose file system may not be mounted yet.
 const MAX_MISSING_MS: i64 = 7 * 86_400_000;
-/// A log that appears after this many others gets only the rotations since the previous scan.
-const MAX_SEEN_PATHS: usize = 65_536;
+/// A log that appears after the first scan and this many others gets only the rotations since the
+/// previous scan.
+const MAX_SEEN_PATHS: usize = if cfg!(test) { 4096 } else { 65_536 };
 /// Each archive that is being read keeps a decoder and a block in memory, so further ones wait.
 const MAX_ACTIVE_ARCHIVES: usize = 8;
 
@@ -52,8 +53,12 @@ pub struct Follower<S, F> {
     orphans: Vec<CommittedOffset>,
     /// Checkpoints that become orphans again once their log can be opened.
     missing: Vec<CommittedOffset>,
+    /// A checkpoint for each matched path that cannot be opened, or whose rotations still cannot.
+    waiting: BTreeMap<PathBuf, CommittedOffset>,
     /// The checkpoints of closed rotations, the last closed first.
     finished: Vec<CommittedOffset>,
+    /// By inode, the positions at which the first scan may start a file that no checkpoint resumes.
+    fallbacks: BTreeMap<u64, Vec<CommittedOffset>>,
     /// Earlier checkpoints of the files that the last poll found truncated. A copy lacks the lines
     /// that were written between the two steps of `copytruncate`. Also the checkpoints whose file
     /// this scan did not find by name.
@@ -83,17 +88,27 @@ pub struct Follower<S, F> {
 
 impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
     pub fn new(pattern: String, checkpoints: Vec<CommittedOffset>, create_sink: F) -> Self {
+        let written_back = checkpoints
+            .iter()
+            .filter_map(CommittedOffset::get_written_back_checkpoint);
+        let written_back = Vec::from_iter(written_back);
+        let (waiting, checkpoints): (Vec<_>, Vec<_>) =
+            (checkpoints.into_iter()).partition(|checkpoint| checkpoint.is_waiting);
+        let waiting = (waiting.into_iter())
+            .filter_map(|checkpoint| Some((checkpoint.list_paths().last()?.clone(), checkpoint)));
         let (finished, orphans) =
             (checkpoints.into_iter()).partition(|checkpoint| checkpoint.is_finished);
         let name = Path::new(&pattern).file_name().unwrap_or_default();
-        Self {
+        let mut follower = Self {
             name_pattern: glob::Pattern::new(&name.to_string_lossy()).unwrap_or_default(),
             pattern,
             create_sink,
             readers: Vec::new(),
             orphans,
             missing: Vec::new(),
+            waiting: waiting.collect(),
             finished,
+            fallbacks: BTreeMap::new(),
             before_truncation: Vec::new(),
             deferred_rotations: BTreeSet::new(),
             failed_paths: BTreeSet::new(),
@@ -104,6 +119,15 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
             directory_ids: BTreeSet::new(),
             seen_paths: BTreeMap::new(),
             get_time_ms: get_unix_ms,
+        };
+        follower.add_fallbacks(written_back);
+        follower
+    }
+
+    /// Lets the first scan skip what was read before `checkpoints`, in files that no checkpoint resumes.
+    pub fn add_fallbacks(&mut self, checkpoints: Vec<CommittedOffset>) {
+        for checkpoint in checkpoints {
+            (self.fallbacks.entry(checkpoint.inode).or_default()).push(checkpoint);
         }
     }
 
@@ -118,13 +142,15 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
     }
 
     pub fn get_checkpoints(&self) -> Vec<CommittedOffset> {
-        let followed = self.readers.iter().map(|reader| &reader.checkpoint);
-        followed
-            .chain(&self.orphans)
+        let unopened = (self.orphans.iter())
             .chain(&self.missing)
-            .chain(&self.finished)
-            .cloned()
-            .collect()
+            .chain(self.waiting.values())
+            .chain(&self.finished);
+        // A deleted file's checkpoint would resume in its copy, before the later one of that copy.
+        let followed = (self.readers.iter())
+            .filter(|reader| !(reader.is_replaced && reader.is_copied))
+            .map(FileReader::get_saved_checkpoint);
+        followed.chain(unopened.cloned()).collect()
     }
 
     /// Opens new and rotated files. Returns whether it opened any.
@@ -184,6 +210,12 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
         for checkpoint in self.open_matching_files(now) {
             add_known_time(&checkpoint);
         }
+        let unopened_paths = self.list_unopened_logs();
+        for (path, checkpoint) in &self.waiting {
+            if !unopened_paths.contains(path) {
+                add_known_time(checkpoint);
+            }
+        }
         // rsync replaces a log before it delivers the rotation that has the rest of the old file.
         for reader in self.readers.iter().filter(|reader| reader.is_replaced) {
             // It also resets the directory's modification time, but not its change time.
@@ -201,15 +233,17 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
             self.stop_time_ns = newest_ns.into_iter().chain(self.stop_time_ns).min();
         }
         let previous_ids = std::mem::take(&mut self.directory_ids);
-        let mut paths = self.list_missing_logs(&mut directories, &previous_ids, previous_scan_ns);
-        for reader in &self.readers[previous_count..] {
-            paths.extend(reader.checkpoint.list_paths().cloned());
-        }
+        let opened = self.readers[previous_count..].iter();
+        let mut paths =
+            Vec::from_iter(opened.flat_map(|reader| reader.checkpoint.list_paths().cloned()));
+        paths.extend(self.list_missing_logs(&mut directories, &previous_ids, previous_scan_ns));
         for path in paths {
             let unread_ns = match self.seen_paths.get(&path) {
                 _ if self.was_scanned(&path, &previous_ids) => None,
                 Some(&unread_ns) => Some(unread_ns),
-                None if self.seen_paths.len() < MAX_SEEN_PATHS => self.stop_time_ns,
+                None if previous_scan_ns.is_none() || self.seen_paths.len() < MAX_SEEN_PATHS => {
+                    self.stop_time_ns
+                }
                 None => None,
             };
             if self.seen_paths.len() < MAX_SEEN_PATHS {
@@ -219,6 +253,7 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
                 known_times_ns.entry(path).or_insert(known_ns);
             }
         }
+        let unread_ns = previous_scan_ns.or(self.stop_time_ns);
         self.stop_time_ns.get_or_insert(scan_ns);
         for (path, rotated_path) in std::mem::take(&mut self.deferred_rotations) {
             self.open_or_defer_rotation(&path, rotated_path, i64::MIN, now);
@@ -231,10 +266,40 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
             }
             known_times_ns.is_empty()
         });
+        self.update_waiting_logs(unopened_paths, unread_ns);
         self.resolve_pending_files(now);
         self.before_truncation.clear();
+        self.fallbacks.clear();
         self.remove_old_checkpoints(scan_ns);
         self.readers.len() > previous_count
+    }
+
+    /// Returns the matched paths that this scan could not open, for their mode or for lack of a descriptor.
+    fn list_unopened_logs(&self) -> BTreeSet<PathBuf> {
+        let unopened = self.failures.iter().filter(|(path, error)| {
+            error.kind() != io::ErrorKind::NotFound && !has_compression_suffix(path)
+        });
+        unopened.map(|(path, _)| path.clone()).collect()
+    }
+
+    /// Gives each file of `unopened_paths` a waiting checkpoint that is no later than `unread_ns`,
+    /// and removes those of the logs that are open with all their rotations.
+    fn update_waiting_logs(&mut self, unopened_paths: BTreeSet<PathBuf>, unread_ns: Option<i64>) {
+        let deferred = BTreeSet::from_iter(self.deferred_rotations.iter().map(|(path, _)| path));
+        self.waiting.retain(|path, checkpoint| {
+            unopened_paths.contains(path)
+                || checkpoint.list_paths().any(|path| deferred.contains(path))
+        });
+        for path in unopened_paths {
+            if !self.waiting.contains_key(&path)
+                && let Some(metadata) = fs::metadata(&path).ok().filter(fs::Metadata::is_file)
+            {
+                let mut checkpoint = CommittedOffset::from_start(&path, &metadata);
+                checkpoint.modified_ns = checkpoint.modified_ns.min(unread_ns.unwrap_or(i64::MAX));
+                checkpoint.is_waiting = true;
+                self.waiting.insert(path, checkpoint);
+            }
+        }
     }
 
     /// Returns the logs that have rotations but do not exist, in the directories that are not among
@@ -292,7 +357,8 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
         let followed = (self.readers.iter().map(|reader| &reader.checkpoint))
             .map(|checkpoint| (checkpoint, checkpoint.list_paths().cloned().collect()));
         // The search for a missing `a.log.1` opens `a.log.1.gz`, whichever rotation has that name.
-        let missing = (self.missing.iter()).map(|missing| (missing, list_possible_logs(missing)));
+        let missing = (self.missing.iter().chain(self.waiting.values()))
+            .map(|missing| (missing, list_possible_logs(missing)));
         for (checkpoint, paths) in followed.chain(missing) {
             for path in paths {
                 let known_ns = known_times_ns.entry(path).or_insert(i64::MAX);
@@ -509,9 +575,11 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
 
     /// Decides where each pending file that has content is read from.
     fn resolve_pending_files(&mut self, now: Instant) {
-        let mut indexes = Vec::from_iter(
-            (0..self.readers.len()).filter(|index| self.readers[*index].has_pending_content()),
-        );
+        let mut indexes = Vec::from_iter((0..self.readers.len()).filter(|index| {
+            let reader = &self.readers[*index];
+            reader.has_pending_content()
+                && !(reader.is_being_written(now) && self.before_truncation.is_empty())
+        }));
         if indexes.is_empty() {
             return;
         }
@@ -551,6 +619,7 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
         removed: &[CommittedOffset],
         now: Instant,
     ) -> io::Result<()> {
+        self.readers[index].detect_compression()?;
         for original_index in originals {
             if let Ok([reader, original]) = self.readers.get_disjoint_mut([index, *original_index])
                 && !original.is_pending()
@@ -643,6 +712,10 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
             known =
                 reader.find_last_checkpoint(removed.iter().filter(is_beside).cloned().collect())?;
         }
+        // The rest may be known content. Only this scan has `before_truncation`, so that cannot wait.
+        if reader.is_being_written(now) && self.before_truncation.is_empty() {
+            return Ok(());
+        }
         if let Some(known) = known {
             let start = reader.checkpoint.clone();
             let is_modified = reader.is_matched && reader.is_modified_since(&start);
@@ -683,16 +756,25 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
         let mut content = Content::open(path)?;
         if !content.is_compressed() {
             let mut checkpoint = CommittedOffset::from_start(path, &content.get_metadata()?);
+            for fallback in self.fallbacks.get(&checkpoint.inode).into_iter().flatten() {
+                if fallback.offset > checkpoint.offset
+                    && fallback.is_position_in(&checkpoint, &mut content)
+                {
+                    checkpoint = checkpoint.with_position_of(fallback);
+                }
+            }
             // rsync replaces a file with a longer copy, whose known lines must not count again.
             for reader in &mut self.readers {
                 if reader.is_matched
-                    && reader.checkpoint.offset > 0
                     && !reader.is_compressed()
                     && reader.checkpoint.path.as_os_str() == checkpoint.path.as_os_str()
                     && reader.is_continued_by(&mut content).unwrap_or(false)
                     && !reader.is_truncated().unwrap_or(true)
                 {
-                    checkpoint = checkpoint.with_position_of(&reader.checkpoint);
+                    if reader.checkpoint.offset > 0 {
+                        checkpoint = checkpoint.with_position_of(&reader.checkpoint);
+                    }
+                    reader.hand_over_to_copy(&mut content, &mut checkpoint);
                 }
             }
             self.add_reader(path, content, &checkpoint, now)?;
@@ -735,28 +817,8 @@ impl<S: LineSink, F: FnMut() -> S> Follower<S, F> {
                 io::Error::other("no regular file matches yet"),
             ));
         }
-        self.add_unreadable_logs(&failures);
         self.failures.append(&mut failures);
         rotated
-    }
-
-    /// Gives a checkpoint to each log that `failures` shows to be unreadable, to date its unread rotations.
-    fn add_unreadable_logs(&mut self, failures: &[(PathBuf, io::Error)]) {
-        let mut paths = BTreeSet::from_iter(failures.iter().filter_map(|(path, error)| {
-            (error.kind() == io::ErrorKind::PermissionDenied && !has_compression_suffix(path))
-                .then_some(path)
-        }));
-        for path in self.missing.iter().flat_map(CommittedOffset::list_paths) {
-            paths.remove(path);
-        }
-        for path in paths {
-            // A checkpoint cannot name a path that is not UTF-8, so each poll would add one.
-            if let (Some(_), Ok(metadata)) = (path.to_str(), fs::metadata(path)) {
-                let mut checkpoint = CommittedOffset::from_start(path, &metadata);
-                checkpoint.missing_since_ms = Some((self.get_time_ms)());
-                self.missing.push(checkpoint);
-            }
-        }
     }
 
     /// Follows `content`, the file at `path`. Returns false if `checkpoint` was taken in other content.

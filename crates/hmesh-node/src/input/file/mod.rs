@@ -28,6 +28,7 @@ use super::Input;
 use crate::data_directory::replace_file;
 use crate::ingest::{Batch, DropReason, EventStream, Protocol};
 
+const CHECKPOINT_FILE_PREFIX: &str = "file-offsets-v1-";
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 /// Leaves time to save the offsets within the service's shutdown timeout.
@@ -83,7 +84,8 @@ pub fn follow_files(
     let pattern = std::path::absolute(pattern)?.to_string_lossy().into_owned();
     glob::Pattern::new(&pattern).with_context(|| format!("invalid path = {pattern:?}"))?;
     let pattern_hash = xxhash_rust::xxh3::xxh3_64(pattern.as_bytes());
-    let checkpoint_path = data_directory.join(format!("file-offsets-v1-{pattern_hash:016x}.json"));
+    let checkpoint_path =
+        data_directory.join(format!("{CHECKPOINT_FILE_PREFIX}{pattern_hash:016x}.json"));
     // The runtime's blocking pool is bounded, and other work waits for it.
     let (runtime, (sender, receiver)) = (Handle::current(), oneshot::channel());
     std::thread::Builder::new()
@@ -108,6 +110,12 @@ fn run_follower(input: &Input, pattern: String, checkpoint_path: &Path) {
         follower.set_save_time(get_modified_ns(&metadata));
         checkpoints
     });
+    // The `path` of an input that has read the same files may have been changed to this one.
+    if saved.is_none() {
+        follower.add_fallbacks(load_all_checkpoints(
+            checkpoint_path.parent().unwrap_or(checkpoint_path),
+        ));
+    }
     let mut save_checkpoints = |checkpoints: Vec<CommittedOffset>, time_ns: Option<i64>| {
         if saved.as_ref() != Some(&checkpoints) {
             let json = serde_json::to_vec(&checkpoints).expect("the paths are valid UTF-8");
@@ -145,6 +153,16 @@ fn write_checkpoints(path: &Path, json: &[u8], time_ns: Option<i64>) -> io::Resu
         let time = UNIX_EPOCH + Duration::from_nanos(time_ns.max(0).unsigned_abs());
         fs::File::open(path)?.set_modified(time)
     })
+}
+
+/// Returns the checkpoints of every present and former file input.
+fn load_all_checkpoints(data_directory: &Path) -> Vec<CommittedOffset> {
+    let entries = fs::read_dir(data_directory).into_iter().flatten().flatten();
+    let offset_files = entries.filter(|entry| {
+        (entry.file_name().to_str())
+            .is_some_and(|name| name.starts_with(CHECKPOINT_FILE_PREFIX) && name.ends_with(".json"))
+    });
+    Vec::from_iter(offset_files.flat_map(|entry| load_checkpoints(&entry.path())))
 }
 
 fn load_checkpoints(path: &Path) -> Vec<CommittedOffset> {

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::fs::Metadata;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
@@ -29,8 +30,12 @@ const STALLED_WRITER_DELAY: Duration = Duration::from_secs(3600);
 const WRITER_BUFFER_BYTES: u64 = 4096;
 /// An incomplete archive must be decompressed from its start again, once it has not grown for this time.
 const ARCHIVE_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// An incomplete archive is compared with the known content once it has not grown for this time.
+const ARCHIVE_WRITER_DELAY: Duration = Duration::from_secs(10);
 /// At four polls a second, this covers the time between the two steps of `copytruncate`.
 const MAX_RECENT_OFFSETS: usize = 64;
+/// By default, Linux writes a modified page to the disk within 35 s.
+const WRITEBACK_DELAY: Duration = Duration::from_secs(60);
 
 /// Receives the lines of one file.
 pub trait LineSink {
@@ -49,7 +54,7 @@ pub struct CommittedOffset {
     /// The name that the pattern matched, if it differs from `path`.
     #[serde(default)]
     link_path: Option<PathBuf>,
-    inode: u64,
+    pub inode: u64,
     pub offset: u64,
     signature: u64,
     /// Tells the file from a later one that reuses its inode, where the file system records it.
@@ -67,6 +72,13 @@ pub struct CommittedOffset {
     /// The Unix time since which neither the file nor any file at `path` has been found.
     #[serde(default)]
     pub missing_since_ms: Option<i64>,
+    /// Whether the log was never opened, and this only dates its unread rotations.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_waiting: bool,
+    /// An earlier offset and its signature, which a power loss leaves in the file. Only a
+    /// checkpoint of [`FileReader::get_saved_checkpoint`] has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    written_back: Option<(u64, u64)>,
 }
 
 impl CommittedOffset {
@@ -83,6 +95,8 @@ impl CommittedOffset {
             first_length: metadata.len(),
             is_finished: false,
             missing_since_ms: None,
+            is_waiting: false,
+            written_back: None,
         };
         checkpoint.resolve_links();
         checkpoint
@@ -95,6 +109,28 @@ impl CommittedOffset {
             signature: other.signature,
             ..self.clone()
         }
+    }
+
+    fn get_position(&self) -> (u64, u64) {
+        (self.offset, self.signature)
+    }
+
+    /// Returns the checkpoint to use if a power loss has removed the end of the file.
+    pub fn get_written_back_checkpoint(&self) -> Option<Self> {
+        self.written_back.map(|(offset, signature)| Self {
+            offset,
+            signature,
+            ..self.clone()
+        })
+    }
+
+    /// Returns whether this was taken in the uncompressed `content`, whose start is `start`.
+    pub fn is_position_in(&self, start: &Self, content: &mut Content) -> bool {
+        (self.inode, self.created_at) == (start.inode, start.created_at)
+            && content
+                .get_metadata()
+                .is_ok_and(|metadata| metadata.len() >= self.offset)
+            && read_signature(content, self.offset).is_ok_and(|actual| actual == self.signature)
     }
 
     /// Replaces `path` with its target, and keeps the first name in `link_path`.
@@ -171,6 +207,10 @@ pub struct FileReader<S> {
     pub is_matched: bool,
     /// Whether the file was deleted by the time that the pattern stopped matching it.
     pub is_replaced: bool,
+    /// Whether the file that took its name has all its content.
+    pub is_copied: bool,
+    /// Whether a comparison of the pending file has failed, as in an archive that is being written.
+    is_incomplete: bool,
     /// The logs of which the file may be a copy, by its name. Nothing is read while there are any.
     pub pending_logs: Vec<PathBuf>,
     content: Content,
@@ -184,6 +224,10 @@ pub struct FileReader<S> {
     is_final_line_tried: bool,
     /// The offsets and signatures at which the last blocks started, the newest first.
     recent_offsets: VecDeque<(u64, u64)>,
+    /// An offset and its signature that were reached at least [`WRITEBACK_DELAY`] ago.
+    written_back: (u64, u64),
+    /// The next value of `written_back`, and the time by which it was reached.
+    next_written_back: ((u64, u64), Instant),
 }
 
 impl<S: LineSink> FileReader<S> {
@@ -221,11 +265,14 @@ impl<S: LineSink> FileReader<S> {
                 modified_ns: get_modified_ns(&metadata),
                 is_finished: false,
                 missing_since_ms: None,
+                written_back: None,
                 ..checkpoint.clone()
             },
             changed_at: now,
             is_matched: true,
             is_replaced: false,
+            is_copied: false,
+            is_incomplete: false,
             pending_logs: Vec::new(),
             content,
             sink,
@@ -234,7 +281,18 @@ impl<S: LineSink> FileReader<S> {
             is_wait_logged: false,
             is_final_line_tried: false,
             recent_offsets: VecDeque::new(),
+            written_back: checkpoint.written_back.unwrap_or(checkpoint.get_position()),
+            next_written_back: (checkpoint.get_position(), now),
         }))
+    }
+
+    /// Returns the checkpoint for the offsets file.
+    pub fn get_saved_checkpoint(&self) -> CommittedOffset {
+        CommittedOffset {
+            written_back: Some(self.written_back)
+                .filter(|(offset, _)| (1..self.checkpoint.offset).contains(offset)),
+            ..self.checkpoint.clone()
+        }
     }
 
     /// Returns whether the file is compressed, and so cannot grow once it is complete.
@@ -256,6 +314,11 @@ impl<S: LineSink> FileReader<S> {
             && !(self.content.get_metadata()).is_ok_and(|metadata| metadata.len() == 0)
     }
 
+    /// Updates [`Self::is_compressed`] for a pending file, which may have been empty when it was opened.
+    pub fn detect_compression(&mut self) -> io::Result<()> {
+        self.content.rewind()
+    }
+
     /// Returns the content of a pending file, from its start.
     pub fn reopen_content(&mut self) -> io::Result<Content> {
         self.content.reopen()
@@ -274,8 +337,14 @@ impl<S: LineSink> FileReader<S> {
                 && read_signature(&mut self.content, checkpoint.offset)
                     .is_ok_and(|signature| signature == checkpoint.signature)
         });
+        self.is_incomplete |= self.content.has_failed();
         self.content.rewind()?;
         Ok(checkpoints.pop())
+    }
+
+    /// Returns whether the file is an incomplete archive whose writer may still be at work.
+    pub fn is_being_written(&self, now: Instant) -> bool {
+        self.is_incomplete && now < self.changed_at + ARCHIVE_WRITER_DELAY
     }
 
     /// Returns the position at the present end of the file, which must not be compressed.
@@ -346,8 +415,22 @@ impl<S: LineSink> FileReader<S> {
 
     /// Returns whether `other` starts with all that this file has before its offset.
     pub fn is_continued_by(&mut self, other: &mut Content) -> io::Result<bool> {
-        for start in (0..self.checkpoint.offset).step_by(COMPARISON_BYTES as usize) {
-            let range = start..self.checkpoint.offset.min(start + COMPARISON_BYTES);
+        self.has_equal_range(other, 0..self.checkpoint.offset)
+    }
+
+    /// Leaves an unterminated last line to the reader that starts at `start` in `copy`, if that has
+    /// all the unread bytes too. A longer copy shows that the log has a writer.
+    pub fn hand_over_to_copy(&mut self, copy: &mut Content, start: &mut CommittedOffset) {
+        let unread = self.checkpoint.offset..self.length;
+        if self.length > 0 && self.has_equal_range(copy, unread).unwrap_or(false) {
+            (self.is_copied, self.is_final_line_tried) = (true, true);
+            start.first_length = self.checkpoint.first_length;
+        }
+    }
+
+    fn has_equal_range(&mut self, other: &mut Content, range: Range<u64>) -> io::Result<bool> {
+        for start in range.clone().step_by(COMPARISON_BYTES as usize) {
+            let range = start..range.end.min(start + COMPARISON_BYTES);
             if self.content.read_range(range.clone())? != other.read_range(range)? {
                 return Ok(false);
             }
@@ -387,13 +470,17 @@ impl<S: LineSink> FileReader<S> {
 
     /// Ingests the next block. `is_closing` states that the file will not grow any more.
     pub fn read_block(&mut self, now: Instant, is_closing: bool) -> io::Result<Progress> {
+        if now >= self.next_written_back.1 + WRITEBACK_DELAY {
+            self.written_back = self.next_written_back.0;
+            self.next_written_back = (self.checkpoint.get_position(), now);
+        }
         let metadata = self.content.get_metadata()?;
         let (offset, length) = (self.checkpoint.offset, metadata.len());
         if length != self.length {
             if self.length == 0 {
                 self.checkpoint.first_length = length;
             }
-            self.is_wait_logged = false;
+            (self.is_wait_logged, self.is_copied) = (false, false);
             (self.length, self.changed_at, self.is_final_line_tried) = (length, now, false);
         }
         // An empty file with a new modification time was written and truncated between two polls.

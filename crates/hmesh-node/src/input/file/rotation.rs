@@ -86,11 +86,13 @@ impl DirectoryCache {
                 let uncompressed_name = strip_compression_suffix(name);
                 let mut log_names = list_log_names(uncompressed_name.unwrap_or(name));
                 // A compressed file may itself have been a log, as `a-20270108.log` beside `a.log` may,
-                // unless its name only appends to that of a followed log.
+                // unless its name only appends to that of a followed log, or that log is missing too.
                 let own_name = uncompressed_name.filter(|name| {
                     name_pattern.matches(name)
-                        && !(log_names.iter())
-                            .any(|log_name| name.starts_with(log_name) && is_searched(log_name))
+                        && !(log_names.iter()).any(|log_name| {
+                            (name.starts_with(log_name) || !names.contains_key(log_name))
+                                && is_searched(log_name)
+                        })
                 });
                 log_names.extend(own_name.map(str::to_owned));
                 log_names

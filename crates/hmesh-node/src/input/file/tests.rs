@@ -1201,21 +1201,59 @@ fn a_log_that_was_rotated_while_unreadable_is_read_once_its_mode_is_corrected() 
             let mode = if is_readable { 0o644 } else { 0o200 };
             fs::set_permissions(path, std::os::unix::fs::PermissionsExt::from_mode(mode)).unwrap();
         });
-        assert_eq!(text, "two\nthree\n");
+        assert_eq!(text, "three\ntwo\n");
     }
 }
 
 #[test]
-#[should_panic(expected = "the rotation of a waiting log is not read")]
 fn a_log_that_was_rotated_while_it_waited_for_a_descriptor_is_read() {
-    let text = read_rotation_of_unopened_log(false, |_, is_readable| {
-        FREE_PERMIT_COUNT.set(if is_readable { 10 } else { 0 });
-    });
-    assert!(text.contains("three\n"));
-    assert!(
-        text.contains("two\n"),
-        "the rotation of a waiting log is not read"
-    );
+    for is_restarted in [false, true] {
+        let text = read_rotation_of_unopened_log(is_restarted, |_, is_readable| {
+            FREE_PERMIT_COUNT.set(if is_readable { 10 } else { 0 });
+        });
+        assert_eq!(sort_lines(&text), ["three", "two"]);
+    }
+}
+
+fn sort_lines(text: &str) -> Vec<&str> {
+    let mut lines = Vec::from_iter(text.lines());
+    lines.sort_unstable();
+    lines
+}
+
+#[test]
+fn waiting_logs_lose_and_repeat_no_rotation_if_descriptors_become_free_one_at_a_time() {
+    for restart_step in 0..12 {
+        let mut fixture = Fixture::new();
+        let (mut text, mut expected) = (String::new(), String::new());
+        FREE_PERMIT_COUNT.set(0);
+        for step in 0..12 {
+            for stem in ["a", "b", "c"].into_iter().filter(|_| step < 4) {
+                let (name, line) = (format!("{stem}.log"), format!("{stem}{step}\n"));
+                for number in (1..=step).rev() {
+                    let [old_path, new_path] = [number - 1, number].map(|number| match number {
+                        0 => fixture.get_path(&name),
+                        _ => fixture.get_path(&format!("{name}.{number}")),
+                    });
+                    fs::rename(old_path, new_path).unwrap();
+                }
+                fixture.append_text(&name, &line);
+                expected += &line;
+                if step == 0 {
+                    backdate_file(&fixture, &name);
+                }
+            }
+            if step == restart_step {
+                fixture.restart_follower();
+            }
+            FREE_PERMIT_COUNT.set(FREE_PERMIT_COUNT.get() + i64::from(step >= 2));
+            text += &(fixture.poll_after(1) + &fixture.poll_after(400));
+        }
+        assert_eq!(sort_lines(&text), sort_lines(&expected), "{restart_step}");
+        let checkpoints = fixture.follower.take().unwrap().get_checkpoints();
+        assert!(checkpoints.iter().all(|checkpoint| !checkpoint.is_waiting));
+        FREE_PERMIT_COUNT.set(10);
+    }
 }
 
 /// Replaces `name` with a new file, as rsync does.
@@ -1304,7 +1342,6 @@ fn a_cut_line_of_a_replaced_file_gives_its_evidence_once() {
 }
 
 #[test]
-#[should_panic(expected = "a cut line gives evidence twice")]
 fn a_line_of_a_replaced_file_that_a_buffer_cut_gives_its_evidence_once() {
     let start = format!("{:4096}", "!");
     let text = read_replaced_file([&start, &format!("{start}rest\n")]);
@@ -1325,6 +1362,47 @@ fn a_log_that_is_replaced_with_a_longer_copy_is_not_read_again() {
     // An equal signature at the offset does not make a file a copy.
     let [first, second] = ["two", "six"].map(|start| format!("{start:2000}\n"));
     assert!(read_replaced_file([&first, &second]) == first + &second);
+}
+
+#[test]
+fn after_a_power_loss_only_the_last_minutes_of_a_log_are_read_again() {
+    for (content, expected) in [
+        ("one\ntwo\n", ""),
+        ("one\ntwo\nthree\nnew\n", "three\nnew\n"),
+        ("one\ntwo\n\0\0\0\0\0\0\0\0\0\0\0new\n", "new\n"),
+        ("one\nsix\nnew\n", "one\nsix\nnew\n"),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.append_text("a.log", "two\n");
+        let texts = [1, 60, 60].map(|seconds| fixture.poll_after(seconds));
+        assert_eq!(texts.concat(), "two\n");
+        fixture.append_text("a.log", "three\nfour\n");
+        assert_eq!(fixture.poll_after(1), "three\nfour\n");
+        fixture.restart_follower();
+        assert_eq!(fixture.poll_after(1), "");
+        fixture.restart_follower();
+        fs::write(fixture.get_path("a.log"), content).unwrap();
+        assert_eq!(fixture.poll_after(1), expected);
+    }
+}
+
+#[test]
+fn a_new_pattern_continues_in_the_files_that_another_has_read() {
+    let mut fixture = Fixture::new();
+    fixture.append_text("b.log", "old\n");
+    assert_eq!(fixture.poll_after(1), "old\n");
+    let checkpoints = fixture.follower.take().unwrap().get_checkpoints();
+    let json = serde_json::to_string(&checkpoints).unwrap();
+    fixture.append_text("file-offsets-v1-0.json", &json);
+    fixture.append_text("a.log", "two\n");
+    fs::rename(fixture.get_path("a.log"), fixture.get_path("a.log.1")).unwrap();
+    fs::write(fixture.get_path("b.log"), "new\n").unwrap();
+    fixture.append_text("c.log", "one\n");
+    fixture.pattern = "*.log*";
+    fixture.restart_follower();
+    let fallbacks = super::load_all_checkpoints(fixture.directory.path());
+    fixture.follower.as_mut().unwrap().add_fallbacks(fallbacks);
+    assert_eq!(fixture.poll_after(1), "two\nnew\none\n");
 }
 
 #[test]
@@ -1382,4 +1460,106 @@ fn a_log_that_is_named_by_address_has_no_rotation_of_an_absent_log() {
     });
     assert_eq!(control, "");
     assert_eq!(text, "", "another log's rotation is read");
+}
+
+#[test]
+fn old_dated_archives_hide_no_log_that_was_compressed_during_a_stop() {
+    let mut fixture = Fixture::new();
+    fs::write(fixture.get_path("old"), compress_text("old\n")).unwrap();
+    backdate_file(&fixture, "old");
+    // This many logs exceed `MAX_SEEN_PATHS`.
+    for index in 0..4100 {
+        let path = fixture.get_path(&format!("b{index}x.log.gz"));
+        fs::hard_link(fixture.get_path("old"), path).unwrap();
+    }
+    fixture.restart_follower();
+    fs::write(fixture.get_path("c.log.gz"), compress_text("two\n")).unwrap();
+    // On this clock, the archive is older than every scan since the restart.
+    fixture.follower.as_mut().unwrap().get_time_ms = || crate::driver::get_unix_ms() + 60_000;
+    assert_eq!(fixture.poll_after(1), "two\n");
+}
+
+#[test]
+fn a_restart_searches_for_no_log_that_was_never_readable() {
+    let mut fixture = Fixture::new();
+    for index in 0..20 {
+        let name = format!("b{index}.log");
+        fixture.append_text(&name, "two\n");
+        let permissions = std::os::unix::fs::PermissionsExt::from_mode(0o200);
+        fs::set_permissions(fixture.get_path(&name), permissions).unwrap();
+    }
+    assert_eq!(fixture.poll_after(1), "");
+    fixture.restart_follower();
+    super::rotation::SEARCH_COUNT.set(0);
+    assert_eq!(fixture.poll_after(1), "");
+    assert!(super::rotation::SEARCH_COUNT.get() < 20);
+}
+
+#[test]
+fn a_cut_line_of_a_longer_copy_waits_for_the_next_copy() {
+    let mut fixture = Fixture::new();
+    let texts = ["one\n!cu", "one\n!cut\n"].map(|content| {
+        replace_file(&fixture, "a.log", content.as_bytes());
+        fixture.poll_after(1) + &fixture.poll_after(60)
+    });
+    assert_eq!(texts.concat() + &fixture.poll_after(400), "!cut\n");
+}
+
+#[test]
+fn a_restart_resumes_in_the_last_copy_of_a_replaced_log() {
+    let mut fixture = Fixture::new();
+    for (content, expected) in [("one\ntwo\n", "two\n"), ("one\ntwo\nsix\n", "six\n")] {
+        replace_file(&fixture, "a.log", content.as_bytes());
+        assert_eq!(fixture.poll_after(1), expected);
+    }
+    fixture.restart_follower();
+    assert_eq!(fixture.poll_after(1), "");
+    assert_eq!(fixture.follower.unwrap().missing_count, 0);
+}
+
+/// Returns what is read of an archive of a log that was read, whose writer waits
+/// `delay_s` after `cut_length` bytes.
+fn read_slow_archive_of_known_log(cut_length: usize, delay_s: u64) -> String {
+    let mut fixture = Fixture::new();
+    fixture.append_text("a.log", "two\n");
+    assert_eq!(fixture.poll_after(1), "two\n");
+    let bytes = compress_text("one\ntwo\n");
+    fs::rename(fixture.get_path("a.log"), fixture.get_path("tmp")).unwrap();
+    fixture.append_text("a.log", "");
+    let mut writer = File::create(fixture.get_path("a-20270108.log.gz")).unwrap();
+    writer.write_all(&bytes[..cut_length]).unwrap();
+    let start = fixture.poll_after(1) + &fixture.poll_after(delay_s);
+    writer.write_all(&bytes[cut_length..]).unwrap();
+    fs::remove_file(fixture.get_path("tmp")).unwrap();
+    start
+        + &[1, 3, 20, 400]
+            .map(|seconds| fixture.poll_after(seconds))
+            .concat()
+}
+
+#[test]
+fn an_archive_that_is_being_written_repeats_no_line_of_its_log() {
+    for cut_length in [0].into_iter().chain(2..compress_text("one\ntwo\n").len()) {
+        assert_eq!(
+            read_slow_archive_of_known_log(cut_length, 5),
+            "",
+            "{cut_length}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "a stalled archive is read from its start")]
+fn an_archive_whose_writer_pauses_for_over_10_s_repeats_no_line_of_its_log() {
+    assert_eq!(read_slow_archive_of_known_log(12, 5), "");
+    let text = read_slow_archive_of_known_log(12, 20);
+    assert_eq!(text, "", "a stalled archive is read from its start");
+}
+
+#[test]
+#[should_panic(expected = "the rest of a cut line is not read")]
+fn a_cut_line_of_the_first_copy_of_a_log_gives_the_evidence_of_its_rest() {
+    let text = read_replaced_file(["two!", "two! rest\nthree\n"]);
+    assert!(text.contains("three\n"));
+    assert!(text.contains("rest"), "the rest of a cut line is not read");
 }
