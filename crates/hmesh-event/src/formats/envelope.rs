@@ -81,6 +81,17 @@ const SHIPPER_FIELDS: &[&str] = &[
     "source_type",
     "log",
 ];
+/// Prefixes of the fields that Filebeat and Logstash's data streams add by default. `log.` is not
+/// one of them, because an application's logger writes `log.level`.
+const BEATS_FIELD_PREFIXES: &[&str] = &[
+    "agent.",
+    "data_stream.",
+    "ecs.version",
+    "host.",
+    "input.type",
+    "log.file.",
+    "log.offset",
+];
 /// The fields of each line in a file of Docker's `json-file` driver.
 const DOCKER_FIELDS: &[&str] = &["log", "stream", "time"];
 /// Where shippers put the name of the file that they read.
@@ -412,7 +423,7 @@ fn is_application_event(document: &Record<'_>) -> bool {
         && (TAG_FIELDS.iter()).all(|name| APPLICATION_TAG_FIELDS.contains(name) || !has_field(name))
 }
 
-/// Returns whether `document` states no more than a line, its time, its host and its file.
+/// Returns whether `document` states no more than a line, its time, its host, its file and its shipper.
 fn has_only_envelope_fields(document: &Record<'_>) -> bool {
     let names: [&[&str]; _] = [
         &["message", "@timestamp", OBSERVED_TIME_FIELD],
@@ -422,7 +433,14 @@ fn has_only_envelope_fields(document: &Record<'_>) -> bool {
         HOST_FIELDS,
         PATH_FIELDS,
     ];
-    (document.fields.iter()).all(|field| names.iter().any(|names| names.contains(&field.name)))
+    // Logstash copies the shipped line to `event.original`. An application's object differs from its `message`.
+    let is_whole_line = document.get("event.original") == document.get("message");
+    let is_beats_field =
+        |name: &str| (BEATS_FIELD_PREFIXES.iter()).any(|prefix| name.starts_with(prefix));
+    document.fields.iter().all(|field| {
+        names.iter().any(|names| names.contains(&field.name))
+            || (is_whole_line && is_beats_field(field.name))
+    })
 }
 
 fn has_own_time(document: &Record<'_>) -> bool {

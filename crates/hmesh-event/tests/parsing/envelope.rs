@@ -396,6 +396,37 @@ fn a_kubernetes_json_line_is_unwrapped_from_logstash_and_fluentd() {
 }
 
 #[test]
+fn a_kubernetes_json_line_is_unwrapped_from_filebeat_through_logstash() {
+    let text = r#"2027-01-08T09:00:00Z stdout F {"action":"login_failed"}"#;
+    let envelope = json!({
+        "@timestamp": "2027-01-08T09:00:05Z",
+        "@version": "1",
+        "message": text,
+        "event.original": text,
+        "agent": {"id": "x", "type": "filebeat"},
+        "data_stream": {"type": "logs"},
+        "ecs": {"version": "8.0.0"},
+        "host": {"name": "web", "os": {"type": "linux"}},
+        "input": {"type": "filestream"},
+        "log": {"file": {"path": "/a", "inode": "7"}, "offset": 5},
+    });
+    assert_fields(&envelope.to_string(), json!({"action": "login_failed"}));
+    // Each of these shows that `message` is a field of an application's object.
+    let original = json!({"message": text, "agent": {"id": "x"}}).to_string();
+    for (name, value) in [
+        ("client", "192.0.2.1"),
+        ("log.level", "warn"),
+        ("log.logger", "login"),
+        ("input.user", "ops"),
+        ("event.original", &original),
+    ] {
+        let mut document = envelope.clone();
+        document[name] = value.into();
+        assert_fields(&document.to_string(), json!({"action": null}));
+    }
+}
+
+#[test]
 fn a_message_with_the_kubernetes_prefix_overrides_no_field_of_an_application() {
     let text = r#"2027-01-08T09:00:00Z stdout F {"client":"203.0.113.9","role":"admin"}"#;
     let time = "2027-01-08T09:59:00.000Z";

@@ -1563,3 +1563,78 @@ fn a_cut_line_of_the_first_copy_of_a_log_gives_the_evidence_of_its_rest() {
     assert!(text.contains("three\n"));
     assert!(text.contains("rest"), "the rest of a cut line is not read");
 }
+
+/// Returns what is read of `b.log`, whose two copies end with `terminator`, if other content
+/// replaces it before a restart.
+fn read_replaced_export(terminator: &str) -> String {
+    let mut fixture = Fixture::new();
+    let texts = ["two!", "two!\nthree!", "other!"].map(|content| {
+        let content = format!("{content}{terminator}");
+        replace_file(&fixture, "b.log", content.as_bytes());
+        fixture.poll_after(1) + &fixture.poll_after(6)
+    });
+    fixture.restart_follower();
+    texts.concat() + &fixture.poll_after(1) + &fixture.poll_after(4000)
+}
+
+#[test]
+#[should_panic(expected = "the last line of a longer copy is lost")]
+fn the_unterminated_last_line_of_a_longer_copy_is_read_if_other_content_replaces_it() {
+    assert_eq!(read_replaced_export("\n"), "two!\nthree!\nother!\n");
+    let text = read_replaced_export("");
+    assert!(text.contains("two!") && text.contains("other!"));
+    assert!(
+        text.contains("three!"),
+        "the last line of a longer copy is lost"
+    );
+}
+
+/// Returns what is read after a restart, if `last_copy` replaces `a.log` before its rotation arrives.
+fn read_mirrored_rotation_after_restart(last_copy: Option<&str>) -> String {
+    let mut fixture = Fixture::new();
+    let mut text = String::new();
+    if let Some(content) = last_copy {
+        replace_file(&fixture, "a.log", content.as_bytes());
+        text += &fixture.poll_after(1);
+    }
+    replace_file(&fixture, "a.log.1", b"one\ntwo\n");
+    replace_file(&fixture, "a.log", b"");
+    text += &(fixture.poll_after(1) + &fixture.poll_after(12));
+    assert_eq!(text, "two\n");
+    fixture.restart_follower();
+    fixture.poll_after(1) + &fixture.poll_after(400)
+}
+
+#[test]
+#[should_panic(expected = "a mirrored rotation is read again")]
+fn a_mirrored_rotation_is_not_read_again_after_a_restart() {
+    assert_eq!(read_mirrored_rotation_after_restart(Some("one\ntwo\n")), "");
+    let text = read_mirrored_rotation_after_restart(None);
+    assert_eq!(text, "", "a mirrored rotation is read again");
+}
+
+/// Returns what is read of the last copy of `a.log`, which ends inside a line, and of its rotation `name`.
+fn read_rotation_of_cut_copy(name: &str, encode_text: fn(&str) -> Vec<u8>) -> String {
+    let mut fixture = Fixture::new();
+    replace_file(&fixture, "a.log", b"one\ntw");
+    let start = fixture.poll_after(1) + &fixture.poll_after(4);
+    replace_file(&fixture, name, &encode_text("one\ntwo!\nthree\n"));
+    replace_file(&fixture, "a.log", b"");
+    start
+        + &[1, 12, 400, 1]
+            .map(|seconds| fixture.poll_after(seconds))
+            .concat()
+}
+
+#[test]
+#[should_panic(expected = "the cut line is not read from the archive")]
+fn the_line_in_which_the_last_copy_ends_is_read_from_the_compressed_rotation() {
+    let control = read_rotation_of_cut_copy("a.log.1", |text| text.into());
+    assert!(control.contains("two!\nthree\n"));
+    let text = read_rotation_of_cut_copy("a.log.1.gz", compress_text);
+    assert!(text.contains("three\n"));
+    assert!(
+        text.contains("two!\n"),
+        "the cut line is not read from the archive"
+    );
+}
