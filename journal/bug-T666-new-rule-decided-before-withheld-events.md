@@ -11,7 +11,7 @@ A node withheld events under a rule by address, and a second collector had copie
 the withheld logs reaches those events. Meanwhile the copies passed for a second source.
 
 A node now records when it starts to derive a rule. For 30 s, the limit of its other waits for copies, it decides no witness that such a pass could refute (`must_await_thinning`).
-Evidence of two hosts, without a host, or wholly after the publication does not wait. The ring leaves such a witness to its site, or for a vessel already waits 30 s after old evidence has arrived.
+An earliest witness of two hosts, without a host, or wholly after the publication does not wait. The ring leaves such a witness to its site, or for a vessel already waits 30 s after old evidence has arrived.
 
 A pass has no bound, and a longer wait would delay real alerts after every new rule, so no timeout fixes the rest. The decider cannot infer the end of a pass from the flood log, which does not
 advance while the pass reads events that the new rule does not need either. A wait on the origin alone is useless, because the next decider follows after 300 ms. The full fix is a new

@@ -1,4 +1,4 @@
-# T741: an alert that reaches the console before the pack of its events stays retroactive
+# T741, T792: an alert that reaches the console before the pack of its events stays retroactive
 - Class: L, W
 - State: partly fixed
 - Found by: a fixer, a model, while fixing [T695](bug-T695-verdict-before-pack-reaches-no-output.md)

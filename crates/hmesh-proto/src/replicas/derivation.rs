@@ -257,6 +257,8 @@ impl Derivation {
                     for rule in &self.incomplete {
                         rule.derive_facts(observation, origin, facts);
                         if let Some(&until_ms) = self.rules.evaluated_until_ms.get(&rule.id())
+                            && !(self.rules.removals.iter())
+                                .any(|removal| removal.rules.contains(&rule.id()))
                             && (context.publications).is_rule_absent(
                                 rule,
                                 observation.pack_id,

@@ -561,7 +561,7 @@ fn events_count_right_after_a_clock_step_is_corrected_without_a_restart() {
     for expired_count in [0, 2] {
         let mut fleet = Fleet::start(&[("port-a", 2), ("port-b", 2)]);
         fleet.submit_events(0, &build_key(SMALL_RULE, "expired"), 0..expired_count);
-        step_clocks_and_return(&mut fleet, 30 * DAY_MS);
+        step_clocks_and_return(&mut fleet, &[0, 1, 2, 3, 4], 30 * DAY_MS);
         for (user, other_host) in [("local", 1), ("remote", 2)] {
             let key = build_key(SMALL_RULE, user);
             fleet.submit_events(0, &key, 0..2);
@@ -571,36 +571,55 @@ fn events_count_right_after_a_clock_step_is_corrected_without_a_restart() {
     }
 }
 
-/// Moves every wall clock ahead by `step_ms` for two expiry passes.
-fn step_clocks_and_return(fleet: &mut Fleet, step_ms: i64) {
+/// Moves the wall clocks of `hosts` ahead by `step_ms` for two expiry passes.
+fn step_clocks_and_return(fleet: &mut Fleet, hosts: &[HostIndex], step_ms: i64) {
     for (offset_ms, duration_ms) in [(step_ms, 130_000), (0, 3000)] {
-        (fleet.hosts.iter_mut()).for_each(|host| host.clock_offset_ms = offset_ms);
+        (hosts.iter()).for_each(|host| fleet.hosts[*host].clock_offset_ms = offset_ms);
         fleet.run_for(duration_ms);
     }
 }
 
-#[test]
-fn copies_that_a_mirror_kept_during_a_clock_step_are_no_second_source() {
+/// A vessel's host 2 has three events, and hosts 3 and 4 have parts of them. The clocks of the shore,
+/// and with `is_vessel_ahead` all, step ahead and return. That expires the events, except at the
+/// origins `surviving_hosts`. Returns whether the port then raises an alert.
+fn has_alert_after_clock_step(surviving_hosts: &[HostIndex], is_vessel_ahead: bool) -> bool {
     let mut fleet = Fleet::start(&[("port", 2), ("vessel", 3)]);
     for host in &fleet.hosts {
         host.storage.lock_content().indexes = Some(Default::default());
     }
     restart_fleet_after(&mut fleet, 10 * DAY_MS);
     let key = build_key(SMALL_RULE, "target");
-    fleet.submit_events(2, &key, 0..3);
-    fleet.run_for(REPAIR_MS);
-    for (host, event_ids) in [(3, 0..2), (4, 2..3)] {
+    for (host, event_ids) in [(2, 0..3), (3, 0..2), (4, 2..3)] {
         fleet.submit_events(host, &key, event_ids);
-        // This shares a chunk with the copies, and keeps it from expiring.
-        let mut current = build_contributions(&build_key(SMALL_RULE, &host.to_string()), [0]);
-        current[0].time_ms = fleet.now.unix_ms;
-        fleet.submit_contributions(host, current);
+        if surviving_hosts.contains(&host) {
+            // This shares a chunk with the events, and keeps it from expiring.
+            let mut current = build_contributions(&build_key(SMALL_RULE, &host.to_string()), [0]);
+            current[0].time_ms = fleet.now.unix_ms;
+            fleet.submit_contributions(host, current);
+        }
+        fleet.expect_no_alert(&key, REPAIR_MS);
     }
-    fleet.run_for(REPAIR_MS);
-    step_clocks_and_return(&mut fleet, 15 * DAY_MS);
+    let hosts = (0..=fleet.console).filter(|host| is_vessel_ahead || !(2..5).contains(host));
+    step_clocks_and_return(&mut fleet, &Vec::from_iter(hosts), 15 * DAY_MS);
     for host in [0, 1] {
         fleet.run_for(2 * REPAIR_MS);
         fleet.restart_host(host);
     }
-    fleet.expect_no_alert(&key, 2 * REPAIR_MS);
+    fleet.run_for(2 * REPAIR_MS);
+    (0..=fleet.console).any(|host| !fleet.list_alerts(host, &key).is_empty())
+}
+
+#[test]
+fn copies_that_a_mirror_kept_during_a_clock_step_are_no_second_source() {
+    assert!(!has_alert_after_clock_step(&[3, 4], true));
+}
+
+#[test]
+#[should_panic(expected = "a copy that was fetched again passes for a second source")]
+fn copies_that_a_mirror_fetches_again_after_a_clock_step_are_no_second_source() {
+    let has_alert = has_alert_after_clock_step(&[2], false);
+    assert!(
+        !has_alert,
+        "a copy that was fetched again passes for a second source"
+    );
 }

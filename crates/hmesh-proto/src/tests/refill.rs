@@ -237,7 +237,10 @@ fn an_interrupted_refill_makes_no_copy_a_second_source() {
 /// Returns a fleet whose refill lacks only the flood log of host 2, which has the originals of the
 /// copies at host 3. The flood log is withheld while the second result is set.
 fn start_refill_without_flood_log(key: &Key) -> (Fleet, Rc<Cell<bool>>) {
-    let mut fleet = start_fleet();
+    wipe_after_flood(start_fleet(), key)
+}
+
+fn wipe_after_flood(mut fleet: Fleet, key: &Key) -> (Fleet, Rc<Cell<bool>>) {
     submit_host_events(&mut fleet, 2, ONE_HOST, 0..200);
     fleet.run_for(REPAIR_MS);
     submit_host_events(&mut fleet, 3, ONE_HOST, 100..102);
@@ -272,6 +275,22 @@ fn a_refill_that_lacks_a_flood_log_makes_no_copy_a_second_source() {
     VESSEL.for_each(|host| fleet.restart_host(host));
     fleet.expect_no_alert(&key, REPAIR_MS);
     assert_eq!(count_hosts_with_score(&mut fleet, &key), VESSEL.len());
+}
+
+#[test]
+#[should_panic(expected = "an unrelated flood log delays the refilled episode")]
+fn a_refill_that_lacks_an_unrelated_flood_log_decides_an_episode_on_board() {
+    let mut fleet = start_fleet();
+    let key = build_key(SMALL_RULE, "unrelated");
+    fleet.submit_events(2, &key, 0..2);
+    let (mut fleet, _) = wipe_after_flood(fleet, &build_key(SMALL_RULE, "target"));
+    fleet.network.isolated = VESSEL.collect();
+    fleet.submit_events(3, &key, 2..3);
+    fleet.run_for(2 * REPAIR_MS);
+    assert!(
+        fleet.has_verified_alert(3, &key),
+        "an unrelated flood log delays the refilled episode"
+    );
 }
 
 #[test]

@@ -279,6 +279,27 @@ fn a_rule_that_returns_evaluates_late_events_of_its_absence() {
 }
 
 #[test]
+fn a_second_rollback_does_not_evaluate_the_first_absence_again() {
+    let strict = format_count("strict", "login", 50);
+    let [high, low] = [10, 2].map(|threshold| format_count("count", "login", threshold));
+    let mut fleet = Fleet::start(&[("port", 2)]);
+    fleet.publish_documents(&[LOGIN, &strict, &high]);
+    fleet.publish_documents(&[LOGIN, &strict]);
+    for host in [0, 1] {
+        let time_ms = fleet.now.unix_ms - 2 * DAY_MS - host as i64;
+        fleet.submit_login(host, "absence", time_ms, "machine");
+    }
+    fleet.run_for(TIMELY_MS);
+    for count in [Some(&high), Some(&low), None, Some(&low)] {
+        let documents = [LOGIN, &strict]
+            .into_iter()
+            .chain(count.map(String::as_str));
+        fleet.publish_documents(&Vec::from_iter(documents));
+        fleet.assert_alerts(REPAIR_MS, &[]);
+    }
+}
+
+#[test]
 fn a_restart_keeps_the_positions_that_preceded_a_rule_s_removal() {
     let users = list_alerted_users_after_return(2 * DAY_MS, |fleet| {
         // An index is committed once a minute.

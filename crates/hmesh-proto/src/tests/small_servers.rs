@@ -150,3 +150,23 @@ fn a_small_mirror_refills_a_console_with_the_alerts_of_a_vessel() {
     let has_alert = fleet.has_verified_alert(console, &key);
     assert!(has_alert, "the refill omits the vessel's alerts");
 }
+
+#[test]
+#[should_panic(expected = "deleted verdicts take over 30 s to reach the console")]
+fn a_small_server_delivers_many_deleted_verdicts_in_time() {
+    let mut fleet = start_fleet(&[("port", 4)]);
+    fleet.stop_host(fleet.console);
+    let keys = raise_alerts(&mut fleet, 100);
+    delete_verdicts(&mut fleet);
+    fleet.restart_host(fleet.console);
+    fleet.run_for(30_000);
+    let alert_count = (keys.iter())
+        .filter(|key| fleet.has_verified_alert(fleet.console, key))
+        .count();
+    assert!(alert_count > 0);
+    assert_eq!(
+        alert_count,
+        keys.len(),
+        "deleted verdicts take over 30 s to reach the console"
+    );
+}

@@ -22,11 +22,15 @@ fn build_pack(has_user_rule: bool) -> Vec<RuleSource> {
 }
 
 fn publish_pack(fleet: &mut Fleet, has_user_rule: bool) {
+    publish_pack_at(fleet, fleet.console, has_user_rule);
+}
+
+fn publish_pack_at(fleet: &mut Fleet, server: HostIndex, has_user_rule: bool) {
     let previous = fleet.get_mesh(0).get_rules().clone();
     let sources = build_pack(has_user_rule);
     let pack = hmesh_rules::continue_pack(previous.sources(), &sources, fleet.now.unix_ms).unwrap();
     let command = ControlCommand::PublishRules(pack.sources);
-    fleet.submit_command(fleet.console, command).unwrap();
+    fleet.submit_command(server, command).unwrap();
 }
 
 fn build_value(text: &str) -> Value {
@@ -181,4 +185,23 @@ fn a_copy_of_a_deleted_withheld_event_is_no_second_source_of_a_new_rule() {
         !has_false_retroactive_alert(false),
         "the copy of a deleted event passes for a second source"
     );
+}
+
+#[test]
+#[should_panic(expected = "an episode of two hosts waits for the pass")]
+fn a_second_host_ends_the_wait_for_a_pass_on_a_cut_off_vessel() {
+    let (mut fleet, _) = start_flooded_fleet("vessel", &[("target", 2), ("other", 200)]);
+    fleet.submit_observations(1, &[build_login("target", "198.18.0.2", 1000)]);
+    fleet.run_for(REPAIR_MS);
+    fleet.network.isolated = (0..3).collect();
+    publish_pack_at(&mut fleet, 0, true);
+    fleet.run_for(1000);
+    let event_id = (fleet.now.unix_ms - START_MS) as u32;
+    let mut login = build_login("target", "198.18.0.2", event_id);
+    login.host = Some(build_value("crane-8"));
+    fleet.submit_observations(2, &[login]);
+    fleet.run_for(TIMELY_MS);
+    let is_timely = has_target_alert(&fleet);
+    fleet.run_until(COPY_WAIT_MS, |fleet| has_target_alert(fleet));
+    assert!(is_timely, "an episode of two hosts waits for the pass");
 }
