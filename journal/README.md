@@ -4,7 +4,7 @@ Each `bug-*.md` file records one bug. The other files record design decisions an
 
 ## Bugs
 
-Of 402 entries, 316 are fixed, 70 partly fixed and 16 open. The README's
+Of 425 entries, 325 are fixed, 73 partly fixed and 27 open. The README's
 [known issues](../README.md#known-issues) say what a user still sees.
 
 - **Ids:** T was found by a tester, K was known in release 0.1, J and P were admitted in the journal or the documents, and U concerns
@@ -63,7 +63,7 @@ Of 402 entries, 316 are fixed, 70 partly fixed and 16 open. The README's
 | [T46](bug-T46-escaped-user-names.md) | accounts with escaped bytes become one user | W | fixed | `escaped_bytes_of_a_user_name_are_decoded` | none known |
 | [T47](bug-T47-shipper-restart.md) | a restarted shipper doubles its evidence | W | fixed | `a_record_that_a_restarted_shipper_reads_again_keeps_its_identity` | JSON events that differ only in a shipper's own fields are one event |
 | [T48](bug-T48-expired-originals.md) | originals expire before their copies, and a replaced disk raises false alerts | W | fixed | `copies_that_outlive_their_originals_are_no_second_source` | an episode with two sources only by node is no longer decided once its evidence is older than its site's retention period plus the rule's timespan |
-| [T49](bug-T49-partial-lines.md) | half a line blames another address, and 22.0 is not 22 | W | partly fixed | `a_partial_line_blames_nobody_and_counts_once_when_it_is_complete`; fails: `a_line_that_is_cut_after_its_entities_and_sent_again_counts_once` | a whole line without its newline is dropped, and counted, where it cannot be told from a cut one |
+| [T49](bug-T49-partial-lines.md) | half a line blames another address, and 22.0 is not 22 | W | partly fixed | `a_partial_line_blames_nobody_and_counts_once_when_it_is_complete`; fails: `a_line_that_is_cut_in_an_optional_field_and_sent_again_counts_once` | a whole line without its newline is dropped, and counted, where it cannot be told from a cut one |
 | [T50](bug-T50-equal-lines-of-several-servers.md) | equal lines of several servers count as one event | W | open | fails: `equal_lines_in_the_files_of_two_web_servers_are_two_events` | none |
 | [T51](bug-T51-rsyslog-queue.md) | the printed rsyslog configuration discards messages in an outage | L | fixed | `rsyslog_keeps_logging_while_the_node_answers_no_message` | rsyslog writes every message to its disk queue |
 | [T52](bug-T52-rsyslog-restart.md) | an rsyslog restart during an outage loses messages | L | partly fixed | `a_full_disk_stops_a_relp_client_and_keeps_what_it_has_sent`; fails: `rsyslog_keeps_the_messages_without_a_response_through_its_restart` | a node with a failing disk refuses RELP sessions |
@@ -83,7 +83,7 @@ Of 402 entries, 316 are fixed, 70 partly fixed and 16 open. The README's
 | [T66](bug-T66-paused-minority.md) | a node that was paused during a cut decides on its old view | W | fixed | `a_paused_member_s_late_answer_makes_no_majority` | none known |
 | [T67](bug-T67-long-poll-after-full-disk.md) | after a full disk, a long poll sleeps through stored alerts | W | fixed | `a_commit_after_a_full_disk_wakes_the_waiting_requests` | none known |
 | [T67](bug-T67-no-events-rule.md) | `HmeshNoEvents` never fires for a node that has had no event | W | fixed | `accepted_events_are_exported_before_the_first_one` | none known |
-| [T68, J7](bug-T68-withdrawal-reaches-no-output.md) | a withdrawal never reaches an output | W | partly fixed | `a_withdrawal_and_the_genuine_alert_follow_an_unverified_alert_with_their_own_keys`; fails: `a_withdrawal_is_queued_although_the_console_has_lost_its_disk` | one more commit before a batch with an unverified alert; a new kind of message |
+| [T68, J7](bug-T68-withdrawal-reaches-no-output.md) | a withdrawal never reaches an output | W | partly fixed | `a_withdrawal_and_the_genuine_alert_follow_an_unverified_alert_with_their_own_keys`; fails: `a_withdrawal_is_queued_although_the_console_has_lost_its_disk` | one more commit before a batch with an unverified alert; a new kind of message; a table `muted_attempts` in `alerts.sqlite`, which earlier releases ignore |
 | [T69](bug-T69-skipped-pack-loses-episodes.md) | two publications during one outage lose the cut-off site's site-local episodes | L | fixed | `a_port_that_skips_a_pack_applies_its_changes_since_that_publication` | `lineage.json` grows by 14 bytes for each publication and each change of a correlation. Index checkpoints of earlier 0.2 builds are rebuilt |
 | [T70](bug-T70-withheld-deleted-before-pack.md) | a cut-off site deletes withheld events that a later pack needs | L | partly fixed | `a_pack_that_arrives_after_a_long_outage_gets_the_withheld_events_since_its_publication`; fails: `a_late_pack_gets_the_withheld_events_of_a_node_whose_budget_is_nearly_used` | a flooded node keeps its withheld events for the retention period too, within 75% of its disk budget |
 | [T71](bug-T71-rollback-forgets-renames.md) | publishing a former pack again loses a renamed rule's evidence, and repeats its alerts | L, W | fixed | `a_rule_keeps_its_original_name_through_a_removal_or_a_rollback` | the generated `lineage.json` keeps the last 4,096 removed rules, at about 150 bytes each |
@@ -241,7 +241,7 @@ Of 402 entries, 316 are fixed, 70 partly fixed and 16 open. The README's
 | [T496](bug-T496-voided-copies-before-rule-change.md) | a port never finds the episodes that voided copies hid, if the rule has changed since | L | fixed | `an_episode_that_voided_copies_hid_is_found_although_its_rule_has_changed_since` | a revocation that voids stored evidence makes its site evaluate all its history under the current rules. After a threshold was lowered, that lists earlier episodes as retroactive alerts |
 | [T497](bug-T497-two-broken-links.md) | if the root cannot reach its next two nodes, their events stay on those two disks | L | fixed | `evidence_reaches_every_node_in_time_although_the_root_is_cut_from_its_successors` | none known |
 | [T498](bug-T498-zero-page-checksum.md) | a restored backup has no page checksums, and a zeroed last sector passes its check | W, H | partly fixed | `the_first_start_adds_checksums_to_a_restored_backup`; fails: `a_changed_flag_in_a_backup_is_detected` | the first start after a restore, or after a checkpoint by the `sqlite3` shell, runs `integrity_check` and rebuilds the search index: 9.7 s instead of 1.1 s with 100,000 alerts, in a development build on a shared machine. A console has five more indexes, which earlier releases maintain too, so a commit also updates those of its last sequence and its coverage |
-| [T499](bug-T499-rollback-loses-old-evidence.md) | the rollback of a rule's removal loses the by-node episodes of a vessel's outage | L | fixed | `a_rollback_of_a_rule_s_removal_keeps_its_old_evidence` | a rule's return reads the stored entries once. Within three days, it alerts on the episodes of the rule's absence |
+| [T499](bug-T499-rollback-loses-old-evidence.md) | the rollback of a rule's removal loses the by-node episodes of a vessel's outage | L | partly fixed | `a_rollback_of_a_rule_s_removal_keeps_its_old_evidence`; fails: `a_rule_that_returns_after_four_days_keeps_its_old_evidence` | a rule's return reads the stored entries once. Within three days, it alerts on the episodes of the rule's absence |
 | [T500](bug-T500-restart-forgets-reopened-episodes.md) | a restart forgets the episodes that `--void-history` of another site's node had reopened | L | fixed | `a_start_reopens_the_episodes_of_voided_evidence_whatever_has_been_reported` | in a fleet with a revocation, a node decodes its stored verdicts once more after every start, at the lowest priority |
 | [T510](bug-T510-finished-rotations-forgotten.md) | a restart reads the rotation of an absent or numbered log again | W | fixed | `a_restart_does_not_read_the_rotation_of_a_missing_log_again` | the offsets file keeps the newest finished rotation even if its log is gone |
 | [T511](bug-T511-stop-while-behind.md) | a stop while the file input is blocked loses the rotations of a new log | L | fixed | `the_offsets_file_has_the_time_of_the_last_scan` | none known |
@@ -278,7 +278,7 @@ Of 402 entries, 316 are fixed, 70 partly fixed and 16 open. The README's
 | [T603](bug-T603-small-mirror-feeds-copies.md) | a ring owner raises false alerts from the feed of a mirror that has deleted history | W | fixed | `a_small_mirror_feeds_the_ring_no_copy_whose_original_it_has_deleted` | while a site's mirror lacks the history that the ring asks for, only that site decides its episodes without two hosts. A feed of a site without evidence takes one more checkpoint |
 | [T604](bug-T604-future-floor-stops-detection.md) | small nodes with a floor in the future decide no episode without hosts when cut off from the archives | P | open | fails: `a_cut_off_side_with_future_floors_detects_an_attack_without_hosts` | none |
 | [T609](bug-T609-short-pack-expires-evidence.md) | a pack with short timespans expires evidence that its rollback needs | L | fixed | `a_pack_with_shorter_timespans_expires_no_evidence_for_three_days` | after a pack shortens the longest timespan, the disk space is freed three days later. One more state value, `longest-horizon` |
-| [T610](bug-T610-returning-rule-evaluates-history.md) | a rule that returns evaluates the whole retention period | W | partly fixed | `a_rule_that_returns_evaluates_its_absence_and_no_earlier_episode`; fails: `an_index_that_was_rebuilt_during_a_rule_s_absence_evaluates_its_late_events` | after a rule's removal, an index's checkpoint has version 4, with the log positions of that moment. Release 0.2.2 rebuilds such an index after a downgrade. After a pack with a new rule, late evidence makes ring owners load its period again |
+| [T610](bug-T610-returning-rule-evaluates-history.md) | a rule that returns evaluates the whole retention period | W | partly fixed | `a_rule_that_returns_evaluates_its_absence_and_no_earlier_episode`; fails: `an_index_that_was_rebuilt_during_a_rule_s_absence_evaluates_entries_of_the_earlier_pack` | after a rule's removal, an index's checkpoint has version 4, with the log positions of that moment. Release 0.2.2 rebuilds such an index after a downgrade. After a pack with a new rule, late evidence makes ring owners load its period again |
 | [T611](bug-T611-three-day-limit-restarts.md) | each publication restarts the three days in which a removed rule counts as rolled back | W | fixed | `a_rule_that_returns_after_weeks_raises_no_old_alert_although_the_pack_changed_meanwhile` | version 3 of an index's checkpoint, which no earlier release writes, also has the time of each removal |
 | [T612](bug-T612-restart-lists-deleted-alerts.md) | after a revocation, a node's restart lists its deleted alerts again | W | partly fixed | `a_start_does_not_report_the_deleted_alerts_of_a_revoked_source_again`; fails: `a_deleted_alert_is_not_inserted_again_after_a_quarantine_entry_was_evicted` | a node reads a log's coverage once more in each commit. A quarantine entry may have one more key, which the API omits |
 | [T630](bug-T630-original-overrides-pipeline.md) | raw JSON in `event.original` overrides the fields that Logstash has normalised | W | fixed | `the_original_json_of_a_pipeline_s_document_overrides_no_field` | as in 0.2.1, a Logstash pipeline must parse an application's JSON itself |
@@ -290,20 +290,22 @@ Of 402 entries, 316 are fixed, 70 partly fixed and 16 open. The README's
 | [T651](bug-T651-double-click-test.md) | the browser test of a double click fails if the fleet's warning ends during the click | P | fixed | `crates/hmesh-alerts/web/tests/triage.test.js`: "a double click sets the state once" | none known |
 | [T660](bug-T660-boot-clock-deletes-withheld-events.md) | a node that starts with its clock ahead deletes its withheld events | L | fixed | `a_start_with_a_clock_that_is_ahead_deletes_no_withheld_log` | withheld logs stay until another site has confirmed the time, like other evidence |
 | [T661](bug-T661-flood-delays-ordered-alert.md) | a flood of a later step delays an ordered rule's alert for minutes | P | partly fixed | `a_flood_of_a_later_step_completes_an_ordered_episode_within_the_longest_pause`; fails: `a_flood_of_a_nested_later_step_completes_an_ordered_episode_within_the_longest_pause` | a flood of such a step publishes its entity's newest sets every 20 s |
-| [T662](bug-T662-small-servers-delete-verdicts.md) | a site whose dialable nodes are small never delivers the alerts of a console outage | L | fixed | `a_small_server_delivers_the_alerts_of_a_console_outage` | a node whose budget has limited it subscribes once to each archive for every new console, mirror or uplink, and for every batch. Deleted verdicts arrive at up to 512 a second, and wait while that node is above 90% of its budget. No format or protocol change |
+| [T662](bug-T662-small-servers-delete-verdicts.md) | a site whose dialable nodes are small never delivers the alerts of a console outage | L | fixed | `a_small_server_delivers_the_alerts_of_a_console_outage` | a node whose budget has limited it subscribes once to each archive for every new console, mirror or uplink, and for every batch. Deleted verdicts arrive at 10 to 20 a second with a budget of 16 MiB ([T843](bug-T843-small-server-delivers-slowly.md)), and wait while that node is above 90% of its budget. No format or protocol change |
 | [T663](bug-T663-refill-omits-flood-logs.md) | a vessel's refill raises false alerts for one flooding host that logs to two collectors | W | fixed | `a_refill_that_lacks_a_flood_log_makes_no_copy_a_second_source` | a refill is complete only when its flood logs have arrived, so on board the scores and the refilled episodes without two hosts wait longer. No format or protocol change |
 | [T664](bug-T664-heal-decides-before-flood-logs.md) | after a cut, a node raises false alerts before the flood logs have reached it | W | fixed | `a_healed_node_waits_for_the_flood_log_that_shows_the_originals` | after a heal, scores get 503 and episodes without two hosts wait until the flood logs have arrived too, the latter for at most 30 s |
 | [T665](bug-T665-returning-rule-omits-withheld-events.md) | a rule that returns is not evaluated on the floods of its absence | L | fixed | `a_rule_that_returns_gets_the_withheld_events_of_its_absence` | at a rollback, an origin reads the withheld logs of up to three more days |
+| [T666](bug-T666-new-rule-decided-before-withheld-events.md) | a new rule raises false alerts before the origin has thinned its withheld events again | W | partly fixed | `a_new_rule_waits_for_the_withheld_original_of_a_copy`; fails: `a_new_rule_waits_for_a_long_pass` | in the first 30 s of a new rule, an alert waits if its evidence names one host, begins before the pack's arrival, and is of one site with a recent flood. A real episode that used to be decided ahead of a long pass can now be hidden by that pass, as it always was by a short one (T667) |
+| [T667](bug-T667-new-rule-inherits-flood-of-other-entity.md) | after a publication, a flood of one entity hides the by-node episodes of others | L | open | `the_first_withheld_events_of_an_entity_cover_the_rest_of_a_long_pass`; fails: `a_new_rule_takes_a_node_for_flooded_only_with_its_own_entities` | none known |
 | [T670](bug-T670-old-rotation-hides-archive.md) | an old `auth.log.2` hides every later `auth.log.2.gz` | L | fixed | `an_old_uncompressed_rotation_hides_no_archive_of_its_name` | a search decompresses 64 KiB of each archive that has an uncompressed namesake |
 | [T671](bug-T671-slowly-written-archive.md) | an archive that takes over 2 s to write is read in part | L | partly fixed | `an_archive_is_read_once_wherever_its_writer_pauses`; fails: `an_archive_is_read_although_its_writer_pauses_for_over_5_minutes` | a damaged archive stays open for 5 minutes, and counts as `file_unreadable` meanwhile |
 | [T672](bug-T672-log-hides-dated-archives.md) | an `auth.log` hides the dated logs that are created and compressed during an outage | L | partly fixed | `a_hard_link_to_a_dated_log_hides_no_archive`; fails: `an_idle_log_hides_no_archive_of_a_log_that_appends_a_date_to_its_name` | after a change of a directory, the scans of 2 s inspect each such archive |
 | [T673](bug-T673-recursive-pattern-skips-top-directory.md) | `DIR/**/*.log` misses the logs of DIR that are created and compressed during an outage | L | fixed | `a_recursive_pattern_finds_the_archives_of_its_top_directory` | none known |
 | [T674](bug-T674-pzstd-rotation.md) | a rotation from pzstd is taken for plain text | L | fixed | `a_zstd_rotation_may_start_with_a_skippable_frame` | none known |
-| [T675](bug-T675-log-rotated-while-unreadable.md) | a log that is rotated while the node may not read it is never read | L | partly fixed | `a_log_that_was_rotated_while_unreadable_is_read_once_its_mode_is_corrected`; fails: `a_log_that_was_rotated_while_it_waited_for_a_descriptor_is_read` | none known |
+| [T675](bug-T675-log-rotated-while-unreadable.md) | a log that is rotated while the node may not read it is never read | L | fixed | `a_log_that_was_rotated_while_unreadable_is_read_once_its_mode_is_corrected` | the offsets file has an entry with `is_waiting` for each such log. Earlier releases ignore that field |
 | [T676](bug-T676-rotation-arrives-after-its-log.md) | a rotation that arrives after its new log, as from rsync, is never read | L | partly fixed | `a_rotation_that_arrives_after_its_new_log_is_read`; fails: `a_rotation_that_arrives_over_5_minutes_after_its_new_log_is_read` | further searches for 5 minutes after a log is replaced |
-| [T677](bug-T677-cut-line-of-replaced-file.md) | a half-written last line of a copied log counts again in the next copy | W | partly fixed | `a_cut_line_of_a_replaced_file_gives_its_evidence_once`; fails: `a_line_of_a_replaced_file_that_a_buffer_cut_gives_its_evidence_once` | none known |
+| [T677](bug-T677-cut-line-of-replaced-file.md) | a half-written last line of a copied log counts again in the next copy | W | fixed | `a_cut_line_of_a_replaced_file_gives_its_evidence_once` | see [T802](bug-T802-cut-line-loses-its-rest.md) |
 | [T678](bug-T678-dated-archives-stall-input.md) | after `copytruncate` with `dateext`, every old archive is decompressed before a new line is read | P | partly fixed | `a_checkpoint_is_sought_in_the_newest_rotation_first`; fails: `a_checkpoint_that_no_new_rotation_has_is_not_sought_in_every_old_archive` | none known |
-| [T679](bug-T679-replaced-or-shortened-log-read-again.md) | a log is read again after a replacement, the loss of its end, or a change of `path` | W | partly fixed | `a_log_that_is_replaced_with_a_longer_copy_is_not_read_again`; fails: `a_log_that_has_lost_its_last_line_is_not_read_again` | a file that replaces an open log is compared with it, up to the first block that differs |
+| [T679](bug-T679-replaced-or-shortened-log-read-again.md) | a log is read again after a replacement, the loss of its end, or a change of `path` | W | partly fixed | `a_log_that_is_replaced_with_a_longer_copy_is_not_read_again`; fails: `a_log_that_has_lost_its_last_line_is_not_read_again` | a file that replaces an open log is compared with it, up to the first block that differs. The offsets file has a new optional field, `written_back`, which earlier releases ignore |
 | [T680](bug-T680-growing-rotation-closed-after-pause.md) | a renamed log that still grows is closed after a pause of 5 minutes | L | fixed | `a_renamed_file_that_has_grown_during_a_pause_stays_open` | none known |
 | [T681](bug-T681-archive-backlog-memory.md) | catching up on compressed rotations takes 1.4 MiB for each | H | fixed | `a_backlog_of_archives_is_read_with_few_decoders` | none known |
 | [T682](bug-T682-rotation-of-another-input.md) | the input of `10.0.0.1` reads `10.0.0.2.1`, the rotation of another log | W | partly fixed | `a_log_whose_name_ends_with_a_number_has_no_rotation_of_another_log`; fails: `a_log_that_is_named_by_address_has_no_rotation_of_an_absent_log` | such a logger's rotation is not read after an outage if another log has its name without the last number |
@@ -311,7 +313,7 @@ Of 402 entries, 316 are fixed, 70 partly fixed and 16 open. The README's
 | [T691](bug-T691-authority-revocation-splits-renewed-site.md) | revoking a site authority splits a site of renewed nodes | L | fixed | `renewed_nodes_stay_members_when_their_former_issuer_is_revoked` | a probe to a silent member carries a certificate. The format is unchanged |
 | [T692](bug-T692-revocation-discards-flood-backup.md) | a plain revocation during a flood voids the node's flood backup | L | fixed | `a_revocation_that_keeps_the_history_keeps_the_backup` | none known |
 | [T693](bug-T693-voided-operator-loses-rule-lineage.md) | after `--void-history` of an operator, publishing the same rules again loses open episodes and repeats alerts | L | open | fails: `a_pack_that_is_published_again_after_a_voided_rename_keeps_its_evidence` | none |
-| [T694](bug-T694-events-after-clock-correction.md) | after a corrected clock step, peers refuse new evidence as expired | L, W | fixed | `events_count_right_after_a_clock_step_is_corrected_without_a_restart` | a node whose clock steps back by over a day restarts its subscriptions, and indexes its older evidence again |
+| [T694](bug-T694-events-after-clock-correction.md) | after a corrected clock step, peers refuse new evidence as expired | L, W | fixed | `events_count_right_after_a_clock_step_is_corrected_without_a_restart` | a node whose clock steps back by over a day restarts its subscriptions |
 | [T695](bug-T695-verdict-before-pack-reaches-no-output.md) | an alert that reaches the console before its rule pack never goes to the outputs | L | fixed | `an_alert_that_was_retroactive_only_before_its_pack_arrived_goes_to_the_outputs` | none known |
 | [T696](bug-T696-mute-is-dated-in-the-future.md) | a mute has no effect if its incident was annotated while a console's clock was ahead | W | fixed | `a_mute_and_its_end_apply_at_once_after_an_annotation_from_a_fast_clock` | such a mute has one more field, `since`. Earlier releases ignore it, and start the mute at its `time` |
 | [T710](bug-T710-ring-skips-a-rules-absence.md) | a rollback of a rule's removal misses the cross-site episodes of its absence | L | fixed | `a_rule_that_returns_evaluates_the_settled_cross_site_episodes_of_its_absence` | after a rollback, ring owners load the evidence of the absence again: up to three days, or more if late events arrived |
@@ -319,7 +321,7 @@ Of 402 entries, 316 are fixed, 70 partly fixed and 16 open. The README's
 | [T712](bug-T712-resend-after-change-is-not-retroactive.md) | events that are sent again after a rule change raise an alert that is not `retroactive` | W | open | fails: `events_that_are_sent_again_after_a_change_raise_no_live_alert` | none |
 | [T713](bug-T713-slow-peer-delays-a-publication.md) | a peer whose clock has stepped back passes on a later time of a publication | L | fixed | `a_peer_whose_clock_has_stepped_back_does_not_delay_a_pack_that_is_dated_ahead` | if a pack is dated ahead and comes through a peer whose clock was slow all along, its time is early by that offset. Episodes of that interval are then not `retroactive` |
 | [T720](bug-T720-refill-keeps-scores-unavailable.md) | after a refill, a node that is no archive answers scores with 503 for a day | P | fixed | `archives_serve_scores_after_a_refill_of_evidence_below_the_floors_of_other_nodes` | none known |
-| [T721](bug-T721-floor-of-a-wrong-clock.md) | a small node keeps a floor in the future after its clock steps back | P | fixed | `a_floor_that_a_wrong_clock_has_set_ends_with_the_correction_of_that_clock` | none known |
+| [T721](bug-T721-floor-of-a-wrong-clock.md) | a small node keeps a floor in the future after its clock steps back | P | open | fails: `a_floor_that_a_wrong_clock_has_set_ends_with_the_correction_of_that_clock` | none |
 | [T722](bug-T722-new-archive-skips-exhausted-one.md) | new archives take their history for complete without asking an exhausted archive | W | fixed | `emptied_archives_copy_the_history_from_one_that_exceeds_its_budget` | a node that copies the history also subscribes once to each exhausted archive |
 | [T723](bug-T723-refill-from-short-mirror.md) | a refill from a mirror with a shorter retention period raises false alerts | W | fixed | `a_refill_from_a_mirror_with_a_shorter_retention_period_makes_no_copy_a_second_source` | as T602 |
 | [T724](bug-T724-notice-of-a-lost-verdict.md) | a vessel never lists an alert whose verdict has survived only as another vessel's notice | L | fixed | `a_vessel_lists_the_alerts_that_have_survived_only_as_the_notices_of_another_vessel` | for an alert of several vessels, about 40 bytes ashore for each pair of them. A vessel's new first mirror reads its notices once, 512 a second |
@@ -329,8 +331,29 @@ Of 402 entries, 316 are fixed, 70 partly fixed and 16 open. The README's
 | [T732](bug-T732-message-imitates-log-line.md) | a client that chooses an application's whole `message` can choose the event's fields | W | open | fails: `a_message_that_imitates_a_log_line_overrides_no_field_of_an_application` | none known |
 | [T733](bug-T733-compressed-copy-is-read-again.md) | the archives of logrotate's `copy` are read again | W | fixed | `a_compressed_copy_of_the_start_of_its_log_is_not_read_again` | a new archive is compared with its open log, up to the first block of 64 KiB that differs |
 | [T740](bug-T740-restart-lists-deleted-unverified-alerts.md) | a node's restart lists its deleted unverified alerts again | W | fixed | `the_verdict_of_a_deleted_unverified_alert_is_final` | a node's `alerts.sqlite` has one more table, with a row for each unverified verdict of a listed alert. Earlier releases ignore it |
-| [T741](bug-T741-verdict-before-later-pack.md) | an alert that reaches the console before the pack of its events stays retroactive | L, W | partly fixed | `an_alert_is_reported_again_when_the_pack_of_its_events_arrives`; fails: `an_alert_is_reported_again_when_the_pack_of_its_events_arrives_after_a_restart` | until the next start, each new pack makes a server check the retroactive verdicts again whose events name a pack that it lacks |
+| [T741, T792](bug-T741-verdict-before-later-pack.md) | an alert that reaches the console before the pack of its events stays retroactive | L, W | partly fixed | `an_alert_is_reported_again_when_the_pack_of_its_events_arrives`; fails: `an_alert_is_reported_again_when_the_pack_of_its_events_arrives_after_a_restart` | until the next start, each new pack makes a server check the retroactive verdicts again whose events name a pack that it lacks |
 | [T760](bug-T760-small-mirror-refills-no-vessel-alerts.md) | small mirrors do not refill a console with a vessel's alerts | L | open | fails: `a_small_mirror_refills_a_console_with_the_alerts_of_a_vessel` | none |
+| [T770](bug-T770-copies-derived-before-the-thinned-logs.md) | a new rule derives copies from a time whose withheld originals stay unpublished | W | partly fixed | `a_pass_reads_the_withheld_events_of_all_the_time_that_a_new_rule_derives`; fails: `a_copy_of_a_deleted_withheld_event_is_no_second_source_of_a_new_rule` | after a rule change, an origin reads up to one more timespan of withheld logs, before the newer ones. That can double a pass |
+| [T780](bug-T780-slow-clock-drops-floor.md) | a small node whose clock steps back exceeds its budget, and refuses events | P | fixed | `a_clock_that_steps_back_does_not_lower_the_floor` | T721 is open again |
+| [T781](bug-T781-clock-step-restores-copies.md) | after a corrected clock step, a mirror's surviving copies raise false alerts | W | fixed | `copies_that_a_mirror_kept_during_a_clock_step_are_no_second_source` | the entries that the wrong time expired do not count again, even where they are still on disk, as in 0.2.2 |
+| [T790](bug-T790-late-return-raises-old-alerts.md) | after a rule's late return, one late event raises the cross-site alerts of its whole absence | W | fixed | `a_late_event_after_a_rule_s_late_return_raises_no_alert_of_its_absence` | T499 remains for a rule that returns after over three days |
+| [T791](bug-T791-rollback-evaluates-other-rules.md) | the rollback of one rule raises old alerts of another, whose threshold was lowered | W | open | fails: `a_rollback_raises_no_old_alert_of_another_rule_whose_threshold_was_lowered` | none |
+| [T800](bug-T800-old-archives-hide-dated-logs.md) | over 65,536 old dated archives hide the logs that are compressed during an outage | L | fixed | `old_dated_archives_hide_no_log_that_was_compressed_during_a_stop` | none known |
+| [T801](bug-T801-unreadable-logs-stall-restart.md) | unreadable logs stall their input at a restart | P | fixed | `a_restart_searches_for_no_log_that_was_never_readable` | none known |
+| [T802](bug-T802-cut-line-loses-its-rest.md) | a line that rsync copies in two parts loses the evidence of its second part | L | partly fixed | `a_cut_line_of_a_longer_copy_waits_for_the_next_copy`; fails: `a_cut_line_of_the_first_copy_of_a_log_gives_the_evidence_of_its_rest` | the unterminated last line of a file that replaces a shorter copy waits for its newline, as in a file that has grown |
+| [T803](bug-T803-replaced-log-read-again-after-restart.md) | a log that rsync has replaced is read again after a restart | W | fixed | `a_restart_resumes_in_the_last_copy_of_a_replaced_log` | none known |
+| [T804](bug-T804-incomplete-archive-read-again.md) | an archive that is found while it is being written is read from its start | W | partly fixed | `an_archive_that_is_being_written_repeats_no_line_of_its_log`; fails: `an_archive_whose_writer_pauses_for_over_10_s_repeats_no_line_of_its_log` | the unread lines of an incomplete or damaged archive wait until it has not grown for 10 s |
+| [T805](bug-T805-logstash-kubernetes-line-loses-fields.md) | Kubernetes JSON lines from Logstash or Fluentd have no fields | W | fixed | `a_kubernetes_json_line_is_unwrapped_from_logstash_and_fluentd` | none known |
+| [T840](bug-T840-wait-hides-real-episode.md) | the wait of a new rule lets a long pass hide a real episode | L | open | fails: `a_new_rule_takes_a_node_for_flooded_only_with_its_own_entities` | none |
+| [T841](bug-T841-cut-refill-awaits-flood-logs.md) | a cut during a refill's flood logs delays the refilled episodes until the heal | P | open | fails: `a_refill_that_lacks_an_unrelated_flood_log_decides_an_episode_on_board` | none |
+| [T842](bug-T842-second-host-waits-for-pass.md) | on a cut-off vessel, a new rule's episode of two hosts waits 30 s | P | open | fails: `a_second_host_ends_the_wait_for_a_pass_on_a_cut_off_vessel` | none |
+| [T843](bug-T843-small-server-delivers-slowly.md) | a small server delivers deleted verdicts at 10 to 20 a second | P | open | fails: `a_small_server_delivers_many_deleted_verdicts_in_time` | none |
+| [T850](bug-T850-replaced-export-loses-last-line.md) | a file without a last newline that replaces a shorter copy can lose its last line | L | open | fails: `the_unterminated_last_line_of_a_longer_copy_is_read_if_other_content_replaces_it` | none known |
+| [T851](bug-T851-filebeat-logstash-kubernetes-line-loses-fields.md) | Kubernetes JSON lines from Filebeat through Logstash have no fields | W | fixed | `a_kubernetes_json_line_is_unwrapped_from_filebeat_through_logstash` | none known |
+| [T852](bug-T852-mirrored-rotation-read-again-after-restart.md) | a rotation that rsync has delivered is read again after a restart | W | open | fails: `a_mirrored_rotation_is_not_read_again_after_a_restart` | none known |
+| [T853](bug-T853-cut-copy-loses-line-of-archive.md) | the line in which a log's last copy ends is not read from its compressed rotation | L | open | fails: `the_line_in_which_the_last_copy_ends_is_read_from_the_compressed_rotation` | none known |
+| [T860](bug-T860-second-rollback.md) | a second rollback evaluates the late events of the first absence again | W | fixed | `a_second_rollback_does_not_evaluate_the_first_absence_again` | none known |
+| [T861](bug-T861-clock-step-refetches-copies.md) | after a corrected clock step ashore, a mirror's copies raise false alerts | W | open | fails: `copies_that_a_mirror_fetches_again_after_a_clock_step_are_no_second_source` | none |
 | [K1](bug-K1-copy-counts-twice.md) | a line counts twice if it arrives by two paths | W | fixed | `copies_through_files_relays_and_datagrams_count_once` | none known |
 | [K2](bug-K2-undated-copies.md) | undated or relayed lines count twice | W | fixed | `copies_through_files_relays_and_datagrams_count_once` | none known |
 | [K3](bug-K3-redundant-pair.md) | hosts behind a redundant pair of collectors never alert | W | fixed | `ten_hosts_behind_a_redundant_pair_are_two_sources` | none known |

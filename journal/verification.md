@@ -2,24 +2,61 @@
 
 ## Unconfirmed leads
 
-- After a change of time zone, logrotate's `copy` doubled lines. So did inputs that read another log's rotations, such as `log.10.0.0.1` and `log.10.0.0.11`.
-- A vessel's node that is killed in its first minute, after a lowered threshold and a revocation, sometimes alerts on old episodes. Its index is probably rebuilt.
-- Events that are sent again after a rule change, and precede its look-back, raise an alert that is not `retroactive`. It may reopen an incident.
-- Twice, a vessel never listed an episode of its own that the shore had decided while one of its two nodes was down.
-- Once, a small node's score omitted its own event 0.5 s after the acknowledgement.
+- Twice, a vessel never listed an episode of its own that the shore had decided while one of its two nodes was down. Four runs and 180 seeds did not repeat it.
+- After a restart, a lowered threshold missed 9 of 20 cross-site episodes that began before its look-back and ended within it. So did 0.2.2.
+- With 30-day clock steps and a retention of 150 s, 2 episodes were missed and 3 were late. They fit expiry, and were not traced.
+- Once, a verdict counted a vessel's node 46 s after it was cut off.
 - With the built-in pack, 250 brute-forcing addresses at one collector were not thinned.
-- Parsing an OTLP request takes time in proportion to its resource's size times its records: 8.1 s for 728 KB. Other senders waited at most 66 ms.
 - Two alerts were about 55 s late during a console's refill, on a saturated host.
 - One production run had one false alert of one host, which a split port decided 43 s after the heal (T76). It was not traced.
-- With `nocreate` and `compress`, two logs were doubled in one run with changes of time zone.
-- With `hmesh parse`, an application's `message` of the form `TIME stdout F {…}` overrides the application's own fields.
-- From reading: a node that is no archive may answer scores with 503 for a day, if a refill has evidence below its floor.
-- From reading: after an upgrade, a false verdict from the quarantine may return as an unverified alert if its rule has been removed.
-- From reading: while a vessel is split internally and its mirror lacks history, nobody may decide its episodes without two hosts.
-- From reading: a mirror with a shorter retention period than its vessel may name originals as expired, whose copies then pass for a source.
-- From reading: a small node may keep a wrong floor after its clock steps back, and steady backlog traffic may keep delaying a handoff's confirmation.
-- From reading: new archives skip an exhausted one, although it may have the only history.
-- From reading: a node with a slow clock may pass on a shifted publication time as known.
+- With `nocreate` and `compress`, two logs were doubled in one run with changes of time zone. Nine later runs did not repeat it.
+- With rsync's copies, kills and changes of zone, 14 of 24 logs were overcounted, against all 24 on 0.2.2. Only T852 was traced.
+- Once, syslog-ng's JSON doubled a line with invalid UTF-8.
+- From reading: the second search of T602's guard omits recent entries too, and may hide an episode. Entries that overtake its message are not guarded.
+- From reading: in a site of 74 nodes or more, the published backup of a flood with old dates may not pass a parent's floor.
+- From reading: a small node's floor may drop a flood's marker, and keep two other collectors' copies.
+- From reading: the inventory of a holder with a slow clock may expire at once, and void no settlement.
+- From reading: retiring a site during a flood may lose its unreleased events.
+- From reading: a console that goes back to 0.1 and is upgraded again may revive old states of incidents.
+- From reading: a retroactive alert may reach no output if its incident has only an alert of level `low`.
+- From reading: a read error may drop an archive, and NUL bytes after half a line may join two lines.
+- From reading: steady backlog traffic may keep delaying a handoff's confirmation.
+
+## Release 0.2.3: cost
+
+2052b59 (0.2.2) against 3b165b2, alternately, three runs each, with the commands and the hardware of the 0.2.0 comparison below.
+
+| figure | before | after |
+| --- | --- | --- |
+| thousands of raw lines per CPU second | 311, 285, 292 | 311, 318, 366 |
+| detection, median of 76 alerts, ms | 28, 30, 29 | 29, 29, 29 |
+| acknowledgement p99, ms | 6, 6, 6 | 5, 6, 5 |
+| median node, % of a core | 0.85, 0.85, 0.90 | 0.85, 0.95, 0.90 |
+| median node, MB | 26.6, 26.6, 26.4 | 27.0, 27.0, 26.9 |
+| a vessel's uplink under four attacks a second, kbit/s | 125, 124, 124 | 125, 124, 124 |
+
+The same for 61e2412, with `hmesh bench heal --topology 1000 --duration-s 100 --seed 7`, on a host with other tenants. No run had a missed, false or duplicate alert among 398.
+The two later fixes, of T851 and T860, were not timed. Nor was the file input: with 3,000 logs over its descriptor limit, a tester saw about 1.5 times the CPU.
+
+| figure | before | after |
+| --- | --- | --- |
+| last of 113 late alerts, s | 3.2, 3.9, 4.3 | 3.4, 3.1, 4.8 |
+| detection p99, ms | 538, 502, 527 | 523, 522, 495 |
+| slowest of 16 detections after a fault, ms | 134, 126, 102 | 373, 98, 392 |
+| acknowledgement p99, ms | 19, 28, 26 | 17, 19, 24 |
+| median node, % of a core | 1.03, 0.98, 1.01 | 0.93, 0.97, 1.02 |
+| thousands of raw lines per CPU second | 362, 313, 330 | 380, 377, 366 |
+
+## Release 0.2.3: checks
+
+| check | build | result |
+| --- | --- | --- |
+| `cargo test` in a fresh clone, on 2 cores | 61e2412 | passes in 16 minutes, without the build |
+| the 147 reproductions | 61e2412 | 143 pass. `equal_access_lines` (T50), `rsyslog_restart` (T52) and `input_edge_cases` (J10) fail. The trigger of `expired_reupload` cannot fire |
+| an independent record of requests: 32 nodes, 360 s, 41,106 events and 61 faults | 61e2412 | all 2,206 required episodes listed, and no score inflated. Flags: 35 of 3,885 checks of sources, all within P1's exceptions for copies; and 4 of 623 scores within 15 s of a fault lacked peers' events |
+
+Three testers, all models, tested 0.2.2, and six more tested the fixes. Each found new bugs, so more are likely. Some fixes stay although they caused or widened a smaller bug:
+T791, T802, T840 to T842, T850 and T853. No tester tried the fixes of T851 and T860.
 
 ## Release 0.2.2: cost
 

@@ -599,8 +599,12 @@ fn has_alert_after_clock_step(surviving_hosts: &[HostIndex], is_vessel_ahead: bo
         }
         fleet.expect_no_alert(&key, REPAIR_MS);
     }
+    fleet.run_for(HOUR_MS / 4);
     let hosts = (0..=fleet.console).filter(|host| is_vessel_ahead || !(2..5).contains(host));
     step_clocks_and_return(&mut fleet, &Vec::from_iter(hosts), 15 * DAY_MS);
+    // A late event makes the ring load that period again.
+    fleet.run_for(REPAIR_MS);
+    fleet.submit_events(0, &build_key(SMALL_RULE, "late"), 0..1);
     for host in [0, 1] {
         fleet.run_for(2 * REPAIR_MS);
         fleet.restart_host(host);
