@@ -6,7 +6,9 @@
 use std::sync::{Arc, LazyLock};
 
 use hmesh_identity::{Certificate, NodeId, Signature, SiteId};
-use hmesh_proto::{CHUNK_ENTRIES, Entries, LogId, StoredPiece, Storage, Stream, SyncToken, TimeRange};
+use hmesh_proto::{
+    CHUNK_ENTRIES, Entries, LogId, Storage, StoredPiece, Stream, SyncToken, TimeRange,
+};
 use hmesh_store::{FileSystem, MemoryFileSystem, Store, StoreOptions};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -106,7 +108,12 @@ libfuzzer_sys::fuzz_target!(|input: (bool, Vec<(usize, u16, Vec<u8>)>)| {
         append_record(&mut store, &disk, 3, index * 16);
     }
     assert_eq!(
-        store.read_chunk(create_log(3), 0).unwrap().entries.count(),
+        store
+            .read_chunk(create_log(3), 0)
+            .unwrap()
+            .unwrap()
+            .entries
+            .count(),
         CHUNK_ENTRIES
     );
 });

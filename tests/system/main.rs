@@ -8,6 +8,7 @@ mod corpus_replay;
 mod default_rules;
 mod detection;
 mod disk_budget;
+mod documentation;
 mod durability;
 mod enrolment;
 mod entities;

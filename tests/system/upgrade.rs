@@ -1,10 +1,11 @@
-//! A fleet of release 0.1 is upgraded as docs/operations.md describes, under load.
+//! A fleet of the previous release is upgraded as docs/operations.md describes, under load.
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::process::Command;
 use std::time::Duration;
 
+use hmesh_cluster::load::RECONNECT_MS;
 use hmesh_cluster::{Alert, Cluster, get_unix_ms, sum_metric, wait_until};
 use jiff::Timestamp;
 use serde_json::{Value, json};
@@ -19,12 +20,12 @@ const TOPOLOGY: &str = r#"site = [
 ]"#;
 const NODE_COUNT: usize = 10;
 const CUT_OFF_VESSEL: &str = "vessel-02";
-const UPGRADE_ORDER: [&str; 5] = ["port-01", "console", "port-02", "vessel-01", CUT_OFF_VESSEL];
+const UPGRADE_ORDER: [&str; 5] = ["console", "port-01", "port-02", "vessel-01", CUT_OFF_VESSEL];
 const UPGRADE_INTERVAL: Duration = Duration::from_secs(8);
 const ATTACK_COUNT: usize = 450;
 const HOUR_MS: i64 = 3_600_000;
 
-/// A cluster whose keys and configuration files release 0.1 wrote. It stops when it is dropped.
+/// A cluster whose keys and configuration files the previous release wrote. It stops when it is dropped.
 struct OldFleet {
     old_executable: OsString,
     directory: tempfile::TempDir,
@@ -142,11 +143,35 @@ fn send_flood(cluster: &Cluster, node: usize, address: &str) {
         .unwrap();
 }
 
+/// Asserts that a vessel of the previous release detects in time, alone and with an upgraded port,
+/// and lists both alerts. Returns their addresses.
+fn detect_with_old_vessel(cluster: &Cluster) -> Vec<String> {
+    let find_member = |name| cluster.get_layout().find_member(name).unwrap();
+    let vessel_node = find_member("vessel-01-001");
+    let attacks = [
+        ("198.51.100.1", find_member("vessel-01-002")),
+        ("198.51.100.2", find_member("port-01-001")),
+    ];
+    hmesh_cluster::sleep_until(get_unix_ms() + RECONNECT_MS);
+    for (address, other_node) in attacks {
+        let time_ms = get_unix_ms();
+        for (node, ports) in [(other_node, 0..5), (vessel_node, 5..10)] {
+            let lines = ports.map(|port| format_failure(false, time_ms, node, address, port));
+            (cluster.get_client(node).post_events(&Vec::from_iter(lines))).unwrap();
+        }
+        for member in [find_member("console"), vessel_node] {
+            let alert = (cluster.get_client(member)).wait_for_alert(address, DETECTION_TIMEOUT);
+            assert!(alert.is_some(), "member {member} lacks {address}");
+        }
+    }
+    attacks.map(|(address, _)| address.to_owned()).into()
+}
+
 #[test]
-#[ignore = "needs the executable of release 0.1 in HMESH_0_1"]
-fn an_upgrade_from_0_1_misses_adds_and_repeats_no_episode() {
+#[ignore = "needs the executable of the previous release in HMESH_PREVIOUS"]
+fn an_upgrade_from_the_previous_release_misses_adds_and_repeats_no_episode() {
     let fleet = OldFleet {
-        old_executable: std::env::var_os("HMESH_0_1").expect("HMESH_0_1 is not set"),
+        old_executable: std::env::var_os("HMESH_PREVIOUS").expect("HMESH_PREVIOUS is not set"),
         directory: tempfile::TempDir::with_prefix("hmesh-upgrade-").unwrap(),
     };
     std::fs::write(fleet.directory.path().join("sites.toml"), TOPOLOGY).unwrap();
@@ -157,14 +182,9 @@ fn an_upgrade_from_0_1_misses_adds_and_repeats_no_episode() {
         &format!("partition {CUT_OFF_VESSEL}"),
     );
     let cluster = Cluster::open(fleet.directory.path()).unwrap();
-    // The releases emulate links through files of different formats. The running processes keep
-    // their mapping of the deleted one.
-    std::fs::remove_file(fleet.directory.path().join("run/links")).unwrap();
-    cluster.create_link_emulation().unwrap();
-    fleet.run_action(EXECUTABLE, &format!("partition {CUT_OFF_VESSEL}"));
     let console = cluster.get_client(cluster.get_layout().get_console_index());
 
-    let (mut old_alerts, mut flood_addresses) = (Vec::new(), Vec::new());
+    let (mut old_alerts, mut flood_addresses, mut mixed_addresses) = (vec![], vec![], vec![]);
     let mut expected = std::thread::scope(|scope| {
         let load = scope.spawn(|| run_load(&cluster));
         for target in UPGRADE_ORDER {
@@ -176,13 +196,16 @@ fn an_upgrade_from_0_1_misses_adds_and_repeats_no_episode() {
                 flood_addresses.push(format!("203.0.113.{}", 1 + node));
                 send_flood(&cluster, node, flood_addresses.last().unwrap());
             }
+            if target == "vessel-01" {
+                mixed_addresses = detect_with_old_vessel(&cluster);
+            }
             fleet.run_action(EXECUTABLE, &format!("kill {target}"));
             fleet.run_action(EXECUTABLE, &format!("start {target}"));
         }
         fleet.run_action(EXECUTABLE, "heal");
         load.join().unwrap()
     });
-    expected.extend(flood_addresses);
+    expected.extend(flood_addresses.into_iter().chain(mixed_addresses));
 
     let list_entities = || {
         Vec::from_iter(
@@ -198,7 +221,7 @@ fn an_upgrade_from_0_1_misses_adds_and_repeats_no_episode() {
     let entities = list_entities();
     let listed = BTreeSet::from_iter(entities.iter().cloned());
     println!(
-        "{} episodes, {} listed by 0.1",
+        "{} episodes, {} listed before the upgrade",
         expected.len(),
         old_alerts.len()
     );
