@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use crate::evidence::{EventCopy, annotate_floods, merge_copies, select_interval};
 use crate::score::Evaluator;
 use crate::search::find_completion;
-use crate::sources::{find_single_source, has_shared_hostless_flood, has_two_hosts};
+use crate::sources::{find_single_source, has_two_hosts};
 use crate::{Delivery, Rule};
 
 /// A decider need not know a copy that was acknowledged less than this long before its decision.
@@ -199,12 +199,12 @@ impl<E: Ord + Clone> Oracle<E> {
 
     /// Checks that the history permits `alert`.
     ///
-    /// `is_known_to_decider(node)` says whether that node was in the decider's site and reachable
-    /// from it, so that the decider had to know its copies. `|_| false` is the lenient answer.
+    /// `is_reachable(copy)` says whether the copy's node was connected with the decider, and the copy in
+    /// no backlog for which that had waited 30 s. `|_| false` is the lenient answer.
     pub fn check_alert(
         &self,
         alert: &Alert<E>,
-        is_known_to_decider: impl Fn(u32) -> bool,
+        is_reachable: impl Fn(&Delivery) -> bool,
     ) -> Result<(), Violation> {
         let Episode {
             rule: rule_index,
@@ -231,11 +231,10 @@ impl<E: Ord + Clone> Oracle<E> {
             return Err(Violation::ScoreTooHigh(exact_score));
         }
         let is_known = |copy: &Delivery| {
-            copy.is_acknowledged_by(alert.detected_ms - PROPAGATION_MS)
-                && is_known_to_decider(copy.node)
+            copy.is_acknowledged_by(alert.detected_ms - PROPAGATION_MS) && is_reachable(copy)
         };
         let is_alias_known = |copy: &EventCopy| !copy.may_be_withheld && is_known(&copy.delivery);
-        if has_two_hosts(&events, |_| true, is_alias_known) || has_shared_hostless_flood(&events) {
+        if has_two_hosts(&events, |_| true, is_alias_known) {
             return Ok(());
         }
         find_single_source(&events, is_known)

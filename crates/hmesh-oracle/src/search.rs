@@ -4,9 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::evidence::{Event, EventCopy, merge_copies, select_interval};
 use crate::score::Evaluator;
-use crate::sources::{
-    has_independent_site, has_shared_hostless_flood, has_two_hosts, may_have_one_node,
-};
+use crate::sources::{differs_only_in_withheld_events, has_two_hosts, has_two_nodes};
 use crate::{Episode, Input, Kind, RequiredEpisode, Rule};
 
 /// Withheld events need not count after this many half-lives.
@@ -103,10 +101,25 @@ impl Search<'_> {
         .or_else(|| self.bisect_times(interior, tolerance_ms, &|copy| self.is_counted(copy)))
     }
 
+    /// Whether `events` have two sources. The exception for floods is not monotone, so it applies only
+    /// if `is_exact`: if `events` are the evidence of one time, and no union over several.
+    fn has_two_sources(
+        &self,
+        events: &[Event],
+        is_counted: impl Fn(&EventCopy) -> bool,
+        is_exact: bool,
+    ) -> bool {
+        has_two_hosts(events, is_counted, |_| true)
+            || self.accepts_by_node
+                && has_two_nodes(events)
+                && !(is_exact && differs_only_in_withheld_events(events))
+    }
+
     /// Whether the events of an inner correlation have two sources by themselves, at a match that
-    /// counts at `time_ms` or later. No flooded key is required to have them by node.
+    /// counts at `time_ms` or later.
     fn has_nested_sources(
         &self,
+        evaluator: Evaluator,
         events: &[Event],
         time_ms: i64,
         is_counted: &dyn Fn(&EventCopy) -> bool,
@@ -116,24 +129,19 @@ impl Search<'_> {
                 return false;
             };
             let mask = rule.get_detection_mask();
-            let accepts_by_node =
-                self.accepts_by_node && !self.copies.iter().any(|copy| copy.is_flooded);
             let is_inner =
                 |copy: &EventCopy| is_counted(copy) && copy.delivery.matched_rules & mask != 0;
-            let has_two_sources = |events: &[Event]| {
-                has_two_hosts(events, is_inner, |_| true)
-                    || accepts_by_node && !events.is_empty() && !may_have_one_node(events, &[])
-            };
             let mut inner = events.to_vec();
             inner.retain(|event| event.matched_rules & mask != 0);
             let find_end = |end_ms| inner.partition_point(|event| event.time_ms <= end_ms);
-            has_two_sources(&inner)
-                && (Evaluator::with_tolerance(0).list_inner_match_times(rule, *group_field, &inner))
+            let nesting_ms = rule.get_horizon_ms() - rule.timespan_ms;
+            self.has_two_sources(&inner, is_inner, false)
+                && (evaluator.list_inner_match_times(rule, *group_field, &inner))
                     .into_iter()
-                    .filter(|match_ms| *match_ms > time_ms - self.rule.timespan_ms)
+                    .filter(|match_ms| *match_ms > evaluator.get_start_ms(self.rule, time_ms))
                     .any(|match_ms| {
-                        let start = find_end(match_ms - rule.get_horizon_ms());
-                        has_two_sources(&inner[start..find_end(match_ms)])
+                        let start = find_end(evaluator.get_start_ms(rule, match_ms) - nesting_ms);
+                        self.has_two_sources(&inner[start..find_end(match_ms)], is_inner, true)
                     })
         })
     }
@@ -168,28 +176,11 @@ impl Search<'_> {
         );
         let evidence = &events[events
             .partition_point(|event| event.time_ms <= evaluator.get_start_ms(rule, first_ms))..];
-        let has_two_nodes = || {
-            // The exceptions for floods are not monotone, so they apply only to a single time.
-            let floods = merge_copies(
-                if first_ms == last_ms {
-                    self.copies
-                } else {
-                    &[]
-                },
-                |copy| copy.is_flooded,
-            );
-            let is_independent = || {
-                has_independent_site(evidence, &merge_copies(self.copies, |_| true), is_evidence)
-            };
-            (!may_have_one_node(evidence, &floods) || !floods.is_empty() && is_independent())
-                && !has_shared_hostless_flood(&floods)
-        };
         let is_proven = evaluator
             .evaluate_events(rule, &events, first_ms..=last_ms)
             .1
-            && (has_two_hosts(evidence, is_evidence, |_| true)
-                || self.accepts_by_node && has_two_nodes()
-                || tolerance_ms == 0 && self.has_nested_sources(&events, first_ms, &is_evidence));
+            && (self.has_two_sources(evidence, is_evidence, first_ms == last_ms)
+                || self.has_nested_sources(evaluator, &events, first_ms, &is_evidence));
         if !is_proven || first_ms == last_ms {
             return is_proven.then_some(first_ms);
         }

@@ -1,6 +1,6 @@
 //! The two tests for a second source node.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use crate::evidence::{Event, EventCopy};
 use crate::{Delivery, Host};
@@ -63,53 +63,23 @@ pub(crate) fn has_two_hosts(
     })
 }
 
-/// Whether the copies of `events` for which `is_counted` holds span sites, of which one shares none
-/// of `all_events` with another. No flood then stands for other nodes' events.
-pub(crate) fn has_independent_site(
-    events: &[Event],
-    all_events: &[Event],
-    is_counted: impl Fn(&EventCopy) -> bool,
-) -> bool {
-    let counted = iter_copies(events).filter(|copy| is_counted(copy));
-    let sites = BTreeSet::from_iter(counted.map(|copy| copy.delivery.site));
-    let is_shared = |event: &Event, site| {
-        has_copy(event, |copy| copy.site == site) && has_copy(event, |copy| copy.site != site)
-    };
-    sites.len() > 1
-        && (sites.iter()).any(|&site| !all_events.iter().any(|event| is_shared(event, site)))
+fn list_nodes(events: &[Event]) -> BTreeSet<u32> {
+    iter_copies(events).map(|copy| copy.delivery.node).collect()
 }
 
-/// Whether two nodes share an event of a flood that names no host. The test by node is then undefined.
-pub(crate) fn has_shared_hostless_flood(events: &[Event]) -> bool {
-    events.iter().any(|event| {
-        event.copies.iter().any(|copy| {
-            copy.is_flooded
-                && copy.delivery.host == Host::Missing
-                && has_copy(event, |other| other.node != copy.delivery.node)
+/// Whether `events` is not empty, and no node was sent all of them.
+pub(crate) fn has_two_nodes(events: &[Event]) -> bool {
+    let has_all = |node| (events.iter()).all(|event| has_copy(event, |copy| copy.node == node));
+    !events.is_empty() && !list_nodes(events).into_iter().any(has_all)
+}
+
+/// Whether each node of `events` is flooded, and they differ only in events that they may withhold.
+pub(crate) fn differs_only_in_withheld_events(events: &[Event]) -> bool {
+    let nodes = list_nodes(events);
+    iter_copies(events).all(|copy| copy.is_flooded)
+        && events.iter().all(|event| {
+            event.copies.iter().all(|copy| copy.may_be_withheld) || list_nodes(&[*event]) == nodes
         })
-    })
-}
-
-/// Whether one node was sent all of `events`, or is flooded and may be treated as if it was.
-/// `floods` are the key's events that have a copy at a flooded node.
-pub(crate) fn may_have_one_node(events: &[Event], floods: &[Event]) -> bool {
-    let mut flood_hosts =
-        BTreeMap::from_iter(iter_copies(events).map(|copy| (copy.delivery.node, BTreeSet::new())));
-    for copy in
-        iter_copies(floods).filter(|copy| copy.is_flooded && copy.delivery.host != Host::Missing)
-    {
-        if let Some(hosts) = flood_hosts.get_mut(&copy.delivery.node) {
-            hosts.insert(copy.delivery.host);
-        }
-    }
-    flood_hosts.iter().any(|(&node, hosts)| {
-        let is_covered = |copy: &Delivery| {
-            copy.node == node
-                || (copy.host != Host::Missing
-                    && hosts.iter().any(|host| !host.differs_from(copy.host)))
-        };
-        events.iter().all(|event| has_copy(event, is_covered))
-    })
 }
 
 /// Returns a node that a decider must see as the source of all `events`, if it knows at least the

@@ -297,7 +297,7 @@ fn sources_are_two_by_host_or_by_node() {
         ),
         (
             vec![(0..65, 0, 0, Name(1)), (99..100, 0, 1, Name(1))],
-            OPTIONAL,
+            REQUIRED,
         ),
         (
             vec![(0..65, 0, 0, Missing), (99..100, 0, 1, Missing)],
@@ -309,7 +309,7 @@ fn sources_are_two_by_host_or_by_node() {
         ),
         (
             vec![(0..99, 0, 0, Missing), (0..99, 0, 1, Missing)],
-            OPTIONAL,
+            FORBIDDEN,
         ),
     ] {
         assert_eq!(
@@ -440,16 +440,17 @@ fn the_hosts_of_one_events_copies_are_aliases() {
 }
 
 #[test]
-fn a_flood_stands_for_no_event_of_a_site_that_shares_none() {
+fn floods_excuse_an_episode_by_node_only_if_all_its_nodes_differ_only_in_withheld_events() {
     let rule = build_rule(Kind::EventCount, 1.0);
-    let judge_after_flood = |node, times_ms| {
-        let runs = [(0..65, 0), (99..100, node), (times_ms, node)];
-        let runs = runs.map(|(times_ms, node)| (times_ms, 0, node, Host::Name(1)));
-        judge_episode(&rule, &build_copies(&runs))
+    let judge_runs = |runs: &[(std::ops::Range<i64>, u32)]| {
+        let runs =
+            (runs.iter().cloned()).map(|(times_ms, node)| (times_ms, 0, node, Host::Name(1)));
+        judge_episode(&rule, &build_copies(&Vec::from_iter(runs)))
     };
-    assert_eq!(judge_after_flood(NODES_PER_SITE, 0..0), REQUIRED);
-    assert_eq!(judge_after_flood(NODES_PER_SITE, 0..1), OPTIONAL);
-    assert_eq!(judge_after_flood(1, 0..0), OPTIONAL);
+    let withheld = [(0..70, 0), (0..69, 1), (70..71, 1)];
+    assert_eq!(judge_runs(&withheld), OPTIONAL);
+    assert_eq!(judge_runs(&[(0..70, 0), (1..71, 1)]), REQUIRED);
+    assert_eq!(judge_runs(&[(0..70, 0), (0..9, 1), (99..100, 1)]), REQUIRED);
 }
 
 #[test]
@@ -480,4 +481,7 @@ fn an_inner_correlations_sources_count_for_as_long_as_its_match() {
         ]);
         assert_eq!(judge_episode(&rule, &copies), expected, "{copies:?}");
     }
+    let flooded = [(-400..-399, 0, 1), (10..80, 0, 0), (900..901, 1, 0)]
+        .map(|(times_ms, detection, node)| (times_ms, detection, node, Host::Missing));
+    assert_eq!(judge_episode(&rule, &build_copies(&flooded)), REQUIRED);
 }

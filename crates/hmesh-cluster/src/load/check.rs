@@ -1,11 +1,13 @@
 //! Comparison of a load's alerts with the oracle.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use anyhow::{Context, ensure};
-use hmesh_oracle::{Episode, History, Oracle, RequiredEpisode};
+use hmesh_oracle::{Delivery, Episode, History, Oracle, RequiredEpisode};
 
 use super::events::{FIRST_PLANTED_ENTITY, FIRST_SCANNER_ENTITY};
+use super::faults::is_disturbed;
 use super::latency::{LatencySamples, Outages};
 use super::monitor::COMPLETENESS_MS;
 use super::options::Scenario;
@@ -17,8 +19,11 @@ use super::resources::summarize_resources;
 use super::trend::Trend;
 use crate::Alert;
 
-/// A decider must know a peer's copies this long after an outage of either: twice its wait for a backlog.
-const CATCH_UP_MS: i64 = 60_000;
+/// A decider may ignore a backlog for which it has waited this long.
+const BACKLOG_WAIT_MS: i64 = 30_000;
+/// What a matching event and an episode take on an uplink: docs/uplink-performance.md.
+const BACKLOG_BYTES_PER_EVENT: usize = 32;
+const BACKLOG_BYTES_PER_EPISODE: usize = 3_000;
 
 /// Checks the `records` of all machines of one load.
 pub fn check_records(records: Vec<Record>) -> anyhow::Result<Report> {
@@ -31,6 +36,9 @@ pub fn check_records(records: Vec<Record>) -> anyhow::Result<Report> {
     let outages = Outages::new(&plan, &record);
     let (oracle, ingest) = replay_senders(&plan, &record, &outages)?;
 
+    let required = oracle.find_required_episodes();
+    let backlogs_ms = estimate_backlogs_ms(&plan, &record, &required);
+
     let mut correctness = Correctness {
         alert_count: record.alerts.len(),
         ..Correctness::default()
@@ -40,7 +48,7 @@ pub fn check_records(records: Vec<Record>) -> anyhow::Result<Report> {
     for observed in &record.alerts {
         let alert = &observed.alert;
         let name = describe_alert(&plan, alert);
-        match check_alert(&plan, &oracle, &outages, alert) {
+        match check_alert(&plan, &oracle, &outages, &backlogs_ms, alert) {
             Err(error) => correctness
                 .false_alerts
                 .push(format!("{name}, score {}: {error}", alert.score)),
@@ -51,7 +59,6 @@ pub fn check_records(records: Vec<Record>) -> anyhow::Result<Report> {
         }
     }
 
-    let required = oracle.find_required_episodes();
     let mut latencies = LatencySamples::default();
     for episode in &required {
         match alerts.remove(&episode.episode) {
@@ -65,7 +72,12 @@ pub fn check_records(records: Vec<Record>) -> anyhow::Result<Report> {
                         describe_episode(&plan, episode)
                     )
                 };
-                if delay_ms > COMPLETENESS_MS {
+                let backlog_ms = (episode.sources.iter())
+                    .map(|(&node, &first_ms)| (node as usize, first_ms..observed.read_ms))
+                    .filter(|(node, interval_ms)| is_cut_off(&plan, &record, *node, interval_ms))
+                    .map(|(node, _)| backlogs_ms[plan.layout.get_site_index(node)])
+                    .fold(0, i64::max);
+                if delay_ms > COMPLETENESS_MS + backlog_ms {
                     correctness.overdue_alerts.push(describe_delay());
                 } else if delay_ms > DETECTION_LIMIT_MS {
                     correctness.slow_alerts.push(describe_delay());
@@ -145,6 +157,42 @@ pub fn check_records(records: Vec<Record>) -> anyhow::Result<Report> {
         report.promises = check_promises(&plan, &record, &oracle, &report);
     }
     Ok(report)
+}
+
+/// Whether the cut separated `node` from the console during a part of `interval_ms`.
+fn is_cut_off(plan: &Plan, record: &Record, node: usize, interval_ms: &Range<i64>) -> bool {
+    (plan.cut.as_ref().zip(record.cut_ms.as_ref()))
+        .is_some_and(|(cut, cut_ms)| cut.is_cut_off[node] && is_disturbed(interval_ms, cut_ms))
+}
+
+/// Returns, for each site, the time that its uplink needs for the backlog of the cut.
+fn estimate_backlogs_ms(
+    plan: &Plan,
+    record: &Record,
+    required: &[RequiredEpisode<u32>],
+) -> Vec<i64> {
+    let layout = &plan.layout;
+    let estimate_backlog_ms = |site: usize| {
+        let kbit_s = layout.sites[site].kbit_s?;
+        let (cut, cut_ms) = plan.cut.as_ref().zip(record.cut_ms.as_ref())?;
+        let is_in_backlog = |node: usize, time_ms: i64| {
+            layout.get_site_index(node) == site && cut.is_cut_off[node] && cut_ms.contains(&time_ms)
+        };
+        let event_count: usize = (layout.get_site_nodes(site))
+            .flat_map(|node| (0..plan.get_batch_count()).map(move |batch| (node, batch)))
+            .filter(|&(node, batch)| is_in_backlog(node, plan.get_due_ms(node, batch)))
+            .map(|(node, batch)| plan.generate_events(node, batch).len())
+            .sum();
+        let episodes = required.iter().filter(|episode| {
+            (episode.sources.iter()).any(|(&node, &time_ms)| is_in_backlog(node as usize, time_ms))
+        });
+        let byte_count =
+            event_count * BACKLOG_BYTES_PER_EVENT + episodes.count() * BACKLOG_BYTES_PER_EPISODE;
+        Some(byte_count as i64 * 8 / i64::from(kbit_s))
+    };
+    (0..layout.sites.len())
+        .map(|site| estimate_backlog_ms(site).unwrap_or(0))
+        .collect()
 }
 
 /// Generates every matching event again, and pairs it with its recorded acknowledgement.
@@ -227,6 +275,7 @@ fn check_alert(
     plan: &Plan,
     oracle: &Oracle<u32>,
     outages: &Outages,
+    backlogs_ms: &[i64],
     alert: &Alert,
 ) -> anyhow::Result<Episode<u32>> {
     let rules = plan.options.workload.get_rules();
@@ -252,14 +301,24 @@ fn check_alert(
         entity,
         window: rules[rule].1.get_window(event_time_ms),
     };
-    let is_known_to_decider = |node: u32| {
-        let members = &plan.layout.members;
-        members[node as usize].site == members[decider].site
-            && [node as usize, decider].iter().all(|&member| {
-                outages
-                    .find_outage_end(member, &(detected_ms - CATCH_UP_MS..detected_ms))
-                    .is_none()
-            })
+    let is_reachable = |copy: &Delivery| {
+        let (origin, acknowledged_ms) = (copy.node as usize, copy.acknowledged_ms.unwrap_or(0));
+        let find_outage_end = |interval_ms: Range<i64>| {
+            let is_one_side = plan.layout.get_site_index(decider) == copy.site as usize
+                && (plan.cut.as_ref())
+                    .is_none_or(|cut| cut.is_cut_off[origin] == cut.is_cut_off[decider]);
+            let ends_ms = [origin, decider].map(|member| match is_one_side {
+                true => outages.find_fault_end(member, &interval_ms),
+                false => outages.find_outage_end(member, &interval_ms),
+            });
+            ends_ms.into_iter().max().flatten()
+        };
+        // P6 bounds the time for which an outage leaves a backlog.
+        let is_in_backlog = find_outage_end(acknowledged_ms..detected_ms).is_some_and(|end_ms| {
+            detected_ms < end_ms + COMPLETENESS_MS + backlogs_ms[copy.site as usize]
+        });
+        find_outage_end(detected_ms..detected_ms).is_none()
+            && !(is_in_backlog && detected_ms >= acknowledged_ms + BACKLOG_WAIT_MS)
     };
     oracle.check_alert(
         &hmesh_oracle::Alert {
@@ -268,7 +327,7 @@ fn check_alert(
             score: alert.score,
             detected_ms,
         },
-        is_known_to_decider,
+        is_reachable,
     )?;
     Ok(episode)
 }

@@ -149,8 +149,8 @@ fn each_kind_of_wrong_record_fails() {
     assert_failure("machine 0 has 0 records", |record| record.machine = 1);
 }
 
-/// Returns a record of churn in which a decoy has an alert.
-fn build_record_with_decoy_alert() -> Record {
+/// Returns a record of churn in which a decoy has an alert, `delay_ms` after its last event.
+fn build_record_with_decoy_alert(delay_ms: i64) -> Record {
     let plan = build_plan("24", "churn --duration-s 60 --churn-percent 100");
     let mut record = build_perfect_record(&plan);
     record.faults = plan.faults.clone();
@@ -169,24 +169,49 @@ fn build_record_with_decoy_alert() -> Record {
     decoy.alert.rule = correlation.name.to_owned();
     decoy.alert.entity = [("source.ip".to_owned(), entity_text)].into();
     decoy.alert.event_time = Timestamp::from_millisecond(last_event.time_ms).unwrap();
+    decoy.alert.detected_at = Timestamp::from_millisecond(last_event.time_ms + delay_ms).unwrap();
     decoy.alert.score = 0.0;
     record.alerts.push(decoy);
     record
 }
 
 #[test]
-#[should_panic(expected = "the check excuses a copy as a second source")]
 fn an_alert_on_the_events_of_one_node_fails_the_check() {
-    let report = check_records(vec![build_record_with_decoy_alert()]).unwrap();
+    let mut record = build_record_with_decoy_alert(7_000);
+    record.faults.clear();
+    let false_alerts = check_records(vec![record])
+        .unwrap()
+        .correctness
+        .false_alerts;
+    assert_eq!(false_alerts.len(), 1);
+    assert!(false_alerts[0].ends_with("is the source of all the evidence"));
+}
+
+#[test]
+fn the_deadline_of_a_late_alert_includes_the_backlog_of_its_vessel() {
+    let plan = build_plan("24", "heal --duration-s 100");
+    let mut record = build_perfect_record(&plan);
+    let cut_ms = plan.cut.as_ref().unwrap().period_ms.clone();
+    record.cut_ms = Some(cut_ms.clone());
+    let count_overdue = |delay_ms: i64| {
+        let mut record = record.clone();
+        (record.alerts.iter_mut())
+            .filter(|observed| cut_ms.contains(&observed.read_ms))
+            .for_each(|observed| observed.read_ms = cut_ms.end + delay_ms);
+        let correctness = check_records(vec![record]).unwrap().correctness;
+        correctness.overdue_alerts.len()
+    };
+    // The episodes that involve no vessel get no more time.
+    let [timely, within_backlog, late] = [30_000, 30_100, 40_000].map(count_overdue);
     assert!(
-        report.ensure_passed().is_err(),
-        "the check excuses a copy as a second source"
+        timely < within_backlog && within_backlog < late,
+        "{timely}, {within_backlog} and {late} alerts are overdue"
     );
 }
 
 #[test]
 fn optional_alerts_pass_and_are_counted_by_cause() {
-    let report = check_records(vec![build_record_with_decoy_alert()]).unwrap();
+    let report = check_records(vec![build_record_with_decoy_alert(0)]).unwrap();
     report.ensure_passed().unwrap();
     let correctness = &report.correctness;
     assert_eq!(
