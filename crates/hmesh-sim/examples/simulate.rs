@@ -5,8 +5,8 @@ use std::process::ExitCode;
 
 use clap::{Parser, ValueEnum};
 use hmesh_sim::scenarios::{
-    DEFAULT_FEATURES, Feature, generate_churn, generate_extended, generate_fleet, generate_large,
-    generate_loaded, generate_random, generate_vessel_outage,
+    Feature, generate_churn, generate_extended, generate_fleet, generate_large, generate_loaded,
+    generate_random, generate_vessel_outage,
 };
 use hmesh_sim::{Report, Scenario, TIMELY_MS, Violation, run_scenario, summarize_latencies};
 use rayon::prelude::*;
@@ -37,8 +37,11 @@ struct Arguments {
     #[arg(value_enum, default_value_t = ScenarioName::Random)]
     scenario: ScenarioName,
     /// The optional parts of the first four scenarios, comma-separated
-    #[arg(long, value_enum, num_args = 0.., value_delimiter = ',', default_values_t = DEFAULT_FEATURES.to_vec())]
+    #[arg(long, value_enum, num_args = 0.., value_delimiter = ',', default_values_t = Feature::list_all().to_vec())]
     features: Vec<Feature>,
+    /// The features to omit, comma-separated
+    #[arg(long, value_enum, value_delimiter = ',')]
+    without: Vec<Feature>,
     /// The first seed
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -159,10 +162,13 @@ fn run_seed(arguments: &Arguments, seed: u64) -> Report {
             violations.len()
         );
     }
+    if !report.violations.is_empty() {
+        println!("seed {seed} has {:?}", scenario.features);
+    }
     for sample in report
         .latencies
         .iter()
-        .filter(|sample| sample.exceeds_limit(TIMELY_MS))
+        .filter(|sample| report.violations.is_empty() && sample.exceeds_limit(TIMELY_MS))
     {
         println!("seed {seed} has a late alert: {sample:?}");
     }
@@ -170,7 +176,8 @@ fn run_seed(arguments: &Arguments, seed: u64) -> Report {
 }
 
 fn main() -> ExitCode {
-    let arguments = Arguments::parse();
+    let mut arguments = Arguments::parse();
+    (arguments.features).retain(|feature| !arguments.without.contains(feature));
     let seeds = arguments.seed..arguments.seed + arguments.count;
     let reports: Vec<Report> = seeds
         .par_bridge()

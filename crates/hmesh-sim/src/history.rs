@@ -1,5 +1,7 @@
 //! What clients observed in a run, and which faults were active. The checks read only this.
 
+use std::collections::BTreeMap;
+
 use hmesh_proto::{Alert, Position};
 
 use crate::timeline::Timeline;
@@ -60,6 +62,8 @@ pub struct History {
     pub published_ms: Option<i64>,
     /// The revocation, and when it was submitted.
     pub revocation: Option<(i64, Revocation)>,
+    /// For each invariant of `Mesh` that was broken, the first time and host.
+    pub broken_invariants: BTreeMap<&'static str, (i64, HostIndex)>,
     pub end_ms: i64,
     /// A hash of every message and its arrival time.
     pub traffic_hash: u64,

@@ -29,6 +29,8 @@ pub enum Input {
 pub struct Process {
     pub mesh: Mesh,
     pub started_ms: i64,
+    /// The number of inputs that it has handled.
+    pub step_count: u64,
     pub sync_results: mpsc::Receiver<SyncResult>,
     /// The indexes in `History::submissions` of the requests that wait for a reply. A control record has none.
     pub submissions: BTreeMap<SubmissionId, Option<usize>>,
@@ -161,6 +163,7 @@ impl Host {
         self.process = Some(Process {
             mesh,
             started_ms: now_ms,
+            step_count: 0,
             sync_results,
             submissions: BTreeMap::new(),
             deferred_inputs: vec![Input::Timeout],

@@ -3,6 +3,7 @@
 use hmesh_store::StoreOptions;
 
 use crate::network::SATELLITE_KBIT_S;
+use crate::scenarios::Feature;
 use crate::{Event, Fault, HostIndex, Topology};
 
 /// The deadline of P5 and P6, without the time that the backlog needs.
@@ -58,6 +59,8 @@ pub struct Scenario {
     pub store_options: StoreOptions,
     /// Whether the run ends with score queries at every node, which check P4 and are slow.
     pub queries_scores: bool,
+    /// The optional parts that a generator has added.
+    pub features: Vec<Feature>,
     /// The actions with their virtual times, in any order.
     pub actions: Vec<(i64, Action)>,
 }
@@ -71,6 +74,7 @@ impl Scenario {
             topology,
             store_options: StoreOptions::default(),
             queries_scores: true,
+            features: Vec::new(),
             actions: Vec::new(),
         }
     }

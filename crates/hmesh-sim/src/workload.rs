@@ -13,6 +13,9 @@ use crate::{HostIndex, Topology};
 /// The value of the `group-by` field, and the site if the entity is site-local.
 pub type Entity = (u32, Option<usize>);
 
+/// The rule of an event, and the value of its `group-by` field.
+pub type EventKey = (RuleKind, u32);
+
 /// The true Unix time at virtual time 0: 50 s before a midnight, so windows of all rules end early in a run.
 pub const EPOCH_MS: i64 = 20_826 * 86_400_000 - 50_000;
 /// The number of detection rules. Every correlation lists all of them.
@@ -279,6 +282,10 @@ impl Event {
         observations
     }
 
+    pub(crate) fn get_key(&self) -> EventKey {
+        (self.rule, self.entity)
+    }
+
     /// Returns the entity of a copy that `node` acknowledges.
     pub(crate) fn get_entity(&self, topology: &Topology, node: HostIndex) -> Entity {
         let is_local = self.rule == RuleKind::SiteLocal && topology.is_on_vessel(node);
@@ -308,6 +315,17 @@ impl Event {
 /// Returns the rule of an oracle's index.
 pub fn get_rule_kind(rule_index: usize) -> RuleKind {
     RuleKind::ALL[rule_index % RuleKind::ALL.len()]
+}
+
+/// Names the rule's version and the entity of `episode`, and the virtual time at which its window starts.
+pub fn describe_episode(episode: &Episode<Entity>) -> String {
+    let (kind, (entity, _)) = (get_rule_kind(episode.rule), episode.entity);
+    let (suffix, rule) = match episode.rule == kind as usize {
+        true => ("", kind.build_oracle_rule()),
+        false => (" (second version)", kind.build_second_oracle_rule()),
+    };
+    let start_ms = episode.window * rule.timespan_ms - EPOCH_MS;
+    format!("{kind:?}{suffix} {entity} from {start_ms} ms")
 }
 
 /// Returns what an alert id names: a new threshold keeps the ids of the rule's first version.

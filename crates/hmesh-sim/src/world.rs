@@ -25,6 +25,9 @@ const QUERY_STRIDE: usize = 32;
 /// Counted over all nodes that are asked. Only the scanner of the 6,000-node fleet exceeds it.
 const MAX_QUERIES_PER_KEY: usize = 6400;
 
+/// The invariants of the logs are the costly ones, so they are checked after every so many steps.
+const LOG_CHECK_STRIDE: u64 = 32;
+
 enum WorldEvent {
     Boot(HostIndex),
     /// These hold an index in `Scenario::actions`.
@@ -372,6 +375,10 @@ impl<'a> World<'a> {
             }
         }
         mesh.handle_verdicts_committed();
+        process.step_count += 1;
+        if let Err(invariant) = mesh.check_invariants(process.step_count % LOG_CHECK_STRIDE == 0) {
+            (history.broken_invariants.entry(invariant)).or_insert((self.now_ms, index));
+        }
         // Like a real timer, the simulated one has a resolution of 1 ms.
         let timer_ms = mesh
             .poll_timeout()

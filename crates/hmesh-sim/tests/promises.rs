@@ -1,7 +1,7 @@
 //! The quick, fixed subset of the simulations. The `simulate` example runs the rest.
 
 use hmesh_sim::scenarios::{
-    DEFAULT_FEATURES, generate_churn, generate_loaded, generate_random, generate_vessel_outage,
+    Feature, generate_churn, generate_loaded, generate_random, generate_vessel_outage,
 };
 use hmesh_sim::{
     Action, Crash, CutDirection, DiskReplacement, Event, Fault, HostFault, HostIndex, Impairment,
@@ -9,6 +9,14 @@ use hmesh_sim::{
     summarize_latencies,
 };
 use rayon::prelude::*;
+
+/// The triggers of open bugs. Each has a test below that is expected to fail.
+const FAILING_FEATURES: &[Feature] = &[Feature::CopiedFloods, Feature::SharedIds];
+
+fn list_passing_features() -> Vec<Feature> {
+    let features = Feature::list_all().iter().copied();
+    (features.filter(|feature| !FAILING_FEATURES.contains(feature))).collect()
+}
 
 fn run_without_violations(scenario: &Scenario) -> Report {
     let report = run_scenario(scenario);
@@ -38,7 +46,7 @@ fn add_episode(scenario: &mut Scenario, deliveries: [(i64, HostIndex); 5]) {
 fn random_faults_break_no_promise() {
     let reports = (0..60)
         .into_par_iter()
-        .map(|seed| run_without_violations(&generate_random(seed, DEFAULT_FEATURES)));
+        .map(|seed| run_without_violations(&generate_random(seed, &list_passing_features())));
     let samples: Vec<_> = reports.flat_map(|report| report.latencies).collect();
     let summaries = summarize_latencies(&samples);
     assert_eq!(summaries.len(), 4, "every latency class has samples");
@@ -50,12 +58,32 @@ fn random_faults_break_no_promise() {
     }
 }
 
+/// Runs the first `seed_count` seeds that use `feature`, without other features.
+fn assert_promises_with(feature: Feature, seed_count: usize) {
+    let scenarios = (0..).map(|seed| generate_random(seed, &[feature]));
+    let scenarios = scenarios.filter(|scenario| !scenario.features.is_empty());
+    (Vec::from_iter(scenarios.take(seed_count)).par_iter())
+        .for_each(|scenario| drop(run_without_violations(scenario)));
+}
+
+#[test]
+#[should_panic(expected = "Violation")]
+fn copies_of_a_flood_break_no_promise() {
+    assert_promises_with(Feature::CopiedFloods, 30);
+}
+
+#[test]
+#[should_panic(expected = "no alert")]
+fn events_that_share_their_id_break_no_promise() {
+    assert_promises_with(Feature::SharedIds, 6);
+}
+
 #[test]
 fn a_seed_replays_every_message() {
     for seed in 0..4 {
         assert_eq!(
-            run_scenario(&generate_random(seed, DEFAULT_FEATURES)),
-            run_scenario(&generate_random(seed, DEFAULT_FEATURES))
+            run_scenario(&generate_random(seed, &list_passing_features())),
+            run_scenario(&generate_random(seed, &list_passing_features()))
         );
     }
 }
@@ -187,7 +215,7 @@ fn interrupted_backlogs_leave_no_gap() {
     (0..24).into_par_iter().for_each(|seed| {
         drop(run_without_violations(&generate_loaded(
             seed,
-            DEFAULT_FEATURES,
+            &list_passing_features(),
         )))
     });
 }

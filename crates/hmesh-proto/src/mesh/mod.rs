@@ -3,6 +3,7 @@
 mod bulk;
 mod dispatch;
 mod inputs;
+mod invariants;
 mod queries;
 mod scores;
 mod signals;

@@ -7,7 +7,9 @@ use hmesh_oracle::{Episode, Oracle, RequiredEpisode};
 use super::survival::may_need_corrupt_chunk;
 use super::{Run, build_oracle, iter_copies};
 use crate::RuleKind;
-use crate::workload::{EPOCH_MS, Entity, get_identity, get_rule_kind, parse_episode};
+use crate::workload::{
+    EPOCH_MS, Entity, describe_episode, get_identity, get_rule_kind, parse_episode,
+};
 
 pub fn find_violations(run: &Run) -> Vec<String> {
     // Without a shore site, each vessel is on its own, and its nodes must list its episodes.
@@ -29,21 +31,17 @@ pub fn find_violations(run: &Run) -> Vec<String> {
         )
     };
     let required = scopes.into_iter().flat_map(|nodes| {
-        let submissions = run
-            .history
-            .submissions
-            .iter()
-            .zip(&run.survivals)
-            .filter(|(submission, _)| nodes.contains(&submission.host));
-        let copies = submissions.flat_map(|(submission, &survives)| {
+        let submissions = (run.history.submissions.iter().enumerate())
+            .filter(|(_, submission)| nodes.contains(&submission.host));
+        let copies = submissions.flat_map(|(submission_index, submission)| {
             // What a flooded node withholds is on its own disk alone.
             let is_origin_lost =
                 run.history
                     .is_disk_lost(submission.host, submission.sent_ms, i64::MAX);
-            iter_copies(submission, survives)
+            iter_copies(submission, run.survivals[submission_index])
                 .enumerate()
                 .map(move |(index, mut copy)| {
-                    if is_origin_lost && run.is_flooded(copy.host, &copy.event)
+                    if is_origin_lost && run.may_be_withheld(submission_index, copy.event.get_key())
                         || may_need_corrupt_chunk(run.topology, run.history, submission, index)
                     {
                         copy.acknowledged_ms = None;
@@ -58,7 +56,17 @@ pub fn find_violations(run: &Run) -> Vec<String> {
     });
     required
         .filter(|required| !listed.contains(&get_identity(required.episode)))
-        .map(|required| format!("no alert for {required:?}"))
+        .map(|required| {
+            format!(
+                "no alert for {} at {} ms, completed at {} ms by {:?}; withheld: {}, only by node: {}",
+                describe_episode(&required.episode),
+                required.event_time_ms - EPOCH_MS,
+                required.completed_ms,
+                required.sources,
+                required.needs_withheld_events,
+                required.is_only_by_node
+            )
+        })
         .collect()
 }
 

@@ -4,8 +4,6 @@
 //! it must include all surviving events of its site. A node may refuse the query at `end_ms`, but
 //! not the retry.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use super::survival::may_need_corrupt_chunk;
 use super::{Run, build_oracle, iter_copies};
 use crate::history::ScoreReply;
@@ -18,8 +16,7 @@ const NOTICE_MS: i64 = 30_000;
 
 pub fn find_violations(run: &Run) -> Vec<String> {
     let mut violations = Vec::new();
-    let mut submissions_by_key = BTreeMap::<_, BTreeSet<usize>>::new();
-    for (index, submission) in run.history.submissions.iter().enumerate() {
+    for submission in &run.history.submissions {
         let (host, sent_ms) = (submission.host, submission.sent_ms);
         let deadline_ms = sent_ms + ACKNOWLEDGEMENT_MS;
         let is_healthy = run
@@ -48,12 +45,6 @@ pub fn find_violations(run: &Run) -> Vec<String> {
                 submission.acknowledged_ms
             ));
         }
-        for event in &submission.events {
-            submissions_by_key
-                .entry((event.rule, event.entity))
-                .or_default()
-                .insert(index);
-        }
     }
     let replies = run.history.scores.iter();
     for reply in replies.filter(|reply| !run.history.is_void(reply.host, reply.time_ms)) {
@@ -63,10 +54,7 @@ pub fn find_violations(run: &Run) -> Vec<String> {
             event,
             score,
         } = *reply;
-        let indexes = submissions_by_key
-            .entry((event.rule, event.entity))
-            .or_default();
-        let (lowest, highest) = compute_score_bounds(run, reply, indexes);
+        let (lowest, highest) = compute_score_bounds(run, reply);
         let is_valid = match score {
             Some(score) => (lowest..=highest).contains(&score),
             None => time_ms <= run.history.end_ms,
@@ -78,9 +66,8 @@ pub fn find_violations(run: &Run) -> Vec<String> {
     violations
 }
 
-/// Returns the scores of the events that `reply` must count and may count. `indexes` are the
-/// submissions that contain its key.
-fn compute_score_bounds(run: &Run, reply: &ScoreReply, indexes: &BTreeSet<usize>) -> (f64, f64) {
+/// Returns the scores of the events that `reply` must count and may count.
+fn compute_score_bounds(run: &Run, reply: &ScoreReply) -> (f64, f64) {
     let ScoreReply {
         host,
         time_ms,
@@ -88,7 +75,7 @@ fn compute_score_bounds(run: &Run, reply: &ScoreReply, indexes: &BTreeSet<usize>
         ..
     } = *reply;
     let mut copies = Vec::new();
-    for &index in indexes {
+    for index in run.iter_submissions(event.get_key()) {
         let submission = &run.history.submissions[index];
         if submission.sent_ms <= time_ms && run.topology.get_peers(host).contains(&submission.host)
         {
@@ -100,7 +87,7 @@ fn compute_score_bounds(run: &Run, reply: &ScoreReply, indexes: &BTreeSet<usize>
             let is_required =
                 is_on_own_disk || (time_ms >= run.history.end_ms && run.survivals[index]);
             for (event_index, mut copy) in iter_copies(submission, is_required).enumerate() {
-                if (copy.event.rule, copy.event.entity) != (event.rule, event.entity) {
+                if copy.event.get_key() != event.get_key() {
                     continue;
                 }
                 if !is_on_own_disk

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use hmesh_oracle::{Episode, Oracle, RequiredEpisode};
 
+use super::connectivity::find_route_end_ms;
 use crate::history::{History, ServedAlert};
 use crate::workload::{EPOCH_MS, Entity, get_rule_kind, parse_episode};
 use crate::{HostIndex, RuleKind, Topology};
@@ -142,26 +143,8 @@ fn measure_latency(
     let is_one_site = sources
         .iter()
         .all(|source| topology.get_peers(first_source).contains(source));
-    let is_routed = |node: &HostIndex| !topology.unrouted_nodes.contains(node);
-    // A site is promptly connected while its live nodes with a route are not outnumbered.
-    let find_route_end_ms = |&source: &HostIndex| {
-        let peers = topology.get_peers(source);
-        let routed = peers.clone().filter(is_routed);
-        let mut ends_ms = Vec::from_iter(routed.map(|node| find_disconnection_ms(node, first_ms)));
-        ends_ms.sort_unstable();
-        let rank = (peers.len() - ends_ms.len()).saturating_sub(1);
-        ends_ms.into_iter().nth_back(rank).unwrap_or(i64::MIN)
-    };
-    // Sites and the console are connected through a shore node that they can dial.
-    let relay_end_ms = (topology.get_shore_nodes().filter(is_routed))
-        .filter(|&node| topology.has_inbound_port(node))
-        .map(|node| find_disconnection_ms(node, first_ms))
-        .max()
-        .unwrap_or(i64::MIN);
-    let relay_end_ms = sources
-        .iter()
-        .map(find_route_end_ms)
-        .fold(relay_end_ms, i64::min);
+    let hosts = [&[first_source], &sources[..]].concat();
+    let relay_end_ms = find_route_end_ms(topology, &history.timeline, &hosts, first_ms);
     let source_ends = sources
         .iter()
         .map(|&source| find_disconnection_ms(source, first_ms));

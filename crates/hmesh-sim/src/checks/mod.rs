@@ -2,6 +2,7 @@
 
 mod authentic;
 mod complete;
+mod connectivity;
 mod durable;
 mod exactly_once;
 mod latency;
@@ -17,7 +18,7 @@ use hmesh_oracle::{Episode, Oracle};
 pub use latency::{LatencyClass, LatencySample, TIMELY_MS, summarize_latencies};
 
 use crate::history::{History, ServedAlert, Submission};
-use crate::workload::{EPOCH_MS, Entity, parse_episode};
+use crate::workload::{EPOCH_MS, Entity, EventKey, parse_episode};
 use crate::{Event, HostIndex, RuleKind, Scenario, Topology};
 
 /// A node with more events of one key may withhold some, and scores are then only lower bounds.
@@ -59,13 +60,21 @@ struct Run<'a> {
     /// For each submission, whether P4 promises that it survives the run.
     survivals: Vec<bool>,
     latencies: Vec<LatencySample>,
-    /// The number of events sent, by node, rule and entity.
-    event_counts: BTreeMap<(HostIndex, RuleKind, u32), usize>,
+    /// For each key, the indexes of the submissions that have it, each with the number of distinct
+    /// events of that key that its node had been sent by then.
+    event_counts: BTreeMap<EventKey, BTreeMap<usize, usize>>,
 }
 
 impl Run<'_> {
-    fn is_flooded(&self, host: HostIndex, event: &Event) -> bool {
-        self.event_counts.get(&(host, event.rule, event.entity)) > Some(&FLOOD_EVENT_COUNT)
+    /// Iterates over the indexes of the submissions with an event of `key`.
+    fn iter_submissions(&self, key: EventKey) -> impl Iterator<Item = usize> + Clone {
+        let counts = self.event_counts.get(&key).into_iter().flatten();
+        counts.map(|(index, _)| *index)
+    }
+
+    /// Whether the node may have kept the events of `key` in a submission on its own disk alone.
+    fn may_be_withheld(&self, submission_index: usize, key: EventKey) -> bool {
+        self.event_counts[&key][&submission_index] > FLOOD_EVENT_COUNT
     }
 
     /// Iterates over the first appearance of each verdict.
@@ -131,6 +140,19 @@ fn iter_copies(submission: &Submission, is_required: bool) -> impl Iterator<Item
     })
 }
 
+fn count_events(history: &History) -> BTreeMap<EventKey, BTreeMap<usize, usize>> {
+    let mut received = BTreeMap::<_, BTreeSet<_>>::new();
+    let mut counts = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for (index, submission) in history.submissions.iter().enumerate() {
+        for event in &submission.events {
+            let events = (received.entry((submission.host, event.get_key()))).or_default();
+            events.insert(event);
+            (counts.entry(event.get_key()).or_default()).insert(index, events.len());
+        }
+    }
+    counts
+}
+
 pub(crate) fn check_history(scenario: &Scenario, history: &History) -> Report {
     let topology = &scenario.topology;
     let oracle = build_oracle(
@@ -140,18 +162,8 @@ pub(crate) fn check_history(scenario: &Scenario, history: &History) -> Report {
             .iter()
             .flat_map(|submission| iter_copies(submission, true)),
     );
-    let mut event_counts = BTreeMap::new();
-    for EventCopy { event, host, .. } in history
-        .submissions
-        .iter()
-        .flat_map(|submission| iter_copies(submission, true))
-    {
-        *event_counts
-            .entry((host, event.rule, event.entity))
-            .or_default() += 1;
-    }
     let run = Run {
-        event_counts,
+        event_counts: count_events(history),
         topology,
         history,
         console_episodes: history
@@ -166,7 +178,10 @@ pub(crate) fn check_history(scenario: &Scenario, history: &History) -> Report {
         latencies: latency::measure_latencies(topology, history, &oracle),
         oracle,
     };
+    let broken_invariants = (history.broken_invariants.iter())
+        .map(|(invariant, (time_ms, host))| format!("host {host} at {time_ms} ms: {invariant}"));
     let results = [
+        ("an invariant", broken_invariants.collect()),
         ("P1", no_false_alert::find_violations(&run)),
         ("P2", timely::find_violations(&run)),
         ("P3", no_stale_view::find_violations(&run)),

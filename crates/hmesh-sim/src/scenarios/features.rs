@@ -6,6 +6,7 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::streams::{add_attack_with_shared_id, add_copied_stream};
 use super::traffic::{add_attack, add_attacks, add_distinct_entities, add_flood};
 use super::{DAY_MS, HOUR_MS, choose_one};
 use crate::workload::{STEP_COUNT, STEPS};
@@ -59,35 +60,44 @@ pub enum Feature {
     DiskBudgets,
     /// A vessel returns with a backlog that is long enough to be outlined
     Backlog,
+    /// Two collectors, in one site or two, get one host's events, at once or as a replay
+    CopiedStreams,
+    /// Such streams are floods
+    CopiedFloods,
+    /// Events share their `event.id`, host and time, and differ in a counted value
+    SharedIds,
 }
 
-/// The features of `cargo test`, and of `simulate` without `--features`.
-pub const DEFAULT_FEATURES: &[Feature] = &[
-    Feature::Firewalls,
-    Feature::DialOut,
-    Feature::NoRoute,
-    Feature::FullDisk,
-    Feature::CompositeRules,
-    Feature::Publication,
-    Feature::Floods,
-    Feature::Hosts,
-    Feature::Redundancy,
-    Feature::Overlaps,
-    Feature::OldEvents,
-    Feature::DiskBudgets,
-    Feature::Revocation,
-    Feature::Backlog,
-];
+impl Feature {
+    /// Returns every feature.
+    pub fn list_all() -> &'static [Feature] {
+        <Feature as clap::ValueEnum>::value_variants()
+    }
+}
+
+/// Returns the rules that the runs with `features` attack.
+fn list_rules(features: &[Feature]) -> Vec<RuleKind> {
+    let mut rules = RuleKind::BASIC.to_vec();
+    if features.contains(&Feature::CompositeRules) {
+        rules.extend(COMPOSITE_RULES);
+    }
+    if features.contains(&Feature::Publication) {
+        rules.extend(RuleKind::CHANGED);
+    }
+    rules
+}
 
 /// Adds a random subset of `features` to `scenario`, whose faults end at `end_ms`. Each has its own
 /// random numbers, so disabling one leaves the others as they were.
 pub fn add_features(scenario: &mut Scenario, features: &[Feature], end_ms: i64) {
-    for &feature in <Feature as clap::ValueEnum>::value_variants() {
+    let rules = list_rules(features);
+    for &feature in Feature::list_all() {
         let rng = &mut ChaCha8Rng::seed_from_u64(scenario.seed);
         rng.set_stream(1 + feature as u64);
         if !features.contains(&feature) || !rng.random_bool(FEATURE_PROBABILITY) {
             continue;
         }
+        scenario.features.push(feature);
         match feature {
             Feature::Firewalls => add_firewalls(&mut scenario.topology, rng),
             Feature::DialOut => close_sites(&mut scenario.topology, rng),
@@ -95,14 +105,7 @@ pub fn add_features(scenario: &mut Scenario, features: &[Feature], end_ms: i64) 
             Feature::CompositeRules => add_attacks(scenario, rng, &COMPOSITE_RULES, 20, 0..end_ms),
             Feature::Publication => add_publication(scenario, rng, end_ms),
             Feature::Floods => {
-                let mut rules = RuleKind::BASIC.to_vec();
-                if features.contains(&Feature::CompositeRules) {
-                    rules.extend(COMPOSITE_RULES);
-                }
-                if features.contains(&Feature::Publication) {
-                    rules.extend(RuleKind::CHANGED);
-                }
-                for rule in rules.into_iter().choose_multiple(rng, 2) {
+                for rule in rules.iter().copied().choose_multiple(rng, 2) {
                     let start_ms = rng.random_range(0..end_ms / 2);
                     add_flood(scenario, rng, rule, start_ms..end_ms);
                 }
@@ -114,6 +117,20 @@ pub fn add_features(scenario: &mut Scenario, features: &[Feature], end_ms: i64) 
                 add_backlog(scenario, rng, end_ms)
             }
             Feature::Backlog => {}
+            Feature::CopiedStreams | Feature::CopiedFloods => {
+                let (stream_count, event_counts) = match feature {
+                    Feature::CopiedStreams => (8, [5, 8, 40]),
+                    _ => (3, [70, 150, 400]),
+                };
+                for _ in 0..stream_count {
+                    let (rule, count) = (choose_one(rng, &rules), choose_one(rng, &event_counts));
+                    let nodes = scenario.topology.get_nodes();
+                    add_copied_stream(scenario, rng, rule, count, nodes, 0..end_ms);
+                }
+            }
+            Feature::SharedIds => {
+                (0..4).for_each(|_| add_attack_with_shared_id(scenario, rng, 0..end_ms))
+            }
             Feature::Overlaps => add_overlaps(scenario, rng),
             Feature::Hosts => assign_hosts(scenario, rng),
             Feature::Redundancy => add_redundant_collectors(scenario, rng),

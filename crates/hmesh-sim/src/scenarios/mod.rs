@@ -5,9 +5,10 @@ mod features;
 mod fleet;
 mod long;
 mod random;
+mod streams;
 mod traffic;
 
-pub use features::{DEFAULT_FEATURES, Feature};
+pub use features::Feature;
 pub use fleet::generate_fleet;
 pub use long::{generate_churn, generate_vessel_outage};
 pub use random::{generate_extended, generate_large, generate_loaded, generate_random};

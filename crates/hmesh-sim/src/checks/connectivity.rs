@@ -1,0 +1,46 @@
+//! For how long hosts count as connected, also through other sites.
+
+use crate::timeline::Timeline;
+use crate::{HostIndex, Topology};
+
+/// Returns until when the sites of `hosts` reach a shore node that others can dial,
+/// without interruption since `start_ms`. `hosts` is not empty.
+pub fn find_route_end_ms(
+    topology: &Topology,
+    timeline: &Timeline,
+    hosts: &[HostIndex],
+    start_ms: i64,
+) -> i64 {
+    let find_disconnection_ms = |host| timeline.find_disconnection_ms(hosts[0], host, start_ms);
+    let is_routed = |node: &HostIndex| !topology.unrouted_nodes.contains(node);
+    // A site is promptly connected while its live nodes with a route are not outnumbered.
+    let find_site_end_ms = |&host: &HostIndex| {
+        let peers = topology.get_peers(host);
+        let mut ends_ms =
+            Vec::from_iter(peers.clone().filter(is_routed).map(find_disconnection_ms));
+        ends_ms.sort_unstable();
+        let rank = (peers.len() - ends_ms.len()).saturating_sub(1);
+        ends_ms.into_iter().nth_back(rank).unwrap_or(i64::MIN)
+    };
+    // Sites and the console are connected through a shore node that they can dial.
+    let relay_end_ms = (topology.get_shore_nodes().filter(is_routed))
+        .filter(|&node| topology.has_inbound_port(node))
+        .map(find_disconnection_ms)
+        .max()
+        .unwrap_or(i64::MIN);
+    (hosts.iter().map(find_site_end_ms)).fold(relay_end_ms, i64::min)
+}
+
+/// Returns until when two nodes count as connected without interruption since `start_ms`.
+pub fn find_connection_end_ms(
+    topology: &Topology,
+    timeline: &Timeline,
+    nodes: [HostIndex; 2],
+    start_ms: i64,
+) -> i64 {
+    let end_ms = timeline.find_disconnection_ms(nodes[0], nodes[1], start_ms);
+    if topology.get_peers(nodes[0]).contains(&nodes[1]) {
+        return end_ms;
+    }
+    end_ms.min(find_route_end_ms(topology, timeline, &nodes, start_ms))
+}
