@@ -18,6 +18,7 @@ mod retained_commands;
 mod rules;
 mod send;
 mod server;
+mod source;
 mod status;
 mod verify;
 

@@ -6,11 +6,12 @@ use std::{
 };
 
 use anyhow::Context;
-use hmesh_event::{Parser, ParserOptions, TimeZone, UnrecognisedCounts};
+use hmesh_event::{DeclaredHost, Parser, ParserOptions, TimeZone, UnrecognisedCounts};
 use indicatif::ProgressBar;
 
 use super::alerts::format_json;
 use super::log_file::open_lines;
+use super::source::FormatArguments;
 
 /// The arguments of `hmesh parse`.
 #[derive(clap::Args)]
@@ -20,6 +21,11 @@ pub struct Arguments {
     /// The IANA time zone of timestamps that state none
     #[arg(long, default_value = "UTC", value_parser = TimeZone::get)]
     time_zone: TimeZone,
+    /// The machine that wrote the lines, or * if each line names it
+    #[arg(long)]
+    host: Option<DeclaredHost>,
+    #[command(flatten)]
+    formats: FormatArguments,
 }
 
 /// Prints each event to standard output, and each rejected line's reason to standard error.
@@ -30,13 +36,21 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
 }
 
-fn print_events(Arguments { file, time_zone }: &Arguments) -> io::Result<()> {
+fn print_events(
+    Arguments {
+        file,
+        time_zone,
+        host,
+        formats,
+    }: &Arguments,
+) -> io::Result<()> {
     let mut lines = open_lines(file, &ProgressBar::hidden())?;
     let mut output = BufWriter::new(io::stdout().lock());
     let mut parser = Parser::new(ParserOptions {
         time_zone: time_zone.clone(),
         ..ParserOptions::default()
     });
+    parser.set_settings(formats.build_settings(file, host.clone()));
     let now_ms = jiff::Timestamp::now().as_millisecond();
     let (mut has_events, mut has_errors) = (false, false);
     let mut unrecognised_counts = UnrecognisedCounts::default();

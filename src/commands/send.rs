@@ -1,11 +1,15 @@
 //! `hmesh send`: replays log files to a node over HTTP.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use hmesh_console::{ApiClient, StatusError};
-use hmesh_event::{MAX_LINE_BYTES, ParseError, Parser, ParserOptions, TimeZone};
+use hmesh_event::{
+    DeclaredHost, Format, MAX_LINE_BYTES, ParseError, Parser, ParserOptions, SourceSettings,
+    TimeZone,
+};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use jiff::{SignedDuration, Timestamp};
 use reqwest::{Method, StatusCode};
@@ -41,6 +45,12 @@ pub struct Arguments {
     /// The IANA time zone of timestamps that state none [default: the node's; UTC with a shift]
     #[arg(long, value_parser = TimeZone::get)]
     time_zone: Option<TimeZone>,
+    /// The machine that wrote the lines, or * if each line names it
+    #[arg(long)]
+    host: Option<DeclaredHost>,
+    /// The format of every line, such as web_access, cef or json
+    #[arg(long, default_value_t)]
+    format: Format,
     #[command(flatten)]
     server: ServerArguments,
 }
@@ -52,6 +62,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         shift,
         mut shift_by,
         mut time_zone,
+        host,
+        format,
         server,
     } = arguments;
     let mut total_bytes = 0;
@@ -74,7 +86,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         let time_zone = time_zone.get_or_insert(TimeZone::UTC);
         if shift {
             progress.set_message("scanning");
-            let duration = compute_shift(&files, time_zone, &progress)?;
+            let duration = compute_shift(&files, time_zone, format, &progress)?;
             progress
                 .suspend(|| eprintln!("to send the same events again, pass --shift-by {duration}"));
             progress.reset();
@@ -84,6 +96,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut query =
         Vec::from_iter(shift_by.map(|duration| ("shift_ms", duration.as_millis().to_string())));
     query.extend(time_zone.map(|zone| ("time_zone", zone.iana_name().unwrap_or("UTC").to_owned())));
+    query.extend(host.map(|host| ("host", host.into())));
+    query.extend((format != Format::Auto).then(|| ("format", format.to_string())));
     progress.set_message("sending");
     server.run_with_client(async |client| {
         let mut sender = Sender {
@@ -120,16 +134,17 @@ fn describe_read_error(path: &Path) -> String {
 fn compute_shift(
     files: &[PathBuf],
     time_zone: &TimeZone,
+    format: Format,
     progress: &ProgressBar,
 ) -> anyhow::Result<SignedDuration> {
     let now_ms = Timestamp::now().as_millisecond();
-    let (oldest_ms, mut newest_ms) = find_time_range(files, time_zone, now_ms, progress)?;
+    let (oldest_ms, mut newest_ms) = find_time_range(files, time_zone, format, now_ms, progress)?;
     // A log without years that spans the limit of the year's inference is split in two. Seen from
     // half a year earlier, it is contiguous.
     if newest_ms - oldest_ms > HALF_YEAR_MS {
         progress.reset();
         let (other_oldest_ms, other_newest_ms) =
-            find_time_range(files, time_zone, now_ms - HALF_YEAR_MS, progress)?;
+            find_time_range(files, time_zone, format, now_ms - HALF_YEAR_MS, progress)?;
         if other_newest_ms - other_oldest_ms < newest_ms - oldest_ms {
             newest_ms = other_newest_ms;
         }
@@ -143,6 +158,7 @@ fn compute_shift(
 fn find_time_range(
     files: &[PathBuf],
     time_zone: &TimeZone,
+    format: Format,
     now_ms: i64,
     progress: &ProgressBar,
 ) -> anyhow::Result<(i64, i64)> {
@@ -152,6 +168,10 @@ fn find_time_range(
             time_zone: time_zone.clone(),
             ..ParserOptions::default()
         });
+        parser.set_settings(Arc::new(SourceSettings {
+            format,
+            ..SourceSettings::default()
+        }));
         let mut lines = open_lines(path, progress).with_context(|| describe_read_error(path))?;
         while let Some((_, line)) = lines
             .read_line()

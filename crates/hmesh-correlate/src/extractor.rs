@@ -90,7 +90,9 @@ impl Extractor {
     /// Appends one observation for each repeat of `event`, if it has a time and matches a detection
     /// rule that a correlation lists.
     pub fn extract_observations(&mut self, event: &Event<'_>, output: &mut Vec<Observation>) {
-        let Some(time_ms) = event.time_ms else { return };
+        let (Some(time_ms), None) = (event.time_ms, event.get_blocked_source()) else {
+            return;
+        };
         let collected = event.with_collector(Collector {
             site_name: &self.site_name,
             is_satellite: self.is_satellite,
@@ -138,6 +140,9 @@ impl Extractor {
         }
         observation.detections.sort_unstable();
         observation.fields.sort_by_key(|field| field.tag);
+        if event.has_declared_host {
+            observation.declare_host();
+        }
         let is_oversized = observation.get_size_bytes() > MAX_OBSERVATION_BYTES;
         self.capped_event_count +=
             u64::from(is_oversized || self.has_surplus_combinations(&observation));

@@ -53,3 +53,17 @@ pub enum TimeError {
     #[error("timestamp is older than the retention period of {:.1} days", *.0 as f64 / 8.64e7)]
     TooOld(i64),
 }
+
+/// Why a value of `host`, `format` or `formats` is refused.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum SettingError {
+    /// The host is an address, or no name at all.
+    #[error("invalid host {0:?}: expected a host name, which is no address, or \"*\"")]
+    Host(String),
+    /// No format has this name.
+    #[error("invalid format: {0}")]
+    Format(serde::de::value::Error),
+    /// This key of `formats` is no glob pattern, for this reason.
+    #[error("invalid pattern {0:?} in formats: {1}")]
+    Pattern(String, &'static str),
+}

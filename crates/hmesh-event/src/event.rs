@@ -71,6 +71,9 @@ pub struct Event<'a> {
     pub repeat_count: u32,
     /// Whether the line states more events than [`crate::MAX_REPEAT_COUNT`].
     pub exceeds_repeat_limit: bool,
+    /// Whether the input declares that `host.name` is the machine that wrote the line.
+    pub has_declared_host: bool,
+    pub(crate) blocked_source: Option<&'a str>,
     pub(crate) is_repeat_summary: bool,
     pub(crate) log_key: u64,
     pub(crate) position: Option<LogPosition>,
@@ -285,6 +288,13 @@ impl<'a> Event<'a> {
     #[inline]
     pub fn get_unrecognised_program(&self) -> Option<&'a str> {
         self.unrecognised_program
+    }
+
+    /// Returns the host, path or tag of the line's source if that has had an entry of nginx's error
+    /// log. A client may have written such a line, so it is not parsed and gives no evidence.
+    #[inline]
+    pub fn get_blocked_source(&self) -> Option<&'a str> {
+        self.blocked_source
     }
 
     /// Returns the event's time if it is at most 24 h after `now_ms` and at most `retention_ms`

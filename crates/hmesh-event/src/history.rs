@@ -1,11 +1,12 @@
 //! What other lines say about a line that is ambiguous by itself.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::{cell::RefCell, collections::BTreeSet, sync::Arc};
 
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::formats::{dns::RecentLookups, nginx_entries::RecentEntries, zeek};
+use crate::formats::{dns::RecentLookups, zeek};
 use crate::repeats::RecentLines;
 
 /// A [`KeySet`] is cleared when it reaches this size.
@@ -17,23 +18,29 @@ const MAX_LAST_LINE_BYTES: usize = 1024;
 
 /// A bounded set of tuples of strings.
 #[derive(Default)]
-pub(crate) struct KeySet(Mutex<BTreeSet<u64>>);
+pub(crate) struct KeySet {
+    hashes: Mutex<BTreeSet<u64>>,
+    /// Read for each line, without the lock.
+    has_keys: AtomicBool,
+}
 
 impl KeySet {
     pub fn insert(&self, key: &[&str]) {
-        let mut hashes = self.0.lock();
+        let mut hashes = self.hashes.lock();
         if hashes.len() == MAX_KEY_COUNT {
             hashes.clear();
         }
         hashes.insert(hash_key(key));
+        self.has_keys.store(true, Ordering::Relaxed);
     }
 
     pub fn contains(&self, key: &[&str]) -> bool {
-        self.0.lock().contains(&hash_key(key))
+        self.hashes.lock().contains(&hash_key(key))
     }
 
+    #[inline]
     pub fn is_empty(&self) -> bool {
-        self.0.lock().is_empty()
+        !self.has_keys.load(Ordering::Relaxed)
     }
 }
 
@@ -60,6 +67,8 @@ pub struct SharedHistory {
     pub(crate) sshd_hosts: KeySet,
     /// The hosts on which a failure of sudo has been counted from PAM's line.
     pub(crate) sudo_pam_hosts: KeySet,
+    /// The files and tags that have had an entry of nginx's error log.
+    pub(crate) error_logs: KeySet,
     pub(crate) zeek_headers: Mutex<zeek::SharedHeaders>,
 }
 
@@ -91,7 +100,8 @@ pub(crate) struct StreamState {
     /// The queries that BIND has logged as refused.
     pub refused_queries: KeySet,
     pub bind_lookups: RecentLookups,
-    pub nginx_entries: RecentEntries,
+    /// The sources without a path or tag that have had an entry of nginx's error log.
+    pub error_logs: KeySet,
     pub recent_lines: RecentLines,
     /// Identifies the sender of the current line, in a stream that has several.
     pub sender: u64,
@@ -105,12 +115,12 @@ impl StreamState {
             zeek_schema,
             refused_queries,
             bind_lookups,
-            nginx_entries,
+            error_logs,
             recent_lines,
             sender,
             last_lines,
         } = self;
-        (*zeek_schema, *refused_queries, *nginx_entries) = Default::default();
+        (*zeek_schema, *refused_queries, *error_logs) = Default::default();
         bind_lookups.clear();
         recent_lines.clear();
         *sender = 0;

@@ -6,16 +6,19 @@ use std::sync::Arc;
 use bumpalo::Bump;
 
 use crate::{
-    Event, MAX_JSON_DEPTH, MAX_LINE_BYTES, MAX_REPEAT_COUNT, ParseError, TimeZone,
+    CanonicalValue, DeclaredHost, Event, Format, MAX_JSON_DEPTH, MAX_LINE_BYTES, MAX_REPEAT_COUNT,
+    ParseError, SourceSettings, TimeZone,
+    entity::canonicalize_host,
     fingerprint::{Content, OccurrenceCounter},
     formats::{
         self,
-        nginx_entries::{Source, is_entry_continuation},
+        error_log::{Source, block_line},
         web, zeek,
     },
     history::{History, SharedHistory},
     json::LayoutCache,
     record::Record,
+    settings::FormatSelection,
     text::skip_prefix,
     time::{TimeParser, floor_to_second},
 };
@@ -54,6 +57,9 @@ pub struct Parser {
     layouts: LayoutCache,
     time_parser: TimeParser,
     history: History,
+    settings: Arc<SourceSettings>,
+    /// The entry of `settings.formats` for `settings.file_path`.
+    file_format: Option<Format>,
     is_file: bool,
     /// Whether this file has had an access line that starts with a virtual host, which clients choose.
     has_virtual_hosts: bool,
@@ -76,6 +82,8 @@ impl Parser {
             layouts: LayoutCache::default(),
             time_parser,
             history: History::default(),
+            settings: Arc::default(),
+            file_format: None,
             is_file: options.count_equal_lines,
             has_virtual_hosts: false,
             occurrence_counter: options.count_equal_lines.then(RefCell::default),
@@ -85,6 +93,12 @@ impl Parser {
     /// Makes the parser use and update `shared` instead of a history of its own.
     pub fn set_shared_history(&mut self, shared: Arc<SharedHistory>) {
         self.history.shared = shared;
+    }
+
+    /// Sets the declared host and formats of later lines.
+    pub fn set_settings(&mut self, settings: Arc<SourceSettings>) {
+        let path = settings.file_path.as_deref().unwrap_or("");
+        (self.file_format, self.settings) = (settings.formats.find_format(path), settings);
     }
 
     /// Identifies the sender of the next lines, in a stream that has several.
@@ -154,12 +168,8 @@ impl Parser {
         }
         self.arena.reset();
         self.layouts.clear_if_stale();
-        let (raw_line, line) = (line, decode_line(line, &self.arena)?);
-        let stream = &self.history.stream;
-        let deduct_trimmed_bytes =
-            || (stream.nginx_entries).deduct_trimmed_bytes(stream.sender, raw_line, line);
+        let line = decode_line(line, &self.arena)?;
         if line.is_empty() {
-            deduct_trimmed_bytes();
             return Ok(None);
         }
         let mut record = Record::new(
@@ -167,18 +177,11 @@ impl Parser {
             &self.layouts,
             &self.history,
             &self.time_parser,
+            FormatSelection::new(&self.settings, self.file_format),
             now_ms,
         );
-        let source = match self.is_file {
-            true => Source::OwnFile,
-            false => Source::Stream,
-        };
-        let is_continuation = is_entry_continuation(source, line, &record);
-        deduct_trimmed_bytes();
-        if is_continuation {
-            record.add_text("message", line);
-            record.set_message(line);
-            record.unrecognised_program = Some("nginx");
+        if block_line(Source::Stream, line, &mut record) {
+            record.replace_with_text(line);
         } else if line.starts_with('{') {
             if let Err(error) = formats::parse_json_line(line, &mut record) {
                 if !web::starts_as_access_line(line) {
@@ -190,7 +193,9 @@ impl Parser {
                     return Err(error);
                 }
             }
-        } else if line.starts_with(['#', '[']) && web::starts_as_access_line(line) {
+        } else if !record.selection.allows(Format::Zeek)
+            || (line.starts_with(['#', '[']) && web::starts_as_access_line(line))
+        {
             formats::parse_text_line(line, &mut record);
         } else if line.starts_with('#') && zeek::apply_header("", line, &record) {
             return Ok(None);
@@ -212,11 +217,12 @@ impl Parser {
             {
                 // A Host header with spaces has imitated another format.
                 record = record.create_nested();
-                record.add_text("message", line);
-                record.set_message(line);
+                record.replace_with_text(line);
                 record.unrecognised_program = Some("");
             }
         }
+        let has_declared_host = (self.settings.host.as_ref())
+            .is_some_and(|host| apply_declared_host(host, &mut record));
         let fields = record.fields.into_bump_slice();
         let content = record.content.unwrap_or(Content::Document(fields));
         Ok(Some(Event {
@@ -226,6 +232,8 @@ impl Parser {
             },
             repeat_count: record.repeat_count.min(MAX_REPEAT_COUNT),
             exceeds_repeat_limit: record.repeat_count > MAX_REPEAT_COUNT,
+            has_declared_host,
+            blocked_source: record.blocked_source,
             is_repeat_summary: record.is_repeat_summary,
             log_key: record.log_key,
             position: record.position,
@@ -242,6 +250,21 @@ impl Parser {
             collector: None,
             arena: &self.arena,
         }))
+    }
+}
+
+/// Gives `record` the name in `host` unless it has one. Returns whether its host is then the declared one.
+fn apply_declared_host<'a>(host: &'a DeclaredHost, record: &mut Record<'a>) -> bool {
+    match (host, canonicalize_host(record.get("host.name"))) {
+        // A relay writes an address in place of a name that it does not keep.
+        (DeclaredHost::EachLine, own_host) => matches!(own_host, Some(CanonicalValue::Text(_))),
+        (DeclaredHost::Name(name), None) => {
+            record.freeze_document();
+            record.fields.retain(|field| field.name != "host.name");
+            record.add_text("host.name", name);
+            true
+        }
+        (DeclaredHost::Name(name), own_host) => own_host == canonicalize_host(name),
     }
 }
 

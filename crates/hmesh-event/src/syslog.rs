@@ -28,6 +28,8 @@ pub(crate) struct Header<'a> {
     pub has_bsd_time: bool,
     /// Whether this is the prefix of Kubernetes' container runtime interface.
     pub is_container_prefix: bool,
+    /// Tells a container's standard output from its standard error.
+    pub stream: &'a str,
 }
 
 impl<'a> Header<'a> {
@@ -52,6 +54,9 @@ impl<'a> Header<'a> {
         self.time_ms = self.time_ms.or(outer.time_ms);
         if self.program.is_empty() {
             (self.program, self.pid) = (outer.program, outer.pid);
+        }
+        if self.stream.is_empty() {
+            self.stream = outer.stream;
         }
         if self.priority.is_empty() {
             self.priority = outer.priority;
@@ -176,6 +181,7 @@ fn parse_rfc3164<'a>(text: &'a str, has_priority: bool, record: &Record<'a>) -> 
         return Header {
             message,
             is_container_prefix: true,
+            stream: split_word(text).0,
             ..header
         };
     }

@@ -12,7 +12,11 @@ const MAX_DISPLAYED_PROGRAM_COUNT: usize = 10;
 /// Line counts by program. A line without a program counts under `(none)`, and one whose program
 /// is not a plain name or exceeds the bounds under `(other)`.
 #[derive(Clone, Debug, Default)]
-pub struct UnrecognisedCounts(BTreeMap<Box<str>, u64>);
+pub struct UnrecognisedCounts {
+    programs: BTreeMap<Box<str>, u64>,
+    /// The lines that followed an entry of nginx's error log.
+    blocked_count: u64,
+}
 
 impl UnrecognisedCounts {
     /// Counts the line of `event` if no format recognised it.
@@ -21,6 +25,7 @@ impl UnrecognisedCounts {
         if let Some(program) = event.get_unrecognised_program() {
             self.add_count(program, 1);
         }
+        self.blocked_count += u64::from(event.get_blocked_source().is_some());
     }
 
     /// Counts `line_count` lines of `program`.
@@ -31,14 +36,14 @@ impl UnrecognisedCounts {
             program
         };
         let is_name_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-_./()@".contains(&byte);
-        if let Some(count) = self.0.get_mut(program) {
+        if let Some(count) = self.programs.get_mut(program) {
             *count += line_count;
         } else if program == "(other)"
-            || (self.0.len() < MAX_PROGRAM_COUNT
+            || (self.programs.len() < MAX_PROGRAM_COUNT
                 && program.len() <= MAX_PROGRAM_BYTES
                 && program.bytes().all(is_name_byte))
         {
-            self.0.insert(program.into(), line_count);
+            self.programs.insert(program.into(), line_count);
         } else {
             self.add_count("(other)", line_count);
         }
@@ -46,20 +51,29 @@ impl UnrecognisedCounts {
 
     /// Returns each program and its line count.
     pub fn iter(&self) -> impl Iterator<Item = (&str, u64)> {
-        self.0.iter().map(|(program, count)| (&**program, *count))
+        self.programs
+            .iter()
+            .map(|(program, count)| (&**program, *count))
     }
 
     /// Returns whether every line was recognised.
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.programs.is_empty() && self.blocked_count == 0
     }
 }
 
 impl fmt::Display for UnrecognisedCounts {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.blocked_count > 0 {
+            writeln!(
+                formatter,
+                "lines that follow an nginx error entry, and are not parsed unless --format is given: {}",
+                self.blocked_count
+            )?;
+        }
         let mut counts = Vec::from_iter(self.iter());
         counts.sort_by_key(|(_, count)| Reverse(*count));
-        let total: u64 = self.0.values().sum();
+        let total: u64 = self.programs.values().sum();
         write!(formatter, "lines in no recognised format: {total}")?;
         for (program, count) in counts.iter().take(MAX_DISPLAYED_PROGRAM_COUNT) {
             write!(formatter, "\n  {program}: {count}")?;

@@ -79,7 +79,7 @@ impl AlertEvidence {
     /// Adds the host and the readable values of the event's `observation`.
     pub fn describe_observation(&mut self, rule: &Rule, observation: &Observation) {
         // The fact's fingerprint also hashes the values that the rule sums.
-        self.fingerprint = observation.fingerprint;
+        self.fingerprint = observation.get_masked_fingerprint();
         self.line_fingerprint = Some(observation.compute_line_fingerprint());
         self.host = observation.host.as_ref().map(ToString::to_string);
         let fields = rule.describe_fields(observation);

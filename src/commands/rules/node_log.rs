@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use hmesh_cluster::Topology;
 use hmesh_correlate::{Extractor, Fact, ObservationOrigin, RuleSet, Source};
-use hmesh_event::{Parser, ParserOptions, TimeZone, UnrecognisedCounts};
+use hmesh_event::{Parser, ParserOptions, SourceSettings, TimeZone, UnrecognisedCounts};
 use indicatif::ProgressBar;
 
 use crate::commands::log_file::{RejectionLog, open_lines};
@@ -16,6 +16,7 @@ use crate::commands::log_file::{RejectionLog, open_lines};
 pub struct NodeLog<'a> {
     pub path: &'a Path,
     pub node_name: String,
+    pub settings: Arc<SourceSettings>,
     pub origin: ObservationOrigin<'a>,
 }
 
@@ -25,6 +26,7 @@ impl<'a> NodeLog<'a> {
         let mut log = Self {
             path,
             node_name: path.display().to_string(),
+            settings: Arc::default(),
             origin: ObservationOrigin {
                 source: Source {
                     site: 0,
@@ -70,6 +72,7 @@ impl<'a> NodeLog<'a> {
             count_equal_lines: true,
             ..ParserOptions::default()
         });
+        parser.set_settings(self.settings.clone());
         let mut origin = self.origin;
         let mut extractor = Extractor::new(rules.clone());
         extractor.set_site(origin.site_name, origin.is_satellite);

@@ -10,12 +10,13 @@ use std::{
 use anyhow::Context;
 use hmesh_cluster::Topology;
 use hmesh_correlate::{Fact, RuleSet};
-use hmesh_event::TimeZone;
+use hmesh_event::{DeclaredHost, TimeZone};
 use indicatif::ProgressBar;
 use rayon::prelude::*;
 
 use super::node_log::NodeLog;
 use super::replay::{Replay, print_objects};
+use crate::commands::source::FormatArguments;
 
 /// The arguments of `hmesh rules test`.
 #[derive(clap::Args)]
@@ -28,6 +29,11 @@ pub struct Arguments {
     /// The IANA time zone of timestamps that state none
     #[arg(long, default_value = "UTC", value_parser = TimeZone::get)]
     time_zone: TimeZone,
+    /// The machine that wrote the lines, or * if each line names it. Give it once, or once for each file
+    #[arg(long = "host", value_name = "HOST")]
+    hosts: Vec<DeclaredHost>,
+    #[command(flatten)]
+    formats: FormatArguments,
     /// A topology file of `hmesh cluster`. Each log file's stem is then its node's name, which gives its site
     #[arg(long)]
     topology: Option<PathBuf>,
@@ -45,7 +51,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         .as_deref()
         .map(Topology::resolve)
         .transpose()?;
-    let logs = list_logs(&arguments.files, topology.as_ref())?;
+    let logs = list_logs(&arguments, topology.as_ref())?;
     let now_ms = jiff::Timestamp::now().as_millisecond();
     let facts = read_logs(&logs, &rules, &arguments.time_zone, now_ms)?;
 
@@ -71,13 +77,30 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 fn list_logs<'a>(
-    paths: &'a [PathBuf],
+    Arguments {
+        files,
+        hosts,
+        formats,
+        ..
+    }: &'a Arguments,
     topology: Option<&'a Topology>,
 ) -> anyhow::Result<Vec<NodeLog<'a>>> {
+    anyhow::ensure!(
+        hosts.len() <= 1 || hosts.len() == files.len(),
+        "--host is given {} times, expected once, or once for each of the {} files",
+        hosts.len(),
+        files.len()
+    );
     let (mut seen_paths, mut nodes_by_name) = (BTreeSet::new(), BTreeMap::new());
     let mut logs = Vec::new();
-    for (index, path) in (0..).zip(paths.iter().filter(|path| seen_paths.insert(*path))) {
+    let distinct_files = files
+        .iter()
+        .enumerate()
+        .filter(|(_, path)| seen_paths.insert(*path));
+    for (index, (file_index, path)) in (0..).zip(distinct_files) {
         let mut log = NodeLog::new(path, index, topology)?;
+        let host = hosts.get(file_index).or(hosts.first());
+        log.settings = formats.build_settings(path, host.cloned());
         // Files with one stem, such as a log and its rotated predecessor, are one node's.
         log.origin.source.node = *nodes_by_name.entry(log.node_name.clone()).or_insert(index);
         logs.push(log);

@@ -8,16 +8,15 @@ use std::process::Command;
 
 use hmesh_cluster::wait_until;
 use hmesh_event::MAX_LINE_BYTES;
-use hmesh_node::config::{InputKind, NodeConfig};
+use hmesh_node::config::InputKind;
 use jiff::Timestamp;
 use serde_json::json;
 
 use super::inputs::send_beats_event;
 use super::shippers::find_example;
-use super::{ADDRESS, NODE, build_file_input, build_listener, start_single_node};
-use crate::harness::{ChildGuard, Fleet, RECOVERY_TIMEOUT, read_test_rules};
+use super::{ADDRESS, NODE, build_listener, start_single_node};
+use crate::harness::{ChildGuard, Fleet, RECOVERY_TIMEOUT};
 
-const PAIR: [&str; 2] = [NODE, "port-01-002"];
 const CONTROL_ADDRESS: &str = "203.0.113.10";
 
 fn build_failure(address: &str, event_id: usize, time: Timestamp) -> serde_json::Value {
@@ -31,35 +30,6 @@ fn build_failure(address: &str, event_id: usize, time: Timestamp) -> serde_json:
 fn wait_for_control_score(fleet: &Fleet, expected: f64) {
     let has_score = || fleet.get_score(NODE, CONTROL_ADDRESS) == expected;
     assert!(wait_until(2 * RECOVERY_TIMEOUT, has_score));
-}
-
-#[test]
-#[should_panic(expected = "equal lines of two web servers count once")]
-fn equal_lines_in_the_files_of_two_web_servers_are_two_events() {
-    let mut rules = read_test_rules();
-    let selection = "event.category: authentication, event.outcome: failure";
-    for rule in &mut rules {
-        rule.text = rule.text.replace(selection, "event.dataset: web.access");
-    }
-    let fleet = Fleet::create(&[("port", 1, 2)], &rules);
-    let time = Timestamp::now().strftime("%d/%b/%Y:%T +0000").to_string();
-    for node in PAIR {
-        let log_path = fleet.cluster.get_directory().join(format!("{node}.access"));
-        // The control line is the last one, so its score shows that the first one has arrived.
-        let lines = [(ADDRESS, ".env"), (CONTROL_ADDRESS, node)].map(|(address, path)| {
-            format!("{address} - - [{time}] \"GET /{path} HTTP/1.1\" 404 1\n")
-        });
-        fs::write(&log_path, lines.concat()).unwrap();
-        let config_path = fleet.cluster.get_config_path(fleet.find_member(node));
-        let mut config = NodeConfig::load(&config_path).unwrap();
-        config.inputs = vec![build_file_input(&log_path)];
-        fs::write(config_path, toml::to_string(&config).unwrap()).unwrap();
-    }
-    fleet.cluster.start_all().unwrap();
-    wait_for_control_score(&fleet, 2.0);
-    let score = fleet.get_score(NODE, ADDRESS);
-    assert!(score == 1.0 || score == 2.0, "score={score}");
-    assert_eq!(score, 2.0, "equal lines of two web servers count once");
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod clock;
 mod collectors;
 mod data_directory;
+mod declarations;
 mod http_api;
 mod identity;
 mod inputs;
@@ -49,6 +50,9 @@ fn build_listener(kind: InputKind) -> InputConfig {
         listen: Some(([127, 0, 0, 1], 0).into()),
         path: None,
         time_zone: None,
+        host: None,
+        format: Default::default(),
+        formats: Default::default(),
         tls: None,
     }
 }

@@ -93,6 +93,9 @@ impl Scenario {
         let config_path = fleet.cluster.get_config_path(member);
         let mut config = NodeConfig::load(&config_path).unwrap();
         config.inputs = vec![InputConfig {
+            host: None,
+            format: Default::default(),
+            formats: Default::default(),
             kind: InputKind::File,
             path: Some(log_path),
             listen: None,

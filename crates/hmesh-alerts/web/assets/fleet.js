@@ -182,6 +182,8 @@ function describeProblem({ kind, subject, value }) {
       silent_source: `${name} has sent nothing for ${duration}.`,
       clock_skew: `The events of ${name} are ${duration} ${value > 0 ? "ahead" : "behind"}. Check its clock and time zone.`,
       unrecognised_lines: `No format recognises ${formatCount(value, "line")} of the program “${name}”.`,
+      undeclared_host: `${name} has ${formatCount(value, "matching line")} without a host name. Set the input’s “host”.`,
+      nginx_error_log: `${name} contains nginx’s error log, in which clients can forge lines, so ${formatCount(value, "line")} gave no evidence. Exclude that log, or declare its format.`,
       certificate_expiry:
         value > 0 ? `The certificate expires in ${duration}.` : "The certificate has expired.",
     }[kind] ?? `${kind.replaceAll("_", " ")} ${subject}`

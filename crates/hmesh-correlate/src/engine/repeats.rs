@@ -6,7 +6,7 @@ use hmesh_event::RepeatSummary;
 
 use super::Engine;
 use crate::busy_keys::{BUSY_FACT_COUNT, BusyKeys};
-use crate::{Observation, ObservationOrigin};
+use crate::{Contribution, Observation, ObservationOrigin};
 
 /// Bounds each of the up to two reads for one summary of a busy key.
 const MAX_READ_FACTS: usize = 2048;
@@ -41,7 +41,10 @@ impl Engine {
         if busy_keys.contains(key_hash, own.time_ms) {
             return;
         }
-        let amount_hash = own.fingerprint ^ repeats[0].fingerprint;
+        let amount_hash = own.fingerprint ^ repeats[0].get_masked_fingerprint();
+        let get_line_fingerprint = |copy: &Contribution| {
+            copy.fingerprint ^ amount_hash ^ copy.provenance.get_host_mask().unwrap_or(0)
+        };
         let earliest_times_ms = summary.collect_copy_fingerprints();
         let mut load_facts = |times| {
             let stored = self.load_facts(&own.key, times, MAX_READ_FACTS);
@@ -52,7 +55,7 @@ impl Engine {
         };
         let nodes = summary.get_required_copy().map(|(time_ms, fingerprint)| {
             let copies = (load_facts(time_ms..time_ms + 1).into_iter())
-                .filter(|fact| fact.contribution.fingerprint ^ amount_hash == fingerprint);
+                .filter(|fact| get_line_fingerprint(&fact.contribution) == fingerprint);
             BTreeSet::from_iter(copies.map(|fact| fact.source.node))
         });
         let mut load_copies = |times| -> BTreeSet<_> {
@@ -66,7 +69,7 @@ impl Engine {
                         && copy.provenance.get_host() == own.provenance.get_host()
                         && (copy.matched_rule, &copy.value) == (own.matched_rule, &own.value)
                 })
-                .map(|copy| (copy.time_ms, copy.fingerprint ^ amount_hash))
+                .map(|copy| (copy.time_ms, get_line_fingerprint(copy)))
                 .filter(|(time_ms, fingerprint)| {
                     (earliest_times_ms.get(fingerprint)).is_some_and(|from_ms| from_ms <= time_ms)
                         && !is_other_host(*time_ms, *fingerprint)

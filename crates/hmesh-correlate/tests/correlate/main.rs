@@ -2,6 +2,7 @@
 
 mod contract;
 mod costs;
+mod declared_hosts;
 mod generator;
 mod naive;
 mod nesting;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hmesh_correlate::*;
-use hmesh_event::{Parser, ParserOptions};
+use hmesh_event::{DeclaredHost, Parser, ParserOptions, SourceSettings};
 
 /// 2027-01-08T00:00:00Z.
 pub const START_MS: i64 = 1_799_366_400_000;
@@ -44,6 +44,14 @@ impl Origins {
             extractor: Extractor::new(rules.clone()),
             sequence: 0,
         }
+    }
+
+    /// Declares `host` for the next events.
+    pub fn declare_host(&mut self, host: Option<DeclaredHost>) {
+        self.parser.set_settings(Arc::new(SourceSettings {
+            host,
+            ..SourceSettings::default()
+        }));
     }
 
     /// Returns the facts of the event with the JSON members `fields` when `node` acknowledges it.

@@ -1,9 +1,10 @@
 //! Classifies a JSON line: an ECS document, a vendor's record, or an envelope around a raw line.
 
-use super::nginx_entries::{Source, is_entry_continuation};
+use super::error_log::{Source, block_line};
 use super::{MessageKind, parse_syslog_message, suricata, web, windows, zeek};
 use crate::{
-    BODY_FIELD, JSON_BODY_FIELD, OBSERVED_TIME_FIELD, ParseError, USER_ATTRIBUTE_FIELD, ValueKind,
+    BODY_FIELD, Format, JSON_BODY_FIELD, OBSERVED_TIME_FIELD, ParseError, USER_ATTRIBUTE_FIELD,
+    ValueKind,
     entity::canonicalize_host,
     fingerprint::Content,
     history::hash_key,
@@ -96,6 +97,8 @@ const BEATS_FIELD_PREFIXES: &[&str] = &[
 const DOCKER_FIELDS: &[&str] = &["log", "stream", "time"];
 /// Where shippers put the name of the file that they read.
 const PATH_FIELDS: &[&str] = &["log.file.path", "log.file.name", "file"];
+/// Where container runtimes and shippers tell standard output from standard error.
+const STREAM_FIELDS: &[&str] = &["stream", "log.iostream", "PRIORITY"];
 /// Program names that other documents have too.
 const PROGRAM_FIELDS: &[&str] = &["process.name", "program"];
 const PID_FIELDS: &[&str] = &[
@@ -197,20 +200,73 @@ pub(crate) fn parse_json_line<'a>(
         record.freeze_document();
         record.fields.retain(|field| !is_derived_field(field.name));
     }
+    if !record.selection.settings.formats.is_empty() {
+        record.selection.select_path(record.get_any(PATH_FIELDS));
+        record.selection.select_tag(record.get_any(TAG_FIELDS));
+    }
     if body.and_then(|body| unwrap_body(body, record)).is_some() {
         return Ok(());
     }
-    let is_mapped = has_vendor_fields && map_vendor_record(has_ecs_fields, record).is_some();
+    if has_vendor_fields && map_vendor_record(has_ecs_fields, record).is_some() {
+        return Ok(());
+    }
     // A shipper that has parsed the header leaves only the rest of the line in `message`.
     let lines = [original, message.filter(|_| message != original)];
-    if !is_mapped
-        && !is_document
-        && unwrap_lines(lines, has_json_body, record).is_none()
-        && !has_ecs_fields
-    {
-        record.unrecognised_program = Some(record.get_any(PROGRAM_FIELDS));
+    match record.selection.format {
+        Format::Auto => {
+            if !is_document
+                && unwrap_lines(lines, has_json_body, record).is_none()
+                && !has_ecs_fields
+            {
+                record.unrecognised_program = Some(record.get_any(PROGRAM_FIELDS));
+            }
+        }
+        // A client may choose the values of an application's object, but not its field names.
+        Format::Json => {
+            if !is_document && (has_json_body || is_shipper_envelope(record)) {
+                unwrap_lines(lines, has_json_body, record);
+            }
+        }
+        // The object can only be an envelope, whose own fields must not pass for an event's.
+        _ => {
+            if has_ecs_fields || has_vendor_fields {
+                record.fields.retain(|field| is_header_field(field.name));
+                record.is_ecs = false;
+            }
+            if unwrap_lines(lines, has_json_body, record).is_none() {
+                record.unrecognised_program = Some(record.get_any(PROGRAM_FIELDS));
+            }
+        }
     }
     Ok(())
+}
+
+/// Returns whether a field name of `document` shows that a shipper wrote it.
+fn is_shipper_envelope(document: &Record<'_>) -> bool {
+    let has_field = |name: &&str| !document.get(name).is_empty();
+    match has_field(&"log") {
+        true => DOCKER_FIELDS.iter().all(has_field) || document.fields.len() == 2,
+        false => {
+            SHIPPER_FIELDS.iter().any(has_field)
+                || (TAG_FIELDS.iter())
+                    .any(|name| !APPLICATION_TAG_FIELDS.contains(name) && has_field(name))
+                || has_only_envelope_fields(document) && has_field(&"event.original")
+        }
+    }
+}
+
+/// Returns whether an envelope uses the field `name` for its line, or for that line's origin.
+fn is_header_field(name: &str) -> bool {
+    let names: [&[&str]; _] = [
+        &["message", "MESSAGE", "event.original", "@timestamp"],
+        HOST_FIELDS,
+        TAG_FIELDS,
+        PID_FIELDS,
+        PATH_FIELDS,
+        STREAM_FIELDS,
+        SHIPPER_FIELDS,
+    ];
+    names.iter().any(|names| names.contains(&name)) || name.starts_with("agent.")
 }
 
 /// Makes the JSON object `body` the event, to which the other fields of `record` only add.
@@ -222,6 +278,14 @@ fn unwrap_body<'a>(body: &'a str, record: &mut Record<'a>) -> Option<()> {
         message: body,
         ..read_envelope_header(record)
     };
+    if block_line(
+        Source::Shipped(&header, record.get_any(PATH_FIELDS)),
+        body,
+        record,
+    ) {
+        record.replace_with_text(body);
+        return Some(());
+    }
     parse_embedded_document(&header, record)
 }
 
@@ -276,13 +340,19 @@ fn map_vendor_record(has_ecs_fields: bool, record: &mut Record<'_>) -> Option<()
     }
     record.freeze_document();
     let native_count = record.fields.len();
-    if windows::map_record(record).is_none() {
+    let mut map_record = |format, map_fields: fn(&mut Record<'_>) -> Option<()>| {
+        record
+            .selection
+            .allows(format)
+            .then(|| map_fields(record))?
+    };
+    if map_record(Format::Windows, windows::map_record).is_none() {
         if has_ecs_fields {
             return None;
         }
-        suricata::map_record(record)
-            .or_else(|| zeek::map_json_record(record))
-            .or_else(|| web::map_json_record(record))?;
+        map_record(Format::Suricata, suricata::map_record)
+            .or_else(|| map_record(Format::Zeek, zeek::map_json_record))
+            .or_else(|| map_record(Format::WebAccess, web::map_json_record))?;
         record.is_ecs = false;
     }
     record.remove_overridden_fields(native_count);
@@ -336,6 +406,7 @@ fn read_envelope_header<'a>(record: &mut Record<'a>) -> Header<'a> {
             tag => tag,
         },
         pid: record.get_any(PID_FIELDS),
+        stream: record.get_any(STREAM_FIELDS),
         ..Header::default()
     }
 }
@@ -369,20 +440,23 @@ fn unwrap_line<'a>(
 ) -> Option<Record<'a>> {
     let envelope_header = read_envelope_header(record);
     let origin = [envelope_header.outer_host, record.get_any(PATH_FIELDS)];
-    let names = [origin[0], origin[1], record.get("stream")];
-    let source = match origin[1] {
-        "" => Source::Tag(names),
-        _ => Source::ShippedFile(names),
-    };
-    if is_entry_continuation(source, line.trim_ascii(), record) {
-        return None;
-    }
+    let has_tag = !record.get_any(TAG_FIELDS).is_empty();
     let mut inner = record.create_nested();
+    inner.shipped_path = origin[1];
+    if (!has_tag || !origin[1].is_empty())
+        && block_line(
+            Source::Shipped(&envelope_header, origin[1]),
+            line.trim_ascii(),
+            &mut inner,
+        )
+    {
+        inner.replace_with_text(line);
+        return Some(inner);
+    }
     let mut header = syslog::parse_header(line.trim_ascii(), &inner);
     syslog::resolve_last_message(line.trim_ascii(), &origin, &mut header, &mut inner);
     let has_header =
         header.time_ms.is_some() && !header.host.is_empty() && !header.program.is_empty();
-    let has_tag = !record.get_any(TAG_FIELDS).is_empty();
     let has_container_prefix = header.is_container_prefix;
     header.inherit_missing_parts(&envelope_header);
     let kind = parse_syslog_message(&mut header, &mut inner);

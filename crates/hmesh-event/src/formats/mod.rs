@@ -6,11 +6,12 @@
 
 mod cef;
 mod cisco;
+mod declared;
 pub(crate) mod dns;
 mod dropbear;
 mod envelope;
+pub(crate) mod error_log;
 mod fortigate;
-pub(crate) mod nginx_entries;
 mod packet_filter;
 mod pam;
 mod sshd;
@@ -21,9 +22,9 @@ pub(crate) mod zeek;
 
 pub(crate) use envelope::parse_json_line;
 
-use self::nginx_entries::{Source, is_entry_continuation};
+use self::error_log::{Source, block_line};
 use crate::{
-    ValueKind,
+    Format, ValueKind,
     fingerprint::Content,
     record::Record,
     syslog::{self, Header},
@@ -57,13 +58,16 @@ fn parse_syslog_message<'a>(header: &mut Header<'a>, record: &mut Record<'a>) ->
         record.time_ms = header.time_ms;
         normalize_header(header, record);
         record.host = header.get_host();
-        let source = Source::Tag([header.get_host(), header.program, header.priority]);
-        if !header.program.is_empty() && is_entry_continuation(source, header.message, record) {
-            record.unrecognised_program = Some(header.program);
+        record.selection.select_tag(header.program);
+        if (!header.program.is_empty() || header.is_container_prefix)
+            && block_line(Source::Tagged(header), header.message, record)
+        {
             break;
         }
-        if parse_access_after_inner_tag(header, record).is_some()
-            || (may_be_access_line(header) && web::parse_access(header.message, record).is_some())
+        if record.selection.allows(Format::WebAccess)
+            && (parse_access_after_inner_tag(header, record).is_some()
+                || (may_be_access_line(header)
+                    && web::parse_access(header.message, record).is_some()))
         {
             break;
         }
@@ -77,6 +81,12 @@ fn parse_syslog_message<'a>(header: &mut Header<'a>, record: &mut Record<'a>) ->
         let is_syslog = inner_header.is_some_and(|inner| is_syslog_header(&inner, header.message));
         if !is_syslog && parse_known_format(header, record).is_some() {
             break;
+        }
+        if inner_header.is_none()
+            && record.selection.format != Format::Auto
+            && record.wrapper_count < MAX_WRAPPER_COUNT
+        {
+            inner_header = declared::split_leading_tag(header);
         }
         let Some(mut inner_header) = inner_header else {
             *header = outer_header.unwrap_or(*header);
@@ -145,7 +155,7 @@ fn is_syslog_header(header: &Header<'_>, text: &str) -> bool {
 #[inline]
 fn normalize_header<'a>(header: &mut Header<'a>, record: &mut Record<'a>) {
     if header.ambiguous_message.is_some() {
-        split_unmarked_tag(header);
+        split_unmarked_tag(header, record);
     }
     // A relay takes the first word of a device's message for the tag.
     let separator = match header.program {
@@ -191,49 +201,61 @@ fn parse_known_format<'a>(header: &mut Header<'a>, record: &mut Record<'a>) -> O
         (header.host, header.message) = ("", message);
         return Some(());
     }
-    parse_program_message(header, record)
+    match record.selection.format {
+        Format::Auto => parse_program_message(header, record),
+        _ => declared::parse_message(header, record),
+    }
 }
 
 /// Tries the formats whose first word can be mistaken for a host name.
 fn parse_hostless_message<'a>(message: &'a str, record: &mut Record<'a>) -> Option<()> {
-    sshd::parse_untagged_message(message, record).or_else(|| dns::parse_bind(message, record))
+    let select_message = |format| record.selection.allows(format).then_some(message);
+    let [sshd_message, bind_message] = [Format::Sshd, Format::Bind].map(select_message);
+    (sshd_message.and_then(|message| sshd::parse_untagged_message(message, record)))
+        .or_else(|| dns::parse_bind(bind_message?, record))
 }
 
 /// Parses the message of one program.
 type MessageParser = for<'a> fn(&'a str, &mut Record<'a>) -> Option<()>;
 
-/// Returns the parser of the syslog tag `program`, which may be a path.
+/// Returns the format and the parser of the syslog tag `program`, which may be a path.
 #[inline]
-fn find_program_parser(program: &str) -> Option<MessageParser> {
+fn find_program_parser(program: &str) -> Option<(Format, MessageParser)> {
     Some(
         match split_last(program, "/").map_or(program, |(_, name)| name) {
             "sshd" | "sshd-session" | "sshd-auth" | "sshd.pam" | "sshd-session.pam"
-            | "sshd-auth.pam" => |message, record| {
+            | "sshd-auth.pam" => (Format::Sshd, |message, record| {
                 sshd::parse_message(message, record);
                 Some(())
-            },
-            "sudo" => |message, record| pam::parse_sudo("sudo", message, record),
-            "sudo-rs" => |message, record| pam::parse_sudo("sudo-rs", message, record),
-            "su" => pam::parse_su,
-            "dropbear" => |message, record| {
+            }),
+            "sudo" => (Format::Pam, |message, record| {
+                pam::parse_sudo("sudo", message, record)
+            }),
+            "sudo-rs" => (Format::Pam, |message, record| {
+                pam::parse_sudo("sudo-rs", message, record)
+            }),
+            "su" => (Format::Pam, pam::parse_su),
+            "dropbear" => (Format::Dropbear, |message, record| {
                 dropbear::parse_message(message, record)
                     .or_else(|| pam::parse_message("dropbear", message, record))
-            },
-            "unbound" => dns::parse_unbound,
-            "kernel" | "ulogd" => packet_filter::parse_iptables,
-            "filterlog" => packet_filter::parse_filterlog,
-            "named" => dns::parse_bind,
-            "dnsmasq" | "pihole-FTL" => dns::parse_dnsmasq,
+            }),
+            "unbound" => (Format::Unbound, dns::parse_unbound),
+            "kernel" | "ulogd" => (Format::Iptables, packet_filter::parse_iptables),
+            "filterlog" => (Format::Pfsense, packet_filter::parse_filterlog),
+            "named" => (Format::Bind, dns::parse_bind),
+            "dnsmasq" | "pihole-FTL" => (Format::Dnsmasq, dns::parse_dnsmasq),
             _ => return None,
         },
     )
 }
 
 /// RFC 3164 lets a space or a bare colon end the tag, and rsyslog writes the former when it relays
-/// RFC 5424 without a process id. Only a known program name tells such a tag from a first word.
-fn split_unmarked_tag(header: &mut Header<'_>) {
+/// RFC 5424 without a process id. Only a known or declared name tells such a tag from a first word.
+fn split_unmarked_tag(header: &mut Header<'_>, record: &Record<'_>) {
     let (program, rest) = split_before_any(header.message, b" :");
-    if find_program_parser(program).is_some() {
+    if find_program_parser(program).is_some()
+        || record.selection.settings.formats.contains_key(program)
+    {
         header.program = program;
         header.message = skip_prefix(rest, ":").trim_ascii_start();
         header.ambiguous_message = None;
@@ -243,14 +265,14 @@ fn split_unmarked_tag(header: &mut Header<'_>) {
 #[inline]
 fn parse_program_message<'a>(header: &mut Header<'a>, record: &mut Record<'a>) -> Option<()> {
     let message = header.message;
-    if let Some(parse_message) = find_program_parser(header.program) {
+    if let Some((_, parse_message)) = find_program_parser(header.program) {
         return parse_message(message, record);
     }
     // Under the tag of a container or a device, the program's own tag may follow.
     if !message
         .starts_with(|character: char| character.is_ascii_uppercase() || character.is_ascii_digit())
         && let Some((program, pid, message)) = syslog::split_tag(message)
-        && let Some(parse_message) = find_program_parser(program)
+        && let Some((_, parse_message)) = find_program_parser(program)
     {
         (header.program, header.pid, header.message) = (program, pid, message);
         return parse_message(message, record);

@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 
 use crate::{
-    parse_ip_address,
+    Format, parse_ip_address,
     record::{Escape, Record, SOURCE},
     text::{
         skip_prefix, split_digits, split_first, split_last, split_quoted, split_word, take_after,
@@ -51,7 +51,10 @@ pub(super) fn parse_access<'a>(message: &'a str, record: &mut Record<'a>) -> Opt
     let quote_index = split_first(message, "] \"")?.0.len() + 2;
     let (columns, timestamp) = split_last(&message[..quote_index], " [")?;
     let (time_ms, _) = record.split_timestamp(timestamp)?;
-    let (virtual_host, mut client, user) = split_client_columns(columns)?;
+    let (virtual_host, mut client, user) = match record.selection.format {
+        Format::WebAccessVhost => split_virtual_host_columns(columns)?,
+        _ => split_client_columns(columns)?,
+    };
     let (request, text) = split_request(&message[quote_index..])?;
     let (status, text) = split_word(text);
     let (byte_count, text) = split_word(text);
@@ -101,6 +104,13 @@ fn has_other_public_address(columns: &str, client: &str) -> bool {
         .any(|address| Some(address) != client && !is_private_address(address))
 }
 
+/// Splits `VHOST CLIENT - USER`.
+fn split_virtual_host_columns(columns: &str) -> Option<(&str, &str, &str)> {
+    let (virtual_host, text) = split_word(columns);
+    let (client, rest) = split_word(text);
+    starts_with_client(text).then(|| (virtual_host, client, split_word(rest).1))
+}
+
 /// Returns the virtual host, client and user. The user may contain spaces, and comes from the client.
 fn split_client_columns(columns: &str) -> Option<(&str, &str, &str)> {
     let (first, after_first) = split_word(columns);
@@ -109,8 +119,10 @@ fn split_client_columns(columns: &str) -> Option<(&str, &str, &str)> {
     if second == "-" && !first.contains(',') {
         return Some(("", first, rest));
     }
-    if !first.ends_with(',') && starts_with_client(after_first) {
-        return Some((first, second, user));
+    if !first.ends_with(',')
+        && let Some(parts) = split_virtual_host_columns(columns)
+    {
+        return Some(parts);
     }
     for (virtual_host, text) in [("", columns), (first, after_first)] {
         if let Some((client, rest)) = split_forwarded_clients(text) {

@@ -12,8 +12,8 @@ pub(crate) use self::ecs::{DESTINATION, FirewallAction, SOURCE};
 pub(crate) use self::escapes::Escape;
 use crate::{
     Field, ValueKind, entity::is_placeholder, fingerprint::Content, history::History,
-    is_derived_field, json::LayoutCache, repeats::LogPosition, text::split_digits,
-    time::TimeParser,
+    is_derived_field, json::LayoutCache, repeats::LogPosition, settings::FormatSelection,
+    text::split_digits, time::TimeParser,
 };
 
 pub(crate) struct Record<'a> {
@@ -45,6 +45,11 @@ pub(crate) struct Record<'a> {
     pub history: &'a History,
     /// The host that the headers around the current message name.
     pub host: &'a str,
+    /// The path that the envelope around the current message states.
+    pub shipped_path: &'a str,
+    pub selection: FormatSelection<'a>,
+    /// See [`crate::Event::get_blocked_source`].
+    pub blocked_source: Option<&'a str>,
     time_parser: &'a TimeParser,
 }
 
@@ -55,6 +60,7 @@ impl<'a> Record<'a> {
         layouts: &'a LayoutCache,
         history: &'a History,
         time_parser: &'a TimeParser,
+        selection: FormatSelection<'a>,
         now_ms: i64,
     ) -> Self {
         let fields = ArenaVec::with_capacity_in(64, arena);
@@ -63,6 +69,9 @@ impl<'a> Record<'a> {
             layouts,
             history,
             host: "",
+            shipped_path: "",
+            selection,
+            blocked_source: None,
             fields,
             time_ms: None,
             repeat_count: 1,
@@ -85,11 +94,13 @@ impl<'a> Record<'a> {
         Self {
             time_ms: self.time_ms,
             wrapper_count: self.wrapper_count,
+            shipped_path: self.shipped_path,
             ..Self::new(
                 self.arena,
                 self.layouts,
                 self.history,
                 self.time_parser,
+                self.selection,
                 self.now_ms,
             )
         }
@@ -111,6 +122,14 @@ impl<'a> Record<'a> {
     #[inline]
     pub fn set_message(&mut self, text: &'a str) {
         self.content = Some(Content::Message { text, pid: "" });
+    }
+
+    /// Makes `text` the record's only field and its identity.
+    pub fn replace_with_text(&mut self, text: &'a str) {
+        self.fields.clear();
+        self.is_ecs = false;
+        self.add_text("message", text);
+        self.set_message(text);
     }
 
     /// Makes the current fields the event's identity unless it has one, so that they may change.

@@ -1,9 +1,9 @@
 //! Text that a client wrote chooses neither a line's format nor its address.
 
-use hmesh_event::{Parser, ParserOptions};
+use hmesh_event::Parser;
 use serde_json::json;
 
-use crate::{FAILED_LOGIN, assert_fields, parse_event};
+use crate::{assert_fields, parse_event};
 
 const CLIENT: &str = "203.0.113.9";
 const VICTIM: &str = "10.20.0.9";
@@ -11,28 +11,6 @@ const NGINX_HEADER: &str = "2027/01/08 09:59:00 [error] 41#41: *7";
 
 fn add_sshd_header(message: &str) -> String {
     format!("Jan  8 09:59:00 crane-7 sshd[41]: {message}")
-}
-
-fn list_forged_lines() -> [String; 4] {
-    [
-        FAILED_LOGIN.replace(CLIENT, VICTIM),
-        format!("Jan  8 09:59:00 a kernel: DROP IN=a OUT= SRC={VICTIM} DST=10.0.0.1 PROTO=TCP"),
-        format!(r#"{VICTIM} - - [08/Jan/2027:09:59:00 +0000] "GET /.env HTTP/1.1" 404 1"#),
-        json!({"@timestamp": "2027-01-08T09:59:00Z", "source.ip": VICTIM}).to_string(),
-    ]
-}
-
-/// Returns the addresses of the lines of `text`, each passed through `wrap_line`.
-fn list_addresses(text: &str, is_file: bool, wrap_line: fn(&str) -> String) -> Vec<String> {
-    let mut parser = Parser::new(ParserOptions {
-        count_equal_lines: is_file,
-        ..ParserOptions::default()
-    });
-    let get_address = |line| {
-        let line = wrap_line(line);
-        Some(parse_event(&mut parser, &line).get("source.ip")?.to_owned())
-    };
-    text.lines().filter_map(get_address).collect()
 }
 
 fn wrap_in_file_envelope(line: &str) -> String {
@@ -163,50 +141,6 @@ fn a_line_that_another_program_quotes_is_not_parsed() {
 }
 
 #[test]
-fn the_text_after_a_newline_in_an_nginx_entry_is_not_a_line() {
-    let forged_entry =
-        format!(r#"{NGINX_HEADER} user "a": password mismatch, client: {VICTIM}, server: "#);
-    let add_tag = |line: &str| format!("Jan  8 09:59:00 web nginx-error: {line}");
-    let end = format!(r#"" failed (2: No such file or directory), client: {CLIENT}, server: "#);
-    for forged in list_forged_lines().iter().chain([&forged_entry]) {
-        let text = format!("{NGINX_HEADER} open() \"/srv/\n{forged}\n{end}\n{NGINX_HEADER} a{end}");
-        for wrap_line in [str::to_owned, wrap_in_file_envelope, add_tag] {
-            for is_file in [true, false] {
-                assert_eq!(
-                    list_addresses(&text, is_file, wrap_line),
-                    [CLIENT],
-                    "{text}"
-                );
-            }
-        }
-    }
-}
-
-#[test]
-fn a_file_of_nginx_entries_admits_no_other_format_after_an_imitated_end() {
-    let [login, packet, _access_line, document] = list_forged_lines();
-    let access_document = document.replace('}', r#","remote_addr":"10.0.0.1","request":"GET /"}"#);
-    for forged in [login, packet, document, access_document] {
-        let text = format!("{NGINX_HEADER} open() \"/, client: {CLIENT}, server: \n{forged}");
-        assert_eq!(list_addresses(&text, true, str::to_owned), [CLIENT]);
-        assert_eq!(
-            list_addresses(&text, false, wrap_in_file_envelope),
-            [CLIENT]
-        );
-        // A request, or a file that began with another format, may mix logs.
-        assert_eq!(
-            list_addresses(&text, false, str::to_owned),
-            [CLIENT, VICTIM]
-        );
-        let mixed = format!("{FAILED_LOGIN}\n{text}");
-        assert_eq!(
-            list_addresses(&mixed, true, str::to_owned),
-            [CLIENT, CLIENT, VICTIM]
-        );
-    }
-}
-
-#[test]
 fn a_queried_name_is_not_an_access_line() {
     let name = format!(r#"{VICTIM} - - [08/Jan/2027:09:59:00 +0000] "GET /.env" 404 1"#);
     for header in [
@@ -217,51 +151,6 @@ fn a_queried_name_is_not_an_access_line() {
         assert_fields(
             &format!("{header} query[A] {name} from {CLIENT}"),
             json!({"source.ip": CLIENT, "event.dataset": "dnsmasq"}),
-        );
-    }
-}
-
-#[test]
-fn access_lines_that_share_a_log_with_nginx_entries_are_parsed() {
-    let text_line = format!(r#"{CLIENT} - - [08/Jan/2027:09:59:00 +0000] "GET /a HTTP/1.1" 404 1"#);
-    let json_line = json!({"remote_addr": CLIENT, "request": "GET /a HTTP/1.1"}).to_string();
-    let add_tag = |line: &str| format!("<190>Jan  8 09:59:00 web nginx: {line}");
-    for access_line in [&text_line, &json_line] {
-        for context in [
-            r#"client: unix:, server: a"#,
-            "udp client: ::1",
-            "context: ngx.timer",
-        ] {
-            let text = format!("{NGINX_HEADER} open() \"/a\" failed, {context}\n{access_line}");
-            for wrap_line in [str::to_owned, wrap_in_file_envelope, add_tag] {
-                for is_file in [true, false] {
-                    let addresses = list_addresses(&text, is_file, wrap_line);
-                    assert_eq!(addresses, [CLIENT], "{}", wrap_line(&text));
-                }
-            }
-        }
-    }
-}
-
-#[test]
-fn an_open_nginx_entry_hides_no_line_of_another_stream_priority_or_sender() {
-    let lines = [format!("{NGINX_HEADER} open() \"/"), FAILED_LOGIN.into()];
-    let wrap_line = |case, index: usize| match (case, &lines[index]) {
-        (0, line) => {
-            let stream = ["stderr", "stdout"][index];
-            json!({"log.file.path": "/a.log", "stream": stream, "message": line}).to_string()
-        }
-        (1, line) => format!("<{index}>Jan  8 09:59:00 web nginx: {line}"),
-        (_, line) => line.clone(),
-    };
-    for case in 0..3 {
-        let mut parser = Parser::default();
-        parse_event(&mut parser, &wrap_line(case, 0));
-        parser.set_sender(u64::from(case == 2));
-        let line = wrap_line(case, 1);
-        assert_eq!(
-            parse_event(&mut parser, &line).get("source.ip"),
-            Some(CLIENT)
         );
     }
 }
@@ -327,86 +216,6 @@ fn a_long_url_hides_no_nginx_authentication_failure() {
     let url = format!(r#"", client: {VICTIM}, server: a, request: "{:2000}"#, "a");
     let entry = format!(r#"{NGINX_HEADER} open() "/{}"#, url.replace("  ", "aa"));
     assert_fields(&entry[..2047], json!({"source.ip": null}));
-}
-
-#[test]
-fn an_entry_without_a_connection_hides_no_line_and_ends_no_other_entry() {
-    let text = format!("2027/01/08 09:59:00 [notice] 1#1: start worker processes\n{FAILED_LOGIN}");
-    let quoted = format!("{NGINX_HEADER} open() \"/, client: unix:\n{text}");
-    for wrap_line in [str::to_owned, wrap_in_file_envelope] {
-        assert_eq!(list_addresses(&text, true, wrap_line), [CLIENT]);
-        assert!(list_addresses(&quoted, true, wrap_line).is_empty());
-    }
-}
-
-#[test]
-fn a_debug_entry_ends_with_its_closing_quote() {
-    let header = NGINX_HEADER.replace("error", "debug");
-    let failure = format!(r#"{NGINX_HEADER} user "a": password mismatch, client: {CLIENT}"#);
-    let forged = failure.replace(CLIENT, VICTIM);
-    let access_line = format!(r#"{CLIENT} - - [08/Jan/2027:09:59:00 +0000] "GET /a" 401 1"#);
-    for message in [
-        r#"http header: "Host: a""#,
-        r#"http header: "User-Agent: a"b""#,
-        r#"http finalize request: 401, "/a?" a:1, c:1"#,
-        &format!("http uri: \"/a\n{forged}\""),
-    ] {
-        let text = format!("{header} {message}\n{failure}\n{header} {message}\n{access_line}");
-        assert_eq!(
-            list_addresses(&text, true, str::to_owned),
-            [CLIENT; 2],
-            "{text}"
-        );
-    }
-}
-
-#[test]
-fn an_ecs_access_document_may_follow_an_nginx_entry() {
-    let list_with_field = |name: &str, value: &str| {
-        let document = json!({
-            "source": {"ip": CLIENT}, "http": {"request": {"method": "GET"}}, "url.path": "/.env",
-            name: value,
-        });
-        let text = format!("{NGINX_HEADER} open() \"/.env\" failed, client: unix:\n{document}");
-        list_addresses(&text, true, str::to_owned)
-    };
-    assert_eq!(list_with_field("event.category", "web"), [CLIENT]);
-    assert_eq!(list_with_field("event.dataset", "nginx.access"), [CLIENT]);
-    assert!(list_with_field("event.category", "authentication").is_empty());
-    assert!(list_with_field("dns.question.name", "a.example").is_empty());
-}
-
-#[test]
-fn a_truncated_nginx_entry_hides_no_later_entry() {
-    let failure = format!(r#"{NGINX_HEADER} user "a": password mismatch, client: {CLIENT}"#);
-    let count_failures = |start: &str, filler: &str, wrap_line: fn(&str) -> String| {
-        let entry = format!("{NGINX_HEADER} {start} \"{}", filler.repeat(2048));
-        let text = format!(
-            "{}\n{failure}\n{failure}",
-            &entry[..entry.floor_char_boundary(2047)]
-        );
-        let mut parser = Parser::new(ParserOptions {
-            count_equal_lines: true,
-            ..ParserOptions::default()
-        });
-        let has_address = |line: &&str| {
-            let line = wrap_line(line);
-            let event = parser.parse_line(line.as_bytes(), crate::NOW_MS).unwrap();
-            event.is_some_and(|event| event.get("source.ip") == Some(CLIENT))
-        };
-        text.split('\n').filter(has_address).count()
-    };
-    for filler in ["a", "ж", "😀", "\u{fffd}", " ", "\n", "a\n"] {
-        assert_eq!(
-            count_failures("open()", filler, str::to_owned),
-            2,
-            "{filler:?}"
-        );
-        for wrap_line in [str::to_owned, wrap_in_file_envelope] {
-            assert_eq!(count_failures("user", filler, wrap_line), 2, "{filler:?}");
-        }
-    }
-    assert_eq!(count_failures("open()", "ж", wrap_in_file_envelope), 2);
 }
 
 #[test]

@@ -412,3 +412,15 @@ fn a_line_reports_that_its_equal_lines_may_have_been_evicted() {
     assert!(follows_eviction(0, 0));
     assert!(!follows_eviction(0, 1 << 15));
 }
+
+#[test]
+fn undeclared_equal_lines_count_once_because_they_may_be_copies() {
+    // A relay may have renamed the host, and a client may have resent a frame in its session.
+    let renamed = DATED_LOGIN.replace("crane-7", "crane-8");
+    let mut parser = Parser::default();
+    for line in [DATED_LOGIN, DATED_LOGIN, &renamed] {
+        let event = parse_event(&mut parser, line);
+        assert!(!event.has_declared_host);
+        assert!(event.get_fingerprints().eq(get_fingerprints(DATED_LOGIN)));
+    }
+}

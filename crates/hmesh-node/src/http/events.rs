@@ -8,7 +8,7 @@ use axum::extract::Request;
 use axum::http::{Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use hmesh_alerts::ApiError;
-use hmesh_event::TimeZone;
+use hmesh_event::{SourceSettings, TimeZone};
 
 use super::body::{discard_request, read_body};
 use super::otlp::post_logs;
@@ -94,5 +94,11 @@ fn open_stream(
     if let Some(text) = parameters.get_optional("shift_ms") {
         stream.shift_ms = text.parse().context("invalid shift_ms")?;
     }
+    let format = parameters.get_optional("format").map(str::parse);
+    stream.settings = Arc::new(SourceSettings {
+        host: (parameters.get_optional("host").map(str::parse)).transpose()?,
+        format: format.transpose()?.unwrap_or_default(),
+        ..SourceSettings::default()
+    });
     Ok(stream)
 }

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hmesh_event::{TimeError, TimeZone};
+use hmesh_event::{SourceSettings, TimeError, TimeZone};
 use jiff::tz::Offset;
 use serde::{Deserialize, Serialize};
 
@@ -62,6 +62,8 @@ pub struct DeferredRecord {
     file_id: Option<u64>,
     zone_name: Option<String>,
     zone_offset_seconds: i32,
+    #[serde(default)]
+    settings: SourceSettings,
     lines: Vec<String>,
 }
 
@@ -123,14 +125,19 @@ impl DeferredBuffer {
         self.lines.push((direction, line.into()));
     }
 
-    /// Removes the lines of one direction, which were read in `zone`.
-    pub fn take_record(&mut self, zone: &TimeZone) -> Option<(SkewDirection, Arc<DeferredRecord>)> {
+    /// Removes the lines of one direction, which were read in `zone` and with `settings`.
+    pub fn take_record(
+        &mut self,
+        zone: &TimeZone,
+        settings: &SourceSettings,
+    ) -> Option<(SkewDirection, Arc<DeferredRecord>)> {
         let direction = self.lines.first()?.0;
         let lines = self.lines.extract_if(.., |line| line.0 == direction);
         let record = DeferredRecord {
             file_id: self.file_id,
             zone_name: zone.iana_name().map(String::from),
             zone_offset_seconds: zone.to_offset(jiff::Timestamp::now()).seconds(),
+            settings: settings.clone(),
             lines: (self.header.iter().cloned())
                 .chain(lines.map(|line| line.1))
                 .collect(),
@@ -314,6 +321,7 @@ impl Ingestor {
                     let is_file = record.file_id.is_some();
                     self.open_stream(Protocol::Deferred { is_file }, record.get_time_zone())
                 });
+                stream.settings = Arc::new(record.settings);
                 let mut lines = BatchBuilder::default();
                 record
                     .lines
@@ -344,6 +352,7 @@ mod tests {
             file_id: None,
             zone_name: None,
             zone_offset_seconds: 0,
+            settings: SourceSettings::default(),
             lines: vec!["x".repeat(1000)],
         };
         for _ in 0..12 {

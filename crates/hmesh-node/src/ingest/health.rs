@@ -1,4 +1,4 @@
-//! The blind spots of a node's inputs: silent hosts, wrong clocks and unrecognised lines.
+//! The blind spots of a node's inputs: silent hosts, wrong clocks and lines that lack a format or a host.
 //!
 //! Host and program names come from log text, so their number and length are bounded.
 
@@ -39,14 +39,25 @@ pub enum InputProblemKind {
     ClockSkew,
     /// No format recognised `value` lines of a program since the node started.
     UnrecognisedLines,
+    /// `value` matching lines of a file name no host, so another server's equal lines count with them once.
+    UndeclaredHost,
+    /// `value` lines of a source gave no evidence, because they follow an entry of nginx's error log.
+    NginxErrorLog,
 }
+
+/// The kinds whose value is a number of lines.
+const LINE_KINDS: [InputProblemKind; 3] = [
+    InputProblemKind::UnrecognisedLines,
+    InputProblemKind::UndeclaredHost,
+    InputProblemKind::NginxErrorLog,
+];
 
 /// One reason why a node may be missing evidence.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InputProblem {
     /// What is wrong.
     pub kind: InputProblemKind,
-    /// The host or program, in at most 64 bytes.
+    /// The host, program or source, in at most 64 bytes.
     pub subject: String,
     /// The size of the problem, in the unit of `kind`.
     pub value: i64,
@@ -74,12 +85,19 @@ fn get_entry<'a, T: Default>(table: &'a mut NameTable<T>, name: &str) -> &'a mut
     &mut table[index]
 }
 
+/// Shortens `path` to the part that best identifies a file.
+fn keep_end(path: &str) -> &str {
+    &path[path.ceil_char_boundary(path.len().saturating_sub(MAX_NAME_BYTES))..]
+}
+
 /// What one batch shows of its sources.
 #[derive(Default)]
 pub struct SourceSamples {
     /// The clock skew of each host, if it has one.
     skews_ms: NameTable<Option<i64>>,
     unrecognised_counts: NameTable<i64>,
+    hostless_counts: NameTable<i64>,
+    blocked_counts: NameTable<i64>,
 }
 
 impl SourceSamples {
@@ -97,6 +115,14 @@ impl SourceSamples {
         if let Some(program) = event.get_unrecognised_program() {
             *get_entry(&mut self.unrecognised_counts, program) += 1;
         }
+        if let Some(source) = event.get_blocked_source() {
+            *get_entry(&mut self.blocked_counts, keep_end(source)) += 1;
+        }
+    }
+
+    /// Counts a matching line of the file at `path` that names no host.
+    pub fn add_hostless_line(&mut self, path: &str) {
+        *get_entry(&mut self.hostless_counts, keep_end(path)) += 1;
     }
 }
 
@@ -120,7 +146,8 @@ impl Host {
 #[derive(Default)]
 pub struct SourceTracker {
     hosts: HashMap<String, Host>,
-    unrecognised_counts: HashMap<String, i64>,
+    /// For each of [`LINE_KINDS`], by program or source.
+    line_counts: [HashMap<String, i64>; LINE_KINDS.len()],
     /// Samples of hosts that did not fit in `hosts`.
     untracked_count: u64,
     pruned_at: Option<Instant>,
@@ -150,17 +177,23 @@ impl SourceTracker {
                 self.untracked_count += 1;
             }
         }
-        let counts = &mut self.unrecognised_counts;
-        for (program, count) in &samples.unrecognised_counts {
-            if let Some(total_count) = counts.get_mut(program) {
-                *total_count += count;
-            } else {
-                let program = if counts.len() < MAX_PROGRAMS {
-                    program
+        let tables = [
+            &samples.unrecognised_counts,
+            &samples.hostless_counts,
+            &samples.blocked_counts,
+        ];
+        for (counts, table) in self.line_counts.iter_mut().zip(tables) {
+            for (program, count) in table {
+                if let Some(total_count) = counts.get_mut(program) {
+                    *total_count += count;
                 } else {
-                    OTHER_PROGRAMS
-                };
-                *counts.entry(program.into()).or_default() += count;
+                    let program = if counts.len() < MAX_PROGRAMS {
+                        program
+                    } else {
+                        OTHER_PROGRAMS
+                    };
+                    *counts.entry(program.into()).or_default() += count;
+                }
             }
         }
     }
@@ -202,8 +235,8 @@ impl SourceTracker {
                 all_problems.push((InputProblemKind::ClockSkew, name, skew_ms / 1000));
             }
         }
-        for (program, count) in &self.unrecognised_counts {
-            all_problems.push((InputProblemKind::UnrecognisedLines, program, *count));
+        for (kind, counts) in LINE_KINDS.into_iter().zip(&self.line_counts) {
+            all_problems.extend(counts.iter().map(|(name, count)| (kind, name, *count)));
         }
         all_problems
             .sort_unstable_by_key(|&(kind, name, value)| (kind, Reverse(value.abs()), name));
@@ -246,6 +279,15 @@ impl SourceTracker {
                         writer.begin_counter("ingest_unrecognised_lines", help),
                         "program",
                     )
+                }
+                InputProblemKind::UndeclaredHost => {
+                    let help = "Matching lines of a file that name no host.";
+                    (writer.begin_counter("ingest_hostless_lines", help), "path")
+                }
+                InputProblemKind::NginxErrorLog => {
+                    let help =
+                        "Lines that gave no evidence, because they follow an nginx error entry.";
+                    (writer.begin_counter("ingest_blocked_lines", help), "source")
                 }
             };
             for problem in problems {

@@ -105,7 +105,12 @@ impl LineBuffer {
     pub fn push_line(&mut self, line: &str, observations: &[Observation]) {
         let time_ms = observations[0].time_ms;
         let mut fingerprints: SmallVec<[u32; 8]> = (observations.iter())
-            .flat_map(|item| [item.fingerprint, item.compute_line_fingerprint()])
+            .flat_map(|item| {
+                [
+                    item.get_masked_fingerprint(),
+                    item.compute_line_fingerprint(),
+                ]
+            })
             .collect();
         fingerprints.sort_unstable();
         fingerprints.dedup();

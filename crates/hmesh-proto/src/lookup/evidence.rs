@@ -205,7 +205,7 @@ impl EvidenceJob {
                 .flatten()
                 .and_then(|entry| hmesh_log::decode_observation(&entry)))
             .map_or(contribution.fingerprint, |observation| {
-                observation.fingerprint
+                observation.get_masked_fingerprint()
             })
         });
         let key = LineKey {

@@ -101,8 +101,13 @@ pub fn follow_files(
 
 fn run_follower(input: &Input, pattern: String, checkpoint_path: &Path) {
     let checkpoints = load_checkpoints(checkpoint_path);
+    let settings = std::sync::Arc::new(input.settings.for_file(Path::new(&pattern)));
     let create_sink = || StreamSink {
-        stream: input.open_stream(Protocol::File),
+        stream: {
+            let mut stream = input.open_stream(Protocol::File);
+            stream.settings = settings.clone();
+            stream
+        },
         shutdown: input.shutdown.clone(),
     };
     let mut follower = Follower::new(pattern, checkpoints.clone(), create_sink);
