@@ -16,6 +16,7 @@
 //! | `origin` | appending and thinning this node's observations |
 //! | `replication` | subscriptions, which move log entries |
 //! | `tree` | the subscriptions inside a site |
+//! | `backpressure` | holds inputs back while the site's peers lack this node's recent evidence |
 //! | `flood_backup` | copies of unreleased observations at two members |
 //! | `control`, `annotations` | operators' commands, and analysts' actions |
 //! | `route_check`, `uplink` | whether other sites answer; a vessel's gateway |
@@ -49,6 +50,7 @@ mod address;
 mod alert;
 mod annotations;
 mod api;
+mod backpressure;
 mod config;
 mod context;
 mod control;

@@ -30,7 +30,7 @@ thread_local! {
 pub async fn read_body(
     ingestor: &Ingestor,
     request: Request,
-) -> Result<(Bytes, Reservation<'_>), ApiError> {
+) -> Result<(Bytes, Reservation), ApiError> {
     let mut reservation = ingestor.budget.create_reservation();
     let declared_length = usize::try_from(request.body().size_hint().lower()).unwrap_or(usize::MAX);
     // Only bytes that have arrived are reserved, because a client may take hours to send the rest.
@@ -67,7 +67,7 @@ async fn collect_frames(
     ingestor: &Ingestor,
     body: &mut Body,
     declared_length: usize,
-    reservation: &mut Reservation<'_>,
+    reservation: &mut Reservation,
 ) -> Result<Bytes, ApiError> {
     let mut buffer = BytesMut::new();
     loop {
@@ -119,7 +119,7 @@ fn check_length(byte_count: usize) -> Result<(), ApiError> {
 
 fn grow_reservation(
     ingestor: &Ingestor,
-    reservation: &mut Reservation<'_>,
+    reservation: &mut Reservation,
     byte_count: usize,
 ) -> Result<(), ApiError> {
     check_length(byte_count)?;

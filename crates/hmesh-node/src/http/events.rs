@@ -7,13 +7,17 @@ use axum::Json;
 use axum::extract::Request;
 use axum::http::{Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use hmesh_alerts::ApiError;
 use hmesh_event::{SourceSettings, TimeZone};
 
 use super::body::{discard_request, read_body};
+use super::jobs::RequestJobs;
 use super::otlp::post_logs;
 use super::parameters::Parameters;
-use crate::ingest::{Batch, EventStream, Ingestor, Protocol, Report};
+use crate::ingest::{
+    Batch, DropReason, EventStream, Ingestor, Protocol, Report, SMALL_BATCH_BYTES,
+};
 
 /// Returns the protocol of `path`, if that is an ingest endpoint.
 pub fn find_protocol(path: &str) -> Option<Protocol> {
@@ -26,6 +30,7 @@ pub fn find_protocol(path: &str) -> Option<Protocol> {
 
 pub async fn ingest_request(
     ingestor: &Arc<Ingestor>,
+    jobs: &RequestJobs,
     protocol: Protocol,
     request: Request,
 ) -> Result<Response, ApiError> {
@@ -40,19 +45,37 @@ pub async fn ingest_request(
             return Err(ApiError::bad_request(format!("{error:#}")));
         }
     };
-    match protocol {
-        Protocol::Otlp => Box::pin(post_logs(ingestor, stream, request)).await,
-        _ => post_events(ingestor, stream, request).await,
+    let uri = request.uri().clone();
+    let content_type = request.headers().get(header::CONTENT_TYPE).cloned();
+    let (body, reservation) = read_body(ingestor, request).await?;
+    let byte_count = body.len();
+    let key =
+        (byte_count > SMALL_BATCH_BYTES).then(|| jobs.compute_key((uri, &content_type), &body));
+    if let Some(job) = key.and_then(|key| jobs.resume_job(key)) {
+        drop((body, reservation));
+        return Ok(job.wait_for_response().await);
     }
+    let permit = (ingestor.queues.admit_request(byte_count).await).map_err(|error| {
+        ingestor.count_drop(DropReason::OverCapacity);
+        ApiError::new(StatusCode::TOO_MANY_REQUESTS, error)
+    })?;
+    let ingestor = ingestor.clone();
+    let job = async move {
+        let result = match protocol {
+            Protocol::Otlp => Box::pin(post_logs(&ingestor, stream, content_type, body)).await,
+            _ => post_events(stream, body).await,
+        };
+        drop((permit, reservation));
+        result.into_response()
+    };
+    Ok(match key {
+        Some(key) => jobs.start_job(key, job).wait_for_response().await,
+        None => job.await,
+    })
 }
 
 /// Replies 200 only after every observation of the request is on disk.
-async fn post_events(
-    ingestor: &Ingestor,
-    mut stream: EventStream,
-    request: Request,
-) -> Result<Response, ApiError> {
-    let (body, _reservation) = read_body(ingestor, request).await?;
+async fn post_events(mut stream: EventStream, body: Bytes) -> Result<Response, ApiError> {
     let report = stream
         .ingest_batch(Batch::from_request_body(body))
         .await

@@ -4,6 +4,7 @@ mod auth;
 mod body;
 mod events;
 mod idle_timer;
+mod jobs;
 mod otlp;
 mod parameters;
 mod routes;
@@ -28,6 +29,7 @@ use tokio_util::sync::CancellationToken;
 pub use self::auth::Tokens;
 use self::auth::{ConnectionAuthorization, Permission};
 use self::idle_timer::IdleTimer;
+use self::jobs::RequestJobs;
 pub use self::routes::{Api, MetricsSource, collect_metrics};
 use crate::config::HttpConfig;
 use crate::descriptors::DescriptorUse;
@@ -78,6 +80,7 @@ impl Server {
             router: TowerToHyperService::new(router),
             tokens: self.tokens,
             ingestor,
+            jobs: RequestJobs::default(),
         });
         self.listener
             .serve_connections(shutdown.clone(), |connection, _| {
@@ -92,6 +95,7 @@ struct Handlers {
     router: TowerToHyperService<Router>,
     tokens: Tokens,
     ingestor: Option<Arc<Ingestor>>,
+    jobs: RequestJobs,
 }
 
 impl Handlers {
@@ -109,7 +113,7 @@ impl Handlers {
                     .tokens
                     .admit_request(request.map(Body::new), Permission::Ingest, authorization)
                     .await?;
-                events::ingest_request(ingestor, protocol, request).await
+                events::ingest_request(ingestor, &self.jobs, protocol, request).await
             };
             return Ok(response.await.into_response());
         }

@@ -13,6 +13,7 @@ mod history;
 mod job;
 mod lines;
 mod protocol;
+mod queue;
 mod report;
 mod reservation;
 mod statistics;
@@ -21,7 +22,7 @@ mod time_check;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use hmesh_correlate::{Extractor, Observation, RuleSet};
@@ -39,6 +40,8 @@ use self::job::{Job, SUBMISSION_OBSERVATIONS};
 use self::lines::LineBuffer;
 pub use self::lines::LineStore;
 pub use self::protocol::Protocol;
+use self::queue::BatchQueues;
+pub use self::queue::SMALL_BATCH_BYTES;
 pub use self::report::Report;
 pub use self::reservation::{MemoryBudget, Reservation};
 pub use self::statistics::DropReason;
@@ -61,6 +64,7 @@ const INLINE_BURST_TIME: Duration = Duration::from_millis(10);
 const WORKER_STEP_TIME: Duration = Duration::from_millis(10);
 /// Bounds what the mesh merges between two runs of its timers.
 const MAX_UNSYNCED_OBSERVATIONS: usize = 4 * SUBMISSION_OBSERVATIONS;
+const REPLICATION_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// After this time, an acknowledgement stops waiting for the original lines.
 const LINES_SYNC_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -68,6 +72,7 @@ const LINES_SYNC_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Ingestor {
     pub gate: InputGate,
     pub budget: MemoryBudget,
+    pub queues: BatchQueues,
     mesh: MeshHandle,
     lines: Arc<LineStore>,
     /// Whether the last submission failed. Lines then wait in their job, because those of refused
@@ -84,6 +89,10 @@ pub struct Ingestor {
     version_1_end_ms: Option<i64>,
     free_workers: Arc<Semaphore>,
     free_observations: Semaphore,
+    /// Orders the submissions that wait for replication.
+    submission_lock: tokio::sync::Mutex<()>,
+    /// The total time that they have waited, in milliseconds.
+    replication_wait_ms: AtomicU64,
     /// Parsers of past requests, which have learned the JSON layouts of this node's clients.
     idle_parsers: Mutex<Vec<Parser>>,
     /// Extractors hold caches, so they are reused until the rules change.
@@ -105,6 +114,7 @@ impl Ingestor {
         Ok(Self {
             gate: InputGate::default(),
             budget: MemoryBudget::new(config.max_pending_mib)?,
+            queues: BatchQueues::new(config.max_workers.get().into()),
             mesh,
             lines,
             is_refusing: AtomicBool::new(false),
@@ -117,6 +127,8 @@ impl Ingestor {
             version_1_end_ms: crate::upgrade_time::read_upgrade_time(data_directory),
             free_workers: Arc::new(Semaphore::new(config.max_workers.get().into())),
             free_observations: Semaphore::new(MAX_UNSYNCED_OBSERVATIONS),
+            submission_lock: Default::default(),
+            replication_wait_ms: AtomicU64::new(0),
             idle_parsers: Mutex::default(),
             idle_extractors: Mutex::default(),
             inline_charged_until: Mutex::new(Instant::now()),
@@ -150,6 +162,13 @@ impl Ingestor {
                 "The unused part of ingest.max_pending_mib.",
             )
             .write_sample(&[], self.budget.get_free_bytes());
+        let wait_ms = self.replication_wait_ms.load(Ordering::Relaxed);
+        writer
+            .begin_counter(
+                "ingest_replication_wait_seconds",
+                "Time for which inputs waited because the site's peers lacked this node's evidence.",
+            )
+            .write_sample(&[], wait_ms as f64 / 1000.0);
     }
 
     /// Runs `work` on one of at most `ingest.max_workers` threads, in order of arrival.
@@ -226,6 +245,18 @@ impl Ingestor {
             .await
     }
 
+    /// Waits until the site's peers have enough of this node's evidence. Every input passes here, so
+    /// requests queue up and get 429, and connections and files are no longer read.
+    async fn wait_for_replication(&self) {
+        let _guard = self.submission_lock.lock().await;
+        while self.mesh.run_query(|mesh| mesh.is_replication_behind()) {
+            let started = Instant::now();
+            tokio::time::sleep(REPLICATION_POLL_INTERVAL).await;
+            let elapsed_ms = started.elapsed().as_millis() as u64;
+            (self.replication_wait_ms).fetch_add(elapsed_ms, Ordering::Relaxed);
+        }
+    }
+
     /// Returns `Ok` once `observations`, at most [`MAX_UNSYNCED_OBSERVATIONS`], are on disk. Takes
     /// `lines` unless the mesh refuses the submission.
     async fn store_observations(
@@ -237,6 +268,9 @@ impl Ingestor {
             .free_observations
             .acquire_many(observations.len() as u32)
             .await;
+        if !observations.is_empty() {
+            self.wait_for_replication().await;
+        }
         let submission = self.mesh.submit_observations(observations);
         (self.is_refusing).store(submission.is_err(), Ordering::Relaxed);
         let submission = submission?;

@@ -1,5 +1,6 @@
 //! The memory budget of input that is not yet on disk.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use super::MAX_BATCH_BYTES;
@@ -8,8 +9,9 @@ use super::MAX_BATCH_BYTES;
 const SMALL_BATCH_BYTES: usize = 1 << 20;
 
 /// `ingest.max_pending_mib`.
+#[derive(Clone)]
 pub struct MemoryBudget {
-    free_bytes: AtomicUsize,
+    free_bytes: Arc<AtomicUsize>,
     headroom_bytes: usize,
 }
 
@@ -22,7 +24,7 @@ impl MemoryBudget {
             MAX_BATCH_BYTES >> 20
         );
         Ok(Self {
-            free_bytes: byte_count.into(),
+            free_bytes: Arc::new(byte_count.into()),
             headroom_bytes: (byte_count / 8).min(byte_count - MAX_BATCH_BYTES),
         })
     }
@@ -31,21 +33,21 @@ impl MemoryBudget {
         self.free_bytes.load(Relaxed)
     }
 
-    pub fn create_reservation(&self) -> Reservation<'_> {
+    pub fn create_reservation(&self) -> Reservation {
         Reservation {
-            budget: self,
+            budget: self.clone(),
             byte_count: 0,
         }
     }
 }
 
 /// A share of the budget, released on drop.
-pub struct Reservation<'a> {
-    budget: &'a MemoryBudget,
+pub struct Reservation {
+    budget: MemoryBudget,
     byte_count: usize,
 }
 
-impl Reservation<'_> {
+impl Reservation {
     /// Returns false if the budget cannot cover `byte_count`.
     pub fn try_grow_to(&mut self, byte_count: usize) -> bool {
         if byte_count <= self.byte_count {
@@ -66,7 +68,7 @@ impl Reservation<'_> {
     }
 }
 
-impl Drop for Reservation<'_> {
+impl Drop for Reservation {
     fn drop(&mut self) {
         self.budget.free_bytes.fetch_add(self.byte_count, Relaxed);
     }

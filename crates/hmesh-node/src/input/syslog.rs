@@ -27,7 +27,7 @@ trait BatchSource {
 async fn queue_batches(
     source: &mut impl BatchSource,
     gate: impl Future<Output = ()>,
-    reservation: &mut Reservation<'_>,
+    reservation: &mut Reservation,
 ) -> Vec<Batch> {
     let (mut batches, mut byte_count) = (Vec::new(), 0);
     let receive_batches = async {

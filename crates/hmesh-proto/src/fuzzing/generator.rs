@@ -394,7 +394,7 @@ impl<'a> Generator<'a> {
     }
 
     fn generate_site_message(&mut self) -> SiteMessage {
-        match self.generate_value::<u8>() % 9 {
+        match self.generate_value::<u8>() % 11 {
             0 => SiteMessage::Suspect {
                 suspect: self.generate_node(),
                 accuser: self.generate_node(),
@@ -421,6 +421,11 @@ impl<'a> Generator<'a> {
             8 => SiteMessage::EndFloodBackup {
                 epoch: self.generate_number(),
             },
+            9 => SiteMessage::RequestHeld(self.generate_coverage()),
+            10 => SiteMessage::Held(
+                self.generate_value::<bool>()
+                    .then(|| self.generate_coverage()),
+            ),
             _ => SiteMessage::Summary(self.generate_coverage()),
         }
     }

@@ -4,6 +4,7 @@ use hmesh_identity::Role;
 
 use super::Mesh;
 use crate::api::{ConnectionId, Lookup, Now};
+use crate::backpressure::handle_held_request;
 use crate::directory::is_shore_node;
 use crate::fleet::{
     handle_dialled, handle_hashes, handle_servers, handle_sites, handle_sites_request,
@@ -353,6 +354,12 @@ impl Mesh {
                 .context
                 .membership
                 .merge_members(members, &mut self.context.logs.trust),
+            SiteMessage::RequestHeld(positions) => {
+                handle_held_request(&mut self.context, connection, positions)
+            }
+            SiteMessage::Held(held) => {
+                (self.backpressure).handle_held(peer.node, held, self.context.clock_ms)
+            }
             SiteMessage::RequestSummary => handle_summary_request(&mut self.context, connection),
             SiteMessage::Floor(floor_ms) => {
                 self.replicator

@@ -18,6 +18,7 @@ use rand_chacha::ChaCha8Rng;
 use self::bulk::BulkWork;
 use crate::annotations::reconcile_annotations;
 use crate::api::{NetworkCommand, Now, Output, Scope};
+use crate::backpressure::Backpressure;
 use crate::config::MeshConfig;
 use crate::context::Context;
 use crate::context::ReportQueue;
@@ -75,6 +76,7 @@ pub struct Mesh {
     pub(crate) replicator: Replicator,
     pub(crate) control: Control,
     pub(crate) tree: Tree,
+    pub(crate) backpressure: Backpressure,
     pub(crate) backup_writer: BackupWriter,
     pub(crate) backup_holder: BackupHolder,
     pub(crate) route_check: RouteCheck,
@@ -129,6 +131,7 @@ impl Mesh {
             context,
             replicas: Replicas::default(),
             tree: Tree::default(),
+            backpressure: Backpressure::default(),
             backup_writer: BackupWriter::default(),
             route_check: RouteCheck::default(),
             gateway: Gateway::default(),
@@ -255,6 +258,7 @@ impl Mesh {
         let deadlines = [
             (self.has_unfinished_work || self.has_new_input).then_some(self.context.clock_ms),
             self.bulk.poll_timeout(),
+            self.backpressure.poll_timeout(),
             self.context.links.get_next_flush_ms(),
             self.context.membership.poll_timeout(),
             self.context.durability.poll_timeout(),
@@ -352,6 +356,7 @@ impl Mesh {
         self.proof_server
             .answer_proof_requests(&mut self.context, &self.replicas);
         self.flush_links();
+        self.backpressure.update_window(&mut self.context);
         self.context.start_due_sync();
     }
 

@@ -64,6 +64,12 @@ impl Mesh {
         self.retention.check_space(&self.context)
     }
 
+    /// Whether the site's peers lack so much of this node's evidence that the driver must not call
+    /// [`Self::submit_observations`] yet. That lasts at most a few seconds at a time.
+    pub fn is_replication_behind(&self) -> bool {
+        self.backpressure.is_window_full()
+    }
+
     /// Whether this node is an archive that still lacks history which its disk budget would hold.
     pub fn is_copying_history(&self) -> bool {
         self.retention.is_copying_history(&self.context)
@@ -335,6 +341,7 @@ impl Mesh {
             ("members_alive", "Members of the site that are not dead", view.alive_count as u64),
             ("members_enrolled", "Enrolled members of the site", view.enrolled_count as u64),
             ("links", "Open connections and dials", self.context.links.len() as u64),
+            ("replication_unconfirmed_entries", "Recent entries of this node that fewer than two peers have confirmed; 0 unless it is busy", self.backpressure.count_unconfirmed_entries()),
             ("candidates", "Episodes that wait for a decision or are masked", self.decider.count_candidates() as u64),
             ("owned_partitions", "Ring partitions that this node owns", self.count_owned_partitions() as u64),
             ("uplink_backlog_entries", "Entries that wait for the satellite link", self.replicator.count_uplink_backlog().max(outage_entries.unwrap_or(0))),

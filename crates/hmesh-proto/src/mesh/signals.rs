@@ -28,7 +28,10 @@ impl Mesh {
     pub(crate) fn route_signals(&mut self) {
         while let Some(event) = self.context.signals.pop_front() {
             match event {
-                Signal::Appended(change) => self.handle_change(&change, None, Priority::Live),
+                Signal::Appended(change) => {
+                    self.backpressure.record_change(&self.context, &change);
+                    self.handle_change(&change, None, Priority::Live)
+                }
                 Signal::LinkClosed {
                     connection,
                     link,

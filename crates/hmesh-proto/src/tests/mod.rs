@@ -6,6 +6,7 @@ mod archives;
 mod arrivals;
 mod backlog_wait;
 mod backlogs;
+mod backpressure;
 mod batches;
 mod control;
 mod copies;

@@ -189,6 +189,10 @@ pub enum SiteMessage {
     EndFloodBackup {
         epoch: u64,
     },
+    /// Asks which of these positions of the sender's logs the receiver holds.
+    RequestHeld(Coverage),
+    /// The answer, or `None` if the sender cannot store entries.
+    Held(Option<Coverage>),
 }
 
 /// Names a compressed list of control records.

@@ -7,9 +7,9 @@ mod tests;
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::Request;
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use hmesh_alerts::ApiError;
 use hmesh_event::ParseError;
 use opentelemetry_proto::tonic::collector::logs::v1::{
@@ -18,7 +18,6 @@ use opentelemetry_proto::tonic::collector::logs::v1::{
 use prost::Message;
 
 use self::decode::{Encoding, Item, RequestDecoder};
-use super::body::{discard_request, read_body};
 use crate::ingest::{Batch, BatchBuilder, DropReason, EventStream, Ingestor};
 
 const PROTOBUF_TYPE: &str = "application/x-protobuf";
@@ -30,11 +29,10 @@ const BATCH_BYTES: usize = 1 << 20;
 pub async fn post_logs(
     ingestor: &Arc<Ingestor>,
     mut stream: EventStream,
-    request: Request,
+    content_type: Option<HeaderValue>,
+    body: Bytes,
 ) -> Result<Response, ApiError> {
-    let content_type = request
-        .headers()
-        .get(header::CONTENT_TYPE)
+    let content_type = content_type
         .map(|value| value.as_bytes().to_ascii_lowercase())
         .unwrap_or_default();
     let encoding = if content_type.starts_with(JSON_TYPE.as_bytes()) {
@@ -42,11 +40,9 @@ pub async fn post_logs(
     } else if content_type.starts_with(PROTOBUF_TYPE.as_bytes()) {
         Encoding::Protobuf
     } else {
-        discard_request(request).await;
         let message = format!("Content-Type must be {PROTOBUF_TYPE} or {JSON_TYPE}");
         return Err(ApiError::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, message));
     };
-    let (body, _reservation) = read_body(ingestor, request).await?;
     let convert_error = |error| ApiError::bad_request(format!("invalid OTLP request: {error}"));
     let create_decoder = move || RequestDecoder::new(encoding, body);
     let mut decoder = (ingestor.run_on_worker(create_decoder).await).map_err(convert_error)?;

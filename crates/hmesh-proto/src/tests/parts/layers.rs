@@ -5,7 +5,7 @@ use std::path::Path;
 /// From the lowest to the highest.
 const MODULE_ORDER: &str = "encoding storage timing timer address config placement alert trust log \
     verdict api wire membership link directory context routing replicas origin replication tree \
-    flood_backup control annotations route_check uplink ring fleet site_status outline proof_server \
+    backpressure flood_backup control annotations route_check uplink ring fleet site_status outline proof_server \
     decider reporter retention lookup diagnosis health mesh";
 
 fn find_rank(module: &str) -> Option<usize> {
