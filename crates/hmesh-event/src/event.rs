@@ -12,6 +12,7 @@ use crate::{
     fingerprint::{Content, Occurrence, OccurrenceCounter, combine_hash, compute_fingerprint},
     is_derived_field,
     repeats::{LogPosition, MatchedLine, RecentLines, RepeatSummary},
+    time::is_clock_right,
 };
 
 /// The JSON type of a field's value.
@@ -65,7 +66,7 @@ pub(crate) fn find_values<'a, 'n>(
 
 /// A log record as a flat list of fields with dotted ECS names.
 pub struct Event<'a> {
-    /// The event's own time in Unix milliseconds. For a log line, it is the start of a second.
+    /// The event's own time in Unix milliseconds. For a log line or a Windows event, it is the start of a second.
     pub time_ms: Option<i64>,
     /// How many events the line stands for: 5 for `message repeated 5 times`, and usually 1.
     pub repeat_count: u32,
@@ -74,6 +75,7 @@ pub struct Event<'a> {
     /// Whether the input declares that `host.name` is the machine that wrote the line.
     pub has_declared_host: bool,
     pub(crate) blocked_source: Option<&'a str>,
+    pub(crate) has_unset_clock: bool,
     pub(crate) is_repeat_summary: bool,
     pub(crate) log_key: u64,
     pub(crate) position: Option<LogPosition>,
@@ -197,9 +199,11 @@ impl<'a> Event<'a> {
         canonicalize_host(self.get("host.name")?)
     }
 
-    /// Sets a missing time to the start of the second that contains `received_ms`.
+    /// Sets a time that is missing, or from an unset clock that is wrong, to the start of the second that contains `received_ms`.
     #[inline]
     pub fn set_receipt_time(&mut self, received_ms: i64) {
+        (self.time_ms)
+            .take_if(|time_ms| self.has_unset_clock && !is_clock_right(*time_ms, received_ms));
         self.time_ms
             .get_or_insert(crate::time::floor_to_second(received_ms));
     }
@@ -236,7 +240,7 @@ impl<'a> Event<'a> {
                 _ => hash_content(),
             };
             if let Some(counter) = self.occurrence_counter {
-                if self.content.get_event_id().is_none() {
+                if !self.content.has_id() {
                     let mut counter = counter.borrow_mut();
                     let number = counter.add_occurrences(hash_line(), time_ms, self.repeat_count);
                     occurrence.follows_eviction = number == 0 && counter.has_evicted(time_ms);
@@ -244,7 +248,7 @@ impl<'a> Event<'a> {
                 }
             } else if let Some(position) = self.position
                 && (self.is_message() || self.unrecognised_program.is_some())
-                && self.content.get_event_id().is_none()
+                && !self.content.has_id()
             {
                 let key = combine_hash(hash_content(), position.log_hash);
                 occurrence.number =

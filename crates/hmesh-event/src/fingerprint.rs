@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{Field, ValueKind, event::find_values, syslog::skip_uptime};
+use crate::{Field, ValueKind, event::find_values, history::hash_key, syslog::skip_uptime};
 
 /// Relays truncate long messages at different lengths, so only this many bytes are compared.
 const MAX_COMPARED_BYTES: usize = 512;
@@ -20,17 +20,28 @@ pub(crate) enum Content<'a> {
     Document(&'a [Field<'a>]),
     /// A log line without its headers. `pid` is empty unless the program is sshd.
     Message { text: &'a str, pid: &'a str },
+    /// A record of the Windows event log. `computer` is a first label, and both names are in lower case.
+    WindowsEvent {
+        computer: &'a str,
+        channel: &'a str,
+        record_id: u64,
+    },
 }
 
 impl<'a> Content<'a> {
     /// Returns the `event.id` of a document, unless it is missing or empty.
-    pub fn get_event_id(self) -> Option<&'a str> {
+    fn get_event_id(self) -> Option<&'a str> {
         let Self::Document(fields) = self else {
             return None;
         };
         find_values(fields, "event.id")
             .next()
             .filter(|id| !id.is_empty())
+    }
+
+    /// Returns whether the event has an id, so that an equal line of one file is a copy.
+    pub fn has_id(self) -> bool {
+        matches!(self, Self::WindowsEvent { .. }) || self.get_event_id().is_some()
     }
 
     pub fn compute_hash(self) -> u64 {
@@ -50,6 +61,14 @@ impl<'a> Content<'a> {
                 let hashes = fields.iter().filter(is_content).map(hash_field);
                 hashes.fold(0, u64::wrapping_add)
             }
+            (
+                Self::WindowsEvent {
+                    computer,
+                    channel,
+                    record_id,
+                },
+                _,
+            ) => combine_hash(hash_key(&[computer, channel]), record_id),
             (Self::Message { text, pid }, _) => {
                 xxh3_64_with_seed(pid.as_bytes(), hash_message(text))
             }

@@ -228,11 +228,15 @@ impl Parser {
         Ok(Some(Event {
             time_ms: match content {
                 Content::Document(_) => record.time_ms,
-                Content::Message { .. } => record.time_ms.map(floor_to_second),
+                // Fluent Bit and some versions of NXLog omit the fraction of a Windows event's time.
+                Content::Message { .. } | Content::WindowsEvent { .. } => {
+                    record.time_ms.map(floor_to_second)
+                }
             },
             repeat_count: record.repeat_count.min(MAX_REPEAT_COUNT),
             exceeds_repeat_limit: record.repeat_count > MAX_REPEAT_COUNT,
             has_declared_host,
+            has_unset_clock: record.has_unset_clock,
             blocked_source: record.blocked_source,
             is_repeat_summary: record.is_repeat_summary,
             log_key: record.log_key,

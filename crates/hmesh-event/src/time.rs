@@ -1,6 +1,6 @@
 //! The timestamp formats of logs, and the year and zone that many of them omit.
 
-use std::cell::Cell;
+use std::{cell::Cell, ops::RangeInclusive};
 
 use jiff::{
     Timestamp,
@@ -19,6 +19,46 @@ const YEAR_MARGIN_MS: i64 = 7 * 86_400_000;
 const YEAR_MS: i64 = 31_556_952_000;
 /// How far the lines of a live stream may be out of order, or from the clock.
 const MAX_DISORDER_MS: i64 = 10 * 60_000;
+
+/// Every zone's offset is a multiple of this.
+const OFFSET_STEP_MS: i64 = 15 * 60_000;
+/// The offsets that zones have.
+const OFFSET_RANGE_MS: RangeInclusive<i64> = -12 * 3_600_000..=14 * 3_600_000;
+/// How long after the start of a line's second an OTLP sender may date it.
+const MAX_LAG_MS: i64 = 2000;
+/// A device's unset clock counts as right within this distance. The copies of two relays then have one time.
+const MAX_CLOCK_ERROR_MS: u64 = 60_000;
+
+/// Returns whether `time_ms`, from a clock that has not been set, agrees with `reference_ms`.
+pub(crate) fn is_clock_right(time_ms: i64, reference_ms: i64) -> bool {
+    time_ms.abs_diff(reference_ms) <= MAX_CLOCK_ERROR_MS
+}
+
+/// What a shipper states about the zone of a line. It overrides the input's zone.
+#[derive(Clone, Copy, Default)]
+pub(crate) enum StatedZone<'a> {
+    #[default]
+    Unknown,
+    /// Minutes east of UTC when the shipper read the line.
+    CurrentOffset(i16),
+    /// Minutes east of UTC at the line's time.
+    Offset(i16),
+    /// An IANA name.
+    Name(&'a str),
+    /// A time that gives the offset, if it differs from the line's by a zone's offset and nothing else.
+    Instant { time_ms: i64, may_lag: bool },
+}
+
+impl<'a> StatedZone<'a> {
+    /// Parses `+08:00`, `UTC` or `Asia/Singapore`. Other abbreviations are ambiguous.
+    pub fn parse(text: &'a str) -> Option<Self> {
+        let mut cursor = Cursor(text.as_bytes());
+        match cursor.read_offset() {
+            Some(minutes) if cursor.0.is_empty() => Some(Self::CurrentOffset(minutes)),
+            _ => text.contains('/').then_some(Self::Name(text)),
+        }
+    }
+}
 
 /// A timestamp as written, to the minute.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -68,15 +108,20 @@ impl TimeParser {
     }
 
     /// Parses a whole value: a date and time, or Unix time in any common unit.
-    pub fn parse_value(&self, text: &str, now_ms: i64) -> Option<i64> {
-        match self.split_timestamp(text, now_ms) {
+    pub fn parse_value(&self, text: &str, now_ms: i64, zone: &Cell<StatedZone<'_>>) -> Option<i64> {
+        match self.split_timestamp(text, now_ms, zone) {
             Some((time_ms, rest)) if rest.is_empty() || is_zone_abbreviation(rest) => Some(time_ms),
             _ => parse_unix_time(text),
         }
     }
 
     /// Parses the date and time at the start of `text`, and returns the remainder too.
-    pub fn split_timestamp<'a>(&self, text: &'a str, now_ms: i64) -> Option<(i64, &'a str)> {
+    pub fn split_timestamp<'a>(
+        &self,
+        text: &'a str,
+        now_ms: i64,
+        zone: &Cell<StatedZone<'_>>,
+    ) -> Option<(i64, &'a str)> {
         let mut cursor = Cursor(text.as_bytes());
         let has_weekday = cursor.skip_weekday();
         // `journalctl -o short-full` always names the zone.
@@ -118,6 +163,12 @@ impl TimeParser {
             offset_minutes,
             zone_name,
         };
+        if offset_minutes.is_none()
+            && !matches!(zone.get(), StatedZone::Unknown)
+            && let Some(minute_ms) = self.convert_in_stated_zone(civil, millisecond, now_ms, zone)
+        {
+            return Some((minute_ms + millisecond, rest));
+        }
         let minute_ms = match self.cache.get() {
             Some((cached, cached_now_ms, minute_ms))
                 if (cached, cached_now_ms) == (civil, now_ms) =>
@@ -125,7 +176,7 @@ impl TimeParser {
                 minute_ms
             }
             _ => {
-                let minute_ms = self.convert_minute(civil, now_ms)?;
+                let minute_ms = self.convert_minute(civil, &self.time_zone, now_ms)?;
                 if offset_minutes.is_none() {
                     self.previous_local_ms.set(Some(minute_ms));
                 }
@@ -136,16 +187,66 @@ impl TimeParser {
         Some((minute_ms + millisecond, rest))
     }
 
-    /// Converts `time` from the input's zone. In the repeated hour of autumn, the result is the
+    /// Converts `civil`, which has no offset, unless `zone` leaves that to the input's zone. The first
+    /// timestamp that agrees with an instant fixes the offset of the line's later ones.
+    fn convert_in_stated_zone(
+        &self,
+        civil: CivilMinute,
+        millisecond: i64,
+        now_ms: i64,
+        zone: &Cell<StatedZone<'_>>,
+    ) -> Option<i64> {
+        let convert_with_offset = |minutes| {
+            let offset_minutes = Some(minutes);
+            self.convert_minute(
+                CivilMinute {
+                    offset_minutes,
+                    ..civil
+                },
+                &self.time_zone,
+                now_ms,
+            )
+        };
+        match zone.get() {
+            StatedZone::Unknown => None,
+            StatedZone::Offset(minutes) => convert_with_offset(minutes),
+            StatedZone::Name(name) => {
+                self.convert_minute(civil, &TimeZone::get(name).ok()?, now_ms)
+            }
+            StatedZone::CurrentOffset(minutes) => {
+                // An input's zone that agrees also knows the offset before a change of the clocks.
+                let input_offset = self
+                    .time_zone
+                    .to_offset(Timestamp::from_millisecond(now_ms).ok()?);
+                (input_offset.seconds() != i32::from(minutes) * 60)
+                    .then(|| convert_with_offset(minutes))?
+            }
+            StatedZone::Instant { time_ms, may_lag } => {
+                let local_ms = convert_with_offset(0)?;
+                let difference_ms = time_ms.checked_sub(local_ms + floor_to_second(millisecond))?;
+                let lag_ms = difference_ms.rem_euclid(OFFSET_STEP_MS);
+                let offset_ms = lag_ms.checked_sub(difference_ms)?;
+                let agrees =
+                    [0, millisecond % 1000].contains(&lag_ms) || (may_lag && lag_ms < MAX_LAG_MS);
+                (agrees && OFFSET_RANGE_MS.contains(&offset_ms)).then(|| {
+                    zone.set(StatedZone::Offset((offset_ms / 60_000) as i16));
+                    local_ms - offset_ms
+                })
+            }
+        }
+    }
+
+    /// Converts `time` from `time_zone`. In the repeated hour of autumn, the result is the
     /// instant that `zone_name` selects. Without one, it is the later instant if the stream has passed
     /// the earlier one, or if the later one is the present.
     fn convert_local_time(
         &self,
         time: DateTime,
+        time_zone: &TimeZone,
         zone_name: Option<ZoneName>,
         now_ms: i64,
     ) -> Option<i64> {
-        let candidates = self.time_zone.to_ambiguous_timestamp(time);
+        let candidates = time_zone.to_ambiguous_timestamp(time);
         let earlier_ms = candidates.compatible().ok()?.as_millisecond();
         if !matches!(candidates.offset(), AmbiguousOffset::Fold { .. }) {
             return Some(earlier_ms);
@@ -153,7 +254,7 @@ impl TimeParser {
         let later_ms = candidates.later().ok()?.as_millisecond();
         let has_zone_name = |time_ms| {
             Timestamp::from_millisecond(time_ms).is_ok_and(|time| {
-                read_zone_name(self.time_zone.to_offset_info(time).abbreviation()) == zone_name
+                read_zone_name(time_zone.to_offset_info(time).abbreviation()) == zone_name
             })
         };
         if zone_name.is_some() && has_zone_name(earlier_ms) != has_zone_name(later_ms) {
@@ -172,12 +273,12 @@ impl TimeParser {
         Some(if is_later { later_ms } else { earlier_ms })
     }
 
-    fn convert_minute(&self, civil: CivilMinute, now_ms: i64) -> Option<i64> {
+    fn convert_minute(&self, civil: CivilMinute, time_zone: &TimeZone, now_ms: i64) -> Option<i64> {
         let convert_in_year = |year| {
             let time =
                 DateTime::new(year, civil.month, civil.day, civil.hour, civil.minute, 0, 0).ok()?;
             let Some(minutes) = civil.offset_minutes else {
-                return self.convert_local_time(time, civil.zone_name, now_ms);
+                return self.convert_local_time(time, time_zone, civil.zone_name, now_ms);
             };
             let offset = Offset::from_seconds(i32::from(minutes) * 60).ok()?;
             Some(offset.to_timestamp(time).ok()?.as_millisecond())
@@ -186,8 +287,7 @@ impl TimeParser {
             return convert_in_year(year);
         }
         let latest_ms = now_ms.saturating_add(YEAR_MARGIN_MS);
-        let latest_year = self
-            .time_zone
+        let latest_year = time_zone
             .to_datetime(Timestamp::from_millisecond(latest_ms).ok()?)
             .year();
         // 29 February occurs in one of any five consecutive years.
@@ -255,7 +355,7 @@ pub struct WrittenTime {
 /// Parses a timestamp in any format that dates an event. `now_ms` supplies a missing year.
 pub fn parse_written_time(text: &str, now_ms: i64) -> Option<WrittenTime> {
     let parser = TimeParser::new(TimeZone::UTC);
-    let time_ms = parser.parse_value(text, now_ms)?;
+    let time_ms = parser.parse_value(text, now_ms, &Cell::default())?;
     let offset_minutes = (parser.cache.get()).map_or(Some(0), |(civil, ..)| civil.offset_minutes);
     let offset_ms = offset_minutes.map(|minutes| i64::from(minutes) * 60_000);
     Some(WrittenTime {

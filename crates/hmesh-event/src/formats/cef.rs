@@ -49,17 +49,74 @@ pub(super) fn parse_message<'a>(header: &mut Header<'a>, record: &mut Record<'a>
         record.set_time(bumpalo::format!(in record.arena, "{}{}", time, zone).into_bump_str());
     }
     header.override_host(record.get_any(&["dvchost", "dvc"]));
+    classify_record(values[0], record);
+    Some(())
+}
+
+/// Adds the repeat count and the ECS fields of a record from `vendor`.
+fn classify_record(vendor: &str, record: &mut Record<'_>) {
     // A correlation event, such as a console's alert, restates other events, which `cnt` counts.
     let is_correlation = record.get("type") == "2";
     if !is_correlation {
         record.multiply_repeat_count(record.get("cnt"));
     }
     // A console's alert that returns through the log pipeline must be no evidence of its entity.
-    if values[0] != "hmesh" {
+    if vendor != "hmesh" {
         map_fields(record, is_correlation);
     }
     record.add_text("event.dataset", "cef");
-    Some(())
+}
+
+/// The keys that classify a record, and the names that Filebeat and Logstash give them.
+const DECODED_KEYS: [(&str, &[&str]); 11] = [
+    ("act", &["cef.extensions.deviceAction", "event.action"]),
+    ("outcome", &["cef.extensions.eventOutcome", "event.outcome"]),
+    ("src", &["cef.extensions.sourceAddress", "source.ip"]),
+    ("spt", &["cef.extensions.sourcePort", "source.port"]),
+    (
+        "dst",
+        &["cef.extensions.destinationAddress", "destination.ip"],
+    ),
+    (
+        "dpt",
+        &["cef.extensions.destinationPort", "destination.port"],
+    ),
+    (
+        "proto",
+        &["cef.extensions.transportProtocol", "network.transport"],
+    ),
+    (
+        "suser",
+        &["cef.extensions.sourceUserName", "source.user.name"],
+    ),
+    (
+        "duser",
+        &[
+            "cef.extensions.destinationUserName",
+            "destination.user.name",
+        ],
+    ),
+    (
+        "cnt",
+        &["cef.extensions.baseEventCount", "cef.base_event_count"],
+    ),
+    ("type", &["cef.extensions.type", "cef.type"]),
+];
+
+/// Classifies a record that a shipper has decoded without keeping its line.
+pub(super) fn map_decoded_record(record: &mut Record<'_>) {
+    record.freeze_document();
+    let mut inner = record.create_nested();
+    for (key, names) in DECODED_KEYS {
+        inner.add_text(key, record.get_any(names));
+    }
+    inner.add_text("cef.name", record.get("cef.name"));
+    classify_record(
+        record.get_any(&["cef.device.vendor", "observer.vendor"]),
+        &mut inner,
+    );
+    inner.content = record.content;
+    record.merge_nested(inner);
 }
 
 /// Returns the indexes of `delimiter` that follow an even number of backslashes.

@@ -1,155 +1,21 @@
 //! Classifies a JSON line: an ECS document, a vendor's record, or an envelope around a raw line.
 
 use super::error_log::{Source, block_line};
-use super::{MessageKind, parse_syslog_message, suricata, web, windows, zeek};
+use super::shipper_fields::{
+    BEATS_POSITION, DOCKER_FIELDS, JOURNAL_POSITION, PATH_FIELDS, PROGRAM_FIELDS, SHIPPER_FIELDS,
+    has_only_envelope_fields, is_application_event, is_header_field, is_shipper_envelope,
+    read_envelope_header, read_native_message, read_position, read_tag,
+};
+use super::shipper_time::{apply_shipper_times, find_timestamp, is_shipper_time_field};
+use super::{MessageKind, cef, parse_syslog_message, suricata, web, windows, zeek};
 use crate::{
-    BODY_FIELD, Format, JSON_BODY_FIELD, OBSERVED_TIME_FIELD, ParseError, USER_ATTRIBUTE_FIELD,
-    ValueKind,
-    entity::canonicalize_host,
+    BODY_FIELD, Format, JSON_BODY_FIELD, ParseError, USER_ATTRIBUTE_FIELD, ValueKind,
     fingerprint::Content,
-    history::hash_key,
     is_derived_field, json,
     record::Record,
-    repeats::LogPosition,
     syslog::{self, Header},
-    text::{skip_prefix, take_before},
+    text::skip_prefix,
 };
-
-/// Where shippers put the time when there is no `@timestamp`.
-const TIME_FIELDS: &[&str] = &[
-    "timestamp",
-    "ts",
-    "time",
-    "timereported",
-    "date",
-    "EventTime",
-    "TimeCreated",
-];
-/// Where syslog-ng puts the time of its `MESSAGE`. Only `DATE` lacks the year and zone.
-const SYSLOG_NG_TIME_FIELDS: &[&str] = &["ISODATE", "DATE"];
-const HOST_FIELDS: &[&str] = &[
-    "_HOSTNAME",
-    "log.syslog.hostname",
-    // Where both exist, `host.name` is the machine of the shipper.
-    "hostname",
-    "host.name",
-    "host",
-    "host.hostname",
-    "HOST",
-];
-/// Where shippers put the tag of a syslog header that they have parsed.
-const TAG_FIELDS: &[&str] = &[
-    "SYSLOG_IDENTIFIER",
-    "_COMM",
-    "log.syslog.appname",
-    "syslog.identifier",
-    "process.program",
-    "appname",
-    "programname",
-    "ident",
-    "PROGRAM",
-];
-/// The tag fields that applications use too.
-const APPLICATION_TAG_FIELDS: &[&str] = &["appname", "ident"];
-/// Fields that an application's logger writes, and a parser of syslog does not.
-const LOGGER_FIELDS: &[&str] = &[
-    "event.id",
-    "level",
-    "levelname",
-    "log.level",
-    "log.logger",
-    "logger",
-    "logger_name",
-    "thread_name",
-];
-/// Where shippers put the priority of a syslog header.
-const PRIORITY_FIELDS: &[&str] = &[
-    "facility",
-    "pri",
-    "priority",
-    "severity",
-    "syslogfacility",
-    "syslogseverity",
-];
-/// Fields by which Beats, Logstash, the OpenTelemetry Collector, Vector, Docker and Fluent Bit mark a
-/// line that they have read.
-const SHIPPER_FIELDS: &[&str] = &[
-    "log.file.path",
-    "log.file.name",
-    "log.offset",
-    "agent.id",
-    "@metadata.beat",
-    "source_type",
-    "log",
-];
-/// Prefixes of the fields that Filebeat and Logstash's data streams add by default. `log.` is not
-/// one of them, because an application's logger writes `log.level`.
-const BEATS_FIELD_PREFIXES: &[&str] = &[
-    "agent.",
-    "data_stream.",
-    "ecs.version",
-    "host.",
-    "input.type",
-    "log.file.",
-    "log.offset",
-];
-/// The fields of each line in a file of Docker's `json-file` driver.
-const DOCKER_FIELDS: &[&str] = &["log", "stream", "time"];
-/// Where shippers put the name of the file that they read.
-const PATH_FIELDS: &[&str] = &["log.file.path", "log.file.name", "file"];
-/// Where container runtimes and shippers tell standard output from standard error.
-const STREAM_FIELDS: &[&str] = &["stream", "log.iostream", "PRIORITY"];
-/// Program names that other documents have too.
-const PROGRAM_FIELDS: &[&str] = &["process.name", "program"];
-const PID_FIELDS: &[&str] = &[
-    "SYSLOG_PID",
-    "_PID",
-    "log.syslog.procid",
-    "syslog.pid",
-    "process.pid",
-    "procid",
-    "proc_id",
-    "pid",
-    "PID",
-];
-
-/// Where an envelope states the position of its line.
-struct PositionFields {
-    offset: &'static str,
-    /// The names of the machine that has the log.
-    machine: &'static [&'static str],
-    /// These identify the log. The first two are required.
-    log: [&'static str; 3],
-}
-
-const BEATS_POSITION: PositionFields = PositionFields {
-    offset: "log.offset",
-    machine: &["agent.hostname", "agent.name"],
-    log: ["agent.id", "log.file.path", "log.file.inode"],
-};
-const JOURNAL_POSITION: PositionFields = PositionFields {
-    offset: "__REALTIME_TIMESTAMP",
-    machine: &["_HOSTNAME"],
-    log: ["_MACHINE_ID", "_BOOT_ID", "_TRANSPORT"],
-};
-
-/// Returns the position that `envelope` states, unless `header` names another machine. A relay's
-/// log can have two copies of such a line.
-fn read_position(
-    fields: &PositionFields,
-    header: &Header<'_>,
-    envelope: &Record<'_>,
-) -> Option<LogPosition> {
-    let offset = envelope.get(fields.offset).parse().ok()?;
-    let machine = envelope.get_any(fields.machine);
-    let [first, second, third] = fields.log.map(|name| envelope.get(name));
-    let is_local = canonicalize_host(header.get_host())
-        .is_none_or(|host| Some(host) == canonicalize_host(machine));
-    (is_local && !first.is_empty() && !second.is_empty()).then(|| LogPosition {
-        log_hash: hash_key(&[machine, first, second, third]),
-        offset,
-    })
-}
 
 /// Parses a line that starts with `{`.
 pub(crate) fn parse_json_line<'a>(
@@ -160,6 +26,7 @@ pub(crate) fn parse_json_line<'a>(
     let (mut timestamp, mut message, mut original, mut body) = (None, None, None, None);
     let (mut has_ecs_fields, mut has_vendor_fields, mut has_derived_fields) = (false, false, false);
     let (mut has_user_name, mut has_user_attribute, mut has_json_body) = (false, false, false);
+    let (mut has_shipper_times, mut has_native_message, mut is_decoded_cef) = (false, false, false);
     for field in &record.fields {
         match field.name {
             "@timestamp" if field.kind != ValueKind::Null => {
@@ -167,6 +34,8 @@ pub(crate) fn parse_json_line<'a>(
             }
             "message" => message = Some(field.value),
             "log" | "MESSAGE" => message = message.or(Some(field.value)),
+            "msg" | "Message" => has_native_message = true,
+            "cef.name" => is_decoded_cef = true,
             "event.original" => original = Some(field.value),
             BODY_FIELD => body = Some(field.value),
             "event.category" | "event.action" | "event.outcome" | "source.ip"
@@ -177,14 +46,17 @@ pub(crate) fn parse_json_line<'a>(
             "winlog.event_id"
             | "EventID"
             | "log_name"
+            | "computer"
             | "remote_addr"
             | "event_type"
             | "id.orig_h"
             | "id_orig_h"
             | "_path"
             | "__REALTIME_TIMESTAMP"
-            | "SYSLOG_IDENTIFIER" => has_vendor_fields = true,
+            | "SYSLOG_IDENTIFIER"
+            | "syslog_identifier" => has_vendor_fields = true,
             name if name.ends_with(".id.orig_h") => has_vendor_fields = true,
+            name if is_shipper_time_field(name) => has_shipper_times = true,
             name => has_derived_fields |= is_derived_field(name),
         }
     }
@@ -194,7 +66,14 @@ pub(crate) fn parse_json_line<'a>(
     }
     let is_document = has_ecs_fields || (has_user_name && !has_user_attribute);
     has_ecs_fields |= has_user_name;
-    record.set_time(timestamp.unwrap_or_else(|| find_timestamp(record)));
+    if has_shipper_times {
+        apply_shipper_times(is_document, record);
+    } else {
+        record.set_time(timestamp.unwrap_or_else(|| find_timestamp(record)));
+    }
+    if has_native_message && message.is_none() {
+        message = read_native_message(record);
+    }
     record.is_ecs = true;
     if has_derived_fields {
         record.freeze_document();
@@ -202,12 +81,19 @@ pub(crate) fn parse_json_line<'a>(
     }
     if !record.selection.settings.formats.is_empty() {
         record.selection.select_path(record.get_any(PATH_FIELDS));
-        record.selection.select_tag(record.get_any(TAG_FIELDS));
+        record.selection.select_tag(read_tag(record).0);
     }
     if body.and_then(|body| unwrap_body(body, record)).is_some() {
         return Ok(());
     }
     if has_vendor_fields && map_vendor_record(has_ecs_fields, record).is_some() {
+        return Ok(());
+    }
+    if is_decoded_cef
+        && record.selection.allows(Format::Cef)
+        && record.get("event.category").is_empty()
+    {
+        map_decoded_cef(original, record);
         return Ok(());
     }
     // A shipper that has parsed the header leaves only the rest of the line in `message`.
@@ -241,32 +127,14 @@ pub(crate) fn parse_json_line<'a>(
     Ok(())
 }
 
-/// Returns whether a field name of `document` shows that a shipper wrote it.
-fn is_shipper_envelope(document: &Record<'_>) -> bool {
-    let has_field = |name: &&str| !document.get(name).is_empty();
-    match has_field(&"log") {
-        true => DOCKER_FIELDS.iter().all(has_field) || document.fields.len() == 2,
-        false => {
-            SHIPPER_FIELDS.iter().any(has_field)
-                || (TAG_FIELDS.iter())
-                    .any(|name| !APPLICATION_TAG_FIELDS.contains(name) && has_field(name))
-                || has_only_envelope_fields(document) && has_field(&"event.original")
-        }
+/// Maps a CEF record that Filebeat or Logstash has decoded, but not classified. If the shipper has kept
+/// the `original` line, that is the event, and equals a copy that arrives as syslog.
+fn map_decoded_cef<'a>(original: Option<&'a str>, record: &mut Record<'a>) {
+    let inner = original.and_then(|line| unwrap_line(line, false, record));
+    match inner.filter(|inner| inner.get("event.dataset") == "cef") {
+        Some(inner) => record.merge_nested(inner),
+        None => cef::map_decoded_record(record),
     }
-}
-
-/// Returns whether an envelope uses the field `name` for its line, or for that line's origin.
-fn is_header_field(name: &str) -> bool {
-    let names: [&[&str]; _] = [
-        &["message", "MESSAGE", "event.original", "@timestamp"],
-        HOST_FIELDS,
-        TAG_FIELDS,
-        PID_FIELDS,
-        PATH_FIELDS,
-        STREAM_FIELDS,
-        SHIPPER_FIELDS,
-    ];
-    names.iter().any(|names| names.contains(&name)) || name.starts_with("agent.")
 }
 
 /// Makes the JSON object `body` the event, to which the other fields of `record` only add.
@@ -311,29 +179,6 @@ pub(super) fn parse_embedded_document<'a>(
     Some(())
 }
 
-/// Returns the first of [`TIME_FIELDS`] that is long enough for a timestamp, as a duration is not, or
-/// else syslog-ng's time.
-fn find_timestamp<'a>(record: &Record<'a>) -> &'a str {
-    let is_exact = |value: &&str| take_before(value, ".").len() >= 10;
-    let values = TIME_FIELDS.iter().map(|name| record.get(name));
-    // A time with an exponent may be rounded, so it precedes only the time of receipt.
-    (values.clone().find(is_exact))
-        .or_else(|| values.clone().find(|value| is_time_with_exponent(value)))
-        .or_else(|| Some(record.get(OBSERVED_TIME_FIELD)).filter(is_exact))
-        .unwrap_or_else(|| match record.get("MESSAGE") {
-            "" => "",
-            _ => record.get_any(SYSLOG_NG_TIME_FIELDS),
-        })
-}
-
-/// Returns whether `value`, such as `1.79e+09`, has as many digits as a Unix time.
-fn is_time_with_exponent(value: &str) -> bool {
-    value.contains(['e', 'E'])
-        && value
-            .parse()
-            .is_ok_and(|number| (1e9..1e19).contains(&number))
-}
-
 fn map_vendor_record(has_ecs_fields: bool, record: &mut Record<'_>) -> Option<()> {
     if !has_ecs_fields && map_journal_entry(record).is_some() {
         return Some(());
@@ -362,7 +207,11 @@ fn map_vendor_record(has_ecs_fields: bool, record: &mut Record<'_>) -> Option<()
 /// Maps a journald entry, as `journalctl -o json` or a shipper writes it.
 fn map_journal_entry(record: &mut Record<'_>) -> Option<()> {
     if record
-        .get_any(&["__REALTIME_TIMESTAMP", "SYSLOG_IDENTIFIER"])
+        .get_any(&[
+            "__REALTIME_TIMESTAMP",
+            "SYSLOG_IDENTIFIER",
+            "syslog_identifier",
+        ])
         .is_empty()
     {
         return None;
@@ -381,7 +230,13 @@ fn map_journal_entry(record: &mut Record<'_>) -> Option<()> {
         }
         field => field.value,
     };
-    record.set_time(record.get_any(&["_SOURCE_REALTIME_TIMESTAMP", "__REALTIME_TIMESTAMP"]));
+    record.set_time(record.get_any(&[
+        "_SOURCE_REALTIME_TIMESTAMP",
+        "SOURCE_REALTIME_TIMESTAMP",
+        "_source_realtime_timestamp",
+        "source_realtime_timestamp",
+        "__REALTIME_TIMESTAMP",
+    ]));
     let mut header = Header {
         message: message.trim_ascii(),
         ..read_envelope_header(record)
@@ -393,22 +248,6 @@ fn map_journal_entry(record: &mut Record<'_>) -> Option<()> {
     inner.position = read_position(&JOURNAL_POSITION, &header, record);
     record.merge_nested(inner);
     Some(())
-}
-
-/// Returns what an envelope states about its line, and makes its time the source of a missing year.
-fn read_envelope_header<'a>(record: &mut Record<'a>) -> Header<'a> {
-    record.now_ms = record.time_ms.unwrap_or(record.now_ms);
-    Header {
-        time_ms: record.time_ms,
-        outer_host: record.get_any(HOST_FIELDS),
-        program: match record.get_any(TAG_FIELDS) {
-            "" => record.get_any(PROGRAM_FIELDS),
-            tag => tag,
-        },
-        pid: record.get_any(PID_FIELDS),
-        stream: record.get_any(STREAM_FIELDS),
-        ..Header::default()
-    }
 }
 
 /// Makes the first of `lines` that has a known format the event, or else the first with a syslog header.
@@ -440,7 +279,7 @@ fn unwrap_line<'a>(
 ) -> Option<Record<'a>> {
     let envelope_header = read_envelope_header(record);
     let origin = [envelope_header.outer_host, record.get_any(PATH_FIELDS)];
-    let has_tag = !record.get_any(TAG_FIELDS).is_empty();
+    let has_tag = !read_tag(record).0.is_empty();
     let mut inner = record.create_nested();
     inner.shipped_path = origin[1];
     if (!has_tag || !origin[1].is_empty())
@@ -486,35 +325,6 @@ fn unwrap_line<'a>(
         (inner.content, inner.time_ms) = (record.content, record.time_ms);
     }
     Some(inner)
-}
-
-/// Returns whether the tag of `document` is an application's name for itself. Otherwise a shipper has
-/// parsed a syslog line, whose raw copy may arrive too.
-fn is_application_event(document: &Record<'_>) -> bool {
-    let has_field = |name: &&str| !document.get(name).is_empty();
-    LOGGER_FIELDS.iter().any(has_field)
-        && !PRIORITY_FIELDS.iter().any(has_field)
-        && (TAG_FIELDS.iter()).all(|name| APPLICATION_TAG_FIELDS.contains(name) || !has_field(name))
-}
-
-/// Returns whether `document` states no more than a line, its time, its host, its file and its shipper.
-fn has_only_envelope_fields(document: &Record<'_>) -> bool {
-    let names: [&[&str]; _] = [
-        &["message", "@timestamp", OBSERVED_TIME_FIELD],
-        // Logstash and Fluentd add these.
-        &["@version", "event.original", "path", "tag", "tags", "type"],
-        TIME_FIELDS,
-        HOST_FIELDS,
-        PATH_FIELDS,
-    ];
-    // Logstash copies the shipped line to `event.original`. An application's object differs from its `message`.
-    let is_whole_line = document.get("event.original") == document.get("message");
-    let is_beats_field =
-        |name: &str| (BEATS_FIELD_PREFIXES.iter()).any(|prefix| name.starts_with(prefix));
-    document.fields.iter().all(|field| {
-        names.iter().any(|names| names.contains(&field.name))
-            || (is_whole_line && is_beats_field(field.name))
-    })
 }
 
 fn has_own_time(document: &Record<'_>) -> bool {

@@ -14,6 +14,8 @@ pub(crate) mod error_log;
 mod fortigate;
 mod packet_filter;
 mod pam;
+mod shipper_fields;
+mod shipper_time;
 mod sshd;
 mod suricata;
 pub(crate) mod web;

@@ -20,6 +20,15 @@ const MIN_TRUNCATED_BYTES: usize = 300;
 /// Only escape sequences make 200 bytes that long, and it takes more backslashes than this.
 const MIN_TRUNCATED_BACKSLASH_COUNT: usize = 32;
 
+/// An invalid user's name of more characters may be a client's padding, before an imitated address
+/// at which a relay has cut the line.
+const MAX_INVALID_NAME_CHARACTERS: usize = 64;
+
+/// Returns whether the address after the name `user`, as sshd wrote it, can be trusted.
+fn has_trusted_peer(user: &str, user_exists: bool) -> bool {
+    user_exists || skip_prefix(user, " ").len() <= MAX_INVALID_NAME_CHARACTERS
+}
+
 /// Returns whether sshd may have removed the client's address from the end of `message`. Any address
 /// that is left may then be part of the user name.
 fn may_be_truncated(message: &str) -> bool {
@@ -105,7 +114,7 @@ fn parse_result<'a>(result: &str, text: &'a str, record: &mut Record<'a>) -> Opt
         };
     }
     // A message that ends with the peer was truncated, perhaps inside the address.
-    if split_word(peer).1.is_empty() {
+    if split_word(peer).1.is_empty() || !has_trusted_peer(user, user_exists) {
         peer = "";
     }
     let uses_secret = method == "password" || method.starts_with("keyboard-interactive");
@@ -157,7 +166,9 @@ fn add_user_and_peer<'a>(
     record.add_user_existence(Some(user_exists));
     record.add_text("event.action", action);
     record.add_escaped_user(user, Escape::Octal);
-    add_peer(peer, record);
+    if has_trusted_peer(user, user_exists) {
+        add_peer(peer, record);
+    }
     Some(())
 }
 
@@ -226,8 +237,12 @@ fn parse_disconnect<'a>(message: &'a str, record: &mut Record<'a>) -> Option<()>
         return None;
     }
     let (user, _) = split_last(user_and_address, " ")?;
-    add_address_and_action(action, &text[user.len() + 1..], record)?;
-    record.add_user_existence(Some(matches!(state, "user" | "authenticating")));
+    let user_exists = matches!(state, "user" | "authenticating");
+    match has_trusted_peer(user, user_exists) {
+        true => add_address_and_action(action, &text[user.len() + 1..], record)?,
+        false => record.add_text("event.action", action),
+    }
+    record.add_user_existence(Some(user_exists));
     record.add_escaped_user(user, Escape::Octal);
     Some(())
 }

@@ -8,6 +8,7 @@ pub(super) fn map_record(record: &mut Record<'_>) -> Option<()> {
     if event_type.is_empty() || record.get("timestamp").is_empty() {
         return None;
     }
+    super::shipper_time::set_vendor_time(record.get("timestamp"), record);
     let is_dns_response =
         event_type == "dns" && matches!(record.get("dns.type"), "answer" | "response");
     // Depending on the version, a response has the packet's direction or the flow's.

@@ -191,7 +191,8 @@ pub(super) fn map_json_record(record: &mut Record<'_>) -> Option<()> {
     };
     let peer =
         Some(record.get("remote_addr")).filter(|peer| !peer.is_empty() && !url.is_empty())?;
-    record.set_time(record.get_any(&["time_iso8601", "time_local", "msec"]));
+    let own_time = record.get_any(&["time_iso8601", "time_local", "msec"]);
+    super::shipper_time::set_vendor_time(own_time, record);
     record.add_endpoint(
         SOURCE,
         choose_client(record.get("http_x_forwarded_for"), peer),

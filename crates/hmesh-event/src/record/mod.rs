@@ -3,6 +3,8 @@
 mod ecs;
 mod escapes;
 
+use std::cell::Cell;
+
 use bumpalo::{
     Bump,
     collections::{String as ArenaString, Vec as ArenaVec},
@@ -11,15 +13,24 @@ use bumpalo::{
 pub(crate) use self::ecs::{DESTINATION, FirewallAction, SOURCE};
 pub(crate) use self::escapes::Escape;
 use crate::{
-    Field, ValueKind, entity::is_placeholder, fingerprint::Content, history::History,
-    is_derived_field, json::LayoutCache, repeats::LogPosition, settings::FormatSelection,
-    text::split_digits, time::TimeParser,
+    Field, ValueKind,
+    entity::is_placeholder,
+    fingerprint::Content,
+    history::History,
+    is_derived_field,
+    json::LayoutCache,
+    repeats::LogPosition,
+    settings::FormatSelection,
+    text::split_digits,
+    time::{StatedZone, TimeParser},
 };
 
 pub(crate) struct Record<'a> {
     pub arena: &'a Bump,
     pub fields: ArenaVec<'a, Field<'a>>,
     pub time_ms: Option<i64>,
+    /// Whether the device marks `time_ms` as that of an unset clock, and no relay has dated the line.
+    pub has_unset_clock: bool,
     /// Not yet limited to [`crate::MAX_REPEAT_COUNT`].
     pub repeat_count: u32,
     /// Whether a syslog daemon wrote the line in place of the repeats of its previous line.
@@ -51,6 +62,7 @@ pub(crate) struct Record<'a> {
     /// See [`crate::Event::get_blocked_source`].
     pub blocked_source: Option<&'a str>,
     time_parser: &'a TimeParser,
+    zone: Cell<StatedZone<'a>>,
 }
 
 impl<'a> Record<'a> {
@@ -74,6 +86,8 @@ impl<'a> Record<'a> {
             blocked_source: None,
             fields,
             time_ms: None,
+            has_unset_clock: false,
+            zone: Cell::default(),
             repeat_count: 1,
             is_repeat_summary: false,
             log_key: 0,
@@ -95,6 +109,7 @@ impl<'a> Record<'a> {
             time_ms: self.time_ms,
             wrapper_count: self.wrapper_count,
             shipped_path: self.shipped_path,
+            zone: self.zone.clone(),
             ..Self::new(
                 self.arena,
                 self.layouts,
@@ -136,6 +151,20 @@ impl<'a> Record<'a> {
     pub fn freeze_document(&mut self) {
         self.content
             .get_or_insert_with(|| Content::Document(self.arena.alloc_slice_copy(&self.fields)));
+    }
+
+    /// Makes the event's identity that of its document without the field `name`.
+    pub fn remove_from_identity(&mut self, name: &str) {
+        let fields = match self.content {
+            None => &self.fields[..],
+            Some(Content::Document(fields)) => fields,
+            Some(_) => return,
+        };
+        if fields.iter().any(|field| field.name == name) {
+            let kept = fields.iter().filter(|field| field.name != name).copied();
+            let kept = ArenaVec::from_iter_in(kept, self.arena).into_bump_slice();
+            self.content = Some(Content::Document(kept));
+        }
     }
 
     /// Returns `prefix.key`.
@@ -236,16 +265,32 @@ impl<'a> Record<'a> {
         self.fields = fields;
     }
 
+    /// Applies the offset or zone name `text`, which a shipper states, to timestamps without a zone.
+    pub fn set_zone(&mut self, text: &'a str) {
+        if let Some(zone) = StatedZone::parse(text) {
+            self.zone.set(zone);
+        }
+    }
+
+    /// Notes that a shipper may have parsed the present time from a timestamp without a zone, unless it
+    /// states the zone. `may_lag` says that it may also have taken it from its clock a moment later.
+    pub fn set_parsed_instant(&mut self, may_lag: bool) {
+        if let (Some(time_ms), StatedZone::Unknown) = (self.time_ms, self.zone.get()) {
+            self.zone.set(StatedZone::Instant { time_ms, may_lag });
+        }
+    }
+
     /// Parses a timestamp at the start of `text`, and returns it with the remainder.
     #[inline]
     pub fn split_timestamp<'t>(&self, text: &'t str) -> Option<(i64, &'t str)> {
-        self.time_parser.split_timestamp(text, self.now_ms)
+        self.time_parser
+            .split_timestamp(text, self.now_ms, &self.zone)
     }
 
     /// Sets the event's time if `value` is a timestamp, and returns whether it is.
     #[inline]
     pub fn set_time(&mut self, value: &str) -> bool {
-        let time_ms = self.time_parser.parse_value(value, self.now_ms);
+        let time_ms = self.time_parser.parse_value(value, self.now_ms, &self.zone);
         self.time_ms = time_ms.or(self.time_ms);
         time_ms.is_some()
     }

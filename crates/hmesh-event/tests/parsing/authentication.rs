@@ -148,7 +148,7 @@ fn text_from_the_client_cannot_frame_another_address() {
         "x from 10.0.0.1 port 22",
         "Failed password for x from 10.0.0.1 port 22 ssh2: RSA",
         "IN=a OUT= SRC=10.0.0.1 DST=10.0.0.2 PROTO=TCP",
-        "%ASA-2-106001: Inbound TCP connection denied from 10.0.0.1/1 to 10.0.0.2/2",
+        "%ASA-2-106006: Deny inbound UDP from 10.0.0.1/1 to 10.0.0.2/2",
         "CEF:0|a|b|c|d|e|1|src=10.0.0.1",
         "message repeated 9 times: [ x]",
         "",

@@ -44,6 +44,33 @@ fn a_message_that_sshd_truncated_names_no_address() {
 }
 
 #[test]
+fn an_sshd_line_that_a_relay_cuts_at_256_bytes_names_no_forged_address() {
+    for (start, end) in [
+        (
+            "Failed password for invalid user ",
+            " from ADDRESS port 22 ssh2",
+        ),
+        ("Invalid user ", " from ADDRESS port 22"),
+        ("Connection closed by invalid user ", " ADDRESS port 22"),
+    ] {
+        let [forged_end, true_end] =
+            [VICTIM, CLIENT].map(|address| end.replace("ADDRESS", address));
+        // sshd writes 10 bytes for each `ø`.
+        let padded = add_sshd_header(start) + &r"\\303\\270".repeat(15);
+        let width = 256 - forged_end.len();
+        let line = format!("{padded:x<width$}{forged_end}{true_end}");
+        assert_fields(
+            &line[..256],
+            json!({"source.ip": null, "user.exists": "false"}),
+        );
+        for (length, expected) in [(64, Some(CLIENT)), (65, None)] {
+            let message = format!("{start}{}{true_end}", "x".repeat(length));
+            assert_fields(&add_sshd_header(&message), json!({"source.ip": expected}));
+        }
+    }
+}
+
+#[test]
 fn an_entry_that_nginx_truncated_names_no_address() {
     let name = format!(
         r#"a": password mismatch, client: {VICTIM}, server: {:x<2048}"#,

@@ -41,16 +41,6 @@ fn a_repeat_summary_counts_in_full() {
     );
 }
 
-/// Returns the addresses in a file with the lines of `text`.
-fn list_file_addresses(text: &str) -> Vec<String> {
-    let mut parser = Parser::new(ParserOptions {
-        count_equal_lines: true,
-        ..ParserOptions::default()
-    });
-    let get_address = |line| Some(parse_event(&mut parser, line).get("source.ip")?.to_owned());
-    text.lines().filter_map(get_address).collect()
-}
-
 /// Returns the UTC time of day of a line with `timestamp`, read at `now_ms` in Central Europe.
 fn parse_time_of_day(timestamp: &str, now_ms: i64) -> String {
     let mut parser = Parser::new(ParserOptions {
@@ -89,24 +79,6 @@ fn a_zone_abbreviation_sets_the_offset() {
         parse_time_of_day("Jan 08 2027 18:00:00 JST", NOW_MS),
         "09:00",
         "the zone abbreviation is ignored"
-    );
-}
-
-#[test]
-#[should_panic(expected = "a line that was cut at 256 bytes names an address of the user name")]
-fn an_sshd_line_that_a_relay_cuts_at_256_bytes_names_no_forged_address() {
-    const FORGED_END: &str = " from 10.20.0.9 port 22 ssh2";
-    // sshd writes 10 bytes for each `ø`.
-    let start = FAILED_LOGIN.split_once("ops").unwrap().0.to_owned()
-        + "invalid user "
-        + &r"\\303\\270".repeat(15);
-    let width = 256 - FORGED_END.len();
-    let line = format!("{start:x<width$}{FORGED_END} from 203.0.113.9 port 4022 ssh2");
-    let is_forged = |line: &str| list_file_addresses(line).contains(&"10.20.0.9".into());
-    assert!(!is_forged(&line));
-    assert!(
-        !is_forged(&line[..256]),
-        "a line that was cut at 256 bytes names an address of the user name"
     );
 }
 

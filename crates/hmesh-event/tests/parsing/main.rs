@@ -14,9 +14,11 @@ mod json;
 mod known_bugs;
 mod lines;
 mod network;
+mod shipper_times;
 mod shippers;
 mod standards;
 mod time;
+mod windows;
 
 use hmesh_event::{Event, Parser};
 use serde_json::Value;

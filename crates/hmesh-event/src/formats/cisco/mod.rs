@@ -10,6 +10,7 @@ use crate::{
     text::{
         skip_prefix, split_digits, split_first, split_last, split_while, split_word, take_before,
     },
+    time::is_clock_right,
 };
 
 /// Parses `[SEQUENCE: ][TIME ][DEVICE ]: %FACILITY-[CLASS-]SEVERITY-CODE: TEXT`.
@@ -75,8 +76,10 @@ fn parse_device_header<'a>(
     let mut is_anchored = program.is_none();
     // A name of several words needs a sequence number or a timestamp before it, unlike a sentence.
     let mut allows_words = program.is_none() && !header.program.is_empty();
+    let mut is_unset = false;
     loop {
-        // IOS marks the time of an unsynchronized clock with `*` or `.`.
+        // IOS marks the time with `*` if its clock has not been set, and with `.` if it has lost its source.
+        is_unset |= text.trim_start_matches([' ', ':']).starts_with('*');
         text = text.trim_start_matches([' ', ':', '*', '.']);
         let (word, rest) = split_word(text);
         let has_colon = word.ends_with(':');
@@ -108,7 +111,13 @@ fn parse_device_header<'a>(
             return None;
         }
     }
-    record.set_inner_time(time_ms);
+    match (time_ms, record.time_ms) {
+        (Some(time_ms), Some(relay_ms)) if is_unset && !is_clock_right(time_ms, relay_ms) => {}
+        (_, relay_ms) => {
+            record.has_unset_clock = is_unset && relay_ms.is_none();
+            record.set_inner_time(time_ms);
+        }
+    }
     header.program = program.unwrap_or("");
     if is_host_name(device) {
         header.host = device;

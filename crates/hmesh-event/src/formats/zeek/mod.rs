@@ -36,6 +36,7 @@ pub(super) fn map_json_record(record: &mut Record<'_>) -> Option<()> {
     if record.get("ts").is_empty() || record.get_any(&["id.orig_h", "_path"]).is_empty() {
         return None;
     }
+    super::shipper_time::set_vendor_time(record.get("ts"), record);
     map_record(skip_prefix(record.get("_path"), "zeek."), record);
     Some(())
 }

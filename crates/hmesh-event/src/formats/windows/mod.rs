@@ -1,25 +1,18 @@
-//! Windows events as Winlogbeat and NXLog ship them. Messages and keywords are localised, so only
-//! the event id and the event data are read.
+//! Windows events in the JSON of any shipper. Messages and keywords are localised, so only the event id
+//! and the event data are read.
 
+mod layouts;
+
+use super::{shipper_time::set_vendor_time, sshd};
 use crate::{
-    Field, parse_ip_address,
+    entity::canonicalize_host,
+    fingerprint::Content,
+    parse_ip_address,
     record::{FirewallAction, Record, SOURCE},
-    text::{skip_prefix, split_last, strip_any_prefix, take_before},
+    text::{skip_prefix, split_last, take_after, take_before},
 };
 
-/// Winlogbeat 7's name for each system field, and those of Winlogbeat 6, NXLog and Fluent Bit.
-const SYSTEM_FIELDS: &[(&str, &[&str])] = &[
-    ("winlog.event_id", &["event_id", "EventID"]),
-    ("winlog.channel", &["log_name", "Channel"]),
-    (
-        "winlog.provider_name",
-        &["source_name", "SourceName", "ProviderName"],
-    ),
-    (
-        "winlog.computer_name",
-        &["computer_name", "Hostname", "Computer"],
-    ),
-];
+const SYSMON_CHANNEL: &str = "microsoft-windows-sysmon/operational";
 
 /// The event data of 4688 and of Sysmon's events.
 const PROCESS_FIELDS: &[(&str, &str)] = &[
@@ -40,23 +33,26 @@ const PROCESS_FIELDS: &[(&str, &str)] = &[
 /// Maps a JSON record if it is a Windows event.
 pub(super) fn map_record(record: &mut Record<'_>) -> Option<()> {
     if record.get("winlog.event_id").is_empty() {
-        add_winlog_names(record)?;
+        layouts::add_winlog_names(record)?;
+        set_vendor_time(record.get_any(layouts::CREATION_TIME_FIELDS), record);
     }
     let channel = record.to_lowercase(record.get("winlog.channel"));
     let event_id = record.get("winlog.event_id");
     let is_security = matches!(channel, "security" | "");
     // Winlogbeat itself writes `event.action` and `event.outcome`. A category comes from a pipeline.
     record.is_ecs = !record.get("event.category").is_empty();
+    identify_event(channel, record);
     if !record.is_ecs {
-        record.add_text("event.dataset", record.join_name("windows", channel));
         record.add_text("event.code", event_id);
-        if record.get("host.name").is_empty() {
-            record.copy_fields(&[("winlog.computer_name", "host.name")]);
+        if is_openssh_channel(channel) {
+            map_openssh_event(record);
+            return Some(());
         }
+        record.add_text("event.dataset", record.join_name("windows", channel));
         match (channel, event_id) {
             _ if is_security => map_security_event(event_id, record),
-            ("microsoft-windows-sysmon/operational", "1") => add_process_start(record),
-            ("microsoft-windows-sysmon/operational", "22") => {
+            (SYSMON_CHANNEL, "1") => add_process_start(record),
+            (SYSMON_CHANNEL, "22") => {
                 record.add_dns_question(true, record.get("winlog.event_data.QueryName"), "")
             }
             _ => {}
@@ -68,6 +64,36 @@ pub(super) fn map_record(record: &mut Record<'_>) -> Option<()> {
         add_client_and_user(record);
     }
     Some(())
+}
+
+/// Gives the event the host and the identity that it has through every shipper.
+fn identify_event<'a>(channel: &'a str, record: &mut Record<'a>) {
+    let computer = record.get_any(&["winlog.computer_name", "host.name"]);
+    // For a forwarded event, `host.name` may be the collector.
+    if canonicalize_host(computer) != canonicalize_host(record.get("host.name")) {
+        record.add_text("host.name", computer);
+    }
+    if let Ok(record_id) = record.get("winlog.record_id").parse() {
+        record.content = Some(Content::WindowsEvent {
+            computer: record.to_lowercase(take_before(computer, ".")),
+            channel,
+            record_id,
+        });
+    }
+}
+
+/// Returns whether `channel`, in lower case, is one of OpenSSH for Windows.
+fn is_openssh_channel(channel: &str) -> bool {
+    matches!(channel, "openssh/operational" | "openssh/admin")
+}
+
+/// Parses the message of sshd, which is the event's `payload`. The rendered text is `PROGRAM: PAYLOAD`.
+fn map_openssh_event(record: &mut Record<'_>) {
+    let payload = match record.get("winlog.event_data.payload") {
+        "" => take_after(record.get_any(&["message", "Message"]), ": ").unwrap_or(""),
+        payload => payload,
+    };
+    sshd::parse_message(payload.trim_ascii(), record);
 }
 
 /// Maps the event data of any other channel that rules group by under Sigma's standard names.
@@ -84,29 +110,6 @@ fn add_client_and_user(record: &mut Record<'_>) {
             "winlog.event_data.Username",
         ]));
     }
-}
-
-/// Gives a record in another shipper's layout the field names of Winlogbeat 7 too.
-fn add_winlog_names(record: &mut Record<'_>) -> Option<()> {
-    let has_value = |index: usize| !record.get_any(SYSTEM_FIELDS[index].1).is_empty();
-    if !(has_value(0) && (has_value(1) || has_value(2))) {
-        return None;
-    }
-    let is_flat = !record.get("EventID").is_empty();
-    for index in 0..record.fields.len() {
-        let field = record.fields[index];
-        let is_data = is_flat && field.name.starts_with(char::is_uppercase);
-        if let Some(key) = strip_any_prefix(field.name, &["event_data.", "EventData."])
-            .or(is_data.then_some(field.name))
-        {
-            let name = record.join_name("winlog.event_data", key);
-            record.fields.push(Field { name, ..field });
-        }
-    }
-    for (name, native_names) in SYSTEM_FIELDS {
-        record.add_text(name, record.get_any(native_names));
-    }
-    Some(())
 }
 
 /// Returns the NTSTATUS or Kerberos code of a logon event, which is 0 for a success.

@@ -1,0 +1,159 @@
+//! Gives each shipper's layout of a Windows event the field names of Winlogbeat.
+
+use bumpalo::collections::Vec as ArenaVec;
+
+use crate::{Field, record::Record, text::strip_any_prefix};
+
+/// Winlogbeat's name for each system field, and those of Winlogbeat 6, NXLog, Fluent Bit, Vector and
+/// the OpenTelemetry Collector.
+const SYSTEM_FIELDS: [(&str, &[&str]); 5] = [
+    ("winlog.event_id", &["event_id", "EventID", "event_id.id"]),
+    ("winlog.channel", &["log_name", "Channel", "channel"]),
+    (
+        "winlog.provider_name",
+        &[
+            "source_name",
+            "SourceName",
+            "ProviderName",
+            "provider_name",
+            "provider.name",
+        ],
+    ),
+    (
+        "winlog.computer_name",
+        &[
+            "computer_name",
+            "Computer",
+            "ComputerName",
+            "Hostname",
+            "computer",
+        ],
+    ),
+    (
+        "winlog.record_id",
+        &[
+            "record_number",
+            "EventRecordID",
+            "RecordNumber",
+            "record_id",
+        ],
+    ),
+];
+
+/// The creation time, in the layouts whose other time may be that of reading.
+pub(super) const CREATION_TIME_FIELDS: &[&str] =
+    &["TimeCreated", "TimeGenerated", "EventTime", "system_time"];
+
+const SUBJECT: &str = "SubjectUserSid SubjectUserName SubjectDomainName SubjectLogonId";
+const TARGET: &str = "TargetUserName TargetDomainName TargetSid";
+const CONNECTION: &str =
+    "Application Direction SourceAddress SourcePort DestAddress DestPort Protocol";
+
+/// Returns the names of an event's data, in the order of its provider's template. A later version of
+/// a template only appends names.
+fn get_data_names(channel: &str, event_id: &str) -> &'static [&'static str] {
+    match (channel, event_id) {
+        ("security", "4624") => &[
+            SUBJECT,
+            "TargetUserSid TargetUserName TargetDomainName TargetLogonId LogonType LogonProcessName \
+             AuthenticationPackageName WorkstationName LogonGuid TransmittedServices LmPackageName \
+             KeyLength ProcessId ProcessName IpAddress IpPort ImpersonationLevel",
+        ],
+        ("security", "4625") => &[
+            SUBJECT,
+            "TargetUserSid TargetUserName TargetDomainName Status FailureReason SubStatus LogonType \
+             LogonProcessName AuthenticationPackageName WorkstationName TransmittedServices \
+             LmPackageName KeyLength ProcessId ProcessName IpAddress IpPort",
+        ],
+        ("security", "4634") => {
+            &["TargetUserSid TargetUserName TargetDomainName TargetLogonId LogonType"]
+        }
+        ("security", "4648") => &[
+            SUBJECT,
+            "LogonGuid TargetUserName TargetDomainName TargetLogonGuid TargetServerName TargetInfo \
+             ProcessId ProcessName IpAddress IpPort",
+        ],
+        ("security", "4672") => &[SUBJECT, "PrivilegeList"],
+        ("security", "4688") => &[
+            SUBJECT,
+            "NewProcessId NewProcessName TokenElevationType ProcessId CommandLine TargetUserSid \
+             TargetUserName TargetDomainName TargetLogonId ParentProcessName MandatoryLabel",
+        ],
+        ("security", "4697") => &[
+            SUBJECT,
+            "ServiceName ServiceFileName ServiceType ServiceStartType ServiceAccount",
+        ],
+        ("security", "4720" | "4740") => &[TARGET, SUBJECT],
+        ("security", "4728" | "4732" | "4756") => &["MemberName MemberSid", TARGET, SUBJECT],
+        ("security", "4768") => &[
+            TARGET,
+            "ServiceName ServiceSid TicketOptions Status TicketEncryptionType PreAuthType IpAddress IpPort",
+        ],
+        ("security", "4769") => &[
+            "TargetUserName TargetDomainName ServiceName ServiceSid TicketOptions \
+             TicketEncryptionType IpAddress IpPort Status",
+        ],
+        ("security", "4771") => &[
+            "TargetUserName TargetSid ServiceName TicketOptions Status PreAuthType IpAddress IpPort",
+        ],
+        ("security", "4776") => &["PackageName TargetUserName Workstation Status"],
+        ("security", "5152") => &["ProcessId", CONNECTION],
+        ("security", "5156" | "5157") => &["ProcessID", CONNECTION],
+        (super::SYSMON_CHANNEL, "1") => &[
+            "RuleName UtcTime ProcessGuid ProcessId Image FileVersion Description Product Company \
+             OriginalFileName CommandLine CurrentDirectory User LogonGuid LogonId TerminalSessionId \
+             IntegrityLevel Hashes ParentProcessGuid ParentProcessId ParentImage ParentCommandLine ParentUser",
+        ],
+        (super::SYSMON_CHANNEL, "3") => &[
+            "RuleName UtcTime ProcessGuid ProcessId Image User Protocol Initiated SourceIsIpv6 SourceIp \
+             SourceHostname SourcePort SourcePortName DestinationIsIpv6 DestinationIp \
+             DestinationHostname DestinationPort DestinationPortName",
+        ],
+        (super::SYSMON_CHANNEL, "22") => &[
+            "RuleName UtcTime ProcessGuid ProcessId QueryName QueryStatus QueryResults Image User",
+        ],
+        _ if super::is_openssh_channel(channel) => &["process payload"],
+        _ => &[],
+    }
+}
+
+/// Adds Winlogbeat's names to `record` if it is a Windows event in another layout.
+pub(super) fn add_winlog_names(record: &mut Record<'_>) -> Option<()> {
+    let [event_id, channel, provider, computer, record_id] =
+        SYSTEM_FIELDS.map(|(_, names)| record.get_any(names));
+    // Applications use `event_id` and `channel` too.
+    let has_windows_names = !record
+        .get_any(&["EventID", "log_name", "source_name"])
+        .is_empty()
+        || !(computer.is_empty() || record_id.is_empty());
+    if event_id.is_empty() || (channel.is_empty() && provider.is_empty()) || !has_windows_names {
+        return None;
+    }
+    let is_flat = !record.get("EventID").is_empty();
+    let channel = record.to_lowercase(channel);
+    let mut insert_names =
+        (get_data_names(channel, event_id).iter()).flat_map(|names| names.split(' '));
+    let prefixes = ["event_data.data.", "event_data.", "EventData."];
+    let mut data = ArenaVec::new_in(record.arena);
+    let mut inserts = ArenaVec::new_in(record.arena);
+    for field in &record.fields {
+        let rename_field = |key| Field {
+            name: record.join_name("winlog.event_data", key),
+            ..*field
+        };
+        if matches!(field.name, "StringInserts" | "string_inserts") {
+            inserts.extend(insert_names.next().map(rename_field));
+        } else if let Some(key) = strip_any_prefix(field.name, &prefixes) {
+            data.push(rename_field(key));
+        } else if is_flat && (field.name.starts_with(char::is_uppercase) || field.name == "payload")
+        {
+            data.push(rename_field(field.name));
+        }
+    }
+    inserts.retain(|insert| data.iter().all(|field| field.name != insert.name));
+    record.fields.extend(data.into_iter().chain(inserts));
+    for (name, native_names) in SYSTEM_FIELDS {
+        record.add_text(name, record.get_any(native_names));
+    }
+    Some(())
+}
