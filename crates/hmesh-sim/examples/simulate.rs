@@ -54,6 +54,9 @@ struct Arguments {
     /// Logs actions and alerts (info), connections (debug) or messages (trace)
     #[arg(long, value_name = "LEVEL")]
     log: Option<tracing::Level>,
+    /// First removes the events of all other entities
+    #[arg(long)]
+    entity: Option<u32>,
     /// First removes every action that the seed does not need in order to fail
     #[arg(long)]
     shrink: bool,
@@ -139,6 +142,9 @@ fn shrink_scenario(scenario: &mut Scenario) {
 
 fn run_seed(arguments: &Arguments, seed: u64) -> Report {
     let mut scenario = arguments.generate_scenario(seed);
+    if let Some(entity) = arguments.entity {
+        scenario.retain_events(|event| event.entity == entity);
+    }
     if arguments.shrink {
         shrink_scenario(&mut scenario);
     }

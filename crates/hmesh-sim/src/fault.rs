@@ -169,7 +169,12 @@ impl World<'_> {
             .choose(&mut self.rng)
     }
 
-    fn crash_host(&mut self, index: HostIndex, crash: Crash, replacement: Option<DiskReplacement>) {
+    pub fn crash_host(
+        &mut self,
+        index: HostIndex,
+        crash: Crash,
+        replacement: Option<DiskReplacement>,
+    ) {
         let host = &mut self.hosts[index];
         host.process = None;
         host.alert_indexes
@@ -232,6 +237,7 @@ impl World<'_> {
             host.start_process(
                 self.now_ms,
                 config,
+                self.first_rules.clone(),
                 self.scenario.store_options,
                 &self.history,
                 self.rng.random(),

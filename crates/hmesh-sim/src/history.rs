@@ -5,15 +5,17 @@ use std::collections::BTreeMap;
 use hmesh_proto::{Alert, Position};
 
 use crate::timeline::Timeline;
-use crate::{Event, HostIndex, Revocation};
+use crate::{Command, Event, HostIndex, Pack};
 
 /// One request that reached a process.
 pub struct Submission {
     pub host: HostIndex,
     pub events: Vec<Event>,
     pub sent_ms: i64,
-    /// Whether the node matched the events under the published pack.
-    pub has_second_pack: bool,
+    /// The pack under which the node matched the events.
+    pub pack: Pack,
+    /// The number of keys that the node had before this one.
+    pub key_index: u32,
     pub acknowledged_ms: Option<i64>,
     /// Whether the node refused it because the archives of its site are full.
     pub is_site_full: bool,
@@ -44,6 +46,36 @@ pub struct ScoreReply {
     pub score: Option<f64>,
 }
 
+/// An operator's command that reached a running server.
+pub struct CommandRecord {
+    pub command: Command,
+    pub server: HostIndex,
+    pub time_ms: i64,
+    /// The index in `History::publications` of the pack that the server had.
+    pub server_publication_index: usize,
+    pub is_acknowledged: bool,
+}
+
+/// A rule pack.
+pub struct Publication {
+    pub pack: Pack,
+    /// Its index in `History::commands`. The first pack has none.
+    pub command_index: Option<usize>,
+    /// Whether its server accepted it, though perhaps not durably.
+    pub is_accepted: bool,
+}
+
+/// A host whose first key a command revokes.
+pub struct RevokedHost {
+    pub host: HostIndex,
+    /// The index in `History::commands`.
+    pub command_index: usize,
+    pub revoked_ms: i64,
+    pub is_history_void: bool,
+    /// When the host got a new key, or `i64::MAX`.
+    pub replaced_ms: i64,
+}
+
 #[derive(Default)]
 pub struct History {
     pub submissions: Vec<Submission>,
@@ -58,10 +90,15 @@ pub struct History {
     pub disk_losses: Vec<(i64, HostIndex)>,
     /// The times at which a byte of a host's log segments was inverted.
     pub corruptions: Vec<(i64, HostIndex)>,
-    /// The issue time of the second rule pack.
-    pub published_ms: Option<i64>,
-    /// The revocation, and when it was submitted.
-    pub revocation: Option<(i64, Revocation)>,
+    /// In order of time, like `publications`.
+    pub commands: Vec<CommandRecord>,
+    /// The first is the pack with which every process starts.
+    pub publications: Vec<Publication>,
+    /// For each healthy host, the index in `publications` of the pack that it has at the end.
+    pub final_publication_indexes: BTreeMap<HostIndex, usize>,
+    pub revocations: Vec<RevokedHost>,
+    /// When each retired node was switched off.
+    pub retirements: BTreeMap<HostIndex, i64>,
     /// For each invariant of `Mesh` that was broken, the first time and host.
     pub broken_invariants: BTreeMap<&'static str, (i64, HostIndex)>,
     pub end_ms: i64,
@@ -76,15 +113,43 @@ impl History {
             .map(|&index| &self.alerts[index].alert)
     }
 
-    /// Whether the revocation may void what `host` signed at `time_ms`.
-    pub fn is_void(&self, host: HostIndex, time_ms: i64) -> bool {
-        self.revocation.is_some_and(|(revoked_ms, revocation)| {
-            revocation.node == host && (revocation.is_history_void || time_ms >= revoked_ms)
+    /// Whether a revocation may void something that `host` signed from `from_ms` to `until_ms`.
+    pub fn may_be_void(&self, host: HostIndex, from_ms: i64, until_ms: i64) -> bool {
+        self.revocations.iter().any(|revoked| {
+            revoked.host == host
+                && from_ms <= revoked.replaced_ms
+                && (revoked.is_history_void || until_ms >= revoked.revoked_ms)
         })
     }
 
+    /// Returns the time from which `host` may have counted as no longer enrolled, or `i64::MAX`.
+    pub fn find_exclusion_ms(&self, host: HostIndex) -> i64 {
+        (self
+            .revocations
+            .iter()
+            .filter(|revoked| revoked.host == host))
+        .map(|revoked| revoked.revoked_ms)
+        .chain(self.retirements.get(&host).copied())
+        .fold(i64::MAX, i64::min)
+    }
+
+    /// Iterates over the published packs that a server accepted, each with its index and its command.
+    pub fn iter_publications(
+        &self,
+    ) -> impl DoubleEndedIterator<Item = (usize, Pack, &CommandRecord)> + Clone {
+        (self.publications.iter().enumerate())
+            .filter(|(_, publication)| publication.is_accepted)
+            .filter_map(|(index, publication)| {
+                Some((
+                    index,
+                    publication.pack,
+                    &self.commands[publication.command_index?],
+                ))
+            })
+    }
+
     pub fn is_disk_lost(&self, host: HostIndex, from_ms: i64, until_ms: i64) -> bool {
-        self.is_void(host, until_ms)
+        self.may_be_void(host, from_ms, until_ms)
             || self
                 .disk_losses
                 .iter()

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
 
+use hmesh_correlate::RuleSet;
 use hmesh_identity::Credentials;
 use hmesh_proto::{Coverage, Mesh, MeshConfig, Now, SubmissionId, SyncToken};
 use hmesh_store::file_system::Snapshot;
@@ -11,7 +12,7 @@ use hmesh_store::{MemoryFileSystem, Store, StoreOptions};
 use crate::HostFault;
 use crate::history::History;
 use crate::network::{ProcessState, TransportEvent};
-use crate::workload::{EPOCH_MS, RULES};
+use crate::workload::EPOCH_MS;
 
 type SyncResult = (SyncToken, Result<(), String>);
 
@@ -21,9 +22,15 @@ pub enum Input {
     Synced(SyncResult),
     /// The index of a request in `History::submissions`.
     Submission(usize),
-    /// A signed control record.
-    Control(Vec<u8>),
+    /// The index of a command in `History::commands`, and its signed record.
+    Control(usize, Vec<u8>),
     Timeout,
+}
+
+/// An index in `History::submissions` or in `History::commands`.
+pub enum Request {
+    Events(usize),
+    Command(usize),
 }
 
 pub struct Process {
@@ -32,8 +39,8 @@ pub struct Process {
     /// The number of inputs that it has handled.
     pub step_count: u64,
     pub sync_results: mpsc::Receiver<SyncResult>,
-    /// The indexes in `History::submissions` of the requests that wait for a reply. A control record has none.
-    pub submissions: BTreeMap<SubmissionId, Option<usize>>,
+    /// The requests that wait for a reply.
+    pub submissions: BTreeMap<SubmissionId, Request>,
     /// Inputs that arrived during a pause.
     pub deferred_inputs: Vec<Input>,
     /// The times of the current timer and disk events. Others are obsolete.
@@ -43,6 +50,8 @@ pub struct Process {
 
 pub struct Host {
     pub credentials: Credentials,
+    /// The number of keys that the host had before `credentials`.
+    pub key_index: u32,
     pub disk: Arc<MemoryFileSystem>,
     /// The alert store, as indexes in `History::alerts`.
     pub alert_indexes: Vec<usize>,
@@ -58,6 +67,7 @@ impl Host {
     pub fn new(credentials: Credentials) -> Self {
         Host {
             credentials,
+            key_index: 0,
             disk: Arc::default(),
             alert_indexes: Vec::new(),
             backup: Default::default(),
@@ -130,6 +140,7 @@ impl Host {
         &mut self,
         now_ms: i64,
         config: MeshConfig,
+        rules: Arc<RuleSet>,
         store_options: StoreOptions,
         history: &History,
         seed: [u8; 32],
@@ -154,7 +165,7 @@ impl Host {
         let mesh = Mesh::new(
             config,
             self.credentials.clone(),
-            RULES.clone(),
+            rules,
             Box::new(store),
             reported,
             seed,

@@ -10,6 +10,7 @@ mod history;
 mod host;
 mod network;
 mod operator;
+mod pack;
 mod scenario;
 pub mod scenarios;
 mod scheduler;
@@ -22,7 +23,9 @@ pub use checks::{LatencyClass, LatencySample, Report, TIMELY_MS, Violation, summ
 pub use fault::{Crash, DiskReplacement, Fault, HostFault, Target};
 pub use hmesh_oracle::Host as EventHost;
 pub use network::{CutDirection, Impairment};
-pub use scenario::{Action, Revocation, Scenario};
+pub use operator::{Command, RevokedKey};
+pub use pack::{Pack, PackChange};
+pub use scenario::{Action, Scenario};
 pub use topology::{HostIndex, Topology};
 pub use workload::{Event, RuleKind};
 

@@ -1,57 +1,272 @@
-//! What an operator does: publishing rules and revoking keys.
+//! What an operator does: publishing rules, revoking keys and retiring nodes.
 
-use hmesh_proto::{ControlCommand, sign_control};
+use std::collections::BTreeMap;
 
+use hmesh_identity::{
+    Authority, Credentials, Identity, NEVER_EXPIRES_MS, NodeId, PrivateKey, Role, Uplink,
+};
+use hmesh_proto::{ControlCommand, Mesh, sign_control};
+use rand::Rng;
+
+use crate::history::{CommandRecord, Publication, RevokedHost};
 use crate::host::Input;
-use crate::workload::{EPOCH_MS, build_second_pack};
+use crate::pack::get_publication_index;
+use crate::workload::EPOCH_MS;
 use crate::world::World;
-use crate::{Crash, DiskReplacement, Fault, HostFault, HostIndex, Revocation, Target};
+use crate::{Crash, DiskReplacement, Fault, HostFault, HostIndex, Pack, Target, Topology};
+
+/// One command of the command line.
+#[derive(Clone, Copy, Debug)]
+pub enum Command {
+    /// `hmesh rules publish`, with the key of the operator that is never revoked or of the other.
+    PublishRules {
+        /// The rules.
+        pack: Pack,
+        /// Whether [`RevokedKey::Operator`] signs it.
+        is_revocable: bool,
+    },
+    /// `hmesh revoke`.
+    Revoke {
+        /// Whose certificate is given.
+        key: RevokedKey,
+        /// Whether `--void-history` is given.
+        is_history_void: bool,
+    },
+    /// Switches a node off for good, and runs `hmesh retire`.
+    RetireNode(HostIndex),
+    /// Switches a site off for good, and runs `hmesh retire --whole-site`.
+    RetireSite(usize),
+}
+
+/// The key in [`Command::Revoke`]. A repeated command revokes the same key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RevokedKey {
+    /// The first key of a node or of the console, which keeps running.
+    Host(HostIndex),
+    /// That of a node which is removed with its disk.
+    RemovedHost(HostIndex),
+    /// That of one of the two operators.
+    Operator,
+    /// The authority of a site's [`Topology::delegated_nodes`], which keep running.
+    SiteAuthority {
+        /// The site.
+        site: usize,
+        /// The node in `--keep-history-of`.
+        kept_node: HostIndex,
+    },
+}
+
+/// The keys that no host has.
+pub struct Office {
+    authority: Authority,
+    site_authorities: BTreeMap<usize, Authority>,
+    /// The second is the revocable one.
+    operators: [Credentials; 2],
+    /// The first identity of each host.
+    identities: Vec<Identity>,
+}
+
+impl Office {
+    /// Returns the office, and the credentials of each host.
+    pub fn enrol_fleet(topology: &Topology, rng: &mut impl Rng) -> (Self, Vec<Credentials>) {
+        let authority = Authority::from_seed(rng.random(), "simulation");
+        let mut site_authorities = BTreeMap::new();
+        let enrol_host = |host: HostIndex| {
+            let site = topology.get_site(host);
+            let delegate_site = || {
+                let (name, uplink) = (topology.format_site_name(site), topology.get_uplink(host));
+                let key = PrivateKey::from_seed([site as u8 + 2; 32]);
+                (authority.delegate_site(&name, uplink, key, NEVER_EXPIRES_MS))
+                    .expect("the fleet's authority has no scope")
+            };
+            let issuer = match topology.delegated_nodes.contains(&host) {
+                true => site_authorities.entry(site).or_insert_with(delegate_site),
+                false => &authority,
+            };
+            topology.issue_credentials(issuer, host, rng.random())
+        };
+        let credentials = Vec::from_iter(topology.get_hosts().map(enrol_host));
+        let operators = [0, 1].map(|index| {
+            authority.issue_credentials(
+                &format!("operator-{index}"),
+                "office",
+                Role::Operator,
+                Uplink::Terrestrial,
+                [index; 32],
+                NEVER_EXPIRES_MS,
+            )
+        });
+        let office = Office {
+            identities: (credentials.iter().map(Credentials::identity).cloned()).collect(),
+            authority,
+            site_authorities,
+            operators,
+        };
+        (office, credentials)
+    }
+
+    /// Returns the command of `hmesh revoke`, if `mesh` is its server.
+    fn build_revocation(
+        &self,
+        mesh: &mut Mesh,
+        key: RevokedKey,
+        is_history_void: bool,
+    ) -> ControlCommand {
+        let identity = match key {
+            RevokedKey::Host(host) | RevokedKey::RemovedHost(host) => self.identities[host].clone(),
+            RevokedKey::Operator => self.operators[1].identity().clone(),
+            RevokedKey::SiteAuthority { site, .. } => (self.authority.trust_root())
+                .inspect_certificate(self.site_authorities[&site].certificate())
+                .map(|(identity, _)| identity)
+                .expect("the fleet's authority has issued it"),
+        };
+        let kept_names = match key {
+            _ if is_history_void => Vec::new(),
+            RevokedKey::SiteAuthority { kept_node, .. } => vec![
+                self.identities[kept_node].name.clone(),
+                format!("{}/", identity.name),
+            ],
+            _ => vec![identity.name.clone()],
+        };
+        let site_name = &identity.site_name;
+        ControlCommand::RevokeKeepingHistory {
+            node: identity.node,
+            public_key: identity.public_key,
+            retained: (kept_names.iter())
+                .flat_map(|name| mesh.get_log_positions(site_name, name))
+                .collect(),
+            site: identity.site,
+            origins: (kept_names.iter())
+                .map(|name| NodeId::from_names(site_name, name))
+                .collect(),
+        }
+    }
+}
 
 impl World<'_> {
-    pub fn publish_rules(&mut self, host: HostIndex, issued_ms: i64) {
-        self.history.published_ms = Some(issued_ms);
-        self.submit_command(
-            host,
-            issued_ms,
-            ControlCommand::PublishRules(build_second_pack(issued_ms)),
+    /// Runs `command` at `server`. The faults that it causes have the `id` of its action, and never end.
+    pub fn run_command(&mut self, id: usize, server: HostIndex, command: Command) {
+        let (topology, host) = (&self.scenario.topology, &mut self.hosts[server]);
+        let is_healthy = host.is_healthy();
+        let Some(mesh) = (host.process.as_mut())
+            .map(|process| &mut process.mesh)
+            .filter(|mesh| is_healthy && mesh.has_newest_pack())
+        else {
+            return;
+        };
+        let (issued_ms, rules) = (EPOCH_MS + self.now_ms, mesh.get_rules());
+        let record = CommandRecord {
+            command,
+            server,
+            time_ms: self.now_ms,
+            server_publication_index: get_publication_index(&rules),
+            is_acknowledged: false,
+        };
+        let (mut signer, mut removed_hosts) = (0, 0..0);
+        let control_command = match command {
+            Command::PublishRules { pack, is_revocable } => {
+                signer = usize::from(is_revocable);
+                let publications = &mut self.history.publications;
+                let sources = pack.build_sources(self.scenario.omitted_rules, publications.len());
+                publications.push(Publication {
+                    pack,
+                    command_index: Some(self.history.commands.len()),
+                    is_accepted: false,
+                });
+                let continuation = hmesh_rules::continue_pack(rules.sources(), &sources, issued_ms);
+                ControlCommand::PublishRules(continuation.expect("every pack is valid").sources)
+            }
+            Command::Revoke {
+                key,
+                is_history_void,
+            } => {
+                if key == RevokedKey::Operator && !mesh.has_fleet_records() {
+                    return;
+                }
+                let revocation = self.office.build_revocation(mesh, key, is_history_void);
+                self.exclude_hosts(id, key, is_history_void);
+                revocation
+            }
+            Command::RetireNode(node) => {
+                removed_hosts = node..node + 1;
+                let node = self.office.identities[node].node;
+                ControlCommand::Retire { node }
+            }
+            Command::RetireSite(site) => {
+                removed_hosts = topology.get_site_hosts(site);
+                let site = self.office.identities[removed_hosts.start].site;
+                ControlCommand::RetireSite { site }
+            }
+        };
+        for host in removed_hosts {
+            self.history.retirements.entry(host).or_insert(self.now_ms);
+            self.remove_host(id, host);
+        }
+        let signed = sign_control(&self.office.operators[signer], issued_ms, control_command);
+        self.history.commands.push(record);
+        self.handle_input(
+            server,
+            Input::Control(self.history.commands.len() - 1, signed),
         );
     }
 
-    /// Revokes a node as `hmesh revoke` does, with the fault `id`, which never ends.
-    pub fn revoke_node(&mut self, id: usize, revocation: Revocation) {
-        let Revocation { node, server, .. } = revocation;
-        let identity = self.hosts[node].credentials.identity().clone();
-        let is_running = self.hosts[server].is_healthy();
-        let Some(process) = self.hosts[server].process.as_mut().filter(|_| is_running) else {
-            return;
-        };
-        let (retained, origins) = if revocation.is_history_void {
-            Default::default()
-        } else {
-            let positions = (process.mesh).get_log_positions(&identity.site_name, &identity.name);
-            (positions, vec![identity.node])
-        };
-        let command = ControlCommand::RevokeKeepingHistory {
-            node: identity.node,
-            public_key: identity.public_key,
-            retained,
-            site: identity.site,
-            origins,
-        };
-        self.history.revocation = Some((self.now_ms, revocation));
-        let fault = if revocation.is_removed {
-            HostFault::Crash(Crash::Kill, Some(DiskReplacement::Empty))
-        } else {
-            // The fleet can no longer use what only this disk holds.
-            self.history.disk_losses.push((self.now_ms, node));
-            HostFault::Revoked
-        };
-        self.start_fault(id, &Fault::Host(Target::Host(node), fault));
-        self.submit_command(server, self.now_ms, command);
+    fn remove_host(&mut self, id: usize, host: HostIndex) {
+        let crash = HostFault::Crash(Crash::Kill, Some(DiskReplacement::Empty));
+        self.start_fault(id, &Fault::Host(Target::Host(host), crash));
     }
 
-    fn submit_command(&mut self, host: HostIndex, issued_ms: i64, command: ControlCommand) {
-        let record = sign_control(&self.operator, EPOCH_MS + issued_ms, command);
-        self.handle_input(host, Input::Control(record));
+    /// Records which hosts the revocation of `key` affects, and makes them count as failed.
+    fn exclude_hosts(&mut self, id: usize, key: RevokedKey, is_history_void: bool) {
+        let topology = &self.scenario.topology;
+        let hosts = match key {
+            RevokedKey::Host(host) | RevokedKey::RemovedHost(host) => vec![(host, is_history_void)],
+            RevokedKey::Operator => Vec::new(),
+            RevokedKey::SiteAuthority { site, kept_node } => (topology.delegated_nodes)
+                .range(topology.get_site_hosts(site))
+                .map(|&node| (node, is_history_void || node != kept_node))
+                .collect(),
+        };
+        for (host, is_history_void) in hosts {
+            let revocations = &mut self.history.revocations;
+            let former = revocations.iter().find(|revoked| revoked.host == host);
+            let replaced_ms = former.map(|former| former.replaced_ms);
+            revocations.push(RevokedHost {
+                host,
+                command_index: self.history.commands.len(),
+                revoked_ms: self.now_ms,
+                is_history_void,
+                replaced_ms: replaced_ms.unwrap_or(i64::MAX),
+            });
+            if replaced_ms.is_some() {
+                continue;
+            } else if matches!(key, RevokedKey::RemovedHost(_)) {
+                self.remove_host(id, host);
+            } else {
+                // The fleet can no longer use what only this disk holds.
+                self.history.disk_losses.push((self.now_ms, host));
+                self.start_fault(id, &Fault::Host(Target::Host(host), HostFault::Revoked));
+            }
+        }
+    }
+
+    /// Restarts `index` with a new key, if it has a revoked one.
+    pub fn reenrol_host(&mut self, index: HostIndex, keeps_disk: bool) {
+        let host = &mut self.hosts[index];
+        let is_revoked = |fault: &HostFault| matches!(fault, HostFault::Revoked);
+        if !host.has_fault(is_revoked) {
+            return;
+        }
+        host.faults.retain(|_, fault| !is_revoked(fault));
+        host.key_index += 1;
+        let (topology, key_seed) = (&self.scenario.topology, self.rng.random());
+        host.credentials = topology.issue_credentials(&self.office.authority, index, key_seed);
+        (self.history.revocations.iter_mut())
+            .filter(|revoked| revoked.host == index)
+            .for_each(|revoked| revoked.replaced_ms = self.now_ms);
+        let replacement = (!keeps_disk).then_some(DiskReplacement::Empty);
+        self.crash_host(index, Crash::Kill, replacement);
+        (self.network).set_process_state(index, self.hosts[index].get_process_state());
+        self.apply_host_faults(index);
+        self.record_period(self.now_ms);
     }
 }

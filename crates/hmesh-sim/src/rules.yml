@@ -133,7 +133,7 @@ correlation:
   timespan: 1m
   condition: {gte: 3}
 ---
-# Never alerts. It records the field of published.yml before that is published.
+# Never alerts. It records the field of the rule `published` in the packs that lack that.
 title: Simulated recorder
 name: recorder
 level: high
@@ -172,4 +172,24 @@ correlation:
   rules: [step_0, step_1, step_2]
   group-by: [lengthened]
   timespan: 30s
+  condition: {gte: 5}
+---
+title: Simulated published
+name: published
+level: high
+correlation:
+  group-by: [published]
+  type: event_count
+  rules: [step_0, step_1, step_2]
+  timespan: 1m
+  condition: {gte: 5}
+---
+title: Simulated removed
+name: removed
+level: high
+correlation:
+  group-by: [removed]
+  type: event_count
+  rules: [step_0, step_1, step_2]
+  timespan: 1m
   condition: {gte: 5}

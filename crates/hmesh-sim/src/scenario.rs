@@ -4,7 +4,7 @@ use hmesh_store::StoreOptions;
 
 use crate::network::SATELLITE_KBIT_S;
 use crate::scenarios::Feature;
-use crate::{Event, Fault, HostIndex, Topology};
+use crate::{Command, Event, Fault, HostIndex, RuleKind, Topology};
 
 /// The deadline of P5 and P6, without the time that the backlog needs.
 const CONVERGENCE_MS: i64 = 30_000;
@@ -20,10 +20,15 @@ pub enum Action {
     Send(HostIndex, Vec<Event>),
     /// Asks a node for the score of an event's key at the event's time.
     QueryScore(HostIndex, Event),
-    /// Submits the second rule pack, with the given issue time, to a host.
-    PublishRules(HostIndex, i64),
-    /// Revokes a node's key for good.
-    Revoke(Revocation),
+    /// Sends an operator's command to a host. It has no effect unless that host runs.
+    Command(HostIndex, Command),
+    /// Restarts a host that runs with a revoked key, with a new key under the same name.
+    Reenrol {
+        /// The node or console.
+        host: HostIndex,
+        /// Whether it keeps its data directory.
+        keeps_disk: bool,
+    },
     /// Copies every disk, for [`DiskReplacement::Backup`](crate::DiskReplacement::Backup).
     BackUpDisks,
     /// Injects a fault and ends it later.
@@ -35,19 +40,6 @@ pub enum Action {
     },
 }
 
-/// One `hmesh revoke` command.
-#[derive(Clone, Copy, Debug)]
-pub struct Revocation {
-    /// The revoked node.
-    pub node: HostIndex,
-    /// The host that receives the command.
-    pub server: HostIndex,
-    /// Whether `--void-history` is given.
-    pub is_history_void: bool,
-    /// Whether the node was removed with its disk. Otherwise it keeps running.
-    pub is_removed: bool,
-}
-
 /// A fleet and what happens to it. All processes start within the first second.
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -57,6 +49,8 @@ pub struct Scenario {
     pub topology: Topology,
     /// The thresholds of every store.
     pub store_options: StoreOptions,
+    /// The correlations that no pack has. No event may give evidence to them.
+    pub omitted_rules: &'static [RuleKind],
     /// Whether the run ends with score queries at every node, which check P4 and are slow.
     pub queries_scores: bool,
     /// The optional parts that a generator has added.
@@ -73,6 +67,7 @@ impl Scenario {
             seed,
             topology,
             store_options: StoreOptions::default(),
+            omitted_rules: &[],
             queries_scores: true,
             features: Vec::new(),
             actions: Vec::new(),
@@ -83,6 +78,23 @@ impl Scenario {
     pub fn add_fault(&mut self, start_ms: i64, duration_ms: i64, fault: Fault) {
         self.actions
             .push((start_ms, Action::Inject { fault, duration_ms }));
+    }
+
+    /// Sends `command` to `server` at `time_ms`.
+    pub fn add_command(&mut self, time_ms: i64, server: HostIndex, command: Command) {
+        (self.actions).push((time_ms, Action::Command(server, command)));
+    }
+
+    /// Removes the events, and the queries of their scores, for which `predicate` is false.
+    pub fn retain_events(&mut self, predicate: impl Fn(&Event) -> bool) {
+        self.actions.retain_mut(|(_, action)| match action {
+            Action::Send(_, events) => {
+                events.retain(&predicate);
+                !events.is_empty()
+            }
+            Action::QueryScore(_, event) => predicate(event),
+            _ => true,
+        });
     }
 
     /// Returns the time by which the fleet must have converged, at which the run ends.

@@ -24,6 +24,8 @@ pub struct Topology {
     pub unrouted_nodes: BTreeSet<HostIndex>,
     /// Shore nodes that other sites cannot dial.
     pub closed_nodes: BTreeSet<HostIndex>,
+    /// Nodes that an authority of their own site has enrolled.
+    pub delegated_nodes: BTreeSet<HostIndex>,
     /// The `disk_budget_mib` of each node. Empty if no node has a budget.
     pub disk_budgets_mib: Vec<u32>,
 }
@@ -42,6 +44,7 @@ impl Topology {
             name_salt: 0,
             unrouted_nodes: BTreeSet::new(),
             closed_nodes: BTreeSet::new(),
+            delegated_nodes: BTreeSet::new(),
             disk_budgets_mib: Vec::new(),
         }
     }
@@ -100,7 +103,7 @@ impl Topology {
         self.get_shore_nodes().contains(&host) && !self.closed_nodes.contains(&host)
     }
 
-    fn get_uplink(&self, host: HostIndex) -> Uplink {
+    pub(crate) fn get_uplink(&self, host: HostIndex) -> Uplink {
         if self.is_on_vessel(host) {
             Uplink::Satellite
         } else {
@@ -108,7 +111,7 @@ impl Topology {
         }
     }
 
-    fn format_site_name(&self, site: usize) -> String {
+    pub(crate) fn format_site_name(&self, site: usize) -> String {
         format!("site{}-{site}", self.name_salt)
     }
 

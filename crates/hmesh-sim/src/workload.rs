@@ -1,14 +1,14 @@
 //! The simulated fleet's rules and events, both as the nodes and as the oracle see them.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::sync::{Arc, LazyLock};
 
-use hmesh_correlate::{Extractor, Observation, RuleSet, RuleSource};
+use hmesh_correlate::{Extractor, Observation};
 use hmesh_event::{Parser, ParserOptions};
 use hmesh_oracle::{Condition, Delivery, Episode, Host, Input, Kind, Rule};
 use hmesh_proto::{Alert, Timestamp};
 
-use crate::{HostIndex, Topology};
+use crate::history::Submission;
+use crate::{HostIndex, PackChange, Topology};
 
 /// The value of the `group-by` field, and the site if the entity is site-local.
 pub type Entity = (u32, Option<usize>);
@@ -18,47 +18,12 @@ pub type EventKey = (RuleKind, u32);
 
 /// The true Unix time at virtual time 0: 50 s before a midnight, so windows of all rules end early in a run.
 pub const EPOCH_MS: i64 = 20_826 * 86_400_000 - 50_000;
+const HOST_BITS: u32 = 16;
 /// The number of detection rules. Every correlation lists all of them.
 pub const STEP_COUNT: u32 = 3;
 
-/// The rules of `rules.yml`.
-pub static RULES: LazyLock<Arc<RuleSet>> =
-    LazyLock::new(|| Arc::new(RuleSet::compile(&read_sources()[..1]).expect("rules.yml is valid")));
-
-fn read_sources() -> [RuleSource; 2] {
-    [
-        ("rules.yml", include_str!("rules.yml")),
-        ("published.yml", include_str!("published.yml")),
-    ]
-    .map(|(path, text)| RuleSource {
-        path: path.into(),
-        text: text.into(),
-    })
-}
-
-/// What the second pack replaces in the first.
-const PACK_CHANGES: [(&str, &str); 8] = [
-    ("name: step_1", "name: renamed"),
-    (", step_1", ", renamed"),
-    ("or step_1", "or renamed"),
-    ("contains: step_2}", "contains: [step_2, added]}"),
-    ("name: event_count", "name: renamed_count"),
-    (
-        "[raised]\n  timespan: 1m\n  condition: {gte: 4}",
-        "[raised]\n  timespan: 1m\n  condition: {gte: 6}",
-    ),
-    (
-        "[lowered]\n  timespan: 1m\n  condition: {gte: 6}",
-        "[lowered]\n  timespan: 1m\n  condition: {gte: 4}",
-    ),
-    (
-        "[lengthened]\n  timespan: 30s",
-        "[lengthened]\n  timespan: 2m",
-    ),
-];
-
 /// For each value of [`Event::step`], its `event.action`, and the masks of the detection rules that
-/// it matches in the first and in the second pack.
+/// it matches without and with [`PackChange::BroadenDetection`].
 pub const STEPS: [(&str, [u32; 2]); 8] = [
     ("step_0", [0b001; 2]),
     ("step_1", [0b010; 2]),
@@ -69,20 +34,6 @@ pub const STEPS: [(&str, [u32; 2]); 8] = [
     ("step_0 step_1 step_2", [0b111; 2]),
     ("step_0 added", [0b001, 0b101]),
 ];
-
-/// Returns the pack that renames a detection rule and a correlation, broadens a detection rule, and
-/// adds or changes the rules of `RuleKind::CHANGED`.
-pub fn build_second_pack(published_ms: i64) -> Vec<RuleSource> {
-    let mut sources = read_sources();
-    for source in &mut sources {
-        for (former, replacement) in PACK_CHANGES {
-            source.text = source.text.replace(former, replacement);
-        }
-    }
-    hmesh_rules::continue_pack(&read_sources()[..1], &sources, EPOCH_MS + published_ms)
-        .expect("published.yml is valid")
-        .sources
-}
 
 /// The correlation rules.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -107,18 +58,20 @@ pub enum RuleKind {
     Alternatives,
     /// Three events in a minute. Each vessel has its own entities.
     SiteLocal,
-    /// Five events in a minute. Only the pack of `Action::PublishRules` has this rule.
+    /// Five events in a minute. The first pack lacks this rule.
     Published,
-    /// Four events in a minute; six in the second pack.
+    /// Four events in a minute; six in its second version.
     Raised,
-    /// Six events in a minute; four in the second pack.
+    /// Six events in a minute; four in its second version.
     Lowered,
-    /// Five events in 30 seconds; in two minutes in the second pack.
+    /// Five events in 30 seconds; in two minutes in its second version.
     Lengthened,
+    /// Five events in a minute. Some packs lack this rule.
+    Removed,
 }
 
 impl RuleKind {
-    pub(crate) const ALL: [RuleKind; 14] = [
+    pub(crate) const ALL: [RuleKind; 15] = [
         Self::RiskScore,
         Self::EventCount,
         Self::ValueCount,
@@ -133,13 +86,14 @@ impl RuleKind {
         Self::Raised,
         Self::Lowered,
         Self::Lengthened,
+        Self::Removed,
     ];
-    /// The rules that the second pack adds or changes.
+    /// The rules that packs add, change or remove.
     pub(crate) const CHANGED: &[RuleKind] = Self::ALL.split_at(Self::Published as usize).1;
     /// One rule of each correlation type.
     pub(crate) const BASIC: &[RuleKind] = Self::ALL.split_at(Self::Capped as usize).0;
 
-    fn get_name(self) -> &'static str {
+    pub(crate) fn get_name(self) -> &'static str {
         [
             "risk_score",
             "event_count",
@@ -155,10 +109,11 @@ impl RuleKind {
             "raised",
             "lowered",
             "lengthened",
+            "removed",
         ][self as usize]
     }
 
-    /// Returns the oracle's index of the version in the second pack. That of the first is `self`.
+    /// Returns the oracle's index of the second version. That of the first is `self`.
     pub(crate) fn get_second_index(self) -> usize {
         let has_two_versions = matches!(self, Self::Raised | Self::Lowered | Self::Lengthened);
         self as usize + usize::from(has_two_versions) * Self::ALL.len()
@@ -193,7 +148,7 @@ impl RuleKind {
                 3600,
                 Condition::Gte(100.0),
             ),
-            Self::EventCount | Self::Published => {
+            Self::EventCount | Self::Published | Self::Removed => {
                 build_rule(Kind::EventCount, 60, Condition::Gte(5.0))
             }
             Self::ValueCount => build_rule(Kind::ValueCount(0), 86_400, Condition::Gte(4.0)),
@@ -292,24 +247,34 @@ impl Event {
         (self.entity, is_local.then(|| topology.get_site(node)))
     }
 
+    /// Returns the copy of this event in `submission`.
     pub(crate) fn build_delivery(
         &self,
         topology: &Topology,
-        host: HostIndex,
-        has_second_pack: bool,
+        submission: &Submission,
         acknowledged_ms: Option<i64>,
     ) -> Delivery {
+        let Submission { host, pack, .. } = *submission;
+        let is_recorded =
+            self.rule != RuleKind::Removed || !pack.has_change(PackChange::RemoveRule);
+        let is_broadened = pack.has_change(PackChange::BroadenDetection);
+        let matched_rules = STEPS[self.step as usize].1[usize::from(is_broadened)];
         Delivery {
             event_id: BuildHasherDefault::<DefaultHasher>::new().hash_one(self),
             time_ms: EPOCH_MS + self.time_ms,
-            matched_rules: STEPS[self.step as usize].1[usize::from(has_second_pack)],
+            matched_rules: if is_recorded { matched_rules } else { 0 },
             values: [self.value, 0, 0],
             host: self.host,
-            node: host as u32,
+            node: submission.key_index << HOST_BITS | host as u32,
             site: topology.get_site(host) as u32,
             acknowledged_ms,
         }
     }
+}
+
+/// Returns the host of the oracle's `node`. Each key of a host is another node.
+pub fn get_host(node: u32) -> HostIndex {
+    (node % (1 << HOST_BITS)) as usize
 }
 
 /// Returns the rule of an oracle's index.

@@ -3,19 +3,20 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hmesh_correlate::{Extractor, ObservationOrigin};
-use hmesh_identity::{Authority, Credentials, NEVER_EXPIRES_MS, Role, Uplink};
+use hmesh_correlate::{Extractor, ObservationOrigin, RuleSet};
+use hmesh_identity::Uplink;
 use hmesh_proto::{Output, SubmitError, VerdictOutcome};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::history::{History, Quarantine, ScoreReply, ServedAlert, Submission};
-use crate::host::{Host, Input};
+use crate::history::{History, Publication, Quarantine, ScoreReply, ServedAlert, Submission};
+use crate::host::{Host, Input, Request};
 use crate::network::{Network, ProcessState, TransportEvent};
+use crate::operator::Office;
+use crate::pack::get_publication_index;
 use crate::scheduler::Scheduler;
-use crate::workload::RULES;
-use crate::{Action, Event, HostFault, HostIndex, RuleKind, Scenario, Topology};
+use crate::{Action, Event, HostFault, HostIndex, Pack, RuleKind, Scenario, Topology};
 
 /// A query that is the first to read a corrupt index is refused. A client repeats it after this.
 const QUERY_RETRY_MS: i64 = 8000;
@@ -44,7 +45,9 @@ pub struct World<'a> {
     pub hosts: Vec<Host>,
     pub network: Network,
     pub history: History,
-    pub operator: Credentials,
+    pub office: Office,
+    /// The pack with which every process starts.
+    pub first_rules: Arc<RuleSet>,
     scheduler: Scheduler<WorldEvent>,
     extractor: Extractor,
 }
@@ -53,7 +56,9 @@ impl<'a> World<'a> {
     pub fn new(scenario: &'a Scenario) -> Self {
         let topology = &scenario.topology;
         let mut rng = ChaCha8Rng::seed_from_u64(!scenario.seed);
-        let authority = Authority::from_seed(rng.random(), "simulation");
+        let (office, credentials) = Office::enrol_fleet(topology, &mut rng);
+        let sources = Pack::default().build_sources(scenario.omitted_rules, 0);
+        let first_rules = Arc::new(RuleSet::compile(&sources).expect("rules.yml is valid"));
         let mut scheduler = Scheduler::default();
         for host in topology.get_hosts() {
             scheduler.schedule_event(rng.random_range(0..1000), WorldEvent::Boot(host));
@@ -64,23 +69,21 @@ impl<'a> World<'a> {
         World {
             scenario,
             now_ms: 0,
-            hosts: topology
-                .get_hosts()
-                .map(|host| Host::new(topology.issue_credentials(&authority, host, rng.random())))
-                .collect(),
+            hosts: credentials.into_iter().map(Host::new).collect(),
             network: Network::new(topology.clone(), ChaCha8Rng::from_rng(&mut rng)),
             rng,
-            history: History::default(),
-            operator: authority.issue_credentials(
-                "operator",
-                "office",
-                Role::Operator,
-                Uplink::Terrestrial,
-                [1; 32],
-                NEVER_EXPIRES_MS,
-            ),
+            history: History {
+                publications: vec![Publication {
+                    pack: Pack::default(),
+                    command_index: None,
+                    is_accepted: true,
+                }],
+                ..History::default()
+            },
+            office,
             scheduler,
-            extractor: Extractor::new(RULES.clone()),
+            extractor: Extractor::new(first_rules.clone()),
+            first_rules,
         }
     }
 
@@ -110,6 +113,12 @@ impl<'a> World<'a> {
         let alert_count = self.history.alerts.len();
         let console = self.scenario.topology.get_console();
         let console_alert_indexes = self.hosts[console].alert_indexes.clone();
+        self.history.final_publication_indexes = (self.hosts.iter().enumerate())
+            .filter_map(|(index, host)| {
+                let process = host.process.as_ref().filter(|_| host.is_healthy())?;
+                Some((index, get_publication_index(&process.mesh.get_rules())))
+            })
+            .collect();
         if self.scenario.queries_scores {
             self.query_all_scores();
             self.run_until(end_ms + QUERY_RETRY_MS);
@@ -202,7 +211,8 @@ impl<'a> World<'a> {
                     host: *host,
                     events: events.clone(),
                     sent_ms: self.now_ms,
-                    has_second_pack: false,
+                    pack: Pack::default(),
+                    key_index: self.hosts[*host].key_index,
                     acknowledged_ms: None,
                     is_site_full: false,
                 };
@@ -210,8 +220,8 @@ impl<'a> World<'a> {
                 self.handle_input(*host, Input::Submission(self.history.submissions.len() - 1));
             }
             Action::QueryScore(host, event) => self.query_score(*host, *event, true),
-            Action::PublishRules(host, issued_ms) => self.publish_rules(*host, *issued_ms),
-            Action::Revoke(revocation) => self.revoke_node(index, *revocation),
+            Action::Command(server, command) => self.run_command(index, *server, *command),
+            Action::Reenrol { host, keeps_disk } => self.reenrol_host(*host, *keeps_disk),
             Action::BackUpDisks => {
                 for host in &mut self.hosts {
                     host.backup = (host.disk.take_snapshot(), host.alert_indexes.clone());
@@ -240,7 +250,8 @@ impl<'a> World<'a> {
                 is_satellite: identity.uplink == Uplink::Satellite,
                 ..Default::default()
             };
-            RULES.derive_facts(observation, &origin, &mut facts);
+            self.first_rules
+                .derive_facts(observation, &origin, &mut facts);
             let contribution = &facts[0].contribution;
             let score = process
                 .mesh
@@ -319,34 +330,46 @@ impl<'a> World<'a> {
             Input::Submission(submission_index) => {
                 let (submission, rules) =
                     (&mut history.submissions[submission_index], mesh.get_rules());
-                submission.has_second_pack = !Arc::ptr_eq(&rules, &RULES);
+                submission.pack = history.publications[get_publication_index(&rules)].pack;
                 let mut extractor = Extractor::new(rules);
                 let observations: Vec<_> = (submission.events.iter())
                     .flat_map(|event| event.extract_observations(&mut extractor))
                     .collect();
                 match mesh.submit_observations(now, &observations) {
-                    Ok(id) => drop(process.submissions.insert(id, Some(submission_index))),
+                    Ok(id) => drop(
+                        process
+                            .submissions
+                            .insert(id, Request::Events(submission_index)),
+                    ),
                     Err(error) => {
                         submission.is_site_full = matches!(error, SubmitError::ArchivesFull)
                     }
                 }
             }
-            Input::Control(record) => process
-                .submissions
-                .extend(mesh.submit_control(now, &record).map(|id| (id, None))),
+            Input::Control(command_index, record) => match mesh.submit_control(now, &record) {
+                Ok(id) => {
+                    (process.submissions).insert(id, Request::Command(command_index));
+                    (history.publications.iter_mut())
+                        .filter(|publication| publication.command_index == Some(command_index))
+                        .for_each(|publication| publication.is_accepted = true);
+                }
+                Err(error) => tracing::info!(%error, "the command is refused"),
+            },
             Input::Timeout => mesh.handle_timeout(now),
         }
         while let Some(output) = mesh.poll_output(now) {
             match output {
                 Output::Network(command) => self.network.execute_command(index, command),
                 Output::Acknowledged { submission, result } => {
-                    let submission_index = process
-                        .submissions
-                        .remove(&submission)
-                        .expect("each submission gets one reply");
-                    if let Some(index) = submission_index {
-                        history.submissions[index].acknowledged_ms =
-                            result.is_ok().then_some(self.now_ms);
+                    let request = process.submissions.remove(&submission);
+                    match request.expect("each submission gets one reply") {
+                        Request::Events(index) => {
+                            history.submissions[index].acknowledged_ms =
+                                result.is_ok().then_some(self.now_ms)
+                        }
+                        Request::Command(index) => {
+                            history.commands[index].is_acknowledged = result.is_ok()
+                        }
                     }
                 }
                 Output::Verdict { position, outcome } => match *outcome {

@@ -4,14 +4,21 @@ use hmesh_sim::scenarios::{
     Feature, generate_churn, generate_loaded, generate_random, generate_vessel_outage,
 };
 use hmesh_sim::{
-    Action, Crash, CutDirection, DiskReplacement, Event, Fault, HostFault, HostIndex, Impairment,
-    Report, Revocation, RuleKind, Scenario, TIMELY_MS, Target, Topology, run_scenario,
-    summarize_latencies,
+    Action, Command, Crash, CutDirection, DiskReplacement, Event, Fault, HostFault, HostIndex,
+    Impairment, Pack, PackChange, Report, RevokedKey, RuleKind, Scenario, TIMELY_MS, Target,
+    Topology, run_scenario, summarize_latencies,
 };
 use rayon::prelude::*;
 
 /// The triggers of open bugs. Each has a test below that is expected to fail.
-const FAILING_FEATURES: &[Feature] = &[Feature::CopiedFloods, Feature::SharedIds];
+const FAILING_FEATURES: &[Feature] = &[
+    Feature::Floods,
+    Feature::CopiedFloods,
+    Feature::SharedIds,
+    Feature::Publication,
+    Feature::PackSequences,
+    Feature::OperatorRevocation,
+];
 
 fn list_passing_features() -> Vec<Feature> {
     let features = Feature::list_all().iter().copied();
@@ -40,6 +47,15 @@ fn add_episode(scenario: &mut Scenario, deliveries: [(i64, HostIndex); 5]) {
             .actions
             .push((sent_ms, Action::Send(node, vec![event])));
     }
+}
+
+/// Publishes a pack with [`RuleKind::Published`] at node 0.
+fn publish_new_rule(scenario: &mut Scenario, time_ms: i64) {
+    let command = Command::PublishRules {
+        pack: Pack::default().toggle_change(PackChange::AddRule),
+        is_revocable: false,
+    };
+    scenario.add_command(time_ms, 0, command);
 }
 
 #[test]
@@ -76,6 +92,12 @@ fn copies_of_a_flood_break_no_promise() {
 #[should_panic(expected = "no alert")]
 fn events_that_share_their_id_break_no_promise() {
     assert_promises_with(Feature::SharedIds, 6);
+}
+
+#[test]
+#[should_panic(expected = "has retroactive")]
+fn sequences_of_packs_break_no_promise() {
+    assert_promises_with(Feature::PackSequences, 40);
 }
 
 #[test]
@@ -231,13 +253,11 @@ fn a_revoked_node_s_history_stays_valid_if_its_only_holder_is_stopped_or_has_a_w
         let [before, after] = [(20_000, 2), (90_000, 0)];
         add_episode(&mut scenario, [before, before, before, before, after]);
         scenario.add_fault(30_000, 50_000, Fault::Host(Target::Host(1), fault));
-        let revocation = Revocation {
-            node: 2,
-            server: 0,
+        let revocation = Command::Revoke {
+            key: RevokedKey::RemovedHost(2),
             is_history_void: false,
-            is_removed: true,
         };
-        scenario.actions.push((40_000, Action::Revoke(revocation)));
+        scenario.add_command(40_000, 0, revocation);
         assert_eq!(run_without_violations(&scenario).episode_count, 1);
     }
 }
@@ -304,9 +324,7 @@ fn old_events_that_are_sent_again_after_a_new_rule_have_no_second_source() {
                 events[0].rule = RuleKind::Published;
             }
         }
-        scenario
-            .actions
-            .push((90_000, Action::PublishRules(0, 90_000)));
+        publish_new_rule(&mut scenario, 90_000);
         assert_eq!(run_without_violations(&scenario).episode_count, 0);
     }
 }
@@ -340,18 +358,14 @@ fn a_loading_owner_awaits_the_copies_of_its_own_site() {
                 .push((34_000 + 10 * i64::from(entity), action));
         }
     }
-    let revocation = Revocation {
-        node: 4,
-        server: 0,
+    let revocation = Command::Revoke {
+        key: RevokedKey::RemovedHost(4),
         is_history_void: true,
-        is_removed: true,
     };
     // The load takes about 40 ms, and must coincide with one of the uplinks' batches.
     (0..10).into_par_iter().for_each(|index| {
         let mut scenario = scenario.clone();
-        scenario
-            .actions
-            .push((35_000 + 30 * index, Action::Revoke(revocation)));
+        scenario.add_command(35_000 + 30 * index, 0, revocation);
         assert_eq!(run_without_violations(&scenario).episode_count, 0);
     });
 }
@@ -371,9 +385,7 @@ fn a_gateway_leaves_an_exhausted_port_for_one_that_has_just_returned() {
 #[test]
 fn a_new_rule_finds_an_episode_that_also_holds_earlier_in_the_window_of_its_publication() {
     let mut scenario = Scenario::new(0, Topology::new(&[2], &[]));
-    scenario
-        .actions
-        .push((40_000, Action::PublishRules(0, 40_000)));
+    publish_new_rule(&mut scenario, 40_000);
     // The window begins at -10 s.
     for (index, time_s) in [-30, -15, -10, -5, 0, 41].into_iter().enumerate() {
         let event = Event {

@@ -2,35 +2,23 @@
 
 use std::collections::BTreeSet;
 
-use hmesh_oracle::{Episode, Oracle, RequiredEpisode};
-
+use super::connectivity::list_scopes;
+use super::rule_changes::{get_final_index, select_required};
 use super::survival::may_need_corrupt_chunk;
 use super::{Run, build_oracle, iter_copies};
-use crate::RuleKind;
-use crate::workload::{
-    EPOCH_MS, Entity, describe_episode, get_identity, get_rule_kind, parse_episode,
-};
+use crate::workload::{EPOCH_MS, describe_episode, get_identity, parse_episode};
 
 pub fn find_violations(run: &Run) -> Vec<String> {
-    // Without a shore site, each vessel is on its own, and its nodes must list its episodes.
-    let has_shore = !run.topology.get_shore_sites().is_empty();
-    let (scopes, listed): (Vec<_>, BTreeSet<_>) = if has_shore {
-        (vec![run.topology.get_nodes()], run.console_episodes.clone())
+    // Without a shore site, a vessel's own nodes must list its episodes.
+    let listed: BTreeSet<_> = if run.topology.get_shore_sites().is_empty() {
+        let served = run.history.alerts.iter();
+        served
+            .filter_map(|served| parse_episode(&served.alert))
+            .collect()
     } else {
-        let served = run
-            .history
-            .alerts
-            .iter()
-            .filter_map(|served| parse_episode(&served.alert));
-        (
-            run.topology
-                .get_sites()
-                .map(|site| run.topology.get_site_hosts(site))
-                .collect(),
-            served.collect(),
-        )
+        run.console_episodes.clone()
     };
-    let required = scopes.into_iter().flat_map(|nodes| {
+    let required = list_scopes(run.topology).into_iter().flat_map(|nodes| {
         let submissions = (run.history.submissions.iter().enumerate())
             .filter(|(_, submission)| nodes.contains(&submission.host));
         let copies = submissions.flat_map(|(submission_index, submission)| {
@@ -49,9 +37,11 @@ pub fn find_violations(run: &Run) -> Vec<String> {
                     copy
                 })
         });
+        let final_index = get_final_index(run.history, nodes.clone());
         select_required(
             &build_oracle(run.topology, copies),
-            run.history.published_ms,
+            run.history,
+            final_index,
         )
     });
     required
@@ -68,29 +58,4 @@ pub fn find_violations(run: &Run) -> Vec<String> {
             )
         })
         .collect()
-}
-
-/// Returns the episodes of the newest pack that follow its publication, or that both packs have.
-fn select_required(
-    oracle: &Oracle<Entity>,
-    published_ms: Option<i64>,
-) -> Vec<RequiredEpisode<Entity>> {
-    let is_in_first_pack = |episode: Episode<Entity>| {
-        episode.rule < RuleKind::ALL.len() && episode.rule != RuleKind::Published as usize
-    };
-    let mut required = oracle.find_required_episodes();
-    let episodes = required.iter().map(|required| required.episode);
-    let first_episodes = BTreeSet::from_iter(episodes.filter(|episode| is_in_first_pack(*episode)));
-    let Some(published_ms) = published_ms else {
-        required.retain(|required| first_episodes.contains(&required.episode));
-        return required;
-    };
-    let later = oracle.find_required_episodes_after(EPOCH_MS + published_ms);
-    let later_episodes = BTreeSet::from_iter(later.iter().map(|required| required.episode));
-    required.retain(|&RequiredEpisode { episode, .. }| {
-        episode.rule == get_rule_kind(episode.rule).get_second_index()
-            && (later_episodes.contains(&episode)
-                || first_episodes.contains(&get_identity(episode)))
-    });
-    required
 }

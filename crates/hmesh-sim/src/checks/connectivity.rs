@@ -1,7 +1,13 @@
 //! For how long hosts count as connected, also through other sites.
 
-use crate::timeline::Timeline;
+use std::ops::Range;
+
+use crate::history::{CommandRecord, History};
+use crate::timeline::{Period, RECONNECTION_MS, Timeline};
 use crate::{HostIndex, Topology};
+
+/// The time without faults in which a command must reach every host.
+const PROPAGATION_MS: i64 = RECONNECTION_MS + 10_000;
 
 /// Returns until when the sites of `hosts` reach a shore node that others can dial,
 /// without interruption since `start_ms`. `hosts` is not empty.
@@ -43,4 +49,38 @@ pub fn find_connection_end_ms(
         return end_ms;
     }
     end_ms.min(find_route_end_ms(topology, timeline, &nodes, start_ms))
+}
+
+/// Returns the groups of hosts that are connected at the end. Without a shore site, each is on its own.
+pub fn list_scopes(topology: &Topology) -> Vec<Range<HostIndex>> {
+    if topology.get_shore_sites().is_empty() {
+        let sites = topology.get_sites();
+        sites.map(|site| topology.get_site_hosts(site)).collect()
+    } else {
+        std::iter::once(topology.get_hosts()).collect()
+    }
+}
+
+/// Returns the time by which every host that is not revoked or retired must know of `record`: the end
+/// of the first interval of [`PROPAGATION_MS`] without faults, unless the command may be lost by then.
+pub fn find_known_ms(
+    topology: &Topology,
+    history: &History,
+    record: &CommandRecord,
+) -> Option<i64> {
+    let (timeline, server) = (&history.timeline, record.server);
+    let is_healthy = |period: &Period| {
+        topology.get_hosts().all(|host| {
+            period.is_connected(server, host)
+                || history.find_exclusion_ms(host) <= period.start_ms.max(record.time_ms)
+        })
+    };
+    let periods = timeline.get_periods_from(record.time_ms).iter();
+    let known_ms = periods
+        .map(|period| period.start_ms.max(record.time_ms))
+        .find(|&start_ms| timeline.find_end_ms(start_ms, is_healthy) > start_ms + PROPAGATION_MS)?
+        + PROPAGATION_MS;
+    let is_durable =
+        record.is_acknowledged && !history.is_disk_lost(server, record.time_ms, known_ms);
+    (is_durable && !topology.get_shore_sites().is_empty()).then_some(known_ms)
 }

@@ -47,7 +47,9 @@ pub fn find_violations(run: &Run) -> Vec<String> {
         }
     }
     let replies = run.history.scores.iter();
-    for reply in replies.filter(|reply| !run.history.is_void(reply.host, reply.time_ms)) {
+    for reply in
+        replies.filter(|reply| !(run.history).may_be_void(reply.host, reply.time_ms, reply.time_ms))
+    {
         let ScoreReply {
             host,
             time_ms,

@@ -3,31 +3,37 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use hmesh_proto::Alert;
+
+use super::rule_changes::may_be_void_rule;
 use super::{Run, TIMELY_MS};
 use crate::history::ServedAlert;
-use crate::workload::parse_episode;
+use crate::workload::{parse_episode, parse_versioned_episode};
 
 pub fn find_violations(run: &Run) -> Vec<String> {
     let mut violations = Vec::new();
     let (mut ids, mut episodes) = (BTreeMap::new(), BTreeMap::new());
     // A revocation retains only the entries that still exist, so a proof of a lost one is void.
-    let has_lost_entries = run
-        .history
-        .revocation
-        .is_some_and(|(revoked_ms, revocation)| {
-            // Revoking a running node records a disk loss at `revoked_ms`.
-            (run.history.submissions.iter().zip(&run.survivals)).any(|(submission, survives)| {
-                submission.host == revocation.node
-                    && submission.acknowledged_ms.is_some()
-                    && !survives
-                    && run.history.disk_losses.iter().any(|&(lost_ms, host)| {
-                        host == revocation.node
-                            && (submission.sent_ms..=revoked_ms).contains(&lost_ms)
-                    })
-            })
-        });
-    let listed = (run.history.iter_console_alerts())
-        .filter(|alert| alert.verified || alert.revoked && has_lost_entries);
+    let has_lost_entries = run.history.revocations.iter().any(|revoked| {
+        // Revoking a running node records a disk loss at `revoked_ms`.
+        (run.history.submissions.iter().zip(&run.survivals)).any(|(submission, survives)| {
+            submission.host == revoked.host
+                && submission.acknowledged_ms.is_some()
+                && !survives
+                && run.history.disk_losses.iter().any(|&(lost_ms, host)| {
+                    host == revoked.host
+                        && (submission.sent_ms..=revoked.revoked_ms).contains(&lost_ms)
+                })
+        })
+    });
+    // Nothing proves a rule that only a revoked operator's pack had.
+    let has_void_rule = |alert: &Alert| {
+        parse_versioned_episode(alert)
+            .is_some_and(|episode| may_be_void_rule(run.history, episode.rule))
+    };
+    let listed = (run.history.iter_console_alerts()).filter(|alert| {
+        alert.verified || alert.revoked && has_lost_entries || has_void_rule(alert)
+    });
     let mut accounted_ids: BTreeSet<_> = listed.map(|alert| &alert.id).collect();
     for served in &run.history.alerts {
         let (id, episode) = (&served.alert.id, parse_episode(&served.alert));
@@ -66,5 +72,5 @@ fn may_be_void(run: &Run, served: &ServedAlert) -> bool {
         .chain([&served.alert.detected_by]);
     signers
         .filter_map(|name| run.topology.find_host(name))
-        .any(|signer| run.history.is_void(signer, served.time_ms))
+        .any(|signer| run.history.may_be_void(signer, 0, served.time_ms))
 }

@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use hmesh_oracle::{Episode, Oracle, RequiredEpisode};
 
 use super::connectivity::find_route_end_ms;
+use super::rule_changes::find_stable_pack;
 use crate::history::{History, ServedAlert};
-use crate::workload::{EPOCH_MS, Entity, get_rule_kind, parse_episode};
+use crate::workload::{EPOCH_MS, Entity, get_host, get_identity, get_rule_kind, parse_episode};
 use crate::{HostIndex, RuleKind, Topology};
 
 /// The promised 99th percentile of the detection latency.
@@ -108,13 +109,22 @@ pub(super) fn measure_latencies(
     }
     let required = oracle.find_required_episodes().into_iter();
     // No deadline is promised for the distribution of a pack.
+    let stable_pack = find_stable_pack(topology, history);
+    let has_stable_rule = |required: &RequiredEpisode<Entity>| {
+        let rule = get_rule_kind(required.episode.rule);
+        !RuleKind::CHANGED.contains(&rule)
+            || stable_pack.is_some_and(|(pack, known_ms)| {
+                pack.find_rule_index(rule) == Some(required.episode.rule)
+                    && (required.event_time_ms - EPOCH_MS).min(required.completed_ms) > known_ms
+            })
+    };
     required
-        .filter(|required| !RuleKind::CHANGED.contains(&get_rule_kind(required.episode.rule)))
+        .filter(has_stable_rule)
         .filter_map(|required| {
             measure_latency(
                 topology,
                 history,
-                alerts.entry(Some(required.episode)).or_default(),
+                (alerts.entry(Some(get_identity(required.episode)))).or_default(),
                 &required,
             )
         })
@@ -131,9 +141,13 @@ fn measure_latency(
     if required.needs_withheld_events {
         completed_ms = completed_ms.max(required.event_time_ms - EPOCH_MS);
     }
-    let sources: Vec<HostIndex> = required.sources.keys().map(|&node| node as usize).collect();
+    let sources: Vec<HostIndex> = required
+        .sources
+        .keys()
+        .map(|&node| get_host(node))
+        .collect();
     let (&first_source, &first_ms) = required.sources.iter().min_by_key(|source| source.1)?;
-    let first_source = first_source as usize;
+    let first_source = get_host(first_source);
     let find_disconnection_ms = |host, start_ms| {
         history
             .timeline

@@ -9,6 +9,7 @@ mod latency;
 mod no_centre;
 mod no_false_alert;
 mod no_stale_view;
+mod rule_changes;
 mod survival;
 mod timely;
 
@@ -104,15 +105,17 @@ impl Run<'_> {
 }
 
 /// One event of a submission.
-struct EventCopy {
+struct EventCopy<'a> {
     event: Event,
-    host: HostIndex,
-    has_second_pack: bool,
+    submission: &'a Submission,
     /// `None` if the copy may count but need not.
     acknowledged_ms: Option<i64>,
 }
 
-fn build_oracle(topology: &Topology, copies: impl Iterator<Item = EventCopy>) -> Oracle<Entity> {
+fn build_oracle<'a>(
+    topology: &Topology,
+    copies: impl Iterator<Item = EventCopy<'a>>,
+) -> Oracle<Entity> {
     let rules = [
         RuleKind::build_oracle_rule,
         RuleKind::build_second_oracle_rule,
@@ -120,9 +123,8 @@ fn build_oracle(topology: &Topology, copies: impl Iterator<Item = EventCopy>) ->
     let mut history =
         hmesh_oracle::History::new(rules.map(|build| RuleKind::ALL.map(build)).concat());
     for copy in copies {
-        let EventCopy { event, host, .. } = copy;
-        let delivery =
-            event.build_delivery(topology, host, copy.has_second_pack, copy.acknowledged_ms);
+        let (event, host) = (copy.event, copy.submission.host);
+        let delivery = event.build_delivery(topology, copy.submission, copy.acknowledged_ms);
         for rule_index in BTreeSet::from([event.rule as usize, event.rule.get_second_index()]) {
             history.add_delivery(rule_index, event.get_entity(topology, host), delivery);
         }
@@ -131,11 +133,10 @@ fn build_oracle(topology: &Topology, copies: impl Iterator<Item = EventCopy>) ->
 }
 
 /// Yields the copies in `submission`. Unless `is_required`, they may count but need not.
-fn iter_copies(submission: &Submission, is_required: bool) -> impl Iterator<Item = EventCopy> {
+fn iter_copies(submission: &Submission, is_required: bool) -> impl Iterator<Item = EventCopy<'_>> {
     submission.events.iter().map(move |&event| EventCopy {
         event,
-        host: submission.host,
-        has_second_pack: submission.has_second_pack,
+        submission,
         acknowledged_ms: submission.acknowledged_ms.filter(|_| is_required),
     })
 }
@@ -190,6 +191,7 @@ pub(crate) fn check_history(scenario: &Scenario, history: &History) -> Report {
         ("P6", complete::find_violations(&run)),
         ("P7", authentic::find_violations(&run)),
         ("P8", no_centre::find_violations(&run)),
+        ("the rules for packs", rule_changes::find_violations(&run)),
     ];
     let violations = results.into_iter().flat_map(|(promise, messages)| {
         messages

@@ -7,7 +7,7 @@ use hmesh_oracle::Delivery;
 use super::Run;
 use super::connectivity::find_connection_end_ms;
 use crate::history::{Quarantine, ServedAlert};
-use crate::workload::{EPOCH_MS, EventKey, get_rule_kind, parse_versioned_episode};
+use crate::workload::{EPOCH_MS, EventKey, get_host, get_rule_kind, parse_versioned_episode};
 use crate::{Event, HostIndex};
 
 pub fn find_violations(run: &Run) -> Vec<String> {
@@ -27,7 +27,7 @@ pub fn find_violations(run: &Run) -> Vec<String> {
     // All nodes are honest, so a verdict that fails its check is a bug in the decider or the verifier.
     let quarantines = (run.history.quarantines.iter())
         .filter(|quarantine| {
-            run.history.revocation.is_none() || !quarantine.reason.contains("revoked")
+            run.history.revocations.is_empty() || !quarantine.reason.contains("revoked")
         })
         .map(
             |Quarantine {
@@ -64,7 +64,7 @@ fn check_alert(run: &Run, served: &ServedAlert) -> Result<(), String> {
         detected_ms: if is_ordered { i64::MAX } else { detected_ms },
     };
     let is_reachable = |copy: &Delivery| {
-        let node = copy.node as usize;
+        let node = get_host(copy.node);
         let is_stored = |index: usize| {
             let submission = &run.history.submissions[index];
             (submission.host, submission.acknowledged_ms) == (node, copy.acknowledged_ms)

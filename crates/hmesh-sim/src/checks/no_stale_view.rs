@@ -22,16 +22,15 @@ pub fn find_violations(run: &Run) -> Vec<String> {
             decider,
             decided_ms,
         );
-        let revoked = (run.history.revocation)
-            .filter(|(revoked_ms, _)| *revoked_ms <= decided_ms)
-            .map(|(_, revocation)| revocation.node);
+        let mut excluded = BTreeSet::from_iter(run.topology.get_nodes());
+        excluded.retain(|&node| run.history.find_exclusion_ms(node) <= decided_ms);
         for source in served
             .alert
             .sources
             .iter()
             .filter_map(|name| run.topology.find_host(name))
         {
-            if !may_count(run.topology, &side, revoked, decider, source) {
+            if !may_count(run.topology, &side, &excluded, decider, source) {
                 let entity = &served.alert.entity;
                 violations.push(format!("host {decider} counted unreachable host {source} for {entity:?} at {decided_ms} ms"));
             }
@@ -84,14 +83,14 @@ fn allows_round_trip<'a>(
 fn may_count(
     topology: &Topology,
     side: &BTreeSet<HostIndex>,
-    revoked: Option<HostIndex>,
+    excluded: &BTreeSet<HostIndex>,
     decider: HostIndex,
     source: HostIndex,
 ) -> bool {
-    // A revoked node is no longer enrolled, for those that know of it.
+    // A revoked or retired node is no longer enrolled, for those that know of it.
     let has_majority = |hosts: Range<HostIndex>| {
-        let absent = revoked.filter(|node| hosts.contains(node) && !side.contains(node));
-        2 * side.range(hosts.clone()).count() > hosts.len() - absent.iter().len()
+        let absent = (excluded.range(hosts.clone())).filter(|node| !side.contains(node));
+        2 * side.range(hosts.clone()).count() > hosts.len() - absent.count()
     };
     let source_peers = topology.get_peers(source);
     let is_reported = side.contains(&source) || has_majority(source_peers.clone());
@@ -102,8 +101,12 @@ fn may_count(
     let present_sites = shore_sites
         .clone()
         .filter(|&site| has_majority(topology.get_site_hosts(site)));
+    let retired_sites = shore_sites.clone().filter(|&site| {
+        let mut nodes = topology.get_site_hosts(site);
+        !has_majority(nodes.clone()) && nodes.all(|node| excluded.contains(&node))
+    });
     !topology.is_on_vessel(decider)
-        && (is_reported || 2 * present_sites.count() > shore_sites.len())
+        && (is_reported || 2 * present_sites.count() > shore_sites.len() - retired_sites.count())
 }
 
 #[cfg(test)]
@@ -153,7 +156,19 @@ mod tests {
     #[test]
     fn a_shore_site_belongs_to_the_side_with_more_than_half_of_its_nodes() {
         let topology = Topology::new(&[3, 3, 3], &[]);
-        assert!(may_count(&topology, &[0, 1, 3, 4].into(), None, 0, 6));
-        assert!(!may_count(&topology, &[0, 1, 3].into(), None, 0, 6));
+        assert!(may_count(
+            &topology,
+            &[0, 1, 3, 4].into(),
+            &BTreeSet::new(),
+            0,
+            6
+        ));
+        assert!(!may_count(
+            &topology,
+            &[0, 1, 3].into(),
+            &BTreeSet::new(),
+            0,
+            6
+        ));
     }
 }

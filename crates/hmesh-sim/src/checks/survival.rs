@@ -51,7 +51,7 @@ pub fn must_survive(topology: &Topology, history: &History, submission: &Submiss
     let Some(mut start_ms) = submission.acknowledged_ms else {
         return false;
     };
-    if history.is_void(submission.host, start_ms) {
+    if history.may_be_void(submission.host, start_ms, start_ms) {
         return false;
     }
     let (origin, peers) = (submission.host, topology.get_peers(submission.host));

@@ -6,13 +6,16 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::commands::{
+    add_operator_revocation, add_pack_sequence, add_publication, add_reenrolment, add_retirement,
+    add_revocation,
+};
 use super::streams::{add_attack_with_shared_id, add_copied_stream};
 use super::traffic::{add_attack, add_attacks, add_distinct_entities, add_flood};
 use super::{DAY_MS, HOUR_MS, choose_one};
 use crate::workload::{STEP_COUNT, STEPS};
 use crate::{
-    Action, CutDirection, Event, EventHost, Fault, HostFault, Revocation, RuleKind, Scenario,
-    Target, Topology,
+    Action, CutDirection, Event, EventHost, Fault, HostFault, RuleKind, Scenario, Target, Topology,
 };
 
 /// The share of seeds that use each enabled feature, so that features also occur without others.
@@ -26,8 +29,6 @@ const COMPOSITE_RULES: [RuleKind; 4] = [
     RuleKind::Alternatives,
     RuleKind::SiteLocal,
 ];
-/// Every process runs from this long after `end_ms`.
-const LAST_RESTART_MS: i64 = 6000;
 
 /// Something that a random scenario may contain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -42,7 +43,7 @@ pub enum Feature {
     FullDisk,
     /// Attacks on a capped, a nested, an and/or and a site-local rule
     CompositeRules,
-    /// A pack that adds, changes and renames rules is published
+    /// One pack adds, changes, renames and removes rules
     Publication,
     /// Steady floods, which other nodes complete
     Floods,
@@ -66,6 +67,14 @@ pub enum Feature {
     CopiedFloods,
     /// Events share their `event.id`, host and time, and differ in a counted value
     SharedIds,
+    /// Several packs follow each other, some of them rollbacks, and some at cut-off servers
+    PackSequences,
+    /// An operator that has published packs is revoked
+    OperatorRevocation,
+    /// A node, the console or a site's authority is revoked, and the hosts get new keys
+    Reenrolment,
+    /// A node or a whole site is switched off and retired
+    Retirement,
 }
 
 impl Feature {
@@ -81,7 +90,12 @@ fn list_rules(features: &[Feature]) -> Vec<RuleKind> {
     if features.contains(&Feature::CompositeRules) {
         rules.extend(COMPOSITE_RULES);
     }
-    if features.contains(&Feature::Publication) {
+    let publishing = [
+        Feature::Publication,
+        Feature::PackSequences,
+        Feature::OperatorRevocation,
+    ];
+    if publishing.iter().any(|feature| features.contains(feature)) {
         rules.extend(RuleKind::CHANGED);
     }
     rules
@@ -111,6 +125,10 @@ pub fn add_features(scenario: &mut Scenario, features: &[Feature], end_ms: i64) 
                 }
             }
             Feature::Revocation => add_revocation(scenario, rng, end_ms),
+            Feature::PackSequences => add_pack_sequence(scenario, rng, end_ms),
+            Feature::OperatorRevocation => add_operator_revocation(scenario, rng, end_ms),
+            Feature::Reenrolment => add_reenrolment(scenario, rng, end_ms),
+            Feature::Retirement => add_retirement(scenario, rng, end_ms),
             Feature::OldEvents => add_old_attacks(scenario, rng, end_ms),
             Feature::DiskBudgets => add_disk_budgets(scenario, rng, end_ms),
             Feature::Backlog if rng.random_bool(BACKLOG_PROBABILITY / FEATURE_PROBABILITY) => {
@@ -172,53 +190,6 @@ fn remove_routes(topology: &mut Topology, rng: &mut impl Rng) {
             .unrouted_nodes
             .extend(nodes.skip(1).choose_multiple(rng, count));
     }
-}
-
-/// The first submission may be lost with its node, so the operator repeats it after the faults.
-fn add_publication(scenario: &mut Scenario, rng: &mut impl Rng, end_ms: i64) {
-    add_attacks(scenario, rng, RuleKind::CHANGED, 24, 0..end_ms);
-    let Scenario {
-        topology, actions, ..
-    } = scenario;
-    let issued_ms = rng.random_range(0..end_ms / 2);
-    actions.push((
-        issued_ms,
-        Action::PublishRules(rng.random_range(topology.get_hosts()), issued_ms),
-    ));
-    let sites = if topology.get_shore_sites().is_empty() {
-        topology.get_sites()
-    } else {
-        0..1
-    };
-    for node in sites.map(|site| topology.get_site_hosts(site).start) {
-        actions.push((
-            end_ms + LAST_RESTART_MS,
-            Action::PublishRules(node, issued_ms),
-        ));
-    }
-}
-
-/// The first node of a site is never revoked, since it may be the only one with a route or a port.
-fn add_revocation(scenario: &mut Scenario, rng: &mut impl Rng, end_ms: i64) {
-    let topology = &scenario.topology;
-    let sites = topology
-        .get_sites()
-        .map(|site| topology.get_site_hosts(site));
-    let nodes = sites
-        .filter(|nodes| nodes.len() >= 3)
-        .flat_map(|nodes| nodes.skip(1));
-    let Some(node) = nodes.choose(rng) else {
-        return;
-    };
-    let servers = [topology.get_console(), topology.get_peers(node).start, 0];
-    let revocation = Revocation {
-        node,
-        server: choose_one(rng, &servers),
-        is_history_void: rng.random_bool(0.25),
-        is_removed: rng.random(),
-    };
-    let time_ms = rng.random_range(0..end_ms);
-    scenario.actions.push((time_ms, Action::Revoke(revocation)));
 }
 
 /// Gives each entity a set of hosts, and each of its events one of them.

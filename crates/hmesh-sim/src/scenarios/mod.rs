@@ -1,5 +1,6 @@
 //! Generators of scenarios.
 
+mod commands;
 mod faults;
 mod features;
 mod fleet;

@@ -33,7 +33,8 @@ pub fn add_attack(
         | RuleKind::Published
         | RuleKind::Raised
         | RuleKind::Lowered
-        | RuleKind::Lengthened => 5,
+        | RuleKind::Lengthened
+        | RuleKind::Removed => 5,
     };
     let event_count: u32 = sufficient_count + choose_one(rng, &[0, 1, 1, 1, 1, 2, 6]) - 1;
     let max_gap_ms = choose_one(
