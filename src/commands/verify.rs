@@ -1,5 +1,6 @@
 //! `hmesh verify`: checks an exported proof offline.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
@@ -80,11 +81,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     );
     println!("verified: {}", format_alert(&alert));
     for item in &alert.evidence {
+        let rules = BTreeSet::from_iter(item.list_matches().into_iter().map(|item| item.rule));
         println!(
             "  {}  {}  {}  weight {}",
             item.time,
             item.node,
-            item.rule.escape_debug(),
+            Vec::from_iter(rules).join(", ").escape_debug(),
             item.weight
         );
     }

@@ -227,8 +227,12 @@ impl Incident {
         extend_list(&mut incident.tags, &alert.tags);
         for item in &alert.evidence {
             extend_list(&mut incident.sites, [&item.site]);
-            extend_list(&mut incident.sources, [&item.node]);
-            extend_list(&mut incident.detection_rules, [&item.rule]);
+            extend_list(
+                &mut incident.sources,
+                item.copied_by.iter().chain([&item.node]),
+            );
+            let rules = item.matches.iter().map(|item| &item.rule);
+            extend_list(&mut incident.detection_rules, rules.chain([&item.rule]));
             incident
                 .related
                 .add_event(&alert.entity, &item.host, &item.fields);

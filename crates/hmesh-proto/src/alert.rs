@@ -1,5 +1,6 @@
 //! Alerts: verdicts as users see them.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hmesh_correlate::{Fact, Key, Observation, Rule, Source, Witness};
@@ -40,7 +41,17 @@ pub struct Window {
     pub end: Timestamp,
 }
 
-/// One contribution to an alert.
+/// What an event contributes under one detection rule.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "`AlertEvidence` documents the fields")]
+pub struct EvidenceMatch {
+    pub rule: String,
+    pub weight: f64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub value: Option<String>,
+}
+
+/// One event of an alert.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct AlertEvidence {
     /// The node that acknowledged the event.
@@ -51,11 +62,17 @@ pub struct AlertEvidence {
     pub rule: String,
     /// The event's time.
     pub time: Timestamp,
-    /// The weight before decay.
+    /// The weight before decay. For a `risk_score`, the sum over `matches`.
     pub weight: f64,
     /// The counted value, or its hash in hexadecimal if it is long.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub value: Option<String>,
+    /// All contributions, if the event matched several rules or has several counted values.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub matches: Vec<EvidenceMatch>,
+    /// The other nodes whose copies of the event are in the proof.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub copied_by: Vec<String>,
     /// The host that logged the event.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub host: Option<String>,
@@ -76,6 +93,44 @@ pub struct AlertEvidence {
 }
 
 impl AlertEvidence {
+    /// Returns the event's contributions, of which there is at least one.
+    pub fn list_matches(&self) -> Vec<EvidenceMatch> {
+        if !self.matches.is_empty() {
+            return self.matches.clone();
+        }
+        vec![EvidenceMatch {
+            rule: self.rule.clone(),
+            weight: self.weight,
+            value: self.value.clone(),
+        }]
+    }
+
+    /// Adds the contributions of `other`, which describes the same log entry. A nested rule repeats a
+    /// contribution for each inner rule that lists its detection rule, with or without the counted value.
+    fn merge_matches(&mut self, other: &Self, has_additive_weights: bool) {
+        let mut matches = [self.list_matches(), other.list_matches()].concat();
+        matches.sort_by(|left, right| (&left.rule, &left.value).cmp(&(&right.rule, &right.value)));
+        matches.dedup_by(|next, kept| {
+            let is_repeat =
+                next.rule == kept.rule && (kept.value.is_none() || next.value == kept.value);
+            if is_repeat {
+                (kept.weight, kept.value) = (kept.weight.max(next.weight), next.value.take());
+            }
+            is_repeat
+        });
+        let weights = matches.iter().map(|item| item.weight);
+        self.weight = match has_additive_weights {
+            true => weights.sum(),
+            false => weights.fold(0.0, f64::max),
+        };
+        (self.rule, self.value) = (matches[0].rule.clone(), matches[0].value.clone());
+        self.matches = if matches.len() > 1 {
+            matches
+        } else {
+            Vec::new()
+        };
+    }
+
     /// Adds the host and the readable values of the event's `observation`.
     pub fn describe_observation(&mut self, rule: &Rule, observation: &Observation) {
         // The fact's fingerprint also hashes the values that the rule sums.
@@ -150,9 +205,10 @@ pub struct Alert {
     pub threshold: f64,
     /// The nodes in `evidence`, sorted.
     pub sources: Vec<String>,
-    /// Proven contributions, oldest first. A sample if `evidence_count` is larger.
+    /// The proven events, oldest first. A sample if `evidence_count` is larger.
     pub evidence: Vec<AlertEvidence>,
-    /// The number of contributions behind `score`.
+    /// The number of events behind `score`. For a sample in which an event has several contributions,
+    /// it is extrapolated from the sample.
     pub evidence_count: u64,
     /// Whether signed evidence proves the whole score under a rule that this fleet has used.
     pub verified: bool,
@@ -170,6 +226,7 @@ pub struct Alert {
 impl Alert {
     /// Describes the episode that `witness` proves. `get_names` returns the node and site names
     /// of a source. The fields about the decision and its verification keep their defaults.
+    /// `evidence` has one item for each fact, until [`Self::group_evidence`] is called.
     pub fn from_witness(
         rule: &Rule,
         key: &Key,
@@ -226,6 +283,42 @@ impl Alert {
             ..Alert::default()
         }
     }
+
+    /// Merges the items of `evidence` that describe one event. A second call changes nothing.
+    pub fn group_evidence(mut self) -> Self {
+        let item_count = self.evidence.len() as u64;
+        // The copies of each event, in the order of `evidence`.
+        let (mut events, mut indexes) = (Vec::<Vec<AlertEvidence>>::new(), BTreeMap::new());
+        for item in std::mem::take(&mut self.evidence) {
+            let identity = (item.time, item.fingerprint, item.line_fingerprint);
+            let key = (identity, item.host.clone(), item.verified);
+            let index = *indexes.entry(key).or_insert_with(|| {
+                events.push(Vec::new());
+                events.len() - 1
+            });
+            match events[index].iter_mut().find(|copy| copy.node == item.node) {
+                Some(copy) => copy.merge_matches(&item, self.half_life_ms.is_some()),
+                None => events[index].push(item),
+            }
+        }
+        let mut item_counts_by_node = BTreeMap::<String, usize>::new();
+        for mut copies in events {
+            // The least listed node comes last, so that the items name all sources if they can.
+            copies.sort_by_key(|copy| Reverse(item_counts_by_node.get(&copy.node).copied()));
+            while let Some(mut item) = copies.pop() {
+                let matches = item.list_matches();
+                let equal = copies.extract_if(.., |copy| copy.list_matches() == matches);
+                item.copied_by.extend(equal.map(|copy| copy.node));
+                *item_counts_by_node.entry(item.node.clone()).or_default() += 1;
+                self.evidence.push(item);
+            }
+        }
+        if item_count > 0 {
+            let scaled = u128::from(self.evidence_count) * self.evidence.len() as u128;
+            self.evidence_count = scaled.div_ceil(item_count.into()) as u64;
+        }
+        self
+    }
 }
 
 /// The result of checking a verdict.
@@ -260,5 +353,91 @@ impl VerdictOutcome {
     /// Whether the verdict needs no further check after a restart.
     pub fn is_final(&self) -> bool {
         !matches!(self, VerdictOutcome::Accepted { alert, .. } if !alert.verified)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_item(node: &str, fingerprint: u32, rule: &str, weight: f64) -> AlertEvidence {
+        AlertEvidence {
+            node: node.into(),
+            rule: rule.into(),
+            weight,
+            fingerprint,
+            ..AlertEvidence::default()
+        }
+    }
+
+    fn group_items(evidence: Vec<AlertEvidence>, half_life_ms: Option<i64>) -> Alert {
+        let alert = Alert {
+            evidence_count: evidence.len() as u64,
+            evidence,
+            half_life_ms,
+            ..Alert::default()
+        };
+        let grouped = alert.group_evidence();
+        assert_eq!(grouped.clone().group_evidence(), grouped);
+        assert_eq!(grouped.evidence_count, grouped.evidence.len() as u64);
+        grouped
+    }
+
+    #[test]
+    fn an_event_that_several_inner_rules_count_is_listed_once() {
+        let item = build_item("a", 1, "failure", 1.0);
+        let counted = AlertEvidence {
+            value: Some("ops".into()),
+            ..item.clone()
+        };
+        let other = build_item("a", 2, "failure", 1.0);
+        let items = vec![item.clone(), other.clone(), counted.clone(), item];
+        assert_eq!(group_items(items, None).evidence, [counted, other]);
+    }
+
+    #[test]
+    fn an_event_of_two_listed_rules_has_both_matches_and_their_total_risk() {
+        let items = vec![
+            build_item("a", 1, "dns", 40.0),
+            build_item("a", 1, "port", 25.0),
+        ];
+        for (half_life_ms, expected_weight) in [(Some(1000), 65.0), (None, 40.0)] {
+            let [item] = &group_items(items.clone(), half_life_ms).evidence[..] else {
+                panic!("expected one item");
+            };
+            assert_eq!(item.weight, expected_weight);
+            assert_eq!(
+                item.matches,
+                [items[0].list_matches(), items[1].list_matches()].concat()
+            );
+        }
+    }
+
+    #[test]
+    fn copies_at_two_nodes_are_listed_once_and_the_items_name_both_nodes() {
+        let items = [("a", 1), ("b", 1), ("a", 2), ("b", 2)];
+        let items = items.map(|(node, fingerprint)| build_item(node, fingerprint, "failure", 1.0));
+        let nodes = (group_items(items.into(), None).evidence.into_iter())
+            .map(|item| format!("{} {:?}", item.node, item.copied_by));
+        assert_eq!(Vec::from_iter(nodes), [r#"b ["a"]"#, r#"a ["b"]"#]);
+    }
+
+    #[test]
+    fn events_with_one_id_and_different_values_stay_apart() {
+        let items = [7, 8].map(|line_fingerprint| AlertEvidence {
+            line_fingerprint: Some(line_fingerprint),
+            ..build_item("a", 1, "failure", 1.0)
+        });
+        assert_eq!(group_items(items.to_vec(), None).evidence, items);
+    }
+
+    #[test]
+    fn the_event_count_of_a_sample_is_scaled_like_its_items() {
+        let sample = Alert {
+            evidence: vec![build_item("a", 1, "failure", 1.0); 3],
+            evidence_count: 3000,
+            ..Alert::default()
+        };
+        assert_eq!(sample.group_evidence().evidence_count, 1000);
     }
 }

@@ -77,7 +77,7 @@ impl Replay {
             let mut object = serde_json::to_value(Alert {
                 detected_at: now,
                 detected_by: detected_by.into(),
-                ..Alert::from_witness(rule, &episode.key, witness, get_names)
+                ..Alert::from_witness(rule, &episode.key, witness, get_names).group_evidence()
             })?;
             object["sequence"] = sequence.into();
             object["received_at"] = now.to_string().into();

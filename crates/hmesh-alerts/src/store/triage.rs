@@ -170,8 +170,9 @@ fn find_reopen_reason(
             return Ok(Some(format!("new alert of rule {}", alert.rule)));
         }
         for item in alert.evidence {
+            let rules = item.list_matches().into_iter().map(|item| item.rule);
+            scope.detection_rules.extend(rules);
             scope.sites.insert(item.site);
-            scope.detection_rules.insert(item.rule);
         }
     }
     Ok(previous_reason.or_else(|| iter_new_activity(incident, scope).next()))

@@ -272,9 +272,10 @@ pub fn insert_alert(transaction: &Connection, row: &AlertRow) -> Result<bool> {
 /// Limits the values that a peer chooses to those that JSON and RFC 3339 can hold. One document
 /// that does not parse would block every alert after it.
 fn clamp_values(mut alert: Alert) -> Alert {
-    for number in (alert.evidence.iter_mut().map(|item| &mut item.weight))
-        .chain([&mut alert.score, &mut alert.threshold])
-    {
+    let weights = alert.evidence.iter_mut().flat_map(|item| {
+        (item.matches.iter_mut().map(|item| &mut item.weight)).chain([&mut item.weight])
+    });
+    for number in weights.chain([&mut alert.score, &mut alert.threshold]) {
         *number = if number.is_nan() {
             0.0
         } else {

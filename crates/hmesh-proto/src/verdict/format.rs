@@ -256,7 +256,7 @@ impl CheckedVerdict {
                 .get(&proven.fact.source.into())
                 .and_then(|delay| **delay);
         }
-        alert
+        alert.group_evidence()
     }
 }
 
