@@ -1,19 +1,23 @@
-//! Annotations: the immutable records of what analysts did.
+//! Annotations: the immutable records of what analysts and consoles did.
 //!
 //! An incident's triage state is a function of the *set* of its alerts and their annotations, so
 //! consoles that hold the same set agree, in whatever order it arrived. Annotations travel as JSON.
 
 use std::collections::BTreeSet;
 
-use hmesh_proto::Timestamp;
+use hmesh_proto::{Alert, Position, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::incident::{Entity, IncidentState};
 
+/// The `user` of the annotations that a console writes itself.
+pub const CONSOLE_USER: &str = "hmesh";
+
 /// One action of one user.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Annotation {
-    /// An alert of the incident. Unlike a sequence, it means the same on every console.
+    /// An alert of the incident. Unlike a sequence, it means the same on every console. It is empty for
+    /// the actions of outputs, which belong to no incident's history.
     pub alert_id: String,
     /// The server's clock, or just after the incident's latest annotation if that is later. So an
     /// action overrides all that its user could see, whatever the consoles' clocks are.
@@ -52,6 +56,25 @@ pub enum Action {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         since: Option<Timestamp>,
         until: Option<Timestamp>,
+    },
+    /// The receiver `destination` has confirmed the messages `keys`.
+    Deliver {
+        destination: String,
+        keys: Vec<String>,
+    },
+    /// `destination` may receive the unverified `alert` as the message `key`. It needs a withdrawal if
+    /// the verdict at `position` fails its check. `alert` is abridged to fit a log entry.
+    Attempt {
+        destination: String,
+        key: String,
+        position: Option<Position>,
+        alert: Box<Alert>,
+    },
+    /// `node` had acknowledged every event of the verdict that `detected_by` signed at `detected_at`.
+    MarkSingleSource {
+        node: String,
+        detected_by: String,
+        detected_at: Timestamp,
     },
     /// An action of a later release. It is stored, and has no effect.
     #[serde(other)]

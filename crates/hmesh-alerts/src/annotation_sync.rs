@@ -27,7 +27,7 @@ pub(crate) struct SyncProgress {
 
 /// Copies annotations between `store` and the logs of `mesh`. It never completes.
 ///
-/// New alerts wait for the outputs until the first exchange, which may bring a mute of them.
+/// The outputs wait for the first exchange after a start or a repair, which may bring mutes and deliveries.
 pub fn run_annotation_sync(store: AlertStore, mesh: Arc<dyn MeshView>) -> impl Future<Output = ()> {
     store.hold_outputs();
     async move {
@@ -42,7 +42,8 @@ pub fn run_annotation_sync(store: AlertStore, mesh: Arc<dyn MeshView>) -> impl F
             let has_timed_out = store.has_held_alerts()
                 && held_since.get_or_insert_with(Instant::now).elapsed() >= MAX_OUTPUT_DELAY;
             if has_annotations && result.is_ok() || has_timed_out {
-                store.release_outputs();
+                store.release_outputs(&progress.store_id);
+                held_since = None;
             }
             if let Err(error) = result {
                 tracing::warn!(%error, "cannot exchange annotations with the mesh; retrying");

@@ -68,6 +68,20 @@ pub enum AlertFlag {
     Retroactive,
     /// Its decider or one of its sources has been revoked.
     Revoked,
+    /// One node had acknowledged all of its evidence.
+    SingleSource,
+}
+
+/// Returns the flags of `stored`.
+pub(crate) fn list_alert_flags(stored: &StoredAlert) -> BTreeSet<AlertFlag> {
+    let delay_ms = stored.received_at.0 - stored.alert.event_time.0;
+    let flags = [
+        (delay_ms > LATE_THRESHOLD_MS).then_some(AlertFlag::Late),
+        stored.alert.retroactive.then_some(AlertFlag::Retroactive),
+        stored.alert.revoked.then_some(AlertFlag::Revoked),
+        stored.single_source.then_some(AlertFlag::SingleSource),
+    ];
+    flags.into_iter().flatten().collect()
 }
 
 /// The events of an incident's entity in one site, whether or not an alert lists them.
@@ -114,7 +128,8 @@ impl RelatedValues {
 /// A summary of related alerts.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Incident {
-    /// The sequence of its first alert.
+    /// The first 52 bits of the id of the alert that was stored first. Under release 0.2 it was that
+    /// alert's sequence, which such an incident keeps.
     pub id: i64,
     /// The id of its earliest alert, which names the incident on every server.
     pub stable_id: String,
@@ -182,18 +197,12 @@ fn extend_list<'a>(list: &mut BTreeSet<String>, values: impl IntoIterator<Item =
 }
 
 impl Incident {
-    /// Returns an open incident that holds `alert` alone.
+    /// Returns an open incident that holds `alert` alone. The caller chooses its `id`.
     pub(crate) fn from_alert(stored: &StoredAlert) -> Self {
         let alert = &stored.alert;
-        let delay_ms = stored.received_at.0 - alert.event_time.0;
-        let flags = [
-            (delay_ms > LATE_THRESHOLD_MS).then_some(AlertFlag::Late),
-            alert.retroactive.then_some(AlertFlag::Retroactive),
-            alert.revoked.then_some(AlertFlag::Revoked),
-        ];
         let timespan_ms = alert.window.end.0 - alert.window.start.0;
         let mut incident = Self {
-            id: stored.sequence,
+            id: 0,
             stable_id: alert.id.clone(),
             last_sequence: stored.sequence,
             state: IncidentState::Open,
@@ -213,7 +222,7 @@ impl Incident {
             first_event_time: alert.event_time,
             last_event_time: alert.event_time,
             received_at: stored.received_at,
-            flags: flags.into_iter().flatten().collect(),
+            flags: list_alert_flags(stored),
             rules: BTreeSet::from([alert.rule.clone()]),
             tags: BTreeSet::new(),
             sites: BTreeSet::new(),
@@ -273,7 +282,6 @@ impl Incident {
 
     /// Adds the alerts of `other`, which has the same entity. The caller derives the triage state.
     pub(crate) fn merge(&mut self, other: Self) {
-        self.id = self.id.min(other.id);
         if (other.first_event_time, &other.stable_id) < (self.first_event_time, &self.stable_id) {
             (self.first_event_time, self.stable_id) = (other.first_event_time, other.stable_id);
         }

@@ -7,6 +7,7 @@ mod follower;
 mod incident;
 mod mesh_view;
 mod original_line;
+mod single_source;
 mod store;
 #[cfg(any(test, feature = "testing"))]
 pub mod testing;
@@ -24,4 +25,6 @@ pub use incident::{
 };
 pub use mesh_view::{EntityScore, MeshFuture, MeshView, MissingSite};
 pub use original_line::{LineIntegrity, OriginalLine};
-pub use store::{AlertStore, AlertStoreOptions, Outbox, OutboxEntry, StoreError, StoredAlert};
+pub use store::{
+    AlertStore, AlertStoreOptions, Outbox, OutboxEntry, Reopening, StoreError, StoredAlert,
+};

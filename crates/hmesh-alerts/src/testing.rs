@@ -10,6 +10,7 @@ use hmesh_proto::{
     Status, Stream, Timestamp, VerdictOutcome, Window,
 };
 
+use crate::store::annotations;
 use crate::{AlertStore, LineIntegrity, MeshFuture, MeshView, OriginalLine};
 
 /// The timespan of the rule in [`build_alert`].
@@ -72,6 +73,16 @@ pub fn submit_alert(store: &AlertStore, log_sequence: u64, alert: Alert) {
     let proof = log_sequence.to_string().into_bytes();
     let outcome = VerdictOutcome::Accepted { alert, proof };
     store.submit(build_position(log_sequence), Box::new(outcome));
+}
+
+/// Gives `destination` the annotations of `source`, as the annotation logs would.
+pub async fn copy_annotations(source: &AlertStore, destination: &AlertStore) {
+    let payloads = source.read(annotations::list_unlogged).await.unwrap();
+    let insertion = destination.write(move |transaction| {
+        (payloads.iter())
+            .try_for_each(|payload| annotations::insert_annotation(transaction, payload, true))
+    });
+    insertion.await.unwrap();
 }
 
 /// A mesh in which vessels are unreachable, and ports keep the lines with an odd fingerprint.

@@ -28,11 +28,10 @@ const RULES: [(&str, &str, &str); 4] = [
     ("takeover", "Login after distributed failures", "critical"),
 ];
 
-const QUERIES: [&str; 17] = [
+const QUERIES: [&str; 16] = [
     "alerts?after=500&limit=1000",
     "incidents",
     "incidents?before=500",
-    "incidents/500",
     "incidents?state=closed",
     "incidents?level=critical&site=vessel-07",
     "incidents?level=high&rule=port_sweep&state=open",

@@ -84,17 +84,16 @@ impl ApiClient {
 
 /// A position in a server's alerts. It returns to the start if the server's numbering restarts.
 pub struct AlertCursor {
+    /// The query parameter that selects the next alerts.
+    position: String,
     store_id: Option<String>,
-    after: u64,
-    /// The id of the alert at `after`, if this cursor has returned it.
-    last_id: Option<String>,
-    /// Whether the last request failed, as it does when the server is restored from a snapshot.
-    is_interrupted: bool,
 }
 
 #[derive(Deserialize)]
 struct AlertPage {
     store_id: String,
+    /// Release 0.2 has none.
+    cursor: Option<String>,
     alerts: Vec<StoredAlert>,
 }
 
@@ -102,23 +101,9 @@ impl AlertCursor {
     /// Returns the position just past the sequence `after`.
     pub fn new(after: u64) -> Self {
         Self {
+            position: format!("after={after}"),
             store_id: None,
-            after,
-            last_id: None,
-            is_interrupted: false,
         }
-    }
-
-    /// Whether the server has lost or renumbered the last returned alert. A snapshot that includes
-    /// the server's memory keeps the `store_id`.
-    async fn is_rolled_back(&self, client: &ApiClient) -> anyhow::Result<bool> {
-        let Some((last_id, before)) = self.last_id.as_ref().zip(self.after.checked_sub(1)) else {
-            return Ok(false);
-        };
-        let path = format!("/v1/alerts?after={before}&limit=1");
-        let page: AlertPage = client.fetch_json(&path).await?;
-        Ok((page.alerts.first())
-            .is_none_or(|first| first.sequence as u64 == self.after && first.alert.id != *last_id))
     }
 
     /// Returns the next alerts and advances past them. With `should_wait` it is a long poll.
@@ -128,22 +113,33 @@ impl AlertCursor {
         should_wait: bool,
     ) -> anyhow::Result<Vec<StoredAlert>> {
         let wait_seconds = if should_wait { LONG_POLL_SECONDS } else { 0 };
-        if std::mem::replace(&mut self.is_interrupted, true) && self.is_rolled_back(client).await? {
-            self.after = 0;
-        }
+        let is_gone = |error: &StatusError| error.status == StatusCode::GONE;
         loop {
-            let path = format!("/v1/alerts?after={}&wait={wait_seconds}", self.after);
-            let page: AlertPage = client.fetch_json(&path).await?;
-            let previous_store_id = self.store_id.replace(page.store_id);
-            if previous_store_id.is_none() || previous_store_id == self.store_id {
-                if let Some(last) = page.alerts.last() {
-                    (self.after, self.last_id) =
-                        (last.sequence as u64, Some(last.alert.id.clone()));
+            let path = format!("/v1/alerts?{}&wait={wait_seconds}", self.position);
+            let page: AlertPage = match client.fetch_json(&path).await {
+                Err(error)
+                    if self.store_id.is_some() && error.downcast_ref().is_some_and(is_gone) =>
+                {
+                    *self = Self::new(0);
+                    continue;
                 }
-                self.is_interrupted = false;
-                return Ok(page.alerts);
+                page => page?,
+            };
+            let former_store_id = self.store_id.replace(page.store_id);
+            match (page.cursor, page.alerts.last()) {
+                (Some(cursor), _)
+                    if former_store_id.is_none() || self.position.starts_with("cursor") =>
+                {
+                    self.position = format!("cursor={cursor}");
+                }
+                _ if former_store_id.is_some() && former_store_id != self.store_id => {
+                    *self = Self::new(0);
+                    continue;
+                }
+                (_, Some(last)) => self.position = format!("after={}", last.sequence),
+                (_, None) => {}
             }
-            self.after = 0;
+            return Ok(page.alerts);
         }
     }
 }
@@ -159,28 +155,18 @@ mod tests {
 
     #[tokio::test]
     async fn a_cursor_notices_a_rollback_under_the_same_store_id() {
-        // The user names of the server's alerts, or `None` while it is down.
-        let state = Arc::new(Mutex::new(None::<Vec<&str>>));
+        // The server's alerts, one letter each. Its cursor is the letters that it has served.
+        let state = Arc::new(Mutex::new(""));
         let served = state.clone();
         let list_alerts = async move |RawQuery(query): RawQuery| {
-            let after = query
-                .unwrap()
-                .split(['=', '&'])
-                .nth(1)
-                .unwrap()
-                .parse()
-                .unwrap();
-            let names = (served.lock().unwrap().clone()).ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
-            let alerts = (1..)
-                .zip(names)
-                .skip(after)
-                .map(|(sequence, name)| StoredAlert {
-                    sequence,
-                    alert: build_alert(name, 1),
-                    received_at: Default::default(),
-                    withdrawn: false,
-                });
-            let page = serde_json::json!({"store_id": "same", "alerts": Vec::from_iter(alerts)});
+            let (query, names) = (query.unwrap(), *served.lock().unwrap());
+            let cursor = query
+                .strip_prefix("cursor=")
+                .map_or("", |rest| rest.split('&').next().unwrap());
+            let unread = names.strip_prefix(cursor).ok_or(StatusCode::GONE)?;
+            let alerts = (unread.matches(|_| true))
+                .map(|name| StoredAlert::new(1, build_alert(name, 1), Default::default()));
+            let page = serde_json::json!({"store_id": "same", "cursor": names, "alerts": Vec::from_iter(alerts)});
             Ok::<_, StatusCode>(axum::Json(page))
         };
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -189,17 +175,10 @@ mod tests {
         tokio::spawn(axum::serve(listener, router).into_future());
         let client = ApiClient::new(&url, "token", None).unwrap();
         let mut cursor = AlertCursor::new(0);
-        for (names, expected_count) in [
-            (vec!["a", "b"], 2),
-            (vec!["a", "b", "c"], 1),
-            (vec!["a", "d", "e"], 3),
-            (vec!["a"], 1),
-        ] {
-            *state.lock().unwrap() = Some(names);
+        for (names, expected_count) in [("ab", 2), ("abc", 1), ("ade", 3), ("a", 1)] {
+            *state.lock().unwrap() = names;
             let alerts = cursor.fetch_next(&client, false).await.unwrap();
             assert_eq!(alerts.len(), expected_count);
-            *state.lock().unwrap() = None;
-            assert!(cursor.fetch_next(&client, false).await.is_err());
         }
     }
 }

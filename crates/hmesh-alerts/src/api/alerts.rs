@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
 use axum::{Extension, Json};
 use futures_util::future::try_join_all;
 use hmesh_proto::{AlertEvidence, LineKey};
@@ -14,6 +15,7 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, timeout_at};
 
 use super::{ApiError, ApiState, LineFetcher, MAX_LIMIT, compute_deadline, resolve_limit};
+use crate::store::listings::{Cursor, find_cursor};
 use crate::store::verdicts::ProofLocation;
 use crate::store::{StoredAlert, quarantine, verdicts};
 use crate::{LineIntegrity, MeshView, OriginalLine};
@@ -24,8 +26,8 @@ type AlertId = Result<Path<String>, PathRejection>;
 
 #[derive(Deserialize)]
 pub struct AlertParameters {
-    #[serde(default)]
-    after: u64,
+    after: Option<u64>,
+    cursor: Option<String>,
     limit: Option<u64>,
     wait: Option<f64>,
 }
@@ -33,7 +35,26 @@ pub struct AlertParameters {
 #[derive(Serialize)]
 pub struct AlertList {
     store_id: String,
+    cursor: String,
     alerts: Vec<Box<RawValue>>,
+}
+
+impl AlertParameters {
+    fn parse_cursor(&self) -> Result<Option<Cursor>, ApiError> {
+        let Some(text) = &self.cursor else {
+            return Ok(None);
+        };
+        if self.after.is_some() {
+            return Err(ApiError::bad_request(
+                "expected `after` or `cursor`, but got both",
+            ));
+        }
+        text.parse().map(Some).map_err(|_| {
+            ApiError::bad_request(format!(
+                "cursor must be a reply's `cursor`, but is {text:?}"
+            ))
+        })
+    }
 }
 
 pub async fn list_alerts(
@@ -41,21 +62,43 @@ pub async fn list_alerts(
     parameters: Result<Query<AlertParameters>, QueryRejection>,
 ) -> Result<Json<AlertList>, ApiError> {
     let Query(parameters) = parameters?;
-    let after = i64::try_from(parameters.after).unwrap_or(i64::MAX);
+    let start = parameters.parse_cursor()?;
+    let after = i64::try_from(parameters.after.unwrap_or(0)).unwrap_or(i64::MAX);
+    let after = start.map_or(after, |start| start.sequence);
     let limit = resolve_limit(parameters.limit, MAX_LIMIT);
     let deadline = compute_deadline(parameters.wait)?;
+    let read_page = move |connection: &rusqlite::Connection| {
+        let stored_start = find_cursor(connection, after)?;
+        if start.is_some_and(|start| start != stored_start) {
+            return Ok(None);
+        }
+        let (sequences, alerts): (Vec<_>, Vec<_>) =
+            verdicts::list_alerts(connection, after, limit)?
+                .into_iter()
+                .unzip();
+        let end = find_cursor(connection, sequences.last().copied().unwrap_or(after))?;
+        Ok(Some((end, alerts)))
+    };
     let mut revision = store.watch_revision();
     let mut first_store_id = None;
     loop {
-        let (store_id, alerts) = store
-            .read_with_store_id(move |connection| verdicts::list_alerts(connection, after, limit))
-            .await?;
+        let (store_id, page) = store.read_with_store_id(read_page).await?;
+        let (end, alerts) = page.ok_or_else(|| {
+            let message = "this store does not have the alerts that precede cursor; \
+                           read again without it, and deduplicate by id";
+            ApiError::new(StatusCode::GONE, message)
+        })?;
         if !alerts.is_empty()
             || *first_store_id.get_or_insert_with(|| store_id.clone()) != store_id
             || Instant::now() >= deadline
             || timeout_at(deadline, revision.changed()).await.is_err()
         {
-            return Ok(Json(AlertList { store_id, alerts }));
+            let cursor = end.to_string();
+            return Ok(Json(AlertList {
+                store_id,
+                cursor,
+                alerts,
+            }));
         }
     }
 }

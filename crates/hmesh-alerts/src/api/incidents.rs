@@ -68,9 +68,8 @@ fn validate_filter(filter: &IncidentFilter) -> Result<(), ApiError> {
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(untagged)]
 pub enum IncidentId {
-    /// Valid under one `store_id`.
-    Sequence(i64),
-    /// Valid on every server.
+    /// See [`Incident::id`].
+    Number(i64),
     AlertId(String),
 }
 
@@ -79,12 +78,12 @@ pub type IdPath = Result<Path<String>, PathRejection>;
 impl IncidentId {
     pub fn from_path(path: IdPath) -> Result<Self, ApiError> {
         let Path(text) = path?;
-        Ok(text.parse().map_or(Self::AlertId(text), Self::Sequence))
+        Ok(text.parse().map_or(Self::AlertId(text), Self::Number))
     }
 
     pub fn find_incident(&self, connection: &Connection) -> rusqlite::Result<Option<Incident>> {
         match self {
-            Self::Sequence(sequence) => incidents::find_incident(connection, *sequence),
+            Self::Number(id) => incidents::find_incident(connection, *id),
             Self::AlertId(id) => incidents::find_incident_by_alert(connection, id),
         }
     }
@@ -113,8 +112,13 @@ pub async fn get_incident(
         let Some(incident) = id.find_incident(connection)? else {
             return Ok(Err(id.build_not_found()));
         };
+        let mut alerts =
+            incidents::list_incident_alerts(connection, incident.id, before, limit + 1)?;
+        let has_older_alerts = alerts.len() > limit as usize;
+        alerts.truncate(limit as usize);
         Ok(Ok(Json(json!({
-            "alerts": incidents::list_incident_alerts(connection, incident.id, before, limit)?,
+            "alerts": alerts,
+            "has_older_alerts": has_older_alerts,
             "history": annotations::list_history(connection, incident.id)?,
             "incident": incident,
         }))))

@@ -1,11 +1,11 @@
 //! The `annotations` table.
 
-use hmesh_proto::Timestamp;
+use hmesh_proto::{Alert, Timestamp};
 use rusqlite::{Connection, OptionalExtension, Result, params};
 
 use super::columns::{Json, compress_bytes, decompress_bytes, get_document};
-use super::{StoredAlert, annotation_signers, closed_alerts, incidents, outbox};
-use crate::annotation::{Action, Annotation};
+use super::{StoredAlert, closed_alerts, deliveries, incidents, outbox, quarantine, verdicts};
+use crate::annotation::{Action, Annotation, CONSOLE_USER};
 use crate::incident::{Entity, Incident};
 
 /// A mute whose `time` is further ahead of the clock records its start separately.
@@ -52,14 +52,62 @@ pub fn insert_annotation(connection: &Connection, payload: &[u8], is_logged: boo
             compress_bytes(payload)?,
         ])?;
     closed_alerts::insert_links(connection, &annotation)?;
-    // An action on this server follows the alerts that it has stored.
-    if is_logged && let Action::Mute { entity, .. } = &annotation.action {
-        outbox::apply_mutes(connection, entity)?;
+    deliveries::insert_rows(connection, id, &annotation.action)?;
+    match &annotation.action {
+        // An action on this server follows the alerts that it has stored.
+        Action::Mute { entity, .. } if is_logged => outbox::apply_mutes(connection, entity)?,
+        Action::Attempt {
+            position: Some(position),
+            ..
+        } => {
+            quarantine::restore_withdrawn_alert(connection, *position)?;
+        }
+        Action::MarkSingleSource { .. } => {
+            verdicts::update_single_source(connection, &annotation.alert_id)?;
+        }
+        _ => {}
     }
     update_incidents(
         connection,
         list_affected_incidents(connection, &annotation)?,
     )
+}
+
+/// Stores an `action` that this console takes itself at `time`.
+pub fn insert_console_action(
+    connection: &Connection,
+    alert_id: &str,
+    time: Timestamp,
+    action: Action,
+) -> Result<()> {
+    let annotation = Annotation {
+        alert_id: alert_id.to_owned(),
+        time,
+        user: CONSOLE_USER.to_owned(),
+        action,
+    };
+    insert_annotation(connection, Json(annotation).encode()?.as_bytes(), false)
+}
+
+/// Whether an annotation says that one node had all the events of the verdict of `alert`.
+pub fn is_marked_single_source(connection: &Connection, alert: &Alert) -> Result<bool> {
+    let mut select = connection.prepare_cached(
+        "SELECT document FROM annotations WHERE alert_id = ?1 AND incident IS NULL UNION ALL
+         SELECT document FROM annotations
+         WHERE alert_id = ?1 AND incident = (SELECT incident FROM alerts WHERE id = ?1)",
+    )?;
+    for annotation in select.query_map([&alert.id], get_document::<Annotation>)? {
+        if let Action::MarkSingleSource {
+            detected_by,
+            detected_at,
+            ..
+        } = annotation?.action
+            && (&detected_by, detected_at) == (&alert.detected_by, alert.detected_at)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Deletes the annotations with `ids`, and undoes their effects on incidents and outputs.
@@ -71,11 +119,25 @@ pub fn delete_annotations(
     for id in ids {
         let mut delete =
             connection.prepare_cached("DELETE FROM annotations WHERE id = ? RETURNING document")?;
-        deleted.extend(delete.query_row([id], get_document).optional()?);
+        if let Some(annotation) = delete
+            .query_row([id], get_document::<Annotation>)
+            .optional()?
+        {
+            deliveries::delete_rows(connection, id, &annotation.action)?;
+            deleted.push(annotation);
+        }
     }
     for annotation in &deleted {
-        if let Some(entity) = get_muted_entity(annotation) {
-            outbox::apply_mutes(connection, entity)?;
+        match &annotation.action {
+            Action::Mute { entity, .. } => outbox::apply_mutes(connection, entity)?,
+            Action::Deliver { keys, .. } => outbox::requeue_messages(connection, keys)?,
+            Action::MarkSingleSource { .. } => {
+                verdicts::update_single_source(connection, &annotation.alert_id)?;
+            }
+            _ => {}
+        }
+        if annotation.alert_id.is_empty() {
+            continue;
         }
         let affected = list_affected_incidents(connection, annotation)?;
         closed_alerts::rebuild_links(connection, &annotation.alert_id)?;
@@ -122,10 +184,7 @@ pub fn list_unlogged(connection: &Connection) -> Result<Vec<Vec<u8>>> {
 
 /// Like [`list_unlogged`], without the annotations that have a recorded signer.
 pub fn list_unsigned(connection: &Connection) -> Result<Vec<Vec<u8>>> {
-    let condition = match annotation_signers::has_table(connection)? {
-        true => "AND NOT EXISTS (SELECT 1 FROM annotation_signers WHERE id = annotations.id)",
-        false => "",
-    };
+    let condition = "AND NOT EXISTS (SELECT 1 FROM annotation_signers WHERE id = annotations.id)";
     select_unlogged(connection, condition)
 }
 
@@ -183,15 +242,11 @@ pub fn annotate_incident(
 
 /// Returns the annotations of incident `id`, the oldest first.
 pub fn list_annotations(connection: &Connection, id: i64) -> Result<Vec<Annotation>> {
-    let mut sql = "SELECT document FROM annotations WHERE incident = ?1".to_owned();
-    if closed_alerts::has_table(connection)? {
-        sql += &format!(
-            " OR rowid IN ({})",
-            closed_alerts::SELECT_LINKED_ANNOTATIONS
-        );
-    }
     connection
-        .prepare_cached(&(sql + " ORDER BY time_ms, id"))?
+        .prepare_cached(&format!(
+            "SELECT document FROM annotations WHERE incident = ?1 OR rowid IN ({}) ORDER BY time_ms, id",
+            closed_alerts::SELECT_LINKED_ANNOTATIONS
+        ))?
         .query_map([id], get_document)?
         .collect()
 }

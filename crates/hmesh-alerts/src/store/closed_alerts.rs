@@ -1,22 +1,12 @@
 //! The `closed_alerts` table, which links the alerts that a close lists to its *anchor*, the alert that the
 //! annotation names. It has only those that were not in the anchor's incident when the close arrived,
 //! as in a refill after the anchor has expired.
-//!
-//! Its first row creates it, so the store of an earlier release opens on a full disk.
 
 use rusqlite::{Connection, OptionalExtension, Result};
 
 use super::columns::get_document;
 use crate::annotation::{Action, Annotation};
 use crate::incident::Incident;
-
-const SCHEMA: &str = "
-    CREATE TABLE closed_alerts (
-        alert_id  TEXT NOT NULL,
-        anchor_id TEXT NOT NULL,
-        PRIMARY KEY (alert_id, anchor_id)
-    ) STRICT, WITHOUT ROWID;
-    CREATE INDEX closed_alerts_by_anchor ON closed_alerts (anchor_id)";
 
 /// Selects the rowids of the annotations whose anchor is linked to an alert of the incident `?1`.
 pub const SELECT_LINKED_ANNOTATIONS: &str = "
@@ -25,12 +15,6 @@ pub const SELECT_LINKED_ANNOTATIONS: &str = "
         WHERE incident = ?1 AND withdrawn_sequence = 0
     ) CROSS JOIN annotations
     ON incident IS (SELECT incident FROM alerts WHERE id = anchor_id) AND alert_id = anchor_id";
-
-pub fn has_table(connection: &Connection) -> Result<bool> {
-    connection
-        .prepare_cached("SELECT 1 FROM sqlite_schema WHERE name = 'closed_alerts'")?
-        .exists([])
-}
 
 /// Links the alerts that `annotation` lists.
 pub fn insert_links(connection: &Connection, annotation: &Annotation) -> Result<()> {
@@ -48,9 +32,6 @@ pub fn insert_links(connection: &Connection, annotation: &Annotation) -> Result<
         if ids[0] == ids[1] || select_shared_incident.exists(ids)? {
             continue;
         }
-        if !has_table(connection)? {
-            connection.execute_batch(SCHEMA)?;
-        }
         connection
             .prepare_cached("INSERT OR IGNORE INTO closed_alerts VALUES (?, ?)")?
             .execute(ids)?;
@@ -60,9 +41,6 @@ pub fn insert_links(connection: &Connection, annotation: &Annotation) -> Result<
 
 /// Replaces the links of `anchor_id` with those of its stored annotations.
 pub fn rebuild_links(connection: &Connection, anchor_id: &str) -> Result<()> {
-    if !has_table(connection)? {
-        return Ok(());
-    }
     connection.execute("DELETE FROM closed_alerts WHERE anchor_id = ?", [anchor_id])?;
     connection
         .prepare_cached(
@@ -75,9 +53,6 @@ pub fn rebuild_links(connection: &Connection, anchor_id: &str) -> Result<()> {
 
 /// Returns the incidents of the alerts that are linked to `anchor_id`.
 pub fn list_linked_incidents(connection: &Connection, anchor_id: &str) -> Result<Vec<Incident>> {
-    if !has_table(connection)? {
-        return Ok(Vec::new());
-    }
     connection
         .prepare_cached(
             "SELECT document FROM incidents WHERE id IN (
@@ -90,9 +65,6 @@ pub fn list_linked_incidents(connection: &Connection, anchor_id: &str) -> Result
 
 /// Returns the last incident with an alert that was closed together with `alert_id`.
 pub fn find_linked_incident(connection: &Connection, alert_id: &str) -> Result<Option<Incident>> {
-    if !has_table(connection)? {
-        return Ok(None);
-    }
     connection
         .prepare_cached(
             "WITH anchors (id) AS (

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use parking_lot::Mutex;
 use rusqlite::{Connection, FileControl, MAIN_DB, OpenFlags, Result, ffi};
 
+use super::migration::initialize_schema;
 use super::page_checksums::{
     CHECKED_VFS, CHECKSUM_BYTES, PAGE_BYTES, classify_errors, register_vfs,
 };
@@ -16,12 +17,10 @@ use super::unchecked_pages::{add_checksums, check_content, count_unchecked_pages
 use super::verdicts::get_store_id;
 use super::{AlertStoreOptions, StoreError};
 
-const SCHEMA_VERSION: i64 = 2;
-/// A console's second copies of the values that have no checksum of their own. A repair reads the
-/// first, and the check of a restored backup compares each with its table. The negated time keeps
-/// the query planner from choosing that index.
+/// A console's second copies of the values that have no checksum of their own. The check of a restored
+/// backup compares each with its table. The negated time keeps the query planner from choosing that index.
 const COPY_INDEXES: &str = "
-    CREATE INDEX IF NOT EXISTS outputs_copy ON outputs (name, last_sequence);
+    CREATE INDEX IF NOT EXISTS outputs_copy ON outputs (name, last_sequence, destination);
     CREATE INDEX IF NOT EXISTS metadata_copy ON metadata (last_sequence);
     CREATE INDEX IF NOT EXISTS coverage_copy ON coverage (log, ranges);
     CREATE INDEX IF NOT EXISTS alerts_copy ON alerts (sequence) WHERE NOT is_forwarded;
@@ -171,26 +170,6 @@ pub fn build_corruption_error(message: String) -> rusqlite::Error {
 
 pub fn generate_store_id() -> String {
     hex::encode(rand::random::<[u8; 16]>())
-}
-
-fn initialize_schema(connection: &mut Connection) -> Result<(), StoreError> {
-    let transaction = connection.transaction()?;
-    match transaction.pragma_query_value(None, "user_version", |row| row.get(0))? {
-        0 => {
-            transaction.execute_batch(include_str!("schema.sql"))?;
-            let sql = "INSERT INTO metadata VALUES (?, 0, 0)";
-            transaction.execute(sql, [generate_store_id()])?;
-            transaction.pragma_update(None, "user_version", SCHEMA_VERSION)?;
-        }
-        SCHEMA_VERSION => {}
-        found => {
-            return Err(StoreError::SchemaVersion {
-                found,
-                supported: SCHEMA_VERSION,
-            });
-        }
-    }
-    Ok(transaction.commit()?)
 }
 
 /// Commits the effects of `body` if it succeeds.

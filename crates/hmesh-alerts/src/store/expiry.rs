@@ -10,8 +10,11 @@ use rusqlite::{Connection, OptionalExtension, Result};
 
 use super::columns::get_document;
 use super::incidents::delete_incident;
-use super::{coverage, quarantine, unverified_verdicts};
+use super::listings::delete_oldest_tombstones;
 use crate::incident::Incident;
+
+/// The space that an alert typically takes with its incident and their indexes.
+const ALERT_BYTES: u64 = 2048;
 
 /// When incidents are deleted.
 #[derive(Clone, Copy, Debug)]
@@ -28,24 +31,13 @@ pub fn advance_uptime(transaction: &Connection, elapsed: Duration) -> Result<usi
         .execute([elapsed.as_millis() as i64])
 }
 
-/// Deletes `incident`, and makes the unverified verdicts of its alerts final, so that no start reports them again.
-fn expire_incident(transaction: &Connection, incident: &Incident) -> Result<()> {
-    let positions = unverified_verdicts::take_positions(transaction, incident.id)?;
-    for position in &positions {
-        quarantine::mark_listed(transaction, *position)?;
-    }
-    coverage::insert_positions(transaction, positions.into_iter())?;
-    delete_incident(transaction, incident)
-}
-
-/// Deletes up to `max_count` incidents that exceed `limits`. Returns the number of alerts that were
-/// deleted for lack of space.
-pub fn delete_oldest(
+/// Deletes up to `max_count` incidents that are older than the retention period.
+pub fn delete_expired(
     transaction: &Connection,
     limits: ExpiryLimits,
     now: Timestamp,
     max_count: usize,
-) -> Result<i64> {
+) -> Result<()> {
     // Uptime ascends with last_sequence, so only the first incidents can be old enough.
     let expired = transaction
         .prepare_cached(
@@ -55,19 +47,29 @@ pub fn delete_oldest(
         .query_map([limits.retention_ms, now.0, max_count as i64], get_document)?
         .collect::<Result<Vec<Incident>>>()?;
     for incident in &expired {
-        expire_incident(transaction, incident)?;
+        delete_incident(transaction, incident)?;
     }
+    delete_oldest_tombstones(transaction, limits.max_bytes).map(drop)
+}
+
+/// Deletes the oldest incidents if `verdict_count` more alerts would exceed `limits`, so that those
+/// reuse their pages. Returns the number of deleted alerts.
+pub fn evict_oldest(
+    transaction: &Connection,
+    limits: ExpiryLimits,
+    verdict_count: usize,
+) -> Result<i64> {
     let used_bytes: i64 = transaction
         .prepare_cached(
             "SELECT (page_count - freelist_count) * page_size
              FROM pragma_page_count, pragma_freelist_count, pragma_page_size",
         )?
         .query_row([], |row| row.get(0))?;
-    if used_bytes as u64 <= limits.max_bytes {
+    if used_bytes as u64 + verdict_count as u64 * ALERT_BYTES <= limits.max_bytes {
         return Ok(0);
     }
     let mut evicted_count = 0;
-    for _ in 0..max_count {
+    for _ in 0..2 * verdict_count {
         let oldest: Option<Incident> = transaction
             .prepare_cached(
                 "SELECT document FROM incidents
@@ -76,7 +78,7 @@ pub fn delete_oldest(
             .query_row([], get_document)
             .optional()?;
         let Some(incident) = oldest else { break };
-        expire_incident(transaction, &incident)?;
+        delete_incident(transaction, &incident)?;
         evicted_count += incident.alert_count as i64;
     }
     Ok(evicted_count)

@@ -2,8 +2,8 @@
 //!
 //! Invariants:
 //! - An episode id has at most one alert, and an alert keeps its sequence.
-//! - A verdict's position enters the coverage in the transaction that stores its final outcome, or that
-//!   deletes its alert. So a covered verdict without an alert was quarantined, or its alert was deleted.
+//! - A verdict's position enters the coverage in the transaction that stores its final outcome.
+//! - A deleted alert leaves a tombstone, and no verdict of its episode is listed again.
 //! - Every commit is synced before a reader sees it, so a sequence that was served is never
 //!   assigned again under the same `store_id`.
 //! - A read sees every verdict submitted before it, unless they exceed one batch or the disk
@@ -18,14 +18,17 @@ pub(crate) mod annotation_signers;
 pub(crate) mod annotations;
 mod checkpoint;
 mod closed_alerts;
-mod columns;
+pub(crate) mod columns;
 mod coverage;
-mod database;
+pub(crate) mod database;
+mod deliveries;
 mod error;
 mod expiry;
 pub(crate) mod incidents;
 mod leaf_pages;
-mod muted_attempts;
+pub(crate) mod listings;
+mod messages;
+mod migration;
 mod outbox;
 mod page_checksums;
 pub(crate) mod quarantine;
@@ -33,9 +36,9 @@ mod queue;
 mod rebuild;
 mod rollback;
 pub(crate) mod search;
+mod stored_alert;
 pub(crate) mod triage;
 mod unchecked_pages;
-mod unverified_verdicts;
 pub(crate) mod verdicts;
 
 use std::path::{Path, PathBuf};
@@ -51,11 +54,12 @@ use tokio::sync::{Notify, watch};
 use self::database::{Database, build_corruption_error, run_transaction};
 pub use self::error::StoreError;
 use self::expiry::ExpiryLimits;
+use self::outbox::OutputHold;
 pub use self::outbox::{Outbox, OutboxEntry};
 use self::queue::{MAX_BATCH_VERDICTS, Queue};
 use self::rollback::{ClockStepDetector, RUNTIME_DIRECTORY};
+pub use self::stored_alert::{Reopening, StoredAlert};
 use self::verdicts::PendingVerdict;
-pub use self::verdicts::StoredAlert;
 
 const FILE_NAME: &str = "alerts.sqlite";
 /// This many pending verdicts are committed without further delay.
@@ -145,8 +149,7 @@ struct Shared {
     /// Changes with every submission and state change.
     revision: watch::Sender<u32>,
     alert_count: AtomicI64,
-    /// The highest sequence that the outputs may take.
-    output_limit: AtomicI64,
+    output_hold: Mutex<OutputHold>,
     quarantined_count: AtomicI64,
     commit_failure_count: AtomicI64,
     evicted_count: AtomicI64,
@@ -414,7 +417,7 @@ impl Shared {
             options,
             alert_count: verdicts::get_last_sequence(writer)?.into(),
             quarantined_count: quarantine::count_quarantined(writer)?.into(),
-            output_limit: i64::MAX.into(),
+            output_hold: Mutex::default(),
             commit_failure_count: 0.into(),
             evicted_count: 0.into(),
             database: RwLock::new(Some(database)),
@@ -530,13 +533,14 @@ impl Shared {
                     return Err(build_corruption_error("the file was rolled back".into()));
                 }
                 expiry::advance_uptime(transaction, elapsed)?;
-                verdicts::store_verdicts(transaction, batch, &self.options)?;
                 let evicted_count = match self.options.limits {
-                    Some(limits) => {
-                        expiry::delete_oldest(transaction, limits, now, 2 * batch.len())?
-                    }
+                    Some(limits) => expiry::evict_oldest(transaction, limits, batch.len())?,
                     None => 0,
                 };
+                verdicts::store_verdicts(transaction, batch, &self.options)?;
+                if let Some(limits) = self.options.limits {
+                    expiry::delete_expired(transaction, limits, now, 2 * batch.len())?;
+                }
                 Ok((
                     verdicts::get_last_sequence(transaction)?,
                     quarantine::count_quarantined(transaction)?,

@@ -1,16 +1,24 @@
-//! Durable queues of the alerts that outputs have yet to deliver.
+//! Durable queues of the alerts about which outputs may have a message to send.
+//!
+//! An entry only says where to look: [`Receiver::find_due_message`] decides what is sent. So any change
+//! of an alert can queue it again, and the queues can be rebuilt from the first alert.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::collections::BTreeSet;
+use std::sync::Arc;
 
+use hmesh_proto::Alert;
 use rusqlite::{Connection, OptionalExtension, params};
 
 use super::annotations::list_entity_mutes;
 use super::columns::{Json, get_document};
+use super::messages::Receiver;
 use super::triage::is_muted;
-use super::verdicts::get_last_sequence;
-use super::{AlertStore, StoreError, StoredAlert, muted_attempts};
+use super::verdicts::{get_last_sequence, get_store_id};
+use super::{AlertStore, StoreError, StoredAlert};
 use crate::incident::Entity;
 
+/// New alerts wait for one transaction that examines this many.
+const ALERTS_PER_TRANSACTION: i64 = 1024;
 /// The inclusive ranges of the stored failure counts of failed and of refused alerts.
 const FAILED_COUNTS: (u32, u32) = (1, REFUSED_COUNTS.0 - 1);
 const REFUSED_COUNTS: (u32, u32) = (1 << 30, u32::MAX);
@@ -20,12 +28,13 @@ const REFUSED_COUNTS: (u32, u32) = (1 << 30, u32::MAX);
 pub struct Outbox {
     store: AlertStore,
     name: String,
+    receiver: Receiver,
 }
 
-/// An undelivered alert.
+/// An undelivered message.
 #[derive(Clone, Debug)]
 pub struct OutboxEntry {
-    /// The alert.
+    /// The alert, as the message states it.
     pub stored: StoredAlert,
     /// 0 before the first attempt. A failure raises it above those of the other failed entries.
     pub failure_count: u32,
@@ -33,57 +42,223 @@ pub struct OutboxEntry {
     pub is_refused: bool,
 }
 
+/// Keeps outputs from sending before the store has the annotations, which say what is muted or delivered.
+#[derive(Default)]
+pub struct OutputHold {
+    /// The only `store_id` under which outputs may send. `None` permits all.
+    released_store_id: Option<String>,
+    /// Whether an output with undelivered alerts has been held.
+    is_awaited: bool,
+}
+
 impl AlertStore {
-    /// Keeps the alerts that are stored from now on out of the outboxes.
+    /// Holds the outputs until [`Self::release_outputs`], and again after each repair.
     pub(crate) fn hold_outputs(&self) {
-        (self.0.output_limit).store(self.0.alert_count.load(Relaxed), Relaxed);
+        self.0.output_hold.lock().released_store_id = Some(String::new());
     }
 
     pub(crate) fn has_held_alerts(&self) -> bool {
-        self.0.alert_count.load(Relaxed) > self.0.output_limit.load(Relaxed)
+        self.0.output_hold.lock().is_awaited
     }
 
-    pub(crate) fn release_outputs(&self) {
-        let limit = self.0.output_limit.swap(i64::MAX, Relaxed);
-        if limit != i64::MAX {
+    pub(crate) fn release_outputs(&self, store_id: &str) {
+        let released = OutputHold {
+            released_store_id: Some(store_id.to_owned()),
+            is_awaited: false,
+        };
+        if std::mem::replace(&mut *self.0.output_hold.lock(), released).is_awaited {
             self.advance_revision();
         }
     }
 }
 
 impl Outbox {
-    /// Returns the outbox with `name`. A new name starts at the store's first alert.
+    /// Returns the outbox with `name`, for a receiver that gets every alert. A new name starts at the
+    /// store's first alert.
     pub fn new(store: AlertStore, name: String) -> Self {
-        Self { store, name }
+        Self::for_receiver(store, name, "", |_| true)
+    }
+
+    /// Returns the outbox with `name`, for the receiver at `address`, which gets the alerts that
+    /// `is_selected`. It shares its deliveries with other consoles' outboxes of that name and address.
+    pub fn for_receiver(
+        store: AlertStore,
+        name: String,
+        address: &str,
+        is_selected: impl Fn(&Alert) -> bool + Send + Sync + 'static,
+    ) -> Self {
+        // The address may hold a secret, and annotations reach other machines.
+        let hash = blake3::hash(format!("{name:?} {address}").as_bytes());
+        let receiver = Receiver {
+            destination: hex::encode(&hash.as_bytes()[..8]),
+            is_selected: Arc::new(is_selected),
+        };
+        Self {
+            store,
+            name,
+            receiver,
+        }
+    }
+
+    async fn write<T: Send + 'static>(
+        &self,
+        update: impl FnOnce(&Self, &Connection) -> rusqlite::Result<T> + Send + 'static,
+    ) -> Result<T, StoreError> {
+        let outbox = self.clone();
+        (self.store)
+            .write(move |transaction| update(&outbox, transaction))
+            .await
     }
 
     /// Returns up to `limit` each of the new, the failed and the refused entries, in that order, so
     /// that no group hides another. Within a group, the entry that has waited longest is first.
     pub async fn load_entries(&self, limit: u32) -> Result<Vec<OutboxEntry>, StoreError> {
-        let name = self.name.clone();
-        let max_sequence = self.store.0.output_limit.load(Relaxed);
-        self.store
-            .write(move |transaction| {
-                enqueue_alerts(transaction, &name, limit, max_sequence)?;
-                let mut statement = transaction.prepare_cached(
-                    "SELECT document, failure_count FROM outbox JOIN alerts USING (sequence)
-                     WHERE output = ? AND failure_count BETWEEN ? AND ?
-                     ORDER BY failure_count, outbox.sequence LIMIT ?",
-                )?;
-                let mut entries = Vec::new();
-                for (min_count, max_count) in [(0, 0), FAILED_COUNTS, REFUSED_COUNTS] {
-                    let mut rows = statement.query(params![name, min_count, max_count, limit])?;
-                    while let Some(row) = rows.next()? {
-                        entries.push(OutboxEntry {
-                            stored: get_document(row)?,
-                            failure_count: row.get(1)?,
-                            is_refused: min_count == REFUSED_COUNTS.0,
-                        });
-                    }
+        let mut imported_sequence = Some(0);
+        while let Some(after) = imported_sequence {
+            let import = move |outbox: &Self, transaction: &Connection| {
+                outbox.import_progress(transaction, after)
+            };
+            imported_sequence = self.write(import).await?;
+        }
+        loop {
+            let load = self.write(move |outbox, transaction| {
+                if outbox.check_hold(transaction)? {
+                    return Ok(Some(Vec::new()));
                 }
-                Ok(entries)
-            })
-            .await
+                match outbox.enqueue_alerts(transaction, limit)? {
+                    true => outbox.select_entries(transaction, limit),
+                    false => Ok(None),
+                }
+            });
+            if let Some(entries) = load.await? {
+                return Ok(entries);
+            }
+        }
+    }
+
+    /// Returns whether the outputs are held, and records that this one waits if it has alerts.
+    fn check_hold(&self, connection: &Connection) -> rusqlite::Result<bool> {
+        let store_id = get_store_id(connection)?;
+        let mut hold = self.store.0.output_hold.lock();
+        let is_held =
+            (hold.released_store_id.as_ref()).is_some_and(|released| *released != store_id);
+        hold.is_awaited |= is_held && count_entries(connection, &self.name)? > 0;
+        Ok(is_held)
+    }
+
+    /// If the output's progress was made under another destination, or under none, records a part of it
+    /// under the present one, from the sequence `after`. Returns where to continue.
+    fn import_progress(
+        &self,
+        transaction: &Connection,
+        after: i64,
+    ) -> rusqlite::Result<Option<i64>> {
+        let names = [&self.name, &self.receiver.destination];
+        let Some(last_sequence) = transaction
+            .prepare_cached(
+                "SELECT last_sequence FROM outputs WHERE name = ? AND destination IS NOT ?",
+            )?
+            .query_row(names, |row| row.get::<_, i64>(0))
+            .optional()?
+        else {
+            return Ok(None);
+        };
+        let rows = transaction
+            .prepare_cached(
+                "SELECT alerts.sequence, failure_count FROM alerts
+                 LEFT JOIN outbox ON output = ? AND outbox.sequence = alerts.sequence
+                 WHERE alerts.sequence > ? AND alerts.sequence <= ? ORDER BY alerts.sequence LIMIT ?",
+            )?
+            .query_map(params![self.name, after, last_sequence, ALERTS_PER_TRANSACTION], |row| row.try_into())?
+            .collect::<rusqlite::Result<Vec<(i64, Option<u32>)>>>()?;
+        let mut keys = Vec::new();
+        for (sequence, failure_count) in &rows {
+            keys.extend(
+                self.receiver
+                    .import_progress(transaction, *sequence, *failure_count)?,
+            );
+        }
+        self.receiver.record_deliveries(transaction, &keys)?;
+        if rows.is_empty() {
+            transaction.execute("UPDATE outputs SET destination = ?2 WHERE name = ?1", names)?;
+        }
+        Ok(rows.last().map(|row| row.0))
+    }
+
+    /// Queues the alerts after the output's cursor that have a message, until `limit` entries have had
+    /// no attempt. Returns false if it stopped earlier, after [`ALERTS_PER_TRANSACTION`].
+    fn enqueue_alerts(&self, transaction: &Connection, limit: u32) -> rusqlite::Result<bool> {
+        let (start, mut free_count): (i64, u32) = transaction
+            .prepare_cached(
+                "SELECT ifnull((SELECT last_sequence FROM outputs WHERE name = ?1), 0),
+                 max(0, ?2 - (SELECT count(*) FROM outbox WHERE output = ?1 AND failure_count = 0))",
+            )?
+            .query_row(params![self.name, limit], |row| row.try_into())?;
+        let (mut cursor, last_sequence) = (start, get_last_sequence(transaction)?);
+        while free_count > 0 && cursor < last_sequence.min(start + ALERTS_PER_TRANSACTION) {
+            cursor += 1;
+            if self
+                .receiver
+                .find_due_message(transaction, cursor)?
+                .is_some()
+            {
+                transaction
+                    .prepare_cached("INSERT OR IGNORE INTO outbox VALUES (?, 0, ?)")?
+                    .execute(params![self.name, cursor])?;
+                free_count -= 1;
+            }
+        }
+        if cursor > start {
+            transaction
+                .prepare_cached("REPLACE INTO outputs VALUES (?, ?, ?)")?
+                .execute(params![self.name, cursor, self.receiver.destination])?;
+        }
+        Ok(free_count == 0 || cursor >= last_sequence)
+    }
+
+    /// Returns the first entries of each group, or `None` after deleting some that had no message.
+    fn select_entries(
+        &self,
+        transaction: &Connection,
+        limit: u32,
+    ) -> rusqlite::Result<Option<Vec<OutboxEntry>>> {
+        let mut select = transaction.prepare_cached(
+            "SELECT sequence, failure_count FROM outbox
+             WHERE output = ? AND failure_count BETWEEN ? AND ? ORDER BY failure_count, sequence LIMIT ?",
+        )?;
+        let (mut entries, mut is_complete) = (Vec::new(), true);
+        for (min_count, max_count) in [(0, 0), FAILED_COUNTS, REFUSED_COUNTS] {
+            let rows = select
+                .query_map(params![self.name, min_count, max_count, limit], |row| {
+                    row.try_into()
+                })?
+                .collect::<rusqlite::Result<Vec<(i64, u32)>>>()?;
+            for (sequence, failure_count) in rows {
+                let message = self.refresh_entry(transaction, sequence)?;
+                is_complete &= message.is_some();
+                entries.extend(message.map(|stored| OutboxEntry {
+                    stored,
+                    failure_count,
+                    is_refused: min_count == REFUSED_COUNTS.0,
+                }));
+            }
+        }
+        Ok(is_complete.then_some(entries))
+    }
+
+    /// Returns the message of the entry with `sequence`, and deletes an entry that has none.
+    fn refresh_entry(
+        &self,
+        transaction: &Connection,
+        sequence: i64,
+    ) -> rusqlite::Result<Option<StoredAlert>> {
+        let message = self.receiver.find_due_message(transaction, sequence)?;
+        if message.is_none() {
+            transaction
+                .prepare_cached("DELETE FROM outbox WHERE output = ? AND sequence = ?")?
+                .execute(params![self.name, sequence])?;
+        }
+        Ok(message)
     }
 
     /// Records that the receiver may get the unverified alerts among `entries`, so that their
@@ -95,150 +270,96 @@ impl Outbox {
         if entries.iter().all(|entry| entry.stored.alert.verified) {
             return Ok(entries);
         }
-        let name = self.name.clone();
-        self.store
-            .write(move |transaction| {
-                let mut statement = transaction.prepare_cached(
-                    "UPDATE outbox SET failure_count = max(failure_count, 1)
-                     WHERE output = ? AND sequence = ?",
-                )?;
-                let mut queued = Vec::new();
-                for entry in entries {
-                    if entry.stored.alert.verified
-                        || statement.execute(params![name, entry.stored.sequence])? > 0
-                    {
-                        queued.push(entry);
-                    }
+        let update = self.write(move |outbox, transaction| {
+            let mut queued = Vec::new();
+            for entry in entries {
+                let sequence = entry.stored.sequence;
+                if outbox.refresh_entry(transaction, sequence)?.is_some() {
+                    outbox.receiver.record_attempt(transaction, sequence)?;
+                    queued.push(entry);
                 }
-                Ok(queued)
-            })
-            .await
+            }
+            Ok(queued)
+        });
+        let queued = update.await?;
+        self.store.0.new_annotations.notify_one();
+        Ok(queued)
     }
 
-    /// Removes the `delivered` entries, and moves the `failed` ones to the end of their group. An
-    /// alert that was verified or withdrawn during its delivery stays queued.
+    /// Records the `delivered` entries, and moves the `failed` ones to the end of their group. An alert
+    /// that has changed during its delivery stays queued.
     pub async fn record_results(
         &self,
         delivered: Vec<OutboxEntry>,
         failed: Vec<OutboxEntry>,
     ) -> Result<(), StoreError> {
-        let name = self.name.clone();
-        self.store
-            .write(move |transaction| {
-                for entry in delivered {
-                    if !is_outdated(transaction, &entry.stored)? {
-                        transaction
-                            .prepare_cached("DELETE FROM outbox WHERE output = ? AND sequence = ?")?
-                            .execute(params![name, entry.stored.sequence])?;
-                    }
-                }
-                let mut statement = transaction.prepare_cached(
-                    "UPDATE outbox SET failure_count = (
+        self.write(move |outbox, transaction| {
+            let keys = delivered
+                .iter()
+                .map(|entry| entry.stored.format_message_key());
+            outbox
+                .receiver
+                .record_deliveries(transaction, &Vec::from_iter(keys))?;
+            for entry in delivered {
+                outbox.refresh_entry(transaction, entry.stored.sequence)?;
+            }
+            let mut statement = transaction.prepare_cached(
+                "UPDATE outbox SET failure_count = (
                          SELECT min(ifnull(max(failure_count) + 1, ?3), ?4) FROM outbox
                          WHERE output = ?1 AND failure_count BETWEEN ?3 AND ?4
                      ) WHERE output = ?1 AND sequence = ?2",
-                )?;
-                for entry in failed {
-                    let (min_count, max_count) = match entry.is_refused {
-                        true => REFUSED_COUNTS,
-                        false => FAILED_COUNTS,
-                    };
-                    let sequence = entry.stored.sequence;
-                    statement.execute(params![name, sequence, min_count, max_count])?;
-                }
-                Ok(())
-            })
-            .await
+            )?;
+            for entry in failed {
+                let (min_count, max_count) = match entry.is_refused {
+                    true => REFUSED_COUNTS,
+                    false => FAILED_COUNTS,
+                };
+                let sequence = entry.stored.sequence;
+                statement.execute(params![outbox.name, sequence, min_count, max_count])?;
+            }
+            Ok(())
+        })
+        .await
     }
 
     /// Returns the number of undelivered alerts.
     pub async fn count_entries(&self) -> Result<i64, StoreError> {
         let name = self.name.clone();
-        let sql = "SELECT last_sequence
-                   - ifnull((SELECT last_sequence FROM outputs WHERE name = ?1), 0)
-                   + (SELECT count(*) FROM outbox WHERE output = ?1) FROM metadata";
-        self.store
-            .read(move |connection| connection.query_row(sql, [name], |row| row.get(0)))
+        (self.store)
+            .read(move |connection| count_entries(connection, &name))
             .await
     }
 }
 
-/// Moves up to `limit` alerts between the cursor of output `name` and `max_sequence` into its outbox, unless that still
-/// has as many entries without an attempt.
-fn enqueue_alerts(
-    transaction: &Connection,
-    name: &str,
-    limit: u32,
-    max_sequence: i64,
-) -> rusqlite::Result<()> {
-    let (cursor, free_count): (i64, u32) = transaction
+fn count_entries(connection: &Connection, name: &str) -> rusqlite::Result<i64> {
+    connection
         .prepare_cached(
-            "SELECT ifnull((SELECT last_sequence FROM outputs WHERE name = ?1), 0),
-             max(0, ?2 - (SELECT count(*) FROM outbox WHERE output = ?1 AND failure_count = 0))",
+            "SELECT last_sequence - ifnull((SELECT last_sequence FROM outputs WHERE name = ?1), 0)
+             + (SELECT count(*) FROM outbox WHERE output = ?1) FROM metadata",
         )?
-        .query_row(params![name, limit], |row| row.try_into())?;
-    let last_sequence = get_last_sequence(transaction)?.min(max_sequence);
-    if free_count == 0 || cursor >= last_sequence {
-        return Ok(());
-    }
-    let sequences = transaction
-        .prepare_cached(
-            "INSERT INTO outbox SELECT ?, 0, sequence FROM alerts
-             WHERE sequence > ? AND sequence <= ? AND is_forwarded AND withdrawn_sequence = 0
-             ORDER BY sequence LIMIT ? RETURNING sequence",
-        )?
-        .query_map(params![name, cursor, last_sequence, free_count], |row| {
-            row.get(0)
-        })?
-        .collect::<rusqlite::Result<Vec<i64>>>()?;
-    let is_full = sequences.len() == free_count as usize;
-    let new_cursor = sequences.into_iter().max().filter(|_| is_full);
+        .query_row([name], |row| row.get(0))
+}
+
+/// Queues the alert with `sequence`, as a new entry, for each output that has passed it. A receiver that
+/// refused one message about it may accept the next.
+pub fn requeue_alert(transaction: &Connection, sequence: i64) -> rusqlite::Result<()> {
     transaction
-        .prepare_cached("REPLACE INTO outputs VALUES (?, ?)")?
-        .execute(params![name, new_cursor.unwrap_or(last_sequence)])?;
-    Ok(())
+        .prepare_cached(
+            "REPLACE INTO outbox SELECT name, 0, ?1 FROM outputs WHERE last_sequence >= ?1",
+        )?
+        .execute([sequence])
+        .map(drop)
 }
 
-/// Returns whether the alert `sent` has been verified or withdrawn since it was loaded.
-fn is_outdated(transaction: &Connection, sent: &StoredAlert) -> rusqlite::Result<bool> {
-    if sent.alert.verified || sent.withdrawn {
-        return Ok(false);
-    }
-    let current = transaction
-        .prepare_cached("SELECT document FROM alerts WHERE sequence = ?")?
-        .query_row([sent.sequence], get_document::<StoredAlert>)
-        .optional()?;
-    Ok(current.is_some_and(|current| current.alert.verified || current.withdrawn))
-}
-
-/// Queues the withdrawal of the alert with `sequence` for each output that may have received the
-/// alert, and removes the alert from the other outboxes.
-pub fn queue_withdrawal(transaction: &Connection, sequence: i64) -> rusqlite::Result<()> {
-    let sql = "DELETE FROM outbox WHERE sequence = ? AND failure_count = 0 RETURNING output";
-    let unsent_outputs = (transaction.prepare(sql)?)
-        .query_map([sequence], |row| row.get(0))?
-        .collect::<rusqlite::Result<Vec<String>>>()?;
-    // The receiver may have refused the alert, but the withdrawal starts without a failure.
-    transaction.execute(
-        "REPLACE INTO outbox SELECT name, 0, sequence FROM outputs, alerts
-         WHERE sequence = ? AND is_forwarded AND last_sequence >= sequence
-         AND name NOT IN (SELECT value FROM json_each(?))",
-        params![sequence, Json(unsent_outputs)],
-    )?;
-    for output in muted_attempts::take_outputs(transaction, sequence)? {
-        let sql = "REPLACE INTO outbox VALUES (?, 0, ?)";
-        transaction.execute(sql, params![output, sequence])?;
+/// Queues the alerts of the messages `keys`, whose delivery is no longer trusted.
+pub fn requeue_messages(transaction: &Connection, keys: &[String]) -> rusqlite::Result<()> {
+    let mut select = transaction.prepare_cached("SELECT sequence FROM alerts WHERE id = ?")?;
+    for id in keys.iter().filter_map(|key| key.split('-').next()) {
+        for sequence in select.query_map([id], |row| row.get(0))? {
+            requeue_alert(transaction, sequence?)?;
+        }
     }
     Ok(())
-}
-
-/// Queues the alert with `sequence` again for each output that has passed it.
-pub fn requeue_alert(transaction: &Connection, sequence: i64) -> rusqlite::Result<usize> {
-    transaction.execute(
-        "INSERT OR IGNORE INTO outbox SELECT name, 0, sequence FROM outputs, alerts
-         WHERE sequence = ? AND is_forwarded AND last_sequence >= sequence",
-        [sequence],
-    )
 }
 
 /// Decides again which alerts of `entity` go to the outputs. A mute or its end may arrive after the
@@ -247,26 +368,28 @@ pub fn apply_mutes(transaction: &Connection, entity: &Entity) -> rusqlite::Resul
     let mutes = list_entity_mutes(transaction, entity)?;
     let alerts = transaction
         .prepare_cached(
-            "SELECT document, is_forwarded, incident = sequence FROM alerts
-             WHERE incident IN (SELECT id FROM incidents WHERE entity = ?)
-             AND withdrawn_sequence = 0",
+            "SELECT document, is_forwarded FROM alerts
+             WHERE incident IN (SELECT id FROM incidents WHERE entity = ?) AND withdrawn_sequence = 0",
         )?
-        .query_map([Json(entity)], |row| {
-            Ok((get_document(row)?, row.get(1)?, row.get(2)?))
-        })?
-        .collect::<rusqlite::Result<Vec<(StoredAlert, bool, bool)>>>()?;
-    for (stored, was_forwarded, is_first) in alerts {
-        let is_forwarded = !is_muted(&mutes, &stored.alert)
-            && (was_forwarded || is_first || !stored.alert.retroactive);
+        .query_map([Json(entity)], |row| Ok((get_document(row)?, row.get(1)?)))?
+        .collect::<rusqlite::Result<Vec<(StoredAlert, bool)>>>()?;
+    for (stored, was_forwarded) in alerts {
+        let is_forwarded = !is_muted(&mutes, &stored.alert);
         if is_forwarded != was_forwarded {
-            if was_forwarded && !stored.alert.verified {
-                muted_attempts::record_outputs(transaction, stored.sequence)?;
-            }
             let sql = "UPDATE alerts SET is_forwarded = ? WHERE sequence = ?";
             transaction.execute(sql, params![is_forwarded, stored.sequence])?;
-            transaction.execute("DELETE FROM outbox WHERE sequence = ?", [stored.sequence])?;
             requeue_alert(transaction, stored.sequence)?;
         }
     }
     Ok(())
+}
+
+/// Forwards each alert that no mute covers. In a backup of release 0.2.2 the flag has no second copy.
+pub fn forward_unmuted_alerts(transaction: &Connection) -> rusqlite::Result<()> {
+    let entities = transaction
+        .prepare("SELECT document FROM alerts WHERE NOT is_forwarded")?
+        .query_map([], get_document::<StoredAlert>)?
+        .map(|stored| stored.map(|stored| stored.alert.entity))
+        .collect::<rusqlite::Result<BTreeSet<Entity>>>()?;
+    (entities.iter()).try_for_each(|entity| apply_mutes(transaction, entity))
 }

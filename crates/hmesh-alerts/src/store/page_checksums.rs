@@ -39,8 +39,6 @@ const WAL: usize = 2;
 thread_local! {
     /// The OS error of the last failed read inside [`classify_errors`].
     static READ_ERROR: Cell<Option<io::Error>> = const { Cell::new(None) };
-    /// Whether this thread is inside [`ignore_checksums`].
-    static IGNORES_CHECKSUMS: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Registers both VFSs if necessary.
@@ -73,22 +71,6 @@ pub fn classify_errors<T, E: Into<StoreError>>(
 /// Fails if a read of the current job has failed, even if the job has ignored that.
 pub fn check_reads() -> io::Result<()> {
     READ_ERROR.take().map_or(Ok(()), Err)
-}
-
-/// Runs `job`, whose reads accept a page with a wrong checksum. The connection keeps such a page in its cache.
-pub fn ignore_checksums<T>(job: impl FnOnce() -> T) -> T {
-    IGNORES_CHECKSUMS.set(true);
-    let _guard = ChecksumGuard;
-    job()
-}
-
-/// Ends [`ignore_checksums`], also in a panic.
-struct ChecksumGuard;
-
-impl Drop for ChecksumGuard {
-    fn drop(&mut self) {
-        IGNORES_CHECKSUMS.set(false);
-    }
 }
 
 /// The seed makes a page at the wrong `offset` invalid.
@@ -200,10 +182,7 @@ unsafe extern "C" fn read_page(
     // SAFETY: `read_bytes` has initialized `length` bytes.
     let page = unsafe { slice::from_raw_parts_mut(buffer.cast::<u8>(), PAGE_BYTES) };
     let (content, checksum) = page.split_at_mut(CONTENT_BYTES);
-    if checksum != [0; CHECKSUM_BYTES]
-        && checksum != compute_checksum(content, offset)
-        && !IGNORES_CHECKSUMS.get()
-    {
+    if checksum != [0; CHECKSUM_BYTES] && checksum != compute_checksum(content, offset) {
         return ffi::SQLITE_CORRUPT;
     }
     checksum.fill(0);

@@ -2,15 +2,16 @@
 //!
 //! Each release checks them once, because an earlier one may have refused a true verdict. An entry's key `release` names the last
 //! one that did. If the verdict passed, the entry gets `is_accepted`. It stays, because the highest id is a counter.
-//! On a node, an entry has `was_listed` if its verdict had been accepted before, so that a deleted alert is not inserted again.
 
 use hmesh_proto::{Coverage, Position};
 use rusqlite::{Connection, OptionalExtension, Result, params};
 use serde_json::value::RawValue;
 
+use super::StoredAlert;
 use super::columns::{Document, Json, Postcard, get_document, get_postcard, parse_json};
-use super::outbox::queue_withdrawal;
-use super::verdicts::{PendingVerdict, StoredAlert};
+use super::deliveries::find_attempted_alert;
+use super::outbox::requeue_alert;
+use super::verdicts::{AlertRow, PendingVerdict, ProofLocation, get_last_sequence, insert_alert};
 
 /// The most quarantine entries kept. A compromised node can write any number.
 const MAX_QUARANTINE_ENTRIES: i64 = 10_000;
@@ -52,9 +53,40 @@ pub fn quarantine_verdict(
              document = ? WHERE sequence = ?",
             params![Document(&stored), stored.sequence],
         )?;
-        queue_withdrawal(transaction, stored.sequence)?;
+        requeue_alert(transaction, stored.sequence)?;
     }
-    Ok(())
+    restore_withdrawn_alert(transaction, verdict.position)
+}
+
+/// Queues the withdrawal of the alert that an output has attempted for the verdict at `position`, if
+/// that is quarantined. A console that never listed the alert takes it from the attempt's annotation.
+pub fn restore_withdrawn_alert(transaction: &Connection, position: Position) -> Result<()> {
+    let Some(reason) = find_reason(transaction, position)? else {
+        return Ok(());
+    };
+    let Some((mut alert, attempted_at)) = find_attempted_alert(transaction, position)? else {
+        return Ok(());
+    };
+    let withdrawn = transaction
+        .prepare_cached("SELECT document FROM alerts WHERE id = ? AND withdrawn_sequence > 0")?
+        .query_map([&alert.id], get_document)?
+        .collect::<Result<Vec<StoredAlert>>>()?;
+    if let Some(stored) =
+        (withdrawn.iter()).find(|stored| stored.alert.detected_at == alert.detected_at)
+    {
+        return requeue_alert(transaction, stored.sequence);
+    }
+    (alert.verified, alert.unverified_reason) = (false, Some(reason));
+    let stored = StoredAlert {
+        withdrawn: true,
+        ..StoredAlert::new(get_last_sequence(transaction)? + 1, alert, attempted_at)
+    };
+    let row = AlertRow {
+        stored,
+        proof: ProofLocation::Stored(Vec::new()),
+        unverified_position: None,
+    };
+    insert_alert(transaction, &row).map(drop)
 }
 
 /// Ends the quarantine of the verdict at `position`, if it has one.
@@ -66,13 +98,15 @@ pub fn mark_accepted(transaction: &Connection, position: Position) -> Result<usi
         .execute([Postcard(position)])
 }
 
-/// Records that the episode of the verdict at `position` has been listed, if that verdict has an entry.
-pub fn mark_listed(transaction: &Connection, position: Position) -> Result<usize> {
-    transaction
+/// Returns why the verdict at `position` is quarantined, if it is.
+pub fn find_reason(connection: &Connection, position: Position) -> Result<Option<String>> {
+    connection
         .prepare_cached(
-            "UPDATE quarantine SET document = json_set(document, '$.was_listed', 1) WHERE position = ?",
+            "SELECT document ->> 'reason' FROM quarantine
+             WHERE position = ? AND document ->> 'is_accepted' IS NULL",
         )?
-        .execute([Postcard(position)])
+        .query_row([Postcard(position)], |row| row.get(0))
+        .optional()
 }
 
 /// Whether a quarantine may have kept the covered verdict at `position` from ever being listed. For a

@@ -1,6 +1,6 @@
 //! Builds a new database from an old one: a damaged one, or one of schema version 1.
 //!
-//! Both insert the old alerts in sequence order, which reproduces the incidents with their ids. The
+//! Both insert the old alerts in sequence order, which reproduces the incidents. The
 //! new database gets its final name only when it is complete, so a crash only repeats the work.
 
 use std::collections::BTreeSet;
@@ -15,15 +15,13 @@ use rusqlite::{Connection, Result, Row, ffi, params_from_iter};
 use serde::Deserialize;
 
 use super::columns::{decompress_bytes, get_document, parse_json, parse_postcard};
-use super::database::{
-    Database, build_corruption_error, check_pages, list_files, open_with_vfs, run_transaction,
-};
+use super::database::{Database, check_pages, list_files, open_with_vfs, run_transaction};
 use super::leaf_pages::LeafPages;
-use super::page_checksums::{
-    CHECKED_VFS, UNCHECKED_VFS, check_reads, classify_errors, ignore_checksums,
-};
+use super::page_checksums::{UNCHECKED_VFS, check_reads, classify_errors};
 use super::verdicts::{AlertRow, ProofLocation, insert_alert};
-use super::{AlertStoreOptions, StoreError, annotations, incidents, read_clock, triage};
+use super::{
+    AlertStoreOptions, StoreError, StoredAlert, annotations, incidents, read_clock, triage,
+};
 use crate::incident::IncidentState;
 
 /// Opens the database at `path`, after migrating or repairing it if necessary.
@@ -63,6 +61,8 @@ fn migrate_database(path: &Path, options: AlertStoreOptions) -> Result<(), Store
     let new_path = build_database(path, options, |new| {
         let old = open_with_vfs(path, UNCHECKED_VFS)?;
         check_pages(&old)?;
+        let update = "UPDATE metadata SET store_id = ?1, last_sequence = ?2, max_sequence_id = ?2, created_ms = 0";
+        copy_rows(&old, "SELECT * FROM metadata", new, update)?;
         let mut select = old.prepare(&format!("{SELECT_ALERTS} ORDER BY sequence"))?;
         for row in select.query_map([], read_alert_row)? {
             insert_alert(new, &row?)?;
@@ -70,14 +70,12 @@ fn migrate_database(path: &Path, options: AlertStoreOptions) -> Result<(), Store
         for (table, parameters) in [
             ("coverage", "?, ?, ?"),
             ("quarantine", "?, ?, ?"),
-            ("outputs", "?, ?"),
+            ("outputs", "?, ?, NULL"),
             ("outbox", "?, ?, ?"),
         ] {
             let insert = format!("INSERT INTO {table} VALUES ({parameters})");
             copy_rows(&old, &format!("SELECT * FROM {table}"), new, &insert)?;
         }
-        let update = "UPDATE metadata SET store_id = ?, last_sequence = ?";
-        copy_rows(&old, "SELECT * FROM metadata", new, update)?;
         let mut select = old.prepare(SELECT_INCIDENTS)?;
         for incident in select.query_map([], read_old_incident)? {
             migrate_state(new, incident?)?;
@@ -117,7 +115,7 @@ fn read_old_incident(row: &Row<'_>) -> Result<OldIncident> {
 /// Turns the state of `old` into an annotation by `admin`, the only user of version 1.
 fn migrate_state(new: &Connection, old: OldIncident) -> Result<()> {
     if old.state != IncidentState::Open
-        && let Some(incident) = incidents::find_incident(new, old.id)?
+        && let Some(incident) = incidents::find_incident_by_sequence(new, old.id)?
     {
         let actions = triage::build_state_actions(new, &incident, old.state, None, read_clock())?;
         annotations::annotate_incident(new, &incident, "admin", old.received_at, actions)?;
@@ -125,8 +123,8 @@ fn migrate_state(new: &Connection, old: OldIncident) -> Result<()> {
     Ok(())
 }
 
-/// Replaces the closed database at `path` with one that has a new `store_id`, the alerts, annotations
-/// and output queues whose checksums hold, and no coverage, so that the mesh reports everything again.
+/// Replaces the closed database at `path` with one that has a new `store_id`, the alerts and
+/// annotations whose checksums hold, and no coverage, so that the mesh reports everything again.
 /// After a read error it changes nothing.
 pub fn repair_database(path: &Path, options: AlertStoreOptions) -> Result<Database, StoreError> {
     classify_errors(|| {
@@ -178,64 +176,8 @@ fn salvage_database(path: &Path, new: &Connection) -> Result<()> {
     for incident in salvage_rows(&old, &pages, &OLD_INCIDENTS, read_old_incident) {
         migrate_state(new, incident?)?;
     }
-    if let Err(error) = salvage_outputs(path, new) {
-        tracing::warn!(%error, "the output queues are damaged; outputs send all alerts again");
-        new.execute_batch("DELETE FROM outputs; DELETE FROM outbox")?;
-    }
     tracing::warn!(?path, alert_count, "salvaged the alert store");
     Ok(())
-}
-
-/// Copies the outputs' progress. Its rows have no checksums of their own, so each table needs one
-/// B-tree whose pages are all intact: its own, or its index.
-fn salvage_outputs(path: &Path, new: &Connection) -> Result<()> {
-    let mut old = open_with_vfs(path, CHECKED_VFS)?;
-    if old.prepare("SELECT 1 FROM outputs").is_err() {
-        old = open_with_damaged_schema(path)?;
-    }
-    let copy_table = |table: &str, [first, second]: [&str; 2], insert: &str| {
-        copy_rows(&old, first, new, insert).or_else(|_| {
-            new.execute_batch(&format!("DELETE FROM {table}"))?;
-            copy_rows(&old, second, new, insert)
-        })
-    };
-    // The mesh reports lost alerts again, and they get the sequences after the last salvaged one.
-    let insert = "INSERT INTO outputs SELECT ?, min(?, last_sequence) FROM metadata";
-    let selects = [
-        "SELECT name, last_sequence FROM outputs INDEXED BY sqlite_autoindex_outputs_1",
-        "SELECT name, last_sequence FROM outputs INDEXED BY outputs_copy",
-    ];
-    copy_table("outputs", selects, insert)?;
-    let insert = "INSERT INTO outbox SELECT ?1, ?2, ?3 FROM alerts WHERE sequence = ?3";
-    // SQLite would read `failure_count` from the table. With 1, a withdrawal is sent too.
-    let selects = [
-        "SELECT output, failure_count, sequence FROM outbox INDEXED BY sqlite_autoindex_outbox_1",
-        "SELECT output, 1, sequence FROM outbox INDEXED BY sqlite_autoindex_outbox_2",
-    ];
-    copy_table("outbox", selects, insert)
-}
-
-/// Opens the database at `path` without checking the pages of its schema. Those may name a wrong root
-/// page, so both B-trees of each output table must be intact and agree.
-fn open_with_damaged_schema(path: &Path) -> Result<Connection> {
-    let old = open_with_vfs(path, CHECKED_VFS)?;
-    // The transaction keeps the first page in the cache.
-    let sql = "PRAGMA writable_schema = ON; BEGIN; SELECT 1 FROM sqlite_schema WHERE rootpage < 0";
-    ignore_checksums(|| old.execute_batch(sql))?;
-    for (table, index) in [
-        ("outputs", "outputs_copy"),
-        ("outbox", "sqlite_autoindex_outbox_2"),
-    ] {
-        old.prepare(&format!("SELECT 1 FROM {table} INDEXED BY {index}"))?;
-        let report: String =
-            old.query_row(&format!("PRAGMA integrity_check({table})"), [], |row| {
-                row.get(0)
-            })?;
-        if report != "ok" {
-            return Err(build_corruption_error(report));
-        }
-    }
-    Ok(old)
 }
 
 /// A table whose rows a repair copies.
@@ -314,10 +256,11 @@ const SELECT_ALERTS: &str = "SELECT document, proof, unverified_position FROM al
 /// Reads a row of [`SELECT_ALERTS`] in either schema version.
 fn read_alert_row(row: &Row<'_>) -> Result<AlertRow> {
     let proof = row.get_ref(1)?.as_bytes()?;
-    let (stored, proof) = match row.get_ref(0)? {
+    let (mut stored, proof): (StoredAlert, _) = match row.get_ref(0)? {
         ValueRef::Text(json) => (parse_json(json)?, ProofLocation::Stored(proof.to_vec())),
         _ => (get_document(row)?, ProofLocation::decode(proof)?),
     };
+    stored.alert = stored.alert.group_evidence();
     let position = row.get_ref(2)?.as_bytes_or_null()?;
     Ok(AlertRow {
         stored,

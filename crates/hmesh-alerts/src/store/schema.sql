@@ -1,3 +1,5 @@
+-- Schema version 2. schema_3.sql extends it.
+
 -- One row.
 CREATE TABLE metadata (
     store_id      TEXT NOT NULL,
@@ -17,7 +19,7 @@ CREATE TABLE alerts (
     id                  TEXT NOT NULL,    -- the episode id
     withdrawn_sequence  INTEGER NOT NULL, -- 0, or the sequence once the alert is withdrawn
     incident            INTEGER NOT NULL,
-    is_forwarded        INTEGER NOT NULL, -- whether outputs receive it
+    is_forwarded        INTEGER NOT NULL, -- 0 if it is muted
     unverified_position BLOB,             -- the verdict's log position; NULL once its check is final
     document            BLOB NOT NULL,
     proof               BLOB NOT NULL,
@@ -27,7 +29,7 @@ CREATE INDEX alerts_unverified ON alerts (unverified_position) WHERE unverified_
 CREATE INDEX alerts_by_incident ON alerts (incident);
 
 CREATE TABLE incidents (
-    id            INTEGER PRIMARY KEY, -- the sequence of its first alert
+    id            INTEGER PRIMARY KEY, -- see `Incident::id`
     last_sequence INTEGER NOT NULL UNIQUE,
     sort_key      INTEGER NOT NULL UNIQUE, -- the last event's second, then last_sequence
     entity        TEXT NOT NULL,
@@ -70,7 +72,7 @@ CREATE TABLE quarantine (
     document TEXT NOT NULL
 ) STRICT;
 
--- Each alert up to last_sequence is either delivered to the output or in the outbox.
+-- Each alert up to last_sequence is in the outbox if the output has a message to send about it.
 CREATE TABLE outputs (
     name          TEXT PRIMARY KEY,
     last_sequence INTEGER NOT NULL

@@ -14,14 +14,14 @@ use rusqlite::{Connection, Result, params};
 use serde::Deserialize;
 
 use super::columns::get_document;
-use super::incidents::{find_incident, find_incident_by_alert};
+use super::incidents::{find_incident_by_alert, find_incident_by_sequence};
 use crate::incident::{Incident, IncidentState, LEVELS};
 
 /// The number of incidents for each value of each facet.
 pub type FacetCounts = BTreeMap<String, BTreeMap<String, i64>>;
 
 /// The bits of a sort key that hold `last_sequence`.
-const SEQUENCE_MASK: i64 = (1 << 31) - 1;
+pub const SEQUENCE_MASK: i64 = (1 << 31) - 1;
 const PRIVATE_USE_PLANE: u32 = 0xF_0000;
 
 /// The descending order of a list of incidents.
@@ -91,7 +91,7 @@ pub fn list_incidents(
         return list_matches(connection, &expression, filter.order, bound, limit);
     }
     let exact = quote_phrase(&encode_facet("entity", &search));
-    let previous = find_incident(connection, before)?;
+    let previous = find_incident_by_sequence(connection, before)?;
     let is_previous_stored = previous.is_some();
     let mut incidents = Vec::new();
     if previous.is_none_or(|previous| previous.entity.values().any(|value| *value == search)) {

@@ -9,7 +9,7 @@ use super::StoredAlert;
 use super::annotations::{list_annotations, list_entity_mutes};
 use super::columns::get_document;
 use crate::annotation::{Action, Annotation, CloseScope};
-use crate::incident::{Incident, IncidentState};
+use crate::incident::{AlertFlag, Incident, IncidentState, get_level_rank, list_alert_flags};
 
 /// Bounds the size of an annotation, which must fit one log entry.
 const MAX_SCOPE_LIST_LENGTH: usize = 32;
@@ -123,15 +123,56 @@ pub fn apply_annotations(connection: &Connection, incident: &mut Incident) -> Re
 const SELECT_ALERTS: &str = "SELECT document, id FROM alerts
     WHERE incident = ? AND withdrawn_sequence = 0 ORDER BY sequence";
 
-/// Whether any listed alert of `incident` is retroactive.
-pub fn has_retroactive_alert(connection: &Connection, incident: &Incident) -> Result<bool> {
+/// Whether any listed alert of `incident` has `flag`.
+pub fn has_flagged_alert(
+    connection: &Connection,
+    incident: &Incident,
+    flag: AlertFlag,
+) -> Result<bool> {
     let mut select = connection.prepare_cached(SELECT_ALERTS)?;
     for stored in select.query_map([incident.id], get_document::<StoredAlert>)? {
-        if stored?.alert.retroactive {
+        if list_alert_flags(&stored?).contains(&flag) {
             return Ok(true);
         }
     }
     Ok(false)
+}
+
+/// An incident's last close, with its unmuted alerts.
+pub struct Close {
+    pub time: Timestamp,
+    /// The latest closed alert of the highest level. It represents the incident in a message.
+    pub main_sequence: i64,
+    /// The alerts that have joined since.
+    pub later_alerts: Vec<Alert>,
+}
+
+/// Returns `None` if `incident` has never been closed, or if all its closed alerts are muted.
+pub fn find_last_close(connection: &Connection, incident: &Incident) -> Result<Option<Close>> {
+    let annotations = list_annotations(connection, incident.id)?;
+    let scope = merge_scopes(&annotations);
+    let is_close = |annotation: &&Annotation| {
+        matches!(annotation.action, Action::SetState { scope: Some(_), .. })
+    };
+    let time = annotations.iter().rfind(is_close).map(|close| close.time);
+    let (mut main, mut later_alerts) = (None, Vec::new());
+    let mut select = connection.prepare_cached("SELECT document FROM alerts WHERE incident = ? AND withdrawn_sequence = 0 AND is_forwarded")?;
+    for stored in select.query_map([incident.id], get_document)? {
+        let StoredAlert {
+            sequence, alert, ..
+        } = stored?;
+        if scope.alert_ids.contains(&alert.id) {
+            let rank = get_level_rank(&alert.level);
+            main = main.max(Some((rank, alert.event_time, alert.id, sequence)));
+        } else {
+            later_alerts.push(alert);
+        }
+    }
+    Ok(time.zip(main).map(|(time, (.., main_sequence))| Close {
+        time,
+        main_sequence,
+        later_alerts,
+    }))
 }
 
 fn are_all_alerts_muted(connection: &Connection, incident: &Incident) -> Result<bool> {

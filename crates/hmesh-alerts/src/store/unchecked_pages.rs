@@ -12,6 +12,7 @@ use rusqlite::{Connection, Result};
 
 use super::columns::get_document;
 use super::database::{check_pages_with, run_transaction};
+use super::outbox::forward_unmuted_alerts;
 use super::page_checksums::{CONTENT_BYTES, PAGE_BYTES, compute_checksum};
 use super::search::add_to_index;
 
@@ -57,6 +58,7 @@ pub fn add_checksums(path: &Path) -> io::Result<()> {
 pub fn check_content(connection: &mut Connection) -> Result<()> {
     check_pages_with(connection, "integrity_check")?;
     run_transaction(connection, |transaction| {
+        forward_unmuted_alerts(transaction)?;
         transaction.execute_batch(
             "INSERT INTO incident_search (incident_search) VALUES ('delete-all');
              DELETE FROM facet_counts",

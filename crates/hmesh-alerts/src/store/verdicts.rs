@@ -1,43 +1,18 @@
 //! Turns checked verdicts into alerts, and reads them back.
 
-use std::collections::BTreeSet;
-
 use hmesh_proto::{Alert, Coverage, Position, Timestamp, VerdictOutcome};
 use rusqlite::{Connection, OptionalExtension, Result, params};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
-use super::annotations::list_entity_mutes;
+use super::annotations::{is_marked_single_source, list_entity_mutes};
 use super::columns::{
     Document, Postcard, compress_bytes, decompress_bytes, get_document, parse_postcard,
 };
-use super::incidents::{find_neighbors, merge_incident, update_incident};
-use super::quarantine::{mark_accepted, mark_listed, may_be_unlisted, quarantine_verdict};
-use super::{AlertStoreOptions, coverage, outbox, triage, unverified_verdicts};
+use super::incidents::{choose_incident_id, find_neighbors, merge_incident, update_incident};
+use super::quarantine::{mark_accepted, may_be_unlisted, quarantine_verdict};
+use super::{AlertStoreOptions, StoredAlert, coverage, listings, outbox, triage};
 use crate::incident::{AlertFlag, Incident, clamp_time};
-
-/// An alert as the API serves it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct StoredAlert {
-    /// The alert's number in this store, from 1.
-    pub sequence: i64,
-    /// The episode and its evidence.
-    #[serde(flatten)]
-    pub alert: Alert,
-    /// When this server first held the alert durably.
-    pub received_at: Timestamp,
-    /// Whether the alert's verdict failed its check after it was listed as unverified.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub withdrawn: bool,
-}
-
-impl StoredAlert {
-    /// Returns the sites that supplied evidence, sorted.
-    pub fn list_sites(&self) -> Vec<String> {
-        let sites: BTreeSet<_> = self.alert.evidence.iter().map(|item| &item.site).collect();
-        sites.into_iter().cloned().collect()
-    }
-}
 
 /// A verdict that waits for its commit.
 pub struct PendingVerdict {
@@ -84,20 +59,28 @@ pub fn store_verdicts(
         Some(_) => coverage::select_covered(transaction, positions)?,
         None => Coverage::default(),
     };
+    let mut final_positions = Vec::new();
     for verdict in verdicts {
-        let was_listed =
-            covered.contains(verdict.position) && !may_be_unlisted(transaction, verdict.position)?;
+        let mut is_final = verdict.outcome.is_final();
         match &*verdict.outcome {
             VerdictOutcome::Accepted { alert, proof } => {
                 let proof = match options.stores_proofs {
                     true => ProofLocation::Stored(proof.clone()),
                     false => ProofLocation::Logged(verdict.position),
                 };
-                store_alert(transaction, verdict, alert, proof, was_listed)?;
-                if verdict.outcome.is_final() {
+                let existing = find_alert(transaction, &alert.id)?;
+                // The coverage stands in for a tombstone that was evicted, or that release 0.2 never wrote.
+                if existing.is_none()
+                    && (listings::has_tombstone(transaction, &alert.id)?
+                        || covered.contains(verdict.position)
+                            && !may_be_unlisted(transaction, verdict.position)?)
+                {
+                    is_final = true;
+                } else {
+                    store_alert(transaction, verdict, alert, proof, existing)?;
+                }
+                if is_final {
                     mark_accepted(transaction, verdict.position)?;
-                } else if options.limits.is_some() {
-                    unverified_verdicts::insert_position(transaction, &alert.id, verdict.position)?;
                 }
             }
             VerdictOutcome::Quarantined {
@@ -112,26 +95,22 @@ pub fn store_verdicts(
                     mark_revoked(transaction, stored)?;
                 }
                 quarantine_verdict(transaction, verdict, origin, reason)?;
-                if was_listed {
-                    mark_listed(transaction, verdict.position)?;
-                }
             }
             VerdictOutcome::RevocationsApplied => {}
         }
+        final_positions.extend(is_final.then_some(verdict.position));
     }
-    let final_verdicts = verdicts.iter().filter(|verdict| verdict.outcome.is_final());
-    coverage::insert_positions(transaction, final_verdicts.map(|verdict| verdict.position))
+    coverage::insert_positions(transaction, final_positions.into_iter())
 }
 
-/// Inserts or updates `alert`. With `was_listed`, a missing alert has been deleted, and is not inserted.
+/// Inserts `alert`, or updates the `existing` alert of its episode.
 fn store_alert(
     transaction: &Connection,
     verdict: &PendingVerdict,
     alert: &Alert,
     proof: ProofLocation,
-    was_listed: bool,
+    existing: Option<StoredAlert>,
 ) -> Result<()> {
-    let existing = find_alert(transaction, &alert.id)?;
     let (sequence, received_at) = match &existing {
         Some(existing) if existing.alert.verified || !alert.verified => {
             let is_same_verdict = (&alert.detected_by, clamp_time(alert.detected_at.0))
@@ -149,15 +128,10 @@ fn store_alert(
             return Ok(());
         }
         Some(existing) => (existing.sequence, existing.received_at),
-        None if was_listed => return Ok(()),
         None => (get_last_sequence(transaction)? + 1, verdict.received_at),
     };
-    let stored = StoredAlert {
-        sequence,
-        alert: clamp_values(alert.clone()),
-        received_at,
-        withdrawn: false,
-    };
+    let mut stored = StoredAlert::new(sequence, clamp_values(alert.clone()), received_at);
+    stored.single_source = is_marked_single_source(transaction, &stored.alert)?;
     if existing.is_none() {
         let unverified_position = (!alert.verified).then_some(verdict.position);
         return insert_alert(
@@ -174,7 +148,6 @@ fn store_alert(
         "UPDATE alerts SET unverified_position = NULL, document = ?, proof = ? WHERE sequence = ?",
         params![Document(&stored), proof.encode()?, sequence],
     )?;
-    super::muted_attempts::take_outputs(transaction, sequence)?;
     outbox::requeue_alert(transaction, sequence)?;
     merge_changed_alert(transaction, &stored)?;
     if !alert.retroactive && existing.is_some_and(|existing| existing.alert.retroactive) {
@@ -186,20 +159,36 @@ fn store_alert(
 /// Gives the outputs the alert `stored`, which is no longer retroactive, unless it is muted or they have it.
 /// Its incident loses the flag if no other alert has it.
 fn undo_retroactivity(transaction: &Connection, stored: &StoredAlert) -> Result<()> {
-    let mutes = list_entity_mutes(transaction, &stored.alert.entity)?;
-    let sql = "UPDATE alerts SET is_forwarded = 1 WHERE sequence = ? AND NOT is_forwarded";
-    if !triage::is_muted(&mutes, &stored.alert) && transaction.execute(sql, [stored.sequence])? > 0
-    {
-        outbox::requeue_alert(transaction, stored.sequence)?;
-    }
+    outbox::requeue_alert(transaction, stored.sequence)?;
+    remove_flag(transaction, stored, AlertFlag::Retroactive)
+}
+
+/// Removes `flag` from the incident of `stored`, unless one of its alerts has it.
+fn remove_flag(transaction: &Connection, stored: &StoredAlert, flag: AlertFlag) -> Result<()> {
     for incident in find_neighbors(transaction, &Incident::from_alert(stored))? {
-        if !triage::has_retroactive_alert(transaction, &incident)? {
+        if !triage::has_flagged_alert(transaction, &incident, flag)? {
             update_incident(transaction, &incident, |incident| {
-                incident.flags.remove(&AlertFlag::Retroactive);
+                incident.flags.remove(&flag);
             })?;
         }
     }
     Ok(())
+}
+
+/// Sets `single_source` of the alert `id` from its annotations, and tells the outputs of a new mark.
+pub fn update_single_source(transaction: &Connection, id: &str) -> Result<()> {
+    let Some(mut stored) = find_alert(transaction, id)? else {
+        return Ok(());
+    };
+    let is_marked = is_marked_single_source(transaction, &stored.alert)?;
+    if std::mem::replace(&mut stored.single_source, is_marked) == is_marked {
+        return Ok(());
+    }
+    update_document(transaction, &stored)?;
+    match is_marked {
+        true => outbox::requeue_alert(transaction, stored.sequence),
+        false => remove_flag(transaction, &stored, AlertFlag::SingleSource),
+    }
 }
 
 /// Records that the decider or a source of the listed alert `stored` has been revoked since.
@@ -211,7 +200,7 @@ fn mark_revoked(transaction: &Connection, mut stored: StoredAlert) -> Result<()>
 }
 
 /// Replaces the document of the listed alert `stored`, and updates its incident.
-fn update_document(transaction: &Connection, stored: &StoredAlert) -> Result<()> {
+pub fn update_document(transaction: &Connection, stored: &StoredAlert) -> Result<()> {
     transaction.execute(
         "UPDATE alerts SET document = ? WHERE sequence = ?",
         params![Document(stored), stored.sequence],
@@ -221,11 +210,12 @@ fn update_document(transaction: &Connection, stored: &StoredAlert) -> Result<()>
 
 /// Updates the incident that already holds `stored`.
 fn merge_changed_alert(transaction: &Connection, stored: &StoredAlert) -> Result<()> {
-    let incident = Incident {
+    let mut incident = Incident {
         alert_count: 0,
         ..Incident::from_alert(stored)
     };
     let neighbors = find_neighbors(transaction, &incident)?;
+    incident.id = choose_incident_id(transaction, stored, &neighbors)?;
     merge_incident(transaction, incident, neighbors)
 }
 
@@ -237,34 +227,36 @@ pub fn insert_alert(transaction: &Connection, row: &AlertRow) -> Result<bool> {
         withdrawn,
         ..
     } = &row.stored;
-    let incident = Incident::from_alert(&row.stored);
+    let mut incident = Incident::from_alert(&row.stored);
     let neighbors = find_neighbors(transaction, &incident)?;
-    let is_forwarded = (!alert.retroactive || neighbors.is_empty())
-        && !triage::is_muted(&list_entity_mutes(transaction, &alert.entity)?, alert);
+    incident.id = choose_incident_id(transaction, &row.stored, &neighbors)?;
+    let is_forwarded = !triage::is_muted(&list_entity_mutes(transaction, &alert.entity)?, alert);
     let row_count = transaction
         .prepare_cached(
-            "INSERT OR IGNORE INTO alerts VALUES (?1, ?2, ?1 * ?3, ?1, ?4, ?5, ?6, ?7)",
+            "INSERT OR IGNORE INTO alerts VALUES (?1, ?2, ?1 * ?3, ?7, ?8, ?4, ?5, ?6)",
         )?
         .execute(params![
             sequence,
             alert.id,
             withdrawn,
-            is_forwarded,
             row.unverified_position.map(Postcard),
             Document(&row.stored),
             row.proof.encode()?,
+            incident.id,
+            is_forwarded,
         ])?;
     if row_count == 0 {
         return Ok(false);
     }
+    listings::insert_listing(transaction, *sequence, &alert.id)?;
     transaction
-        .prepare_cached("UPDATE metadata SET last_sequence = max(last_sequence, ?)")?
-        .execute([sequence])?;
+        .prepare_cached("UPDATE metadata SET last_sequence = max(last_sequence, ?), is_refilled = is_refilled OR ? < created_ms")?
+        .execute([*sequence, alert.detected_at.0])?;
     transaction
         .prepare_cached(
             "UPDATE annotations SET incident = ? WHERE incident IS NULL AND alert_id = ?",
         )?
-        .execute(params![sequence, alert.id])?;
+        .execute(params![incident.id, alert.id])?;
     merge_incident(transaction, incident, neighbors)?;
     Ok(true)
 }
@@ -307,14 +299,20 @@ pub fn get_last_sequence(connection: &Connection) -> Result<i64> {
         .query_row([], |row| row.get(0))
 }
 
-/// Returns the JSON of the alerts with a sequence above `after`, in order.
-pub fn list_alerts(connection: &Connection, after: i64, limit: u32) -> Result<Vec<Box<RawValue>>> {
+/// Returns the sequence and the JSON of each alert with a sequence above `after`, in order.
+pub fn list_alerts(
+    connection: &Connection,
+    after: i64,
+    limit: u32,
+) -> Result<Vec<(i64, Box<RawValue>)>> {
     connection
         .prepare_cached(
-            "SELECT document FROM alerts NOT INDEXED WHERE sequence > ? AND withdrawn_sequence = 0
-             ORDER BY sequence LIMIT ?",
+            "SELECT document, sequence FROM alerts NOT INDEXED
+             WHERE sequence > ? AND withdrawn_sequence = 0 ORDER BY sequence LIMIT ?",
         )?
-        .query_map(params![after, limit], get_document)?
+        .query_map(params![after, limit], |row| {
+            Ok((row.get(1)?, get_document(row)?))
+        })?
         .collect()
 }
 

@@ -141,7 +141,7 @@ async fn only_the_revocation_of_its_own_verdict_marks_a_listed_alert() {
         server.list_field("alerts", "", "revoked").await,
         [true, false]
     );
-    let incident = server.get_json("/v1/incidents/1").await["incident"].take();
+    let incident = server.get_incident(1).await["incident"].take();
     assert_eq!(incident["flags"], json!(["late", "revoked"]));
     assert_eq!(incident["alert_count"], 1);
 }
@@ -162,10 +162,7 @@ async fn a_quarantined_verdict_withdraws_its_alert_and_blocks_no_other() {
         server.list_field("alerts", "after=1", "verified").await,
         [true]
     );
-    assert_eq!(
-        server.get_json("/v1/incidents/1").await["alerts"][1]["withdrawn"],
-        true
-    );
+    assert_eq!(server.get_incident(1).await["alerts"][1]["withdrawn"], true);
 }
 
 #[tokio::test]
@@ -188,7 +185,7 @@ async fn extreme_values_in_one_alert_block_no_other() {
         server.list_field("alerts", "", "verified").await,
         [true, true]
     );
-    assert_eq!(server.list_field("incidents", "", "id").await, [2, 1]);
+    assert_eq!(server.list_first_sequences("").await, [2, 1]);
 }
 
 #[tokio::test]
@@ -265,11 +262,11 @@ fn a_newer_schema_is_refused() {
     let open_store = || AlertStore::open(directory.path(), AlertStoreOptions::for_console());
     let store = open_store().unwrap();
     let connection = rusqlite::Connection::open(directory.path().join("alerts.sqlite")).unwrap();
-    connection.pragma_update(None, "user_version", 3).unwrap();
+    connection.pragma_update(None, "user_version", 4).unwrap();
     drop((connection, store));
     let message = open_store().err().unwrap().to_string();
     assert!(
-        message.contains("alerts.sqlite: schema version is 3"),
+        message.contains("alerts.sqlite: schema version is 4"),
         "{message}"
     );
 }

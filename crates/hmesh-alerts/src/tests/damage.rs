@@ -154,7 +154,7 @@ async fn a_repair_keeps_the_rows_of_every_intact_page() {
         let lost_count: i64 = zeroed.iter().map(|(_, row_count)| row_count).sum();
         assert_eq!(alerts.len(), original.len() - lost_count as usize);
         assert!(alerts.iter().all(|alert| original.contains(alert)));
-        let closed = repaired.list_field("incidents", "state=closed", "id").await;
+        let closed = repaired.list_first_sequences("state=closed").await;
         assert_eq!(closed, [1]);
     }
 }
@@ -193,10 +193,7 @@ async fn damage_under_a_running_store_is_repaired_and_keeps_the_annotations() {
     refill_requests.recv().await.unwrap();
     assert!(!server.store.is_damaged() && server.store.get_coverage().is_empty());
     check_alerts(&server, &Value::Null).await;
-    assert_eq!(
-        server.list_field("incidents", "state=closed", "id").await,
-        [1]
-    );
+    assert_eq!(server.list_first_sequences("state=closed").await, [1]);
 }
 
 #[tokio::test]
@@ -274,7 +271,7 @@ async fn a_repair_keeps_the_progress_of_outputs_and_survives_an_interruption() {
     let outbox = Outbox::new(repaired.store.clone(), "siem".to_owned());
     let entries = outbox.load_entries(100).await.unwrap();
     let sequences = entries.iter().map(|entry| entry.stored.sequence);
-    assert_eq!(Vec::from_iter(sequences), [39, 40, 5]);
+    assert_eq!(Vec::from_iter(sequences), [5, 39, 40]);
 }
 
 #[tokio::test]
@@ -299,8 +296,7 @@ async fn a_commit_after_a_full_disk_wakes_the_waiting_requests() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "one store_id serves a sequence for two alerts")]
-async fn a_rollback_that_keeps_the_inodes_reuses_no_sequence() {
+async fn a_rollback_that_keeps_the_inodes_refuses_the_cursors_that_it_has_lost() {
     let (directory, server) = start_filled_server().await;
     // The hard link keeps the file's inode and creation time, as a snapshot of the file system does.
     let snapshot = copy_store(directory.path());
@@ -313,15 +309,19 @@ async fn a_rollback_that_keeps_the_inodes_reuses_no_sequence() {
         let page = server.get_json("/v1/alerts").await;
         let alerts = page["alerts"].as_array().unwrap();
         assert_eq!(alerts.len() as u64, ALERT_COUNT + 1);
-        let sequence = alerts.last().unwrap()["sequence"].as_u64().unwrap();
-        (page["store_id"].clone(), sequence)
+        format!("/v1/alerts?cursor={}", page["cursor"].as_str().unwrap())
     };
-    let first_cursor = add_alert(&server, "before-rollback").await;
+    let earlier_cursor = server.get_json("/v1/alerts").await["cursor"].take();
+    let lost_path = add_alert(&server, "before-rollback").await;
     let restored = TestServer::start(snapshot.path(), AlertStoreOptions::for_console()).await;
-    assert_ne!(
-        add_alert(&restored, "after-rollback").await,
-        first_cursor,
-        "one store_id serves a sequence for two alerts"
+    assert_eq!(restored.send_request(&lost_path, None).await.0, 410);
+    add_alert(&restored, "after-rollback").await;
+    assert_eq!(restored.send_request(&lost_path, None).await.0, 410);
+    let query = format!("cursor={}", earlier_cursor.as_str().unwrap());
+    let expected = build_alert("after-rollback", 1).id;
+    assert_eq!(
+        restored.list_field("alerts", &query, "id").await,
+        [expected]
     );
 }
 
@@ -417,7 +417,7 @@ async fn damage_in_the_output_queues_repeats_no_delivery() {
 }
 
 #[tokio::test]
-async fn damage_in_the_schema_loses_no_delivery_and_repeats_none_if_the_queues_are_found() {
+async fn damage_in_the_schema_loses_no_delivery_and_repeats_none() {
     let (directory, server) = start_filled_server().await;
     let outbox = Outbox::new(server.store.clone(), "siem".to_owned());
     let mut delivered = outbox.load_entries(100).await.unwrap();
@@ -431,12 +431,12 @@ async fn damage_in_the_schema_loses_no_delivery_and_repeats_none_if_the_queues_a
         let mut windows = content.windows(text.len());
         windows.rposition(|bytes| bytes == text.as_bytes()).unwrap() as u64
     };
-    for (offset, expected_count) in [
-        (4095, 1),
-        (find_text("CREATE TABLE facet_counts"), 1),
+    for offset in [
+        4095,
+        find_text("CREATE TABLE facet_counts"),
         // The root page precedes the definition.
-        (find_text("CREATE TABLE outbox") - 1, ALERT_COUNT),
-        (find_text("CREATE TABLE outputs") - 1, ALERT_COUNT),
+        find_text("CREATE TABLE outbox") - 1,
+        find_text("CREATE TABLE outputs") - 1,
     ] {
         let copy = copy_store(base.path());
         flip_bit(&copy.path().join("alerts.sqlite"), offset * 8);
@@ -444,13 +444,12 @@ async fn damage_in_the_schema_loses_no_delivery_and_repeats_none_if_the_queues_a
         assert!(copy.path().join("alerts.sqlite.corrupt").exists());
         let outbox = Outbox::new(repaired.store.clone(), "siem".to_owned());
         let entries = outbox.load_entries(100).await.unwrap();
-        assert_eq!(entries.len() as u64, expected_count, "offset {offset}");
+        assert_eq!(entries.len(), 1, "offset {offset}");
         assert!(entries.iter().any(|entry| entry.stored.sequence == 5));
     }
 }
 
 #[tokio::test]
-#[should_panic(expected = "an output sends delivered alerts again")]
 async fn damage_in_both_copies_of_the_outputs_progress_repeats_no_delivery() {
     let (directory, server) = start_filled_server().await;
     let outbox = Outbox::new(server.store.clone(), "siem".to_owned());
@@ -475,21 +474,55 @@ async fn damage_in_both_copies_of_the_outputs_progress_repeats_no_delivery() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "an old incident id closes the incident of another entity")]
+async fn a_delivery_whose_only_record_is_damaged_is_sent_again() {
+    let (directory, server) = start_filled_server().await;
+    let outbox = Outbox::new(server.store.clone(), "siem".to_owned());
+    let delivered = outbox.load_entries(100).await.unwrap();
+    outbox.record_results(delivered, Vec::new()).await.unwrap();
+    server.store.run_checkpoint().await.unwrap();
+    let document = server.store.read(|connection| {
+        let query = "SELECT document FROM annotations WHERE alert_id = ''";
+        connection.query_row(query, [], |row| row.get::<_, Vec<u8>>(0))
+    });
+    let (document, copy) = (document.await.unwrap(), copy_store(directory.path()));
+    fs::remove_file(copy.path().join("alerts.sqlite-wal")).unwrap();
+    let path = copy.path().join("alerts.sqlite");
+    let content = fs::read(&path).unwrap();
+    let offset = content
+        .windows(document.len())
+        .position(|bytes| bytes == document)
+        .unwrap();
+    flip_bit(&path, (offset + document.len() / 2) as u64 * 8);
+    let repaired = TestServer::start(copy.path(), AlertStoreOptions::for_console()).await;
+    let entries = Outbox::new(repaired.store, "siem".to_owned())
+        .load_entries(100)
+        .await;
+    assert_eq!(entries.unwrap().len() as u64, ALERT_COUNT);
+}
+
+#[tokio::test]
 async fn an_incident_id_from_before_a_refill_closes_no_other_incident() {
-    let list_closed_entities = async |user_names: [&str; 2], incident_id| {
+    let mut former_id = None;
+    for user_names in [["a", "b"], ["b", "a"]] {
         let (_directory, server) = TestServer::start_console().await;
         for (number, user_name) in (0..).zip(user_names) {
             submit_alert(&server.store, number, build_alert(user_name, 1));
         }
-        server.put_state(incident_id, "closed", 1).await;
-        (server.list_field("incidents", "state=closed", "entity")).await
-    };
-    let expected = [serde_json::json!({"user.name": "a"})];
-    assert_eq!(list_closed_entities(["a", "b"], 1).await, expected);
-    let closed = list_closed_entities(["b", "a"], 1).await;
-    assert!(
-        closed.is_empty() || closed == expected,
-        "an old incident id closes the incident of another entity"
-    );
+        let id = *former_id.get_or_insert(server.get_incident_id(1).await);
+        // Release 0.2 gave the first incident the id 1.
+        for (id, expected_status) in [(1, 404), (id, 200)] {
+            let (path, body) = (
+                format!("/v1/incidents/{id}/state"),
+                serde_json::json!({"state": "closed"}),
+            );
+            assert_eq!(
+                server.send_request(&path, Some(body)).await.0,
+                expected_status
+            );
+        }
+        let closed = server
+            .list_field("incidents", "state=closed", "entity")
+            .await;
+        assert_eq!(closed, [serde_json::json!({"user.name": "a"})]);
+    }
 }

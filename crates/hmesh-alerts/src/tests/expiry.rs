@@ -22,10 +22,7 @@ async fn a_node_deletes_expired_incidents_and_never_reuses_their_sequences() {
         build_alert("ahead", read_clock().0 / TIMESPAN_MS + 1),
     );
     assert_eq!(server.list_field("alerts", "", "sequence").await, [2]);
-    assert_eq!(
-        server.list_field("incidents", "search=login", "id").await,
-        [2]
-    );
+    assert_eq!(server.list_first_sequences("search=login").await, [2]);
 }
 
 #[tokio::test]
@@ -150,8 +147,8 @@ async fn the_verdict_of_a_deleted_unverified_alert_is_final() {
     submit_quarantined(&server.store, 1);
     for (log_sequence, user_name) in [(0, "deleted"), (1, "once-quarantined")] {
         assert!(commit_alert(&server, log_sequence, build_unverified_alert(user_name)).await);
-        assert!((server.store.get_coverage()).contains(build_position(log_sequence)));
         assert!(!commit_alert(&server, log_sequence, build_unverified_alert(user_name)).await);
+        assert!((server.store.get_coverage()).contains(build_position(log_sequence)));
     }
     let listed = Alert {
         verified: false,
@@ -197,10 +194,33 @@ async fn a_deletion_makes_every_verdict_of_an_episode_final_unless_its_alert_was
 }
 
 #[tokio::test]
-#[should_panic(expected = "the deleted alert was inserted again")]
 async fn a_deleted_alert_is_not_inserted_again_after_a_quarantine_entry_was_evicted() {
     let (_directory, server) = start_node_with_evicted_entry().await;
     assert!(commit_alert(&server, 2, build_alert("deleted", 1)).await);
     let is_inserted = commit_alert(&server, 2, build_alert("deleted", 1)).await;
     assert!(!is_inserted, "the deleted alert was inserted again");
+}
+
+#[tokio::test]
+async fn a_new_verdict_of_a_deleted_episode_is_not_listed() {
+    let (_directory, server) = start_expiring_node().await;
+    assert!(commit_alert(&server, 0, build_alert("deleted", 1)).await);
+    assert!(!commit_alert(&server, 1, build_alert("deleted", 1)).await);
+}
+
+#[tokio::test]
+async fn tombstones_are_bounded_and_the_coverage_stands_in_for_evicted_ones() {
+    let directory = tempfile::tempdir().unwrap();
+    // Room for 10 tombstones.
+    let server = TestServer::start(directory.path(), AlertStoreOptions::for_node(-1, 16_000)).await;
+    for number in 0..30 {
+        assert!(commit_alert(&server, number, build_alert(&number.to_string(), 1)).await);
+    }
+    let count = (server.store).read(|connection| {
+        connection.query_row("SELECT count(*) FROM listings", [], |row| {
+            row.get::<_, i64>(0)
+        })
+    });
+    assert_eq!(count.await.unwrap(), 11);
+    assert!(!commit_alert(&server, 0, build_alert("0", 1)).await);
 }

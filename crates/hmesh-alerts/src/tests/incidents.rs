@@ -38,10 +38,11 @@ async fn a_late_episode_merges_two_incidents_and_both_ids_stay_valid() {
     let (_directory, server) = TestServer::start_console().await;
     submit_alert(&server.store, 0, build_alert("a", 1));
     submit_alert(&server.store, 1, build_alert("a", 3));
-    assert_eq!(server.list_field("incidents", "", "id").await, [2, 1]);
+    assert_eq!(server.list_first_sequences("").await, [2, 1]);
+    let first_id = server.get_incident_id(1).await;
     submit_alert(&server.store, 2, build_alert("a", 2));
-    let merged = server.get_json("/v1/incidents/2").await;
-    assert_eq!(merged["incident"]["id"], 1);
+    let merged = server.get_incident(2).await;
+    assert_eq!(merged["incident"]["id"], first_id);
     assert_eq!(merged["alerts"].as_array().unwrap().len(), 3);
 }
 
@@ -81,7 +82,7 @@ async fn search_and_filters_combine() {
         ("site=vessel-01&state=closed", &[2]),
     ] {
         assert_eq!(
-            server.list_field("incidents", query, "id").await,
+            server.list_first_sequences(query).await,
             expected_ids,
             "{query}"
         );
@@ -203,14 +204,13 @@ async fn log_text_cannot_match_a_filter() {
     let user_name = crate::store::search::encode_facet("state", "closed");
     submit_alert(&server.store, 0, build_alert(&user_name, 1));
     for (query, expected_count) in [("state=open", 1), ("state=closed", 0)] {
-        let ids = server.list_field("incidents", query, "id").await;
+        let ids = server.list_first_sequences(query).await;
         assert_eq!(ids.len(), expected_count, "{query}");
     }
 }
 
 #[tokio::test]
-#[should_panic(expected = "a refilled console does not know the stable_id")]
-async fn a_stable_id_works_after_a_refill_without_its_expired_alert() {
+async fn a_stable_id_of_an_expired_alert_is_not_found_after_a_refill() {
     let path = format!("/v1/incidents/{}", build_alert("a", 1).id);
     let get_status = async |windows: &[i64]| {
         let (_directory, server) = TestServer::start_console().await;
@@ -220,9 +220,5 @@ async fn a_stable_id_works_after_a_refill_without_its_expired_alert() {
         server.send_request(&path, None).await.0
     };
     assert_eq!(get_status(&[1, 2]).await, 200);
-    assert_eq!(
-        get_status(&[2]).await,
-        200,
-        "a refilled console does not know the stable_id"
-    );
+    assert_eq!(get_status(&[2]).await, 404);
 }

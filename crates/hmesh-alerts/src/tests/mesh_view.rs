@@ -11,13 +11,13 @@ use hmesh_proto::{
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 
-use super::triage::{annotate, list_forwarded};
+use super::triage::annotate;
 use super::{DAY_MS, TestServer};
 use crate::annotation_sync::SyncProgress;
 use crate::mesh_view::{build_keys, build_query_keys};
 use crate::store::{annotations, read_clock};
 use crate::testing::{MockMesh, TIMESPAN_MS, build_alert, build_position, submit_alert};
-use crate::{AlertStoreOptions, MeshFuture, MeshView};
+use crate::{AlertStoreOptions, MeshFuture, MeshView, Outbox};
 
 const RULES: &str = "
 title: Query
@@ -202,9 +202,17 @@ async fn start_annotated_console(
     (progress.copy_annotations(&server.store, mesh, true).await).unwrap();
     let alert = build_alert("a", read_clock().0 / TIMESPAN_MS + 2);
     submit_alert(&server.store, 1, alert);
-    assert_eq!(list_forwarded(&server).await, [1]);
+    assert_eq!(list_queued(&server).await, [1]);
     assert_eq!(list_states(&server).await, ["closed"; 2]);
     (directory, server)
+}
+
+/// Delivers nothing, because a delivery is an annotation too.
+async fn list_queued(server: &TestServer) -> Vec<i64> {
+    let entries = Outbox::new(server.store.clone(), "siem".into())
+        .load_entries(8)
+        .await;
+    Vec::from_iter(entries.unwrap().iter().map(|entry| entry.stored.sequence))
 }
 
 async fn list_states(server: &TestServer) -> Vec<Value> {
@@ -225,10 +233,15 @@ async fn voided_annotations_are_undone_unless_a_valid_entry_repeats_them() {
         }
         (progress.copy_annotations(&server.store, &mesh, true).await).unwrap();
         assert_eq!(list_states(&server).await, ["open"; 2]);
-        assert_eq!(list_forwarded(&server).await, [2]);
+        assert_eq!(list_queued(&server).await, [1, 2]);
         assert_eq!(mesh.entries.lock().len(), 4);
-        let history = (server.store).read(|connection| annotations::list_history(connection, 1));
-        assert_eq!(history.await.unwrap().len(), 1);
+        assert_eq!(
+            server.get_incident(1).await["history"]
+                .as_array()
+                .unwrap()
+                .len(),
+            1
+        );
 
         // The revocation is undone.
         (mesh.entries.lock().iter_mut()).for_each(|entry| entry.1 = false);
@@ -290,11 +303,10 @@ async fn a_restored_console_keeps_an_annotation_that_had_a_valid_signer_too() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a backup without signers restores voided annotations")]
-async fn a_backup_of_release_0_2_2_restores_no_voided_annotation() {
+async fn an_annotation_without_a_recorded_signer_is_kept_and_shown() {
     let (_directory, server) =
         start_annotated_console(&StubMesh::default(), &mut SyncProgress::default()).await;
-    let sql = "DROP TABLE annotation_signers";
+    let sql = "DELETE FROM annotation_signers";
     let deletion = (server.store).write(|transaction| transaction.execute_batch(sql));
     deletion.await.unwrap();
     let empty_mesh = StubMesh {
@@ -306,10 +318,17 @@ async fn a_backup_of_release_0_2_2_restores_no_voided_annotation() {
         .copy_annotations(&server.store, &empty_mesh, true)
         .await)
         .unwrap();
+    assert_eq!(list_states(&server).await, ["closed"; 2]);
     assert_eq!(
-        list_states(&server).await,
-        ["open"; 2],
-        "a backup without signers restores voided annotations"
+        server.get_json("/v1/mutes").await["mutes"][0]["user"],
+        "kim"
+    );
+    assert_eq!(
+        server.get_incident(1).await["history"]
+            .as_array()
+            .unwrap()
+            .len(),
+        3
     );
 }
 

@@ -1,10 +1,14 @@
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use serde_json::{Value, json};
 
 use super::TestServer;
 use super::damage::copy_store;
-use crate::{AlertStoreOptions, Outbox};
+use crate::store::columns::{Document, get_document};
+use crate::store::database::open_connection;
+use crate::testing::{build_alert, copy_annotations, submit_alert};
+use crate::{AlertStoreOptions, Outbox, StoredAlert};
 
 const FIXTURE_DIRECTORY: &str = concat!(
     env!("CARGO_MANIFEST_DIR"),
@@ -69,4 +73,71 @@ async fn a_damaged_database_of_version_1_keeps_its_other_alerts_and_states() {
         [Value::from("closed")]
     );
     assert!(server.store.get_coverage().is_empty());
+}
+
+#[tokio::test]
+async fn schema_version_2_keeps_ids_and_output_progress_and_lists_each_event_once() {
+    let directory = copy_store(Path::new(&FIXTURE_DIRECTORY.replace("/v1/", "/v2/")));
+    let old = open_connection(&directory.path().join("alerts.sqlite"), 64).unwrap();
+    let sql = "SELECT document FROM alerts WHERE sequence = 1";
+    let mut stored: StoredAlert = old.query_row(sql, [], get_document).unwrap();
+    let expected_evidence = json!(stored.alert.evidence);
+    stored.alert.evidence = (stored.alert.evidence.iter())
+        .flat_map(|item| vec![item.clone(); 3])
+        .collect();
+    stored.alert.evidence_count *= 3;
+    old.execute(
+        "UPDATE alerts SET document = ? WHERE sequence = 1",
+        [Document(&stored)],
+    )
+    .unwrap();
+    old.execute_batch(
+        "INSERT INTO outputs SELECT 'siem', last_sequence FROM metadata;
+         INSERT INTO outbox VALUES ('siem', 3, 1)",
+    )
+    .unwrap();
+    let sql = "SELECT last_sequence, (SELECT max(id) FROM incidents) FROM metadata";
+    let (last_sequence, last_id): (i64, i64) =
+        old.query_row(sql, [], |row| row.try_into()).unwrap();
+    assert!(last_sequence > 1);
+    drop(old);
+
+    let server = TestServer::start(directory.path(), AlertStoreOptions::for_console()).await;
+    let page = server.get_json("/v1/alerts?limit=1").await;
+    assert_eq!(page["alerts"][0]["evidence"], expected_evidence);
+    assert_eq!(
+        page["alerts"][0]["evidence_count"],
+        expected_evidence.as_array().unwrap().len()
+    );
+    let query = format!("cursor={}", page["cursor"].as_str().unwrap());
+    let sequences = server.list_field("alerts", &query, "sequence").await;
+    assert_eq!(sequences, Vec::from_iter(2..=last_sequence));
+    let detail = server.get_json(&format!("/v1/incidents/{last_id}")).await;
+    assert_eq!(detail["incident"]["id"], last_id);
+    submit_alert(&server.store, 0, build_alert("new", 1));
+    assert!(server.get_incident_id(last_sequence + 1).await > 1 << 32);
+
+    // A console with a new disk learns what release 0.2 had delivered.
+    let (_directory, refilled) = TestServer::start_console().await;
+    let expected = [stored.alert.id, build_alert("new", 1).id];
+    for (number, alert) in (0..).zip(
+        server.get_json("/v1/alerts").await["alerts"]
+            .as_array()
+            .unwrap(),
+    ) {
+        submit_alert(
+            &refilled.store,
+            number,
+            serde_json::from_value(alert.clone()).unwrap(),
+        );
+    }
+    for console in [&server, &refilled] {
+        let entries = Outbox::new(console.store.clone(), "siem".into())
+            .load_entries(64)
+            .await
+            .unwrap();
+        let ids = BTreeSet::from_iter(entries.into_iter().map(|entry| entry.stored.alert.id));
+        assert_eq!(ids, expected.clone().into());
+        copy_annotations(&console.store, &refilled.store).await;
+    }
 }

@@ -1,11 +1,13 @@
 //! Tests of the store through its HTTP API.
 
 mod alerts;
+mod cursors;
 mod damage;
 mod expiry;
 mod incidents;
 mod mesh_view;
 mod migration;
+mod outputs;
 mod read_errors;
 mod triage;
 mod unchecked_pages;
@@ -15,6 +17,7 @@ use std::sync::Arc;
 
 use serde_json::{Value, json};
 
+use crate::store::incidents::find_incident_by_sequence;
 use crate::testing::MockMesh;
 use crate::{AlertStore, AlertStoreOptions, MeshView, UserName, build_router};
 
@@ -81,7 +84,34 @@ impl TestServer {
         body
     }
 
-    async fn put_state(&self, id: i64, state: &str, last_sequence: i64) -> u16 {
+    /// Returns the numeric id of the incident of the alert with `sequence`.
+    async fn get_incident_id(&self, sequence: i64) -> i64 {
+        let incident =
+            (self.store).read(move |connection| find_incident_by_sequence(connection, sequence));
+        incident.await.unwrap().map_or(0, |incident| incident.id)
+    }
+
+    async fn get_incident(&self, sequence: i64) -> Value {
+        let id = self.get_incident_id(sequence).await;
+        self.get_json(&format!("/v1/incidents/{id}")).await
+    }
+
+    /// Returns the sequence of the first alert of each incident that `/v1/incidents?{query}` lists.
+    async fn list_first_sequences(&self, query: &str) -> Vec<Value> {
+        let mut sequences = Vec::new();
+        for id in self.list_field("incidents", query, "id").await {
+            let detail = self
+                .get_json(&format!("/v1/incidents/{id}?limit=1000"))
+                .await;
+            sequences
+                .push(detail["alerts"].as_array().unwrap().last().unwrap()["sequence"].clone());
+        }
+        sequences
+    }
+
+    /// Sets the state of the incident of the alert with `sequence`.
+    async fn put_state(&self, sequence: i64, state: &str, last_sequence: i64) -> u16 {
+        let id = self.get_incident_id(sequence).await;
         let body = json!({"state": state, "last_sequence": last_sequence});
         let path = format!("/v1/incidents/{id}/state");
         self.send_request(&path, Some(body)).await.0

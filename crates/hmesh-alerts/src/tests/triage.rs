@@ -11,8 +11,17 @@ use crate::store::triage::build_state_actions;
 use crate::store::{annotations, incidents, read_clock};
 use crate::testing::{TIMESPAN_MS, build_alert, submit_alert};
 
-/// Sends `body` to `/v1/incidents/{path}`, and returns the reply.
+/// Sends `body` to `/v1/incidents/{path}`, and returns the reply. A number in `path` is an alert's sequence.
 pub async fn annotate(server: &TestServer, path: &str, body: Value) -> Value {
+    let path = match path
+        .split_once('/')
+        .map(|(id, action)| (id.parse(), action))
+    {
+        Some((Ok(sequence), action)) => {
+            format!("{}/{action}", server.get_incident_id(sequence).await)
+        }
+        _ => path.to_owned(),
+    };
     let (status, reply) = server
         .send_request(&format!("/v1/incidents/{path}"), Some(body))
         .await;
@@ -59,7 +68,7 @@ async fn the_history_names_each_action_once_with_its_user() {
         );
     }
     submit_alert(&server.store, 0, build_alert("a", 0));
-    let mut detail = server.get_json("/v1/incidents/1").await;
+    let mut detail = server.get_incident(1).await;
     assert_eq!(
         detail["incident"]["reopen_reason"],
         "new alert of rule login_count"
@@ -76,9 +85,7 @@ async fn the_history_names_each_action_once_with_its_user() {
     ]);
     assert_eq!(detail["history"], expected);
     assert_eq!(
-        server
-            .list_field("incidents", "assignee=lee&state=open", "id")
-            .await,
+        server.list_first_sequences("assignee=lee&state=open").await,
         [1]
     );
 }
@@ -90,7 +97,8 @@ async fn a_bulk_close_skips_incidents_with_unseen_alerts() {
         submit_alert(&server.store, log_sequence, build_alert(user_name, window));
     }
     let stable_id = build_alert("a", 1).id;
-    let incidents = json!([{"id": stable_id}, {"id": 2, "last_sequence": 2}, {"id": 9}]);
+    let id = server.get_incident_id(2).await;
+    let incidents = json!([{"id": stable_id}, {"id": id, "last_sequence": 2}, {"id": 9}]);
     let reply = annotate(
         &server,
         "close",
@@ -100,7 +108,7 @@ async fn a_bulk_close_skips_incidents_with_unseen_alerts() {
     assert_eq!(reply["closed"], json!([stable_id]));
     assert_eq!(
         [&reply["refused"][0]["id"], &reply["refused"][1]["id"]],
-        [2, 9]
+        [id, 9]
     );
     assert_eq!(
         server.list_field("incidents", "", "state").await,
@@ -144,7 +152,7 @@ async fn a_retroactive_alert_does_not_close_an_incident_that_its_site_had_reopen
                 ..SiteEvidence::default()
             };
             let update = server.store.write(move |transaction| {
-                let incident = incidents::find_incident(transaction, 1)?.unwrap();
+                let incident = incidents::find_incident_by_sequence(transaction, 1)?.unwrap();
                 incidents::update_incident(transaction, &incident, |incident| {
                     incident.add_evidence("port-02", evidence)
                 })
@@ -193,10 +201,7 @@ async fn a_mute_covers_one_entity_and_rule_until_its_date() {
         submit_alert(&server.store, log_sequence, alert);
     }
     assert_eq!(server.list_field("alerts", "", "sequence").await.len(), 5);
-    assert_eq!(
-        server.list_field("incidents", "state=closed", "id").await,
-        [2]
-    );
+    assert_eq!(server.list_first_sequences("state=closed").await, [2]);
     assert_eq!(list_forwarded(&server).await, [1, 3, 4, 5]);
     assert_eq!(
         server.list_field("mutes", "", "until").await,
@@ -229,17 +234,17 @@ async fn bad_annotations_are_refused_with_their_cause() {
         ),
     ] {
         let (status, reply) = server
-            .send_request(&format!("/v1/incidents/1/{path}"), Some(body))
+            .send_request(
+                &format!("/v1/incidents/{}/{path}", server.get_incident_id(1).await),
+                Some(body),
+            )
             .await;
         assert!(
             status == 400 && reply["error"].as_str().unwrap().contains(expected),
             "{reply}"
         );
     }
-    assert_eq!(
-        server.get_json("/v1/incidents/1").await["history"],
-        json!([])
-    );
+    assert_eq!(server.get_incident(1).await["history"], json!([]));
 }
 
 #[tokio::test]
@@ -446,7 +451,7 @@ async fn a_renamed_detection_rule_reopens_nothing() {
             ..SiteEvidence::default()
         };
         let update = server.store.write(move |transaction| {
-            let incident = incidents::find_incident(transaction, 1)?.unwrap();
+            let incident = incidents::find_incident_by_sequence(transaction, 1)?.unwrap();
             incidents::update_incident(transaction, &incident, |incident| {
                 incident.add_evidence("port-01", evidence);
                 (incident.original_detection_rules).insert(rule.into(), original_rule.into());
@@ -462,16 +467,17 @@ async fn a_renamed_detection_rule_reopens_nothing() {
 }
 
 #[tokio::test]
-async fn new_alerts_wait_for_the_first_exchange_of_annotations() {
+async fn outputs_wait_for_the_first_exchange_of_annotations() {
     let (_directory, server) = TestServer::start_console().await;
     submit_alert(&server.store, 0, build_alert("a", 1));
-    server.store.flush().await.unwrap();
     let mesh = std::sync::Arc::new(crate::testing::MockMesh);
     let _exchange = crate::run_annotation_sync(server.store.clone(), mesh);
     submit_alert(&server.store, 1, build_alert("b", 1));
     let outbox = Outbox::new(server.store.clone(), "siem".to_owned());
-    assert_eq!(outbox.load_entries(8).await.unwrap().len(), 1);
-    server.store.release_outputs();
+    assert!(outbox.load_entries(8).await.unwrap().is_empty());
+    assert!(server.store.has_held_alerts());
+    let store_id = server.get_json("/v1/alerts").await["store_id"].take();
+    server.store.release_outputs(store_id.as_str().unwrap());
     assert_eq!(outbox.load_entries(8).await.unwrap().len(), 2);
 }
 
@@ -539,7 +545,7 @@ async fn a_second_close_applies_without_the_alerts_that_have_expired() {
             ..SiteEvidence::default()
         };
         let update = server.store.write(move |transaction| {
-            let incident = incidents::find_incident(transaction, 1)?.unwrap();
+            let incident = incidents::find_incident_by_sequence(transaction, 1)?.unwrap();
             incidents::update_incident(transaction, &incident, |incident| {
                 incident.add_evidence("port-09", evidence);
             })
@@ -665,7 +671,7 @@ async fn a_close_ends_an_earlier_acknowledgement_that_its_console_had_not_receiv
                 // The last close follows the acknowledgement, and the others precede it.
                 let time = Timestamp(acknowledgement.time.0 + 20 * window as i64 - 70);
                 let close = second.store.write(move |transaction| {
-                    let incident = incidents::find_incident(transaction, 1)?.unwrap();
+                    let incident = incidents::find_incident_by_sequence(transaction, 1)?.unwrap();
                     let state = IncidentState::Closed;
                     let actions = build_state_actions(transaction, &incident, state, None, time)?;
                     annotations::annotate_incident(transaction, &incident, "lee", time, actions)

@@ -124,8 +124,7 @@ async fn a_changed_value_without_a_checksum_in_a_backup_is_detected() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a changed flag in a backup keeps an alert from the outputs")]
-async fn a_changed_flag_in_a_backup_is_detected() {
+async fn a_changed_flag_in_a_backup_keeps_no_alert_from_the_outputs() {
     let (directory, _) = restore_backup().await;
     // A backup of release 0.2.2 lacks this index.
     let sql = "DROP INDEX alerts_copy; UPDATE alerts SET is_forwarded = 0 WHERE sequence = 2";

@@ -2,8 +2,9 @@
 
 /**
  * @typedef {{start: string, end: string}} TimeWindow
+ * @typedef {{rule: string, weight: number, value?: string}} Match
  * @typedef {{node: string, site: string, rule: string, time: string, weight: number,
- *   value?: string, host?: string, fields?: Record<string, string>,
+ *   matches?: Match[], copied_by?: string[], value?: string, host?: string, fields?: Record<string, string>,
  *   verified: boolean, late_by_seconds?: number}} Evidence
  * @typedef {{sequence: number, id: string, rule: string, title: string, level: string,
  *   tags: string[], correlation_type: string, half_life_ms: number | null, window: TimeWindow,
@@ -11,7 +12,7 @@
  *   detected_in: string, score: number, threshold: number, sources: string[],
  *   evidence: Evidence[], evidence_count: number, verified: boolean, unverified_reason?: string,
  *   withdrawn?: boolean, description: string, retroactive: boolean, revoked: boolean,
- *   entity: Record<string, string>, caps?: Record<string, number>}} Alert
+ *   entity: Record<string, string>, caps?: Record<string, number>, single_source?: boolean}} Alert
  * @typedef {"open" | "acknowledged" | "closed"} IncidentState
  * @typedef {{id: number, last_sequence: number, state: IncidentState, level: string, title: string,
  *   entity: Record<string, string>, alert_count: number, first_event_time: string,
@@ -22,7 +23,7 @@
  *   evidence_window: TimeWindow, activity: Record<string, {event_count: number}>}} Incident
  * @typedef {{alert_id: string, time: string, user: string, action: string, state?: IncidentState,
  *   reason?: string, assignee?: string, text?: string, entity?: Record<string, string>,
- *   rule?: string, until?: string}} Annotation
+ *   rule?: string, until?: string, node?: string}} Annotation
  * @typedef {{current_user: string, users: {name: string, role: string}[]}} Users
  * @typedef {{rule: string, level: string, entity: Record<string, string>, score: number,
  *   peak_score: number, threshold: number, source_count: number}} Score
@@ -37,7 +38,8 @@
  * @typedef {{entities: Score[], missing_sites: MissingSite[]}} Watchlist
  * @typedef {{revision: number, incidents: Incident[], quarantined_count: number,
  *   counts: Partial<Record<string, Record<string, number>>>}} IncidentList
- * @typedef {{incident: Incident, alerts: Alert[], history: Annotation[]}} IncidentDetail
+ * @typedef {{incident: Incident, alerts: Alert[], history: Annotation[],
+ *   has_older_alerts: boolean}} IncidentDetail
  * @typedef {{status: "found" | "altered" | "not_kept" | "unreachable", line?: string,
  *   truncated?: boolean, verified?: boolean}} LogLine
  * @typedef {{site: string, uplink: string, connected: boolean, last_heard_at: string | null,

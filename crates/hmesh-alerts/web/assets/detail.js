@@ -176,7 +176,7 @@ export class DetailPane {
   }
 
   /** @param {IncidentDetail} detail */
-  #renderEpisodes({ incident, alerts }) {
+  #renderEpisodes({ alerts, has_older_alerts: hasOlderAlerts }) {
     const buttons = alerts.map((alert) =>
       createButton(
         {
@@ -202,7 +202,7 @@ export class DetailPane {
       { class: "row episodes", role: "group", "aria-label": "Alerts" },
       this.#pageQuery !== "" && createPageButton("newest-alerts", "Newest alerts", ""),
       ...buttons,
-      oldestSequence > incident.id &&
+      hasOlderAlerts &&
         createPageButton("older-alerts", "Older alerts", `?before=${oldestSequence}`),
     );
   }

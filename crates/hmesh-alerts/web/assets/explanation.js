@@ -18,7 +18,7 @@ import {
   formatTime,
   formatValue,
 } from "./format.js";
-import { computeDecayedWeight, drawPlot, getCaps, getSeriesClass } from "./plot.js";
+import { computeDecayedWeight, drawPlot, getCaps, getSeriesClass, listMatches } from "./plot.js";
 
 /** Far above the mesh's detection latency plus a log shipper's usual batching. */
 const LATE_THRESHOLD_MS = 60_000;
@@ -49,7 +49,7 @@ export function renderScore(alert, plotWidth) {
   const delayMs = Date.parse(alert.received_at) - Date.parse(alert.event_time);
   const timespan = formatDuration(Date.parse(alert.window.end) - Date.parse(alert.window.start));
   const summary =
-    `${formatCount(alert.evidence_count, "contribution")} within ${timespan} brought the ` +
+    `${formatCount(alert.evidence_count, "event")} within ${timespan} brought the ` +
     `${SCORE_NAMES[alert.correlation_type] ?? "score"} to ${formatNumber(alert.score)}.` +
     (alert.half_life_ms ? ` Each weight halves every ${formatDuration(alert.half_life_ms)}.` : "");
   const { image, hasCurve } = drawPlot(alert, plotWidth);
@@ -60,11 +60,18 @@ export function renderScore(alert, plotWidth) {
         createBadge("warning", `Arrived ${formatDuration(delayMs)} late`),
       alert.retroactive && createBadge("neutral", "Predates its rule"),
       alert.revoked && createBadge("danger", "Key revoked since"),
+      !!alert.single_source && createBadge("warning", "Single source"),
       createProofBadge(alert),
     ],
     !!alert.description && createElement("p", {}, alert.description),
     createElement("p", { class: "muted" }, summary),
     createElement("p", { class: "error" }, alert.unverified_reason ?? ""),
+    !!alert.single_source &&
+      createElement(
+        "p",
+        {},
+        "One node turned out to have all of these events, so the others may have received only copies.",
+      ),
     image,
     !hasCurve &&
       createElement(
@@ -73,6 +80,11 @@ export function renderScore(alert, plotWidth) {
         "This score is not the sum of the listed contributions, so only their times are plotted.",
       ),
   );
+}
+
+/** @param {import("./api.js").Evidence} item */
+function listRules(item) {
+  return [...new Set(listMatches(item).map(({ rule }) => rule))];
 }
 
 /** @param {number | undefined} lateBySeconds */
@@ -117,25 +129,31 @@ export function renderEvidence(alert, logLines, fetchButton) {
   const columns = {
     "Time (UTC)": (item) => formatTime(item.time),
     Node: (item) =>
-      createElement("span", { class: `source ${getSeriesClass(alert, item.node)}` }, item.node),
+      createElement(
+        "span",
+        { class: `source ${getSeriesClass(alert, item.node)}` },
+        [item.node, ...(item.copied_by ?? [])].join(", "),
+      ),
     Host: (item) => (item.host ? createEntityLink({ "host.name": item.host }) : "–"),
-    "Matched rule": (item) => item.rule,
+    "Matched rule": (item) => listRules(item).join(", "),
   };
   if (alert.half_life_ms) {
     const eventMs = Date.parse(alert.event_time);
     columns.Weight = (item) => formatNumber(item.weight);
     columns["After decay"] = (item) => formatNumber(computeDecayedWeight(alert, item, eventMs));
     const caps = getCaps(alert);
-    if (alert.evidence.some((item) => caps.has(item.rule))) {
-      columns["Rule's cap"] = (item) => {
-        const cap = caps.get(item.rule);
-        return cap === undefined ? "–" : formatNumber(cap);
-      };
+    if (alert.evidence.flatMap(listRules).some((rule) => caps.has(rule))) {
+      columns["Rule's cap"] = (item) =>
+        listRules(item)
+          .map((rule) => caps.get(rule))
+          .map((cap) => (cap === undefined ? "–" : formatNumber(cap)))
+          .join(", ");
     }
   } else if (alert.correlation_type === "value_sum") {
     columns.Value = (item) => formatNumber(item.weight);
   } else if (alert.evidence.some((item) => item.value && !item.fields)) {
-    columns.Value = (item) => formatValue(item.value ?? "");
+    columns.Value = (item) =>
+      formatValue([...new Set(listMatches(item).map(({ value }) => value))].join(", "));
   }
   if (alert.evidence.some((item) => createFieldLinks(item.fields, alert.entity).hasChildNodes())) {
     columns.Fields = (item) => createFieldLinks(item.fields, alert.entity);

@@ -241,7 +241,7 @@ export class ListPane {
       createLine(
         createDetail(incident.sites.join(", ")),
         ...incident.flags.map((flag) =>
-          createBadge(flag === "revoked" ? "danger" : "neutral", flag),
+          createBadge(flag === "revoked" ? "danger" : "neutral", flag.replace("_", " ")),
         ),
         createDetail(`${formatShortTime(incident.last_event_time)} UTC`),
       ),

@@ -42,6 +42,11 @@ function computeDecay(alert, elapsedMs) {
   return alert.half_life_ms ? 2 ** (-elapsedMs / alert.half_life_ms) : 1;
 }
 
+/** @param {Evidence} item Returns the contributions of one event. */
+export function listMatches(item) {
+  return item.matches ?? [item];
+}
+
 /** @param {Alert} alert Returns the cap of each listed rule that has one. */
 export function getCaps(alert) {
   return new Map(Object.entries(alert.caps ?? {}));
@@ -69,16 +74,20 @@ function computeSteps(alert) {
   /** @type {Step} */
   let previous = { timeMs: -Infinity, sums: new Map() };
   return alert.evidence.map((item) => {
-    // With more items than listed rules, it is unknown which item completed each rule.
-    let increment = alert.correlation_type.startsWith("temporal") ? 1 : item.weight;
-    if (alert.correlation_type === "value_count") {
-      increment = countedValues.has(item.value ?? item) ? 0 : 1;
-      countedValues.add(item.value ?? item);
-    }
     const timeMs = Date.parse(item.time);
     const decay = computeDecay(alert, timeMs - previous.timeMs);
     const sums = new Map([...previous.sums].map(([rule, sum]) => [rule, sum * decay]));
-    sums.set(item.rule, (sums.get(item.rule) ?? 0) + increment);
+    // An event adds to a count or a sum once, however many listed rules it matched.
+    const isSingle = ["event_count", "value_sum"].includes(alert.correlation_type);
+    for (const match of isSingle ? [item] : listMatches(item)) {
+      // With more items than listed rules, it is unknown which item completed each rule.
+      let increment = alert.correlation_type.startsWith("temporal") ? 1 : match.weight;
+      if (alert.correlation_type === "value_count") {
+        increment = countedValues.has(match.value ?? match) ? 0 : 1;
+        countedValues.add(match.value ?? match);
+      }
+      sums.set(match.rule, (sums.get(match.rule) ?? 0) + increment);
+    }
     previous = { timeMs, sums };
     return { timeMs, sums, score: computeScore(alert, previous, timeMs), item };
   });

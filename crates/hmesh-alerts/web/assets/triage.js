@@ -27,11 +27,12 @@ export function createStateBadge({ state, muted, reopen_reason: reopenReason }) 
 }
 
 /** @param {Annotation} annotation */
-function describeAction({ action, state, reason, assignee, text, rule, until }) {
+function describeAction({ action, state, reason, assignee, text, rule, until, node }) {
   return (
     {
       set_state: `Set the state to ${state}${reason ? `: ${reason}` : ""}`,
       assign: `Assigned it to ${assignee ?? "nobody"}`,
+      mark_single_source: `Found that ${node} had all the events of an alert`,
       add_note: `Note: ${text}`,
       mute: until ? `Muted ${rule} until ${formatTime(until)}` : `Unmuted ${rule}`,
     }[action] ?? "An action that needs a later release"

@@ -52,7 +52,7 @@ test("a sampled proof is verified at the console, and withdrawn on a node when i
   }
   await openIncident(CRAWLER);
   await waitForText("Proof verified");
-  await waitForText("600 contributions");
+  await waitForText("600 events within");
   await checkLayouts("completed-sample");
 
   const { peer, decider } = await findPeerAndDecider();

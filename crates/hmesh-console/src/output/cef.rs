@@ -4,7 +4,7 @@ use std::net::IpAddr;
 
 use hmesh_alerts::{StoredAlert, get_level_rank};
 
-use super::{format_message_key, format_title};
+use super::{describe_update, format_title};
 
 /// CEF severities, indexed by level rank.
 const SEVERITIES: [u8; 5] = [1, 3, 5, 8, 10];
@@ -21,7 +21,7 @@ const MAX_DOMAIN_BYTES: usize = 255;
 pub fn format_cef(stored: &StoredAlert) -> String {
     let alert = &stored.alert;
     let mut fields = vec![
-        ("externalId", format_message_key(stored)),
+        ("externalId", stored.format_message_key()),
         ("rt", alert.event_time.0.to_string()),
         ("start", alert.window.start.0.to_string()),
         ("end", alert.window.end.0.to_string()),
@@ -29,9 +29,8 @@ pub fn format_cef(stored: &StoredAlert) -> String {
         ("cnt", alert.evidence_count.to_string()),
         ("dvchost", alert.detected_by.clone()),
     ];
-    if stored.withdrawn {
-        fields.push(("act", "withdrawn".to_owned()));
-    }
+    fields.extend(describe_update(stored).map(|(action, _)| ("act", action.to_owned())));
+    fields.extend((stored.reopened.iter()).map(|reopening| ("reason", reopening.reason.clone())));
     for (field, value) in &alert.entity {
         let Some(key) = find_standard_key(field, value) else {
             continue;

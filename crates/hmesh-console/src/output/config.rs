@@ -1,6 +1,7 @@
 //! The `[[output]]` sections of the console's configuration.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::path::PathBuf;
 
 use anyhow::{bail, ensure};
@@ -57,6 +58,19 @@ pub(super) enum Protocol {
     SyslogTcp,
     SyslogTls,
     SyslogUdp,
+}
+
+impl OutputUrl {
+    /// Returns a text that is equal on the consoles that reach the same receiver with this URL.
+    pub(super) fn format_address(&self, console_name: &str) -> String {
+        // A syslog URL's IPv4 address is parsed as an opaque host.
+        let host = self.url.host_str().unwrap_or_default().to_ascii_lowercase();
+        let is_local = match host.trim_matches(['[', ']']).parse::<IpAddr>() {
+            Ok(address) => address.to_canonical().is_loopback() || address.is_unspecified(),
+            Err(_) => host.trim_end_matches('.').rsplit('.').next() == Some("localhost"),
+        };
+        format!("{} {}", self.url, if is_local { console_name } else { "" })
+    }
 }
 
 impl TryFrom<String> for OutputUrl {

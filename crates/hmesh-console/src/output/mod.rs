@@ -105,26 +105,24 @@ pub struct AlertOutput {
     store: AlertStore,
     outbox: Outbox,
     sender: Sender,
-    filter: LevelFilter,
     delivered_count: AtomicU64,
     failure_count: AtomicU64,
     pending_count: AtomicU64,
 }
 
-/// Returns the key by which a receiver recognizes a repeated message. An episode can have several
-/// unverified alerts and withdrawals before its verified alert, and none is a repeat of another.
-fn format_message_key(stored: &StoredAlert) -> String {
-    let (id, detected_at_ms) = (&stored.alert.id, stored.alert.detected_at.0);
-    match (stored.withdrawn, stored.alert.verified) {
-        (true, _) => format!("{id}-withdrawn-{detected_at_ms}"),
-        (false, false) => format!("{id}-unverified-{detected_at_ms}"),
-        (false, true) => id.clone(),
+/// Returns the kind of a message that follows an alert's first, as CEF's `act`, and its title's prefix.
+fn describe_update(stored: &StoredAlert) -> Option<(&'static str, &'static str)> {
+    match stored.reopened {
+        Some(_) => Some(("reopened", "Reopened: ")),
+        None if stored.withdrawn => Some(("withdrawn", "Withdrawn: ")),
+        None if stored.single_source => Some(("single_source", "Single source: ")),
+        None => None,
     }
 }
 
-/// Returns the alert's title, with a prefix if the message is a withdrawal.
+/// Returns the alert's title, with a prefix if the message is an update.
 fn format_title(stored: &StoredAlert) -> String {
-    let prefix = if stored.withdrawn { "Withdrawn: " } else { "" };
+    let (_, prefix) = describe_update(stored).unwrap_or_default();
     format!("{prefix}{}", stored.alert.title)
 }
 
@@ -151,12 +149,14 @@ impl AlertOutput {
             _ => SyslogSender::new(config, host_name).map(Sender::Syslog),
         };
         let describe_output = || format!("output {:?}", config.name);
+        let filter = LevelFilter::new(config).with_context(describe_output)?;
+        let address = config.url.format_address(host_name);
+        let is_selected = move |alert: &_| filter.is_sent(alert);
         Ok(Arc::new(Self {
             name: config.name.clone(),
             store: store.clone(),
-            outbox: Outbox::new(store.clone(), config.name.clone()),
+            outbox: Outbox::for_receiver(store.clone(), config.name.clone(), &address, is_selected),
             sender: sender.with_context(describe_output)?,
-            filter: LevelFilter::new(config).with_context(describe_output)?,
             delivered_count: 0.into(),
             failure_count: 0.into(),
             pending_count: 0.into(),
@@ -190,8 +190,6 @@ impl AlertOutput {
         let mut entries = self.outbox.load_entries(limit).await?;
         self.pending_count
             .store(self.outbox.count_entries().await? as u64, Relaxed);
-        let is_skipped = |entry: &mut OutboxEntry| !self.filter.is_sent(&entry.stored.alert);
-        let skipped = Vec::from_iter(entries.extract_if(.., is_skipped));
         let now = Instant::now();
         let get_due_time = |entry: &OutboxEntry| {
             let delay = get_verification_delay(&entry.stored).unwrap_or_default();
@@ -200,24 +198,23 @@ impl AlertOutput {
         let next_due_time = entries.iter().map(get_due_time).min();
         entries.retain(|entry| get_due_time(entry) <= now);
         let due_classes = entries.iter().map(classify_entry).collect();
-        let (mut completed, mut failed) = (skipped, Vec::new());
-        if let Some(class) = schedule.select_class(&due_classes, now) {
-            entries.retain(|entry| classify_entry(entry) == class);
-            let entries = self.outbox.record_attempts(entries).await?;
-            let results = self.send_entries(&entries).await;
-            schedule.record_duration(class, now, Instant::now());
-            schedule.record_results(class, entries.len(), &results);
-            for (mut entry, result) in entries.into_iter().zip(results) {
-                match result {
-                    Ok(()) => completed.push(entry),
-                    Err(kind) => {
-                        entry.is_refused |= kind == FailureKind::Refused;
-                        failed.push(entry);
-                    }
+        let Some(class) = schedule.select_class(&due_classes, now) else {
+            return Ok(next_due_time);
+        };
+        let (mut completed, mut failed) = (Vec::new(), Vec::new());
+        entries.retain(|entry| classify_entry(entry) == class);
+        let entries = self.outbox.record_attempts(entries).await?;
+        let results = self.send_entries(&entries).await;
+        schedule.record_duration(class, now, Instant::now());
+        schedule.record_results(class, entries.len(), &results);
+        for (mut entry, result) in entries.into_iter().zip(results) {
+            match result {
+                Ok(()) => completed.push(entry),
+                Err(kind) => {
+                    entry.is_refused |= kind == FailureKind::Refused;
+                    failed.push(entry);
                 }
             }
-        } else if completed.is_empty() {
-            return Ok(next_due_time);
         }
         self.outbox.record_results(completed, failed).await?;
         Ok(Some(Instant::now()))

@@ -9,9 +9,7 @@ use reqwest::header::{HeaderMap, HeaderName, RETRY_AFTER};
 use url::Url;
 
 use super::webhook_body::build_body;
-use super::{
-    DeliveryFailure, FailureKind, OutputConfig, SEND_TIMEOUT, WebhookFormat, format_message_key,
-};
+use super::{DeliveryFailure, FailureKind, OutputConfig, SEND_TIMEOUT, WebhookFormat};
 use crate::tls::build_http_client;
 
 /// Bounds the effect of a receiver's mistaken `Retry-After`.
@@ -47,7 +45,7 @@ impl WebhookSender {
     pub async fn send_alert(&self, stored: &StoredAlert) -> Result<(), DeliveryFailure> {
         let request = (self.client.post(self.url.clone()))
             .headers(self.headers.clone())
-            .header("Idempotency-Key", format_message_key(stored))
+            .header("Idempotency-Key", stored.format_message_key())
             .timeout(SEND_TIMEOUT);
         let request = match self.format {
             None => request.json(stored),

@@ -72,7 +72,11 @@ fn summarize_alert(stored: &StoredAlert) -> [String; 5] {
     );
     let (score, threshold, time) = (alert.score, alert.threshold, alert.event_time);
     let (sites, nodes) = (stored.list_sites().join(", "), alert.sources.join(", "));
-    let verification = if alert.verified {
+    let verification = if let Some(reopening) = &stored.reopened {
+        &format!("reopened by a {}", reopening.reason)
+    } else if stored.single_source {
+        "one node had all of its events"
+    } else if alert.verified {
         "verified"
     } else if stored.withdrawn {
         "withdrawn: its proof failed the check"

@@ -1,0 +1,79 @@
+//! An alert with what a store adds to it.
+
+use std::collections::BTreeSet;
+use std::ops::Not;
+
+use hmesh_proto::{Alert, Timestamp};
+use serde::{Deserialize, Serialize};
+
+/// An alert as the API serves it, and as outputs send it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StoredAlert {
+    /// The alert's number in this store, from 1.
+    pub sequence: i64,
+    /// The episode and its evidence.
+    #[serde(flatten)]
+    pub alert: Alert,
+    /// When this server first held the alert durably.
+    pub received_at: Timestamp,
+    /// Whether the alert's verdict failed its check after it was listed as unverified.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub withdrawn: bool,
+    /// Whether one node has turned out to have acknowledged all of the evidence.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub single_source: bool,
+    /// Set only in an output's message that the alert's incident is open again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reopened: Option<Reopening>,
+}
+
+/// Why an incident is open although a user has closed it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reopening {
+    /// The incident's `reopen_reason`.
+    pub reason: String,
+    /// The time of the close.
+    pub closed_at: Timestamp,
+}
+
+impl StoredAlert {
+    /// Returns a listed alert without marks.
+    pub fn new(sequence: i64, alert: Alert, received_at: Timestamp) -> Self {
+        Self {
+            sequence,
+            alert,
+            received_at,
+            withdrawn: false,
+            single_source: false,
+            reopened: None,
+        }
+    }
+
+    /// Returns the sites that supplied evidence, sorted.
+    pub fn list_sites(&self) -> Vec<String> {
+        let sites: BTreeSet<_> = self.alert.evidence.iter().map(|item| &item.site).collect();
+        sites.into_iter().cloned().collect()
+    }
+
+    /// Returns the key by which a receiver recognizes a repeated message. It starts with the alert's id,
+    /// and is the same on every console. An episode can have several unverified alerts and withdrawals
+    /// before its verified alert, and none is a repeat of another.
+    pub fn format_message_key(&self) -> String {
+        let (id, detected_at_ms) = (&self.alert.id, self.alert.detected_at.0);
+        match &self.reopened {
+            Some(reopening) => format!("{id}-reopened-{}", reopening.closed_at.0),
+            None if self.withdrawn => format!("{id}-withdrawn-{detected_at_ms}"),
+            None if self.single_source => self.format_single_source_key(),
+            None if self.alert.verified => id.clone(),
+            None => self.format_unverified_key(),
+        }
+    }
+
+    pub(super) fn format_unverified_key(&self) -> String {
+        format!("{}-unverified-{}", self.alert.id, self.alert.detected_at.0)
+    }
+
+    pub(super) fn format_single_source_key(&self) -> String {
+        format!("{}-single-source", self.alert.id)
+    }
+}
