@@ -1,6 +1,7 @@
 //! Copies of events, and the distinct events that they make.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 /// A node with more events than this of one key in a timespan may withhold further ones.
 const FLOOD_EVENT_COUNT: usize = 64;
@@ -17,6 +18,8 @@ pub enum Host {
     Name(u32),
     /// An IP address.
     Address(u32),
+    /// A host name that the input declares. Equal lines are one event for each declared host.
+    Declared(u32),
 }
 
 impl Host {
@@ -33,7 +36,7 @@ impl Host {
 /// One copy of an event that was sent to one node.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Delivery {
-    /// Copies of an event are equal in `event_id`, `time_ms` and `values`.
+    /// Copies of an event are equal in `event_id`, `time_ms` and `values`, and in a declared `host`.
     pub event_id: u64,
     /// The event's own timestamp.
     pub time_ms: i64,
@@ -71,6 +74,33 @@ pub(crate) struct EventCopy {
     pub is_flooded: bool,
     /// Whether it is not among the first 64 events of that flood.
     pub may_be_withheld: bool,
+}
+
+/// Gives the line of each declared host an identity of its own. An undeclared copy of such lines is a
+/// copy of the one that was acknowledged first, so it adds nothing at any time.
+pub(crate) fn separate_declared_hosts(deliveries: &mut [Delivery]) {
+    deliveries.sort_by_key(|copy| {
+        (
+            copy.get_identity(),
+            copy.acknowledged_ms.unwrap_or(i64::MAX),
+        )
+    });
+    let get_declared_host = |copy: &Delivery| match copy.host {
+        Host::Declared(host) => Some(host),
+        _ => None,
+    };
+    for copies in deliveries.chunk_by_mut(|left, right| left.get_identity() == right.get_identity())
+    {
+        let Some(first_host) = copies.iter().find_map(get_declared_host) else {
+            continue;
+        };
+        for copy in copies {
+            let host = get_declared_host(copy);
+            let identity = (copy.event_id, host.unwrap_or(first_host));
+            copy.event_id = BuildHasherDefault::<DefaultHasher>::new().hash_one(identity);
+            copy.host = host.map_or(copy.host, Host::Name);
+        }
+    }
 }
 
 /// Annotates the `deliveries` of one key, and sorts them by identity.

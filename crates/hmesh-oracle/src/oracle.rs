@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use crate::evidence::{EventCopy, annotate_floods, merge_copies, select_interval};
+use crate::evidence::{
+    EventCopy, annotate_floods, merge_copies, select_interval, separate_declared_hosts,
+};
 use crate::score::Evaluator;
 use crate::search::find_completion;
 use crate::sources::{find_single_source, has_two_hosts};
@@ -118,7 +120,8 @@ impl<E: Ord + Clone> History<E> {
 
     /// Ends the history.
     pub fn into_oracle(self) -> Oracle<E> {
-        let copies = self.deliveries.into_iter().map(|(key, deliveries)| {
+        let copies = self.deliveries.into_iter().map(|(key, mut deliveries)| {
+            separate_declared_hosts(&mut deliveries);
             let timespan_ms = self.rules[key.0].timespan_ms;
             (key, annotate_floods(deliveries, timespan_ms))
         });

@@ -485,3 +485,25 @@ fn an_inner_correlations_sources_count_for_as_long_as_its_match() {
         .map(|(times_ms, detection, node)| (times_ms, detection, node, Host::Missing));
     assert_eq!(judge_episode(&rule, &build_copies(&flooded)), REQUIRED);
 }
+
+#[test]
+fn equal_lines_count_once_for_each_declared_host_and_at_least_once() {
+    use Host::{Declared, Missing, Name};
+    for (hosts, expected_score) in [
+        ([Missing, Name(1), Name(2)], 1.0),
+        ([Declared(1), Missing, Name(2)], 1.0),
+        ([Declared(1), Declared(1), Name(1)], 1.0),
+        ([Missing, Declared(1), Declared(2)], 2.0),
+    ] {
+        let copies = [0, 1, 2].map(|node| Delivery {
+            host: hosts[node as usize],
+            ..build_copy(7, 0, node)
+        });
+        let oracle = build_oracle(Kind::EventCount, 2.0, &copies);
+        assert_eq!(oracle.get_score(0, &(), 0), expected_score, "{hosts:?}");
+        assert_eq!(
+            oracle.find_required_episodes().len() as f64,
+            expected_score - 1.0
+        );
+    }
+}

@@ -3,7 +3,7 @@
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use hmesh_correlate::{Extractor, Observation};
-use hmesh_event::{Parser, ParserOptions};
+use hmesh_event::{DeclaredHost, Parser, ParserOptions, SourceSettings};
 use hmesh_oracle::{Condition, Delivery, Episode, Host, Input, Kind, Rule};
 use hmesh_proto::{Alert, Timestamp};
 
@@ -206,7 +206,7 @@ pub struct Event {
     pub step: u32,
     /// The counted or summed value.
     pub value: u32,
-    /// The host that this copy names. It is part of the identity.
+    /// The host that this copy names. It is part of the identity, unless the input declares it.
     pub host: Host,
 }
 
@@ -219,7 +219,7 @@ impl Event {
             "event.action": STEPS[self.step as usize].0,
             "amount": self.value,
             "host.name": match self.host {
-                Host::Missing => None,
+                Host::Missing | Host::Declared(_) => None,
                 Host::Name(index) => Some(format!("server-{index}")),
                 Host::Address(index) => Some(format!("198.51.100.{index}")),
             },
@@ -227,6 +227,16 @@ impl Event {
         })
         .to_string();
         let mut parser = Parser::new(ParserOptions::default());
+        if let Host::Declared(index) = self.host {
+            let host = Some(DeclaredHost::Name(format!("server-{index}")));
+            parser.set_settings(
+                SourceSettings {
+                    host,
+                    ..SourceSettings::default()
+                }
+                .into(),
+            );
+        }
         let event = parser
             .parse_line(line.as_bytes(), EPOCH_MS)
             .ok()
@@ -259,8 +269,15 @@ impl Event {
             self.rule != RuleKind::Removed || !pack.has_change(PackChange::RemoveRule);
         let is_broadened = pack.has_change(PackChange::BroadenDetection);
         let matched_rules = STEPS[self.step as usize].1[usize::from(is_broadened)];
+        let line = match self.host {
+            Host::Declared(_) => Self {
+                host: Host::Missing,
+                ..*self
+            },
+            _ => *self,
+        };
         Delivery {
-            event_id: BuildHasherDefault::<DefaultHasher>::new().hash_one(self),
+            event_id: BuildHasherDefault::<DefaultHasher>::new().hash_one(line),
             time_ms: EPOCH_MS + self.time_ms,
             matched_rules: if is_recorded { matched_rules } else { 0 },
             values: [self.value, 0, 0],

@@ -101,6 +101,11 @@ fn sequences_of_packs_break_no_promise() {
 }
 
 #[test]
+fn equal_lines_of_declared_hosts_break_no_promise() {
+    assert_promises_with(Feature::DeclaredHosts, 8);
+}
+
+#[test]
 fn a_seed_replays_every_message() {
     for seed in 0..4 {
         assert_eq!(

@@ -10,7 +10,7 @@ use super::commands::{
     add_operator_revocation, add_pack_sequence, add_publication, add_reenrolment, add_retirement,
     add_revocation,
 };
-use super::streams::{add_attack_with_shared_id, add_copied_stream};
+use super::streams::{add_attack_with_shared_id, add_copied_stream, add_equal_lines};
 use super::traffic::{add_attack, add_attacks, add_distinct_entities, add_flood};
 use super::{DAY_MS, HOUR_MS, choose_one};
 use crate::workload::{STEP_COUNT, STEPS};
@@ -67,6 +67,8 @@ pub enum Feature {
     CopiedFloods,
     /// Events share their `event.id`, host and time, and differ in a counted value
     SharedIds,
+    /// Servers with declared hosts log equal lines, of which a log server gets undeclared copies
+    DeclaredHosts,
     /// Several packs follow each other, some of them rollbacks, and some at cut-off servers
     PackSequences,
     /// An operator that has published packs is revoked
@@ -148,6 +150,12 @@ pub fn add_features(scenario: &mut Scenario, features: &[Feature], end_ms: i64) 
             }
             Feature::SharedIds => {
                 (0..4).for_each(|_| add_attack_with_shared_id(scenario, rng, 0..end_ms))
+            }
+            Feature::DeclaredHosts => {
+                for _ in 0..6 {
+                    let rule = choose_one(rng, &rules);
+                    add_equal_lines(scenario, rng, rule, 0..end_ms);
+                }
             }
             Feature::Overlaps => add_overlaps(scenario, rng),
             Feature::Hosts => assign_hosts(scenario, rng),

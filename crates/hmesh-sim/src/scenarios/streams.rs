@@ -109,3 +109,39 @@ pub fn add_attack_with_shared_id(
         scenario.actions.push((sent_ms, request));
     }
 }
+
+/// Adds requests that one to three servers log alike. Each server's collector declares its host. A log
+/// server's collector, which may be one of those, gets some of the lines without a host.
+pub fn add_equal_lines(
+    scenario: &mut Scenario,
+    rng: &mut impl Rng,
+    rule: RuleKind,
+    send_times: Range<i64>,
+) {
+    let (entity, nodes) = (scenario.actions.len() as u32, scenario.topology.get_nodes());
+    let [first, second] = draw_collectors(scenario, rng, nodes.clone());
+    let servers = [first, second, rng.random_range(nodes.clone())];
+    let servers = &servers[..rng.random_range(1..=servers.len())];
+    let log_server = choose_one(rng, &[first, second, nodes.end - 1]);
+    let start_ms = rng.random_range(send_times.clone());
+    let line_count = choose_one(rng, &[2, 3, 4, 8, 50]);
+    for index in 0..line_count {
+        let line = Event {
+            rule,
+            entity,
+            time_ms: start_ms + (send_times.end - start_ms).min(SECOND_MS) * index / line_count,
+            id: index as u64,
+            step: index as u32 % STEP_COUNT,
+            value: 3 + index as u32 % 7,
+            host: EventHost::Missing,
+        };
+        for (host, &node) in (0..).map(EventHost::Declared).zip(servers) {
+            let request = Action::Send(node, vec![Event { host, ..line }]);
+            scenario.actions.push((line.time_ms, request));
+        }
+        if rng.random_bool(0.7) {
+            let sent_ms = (line.time_ms + choose_one(rng, &[0, 30, 8000])).min(send_times.end);
+            (scenario.actions).push((sent_ms, Action::Send(log_server, vec![line])));
+        }
+    }
+}
