@@ -73,7 +73,24 @@ pub struct Contribution {
     pub provenance: crate::Provenance,
 }
 
+/// Names an event among those of one key. All its copies have the same id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EventId {
+    /// The event time.
+    pub time_ms: i64,
+    /// A hash of the event's identity.
+    pub fingerprint: u32,
+}
+
 impl Contribution {
+    /// Returns the id of the event.
+    pub fn get_event_id(&self) -> EventId {
+        EventId {
+            time_ms: self.time_ms,
+            fingerprint: self.fingerprint,
+        }
+    }
+
     /// Returns whether this stands for events that thinning withheld, with their hash as its
     /// fingerprint. It counts as an event in the two-source test, and adds nothing to a score.
     #[inline]

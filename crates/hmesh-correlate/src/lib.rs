@@ -50,5 +50,5 @@ pub use prefetch::prefetch_value;
 pub use provenance::{HostId, Provenance};
 pub use rule::{KeyError, Rule};
 pub use rule_set::{RuleSet, RuleSetError};
-pub use thinning::{Admission, ObservationThinner};
+pub use thinning::{Admission, FLOOD_EVENT_COUNT, ObservationThinner};
 pub use token_bucket::{Rate, TokenBucket};

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use crate::evaluator::{KeyFact, split_by_event};
 use crate::plan::Plan;
-use crate::sources::{Floods, HostCopy, HostTest};
+use crate::sources::{HostCopy, HostTest};
 use crate::versions::VersionDeduplicator;
 
 #[derive(Clone, Debug, Default)]
@@ -18,8 +18,6 @@ pub(crate) struct NestedSources {
     by_host: Option<(i64, [HostCopy; 2])>,
     /// The time of the newest match whose events pass the test by node, and the times that show it.
     by_node: Option<(i64, Vec<i64>)>,
-    /// The same for the events that name no host, which no flood can stand for.
-    by_hostless_node: Option<(i64, Vec<i64>)>,
 }
 
 fn find_listed_stage(plan: &Plan, entry: &KeyFact) -> Option<usize> {
@@ -42,7 +40,7 @@ impl NestedSources {
             for copies in event.chunk_by(|left, right| find_stage(left) == find_stage(right)) {
                 if let Some(stage) = find_stage(&copies[0]) {
                     let (hosts, repeats) = &mut **self.tests.entry(stage).or_default();
-                    hosts.add_event(copies);
+                    hosts.add_event(plan, copies);
                     repeats.add_event(plan, copies, copies);
                 }
             }
@@ -58,22 +56,11 @@ impl NestedSources {
             return;
         }
         let test = repeats.get_node_test();
-        for (newest, has_passed) in [
-            (
-                &mut self.by_node,
-                test.has_two_nodes(&Floods::default(), after_ms),
-            ),
-            (
-                &mut self.by_hostless_node,
-                test.has_two_hostless_nodes(after_ms),
-            ),
-        ] {
-            if has_passed {
-                let (match_ms, times) = newest.get_or_insert_default();
-                *match_ms = time_ms;
-                times.clear();
-                test.append_support(after_ms, times);
-            }
+        if test.has_two_nodes(after_ms) {
+            let (match_ms, times) = self.by_node.get_or_insert_default();
+            *match_ms = time_ms;
+            times.clear();
+            test.append_support(after_ms, times);
         }
     }
 
@@ -84,12 +71,8 @@ impl NestedSources {
     }
 
     /// Returns whether the events of a match after `after_ms` pass the test by node.
-    pub fn has_two_nodes(&self, after_ms: i64, is_flooded: bool) -> bool {
-        let newest = match is_flooded {
-            true => &self.by_hostless_node,
-            false => &self.by_node,
-        };
-        (newest.as_ref()).is_some_and(|(match_ms, _)| *match_ms > after_ms)
+    pub fn has_two_nodes(&self, after_ms: i64) -> bool {
+        (self.by_node.as_ref()).is_some_and(|(match_ms, _)| *match_ms > after_ms)
     }
 
     /// Appends the times of matches after `after_ms` that have two sources, and of those sources.
@@ -97,11 +80,11 @@ impl NestedSources {
         if let Some((match_ms, pair)) = self.by_host.filter(|found| found.0 > after_ms) {
             return times.extend([match_ms, pair[0].time_ms, pair[1].time_ms]);
         }
-        for (match_ms, support) in self.by_node.iter().chain(&self.by_hostless_node) {
-            if *match_ms > after_ms {
-                times.push(*match_ms);
-                times.extend(support);
-            }
+        if let Some((match_ms, support)) = &self.by_node
+            && *match_ms > after_ms
+        {
+            times.push(*match_ms);
+            times.extend(support);
         }
     }
 

@@ -1,12 +1,37 @@
 //! The tests for two source nodes, by host and by node, over the events of one key in time order.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
 
 use crate::HostId;
 use crate::evaluator::KeyFact;
+use crate::plan::Plan;
+
+/// Calls `visit` with the entries of each event that `entries`, which share a time and a fingerprint,
+/// stand for. A sender may give one id to events with different counted values or inner entities.
+#[inline]
+pub(crate) fn visit_distinct_events(
+    plan: &Plan,
+    entries: &[KeyFact],
+    mut visit: impl FnMut(&[KeyFact]),
+) {
+    if (entries[1..].iter()).all(|entry| entry.value == entries[0].value) {
+        return visit(entries);
+    }
+    // Only the values of one stage are comparable.
+    let get_stage =
+        |entry: &KeyFact| Some(plan.leaves.get(entry.leaf as usize)?.path.last()?.stage);
+    let mut sorted = entries.to_vec();
+    sorted.sort_by_key(|entry| (get_stage(entry), entry.value.clone()));
+    let events = sorted
+        .chunk_by(|left, right| (get_stage(left), &left.value) == (get_stage(right), &right.value));
+    let stages = sorted.chunk_by(|left, right| get_stage(left) == get_stage(right));
+    match events.clone().count() > stages.count() {
+        true => events.for_each(visit),
+        false => visit(entries),
+    }
+}
 
 /// One node's copy of one event that names a host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,9 +101,14 @@ pub(crate) struct HostTest {
 }
 
 impl HostTest {
-    /// Adds all entries of the next event.
+    /// Adds all `entries` of the next time and fingerprint.
     #[inline]
-    pub fn add_event(&mut self, event: &[KeyFact]) {
+    pub fn add_event(&mut self, plan: &Plan, entries: &[KeyFact]) {
+        visit_distinct_events(plan, entries, |event| self.add_copies(event));
+    }
+
+    #[inline]
+    fn add_copies(&mut self, event: &[KeyFact]) {
         let mut copies: SmallVec<[_; 2]> = event.iter().filter_map(HostCopy::new).collect();
         if copies.is_empty() {
             return;
@@ -132,15 +162,15 @@ impl HostTest {
     }
 }
 
-/// The nodes that may hold every one of some events.
+/// The test by node: no single node holds every event.
 #[derive(Clone, Debug)]
-struct Holders {
+pub(crate) struct NodeTest {
     /// The nodes that hold the newest event, each with the time of the newest event that it lacks.
     nodes: SmallVec<[(u64, i64); 2]>,
     newest_ms: i64,
 }
 
-impl Default for Holders {
+impl Default for NodeTest {
     fn default() -> Self {
         Self {
             nodes: SmallVec::new(),
@@ -149,7 +179,7 @@ impl Default for Holders {
     }
 }
 
-impl Holders {
+impl NodeTest {
     fn get_lacked_ms(&self, node: u64) -> i64 {
         let index = self.nodes.binary_search_by_key(&node, |holder| holder.0);
         index.map_or(self.newest_ms, |index| self.nodes[index].1)
@@ -165,8 +195,14 @@ impl Holders {
         holders
     }
 
+    /// Adds all `entries` of the next time and fingerprint.
     #[inline]
-    fn add_event(&mut self, event: &[KeyFact]) {
+    pub fn add_event(&mut self, plan: &Plan, entries: &[KeyFact]) {
+        visit_distinct_events(plan, entries, |event| self.add_copies(event));
+    }
+
+    #[inline]
+    fn add_copies(&mut self, event: &[KeyFact]) {
         if let ([entry], [holder]) = (event, &mut self.nodes[..]) {
             if holder.0 != entry.source.node {
                 *holder = (entry.source.node, self.newest_ms);
@@ -178,7 +214,9 @@ impl Holders {
         self.newest_ms = event[0].time_ms;
     }
 
-    fn merge(&self, other: &Self, select_time: fn(i64, i64) -> i64) -> Self {
+    /// Combines two tests of the same history. `select_time` is `i64::min` if their last events may
+    /// be the same, and `i64::max` if a sole source must hold those of both.
+    pub fn merge(&self, other: &Self, select_time: fn(i64, i64) -> i64) -> Self {
         let nodes = self.nodes.iter().chain(&other.nodes).map(|holder| holder.0);
         Self {
             nodes: Self::list_lacked_times(nodes, |node| {
@@ -188,145 +226,15 @@ impl Holders {
         }
     }
 
-    /// Returns the nodes that hold every event after `after_ms`, if there is such an event.
-    fn iter_sole_sources(&self, after_ms: i64) -> impl Iterator<Item = u64> {
-        let holders = self.nodes.iter();
-        holders.filter_map(move |&(node, lacked_ms)| (lacked_ms <= after_ms).then_some(node))
-    }
-}
-
-/// The test by node, without its exception for floods.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct NodeTest {
-    all: Holders,
-    /// The holders of the events of which no copy names a host.
-    hostless: Holders,
-}
-
-impl NodeTest {
-    /// Adds all entries of the next event.
-    #[inline]
-    pub fn add_event(&mut self, event: &[KeyFact]) {
-        self.all.add_event(event);
-        if (event.iter()).all(|entry| entry.provenance.get_host().is_none()) {
-            self.hostless.add_event(event);
-        }
-    }
-
-    /// Combines two tests of the same history. `select_time` is `i64::min` if their last events may
-    /// be the same, and `i64::max` if a sole source must hold those of both.
-    pub fn merge(&self, other: &Self, select_time: fn(i64, i64) -> i64) -> Self {
-        Self {
-            all: self.all.merge(&other.all, select_time),
-            hostless: self.hostless.merge(&other.hostless, select_time),
-        }
-    }
-
-    /// Returns whether the events after `after_ms` pass the test, given that they fail it by host.
-    ///
-    /// Then no event that a flooded node lacks differs in its host from those that it reported, so
-    /// that node counts as holding all events but the hostless ones. Host names repeat across
-    /// sites, so that does not apply if some site shares no event with the others.
-    pub fn has_two_nodes(&self, floods: &Floods, after_ms: i64) -> bool {
-        let is_covered_by_flood = || {
-            floods.has_entry_after(after_ms)
-                && (self.hostless.newest_ms <= after_ms
-                    || (self.hostless.iter_sole_sources(after_ms))
-                        .any(|node| floods.times_ms.get(&node) > Some(&after_ms)))
-                && floods.find_independent_sites(after_ms).is_none()
-        };
-        self.all.iter_sole_sources(after_ms).next().is_none() && !is_covered_by_flood()
-    }
-
-    /// Returns whether the events after `after_ms` pass the test whichever nodes are flooded.
-    pub fn has_two_hostless_nodes(&self, after_ms: i64) -> bool {
-        self.hostless.newest_ms > after_ms
-            && self.hostless.iter_sole_sources(after_ms).next().is_none()
+    /// Returns whether no node holds every event after `after_ms`. There must be such an event.
+    pub fn has_two_nodes(&self, after_ms: i64) -> bool {
+        (self.nodes.iter()).all(|(_, lacked_ms)| *lacked_ms > after_ms)
     }
 
     /// Appends the times of events that no single node holds.
     pub fn append_support(&self, after_ms: i64, times: &mut Vec<i64>) {
-        for holders in [&self.all, &self.hostless] {
-            let lacked_times = holders.nodes.iter().map(|holder| holder.1);
-            let support = lacked_times.chain([holders.newest_ms]);
-            times.extend(support.filter(|&time_ms| time_ms > after_ms));
-        }
-    }
-}
-
-/// The events that the nodes of one site acknowledged.
-#[derive(Clone, Copy, Debug)]
-struct SiteEvents {
-    site: u32,
-    newest_ms: i64,
-    /// The time of the newest event of which another site has a copy.
-    shared_ms: i64,
-}
-
-/// The nodes that may have withheld events of the hosts that they reported.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Floods {
-    /// For each node, the time of the newest entry in its flood log that names a host.
-    times_ms: BTreeMap<u64, i64>,
-    newest_ms: Option<i64>,
-    /// Sorted by site. Entries of release 0.1 are omitted, as they equal no later copy.
-    sites: SmallVec<[SiteEvents; 2]>,
-}
-
-impl Floods {
-    #[inline]
-    pub fn add_event(&mut self, event: &[KeyFact]) {
-        for entry in event {
-            if entry.shows_flood() {
-                self.times_ms.insert(entry.source.node, entry.time_ms);
-                self.newest_ms = Some(entry.time_ms);
-            }
-        }
-        if !event[0].provenance.is_version_1() {
-            let is_shared = (event.iter()).any(|entry| entry.source.site != event[0].source.site);
-            for entry in event {
-                self.record_site(entry.source.site, entry.time_ms, is_shared);
-            }
-        }
-    }
-
-    #[inline]
-    fn record_site(&mut self, site: u32, time_ms: i64, is_shared: bool) {
-        let found = self.sites.binary_search_by_key(&site, |events| events.site);
-        let index = found.unwrap_or_else(|index| {
-            let events = SiteEvents {
-                site,
-                newest_ms: time_ms,
-                shared_ms: i64::MIN,
-            };
-            self.sites.insert(index, events);
-            index
-        });
-        self.sites[index].newest_ms = time_ms;
-        if is_shared {
-            self.sites[index].shared_ms = time_ms;
-        }
-    }
-
-    /// Returns the times of an event of a site that shares none after `after_ms`, and of an event of
-    /// another site.
-    ///
-    /// A node publishes its first events of each window. So two sites that receive one host's
-    /// events share those, unless one of them started to receive during the flood.
-    pub fn find_independent_sites(&self, after_ms: i64) -> Option<[i64; 2]> {
-        let iter_sites = || (self.sites.iter()).filter(|events| events.newest_ms > after_ms);
-        let independent = iter_sites().find(|events| events.shared_ms <= after_ms)?;
-        let other = iter_sites().find(|events| events.site != independent.site)?;
-        Some([independent.newest_ms, other.newest_ms])
-    }
-
-    #[inline]
-    pub fn has_entry_after(&self, after_ms: i64) -> bool {
-        self.newest_ms > Some(after_ms)
-    }
-
-    pub fn get_heap_bytes(&self) -> usize {
-        2 * self.times_ms.len() * size_of::<(u64, i64)>()
-            + usize::from(self.sites.spilled()) * self.sites.capacity() * size_of::<SiteEvents>()
+        let lacked_times = self.nodes.iter().map(|holder| holder.1);
+        let support = lacked_times.chain([self.newest_ms]);
+        times.extend(support.filter(|&time_ms| time_ms > after_ms));
     }
 }

@@ -211,7 +211,7 @@ impl VersionDeduplicator {
         let is_other = is_version_1 != self.starts_with_version_1;
         if !is_other && self.overlap.is_none() {
             self.members.extend_from_slice(&members);
-            self.test.add_event(copies);
+            self.test.add_event(plan, copies);
             return Repeats::default();
         }
         let overlap = self.overlap.get_or_insert_with(|| {
@@ -226,8 +226,8 @@ impl VersionDeduplicator {
             overlap
         });
         match is_other {
-            true => overlap.other_test.add_event(copies),
-            false => self.test.add_event(copies),
+            true => overlap.other_test.add_event(plan, copies),
+            false => self.test.add_event(plan, copies),
         }
         let repeats = (members.into_iter()).filter(|member| !overlap.add_member(*member, is_other));
         Repeats(repeats.map(|member| member.group_id).collect())

@@ -268,8 +268,11 @@ impl Partial {
                 continue;
             }
             sweep.enter_window(plan, window);
+            // The earlier entries may have two hosts, which make the better witness of a nested rule.
             if sweep.add_entries(plan, entries)
-                && (has_full_lookback || sweep.evaluator.has_sources_despite_floods(plan))
+                && (has_full_lookback
+                    || !plan.is_nested()
+                    || sweep.evaluator.find_host_pair(plan).is_some())
             {
                 let mut support_times = Vec::new();
                 sweep.evaluator.append_support(plan, 0, &mut support_times);

@@ -85,7 +85,7 @@ impl Engine {
                 let time_ms = entries[0].time_ms;
                 sweep.is_episode = sweep.evaluator.add_entries(plan, entries) && time_ms == at_ms;
                 if time_ms > start_ms {
-                    sweep.cover.add_entries(entries);
+                    sweep.cover.add_entries(plan, entries);
                 }
             }
         }

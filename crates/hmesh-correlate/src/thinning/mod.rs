@@ -24,7 +24,7 @@ use self::term::{Item, Term};
 use crate::{Episode, Fact, Observation, ObservationOrigin, RuleSet};
 
 /// A window is flooded once it has more distinct events than this.
-const FLOOD_EVENT_COUNT: usize = 64;
+pub const FLOOD_EVENT_COUNT: usize = 64;
 /// A sufficient set of more events is not worth its memory.
 const MAX_SET_SIZE: usize = 4096;
 /// The limit of all sets together.

@@ -2,8 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::support::get_site_name;
-
 /// A correlation that groups by `source.ip`, and perhaps by `user.name`.
 #[derive(Clone, Debug)]
 pub struct Definition {
@@ -73,30 +71,10 @@ fn has_two_hosts(evidence: &[&Event]) -> bool {
     })
 }
 
-/// Whether `evidence` is from both sites, and none of its events has a copy in both.
-fn has_independent_sites(evidence: &[&Event]) -> bool {
-    let list_sites =
-        |event: &&Event| BTreeSet::from_iter(event.nodes.iter().map(|node| get_site_name(*node)));
-    evidence.iter().all(|event| list_sites(event).len() == 1)
-        && BTreeSet::from_iter(evidence.iter().flat_map(list_sites)).len() > 1
-}
-
-/// Whether `node` acknowledged all `evidence`, or is flooded and reported the hosts of the rest,
-/// under any alias.
-fn is_sole_source(evidence: &[&Event], node: u64) -> bool {
-    let own_events = evidence.iter().filter(|event| event.nodes.contains(&node));
-    let named_events = own_events.filter(|event| event.hosts.contains_key(&node));
-    let is_flooded = (named_events.clone()).any(|event| event.flooded_nodes.contains(&node));
-    let reported =
-        BTreeSet::from_iter(named_events.flat_map(|event| event.list_hosts().map(|copy| copy.1)));
-    let is_reported = |host| {
-        reported
-            .iter()
-            .any(|other| !are_different_hosts(host, other))
-    };
-    evidence.iter().all(|event| {
-        event.nodes.contains(&node)
-            || is_flooded && event.list_hosts().any(|(_, host)| is_reported(host))
+/// Whether no single node acknowledged all `evidence`.
+fn has_two_nodes(evidence: &[&Event]) -> bool {
+    evidence.first().is_some_and(|first| {
+        (first.nodes.iter()).all(|node| evidence.iter().any(|event| !event.nodes.contains(node)))
     })
 }
 
@@ -359,32 +337,13 @@ impl Evaluation<'_> {
             || (self.iter_nested_evidence(time_ms)).any(|evidence| has_two_hosts(evidence))
     }
 
-    /// While a node is flooded, only the events of a nested rule that name no host are tested.
-    fn has_two_nested_nodes(&self, time_ms: i64) -> bool {
-        let times_ms = time_ms + 1 - self.definition.get_horizon_ms()..=time_ms;
-        let is_flooded = self.events.iter().any(|event| {
-            times_ms.contains(&event.time_ms)
-                && (event.list_hosts()).any(|(node, _)| event.flooded_nodes.contains(&node))
-        });
-        self.iter_nested_evidence(time_ms).any(|evidence| {
-            let mut tested = evidence.clone();
-            tested.retain(|event| !is_flooded || event.list_hosts().next().is_none());
-            tested.first().is_some_and(|first| {
-                (first.nodes.iter())
-                    .all(|node| tested.iter().any(|event| !event.nodes.contains(node)))
-            })
-        })
-    }
-
     pub fn is_episode(&self, time_ms: i64) -> bool {
         let evidence = self.get_evidence(time_ms);
-        let nodes = BTreeSet::from_iter(evidence.iter().flat_map(|event| &event.nodes));
         evidence.iter().any(|event| event.time_ms == time_ms)
             && self.is_condition_met(time_ms)
-            && (!nodes.iter().any(|node| is_sole_source(&evidence, **node))
-                || has_independent_sites(&evidence)
+            && (has_two_nodes(&evidence)
                 || self.has_two_hosts(time_ms)
-                || self.has_two_nested_nodes(time_ms))
+                || (self.iter_nested_evidence(time_ms)).any(|evidence| has_two_nodes(evidence)))
     }
 
     /// Returns the earliest time of the episode in each window.

@@ -55,15 +55,25 @@ fn has_episode(published: impl IntoIterator<Item = Copies>) -> bool {
     !witnesses.is_empty()
 }
 
+/// Node 1 also publishes its copy of each of the events of `others`, as it does on a decider's request.
 fn has_episode_with_flood(others: impl IntoIterator<Item = Copies>) -> bool {
-    has_episode(build_flood().into_iter().chain(others))
+    let mut published = build_flood();
+    for copies in others {
+        let event_ids = copies.event_ids.start.max(0)..copies.event_ids.end.min(100);
+        let requested = Copies {
+            is_flooded: true,
+            ..build_copies(1, 1, "fw", event_ids)
+        };
+        published.extend([requested, copies]);
+    }
+    has_episode(published)
 }
 
 #[test]
-fn a_flood_hides_no_events_of_a_site_that_shares_none() {
-    for host in ["fw", "10.2.0.1"] {
+fn a_flood_hides_no_events_of_another_node() {
+    for (site, host) in [(1, "fw"), (1, "10.2.0.1"), (2, "fw"), (2, "10.2.0.1")] {
         for event_ids in [-3..0, 5000..5003] {
-            let other = || build_copies(2, 2, host, event_ids.clone());
+            let other = || build_copies(site, 2, host, event_ids.clone());
             assert!(has_episode_with_flood([other()]), "{host} {event_ids:?}");
             let copies = build_copies(3, 3, "fw", 0..69);
             assert!(has_episode_with_flood([copies, other()]));
@@ -72,37 +82,39 @@ fn a_flood_hides_no_events_of_a_site_that_shares_none() {
 }
 
 #[test]
-fn a_flood_that_two_sites_receive_is_one_source() {
-    for host in ["fw", "10.2.0.1"] {
-        for first_id in [0, 60] {
-            let copies = [first_id..69, 80..85].map(|ids| build_copies(2, 2, host, ids));
+fn a_collector_that_joins_a_flood_is_no_second_source() {
+    for (site, host) in [(1, "fw"), (1, "relay"), (2, "fw"), (2, "10.2.0.1")] {
+        for first_id in [0, 60, 69] {
+            let copies = [first_id..69, 80..85].map(|ids| build_copies(site, 2, host, ids));
             assert!(!has_episode_with_flood(copies), "{host} {first_id}");
         }
     }
 }
 
 #[test]
-fn a_collector_that_joins_a_flood_in_its_site_is_no_second_source() {
-    assert!(!has_episode_with_flood([build_copies(1, 2, "fw", 80..100)]));
-}
-
-#[test]
-#[should_panic(expected = "the flood hides another host")]
-fn a_flood_hides_no_other_host_of_its_site() {
-    let other = build_copies(1, 2, "10.2.0.1", 5000..5003);
-    assert!(
-        has_episode_with_flood([other]),
-        "the flood hides another host"
-    );
-}
-
-#[test]
-#[should_panic(expected = "a copy of a withheld event is a second source")]
-fn a_collector_that_joins_a_flood_in_another_site_is_no_second_source() {
-    assert!(
-        !has_episode_with_flood([build_copies(2, 2, "fw", 80..100)]),
-        "a copy of a withheld event is a second source"
-    );
+fn events_with_one_id_and_different_counted_values_are_two_sources() {
+    let count_users =
+        "type: value_count, rules: [a, b], timespan: 1m, condition: {field: user.name, gte: 2}";
+    let outer = format_rule("main", "type: temporal, rules: [users], timespan: 1m");
+    let nested = try_compile_rules(&(outer + &format_rule("users", count_users))).unwrap();
+    for rules in [compile_rule(count_users), nested] {
+        // Each event is a node, a detection rule and the users.
+        let has_episode = |events: &[(u64, &str, &str)]| {
+            let mut origins = Origins::new(&rules);
+            let facts = Vec::from_iter(events.iter().flat_map(|(node, kind, users)| {
+                let fields = format!(
+                    r#""event.id":"4625","host.name":"dc","kind":"{kind}","user.name":[{users}]"#
+                );
+                origins.acknowledge_event(*node, START_MS, &fields)
+            }));
+            !collect_witnesses(&mut create_engine(&rules, &facts)).is_empty()
+        };
+        let (ann, bo, both) = (r#""ann""#, r#""bo""#, r#""ann","bo""#);
+        assert!(has_episode(&[(1, "a", ann), (2, "a", bo)]));
+        assert!(has_episode(&[(1, "a", ann), (2, "b", bo)]));
+        assert!(!has_episode(&[(1, "a", ann), (1, "a", bo), (2, "a", bo)]));
+        assert!(!has_episode(&[(1, "a", both), (2, "b", both)]));
+    }
 }
 
 #[test]
@@ -134,19 +146,4 @@ fn two_hosts_that_a_relay_renames_are_two_sources() {
 fn two_hosts_with_some_equal_lines_are_two_sources_despite_a_flood() {
     let copies = [0..8, 5000..5001].map(|ids| build_copies(1, 2, "gate", ids));
     assert!(has_episode_with_flood(copies));
-}
-
-#[test]
-#[should_panic(expected = "a renamed copy of a withheld event is a second source")]
-fn a_flood_of_a_host_that_a_relay_renames_is_one_source() {
-    // Node 2 releases other events than node 1.
-    let copies = [0..69, 80..85, 95..100].map(|ids| build_copies(1, 2, "relay", ids));
-    let released = Copies {
-        is_flooded: true,
-        ..build_copies(1, 1, "fw", 72..77)
-    };
-    assert!(
-        !has_episode_with_flood(copies.into_iter().chain([released])),
-        "a renamed copy of a withheld event is a second source"
-    );
 }

@@ -139,6 +139,18 @@ impl Origin {
     }
 }
 
+/// Makes each origin publish its withheld copies of what the other has published, as it does on a
+/// decider's request.
+fn publish_requested_copies(origins: &mut [Origin; 2]) {
+    let facts = origins.iter().flat_map(|origin| &origin.published);
+    let events = BTreeSet::from_iter(facts.map(|fact| fact.contribution.get_event_id()));
+    for origin in origins {
+        let mut copies = origin.acknowledged.clone();
+        copies.retain(|fact| events.contains(&fact.contribution.get_event_id()));
+        origin.published.append(&mut copies);
+    }
+}
+
 fn format_kind_a(_index: i64) -> String {
     r#""kind":"a","host.name":"flooded""#.into()
 }
@@ -301,7 +313,7 @@ fn thinning_keeps_every_episode_whose_sources_are_two_hosts() {
             let fields = format!(r#""kind":"a","host.name":"{host}","id":{id}"#);
             (START_MS + random.random_range(0..duration_ms), fields)
         }));
-        let origins = [1, 2].map(|node| {
+        let mut origins = [1, 2].map(|node| {
             let jitter_ms = choose_one(&mut random, &[1, 1, 500]);
             events.sort_by_cached_key(|(time_ms, _)| time_ms + random.random_range(0..jitter_ms));
             let mut origin = Origin::new(&rules, node);
@@ -313,6 +325,7 @@ fn thinning_keeps_every_episode_whose_sources_are_two_hosts() {
             thinned_count += usize::from(origin.published_count < 750);
             origin
         });
+        publish_requested_copies(&mut origins);
         let [first, second] = &origins;
         let expected = find_episodes(&rules, [&first.acknowledged, &second.acknowledged]);
         let found = find_episodes(&rules, [&first.published, &second.published]);
@@ -330,7 +343,7 @@ fn a_flood_at_two_collectors_is_an_episode_exactly_if_it_has_two_hosts() {
     let rules = compile_rule("type: event_count, rules: [a], timespan: 1m, condition: {gte: 10}");
     for (seed, mut random) in iterate_seeds(40) {
         let second_host_index = random.random_range(0..2000);
-        let origins = [1, 2].map(|node| {
+        let mut origins = [1, 2].map(|node| {
             let mut origin = Origin::new(&rules, node);
             for index in 0..1000 {
                 let host = index == second_host_index;
@@ -348,6 +361,7 @@ fn a_flood_at_two_collectors_is_an_episode_exactly_if_it_has_two_hosts() {
             origin.advance_clock(MAX_PAUSE_MS);
             origin
         });
+        publish_requested_copies(&mut origins);
         let episodes = find_episodes(&rules, [&origins[0].published, &origins[1].published]);
         assert_eq!(
             episodes.len(),

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use hmesh_correlate::{Fact, Key, KeyScore, RuleId, Source};
-use hmesh_identity::NodeId;
+use hmesh_correlate::{EventId, Fact, Key, KeyScore, RuleId, Source};
+use hmesh_identity::{NodeId, SiteId};
 use serde::{Deserialize, Serialize};
 
 use crate::api::LineKey;
-use crate::log::Position;
+use crate::log::{Position, Proof};
 
 /// A question about one site.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,6 +47,8 @@ pub enum Lookup {
         /// The most processes that the request may still pass.
         hop_limit: u8,
     },
+    /// The copies of some events, including those that flooded nodes have withheld.
+    Copies(CopyQuery),
 }
 
 /// The answer to the [`Lookup`] of the same name.
@@ -71,6 +73,57 @@ pub enum LookupAnswer {
     Lines(Vec<Option<String>>),
     /// The time of a [`Lookup::Score`] precedes the events that its rule counts.
     ScoreBeforeRule,
+    /// The copies.
+    Copies(CopyAnswer),
+}
+
+/// Where a [`CopyQuery`] looks.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum CopyScope {
+    /// In the fleet, for a decider of this site. An owner of the key answers.
+    Fleet(SiteId),
+    /// In one site. One of its holders answers.
+    Site(SiteId),
+    /// At one node, which answers itself.
+    Node(SiteId, NodeId),
+}
+
+/// Asks for the copies of a witness's events.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CopyQuery {
+    /// The witness's key.
+    pub key: Key,
+    /// The witness's events.
+    pub events: BTreeSet<EventId>,
+    /// Further events of the key, about which only flooded nodes are asked.
+    pub other_events: BTreeSet<EventId>,
+    /// The witness's nodes, which are asked if they have a flood of any key.
+    pub suspects: Vec<NodeId>,
+    /// Where to look.
+    pub scope: CopyScope,
+    /// The time after which the receiver answers with what it has.
+    pub timeout_ms: i64,
+}
+
+/// The copies that a [`CopyQuery`] has found.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CopyAnswer {
+    /// Their entries, not yet verified.
+    pub proofs: Vec<Proof>,
+    /// The asked nodes that have deleted withheld events of those times, each with the newest such time.
+    pub deletions: Vec<(NodeId, i64)>,
+    /// Whether a flooded node that seems connected has not answered.
+    pub is_partial: bool,
+}
+
+/// What the copies of its events mean for a witness.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct CopyCheck {
+    /// Whether it lacks two sources with them, or has lost its two hosts. The decider's index has
+    /// then got those that belong in it.
+    pub is_refuted: bool,
+    /// Whether every flooded node that seems connected has answered.
+    pub is_complete: bool,
 }
 
 /// Some of a site's observations.

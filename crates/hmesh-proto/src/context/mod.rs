@@ -66,6 +66,16 @@ pub enum Signal {
         /// Whether it also voids what the key had signed before.
         voids_history: bool,
     },
+    /// A decider needs the copies of the events of `witness`. [`Signal::CopiesChecked`] follows.
+    CopiesRequested {
+        request: crate::api::RequestId,
+        /// Whether it evaluates the ring's index, and not its site's.
+        is_ring: bool,
+        witness: hmesh_correlate::Witness,
+        /// The time after which missing answers are given up.
+        timeout_ms: i64,
+    },
+    CopiesChecked(crate::api::RequestId, crate::api::CopyCheck),
 }
 
 pub struct Context {

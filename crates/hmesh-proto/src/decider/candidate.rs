@@ -28,6 +28,7 @@ pub type CandidateKey = (Tier, Episode);
 #[derive(Default)]
 pub struct Candidate {
     pub proving: Option<Proving>,
+    pub refuted_witness: Option<hmesh_correlate::Witness>,
     pub sample_check: SampleCheck,
     /// The suspended replacement of a witness that may lack copies, and the number of earlier ones.
     pub wider_search: Option<(WiderWitnessSearch, usize)>,
@@ -73,6 +74,7 @@ pub struct Decider {
     pub(super) proof_requests: BTreeMap<u64, CandidateKey>,
     /// When the recent searches began that read much and found nothing.
     pub(super) futile_searches: BTreeMap<CandidateKey, i64>,
+    pub(super) copy_requests: BTreeMap<crate::api::RequestId, CandidateKey>,
     pub(super) mask_hash: u64,
     pub(super) late_arrivals: LateArrivals,
     pub(super) audits: Audits,

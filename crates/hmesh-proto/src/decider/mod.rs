@@ -17,6 +17,7 @@ mod arrivals;
 mod audit;
 mod cancellation;
 mod candidate;
+mod copies;
 mod mask;
 mod prover;
 mod waits;
@@ -354,6 +355,10 @@ impl Decider {
                         &mut candidate,
                     ) =>
             {
+                if !proving.has_checked_copies {
+                    candidate.proving = Some(proving);
+                    return self.request_copies(context, key, candidate);
+                }
                 return self.write_verdict(context, replicas, ring, &key, proving);
             }
             Some(mut proving) if *tier == Tier::Site && proving.has_open_requests() => {

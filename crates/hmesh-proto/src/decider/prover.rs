@@ -50,6 +50,7 @@ pub struct Proving {
     pub rule: Arc<Rule>,
     pub witness: Witness,
     pub proof: Proof,
+    pub has_checked_copies: bool,
     unproven: BTreeSet<Fact>,
     /// The sites that have not answered, with the request sent to each.
     requests: BTreeMap<SiteId, Option<(u64, ConnectionId)>>,
@@ -65,6 +66,7 @@ impl Proving {
             rule,
             witness,
             proof: Proof::default(),
+            has_checked_copies: false,
             requests: facts
                 .iter()
                 .map(|fact| (SiteId(fact.source.site), None))

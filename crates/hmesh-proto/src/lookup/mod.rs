@@ -8,6 +8,7 @@
 //! retraces the path of its request.
 
 mod changes;
+mod copies;
 mod evidence;
 mod observations;
 mod route;
@@ -19,6 +20,7 @@ use hmesh_correlate::Fact;
 use hmesh_identity::{NodeId, SiteId};
 
 use self::changes::ChangeTable;
+pub use self::copies::{CopyFinder, CopyParts};
 use self::evidence::EvidenceJob;
 use self::observations::ObservationsJob;
 pub use self::route::{LINES_HOP_LIMIT, find_archive};
@@ -190,8 +192,10 @@ impl Lookups {
             Lookup::Evidence(lookup) => {
                 LookupJob::Evidence(Box::new(EvidenceJob::new(lookup, is_partial)))
             }
-            // `Mesh` answers this if the node has the evidence.
-            Lookup::Score(..) => return self.finish_request(context, request, None),
+            // `Mesh` passes a peer's request for these to other parts.
+            Lookup::Score(..) | Lookup::Copies(_) => {
+                return self.finish_request(context, request, None);
+            }
             Lookup::Lines { keys, .. } => {
                 return (context.outputs).push_back(Output::LinesRequested { request, keys });
             }

@@ -143,9 +143,13 @@ impl Mesh {
                 lookup,
             } if self.context.identity.role == Role::Node
                 && (peer.role == Role::Console
-                    || matches!(*lookup, Lookup::Lines { .. })
+                    || matches!(*lookup, Lookup::Lines { .. } | Lookup::Copies(_))
                     || self.context.is_own_site(peer.site)) =>
             {
+                if let Lookup::Copies(query) = *lookup {
+                    let (finder, mut parts) = self.split_copy_finder();
+                    return finder.handle_request(&mut parts, (connection, request), query);
+                }
                 if let Lookup::Score(key, at_ms) = *lookup {
                     if self.context.is_own_site(peer.site) && VALID_TIMES_MS.contains(&at_ms) {
                         return self.handle_score_request((connection, request), key, at_ms);
@@ -165,6 +169,14 @@ impl Mesh {
             Message::Health(site, health) => {
                 self.health
                     .handle_report(&self.replicator, (site, connection), &health)
+            }
+            Message::LookupAnswer(request, answer) if self.copy_finder.has_request(request) => {
+                let (finder, mut parts) = self.split_copy_finder();
+                finder.handle_answer(
+                    &mut parts,
+                    (connection, request),
+                    answer.map(|answer| *answer),
+                )
             }
             Message::LookupAnswer(request, answer) => self.lookups.handle_answer(
                 &mut self.context,

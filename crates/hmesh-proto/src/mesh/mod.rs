@@ -34,7 +34,7 @@ use crate::flood_backup::{BackupHolder, BackupWriter};
 use crate::health::HealthReports;
 use crate::link::LOOPBACK;
 use crate::log::Coverage;
-use crate::lookup::Lookups;
+use crate::lookup::{CopyFinder, CopyParts, Lookups};
 use crate::membership::probe::Demotion;
 use crate::origin::Origin;
 use crate::outline::{OutlineRelay, Outliner, WindowRequester};
@@ -94,6 +94,7 @@ pub struct Mesh {
     pub(crate) reporter: Reporter,
     pub(crate) retention: Retention,
     pub(crate) lookups: Lookups,
+    pub(crate) copy_finder: CopyFinder,
     pub(crate) diagnosis: Diagnosis,
     pub(crate) health: HealthReports,
 
@@ -147,6 +148,7 @@ impl Mesh {
             decider: Decider::default(),
             reporter: Reporter::default(),
             lookups: Lookups::default(),
+            copy_finder: CopyFinder::default(),
             diagnosis: Diagnosis::default(),
             health: HealthReports::default(),
             timers,
@@ -308,6 +310,17 @@ impl Mesh {
         }
     }
 
+    fn split_copy_finder(&mut self) -> (&mut CopyFinder, CopyParts<'_>) {
+        let parts = CopyParts {
+            context: &mut self.context,
+            replicas: &mut self.replicas,
+            origin: &mut self.origin,
+            gateway: &self.gateway,
+            ring: &mut self.ring,
+        };
+        (&mut self.copy_finder, parts)
+    }
+
     /// Runs once after each batch of inputs.
     fn run_roles(&mut self) {
         self.route_signals();
@@ -352,6 +365,9 @@ impl Mesh {
         self.has_unfinished_work |=
             self.lookups
                 .run_slice(&mut self.context, &mut self.replicas, &mut self.ring);
+        let (finder, mut parts) = self.split_copy_finder();
+        self.has_unfinished_work |= finder.run_slice(&mut parts);
+        self.route_signals();
         self.has_unfinished_work |= self.run_score_slice();
         self.proof_server
             .answer_proof_requests(&mut self.context, &self.replicas);
@@ -465,6 +481,8 @@ impl Mesh {
         self.replicator.request_truncated_chunks(&mut self.context);
         reconcile_annotations(&mut self.context, &mut self.replicator);
         self.lookups.expire_requests(&mut self.context);
+        let (finder, mut parts) = self.split_copy_finder();
+        finder.expire_tasks(&mut parts);
         self.flush_links();
         self.send_heartbeats();
     }

@@ -50,12 +50,26 @@ impl Mesh {
                     positions,
                     voids_history,
                 } => self.handle_revocation(&positions, voids_history),
+                Signal::CopiesRequested {
+                    request,
+                    is_ring,
+                    witness,
+                    timeout_ms,
+                } => {
+                    let (finder, mut parts) = self.split_copy_finder();
+                    finder.check_witness(&mut parts, request, is_ring, witness, timeout_ms)
+                }
+                Signal::CopiesChecked(request, check) => {
+                    self.decider
+                        .handle_copies(&mut self.context, request, check)
+                }
             }
         }
     }
 
     fn handle_new_rules(&mut self) {
         self.origin.restart_thinning(&mut self.context);
+        self.copy_finder.handle_new_rules(self.context.clock_ms);
         let rules = self.context.rules.clone();
         self.proposer = Proposer::default();
         (self.outliner, self.outline_relay, self.window_requester) = Default::default();

@@ -1,5 +1,6 @@
 //! The node as an origin: logging the events that it acknowledges, and thinning floods.
 
+mod copies;
 mod repeat_filter;
 mod translation;
 mod withheld;
@@ -11,18 +12,21 @@ use hmesh_identity::Uplink;
 use rand::Rng;
 use rustc_hash::FxHashSet;
 
+pub use self::copies::WithheldSearch;
+use self::copies::WithheldTimes;
 use self::repeat_filter::RepeatFilter;
 use self::translation::Translator;
 use self::withheld::WithheldLogs;
 use crate::api::{Output, SubmissionId, SubmitError};
 use crate::context::Context;
-use crate::log::{Position, Stream, encode_observation};
+use crate::log::{Position, Stream, encode_observation, get_event_time};
 
 pub struct Origin {
     thinner: ObservationThinner,
     repeat_filter: RepeatFilter,
     translator: Translator,
     withheld: WithheldLogs,
+    withheld_times: WithheldTimes,
 }
 
 fn create_thinner(context: &Context) -> ObservationThinner {
@@ -46,6 +50,7 @@ impl Origin {
             repeat_filter: RepeatFilter::new(context.random.random()),
             translator: Translator::load(context),
             withheld: WithheldLogs::default(),
+            withheld_times: WithheldTimes::default(),
         }
     }
 
@@ -119,11 +124,16 @@ impl Origin {
     fn log_entries(&mut self, context: &mut Context, stream: Stream, entries: Vec<Vec<u8>>) {
         let filter = &mut self.repeat_filter;
         let hashes = Vec::from_iter(entries.iter().map(|entry| filter.hash_entry(entry)));
+        let withheld = entries.iter().filter(|_| stream == Stream::Withheld);
+        let times_ms = Vec::from_iter(withheld.map(|entry| get_event_time(entry).unwrap_or(0)));
         let site = context.identity.site;
         context.append_entries(site, stream, entries);
         if let Some(Position { log, sequence: end }) = context.get_log_end(site, stream) {
             for (sequence, hash) in (end.saturating_sub(hashes.len() as u64)..).zip(hashes) {
                 filter.insert(hash, Position { log, sequence }.get_chunk());
+            }
+            for (sequence, time_ms) in (0..end).rev().zip(times_ms.into_iter().rev()) {
+                (self.withheld_times).record_entry(Position { log, sequence }, time_ms);
             }
         }
     }
@@ -163,6 +173,17 @@ impl Origin {
         let log = context.close_log(context.identity.site, Stream::Withheld);
         publish_released(context, &self.thinner.release_all());
         self.withheld.store_checkpoint(context, log);
+        (self.withheld_times).retain_logs(|log| context.logs.held.get_last_range(log).is_some());
+    }
+
+    /// Does one slice of `search`. Returns whether it is finished.
+    pub fn run_search_slice(&mut self, context: &mut Context, search: &mut WithheldSearch) -> bool {
+        search.run_slice(context, &mut self.withheld_times)
+    }
+
+    /// Returns a time that no event of a deleted withheld log follows, if there is such a log.
+    pub fn get_deleted_until_ms(&self) -> Option<i64> {
+        self.withheld.deleted_until_ms
     }
 
     /// Starts thinning again what earlier runs withheld and did not close.

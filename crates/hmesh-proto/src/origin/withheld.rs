@@ -18,6 +18,7 @@ use crate::log::{ChunkId, LogId, Position, Stream, decode_observation, derive_fa
 use crate::verdict::{RuleDigest, compute_rule_digest};
 
 const STATE_NAME: &str = "withheld";
+const DELETION_STATE_NAME: &str = "withheld-deleted";
 const CHUNKS_PER_SLICE: usize = 16;
 /// Below this share of the disk budget, closed logs stay for the retention period. It is just below
 /// the range in which a node raises its floor.
@@ -57,6 +58,8 @@ pub struct WithheldLogs {
     pass: Option<Pass>,
     /// The newest event time in the logs that are not closed.
     newest_unclosed_ms: i64,
+    /// The latest closing time of a deleted log.
+    pub deleted_until_ms: Option<i64>,
 }
 
 impl WithheldLogs {
@@ -68,6 +71,7 @@ impl WithheldLogs {
     pub fn load(context: &mut Context) -> Self {
         let mut logs = WithheldLogs {
             checkpoint: context.load_state(STATE_NAME),
+            deleted_until_ms: context.load_state(DELETION_STATE_NAME),
             ..Self::default()
         };
         logs.start_pass(context);
@@ -236,7 +240,7 @@ impl WithheldLogs {
             // The next pass has yet to find the logs that the new pack needs.
             false => i64::MIN,
         };
-        for (log, _) in checkpoint
+        for (log, closed_ms) in checkpoint
             .closed_ms
             .extract_if(.., |log, closed_ms| {
                 let is_held = context.logs.held.get_last_range(*log).is_some()
@@ -246,6 +250,8 @@ impl WithheldLogs {
             .collect::<Vec<_>>()
         {
             checkpoint.outdated.remove(&log);
+            self.deleted_until_ms = self.deleted_until_ms.max(Some(closed_ms));
+            context.store_state(DELETION_STATE_NAME, &self.deleted_until_ms);
             context.logs.remove_log(log);
         }
         if checkpoint.outdated.is_empty() {

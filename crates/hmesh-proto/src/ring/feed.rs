@@ -275,6 +275,14 @@ impl RingOwner {
             .is_some_and(Feed::is_scanning)
     }
 
+    /// Whether the ring's index has the facts of `key` from `site` that reach `time_ms`.
+    pub fn has_loaded(&self, site: SiteId, key: &hmesh_correlate::Key, time_ms: i64) -> bool {
+        let partition =
+            (self.owner.as_ref()).and_then(|owner| owner.partitions.get(&key.get_partition()));
+        partition.is_some_and(|partition| partition.low_watermark_ms <= time_ms)
+            && !self.may_have_partial_feed(site)
+    }
+
     /// Whether an earlier subscription may have delivered `fact` already.
     pub fn may_have_received(&self, fact: &Fact) -> bool {
         (self.owner.as_ref())

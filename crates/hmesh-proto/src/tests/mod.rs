@@ -45,6 +45,7 @@ mod verdicts;
 mod version_1;
 mod vessels;
 mod withheld;
+mod withheld_copies;
 
 use hmesh_correlate::{Contribution, Key};
 use hmesh_identity::Credentials;

@@ -1,0 +1,103 @@
+//! Which nodes may have withheld a copy of an event, and which events they are asked about.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use hmesh_correlate::{Engine, EventId, FLOOD_EVENT_COUNT, Fact, Key, Rule};
+use hmesh_identity::{NodeId, SiteId};
+
+/// Bounds each read of the index.
+const MAX_READ_FACTS: usize = 1 << 14;
+
+pub type SiteNode = (SiteId, NodeId);
+
+pub fn get_site_node(fact: &Fact) -> SiteNode {
+    (SiteId(fact.source.site), NodeId(fact.source.node))
+}
+
+/// The facts of one key in the windows of some of its events.
+#[derive(Default)]
+pub struct WindowFacts {
+    facts: Vec<Fact>,
+    /// Whether `facts` lacks some, and so perhaps the flood entries of a node.
+    pub is_truncated: bool,
+}
+
+/// Returns the start of the window of the oldest of `events`. A node that has withheld one of them
+/// has published a flood entry since.
+pub fn get_window_start_ms(rule: &Rule, key: &Key, events: &BTreeSet<EventId>) -> i64 {
+    let oldest_ms = events.first().map_or(0, |event| event.time_ms);
+    rule.get_episode(key, oldest_ms).get_time_range().start
+}
+
+impl WindowFacts {
+    pub fn load(engine: &mut Engine, rule: &Rule, key: &Key, events: &BTreeSet<EventId>) -> Self {
+        let mut loaded = Self::default();
+        let Some(newest) = events.last() else {
+            return loaded;
+        };
+        let start_ms = get_window_start_ms(rule, key, events);
+        let end_ms = rule.get_episode(key, newest.time_ms).get_time_range().end;
+        for times in [start_ms..newest.time_ms + 1, newest.time_ms + 1..end_ms] {
+            let mut facts = engine.load_facts(key, times, MAX_READ_FACTS);
+            loaded.is_truncated |= facts.len() >= MAX_READ_FACTS;
+            loaded.facts.append(&mut facts);
+        }
+        loaded
+    }
+
+    pub fn iter_copies<'a>(
+        &'a self,
+        events: &'a BTreeSet<EventId>,
+    ) -> impl Iterator<Item = &'a Fact> {
+        (self.facts.iter()).filter(|fact| events.contains(&fact.contribution.get_event_id()))
+    }
+
+    /// Returns the flooded nodes. Those that share the most events with others come first, since
+    /// they are the likeliest to hold every event.
+    pub fn list_flooded_nodes(&self) -> Vec<SiteNode> {
+        let mut flooded = BTreeSet::new();
+        let mut fact_counts = BTreeMap::<SiteNode, usize>::new();
+        for fact in &self.facts {
+            let count = fact_counts.entry(get_site_node(fact)).or_default();
+            *count += 1;
+            // Flood entries travel last, so the earlier ones must suffice.
+            if fact.contribution.provenance.is_flooded() || *count >= FLOOD_EVENT_COUNT {
+                flooded.insert(get_site_node(fact));
+            }
+        }
+        let mut nodes = Vec::from_iter(flooded);
+        if nodes.len() > 1 {
+            let mut shared_counts = BTreeMap::<SiteNode, usize>::new();
+            for holders in self.group_by_event().values() {
+                for holder in holders.iter().filter(|_| holders.len() > 1) {
+                    *shared_counts.entry(*holder).or_default() += 1;
+                }
+            }
+            nodes.sort_by_key(|node| Reverse(shared_counts.get(node).copied()));
+        }
+        nodes
+    }
+
+    fn group_by_event(&self) -> BTreeMap<EventId, BTreeSet<SiteNode>> {
+        let mut holders = BTreeMap::<_, BTreeSet<_>>::new();
+        for fact in &self.facts {
+            let event = fact.contribution.get_event_id();
+            holders
+                .entry(event)
+                .or_default()
+                .insert(get_site_node(fact));
+        }
+        holders
+    }
+
+    /// Returns up to `limit` events that one of the flooded `nodes` has not published, oldest first.
+    /// Each would be in a later witness, and cost another request.
+    pub fn list_unshared_events(&self, nodes: &[SiteNode], limit: usize) -> Vec<EventId> {
+        (self.group_by_event().into_iter())
+            .filter(|(_, holders)| nodes.iter().any(|node| !holders.contains(node)))
+            .map(|(event, _)| event)
+            .take(limit)
+            .collect()
+    }
+}

@@ -1,0 +1,155 @@
+//! Publishing this node's withheld copies of the events that a decider has asked about.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hmesh_correlate::{EventId, Key};
+
+use crate::context::Context;
+use crate::log::{ChunkId, Coverage, LogId, Position, Stream, derive_facts, get_event_time};
+use crate::storage::TimeRange;
+
+/// The entries that share one item of [`WithheldTimes`].
+const BLOCK_ENTRIES: u64 = 1024;
+/// A slice reads this many blocks.
+const BLOCKS_PER_SLICE: usize = 4;
+
+/// The event times of the blocks of withheld logs, so that a search reads only a few blocks. It is
+/// a cache: a block of an earlier run gets its item when it is first read.
+#[derive(Default)]
+pub struct WithheldTimes(BTreeMap<Position, TimeRange>);
+
+fn get_block_start(position: Position) -> Position {
+    Position {
+        sequence: position.sequence - position.sequence % BLOCK_ENTRIES,
+        ..position
+    }
+}
+
+impl WithheldTimes {
+    /// Records that the entry at `position` is dated `time_ms`.
+    pub fn record_entry(&mut self, position: Position, time_ms: i64) {
+        let times = (self.0.entry(get_block_start(position))).or_insert(TimeRange::EMPTY);
+        *times = times.merge(TimeRange::from_time(time_ms));
+    }
+
+    pub fn retain_logs(&mut self, is_held: impl Fn(LogId) -> bool) {
+        self.0.retain(|start, _| is_held(start.log));
+    }
+}
+
+/// A search of the withheld logs for the copies of some events of one key.
+pub struct WithheldSearch {
+    key: Key,
+    events: BTreeSet<EventId>,
+    unread: Coverage,
+    found_entries: BTreeSet<Vec<u8>>,
+}
+
+impl WithheldSearch {
+    pub fn new(context: &Context, key: Key, events: BTreeSet<EventId>) -> Self {
+        let mut unread = Coverage::default();
+        if let Some((first, last)) = events.first().zip(events.last()) {
+            let storage = &context.logs.storage;
+            unread = context.logs.select_held(context.identity.site, |log| {
+                log.stream == Stream::Withheld && log.origin == context.identity.node
+            });
+            unread.subtract(&storage.select_older(first.time_ms));
+            unread.subtract(&storage.select_newer(last.time_ms.saturating_add(1)));
+        }
+        Self {
+            key,
+            events,
+            unread,
+            found_entries: BTreeSet::new(),
+        }
+    }
+
+    fn has_event_in(&self, times: TimeRange) -> bool {
+        let first = EventId {
+            time_ms: times.oldest_ms,
+            fingerprint: 0,
+        };
+        (self.events.range(first..).next()).is_some_and(|event| event.time_ms <= times.newest_ms)
+    }
+
+    /// Reads some blocks. Returns whether the search is finished.
+    pub fn run_slice(&mut self, context: &mut Context, block_times: &mut WithheldTimes) -> bool {
+        let mut read_count = 0;
+        while read_count < BLOCKS_PER_SLICE
+            && let Some(position) = self.unread.pop_position()
+        {
+            let start = get_block_start(position);
+            (self.unread).remove(start.log, start.sequence..start.sequence + BLOCK_ENTRIES);
+            // A former key of this name is another source, so this one must not sign its events.
+            let own_key = context.identity.public_key;
+            if (block_times.0.get(&start)).is_none_or(|times| self.has_event_in(*times))
+                && (context.logs.get_origin(start.log))
+                    .is_some_and(|origin| origin.public_key == own_key)
+            {
+                read_count += 1;
+                let times = self.read_block(context, start);
+                if !context.logs.has_unreadable(|log| log == start.log) {
+                    block_times.0.insert(start, times);
+                }
+            }
+        }
+        self.unread.is_empty()
+    }
+
+    /// Collects the copies in the block at `start`, and returns its event times.
+    fn read_block(&mut self, context: &mut Context, start: Position) -> TimeRange {
+        let (log, mut times) = (start.log, TimeRange::EMPTY);
+        let rule = context.rules.get_rule(self.key.rule);
+        let indexes = log.get_chunk_index(start.sequence)
+            ..log.get_chunk_index(start.sequence + BLOCK_ENTRIES);
+        for index in indexes {
+            let (chunk, offsets) = (ChunkId { log, index }, 0..log.get_chunk_length());
+            context
+                .logs
+                .visit_entries(chunk, offsets, |position, entry| {
+                    let Some(entry_times) = get_event_time(entry).map(TimeRange::from_time) else {
+                        return;
+                    };
+                    times = times.merge(entry_times);
+                    let Some(rule) = rule.filter(|_| self.has_event_in(entry_times)) else {
+                        return;
+                    };
+                    let mut facts = Vec::new();
+                    derive_facts(
+                        entry,
+                        position,
+                        &context.identity,
+                        |observation, origin, facts| rule.derive_facts(observation, origin, facts),
+                        &mut facts,
+                    );
+                    if facts.iter().any(|fact| {
+                        fact.contribution.key == self.key
+                            && self.events.contains(&fact.contribution.get_event_id())
+                    }) {
+                        self.found_entries.insert(entry.to_vec());
+                    }
+                });
+        }
+        times
+    }
+
+    /// Appends the found copies to the flood log, except those at the `published` positions, and
+    /// returns their new positions.
+    pub fn publish_copies(
+        mut self,
+        context: &mut Context,
+        published: &[Position],
+    ) -> Vec<Position> {
+        for position in published {
+            if let Some(entry) = context.logs.read_entry(*position) {
+                self.found_entries.remove(&entry);
+            }
+        }
+        let (site, count) = (context.identity.site, self.found_entries.len() as u64);
+        context.append_entries(site, Stream::Flood, self.found_entries);
+        let Some(Position { log, sequence: end }) = context.get_log_end(site, Stream::Flood) else {
+            return Vec::new();
+        };
+        Vec::from_iter((end.saturating_sub(count)..end).map(|sequence| Position { log, sequence }))
+    }
+}

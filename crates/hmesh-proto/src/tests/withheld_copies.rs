@@ -1,0 +1,186 @@
+//! A decider asks flooded nodes and other sites whether a second source has only copies.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use hmesh_correlate::{Observation, Value};
+
+use super::*;
+use crate::timing::COPY_WAIT_MS;
+use crate::{Lookup, LookupAnswer};
+
+const SITES: [(&str, usize); 4] = [
+    ("port-a", 3),
+    ("port-b", 2),
+    ("vessel-a", 3),
+    ("vessel-b", 2),
+];
+/// The flooded host and a second one: in one port, one vessel, and each pair of kinds of sites.
+const HOST_PAIRS: [(HostIndex, HostIndex); 6] = [(0, 1), (5, 6), (0, 3), (0, 6), (6, 0), (6, 8)];
+
+fn build_events(
+    key: &Key,
+    host: Option<&str>,
+    event_ids: impl IntoIterator<Item = u32>,
+) -> Vec<Observation> {
+    let host = host.map(|name| {
+        Value::split_first(&build_key(SMALL_RULE, name).entity)
+            .unwrap()
+            .0
+    });
+    let contributions = build_contributions(key, event_ids);
+    Vec::from_iter(contributions.iter().map(|contribution| Observation {
+        host: host.clone(),
+        ..build_observation(contribution)
+    }))
+}
+
+/// Gives `origin` the even events below 1,200.
+fn submit_flood(fleet: &mut Fleet, origin: HostIndex, key: &Key, host: Option<&str>) {
+    fleet.submit_observations(origin, &build_events(key, host, (0..1200).step_by(2)));
+    fleet.run_for(TIMELY_MS);
+    assert!(
+        fleet
+            .get_mesh(origin)
+            .context
+            .counters
+            .withheld_contributions
+            > 400
+    );
+}
+
+fn count_flood_entries(fleet: &mut Fleet, origin: HostIndex) -> u64 {
+    let context = &fleet.get_mesh(origin).context;
+    let is_own_flood =
+        |log: crate::LogId| log.stream == Stream::Flood && log.origin == context.identity.node;
+    (context
+        .logs
+        .select_held(context.identity.site, is_own_flood))
+    .count_entries()
+}
+
+#[test]
+fn copies_of_withheld_events_are_no_second_source() {
+    let replays = [0..400, 400..800, 800..1200];
+    let replays = [&replays[..], &replays[1..], &[600..606, 700..702]];
+    for (origin, other) in HOST_PAIRS {
+        let mut fleet = Fleet::start(&SITES);
+        for [host, alias] in [[None; 2], [Some("fw"); 2], [Some("fw"), Some("relay")]] {
+            for (index, batches) in replays.iter().enumerate() {
+                let key = build_key(SMALL_RULE, &format!("{origin} {other} {alias:?} {index}"));
+                submit_flood(&mut fleet, origin, &key, host);
+                for event_ids in batches.iter().cloned() {
+                    let copies = build_events(&key, alias, event_ids.step_by(2));
+                    fleet.submit_observations(other, &copies);
+                    fleet.run_for(TIMELY_MS);
+                }
+                fleet.expect_no_alert(&key, COPY_WAIT_MS + TIMELY_MS);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_flood_hides_no_event_of_another_node() {
+    for (origin, other) in HOST_PAIRS {
+        let mut fleet = Fleet::start(&SITES);
+        for host in [None, Some("fw")] {
+            for copy_count in [0, 20] {
+                let key = build_key(SMALL_RULE, &format!("{host:?} {copy_count}"));
+                submit_flood(&mut fleet, origin, &key, host);
+                let copy_ids = (0..copy_count).map(|index| 500 + 2 * index);
+                fleet.submit_observations(other, &build_events(&key, host, copy_ids.chain([601])));
+                fleet.expect_alert(&key, TIMELY_MS);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_replay_that_two_nodes_share_is_no_second_source_even_after_a_restart() {
+    for hosts in [[0, 1, 2], [0, 3, 4], [6, 0, 1], [6, 8, 9]] {
+        let (mut fleet, key) = (Fleet::start(&SITES), build_key(SMALL_RULE, "target"));
+        submit_flood(&mut fleet, hosts[0], &key, None);
+        fleet.restart_host(hosts[0]);
+        fleet.run_for(REPAIR_MS);
+        fleet.submit_observations(hosts[1], &build_events(&key, None, (300..900).step_by(4)));
+        fleet.submit_observations(hosts[2], &build_events(&key, None, (302..900).step_by(4)));
+        fleet.expect_no_alert(&key, REPAIR_MS);
+    }
+}
+
+#[test]
+fn a_site_does_not_alert_on_events_of_which_a_node_of_another_site_has_all() {
+    for hosts in [[3, 0, 1], [3, 5, 6], [5, 0, 1], [8, 5, 6]] {
+        let (mut fleet, key) = (Fleet::start(&SITES), build_key(SMALL_RULE, "target"));
+        fleet.submit_events(hosts[0], &key, 0..4);
+        fleet.run_for(TIMELY_MS);
+        fleet.submit_events(hosts[1], &key, 0..2);
+        fleet.submit_events(hosts[2], &key, 2..4);
+        fleet.expect_no_alert(&key, REPAIR_MS);
+        fleet.submit_events(hosts[2], &key, 4..5);
+        fleet.expect_alert(&key, TIMELY_MS);
+    }
+}
+
+#[test]
+fn an_origin_publishes_only_the_requested_copies_and_each_once() {
+    let (mut fleet, key) = (Fleet::start(&SITES), build_key(SMALL_RULE, "target"));
+    submit_flood(&mut fleet, 0, &key, None);
+    let former_count = count_flood_entries(&mut fleet, 0);
+    for other in [1, 2, 3] {
+        fleet.submit_observations(other, &build_events(&key, None, [600, 602, 604]));
+        fleet.expect_no_alert(&key, TIMELY_MS);
+    }
+    assert_eq!(count_flood_entries(&mut fleet, 0), former_count + 3);
+}
+
+#[test]
+fn a_flooded_node_that_is_down_delays_no_alert() {
+    let (mut fleet, key) = (Fleet::start(&SITES), build_key(SMALL_RULE, "target"));
+    submit_flood(&mut fleet, 1, &key, Some("fw"));
+    fleet.stop_host(1);
+    fleet.run_for(REPAIR_MS);
+    fleet.submit_observations(2, &build_events(&key, Some("fw"), [601]));
+    fleet.expect_alert(&key, TIMELY_MS);
+}
+
+#[test]
+fn a_lost_request_is_repeated() {
+    let (mut fleet, key) = (Fleet::start(&SITES), build_key(SMALL_RULE, "target"));
+    submit_flood(&mut fleet, 6, &key, None);
+    let is_dropping = Rc::new(Cell::new(true));
+    for host in 0..fleet.console {
+        let is_dropping = is_dropping.clone();
+        fleet.add_filter(host, move |recipient, payload| {
+            !(is_dropping.get()
+                && recipient == 6
+                && matches!(payload, Payload::Message(Message::RequestLookup { lookup, .. })
+                    if matches!(**lookup, Lookup::Copies(_))))
+        });
+    }
+    fleet.submit_observations(0, &build_events(&key, None, [600]));
+    fleet.expect_no_alert(&key, COPY_WAIT_MS / 2);
+    is_dropping.set(false);
+    fleet.expect_no_alert(&key, REPAIR_MS);
+}
+
+#[test]
+fn a_copy_that_its_origin_has_not_signed_hides_no_episode() {
+    let (mut fleet, key) = (Fleet::start(&SITES), build_key(SMALL_RULE, "target"));
+    submit_flood(&mut fleet, 3, &key, None);
+    let log = build_log_id(&fleet.get_credentials(0), Stream::Flood, 7);
+    let entries = encode_contributions(&build_contributions(&key, [0, 1, 2, 3, 4]));
+    let forged = build_proof([&sign_piece(&fleet.get_credentials(3), log, entries)]);
+    fleet.add_filter(3, move |_, payload| {
+        if let Payload::Message(Message::LookupAnswer(_, Some(answer))) = payload
+            && let LookupAnswer::Copies(answer) = &mut **answer
+        {
+            answer.proofs.push(forged.clone());
+        }
+        true
+    });
+    fleet.submit_events(0, &key, 1..2);
+    fleet.expect_alert(&key, TIMELY_MS);
+    assert!((0..5).any(|host| fleet.count_drops(host, "proof_false") > 0));
+}
