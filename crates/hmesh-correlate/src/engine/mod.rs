@@ -8,6 +8,7 @@ mod bounds;
 mod bulk;
 mod copies;
 mod eviction;
+mod flooded_repeats;
 mod lifecycle;
 mod partial;
 mod reader;

@@ -34,8 +34,11 @@ fn find_sole_site(facts: &[Fact]) -> Option<SiteId> {
 pub(super) fn compute_ring_wait_ms(context: &Context, rank: usize, facts: &[Fact]) -> i64 {
     // A verdict is served only once it is synced, so an owner whose disk fails ranks last.
     let rank = rank + usize::from(context.durability.failure.is_some()) * (REPLICA_COUNT + 1);
-    let is_single_site = find_sole_site(facts).is_some();
-    rank as i64 * RANK_WAIT_MS + i64::from(is_single_site) * SINGLE_SITE_WAIT_MS
+    // A vessel's decider asks the shore for copies first.
+    let site_wait_ms = find_sole_site(facts).map_or(0, |site| {
+        SINGLE_SITE_WAIT_MS + i64::from(context.directory.is_vessel(site)) * crate::timing::SATELLITE_ROUND_TRIP_MS
+    });
+    rank as i64 * RANK_WAIT_MS + site_wait_ms
 }
 
 pub(super) fn compute_site_wait_ms(context: &Context, episode: &Episode) -> i64 {

@@ -110,6 +110,24 @@ pub fn build_observation(contribution: &Contribution) -> Observation {
     }
 }
 
+/// Returns the observations of [`build_contributions`], each naming `host`.
+pub fn build_named_events(
+    key: &Key,
+    host: Option<&str>,
+    event_ids: impl IntoIterator<Item = u32>,
+) -> Vec<Observation> {
+    let host = host.map(|name| {
+        Value::split_first(&build_key(SMALL_RULE, name).entity)
+            .unwrap()
+            .0
+    });
+    let contributions = build_contributions(key, event_ids);
+    Vec::from_iter(contributions.iter().map(|contribution| Observation {
+        host: host.clone(),
+        ..build_observation(contribution)
+    }))
+}
+
 pub fn encode_contributions(contributions: &[Contribution]) -> Entries {
     contributions
         .iter()

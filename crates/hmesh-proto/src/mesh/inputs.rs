@@ -225,12 +225,21 @@ impl Mesh {
     ) {
         let identity = &self.context.identity;
         let origin = ObservationOrigin {
+            source: hmesh_correlate::Source {
+                node: identity.node.0,
+                ..Default::default()
+            },
             site_name: &identity.site_name,
             is_satellite: is_vessel_node(identity),
             ..ObservationOrigin::default()
         };
         if let Some(engine) = self.replicas.get_engine(&identity.site) {
+            let summary_ms = repeats[0].time_ms;
             engine.identify_repeats(summary, is_other_host, &origin, busy_keys, repeats);
+            let mut logs = self.context.logs.held.iter_site(identity.site);
+            if logs.any(|(log, _)| log.stream == Stream::Flood && log.origin != identity.node) {
+                engine.merge_flooded_repeats(summary, summary_ms, &origin, repeats);
+            }
         }
     }
 

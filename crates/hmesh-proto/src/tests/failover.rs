@@ -104,11 +104,12 @@ fn submit_aged_events(
     event_ids: std::ops::Range<u32>,
     age_ms: i64,
 ) {
-    let mut contributions = build_contributions(key, event_ids);
-    for contribution in &mut contributions {
-        contribution.time_ms = fleet.now.unix_ms - age_ms;
+    // Two hosts need no request for copies, which would wait for a failed uplink.
+    let mut events = build_named_events(key, Some(&format!("host-{host}")), event_ids);
+    for event in &mut events {
+        event.time_ms = fleet.now.unix_ms - age_ms;
     }
-    fleet.submit_contributions(host, contributions);
+    fleet.submit_observations(host, &events);
 }
 
 /// Makes hosts 3 and 4 complete 40 episodes of an hour ago, and then a current one.

@@ -313,7 +313,6 @@ fn the_collector_that_missed_events_without_a_host_may_get_the_last_one_first() 
 }
 
 #[test]
-#[should_panic(expected = "a site ignores another site's copies")]
 fn a_collector_in_another_site_that_has_every_event_is_the_only_source() {
     let has_alert = |full_node| {
         let mut fleet = Fleet::start(&[("port-a", 3), ("port-b", 1)]);

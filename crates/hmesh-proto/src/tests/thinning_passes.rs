@@ -103,7 +103,6 @@ fn a_new_rule_waits_for_the_withheld_original_of_a_copy() {
 }
 
 #[test]
-#[should_panic(expected = "a copy passes for a second source during a long pass")]
 fn a_new_rule_waits_for_a_long_pass() {
     assert!(!has_false_alert("port-a", 0, 0));
     assert!(
@@ -148,7 +147,6 @@ fn events_after_the_publication_do_not_wait_for_a_pass() {
 }
 
 #[test]
-#[should_panic(expected = "the flood of an address hides the episode of a user")]
 fn a_new_rule_takes_a_node_for_flooded_only_with_its_own_entities() {
     assert!(has_alert_by_node(0, REPAIR_MS));
     assert!(
@@ -179,7 +177,6 @@ fn a_pass_reads_the_withheld_events_of_all_the_time_that_a_new_rule_derives() {
 }
 
 #[test]
-#[should_panic(expected = "the copy of a deleted event passes for a second source")]
 fn a_copy_of_a_deleted_withheld_event_is_no_second_source_of_a_new_rule() {
     assert!(
         !has_false_retroactive_alert(false),

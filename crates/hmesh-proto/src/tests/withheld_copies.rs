@@ -3,8 +3,6 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use hmesh_correlate::{Observation, Value};
-
 use super::*;
 use crate::timing::COPY_WAIT_MS;
 use crate::{Lookup, LookupAnswer};
@@ -18,26 +16,9 @@ const SITES: [(&str, usize); 4] = [
 /// The flooded host and a second one: in one port, one vessel, and each pair of kinds of sites.
 const HOST_PAIRS: [(HostIndex, HostIndex); 6] = [(0, 1), (5, 6), (0, 3), (0, 6), (6, 0), (6, 8)];
 
-fn build_events(
-    key: &Key,
-    host: Option<&str>,
-    event_ids: impl IntoIterator<Item = u32>,
-) -> Vec<Observation> {
-    let host = host.map(|name| {
-        Value::split_first(&build_key(SMALL_RULE, name).entity)
-            .unwrap()
-            .0
-    });
-    let contributions = build_contributions(key, event_ids);
-    Vec::from_iter(contributions.iter().map(|contribution| Observation {
-        host: host.clone(),
-        ..build_observation(contribution)
-    }))
-}
-
 /// Gives `origin` the even events below 1,200.
 fn submit_flood(fleet: &mut Fleet, origin: HostIndex, key: &Key, host: Option<&str>) {
-    fleet.submit_observations(origin, &build_events(key, host, (0..1200).step_by(2)));
+    fleet.submit_observations(origin, &build_named_events(key, host, (0..1200).step_by(2)));
     fleet.run_for(TIMELY_MS);
     assert!(
         fleet
@@ -70,7 +51,7 @@ fn copies_of_withheld_events_are_no_second_source() {
                 let key = build_key(SMALL_RULE, &format!("{origin} {other} {alias:?} {index}"));
                 submit_flood(&mut fleet, origin, &key, host);
                 for event_ids in batches.iter().cloned() {
-                    let copies = build_events(&key, alias, event_ids.step_by(2));
+                    let copies = build_named_events(&key, alias, event_ids.step_by(2));
                     fleet.submit_observations(other, &copies);
                     fleet.run_for(TIMELY_MS);
                 }
@@ -89,7 +70,7 @@ fn a_flood_hides_no_event_of_another_node() {
                 let key = build_key(SMALL_RULE, &format!("{host:?} {copy_count}"));
                 submit_flood(&mut fleet, origin, &key, host);
                 let copy_ids = (0..copy_count).map(|index| 500 + 2 * index);
-                fleet.submit_observations(other, &build_events(&key, host, copy_ids.chain([601])));
+                fleet.submit_observations(other, &build_named_events(&key, host, copy_ids.chain([601])));
                 fleet.expect_alert(&key, TIMELY_MS);
             }
         }
@@ -103,8 +84,8 @@ fn a_replay_that_two_nodes_share_is_no_second_source_even_after_a_restart() {
         submit_flood(&mut fleet, hosts[0], &key, None);
         fleet.restart_host(hosts[0]);
         fleet.run_for(REPAIR_MS);
-        fleet.submit_observations(hosts[1], &build_events(&key, None, (300..900).step_by(4)));
-        fleet.submit_observations(hosts[2], &build_events(&key, None, (302..900).step_by(4)));
+        fleet.submit_observations(hosts[1], &build_named_events(&key, None, (300..900).step_by(4)));
+        fleet.submit_observations(hosts[2], &build_named_events(&key, None, (302..900).step_by(4)));
         fleet.expect_no_alert(&key, REPAIR_MS);
     }
 }
@@ -129,7 +110,7 @@ fn an_origin_publishes_only_the_requested_copies_and_each_once() {
     submit_flood(&mut fleet, 0, &key, None);
     let former_count = count_flood_entries(&mut fleet, 0);
     for other in [1, 2, 3] {
-        fleet.submit_observations(other, &build_events(&key, None, [600, 602, 604]));
+        fleet.submit_observations(other, &build_named_events(&key, None, [600, 602, 604]));
         fleet.expect_no_alert(&key, TIMELY_MS);
     }
     assert_eq!(count_flood_entries(&mut fleet, 0), former_count + 3);
@@ -141,7 +122,7 @@ fn a_flooded_node_that_is_down_delays_no_alert() {
     submit_flood(&mut fleet, 1, &key, Some("fw"));
     fleet.stop_host(1);
     fleet.run_for(REPAIR_MS);
-    fleet.submit_observations(2, &build_events(&key, Some("fw"), [601]));
+    fleet.submit_observations(2, &build_named_events(&key, Some("fw"), [601]));
     fleet.expect_alert(&key, TIMELY_MS);
 }
 
@@ -159,7 +140,7 @@ fn a_lost_request_is_repeated() {
                     if matches!(**lookup, Lookup::Copies(_))))
         });
     }
-    fleet.submit_observations(0, &build_events(&key, None, [600]));
+    fleet.submit_observations(0, &build_named_events(&key, None, [600]));
     fleet.expect_no_alert(&key, COPY_WAIT_MS / 2);
     is_dropping.set(false);
     fleet.expect_no_alert(&key, REPAIR_MS);
@@ -180,6 +161,7 @@ fn a_copy_that_its_origin_has_not_signed_hides_no_episode() {
         }
         true
     });
+    fleet.suppress_own_verdicts(3);
     fleet.submit_events(0, &key, 1..2);
     fleet.expect_alert(&key, TIMELY_MS);
     assert!((0..5).any(|host| fleet.count_drops(host, "proof_false") > 0));

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use hmesh_correlate::{Engine, Rule, VALID_TIMES_MS, Witness};
 use hmesh_identity::SiteId;
 
-use self::check::{is_refuted, verify_copies};
+use self::check::evaluate_answer;
 use self::route::{find_member_link, find_origin_link, find_owner_link};
 use self::suspects::{SiteNode, WindowFacts, get_site_node, get_window_start_ms};
 use super::Requester;
@@ -36,7 +36,7 @@ use crate::wire::Message;
 
 const MAX_TIMEOUT_MS: i64 = 10_000;
 /// For this long after its start, a node takes a missing link for one that is still being established.
-const STARTUP_MS: i64 = 10_000;
+const STARTUP_MS: i64 = 7000;
 /// Each hop shortens the timeout by this, so that its partial answer arrives in time, and loops end.
 const HOP_TIMEOUT_MS: i64 = 100;
 const MAX_WITNESS_EVENTS: usize = 8192;
@@ -535,17 +535,9 @@ impl CopyFinder {
                 site,
                 witness,
             } => {
-                let Task {
-                    rule,
-                    query,
-                    answer,
-                    ..
-                } = &task;
-                let mut copies = verify_copies(parts.context, rule, query, answer);
-                let check = CopyCheck {
-                    is_refuted: is_refuted(rule, query, &witness, &copies, &answer.deletions),
-                    is_complete: !answer.is_partial,
-                };
+                let rule = &task.rule;
+                let result = (&**rule, &task.query, &task.answer);
+                let (check, mut copies) = evaluate_answer(parts.context, result, site, witness);
                 // The flood log may take much longer to bring them.
                 copies.retain(|copy| site.is_none_or(|site| site.0 == copy.source.site));
                 if check.is_refuted

@@ -45,6 +45,16 @@ fn decide_events(event_ids: [Range<u32>; 2]) -> Vec<VerdictOutcome> {
     while replicas.run_index_work(&mut context) {}
     decider.collect_candidates(&context, &mut replicas, &mut ring);
     decider.run_due_decisions(&mut context, &mut replicas, &replicator, &mut ring);
+    while let Some(signal) = context.signals.pop_front() {
+        if let crate::context::Signal::CopiesRequested { request, .. } = signal {
+            let check = crate::CopyCheck {
+                is_refuted: false,
+                is_complete: true,
+            };
+            decider.handle_copies(&mut context, request, check);
+            decider.run_due_decisions(&mut context, &mut replicas, &replicator, &mut ring);
+        }
+    }
     report_verdicts(&mut context, &mut replicas)
 }
 
