@@ -73,7 +73,8 @@ pub struct Contribution {
     pub provenance: crate::Provenance,
 }
 
-/// Names an event among those of one key. All its copies have the same id.
+/// Names an event among those of one key. All its copies have the same id, and so do equal lines of
+/// different declared hosts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct EventId {
     /// The event time.
@@ -87,7 +88,7 @@ impl Contribution {
     pub fn get_event_id(&self) -> EventId {
         EventId {
             time_ms: self.time_ms,
-            fingerprint: self.fingerprint,
+            fingerprint: self.fingerprint ^ self.provenance.get_host_mask().unwrap_or(0),
         }
     }
 

@@ -14,7 +14,6 @@ use rayon::prelude::*;
 const FAILING_FEATURES: &[Feature] = &[
     Feature::Floods,
     Feature::CopiedFloods,
-    Feature::SharedIds,
     Feature::Publication,
     Feature::PackSequences,
     Feature::OperatorRevocation,
@@ -89,7 +88,6 @@ fn copies_of_a_flood_break_no_promise() {
 }
 
 #[test]
-#[should_panic(expected = "no alert")]
 fn events_that_share_their_id_break_no_promise() {
     assert_promises_with(Feature::SharedIds, 6);
 }

@@ -36,7 +36,8 @@ pub(super) fn compute_ring_wait_ms(context: &Context, rank: usize, facts: &[Fact
     let rank = rank + usize::from(context.durability.failure.is_some()) * (REPLICA_COUNT + 1);
     // A vessel's decider asks the shore for copies first.
     let site_wait_ms = find_sole_site(facts).map_or(0, |site| {
-        SINGLE_SITE_WAIT_MS + i64::from(context.directory.is_vessel(site)) * crate::timing::SATELLITE_ROUND_TRIP_MS
+        SINGLE_SITE_WAIT_MS
+            + i64::from(context.directory.is_vessel(site)) * crate::timing::SATELLITE_ROUND_TRIP_MS
     });
     rank as i64 * RANK_WAIT_MS + site_wait_ms
 }

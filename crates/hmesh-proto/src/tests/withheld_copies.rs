@@ -70,7 +70,10 @@ fn a_flood_hides_no_event_of_another_node() {
                 let key = build_key(SMALL_RULE, &format!("{host:?} {copy_count}"));
                 submit_flood(&mut fleet, origin, &key, host);
                 let copy_ids = (0..copy_count).map(|index| 500 + 2 * index);
-                fleet.submit_observations(other, &build_named_events(&key, host, copy_ids.chain([601])));
+                fleet.submit_observations(
+                    other,
+                    &build_named_events(&key, host, copy_ids.chain([601])),
+                );
                 fleet.expect_alert(&key, TIMELY_MS);
             }
         }
@@ -84,8 +87,14 @@ fn a_replay_that_two_nodes_share_is_no_second_source_even_after_a_restart() {
         submit_flood(&mut fleet, hosts[0], &key, None);
         fleet.restart_host(hosts[0]);
         fleet.run_for(REPAIR_MS);
-        fleet.submit_observations(hosts[1], &build_named_events(&key, None, (300..900).step_by(4)));
-        fleet.submit_observations(hosts[2], &build_named_events(&key, None, (302..900).step_by(4)));
+        fleet.submit_observations(
+            hosts[1],
+            &build_named_events(&key, None, (300..900).step_by(4)),
+        );
+        fleet.submit_observations(
+            hosts[2],
+            &build_named_events(&key, None, (302..900).step_by(4)),
+        );
         fleet.expect_no_alert(&key, REPAIR_MS);
     }
 }

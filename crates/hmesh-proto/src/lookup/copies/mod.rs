@@ -17,7 +17,9 @@ use hmesh_correlate::{Engine, Rule, VALID_TIMES_MS, Witness};
 use hmesh_identity::SiteId;
 
 use self::check::evaluate_answer;
-use self::route::{find_member_link, find_origin_link, find_owner_link};
+use self::route::{
+    find_member_link, find_origin_link, find_owner_link, find_site_link, is_uploading_backlog,
+};
 use self::suspects::{SiteNode, WindowFacts, get_site_node, get_window_start_ms};
 use super::Requester;
 use crate::api::{
@@ -262,21 +264,28 @@ impl CopyFinder {
         };
         match scope {
             CopyScope::Fleet(site) => self.ask_owner(parts, &mut task, site),
-            CopyScope::Site(site) => {
-                let facts = parts.load_facts(Some(site), &task);
-                let copies = Vec::from_iter(facts.iter_copies(&task.query.events));
-                // An uplink defers heads, and without one only the origin can prove an entry.
-                let unsigned = (copies.iter())
-                    .filter(|fact| parts.context.logs.is_unsigned(fact.source.into()))
-                    .map(|fact| get_site_node(fact))
-                    .collect();
-                let positions = Vec::from_iter(copies.iter().map(|fact| fact.source.into()));
-                task.add_proof(parts.context, positions);
-                self.ask_flooded_nodes(parts, &mut task, site, &facts, unsigned);
-            }
+            CopyScope::Site(site) => self.search_site(parts, &mut task, site),
             CopyScope::Node(site, node) => self.ask_origin(parts, &mut task, (site, node), true),
         }
         self.put_task(parts, Client::Peer(requester), task);
+    }
+
+    /// As a holder of `site`, proves its published copies and asks for the others.
+    fn search_site(&mut self, parts: &mut CopyParts<'_>, task: &mut Task, site: SiteId) {
+        let facts = parts.load_facts(Some(site), task);
+        let copies = facts.list_refuting_copies(&task.rule, &task.query.events);
+        // An uplink defers heads, and without one only the origin can prove an entry.
+        let unsigned = (copies.iter())
+            .filter(|fact| parts.context.logs.is_unsigned(fact.source.into()))
+            .map(|fact| get_site_node(fact))
+            .collect();
+        let positions = Vec::from_iter(copies.iter().map(|fact| fact.source.into()));
+        task.add_proof(parts.context, positions);
+        if is_uploading_backlog(parts.context, parts.replicas, site) {
+            let link = find_site_link(parts.context, site);
+            return task.send_request(parts.context, link, CopyScope::Site(site), true);
+        }
+        self.ask_flooded_nodes(parts, task, site, &facts, unsigned);
     }
 
     /// Asks the key's owner, or as that owner the sites that may have a copy which `asking_site` lacks.
@@ -287,15 +296,16 @@ impl CopyFinder {
             return task.send_request(parts.context, link, CopyScope::Fleet(asking_site), false);
         }
         let facts = parts.load_facts(None, task);
-        let mut held_events = BTreeMap::<SiteNode, BTreeSet<_>>::new();
-        for copy in facts.iter_copies(&task.query.events) {
-            let events = held_events.entry(get_site_node(copy)).or_default();
-            events.insert(copy.contribution.get_event_id());
-        }
+        let copies = facts
+            .list_refuting_copies(&task.rule, &task.query.events)
+            .into_iter();
+        let mut sites = BTreeSet::from_iter(copies.map(|copy| SiteId(copy.source.site)));
         // The asker has its own site's copies, unless it has lost them with its disks.
-        held_events
-            .retain(|(site, _), events| *site != asking_site || *events == task.query.events);
-        let mut sites = BTreeSet::from_iter(held_events.into_keys().map(|(site, _)| site));
+        if !(facts.list_full_holders(&task.query.events).iter())
+            .any(|(site, _)| *site == asking_site)
+        {
+            sites.remove(&asking_site);
+        }
         let newest_ms = task.query.events.last().map_or(0, |event| event.time_ms);
         sites.extend(
             (parts.context.directory.list_sites().into_iter())

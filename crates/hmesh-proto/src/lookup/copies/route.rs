@@ -4,10 +4,14 @@ use hmesh_correlate::Key;
 use hmesh_identity::{NodeId, SiteId};
 
 use crate::api::ConnectionId;
-use crate::context::{Context, get_uplink_site_status, is_site_status_fresh};
+use crate::context::{
+    Context, get_received_site_status, get_uplink_site_status, is_site_status_fresh,
+};
 use crate::directory::is_vessel_node;
 use crate::link::LinkKind;
+use crate::replicas::Replicas;
 use crate::routing::{choose_link, find_owners, is_delegate, rank_servers};
+use crate::timing::BACKLOG_PAUSE_MS;
 use crate::uplink::Gateway;
 
 /// Returns a link to the member `node`, if that is another one and answers probes.
@@ -19,11 +23,26 @@ pub fn find_member_link(context: &mut Context, node: NodeId) -> Option<Connectio
     Some(context.links.dial_link(address, LinkKind::Site))
 }
 
-/// Returns the next hop toward `node` of `site`: against the flow of that site's status.
+/// Returns the next hop toward `node` of `site`.
 pub fn find_origin_link(context: &mut Context, site: SiteId, node: NodeId) -> Option<ConnectionId> {
-    if context.is_own_site(site) {
-        return find_member_link(context, node);
+    match context.is_own_site(site) {
+        true => find_member_link(context, node),
+        false => find_site_link(context, site),
     }
+}
+
+/// Whether `site` is a vessel that has entries which this mirror has yet to receive.
+pub fn is_uploading_backlog(context: &Context, replicas: &Replicas, site: SiteId) -> bool {
+    let backlog_ms = (replicas.get_replica(&site)).map(|replica| replica.backlog_active_ms);
+    !context.is_own_site(site)
+        && context.directory.is_vessel(site)
+        && (get_received_site_status(context, site)
+            .is_some_and(|(status, _)| status.backlog_entries > 0)
+            || backlog_ms.is_some_and(|time_ms| context.clock_ms - time_ms < BACKLOG_PAUSE_MS))
+}
+
+/// Returns the next hop toward another `site`: against the flow of its status.
+pub fn find_site_link(context: &Context, site: SiteId) -> Option<ConnectionId> {
     let (_, time_ms, connection) = context.directory.sites.get(&site)?.site_status.as_ref()?;
     (is_site_status_fresh(context, *time_ms) && context.links.get(*connection).is_some())
         .then_some(*connection)

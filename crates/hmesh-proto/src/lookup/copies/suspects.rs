@@ -53,6 +53,33 @@ impl WindowFacts {
         (self.facts.iter()).filter(|fact| events.contains(&fact.contribution.get_event_id()))
     }
 
+    /// Returns the nodes that have published all `events`.
+    pub fn list_full_holders(&self, events: &BTreeSet<EventId>) -> BTreeSet<SiteNode> {
+        let mut held_events = BTreeMap::<SiteNode, BTreeSet<_>>::new();
+        for copy in self.iter_copies(events) {
+            let held = held_events.entry(get_site_node(copy)).or_default();
+            held.insert(copy.contribution.get_event_id());
+        }
+        held_events.retain(|_, held| held == events);
+        held_events.into_keys().collect()
+    }
+
+    /// Returns the published copies of `events` that can refute a witness by node. That takes all of
+    /// them at one node, unless `rule` is nested and so tests several subsets.
+    pub fn list_refuting_copies<'a>(
+        &'a self,
+        rule: &Rule,
+        events: &'a BTreeSet<EventId>,
+    ) -> Vec<&'a Fact> {
+        let (holders, is_nested) = (
+            self.list_full_holders(events),
+            rule.horizon_ms() > rule.timespan_ms(),
+        );
+        (self.iter_copies(events))
+            .filter(|copy| is_nested || holders.contains(&get_site_node(copy)))
+            .collect()
+    }
+
     /// Returns the flooded nodes. Those that share the most events with others come first, since
     /// they are the likeliest to hold every event.
     pub fn list_flooded_nodes(&self) -> Vec<SiteNode> {
