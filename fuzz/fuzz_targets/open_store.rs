@@ -98,9 +98,9 @@ libfuzzer_sys::fuzz_target!(|input: (bool, Vec<(usize, u16, Vec<u8>)>)| {
         return;
     };
     for (log, range) in store.load_coverage().iter() {
-        store.load_certificate(log);
+        _ = store.load_certificate(log);
         for sequence in range.step_by(CHUNK_ENTRIES as usize) {
-            store.read_chunk(log, sequence / CHUNK_ENTRIES);
+            _ = store.read_chunk(log, sequence / CHUNK_ENTRIES);
         }
     }
     store.expire(200, 200);

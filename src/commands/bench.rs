@@ -4,9 +4,9 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use hmesh_cluster::load::{
-    LoadOptions, Plan, RECONNECT_MS, age_cluster, check_late_episodes, run_load,
+    LoadOptions, Plan, age_cluster, check_late_episodes, run_load, send_history,
 };
-use hmesh_cluster::{ScopedCluster, Topology, get_unix_ms};
+use hmesh_cluster::{ScopedCluster, Topology};
 
 use super::load::ReportFormat;
 
@@ -19,6 +19,9 @@ pub struct Arguments {
     /// Keep the cluster's logs and data in this directory [default: a temporary one]
     #[arg(long)]
     dir: Option<PathBuf>,
+    /// Run the nodes and the console from this executable, such as an earlier release [default: this one]
+    #[arg(long)]
+    executable: Option<PathBuf>,
     #[command(flatten)]
     options: LoadOptions,
     #[command(flatten)]
@@ -36,7 +39,7 @@ impl Arguments {
             self.dir.as_deref(),
             &topology,
             &self.options.workload.build_rule_sources(),
-            std::env::current_exe()?,
+            (self.executable).map_or_else(std::env::current_exe, std::path::absolute)?,
         )?;
         cluster.destroy_on_signal()?;
         if let Some(retention_days) = self.options.workload.get_retention_days() {
@@ -52,11 +55,8 @@ impl Arguments {
         );
         age_cluster(&cluster, &self.options)?;
         self.options.discover_roles(&cluster)?;
-        let plan = Plan::new(
-            self.options,
-            cluster.get_layout().clone(),
-            get_unix_ms() + RECONNECT_MS,
-        )?;
+        let start_ms = send_history(&cluster, &mut self.options)?;
+        let plan = Plan::new(self.options, cluster.get_layout().clone(), start_ms)?;
         let mut record = run_load(&cluster, plan)?;
         check_late_episodes(&cluster, &mut record)?;
         record.write(&cluster.get_directory().join("load.record"))?;

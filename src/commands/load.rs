@@ -27,7 +27,7 @@ enum Action {
         workload: Workload,
     },
     /// Send this machine's share of the load and cause its faults. On one machine, check it too
-    Run(RunArguments),
+    Run(Box<RunArguments>),
     /// Merge the records of all machines, and check every alert against the oracle
     Check {
         /// One record per machine

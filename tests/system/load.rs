@@ -73,6 +73,20 @@ fn a_scanner_a_cut_churn_and_a_console_crash_cause_no_wrong_alert() {
 }
 
 #[test]
+fn an_aged_fleet_with_slow_role_holders_raises_exactly_the_required_alerts() {
+    let command = "bench slow --workload production --topology 24 --aged-millions 0.02 --duration-s 30 --rate 50 --seed 1 --json";
+    let report: Value = expect_success(run_hmesh(&Vec::from_iter(command.split(' '))))
+        .parse()
+        .unwrap();
+    let get_count = |pointer| report.pointer(pointer).and_then(Value::as_u64).unwrap();
+    // The others are episodes of the history.
+    assert!(
+        get_count("/correctness/required_episode_count") > get_count("/detection_ms/all/count")
+    );
+    assert!(get_count("/detection_ms/all_after_fault/count") > 0);
+}
+
+#[test]
 fn every_episode_of_a_drained_outage_has_its_alert() {
     let command = "bench-outage --nodes 2 --outage-minutes 3 --duration-s 70";
     let report = expect_success(run_hmesh(&Vec::from_iter(command.split(' '))));

@@ -99,6 +99,13 @@ impl Process {
         })
     }
 
+    /// Returns how long the present threads have waited for a core, or `None` if the process is gone.
+    pub(crate) fn sum_run_queue_ms(&self) -> Option<u64> {
+        let tasks = procfs::process::Process::new(self.pid).ok()?.tasks().ok()?;
+        let delays_ns = tasks.filter_map(|task| Some(task.ok()?.schedstat().ok()?.run_delay));
+        Some(delays_ns.sum::<u64>() / 1_000_000)
+    }
+
     /// Returns the number of open file descriptors, or `None` if the process is gone.
     pub(crate) fn count_descriptors(&self) -> Option<usize> {
         procfs::process::Process::new(self.pid)

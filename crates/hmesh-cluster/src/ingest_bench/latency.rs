@@ -95,6 +95,7 @@ fn print_latency(
         p50,
         p99,
         max,
+        ..
     }: &Distribution,
 ) {
     println!("  {label}: p50 {p50:.2} ms, p99 {p99:.2} ms, max {max:.2} ms, {count} samples");

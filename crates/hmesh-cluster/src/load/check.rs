@@ -6,8 +6,10 @@ use std::ops::Range;
 use anyhow::{Context, ensure};
 use hmesh_oracle::{Delivery, Episode, History, Oracle, RequiredEpisode};
 
+use super::breakdown::Breakdown;
 use super::events::{FIRST_PLANTED_ENTITY, FIRST_SCANNER_ENTITY};
 use super::faults::is_disturbed;
+use super::history::STEP_COUNT;
 use super::latency::{LatencySamples, Outages};
 use super::monitor::COMPLETENESS_MS;
 use super::options::Scenario;
@@ -146,6 +148,7 @@ pub fn check_records(records: Vec<Record>) -> anyhow::Result<Report> {
         ingest,
         correctness,
         trend: Trend::new(&plan, &record, &latencies.detections),
+        breakdown: Breakdown::new(&plan, &record, latencies.late_deciders.iter().copied()),
         heal: latencies.summarize_heal(&plan, &record),
         detection_ms: latencies.into_distributions(),
         resources: summarize_resources(&plan, &record),
@@ -209,6 +212,13 @@ pub(super) fn replay_senders(
             .map(|(_, rule)| rule.clone())
             .collect(),
     );
+    for event in (0..STEP_COUNT).flat_map(|step| plan.generate_history(step)) {
+        let acknowledged_ms = plan.options.history_end_ms;
+        let delivery = workload.build_delivery(&event, &plan.layout, event.host, acknowledged_ms);
+        for rule in workload.find_rules(&event) {
+            history.add_delivery(rule, event.entity, delivery);
+        }
+    }
     let mut acknowledgement_ms = Vec::new();
     let mut matching_event_count = 0;
     for sender in &record.senders {

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::RECONNECT_MS;
 use super::options::{LoadOptions, Scenario};
 use super::roles::{Role, plan_role_faults};
+use super::slowness::{delay_syncs, stop_repeatedly};
 use crate::time::sleep_until;
 use crate::{Cluster, Layout, get_unix_ms};
 
@@ -24,6 +25,9 @@ pub(super) enum FaultKind {
     Wipe,
     /// A network partition between one process and all others.
     Isolate,
+    /// Stops that are each too short to count as a failure.
+    Stutter,
+    SlowSync,
 }
 
 /// The outage of one process.
@@ -164,7 +168,7 @@ pub(super) fn plan_faults(
             period_ms: crash_ms..crash_ms + downtime_ms,
         });
     }
-    if options.scenario == Scenario::Promises {
+    if matches!(options.scenario, Scenario::Slow | Scenario::Promises) {
         plan_role_faults(options, layout, start_ms, cut, &mut faults, random);
     }
     if !options.includes(Scenario::Churn) {
@@ -215,12 +219,15 @@ impl Fault {
                     sides[self.member] = 1;
                     cluster.set_partition(&sides)
                 }
+                FaultKind::Stutter => stop_repeatedly(cluster, self.member, self.period_ms.end),
+                FaultKind::SlowSync => delay_syncs(cluster, self.member, self.period_ms.end),
             }
         };
         let end = || match self.kind {
             FaultKind::Pause => cluster.resume(members),
             FaultKind::Isolate => cluster.set_partition(&[]),
             FaultKind::Kill | FaultKind::Wipe => cluster.start(members),
+            FaultKind::Stutter | FaultKind::SlowSync => Ok(()),
         };
         Ok(Self {
             period_ms: execute_outage(&self.period_ms, begin, end)?,

@@ -29,7 +29,10 @@ impl<'a> Outages<'a> {
     pub(super) fn new(plan: &'a Plan, record: &'a Record) -> Self {
         let mut member_faults = vec![Vec::new(); plan.layout.members.len()];
         for fault in &record.faults {
-            member_faults[fault.member].push(fault);
+            // A slow node is running and connected, so it excuses nothing.
+            if !matches!(fault.kind, FaultKind::Stutter | FaultKind::SlowSync) {
+                member_faults[fault.member].push(fault);
+            }
         }
         Self {
             plan,
@@ -119,12 +122,15 @@ pub(super) struct LatencySamples {
     classes: BTreeMap<String, Vec<f64>>,
     /// From the heal to each alert that only the cut delayed, and whether its verdict was waiting.
     late_alerts: Vec<(i64, bool)>,
+    /// The decider of each of those alerts, and when it was read.
+    pub(super) late_deciders: Vec<(usize, i64)>,
     /// The completion time and the latency of each episode that must be timely.
     pub(super) detections: Vec<(i64, i64)>,
 }
 
 impl LatencySamples {
-    /// Returns the alert's delay since the episode was complete and its participants were back.
+    /// Returns the alert's delay since the episode was complete and its participants were back. Episodes of
+    /// the history and of the window boundary have no deadline, and give 0.
     pub(super) fn add_episode(
         &mut self,
         outages: &Outages,
@@ -133,6 +139,13 @@ impl LatencySamples {
     ) -> i64 {
         let layout = &outages.plan.layout;
         let completed_ms = required.completed_ms;
+        if completed_ms < outages.plan.start_ms {
+            return 0;
+        }
+        if (outages.plan.get_continuing_entities()).contains(&required.episode.entity) {
+            self.add_sample("window_boundary", observed.read_ms - completed_ms);
+            return 0;
+        }
         // A fault that begins after the deadline does not excuse a slow alert.
         let end_ms = observed
             .read_ms
@@ -153,9 +166,8 @@ impl LatencySamples {
             .clone()
             .filter_map(|(member, interval_ms)| outages.find_outage_end(member, &interval_ms));
         if outage_ends.count() == 0 {
-            let latency_ms = observed.read_ms - completed_ms;
-            self.add_timely_episode(outages, required, &sites, latency_ms);
-            return latency_ms;
+            self.add_timely_episode(outages, required, &sites, observed);
+            return observed.read_ms - completed_ms;
         }
 
         // The deadline for completeness runs from the return of the last participant.
@@ -192,6 +204,8 @@ impl LatencySamples {
                     .any(|alert| alert.received_ms < cut_ms.end);
             self.late_alerts
                 .push((observed.read_ms - cut_ms.end, was_waiting));
+            let decider = layout.find_member(&observed.alert.detected_by);
+            (self.late_deciders).extend(decider.map(|decider| (decider, observed.read_ms)));
         }
         let is_only_cut_off = |(node, interval_ms)| {
             outages.is_cut_off(node) && outages.find_fault_end(node, &interval_ms).is_none()
@@ -207,9 +221,10 @@ impl LatencySamples {
         outages: &Outages,
         required: &RequiredEpisode<u32>,
         sites: &BTreeSet<usize>,
-        latency_ms: i64,
+        observed: &ObservedAlert,
     ) {
         let (plan, completed_ms) = (outages.plan, required.completed_ms);
+        let latency_ms = observed.read_ms - completed_ms;
         let has_vessel = sites
             .iter()
             .any(|&site| plan.layout.sites[site].is_vessel());
@@ -221,6 +236,16 @@ impl LatencySamples {
             (_, 1, true) => "vessel",
             (_, _, true) => "satellite",
         };
+        let detected_ms = observed.alert.detected_at.as_millisecond();
+        let received_ms = observed.alert.received_at.as_millisecond();
+        let path = if has_vessel { "at_sea" } else { "ashore" };
+        for (stage, stage_ms) in [
+            ("1_decided", detected_ms - completed_ms),
+            ("2_stored", received_ms - detected_ms),
+            ("3_read", observed.read_ms - received_ms),
+        ] {
+            self.add_sample(&format!("stage_{path}_{stage}"), stage_ms);
+        }
         let suffix = if outages.is_after_fault(completed_ms) {
             "_after_fault"
         } else {
@@ -278,9 +303,9 @@ impl LatencySamples {
                 .filter(|&&is_cut_off| is_cut_off)
                 .count(),
             late_alert_count: self.late_alerts.len(),
-            membership_whole_ms: record
-                .membership_whole_ms
-                .map(|whole_ms| whole_ms - heal_ms),
+            membership_whole_ms: (record.membership_whole_ms.iter())
+                .map(|(_, whole_ms)| whole_ms - heal_ms)
+                .max(),
             last_waiting_verdict_ms: waiting_verdicts.map(|&(delay_ms, _)| delay_ms).max(),
             last_late_alert_ms: self.late_alerts.iter().map(|&(delay_ms, _)| delay_ms).max(),
         })

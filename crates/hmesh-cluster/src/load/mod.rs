@@ -7,11 +7,13 @@
 
 mod aged;
 mod attacks;
+mod breakdown;
 mod check;
 mod event_client;
 mod events;
 mod failover;
 mod faults;
+mod history;
 mod inspection;
 mod latency;
 mod monitor;
@@ -28,6 +30,7 @@ mod rules;
 mod run;
 mod schedule;
 mod sender;
+mod slowness;
 #[cfg(test)]
 mod tests;
 mod threshold_keys;
@@ -37,6 +40,7 @@ mod workload;
 
 pub use aged::{age_cluster, check_late_episodes};
 pub use check::check_records;
+pub use history::send_history;
 pub use options::LoadOptions;
 pub use outage::{OutageOptions, run_outage_benchmark};
 pub use plan::Plan;

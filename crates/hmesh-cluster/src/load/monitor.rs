@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use anyhow::ensure;
 
+use super::breakdown::{MachineSample, read_core_times_ms};
 use super::faults::FaultKind;
 use super::plan::Plan;
-use super::record::{ObservedAlert, Sample};
+use super::record::{Counter, ObservedAlert, Sample};
 use super::schedule::Schedule;
 use crate::parallel::map_parallel;
 use crate::time::sleep_until;
@@ -23,6 +24,11 @@ const SILENCE_MS: i64 = 10_000;
 /// The deadline for late alerts after the last fault has ended.
 pub(super) const COMPLETENESS_MS: i64 = 30_000;
 
+const IDLE_INTERVAL: Duration = Duration::from_secs(5);
+/// A quarter of a core, and half of a satellite link.
+const IDLE_LIMITS: [(Counter, u64); 2] =
+    [(Counter::CpuMs, 1_250), (Counter::WanSentBytes, 160_000)];
+
 /// An alert that arrives later than this after the last acknowledgement counts as missed.
 const FOLLOW_TIMEOUT_MS: i64 = 180_000;
 
@@ -33,7 +39,7 @@ struct Reading {
     resident_kib: u64,
     disk_bytes: u64,
     descriptor_count: usize,
-    counters: [u64; 5],
+    counters: [u64; 6],
 }
 
 fn read_counters(cluster: &Cluster, member: usize) -> Option<Reading> {
@@ -56,6 +62,7 @@ fn read_counters(cluster: &Cluster, member: usize) -> Option<Reading> {
         get_total("sent_bytes", ""),
         get_total("sent_bytes", wan),
         get_total("received_bytes", wan),
+        process.sum_run_queue_ms()?,
     ];
     Some(Reading {
         process,
@@ -67,8 +74,11 @@ fn read_counters(cluster: &Cluster, member: usize) -> Option<Reading> {
     })
 }
 
-/// Samples every local process until the end of the load. Intervals with a restart are left out.
-pub(super) fn sample_resources(cluster: &Cluster, plan: &Plan) -> Vec<Sample> {
+/// Samples every local process and the machine until the end of the load. Intervals with a restart are left out.
+pub(super) fn sample_resources(
+    cluster: &Cluster,
+    plan: &Plan,
+) -> (Vec<Sample>, Vec<MachineSample>) {
     let members = cluster.get_local_members();
     let interval_s = (plan.options.duration_s / 10).clamp(1, 10);
     let take_readings = |offset_s: i64| {
@@ -80,10 +90,17 @@ pub(super) fn sample_resources(cluster: &Cluster, plan: &Plan) -> Vec<Sample> {
             (get_unix_ms() < deadline_ms).then(|| read_counters(cluster, member))?
         })
     };
-    let mut samples = Vec::new();
+    let (mut samples, mut machine_samples) = (Vec::new(), Vec::new());
     let mut previous = take_readings(0);
+    let mut core_ms = read_core_times_ms();
     for offset_s in (0..=plan.options.duration_s - interval_s).step_by(interval_s as usize) {
         let current = take_readings(offset_s + interval_s);
+        let previous_ms = std::mem::replace(&mut core_ms, read_core_times_ms());
+        machine_samples.push(MachineSample {
+            machine: cluster.share.machine,
+            offset_s: offset_s as u32,
+            core_ms: std::array::from_fn(|state| core_ms[state].saturating_sub(previous_ms[state])),
+        });
         for (&member, pair) in members.iter().zip(previous.iter().zip(&current)) {
             if let (Some(before), Some(after)) = pair
                 && before.process == after.process
@@ -103,7 +120,31 @@ pub(super) fn sample_resources(cluster: &Cluster, plan: &Plan) -> Vec<Sample> {
         }
         previous = current;
     }
-    samples
+    (samples, machine_samples)
+}
+
+/// Waits for an interval in which no process uses much CPU or sends much to other sites.
+pub(super) fn wait_until_idle(cluster: &Cluster) -> anyhow::Result<()> {
+    let members = cluster.get_local_members();
+    let take_readings = || map_parallel(&members, |member| read_counters(cluster, member));
+    loop {
+        let previous = take_readings();
+        std::thread::sleep(IDLE_INTERVAL);
+        for &member in &members {
+            cluster.require_process(member)?;
+        }
+        let is_idle = |pair: (Option<Reading>, Option<Reading>)| {
+            let (Some(before), Some(after)) = pair else {
+                return false;
+            };
+            IDLE_LIMITS.iter().all(|&(counter, limit)| {
+                after.counters[counter as usize] <= before.counters[counter as usize] + limit
+            })
+        };
+        if previous.into_iter().zip(take_readings()).all(is_idle) {
+            return Ok(());
+        }
+    }
 }
 
 /// Waits until each local node has seen its whole site, apart from nodes with a planned fault,
@@ -187,7 +228,7 @@ pub(super) fn follow_alerts(
     for alert in client.list_alerts()? {
         served_positions.remove(&(alert.sequence, alert.id.clone()));
         let read_ms = read_times_ms.remove(&alert.id).unwrap_or_else(get_unix_ms);
-        if alert.event_time.as_millisecond() >= plan.start_ms {
+        if alert.event_time.as_millisecond() >= plan.get_first_event_ms() {
             alerts.push(ObservedAlert { alert, read_ms });
         }
     }

@@ -21,6 +21,8 @@ pub(super) enum Scenario {
     Churn,
     /// Every 45 s, the nodes that carry a vessel's uplink are killed for 15 s
     Failover,
+    /// Role holders are stopped for 0.2 to 0.8 s at a time, or have slow syncs
+    Slow,
     /// Scanner, heal and churn at once, and a crash of the console
     All,
     /// As `all`, with faults aimed at role holders, and a check of each promise
@@ -44,6 +46,12 @@ pub struct LoadOptions {
     /// The share of events that match a rule
     #[arg(long, default_value_t = 1.0)]
     pub(super) match_percent: f64,
+    /// The same share on vessels [default: --match-percent]
+    #[arg(long)]
+    pub(super) vessel_match_percent: Option<f64>,
+    /// This many nodes of each site get 90% of its matching events, as firewalls' collectors do
+    #[arg(long, default_value_t = 0)]
+    pub(super) heavy_nodes: usize,
     /// The interval between requests to one node
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(i64).range(10..=1_000))]
     pub(super) batch_ms: i64,
@@ -62,6 +70,9 @@ pub struct LoadOptions {
     /// The nodes that the scenario `failover` kills
     #[arg(long, value_enum, default_value_t)]
     pub(super) failover_target: FailoverTarget,
+    /// In the scenario `slow`, every second fault delays the node's syncs. Needs strace
+    #[arg(long)]
+    pub(super) slow_syncs: bool,
     /// The length of the cut, which is centred in the load [default: half the duration]
     #[arg(long)]
     pub(super) cut_s: Option<i64>,
@@ -72,6 +83,16 @@ pub struct LoadOptions {
     /// the last shore site are cut off until the cut ends
     #[arg(long)]
     pub(super) history_millions: Option<f64>,
+    /// `bench` only: first send this many million matching events of the last 20.5 days. Needs the production load
+    #[arg(long, conflicts_with = "history_millions")]
+    pub(super) aged_millions: Option<f64>,
+    /// Put the next boundary of the weekly windows in the middle of the load. This many more addresses
+    /// have an episode on both sides of it
+    #[arg(long, default_value_t = 0, requires = "aged_millions", value_parser = clap::value_parser!(u32).range(..=200_000))]
+    pub(super) continuing_keys: u32,
+    /// When the history of `aged_millions` ends.
+    #[arg(skip)]
+    pub(super) history_end_ms: Option<i64>,
     /// The seed of events and faults [default: the start time]
     #[arg(long)]
     pub(super) seed: Option<u64>,
@@ -101,6 +122,16 @@ impl LoadOptions {
                 self.history_millions.unwrap_or(0.0),
                 100_000.0,
             ),
+            (
+                "vessel-match-percent",
+                self.vessel_match_percent.unwrap_or(0.0),
+                100.0,
+            ),
+            (
+                "aged-millions",
+                self.aged_millions.unwrap_or(0.0),
+                100_000.0,
+            ),
             ("churn-percent", self.churn_percent, 100.0),
             (
                 "cut-s",
@@ -113,12 +144,19 @@ impl LoadOptions {
                 "--{flag} is {value}, but must be from 0 to {limit:.0}"
             );
         }
+        ensure!(
+            self.aged_millions.is_none() || self.workload == super::Workload::Production,
+            "--aged-millions needs --workload production"
+        );
         Ok(())
     }
 
     /// Reads the roles of the nodes of `cluster`, if the scenario aims faults at them.
     pub fn discover_roles(&mut self, cluster: &Cluster) -> anyhow::Result<()> {
-        if matches!(self.scenario, Scenario::Failover | Scenario::Promises) {
+        if matches!(
+            self.scenario,
+            Scenario::Failover | Scenario::Slow | Scenario::Promises
+        ) {
             // Uplinks may be established only after the nodes are ready.
             crate::time::sleep_until(crate::get_unix_ms() + super::RECONNECT_MS);
             self.node_roles = fetch_fleet_roles(cluster)?;

@@ -1,6 +1,7 @@
 //! Everything that a load does, as a pure function of its options, layout and start time.
 
 use std::collections::HashMap;
+use std::ops::Range;
 
 use rand::{Rng, SeedableRng};
 use rand_distr::{Distribution, LogNormal, Poisson, Zipf};
@@ -18,6 +19,8 @@ use crate::Layout;
 /// The standard deviation of the logarithm of a node's rate: the busiest of 250 nodes gets about
 /// 4.5 times the mean.
 const RATE_SIGMA: f64 = 0.6;
+/// The share of a site's matching events that its heavy nodes get.
+const HEAVY_SHARE: f64 = 0.9;
 /// The share of batches that repeat the matching events of an earlier batch.
 const DUPLICATE_PROBABILITY: f64 = 0.01;
 const MAX_DUPLICATE_AGE_BATCHES: usize = 300;
@@ -31,6 +34,8 @@ pub(super) enum Stream {
     Background,
     Additions,
     Filler,
+    History,
+    Continuing,
 }
 
 /// The events and faults of one load. Each node gets one batch of events per interval.
@@ -41,8 +46,9 @@ pub struct Plan {
     pub(super) codec: EntityCodec,
     pub(super) cut: Option<Cut>,
     pub(super) faults: Vec<Fault>,
-    /// The mean number of background events in a batch of each node.
-    batch_sizes: Vec<f64>,
+    /// The mean number of background events in a batch of each node that match no rule, and that match one.
+    filler_counts: Vec<f64>,
+    pub(super) matching_counts: Vec<f64>,
     entity_ranks: Zipf<f64>,
     /// Further events of each shore node.
     pub(super) threshold_keys: Vec<ThresholdKeys>,
@@ -60,11 +66,15 @@ impl Plan {
             "the production load has at most {} sites",
             production::MAX_SITE_COUNT
         );
+        anyhow::ensure!(
+            options.continuing_keys == 0 || layout.sites.iter().any(|site| !site.is_vessel()),
+            "--continuing-keys needs a shore site"
+        );
         // No event may count before the start.
         let start_ms = start_ms + (-start_ms).rem_euclid(options.workload.get_resolution_ms());
         let seed = *options.seed.get_or_insert(start_ms.cast_unsigned());
         let random = &mut build_random(seed, Stream::Schedule, 0, 0);
-        let mut batch_sizes = Vec::new();
+        let (mut filler_counts, mut matching_counts) = (Vec::new(), Vec::new());
         for site in &layout.sites {
             let shares: Vec<f64> = LogNormal::new(0.0, RATE_SIGMA)?
                 .sample_iter(&mut *random)
@@ -73,7 +83,21 @@ impl Plan {
             let site_batch_size =
                 options.rate * options.batch_ms as f64 / 1_000.0 * site.node_count as f64;
             let scale = site_batch_size / shares.iter().sum::<f64>();
-            batch_sizes.extend(shares.iter().map(|share| share * scale));
+            let match_share = (options.vessel_match_percent.filter(|_| site.is_vessel()))
+                .unwrap_or(options.match_percent)
+                / 100.0;
+            // The last nodes, because the first are the open ones of a firewalled site.
+            let heavy_count = options.heavy_nodes.min(site.node_count);
+            let heavy_share = if heavy_count > 0 { HEAVY_SHARE } else { 0.0 };
+            for (index, share) in shares.iter().enumerate() {
+                let heavy_size = match index >= site.node_count - heavy_count {
+                    true => site_batch_size * heavy_share / heavy_count as f64,
+                    false => 0.0,
+                };
+                filler_counts.push(share * scale * (1.0 - match_share));
+                matching_counts
+                    .push((share * scale * (1.0 - heavy_share) + heavy_size) * match_share);
+            }
         }
         let copies = plan_attacks(
             options.workload,
@@ -87,7 +111,7 @@ impl Plan {
             .then(|| plan_cut(&options, &layout, start_ms, random));
         let mut plan = Self {
             faults: plan_faults(&options, &layout, start_ms, cut.as_ref(), random),
-            codec: EntityCodec::new(start_ms),
+            codec: EntityCodec::new(options.history_end_ms.unwrap_or(start_ms)),
             entity_ranks: Zipf::new(FIRST_SCANNER_ENTITY.into(), 1.0)?,
             threshold_keys: Vec::new(),
             planted_events: HashMap::new(),
@@ -95,9 +119,21 @@ impl Plan {
             layout,
             start_ms,
             cut,
-            batch_sizes,
+            filler_counts,
+            matching_counts,
         };
         plan.add_copies(copies);
+        let build_copy = |event: Event| PlantedCopy {
+            node: event.host,
+            send_ms: event.time_ms,
+            event,
+        };
+        plan.add_copies(
+            plan.draw_boundary_events()
+                .into_iter()
+                .map(build_copy)
+                .collect(),
+        );
         Ok(plan)
     }
 
@@ -112,7 +148,7 @@ impl Plan {
     }
 
     /// Adds `attack_count` attacks and as many decoys, with new entities, which start in `period_ms`.
-    pub(super) fn add_attacks(&mut self, period_ms: std::ops::Range<i64>, attack_count: u32) {
+    pub(super) fn add_attacks(&mut self, period_ms: Range<i64>, attack_count: u32) {
         let first_entity = (self.planted_events.values().flatten())
             .fold(FIRST_PLANTED_ENTITY, |next, event| {
                 next.max(event.entity + 1)
@@ -131,14 +167,16 @@ impl Plan {
 
     /// Multiplies the background rate of each node by `get_factor(node)`.
     pub(super) fn scale_rates(&mut self, get_factor: impl Fn(usize) -> f64) {
-        for (node, batch_size) in self.batch_sizes.iter_mut().enumerate() {
-            *batch_size *= get_factor(node);
+        for node in self.layout.get_nodes() {
+            self.filler_counts[node] *= get_factor(node);
+            self.matching_counts[node] *= get_factor(node);
         }
     }
 
     /// Returns the expected number of background events.
     pub(super) fn estimate_event_count(&self) -> f64 {
-        self.batch_sizes.iter().sum::<f64>() * self.get_batch_count() as f64
+        let counts = self.filler_counts.iter().chain(&self.matching_counts);
+        counts.sum::<f64>() * self.get_batch_count() as f64
     }
 
     pub(super) fn get_random(
@@ -178,8 +216,7 @@ impl Plan {
 
     /// Returns the number of events that match no rule in the first `batch_count` batches.
     pub(super) fn count_filler_events(&self, node: usize, batch_count: usize) -> usize {
-        (self.batch_sizes[node] * (1.0 - self.options.match_percent / 100.0) * batch_count as f64)
-            as usize
+        (self.filler_counts[node] * batch_count as f64) as usize
     }
 
     /// Returns the matching events that `batch` of `node` carries, copies included.
@@ -223,49 +260,62 @@ impl Plan {
         events
     }
 
-    fn append_original_events(&self, node: usize, batch: usize, events: &mut Vec<Event>) {
-        let options = &self.options;
-        let due_ms = self.get_due_ms(node, batch);
-        let random = &mut self.get_random(Stream::Background, node, batch);
-        let mut append_event = |signal, entity, random: &mut Xoshiro256PlusPlus| {
-            // The built-in pack ignores blocked web ports.
-            let ports = match options.workload {
-                Workload::Reference | Workload::Soak => [22, 443, 445],
-                Workload::Production => [22, 23, 3389],
-            };
-            let value = ports[random.random_range(0..3)];
-            events.push(Event {
-                id: random.random(),
-                time_ms: due_ms - random.random_range(0..options.batch_ms),
-                host: node,
-                signal,
-                entity,
-                value,
-            });
+    fn draw_event(
+        &self,
+        node: usize,
+        (signal, entity): (Signal, u32),
+        times_ms: Range<i64>,
+        random: &mut impl Rng,
+    ) -> Event {
+        // The built-in pack ignores blocked web ports.
+        let ports = match self.options.workload {
+            Workload::Reference | Workload::Soak => [22, 443, 445],
+            Workload::Production => [22, 23, 3389],
         };
-        for _ in 0..draw_count(
-            self.batch_sizes[node] * options.match_percent / 100.0,
-            random,
-        ) {
-            if options.workload == Workload::Production {
-                let rank = self.entity_ranks.sample(random) as u32 - 1;
-                let (signal, entity) = production::draw_background(
-                    self.layout.get_site_index(node),
-                    self.layout.get_site(node).is_vessel(),
-                    rank,
-                    random,
-                );
-                append_event(signal, entity, random);
-                continue;
-            }
+        Event {
+            value: ports[random.random_range(0..3)],
+            id: random.random(),
+            time_ms: times_ms.end - 1 - random.random_range(0..times_ms.end - times_ms.start),
+            host: node,
+            signal,
+            entity,
+        }
+    }
+
+    /// Returns a matching background event of `node`, with a time in `times_ms`.
+    pub(super) fn draw_background_event(
+        &self,
+        node: usize,
+        times_ms: Range<i64>,
+        random: &mut impl Rng,
+    ) -> Event {
+        let signal_and_entity = if self.options.workload == Workload::Production {
+            let rank = self.entity_ranks.sample(random) as u32 - 1;
+            let is_vessel = self.layout.get_site(node).is_vessel();
+            production::draw_background(self.layout.get_site_index(node), is_vessel, rank, random)
+        } else {
             let signal = match random.random_range(0..100) {
                 0..45 => Signal::FirewallDenial,
                 45..75 => Signal::WebError,
                 75..95 => Signal::FileDenial,
                 _ => Signal::UnansweredFlow,
             };
-            append_event(signal, self.entity_ranks.sample(random) as u32 - 1, random);
+            (signal, self.entity_ranks.sample(random) as u32 - 1)
+        };
+        self.draw_event(node, signal_and_entity, times_ms, random)
+    }
+
+    fn append_original_events(&self, node: usize, batch: usize, events: &mut Vec<Event>) {
+        let options = &self.options;
+        let due_ms = self.get_due_ms(node, batch);
+        let times_ms = due_ms - options.batch_ms + 1..due_ms + 1;
+        let random = &mut self.get_random(Stream::Background, node, batch);
+        for _ in 0..draw_count(self.matching_counts[node], random) {
+            events.push(self.draw_background_event(node, times_ms.clone(), random));
         }
+        let mut append_event = |signal, entity, random: &mut Xoshiro256PlusPlus| {
+            events.push(self.draw_event(node, (signal, entity), times_ms.clone(), random));
+        };
         for keys in (self.threshold_keys.iter()).filter(|_| !self.layout.get_site(node).is_vessel())
         {
             for _ in 0..draw_count(
@@ -303,6 +353,6 @@ fn build_random(seed: u64, stream: Stream, node: usize, batch: usize) -> Xoshiro
 }
 
 /// Draws from the Poisson distribution. A `mean` of 0 gives 0.
-fn draw_count(mean: f64, random: &mut impl Rng) -> usize {
+pub(super) fn draw_count(mean: f64, random: &mut impl Rng) -> usize {
     Poisson::new(mean).map_or(0, |distribution| distribution.sample(random) as usize)
 }

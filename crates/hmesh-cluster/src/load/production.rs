@@ -15,7 +15,7 @@ use super::events::{EntityCodec, Event, FIRST_SCANNER_ENTITY};
 use super::workload::Recipe;
 
 /// Background entities from this index on are private addresses, each of one site.
-const FIRST_PRIVATE_ENTITY: u32 = 200_000;
+pub(super) const FIRST_PRIVATE_ENTITY: u32 = 200_000;
 const SITE_ADDRESS_COUNT: u32 = 200;
 const DOMAIN_COUNT: u32 = 20_000;
 /// 2^30 public addresses follow this one.
@@ -24,6 +24,9 @@ const FIRST_PUBLIC_ADDRESS: u32 = Ipv4Addr::new(11, 0, 0, 0).to_bits();
 const FIRST_PRIVATE_ADDRESS: u32 = Ipv4Addr::new(100, 64, 0, 0).to_bits();
 const DOMAIN_RULE: &str = "dns_tunnel";
 const HOUR_MS: i64 = 3_600_000;
+/// The timespan and the threshold of `noisy_address`.
+pub(super) const WEEK_MS: i64 = 7 * 24 * HOUR_MS;
+pub(super) const NOISY_EVENT_COUNT: usize = 50;
 
 #[rustfmt::skip]
 pub(super) const RECIPES: [Recipe; 4] = [
@@ -109,8 +112,8 @@ pub(super) fn build_oracle_rules() -> Vec<(&'static str, Rule)> {
             build_rule(
                 Kind::EventCount,
                 &[LoginFailure, PortTouch, WebError],
-                7 * 24,
-                50.0,
+                WEEK_MS / HOUR_MS,
+                NOISY_EVENT_COUNT as f64,
             ),
         ),
         (

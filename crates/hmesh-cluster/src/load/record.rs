@@ -7,6 +7,7 @@ use std::path::Path;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
+use super::breakdown::MachineSample;
 use super::events::Event;
 use super::faults::Fault;
 use super::inspection::{NodeAlert, ObservedScore};
@@ -15,7 +16,7 @@ use super::plan::Plan;
 use crate::{Alert, Layout};
 
 /// Starts a record file, and names its version. The rest is postcard, compressed with zstd.
-const FILE_HEADER: &[u8] = b"hmesh load record 6\n";
+const FILE_HEADER: &[u8] = b"hmesh load record 7\n";
 
 /// What happened to the batches of one node. They are sent and acknowledged in order.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -52,6 +53,7 @@ pub(super) enum Counter {
     SentBytes,
     WanSentBytes,
     WanReceivedBytes,
+    RunQueueMs,
 }
 
 /// The resources that one process used in one sampling interval.
@@ -66,7 +68,7 @@ pub(super) struct Sample {
     pub(super) disk_bytes: u64,
     pub(super) descriptor_count: usize,
     /// The increase of each [`Counter`].
-    pub(super) increases: [u64; 5],
+    pub(super) increases: [u64; 6],
 }
 
 /// An alert that the console lists at the end.
@@ -86,10 +88,11 @@ pub struct Record {
     pub(super) machine: usize,
     pub(super) senders: Vec<SenderRecord>,
     pub(super) samples: Vec<Sample>,
+    pub(super) machine_samples: Vec<MachineSample>,
     pub(super) faults: Vec<Fault>,
     pub(super) cut_ms: Option<Range<i64>>,
-    /// When the last local node saw its whole site again after the heal.
-    pub(super) membership_whole_ms: Option<i64>,
+    /// Each machine, and when its last node saw its whole site again after the heal.
+    pub(super) membership_whole_ms: Vec<(usize, i64)>,
     pub(super) alerts: Vec<ObservedAlert>,
     /// The alerts that nodes served, by id.
     pub(super) node_alerts: BTreeMap<String, Vec<NodeAlert>>,
@@ -111,9 +114,10 @@ impl Record {
             machine,
             senders: Vec::new(),
             samples: Vec::new(),
+            machine_samples: Vec::new(),
             faults: Vec::new(),
             cut_ms: None,
-            membership_whole_ms: None,
+            membership_whole_ms: Vec::new(),
             alerts: Vec::new(),
             node_alerts: BTreeMap::new(),
             node_verdicts: Vec::new(),
@@ -168,7 +172,10 @@ impl Record {
             merged.alerts.extend(record.alerts);
             merged.errors.extend(record.errors);
             merged.generator_cpu_ms += record.generator_cpu_ms;
-            merged.membership_whole_ms = merged.membership_whole_ms.max(record.membership_whole_ms);
+            merged
+                .membership_whole_ms
+                .extend(record.membership_whole_ms);
+            merged.machine_samples.extend(record.machine_samples);
             merged.cut_ms = merged
                 .cut_ms
                 .into_iter()

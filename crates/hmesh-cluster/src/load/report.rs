@@ -6,6 +6,7 @@ use std::fmt;
 use anyhow::ensure;
 use serde::Serialize;
 
+use super::breakdown::Breakdown;
 use super::options::LoadOptions;
 use super::promises::PromiseCheck;
 use super::resources::Resources;
@@ -23,6 +24,7 @@ const EXAMPLE_COUNT: usize = 8;
 pub(crate) struct Distribution {
     pub(crate) count: usize,
     pub(crate) p50: f64,
+    pub(crate) p90: f64,
     pub(crate) p99: f64,
     pub(crate) max: f64,
 }
@@ -39,6 +41,7 @@ impl Distribution {
         Self {
             count: samples.len(),
             p50: get_percentile(50),
+            p90: get_percentile(90),
             p99: get_percentile(99),
             max: get_percentile(100),
         }
@@ -53,12 +56,13 @@ impl Distribution {
         let Self {
             count,
             p50,
+            p90,
             p99,
             max,
         } = self;
         writeln!(
             output,
-            "{label:<38}{count:>9}{p50:>9.precision$}{p99:>9.precision$}{max:>9.precision$}"
+            "{label:<44}{count:>9}{p50:>9.precision$}{p90:>9.precision$}{p99:>9.precision$}{max:>9.precision$}"
         )
     }
 }
@@ -114,6 +118,7 @@ pub struct Report {
     pub(super) faults: Vec<String>,
     pub(super) resources: Resources,
     pub(super) trend: Trend,
+    pub(super) breakdown: Breakdown,
     pub(super) ingest: Ingest,
     pub(super) detection_ms: BTreeMap<String, Distribution>,
     pub(super) heal: Option<Heal>,
@@ -168,8 +173,8 @@ impl Report {
     fn write_table(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(
             output,
-            "\n{:>47}{:>9}{:>9}{:>9}",
-            "samples", "p50", "p99", "max"
+            "\n{:>53}{:>9}{:>9}{:>9}{:>9}",
+            "samples", "p50", "p90", "p99", "max"
         )?;
         for (class, distribution) in &self.detection_ms {
             distribution.write_row(output, &format!("detection, ms: {class}"), 0)?;
@@ -240,7 +245,7 @@ impl fmt::Display for Report {
             resources.console_memory_mb,
             resources.generator_cpu_percent
         )?;
-        write!(output, "{}", self.trend)?;
+        write!(output, "{}{}", self.trend, self.breakdown)?;
         if let Some(ratio) = resources.scanner_packet_ratio {
             writeln!(
                 output,

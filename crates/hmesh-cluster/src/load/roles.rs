@@ -5,7 +5,7 @@ use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
 use super::faults::{Cut, DOWNTIME_MS, Fault, FaultKind, is_disturbed, is_free, may_lack_contact};
-use super::options::LoadOptions;
+use super::options::{LoadOptions, Scenario};
 use crate::parallel::map_parallel;
 use crate::{Client, Cluster, Layout};
 
@@ -55,7 +55,7 @@ pub(super) fn fetch_fleet_roles(cluster: &Cluster) -> anyhow::Result<Vec<Vec<Rol
     let layout = cluster.get_layout();
     anyhow::ensure!(
         layout.machines.len() == 1,
-        "the scenarios `failover` and `promises` need a cluster on one machine"
+        "the scenarios `failover`, `slow` and `promises` need a cluster on one machine"
     );
     let nodes = Vec::from_iter(layout.get_nodes());
     map_parallel(&nodes, |node| fetch_roles(&cluster.get_client(node)))
@@ -79,7 +79,12 @@ pub(super) fn plan_role_faults(
         .enumerate()
     {
         let role = ROLES[round % ROLES.len()];
-        let kind = KINDS[(round + round / ROLES.len()) % KINDS.len()];
+        let kinds: &[_] = match (options.scenario, options.slow_syncs) {
+            (Scenario::Slow, false) => &[FaultKind::Stutter],
+            (Scenario::Slow, true) => &[FaultKind::Stutter, FaultKind::SlowSync],
+            _ => &KINDS,
+        };
+        let kind = kinds[(round + round / ROLES.len()) % kinds.len()];
         let period_ms = begin_ms..end_ms.min(begin_ms + random.random_range(DOWNTIME_MS));
         let target_count = match (role, kind) {
             (Role::RingOwner, FaultKind::Kill | FaultKind::Pause) => 3,
@@ -99,7 +104,7 @@ pub(super) fn plan_role_faults(
                 FaultKind::Isolate => {
                     !cut.is_some_and(|cut| is_disturbed(&period_ms, &cut.period_ms))
                 }
-                FaultKind::Kill | FaultKind::Pause => true,
+                _ => true,
             };
             faults.push(Fault {
                 member,

@@ -26,6 +26,10 @@ pub fn run_load(cluster: &Cluster, plan: Plan) -> anyhow::Result<Record> {
         lateness_ms <= 0,
         "the start time passed {lateness_ms} ms ago"
     );
+    ensure!(
+        plan.options.aged_millions.is_none() || plan.options.history_end_ms.is_some(),
+        "only `hmesh bench` sends the history of --aged-millions"
+    );
     let rules = cluster
         .get_rules_directory()
         .map(|path| hmesh_rules::read_rule_directory(&path))
@@ -77,7 +81,7 @@ pub fn run_load(cluster: &Cluster, plan: Plan) -> anyhow::Result<Record> {
         }
         drained_ms.get_or_init(get_unix_ms);
         record.generator_cpu_ms = get_own_cpu_ms() - initial_cpu_ms;
-        record.samples = join_thread(samples);
+        (record.samples, record.machine_samples) = join_thread(samples);
         for fault in faults {
             results.push(join_thread(fault).map(|fault| record.faults.push(fault)));
         }
@@ -86,7 +90,10 @@ pub fn run_load(cluster: &Cluster, plan: Plan) -> anyhow::Result<Record> {
         }
         if let Some((period_ms, whole_ms)) = cut.map(join_thread) {
             results.push(period_ms.map(|period_ms| record.cut_ms = Some(period_ms)));
-            results.push(whole_ms.map(|whole_ms| record.membership_whole_ms = Some(whole_ms)));
+            results.push(
+                whole_ms
+                    .map(|whole_ms| record.membership_whole_ms = vec![(record.machine, whole_ms)]),
+            );
         }
         if let Some(alerts) = alerts.map(join_thread) {
             results.push(alerts.map(|alerts| record.alerts = alerts));

@@ -123,6 +123,32 @@ fn the_attacks_of_the_production_load_raise_four_rules_and_its_decoys_none() {
 }
 
 #[test]
+fn continuing_keys_have_an_episode_on_each_side_of_the_window_boundary() {
+    let arguments = "load steady --workload production --rate 1 --attack-rate 0 --duration-s 60 --aged-millions 0 --continuing-keys 30 --seed 1";
+    let mut options = LoadOptions::parse_from(arguments.split(' '));
+    let boundary_ms = START_MS - START_MS % production::WEEK_MS;
+    options.history_end_ms = Some(boundary_ms - 600_000);
+    let plan = Plan::new(options, build_layout("24", 1), boundary_ms - 30_000).unwrap();
+    let record = build_acknowledged_record(&plan);
+    let (oracle, _) = replay_senders(&plan, &record, &Outages::new(&plan, &record)).unwrap();
+    let (before, after): (Vec<_>, Vec<_>) = (oracle.find_required_episodes().into_iter())
+        .partition(|required| required.event_time_ms < boundary_ms);
+    assert_eq!((before.len(), after.len()), (30, 30));
+    assert!(after.iter().all(|late| late.completed_ms >= boundary_ms));
+}
+
+#[test]
+fn heavy_nodes_get_most_of_the_matching_share_of_their_kind_of_site() {
+    let arguments = "steady --rate 100 --match-percent 10 --vessel-match-percent 3 --heavy-nodes 2";
+    let plan = build_plan("100", arguments);
+    for (site, expected_count) in [(0, 15.0), (1, 50.0)] {
+        let counts = &plan.matching_counts[plan.layout.get_site_nodes(site)];
+        assert!((counts.iter().sum::<f64>() - expected_count).abs() < 1e-9);
+        assert!(counts[48..].iter().sum::<f64>() > 0.9 * expected_count);
+    }
+}
+
+#[test]
 fn each_kind_of_wrong_record_fails() {
     let perfect = build_perfect_record(&build_plan("24", "steady --duration-s 15"));
     let assert_failure = |expected: &str, corrupt: fn(&mut Record)| {
@@ -252,7 +278,7 @@ fn build_promises_record(plan: &Plan) -> Record {
         offset_s,
         elapsed_ms: 10_000,
         resident_kib: 1,
-        increases: [100; 5],
+        increases: [100; 6],
     }));
     record
 }
@@ -366,7 +392,7 @@ fn each_promise_check_fails_on_a_record_that_violates_it() {
         record.alerts[0].read_ms = plan.get_end_ms() + 31_000
     });
     assert_failures(&["P9 packet ratio"], &|record| {
-        record.samples[2].increases = [201; 5]
+        record.samples[2].increases = [201; 6]
     });
 }
 

@@ -178,6 +178,7 @@ fn print_delays(
             p50,
             p99,
             max,
+            ..
         } = Distribution::new(delays_ms.collect());
         println!("{count} {class}: p50 {p50} ms, p99 {p99} ms, last {max} ms");
         if max > 0.0 {

@@ -164,6 +164,7 @@ fn print_latency(label: &str, samples_ms: Vec<f64>) {
         p50,
         p99,
         max,
+        ..
     } = Distribution::new(samples_ms);
     println!("{label}: {count} probes, p50 {p50} ms, p99 {p99} ms, max {max} ms");
 }
