@@ -11,7 +11,7 @@ use hmesh_identity::Role;
 use crate::config::NodeConfig;
 use crate::disk_budget::{SHARE_DIVISOR, compute_default_budget_mib, report_external_bytes};
 use crate::ingest::Ingestor;
-use crate::input::start_input;
+use crate::input::{open_file_inputs, start_input};
 use crate::problems::report_problems;
 use crate::service::{Service, ServiceConfig};
 use crate::shared_host::{adjust_priority, restrict_affinity};
@@ -67,8 +67,9 @@ pub async fn run_node(config_path: PathBuf) -> anyhow::Result<()> {
         }
     }));
     tokio::spawn(ingestor.clone().follow_clock());
+    let file_inputs = open_file_inputs(&config.inputs, &config.data_directory)?;
     for (index, input) in config.inputs.iter().enumerate() {
-        start_input(&mut service, &ingestor, input, &config.data_directory)
+        start_input(&mut service, &ingestor, input, &file_inputs)
             .with_context(|| format!("[[input]] number {}", index + 1))?;
     }
     tokio::spawn(report_external_bytes(

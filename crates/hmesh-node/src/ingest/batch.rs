@@ -49,14 +49,6 @@ impl Batch {
         Self::new(bytes, Framing::Lines { offset: 0 })
     }
 
-    /// Each line is a record. A writer may not have finished a last line without a newline.
-    pub fn from_file_block(bytes: Bytes) -> Self {
-        Self {
-            has_partial_record: !bytes.ends_with(b"\n"),
-            ..Self::from_lines(bytes)
-        }
-    }
-
     /// Returns whether the next record may be incomplete.
     pub fn is_at_partial_record(&self) -> bool {
         self.has_partial_record

@@ -1,6 +1,7 @@
 //! Notices steps of the system's clock and changes of its time zone.
 
 use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -14,6 +15,11 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_STEP_MS: u64 = 60_000;
 
 impl Ingestor {
+    /// Returns the zone of the inputs that state none.
+    pub fn get_time_zone(&self) -> TimeZone {
+        (self.time_zone.clone()).unwrap_or_else(|| self.system_zone.lock().clone())
+    }
+
     /// Follows the system's zone, and replays the deferred lines at the start and after each step
     /// of the clock. Never returns.
     pub async fn follow_clock(self: Arc<Self>) {
@@ -39,9 +45,14 @@ impl Ingestor {
     }
 }
 
+/// Returns the file that defines the system's zone, unless `TZ` is a name or a rule.
+pub fn get_system_zone_path() -> PathBuf {
+    let path = std::env::var("TZ").unwrap_or_else(|_| "/etc/localtime".into());
+    path.trim_start_matches(':').into()
+}
+
 /// Returns the inode and the change time of the file that defines the system's zone.
 fn read_zone_version() -> Option<(u64, i64, i64)> {
-    let path = std::env::var("TZ").unwrap_or_else(|_| "/etc/localtime".into());
-    let metadata = std::fs::metadata(path.trim_start_matches(':')).ok()?;
+    let metadata = get_system_zone_path().metadata().ok()?;
     Some((metadata.ino(), metadata.ctime(), metadata.ctime_nsec()))
 }

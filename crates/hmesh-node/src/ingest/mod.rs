@@ -32,6 +32,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 pub use self::batch::{Batch, BatchBuilder};
+pub use self::clock::get_system_zone_path;
 use self::deferred::DeferredStore;
 use self::gate::InputGate;
 pub use self::health::{InputHealth, InputProblem, InputProblemKind};
@@ -138,6 +139,11 @@ impl Ingestor {
 
     pub fn count_drop(&self, reason: DropReason) {
         self.statistics.lock().count_drop(reason);
+    }
+
+    /// Changes the total length of the followed files' last lines that lack a newline.
+    pub fn add_unterminated_bytes(&self, byte_count: i64) {
+        self.statistics.lock().unterminated_bytes += byte_count;
     }
 
     /// Returns the `max_count` worst problems of each kind.

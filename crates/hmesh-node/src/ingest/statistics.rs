@@ -64,6 +64,7 @@ struct ProtocolCounters {
 pub struct IngestStatistics {
     protocols: BTreeMap<&'static str, ProtocolCounters>,
     pub sources: SourceTracker,
+    pub unterminated_bytes: i64,
     drops: BTreeMap<DropReason, u64>,
     durations: Histogram,
 }
@@ -78,6 +79,7 @@ impl Default for IngestStatistics {
             // A Prometheus rule can notice that no event arrives only if a series exists.
             protocols: [(Protocol::Http.get_label(), ProtocolCounters::default())].into(),
             sources: SourceTracker::default(),
+            unterminated_bytes: 0,
             drops: BTreeMap::new(),
             durations: Histogram::with_opts(options.buckets(DURATION_BUCKETS_SECONDS.into()))
                 .expect("the buckets increase"),
@@ -149,6 +151,8 @@ impl IngestStatistics {
                 writer.write_sample(&[("input", input), ("reason", reason)], *count);
             }
         }
+        let help = "Bytes after the last newline of the followed files, which give no event yet.";
+        (writer.begin_gauge("file_unterminated_bytes", help)).write_sample(&[], self.unterminated_bytes);
         writer.write_collector(&self.durations);
         self.sources.write_metrics(writer);
         for (reason, label) in DROP_LABELS {

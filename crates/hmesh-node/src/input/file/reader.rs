@@ -1,584 +1,348 @@
-//! Reads one growing file, a block of whole lines at a time.
+//! Reads one file, a block of whole lines at a time, and skips what the registry knows as read.
 
-use std::collections::VecDeque;
-use std::fs::Metadata;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use hmesh_event::MAX_LINE_BYTES;
-use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
-use super::content::{COMPARISON_BYTES, Content};
+use super::content::{Content, FileVersion};
+use super::identity::{Checkpoint, HEAD_BYTES, Identity, SIGNATURE_BYTES};
+use super::registry::{OpenFile, RecordKey, Settings, Span};
+use super::scanner::Candidate;
+use super::input::FileInput;
+use super::pipeline::{LineSink, Pipeline};
+use crate::ingest::DropReason;
 
 /// Holds the longest accepted line with CRLF, so a block without a newline is a rejected line.
 const BLOCK_BYTES: u64 = MAX_LINE_BYTES as u64 + 2;
-/// This many bytes before an offset identify a file's content.
-const SIGNATURE_BYTES: u64 = 1024;
 /// Covers a Zeek header.
 const HEADER_REPLAY_BYTES: u64 = 8 << 10;
 /// Equal lines have equal timestamps, so this must cover about one second of a log.
 const RECENT_REPLAY_BYTES: u64 = 1 << 20;
-/// A last line without a newline is taken as complete after this time, unless the file has a writer.
-const FINAL_LINE_DELAY: Duration = Duration::from_secs(2);
-/// The same for a file with a writer, which may have stalled in the middle of an entity's value.
-const STALLED_WRITER_DELAY: Duration = Duration::from_secs(3600);
-/// A buffered writer leaves a file at a multiple of this length.
-const WRITER_BUFFER_BYTES: u64 = 4096;
-/// An incomplete archive must be decompressed from its start again, once it has not grown for this time.
-const ARCHIVE_RETRY_DELAY: Duration = Duration::from_secs(2);
-/// An incomplete archive is compared with the known content once it has not grown for this time.
-const ARCHIVE_WRITER_DELAY: Duration = Duration::from_secs(10);
-/// At four polls a second, this covers the time between the two steps of `copytruncate`.
-const MAX_RECENT_OFFSETS: usize = 64;
-/// By default, Linux writes a modified page to the disk within 35 s.
-const WRITEBACK_DELAY: Duration = Duration::from_secs(60);
+/// The zeros that a power loss leaves, or a writer without `O_APPEND` after `copytruncate`. UTF-16
+/// and UTF-32 have shorter runs.
+const HOLE: &[u8] = &[0; 4];
+/// A file that is shorter than the known content may be a copy in progress, and waits this long for
+/// more. That only saves reading lines again.
+const COPY_DELAY: Duration = Duration::from_secs(2);
+/// Release 0.1 dated an offset by the time of saving it, which its file's may precede by this much.
+const OFFSET_V1_MARGIN_NS: i64 = 86_400 * 1_000_000_000;
 
-/// Receives the lines of one file.
-pub trait LineSink {
-    /// Restores the parser's state from `lines`, which an earlier run ingested.
-    fn replay_lines(&mut self, lines: &[u8]);
-
-    /// Makes the evidence in `lines` durable, and returns whether there was any.
-    fn ingest_lines(&mut self, lines: Vec<u8>) -> io::Result<bool>;
-}
-
-/// A position up to which a file's evidence is durable.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct CommittedOffset {
-    /// The file's name when it was opened, without symbolic links.
-    pub path: PathBuf,
-    /// The name that the pattern matched, if it differs from `path`.
-    #[serde(default)]
-    link_path: Option<PathBuf>,
-    pub inode: u64,
-    pub offset: u64,
-    signature: u64,
-    /// Tells the file from a later one that reuses its inode, where the file system records it.
-    created_at: Option<SystemTime>,
-    /// The file's modification time in Unix nanoseconds. A rotation of `path` that is not older may
-    /// have unread lines. Release 0.1 did not store it.
-    #[serde(default)]
-    pub modified_ns: i64,
-    /// The length of the first content that was found. A file with another length has a writer.
-    #[serde(default)]
-    first_length: u64,
-    /// Whether the file is a rotation that was read to its end and closed.
-    #[serde(default)]
-    pub is_finished: bool,
-    /// The Unix time since which neither the file nor any file at `path` has been found.
-    #[serde(default)]
-    pub missing_since_ms: Option<i64>,
-    /// Whether the log was never opened, and this only dates its unread rotations.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_waiting: bool,
-    /// An earlier offset and its signature, which a power loss leaves in the file. Only a
-    /// checkpoint of [`FileReader::get_saved_checkpoint`] has it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    written_back: Option<(u64, u64)>,
-}
-
-impl CommittedOffset {
-    /// Returns the start of the file of `metadata`, which is `path` or one of its rotations.
-    pub fn from_start(path: &Path, metadata: &Metadata) -> Self {
-        let mut checkpoint = Self {
-            path: path.to_string_lossy().into_owned().into(),
-            link_path: None,
-            inode: metadata.ino(),
-            created_at: metadata.created().ok(),
-            offset: 0,
-            signature: xxh3_64(&[]),
-            modified_ns: get_modified_ns(metadata),
-            first_length: metadata.len(),
-            is_finished: false,
-            missing_since_ms: None,
-            is_waiting: false,
-            written_back: None,
-        };
-        checkpoint.resolve_links();
-        checkpoint
-    }
-
-    /// Returns this file's checkpoint at the offset and the signature of `other`.
-    pub fn with_position_of(&self, other: &Self) -> Self {
-        Self {
-            offset: other.offset,
-            signature: other.signature,
-            ..self.clone()
-        }
-    }
-
-    fn get_position(&self) -> (u64, u64) {
-        (self.offset, self.signature)
-    }
-
-    /// Returns the checkpoint to use if a power loss has removed the end of the file.
-    pub fn get_written_back_checkpoint(&self) -> Option<Self> {
-        self.written_back.map(|(offset, signature)| Self {
-            offset,
-            signature,
-            ..self.clone()
-        })
-    }
-
-    /// Returns whether this was taken in the uncompressed `content`, whose start is `start`.
-    pub fn is_position_in(&self, start: &Self, content: &mut Content) -> bool {
-        (self.inode, self.created_at) == (start.inode, start.created_at)
-            && content
-                .get_metadata()
-                .is_ok_and(|metadata| metadata.len() >= self.offset)
-            && read_signature(content, self.offset).is_ok_and(|actual| actual == self.signature)
-    }
-
-    /// Replaces `path` with its target, and keeps the first name in `link_path`.
-    pub fn resolve_links(&mut self) {
-        if let Ok(target) = self.path.canonicalize()
-            && target != self.path
-        {
-            let target = target.to_string_lossy().into_owned().into();
-            let link_path = std::mem::replace(&mut self.path, target);
-            self.link_path.get_or_insert(link_path);
-        }
-    }
-
-    /// Returns the names that may have rotations. A rotation either renames the target of a symbolic
-    /// link, or points the link at a new file that is named after the link.
-    pub fn list_paths(&self) -> impl Iterator<Item = &PathBuf> {
-        [&self.path].into_iter().chain(&self.link_path)
-    }
-
-    /// Returns whether one of the names can be opened.
-    pub fn has_readable_path(&self) -> bool {
-        (self.list_paths()).any(|path| path.is_file() && Content::open(path).is_ok())
-    }
-
-    /// Returns whether `metadata` is of this checkpoint's file, with no later write.
-    pub fn is_of_unchanged_file(&self, metadata: &Metadata) -> bool {
-        (self.inode, self.modified_ns) == (metadata.ino(), get_modified_ns(metadata))
-            && self.created_at.is_some()
-            && self.created_at == metadata.created().ok()
-    }
-
-    /// Returns whether the file had content, none of which was read.
-    pub fn is_before_first_content(&self) -> bool {
-        self.offset == 0 && self.first_length > 0
-    }
-
-    /// Returns whether `other` was taken in the same file, under the same name.
-    pub fn has_same_inode(&self, other: &Self) -> bool {
-        (self.inode, self.created_at, &self.path) == (other.inode, other.created_at, &other.path)
-    }
-}
-
-pub fn get_modified_ns(metadata: &Metadata) -> i64 {
-    (metadata.mtime().saturating_mul(1_000_000_000)).saturating_add(metadata.mtime_nsec())
-}
-
-pub fn get_changed_ns(metadata: &Metadata) -> i64 {
-    (metadata.ctime().saturating_mul(1_000_000_000)).saturating_add(metadata.ctime_nsec())
-}
-
-/// The device and inode numbers.
-pub type DeviceInode = (u64, u64);
-
-pub fn get_file_id(metadata: &Metadata) -> DeviceInode {
-    (metadata.dev(), metadata.ino())
+/// Lines that may be ingested once their span is synced.
+pub struct Block {
+    pub lines: Vec<u8>,
+    /// Whether more whole lines may be available now.
+    pub has_successor: bool,
+    key: RecordKey,
+    settings: Settings,
+    end: Checkpoint,
 }
 
 /// The result of [`FileReader::read_block`].
-#[derive(PartialEq)]
 pub enum Progress {
-    /// More input is available now.
-    Behind,
+    Read(Block),
+    /// The position has advanced, and more input may be available now.
+    Skipped,
+    Waiting,
     AtEnd,
-    /// The content before the offset has changed.
-    Truncated,
+    /// The file is a rotation from before the input's first start, and is not read.
+    Historic,
+    /// The content before the position has changed.
+    Replaced,
 }
 
 pub struct FileReader<S> {
-    pub id: DeviceInode,
-    pub checkpoint: CommittedOffset,
-    /// When the file last grew or lost its name.
-    pub changed_at: Instant,
+    pub file: OpenFile,
     /// Whether the input's pattern matches a name of the file.
     pub is_matched: bool,
-    /// Whether the file was deleted by the time that the pattern stopped matching it.
-    pub is_replaced: bool,
-    /// Whether the file that took its name has all its content.
-    pub is_copied: bool,
-    /// Whether a comparison of the pending file has failed, as in an archive that is being written.
-    is_incomplete: bool,
-    /// The logs of which the file may be a copy, by its name. Nothing is read while there are any.
-    pub pending_logs: Vec<PathBuf>,
+    /// When the file last changed or lost its name.
+    pub changed_at: Instant,
+    pub identity: Identity,
+    /// The number of bytes after the last newline, as of the last [`Progress::AtEnd`].
+    pub unterminated_bytes: u64,
     content: Content,
-    sink: S,
-    length: u64,
-    /// The file's length when its decompression failed.
-    failed_length: Option<u64>,
-    /// Whether the wait for the newline of the present unterminated line was logged.
-    is_wait_logged: bool,
-    /// Whether the present unterminated line was tried, and gave no evidence.
-    is_final_line_tried: bool,
-    /// The offsets and signatures at which the last blocks started, the newest first.
-    recent_offsets: VecDeque<(u64, u64)>,
-    /// An offset and its signature that were reached at least [`WRITEBACK_DELAY`] ago.
-    written_back: (u64, u64),
-    /// The next value of `written_back`, and the time by which it was reached.
-    next_written_back: ((u64, u64), Instant),
+    position: Checkpoint,
+    opened_at: Instant,
+    /// Whether the present version was read to its end.
+    is_at_end: bool,
+    /// Whether the present version was compared with the registry.
+    is_positioned: bool,
+    /// A sink whose state is that of `position`.
+    sink: Option<(Settings, S)>,
 }
 
 impl<S: LineSink> FileReader<S> {
-    /// Starts at `checkpoint`. Returns `None` if that was taken in other content. Only the inode
-    /// identifies a file that was empty.
-    pub fn resume(
-        mut content: Content,
-        checkpoint: &CommittedOffset,
-        create_sink: impl FnOnce() -> S,
-        now: Instant,
-    ) -> io::Result<Option<Self>> {
-        let (metadata, offset) = (content.get_metadata()?, checkpoint.offset);
-        let mut header = content.read_range(0..offset.min(HEADER_REPLAY_BYTES))?;
-        header.truncate(get_whole_lines_length(&header));
-        let recent_start = offset.saturating_sub(RECENT_REPLAY_BYTES);
-        let recent = content.read_range(recent_start..offset)?;
-        let is_same_file = metadata.ino() == checkpoint.inode
-            && checkpoint
-                .created_at
-                .is_none_or(|time| metadata.created().ok() == Some(time));
-        if recent_start + recent.len() as u64 != offset
-            || compute_signature(&recent) != checkpoint.signature
-            || (offset == 0 && !is_same_file)
-        {
-            return Ok(None);
-        }
-        let mut sink = create_sink();
-        sink.replay_lines(&header);
-        sink.replay_lines(&recent[(header.len() as u64).saturating_sub(recent_start) as usize..]);
-        Ok(Some(Self {
-            id: get_file_id(&metadata),
-            checkpoint: CommittedOffset {
-                inode: metadata.ino(),
-                created_at: metadata.created().ok(),
-                modified_ns: get_modified_ns(&metadata),
-                is_finished: false,
-                missing_since_ms: None,
-                written_back: None,
-                ..checkpoint.clone()
+    pub fn open(candidate: &Candidate, now: Instant) -> io::Result<Self> {
+        let content = Content::open(&candidate.path)?;
+        let [path, log_path] = [&candidate.path.canonicalize()?, &candidate.log_path]
+            .map(|path| path.to_string_lossy().into_owned().into());
+        Ok(Self {
+            file: OpenFile {
+                path,
+                log_path,
+                version: content.version,
+                id: None,
             },
+            is_matched: candidate.is_matched(),
             changed_at: now,
-            is_matched: true,
-            is_replaced: false,
-            is_copied: false,
-            is_incomplete: false,
-            pending_logs: Vec::new(),
+            identity: Identity::default(),
+            unterminated_bytes: 0,
             content,
-            sink,
-            length: metadata.len(),
-            failed_length: None,
-            is_wait_logged: false,
-            is_final_line_tried: false,
-            recent_offsets: VecDeque::new(),
-            written_back: checkpoint.written_back.unwrap_or(checkpoint.get_position()),
-            next_written_back: (checkpoint.get_position(), now),
-        }))
-    }
-
-    /// Returns the checkpoint for the offsets file.
-    pub fn get_saved_checkpoint(&self) -> CommittedOffset {
-        CommittedOffset {
-            written_back: Some(self.written_back)
-                .filter(|(offset, _)| (1..self.checkpoint.offset).contains(offset)),
-            ..self.checkpoint.clone()
-        }
-    }
-
-    /// Returns whether the file is compressed, and so cannot grow once it is complete.
-    pub fn is_compressed(&self) -> bool {
-        self.content.is_compressed()
-    }
-
-    pub fn is_deleted(&self) -> bool {
-        (self.content.get_metadata()).is_ok_and(|metadata| metadata.nlink() == 0)
-    }
-
-    pub fn is_pending(&self) -> bool {
-        !self.pending_logs.is_empty()
-    }
-
-    /// Returns false unless the file is pending, and true unless it is also known to be empty.
-    pub fn has_pending_content(&self) -> bool {
-        self.is_pending()
-            && !(self.content.get_metadata()).is_ok_and(|metadata| metadata.len() == 0)
-    }
-
-    /// Updates [`Self::is_compressed`] for a pending file, which may have been empty when it was opened.
-    pub fn detect_compression(&mut self) -> io::Result<()> {
-        self.content.rewind()
-    }
-
-    /// Returns the content of a pending file, from its start.
-    pub fn reopen_content(&mut self) -> io::Result<Content> {
-        self.content.reopen()
-    }
-
-    /// Returns the last of `checkpoints` that was taken in the content of this pending file.
-    pub fn find_last_checkpoint(
-        &mut self,
-        mut checkpoints: Vec<CommittedOffset>,
-    ) -> io::Result<Option<CommittedOffset>> {
-        checkpoints.sort_by_key(|checkpoint| checkpoint.offset);
-        checkpoints.dedup_by_key(|checkpoint| (checkpoint.offset, checkpoint.signature));
-        // A compressed file that is damaged before an offset may have earlier lines.
-        checkpoints.retain(|checkpoint| {
-            checkpoint.offset > 0
-                && read_signature(&mut self.content, checkpoint.offset)
-                    .is_ok_and(|signature| signature == checkpoint.signature)
-        });
-        self.is_incomplete |= self.content.has_failed();
-        self.content.rewind()?;
-        Ok(checkpoints.pop())
-    }
-
-    /// Returns whether the file is an incomplete archive whose writer may still be at work.
-    pub fn is_being_written(&self, now: Instant) -> bool {
-        self.is_incomplete && now < self.changed_at + ARCHIVE_WRITER_DELAY
-    }
-
-    /// Returns the position at the present end of the file, which must not be compressed.
-    pub fn read_end_offset(&mut self) -> io::Result<CommittedOffset> {
-        self.read_position(self.content.get_metadata()?.len())
-    }
-
-    fn read_position(&mut self, offset: u64) -> io::Result<CommittedOffset> {
-        Ok(CommittedOffset {
-            offset,
-            signature: read_signature(&mut self.content, offset)?,
-            ..self.checkpoint.clone()
+            position: Checkpoint::default(),
+            opened_at: now,
+            is_at_end: false,
+            is_positioned: false,
+            sink: None,
         })
     }
 
-    /// Returns an upper bound of the offsets in the file's content.
-    pub fn get_max_offset(&self) -> io::Result<u64> {
-        Ok(match self.is_compressed() {
-            true => u64::MAX,
-            false => self.content.get_metadata()?.len(),
-        })
+    /// Starts again with the file's new content, after [`Progress::Replaced`].
+    pub fn restart_reading(&mut self, now: Instant) {
+        (self.file.version, self.file.id) = (self.content.version, None);
+        (self.identity, self.position) = Default::default();
+        (self.is_at_end, self.is_positioned, self.sink) = (false, false, None);
+        (self.opened_at, self.unterminated_bytes) = (now, 0);
     }
 
-    /// Returns the checkpoints before the last blocks, from offset 1 to `max_offset`, the newest first.
-    pub fn list_recent_checkpoints(
-        &self,
-        max_offset: u64,
-    ) -> impl Iterator<Item = CommittedOffset> {
-        (self.recent_offsets.iter())
-            .filter(move |(offset, _)| (1..=max_offset).contains(offset))
-            .map(|&(offset, signature)| CommittedOffset {
-                offset,
-                signature,
-                ..self.checkpoint.clone()
-            })
+    pub fn get_version(&self) -> FileVersion {
+        self.content.version
     }
 
-    /// Returns whether this file starts with the content of `other`, and neither is compressed.
-    pub fn has_prefix(&mut self, other: &mut Self) -> io::Result<bool> {
-        let other = &mut other.content;
-        let length = other.get_metadata()?.len();
-        Ok(!self.is_compressed()
-            && !other.is_compressed()
-            && read_signature(&mut self.content, length)? == read_signature(other, length)?)
+    pub fn is_damaged(&self) -> bool {
+        self.content.is_damaged()
     }
 
-    /// Returns the position at the end of `other`, if that has content and this file has all of it
-    /// before its offset. This file must not be compressed.
-    pub fn find_end_of_copy(&mut self, other: &Self) -> io::Result<Option<CommittedOffset>> {
-        let (mut copy, mut offset) = (other.content.reopen()?, 0);
-        loop {
-            let block = copy.read_range(offset..offset + COMPARISON_BYTES)?;
-            let end = offset + block.len() as u64;
-            if block.is_empty() {
-                return (offset > 0).then(|| self.read_position(offset)).transpose();
-            }
-            if end > self.checkpoint.offset || self.content.read_range(offset..end)? != block {
-                return Ok(None);
-            }
-            offset = end;
+    /// Completes [`Self::identity`] as far as the content allows. Returns false if the content no
+    /// longer has its ids.
+    pub fn update_identity(&mut self) -> io::Result<bool> {
+        let identity = Identity::from_head(&self.content.read_range(0..HEAD_BYTES)?);
+        if !identity.starts_with(&self.identity) {
+            return Ok(false);
         }
-    }
-
-    /// Returns whether the file's length has changed since the last [`Self::read_block`].
-    pub fn has_new_length(&self) -> bool {
-        (self.content.get_metadata()).is_ok_and(|metadata| metadata.len() != self.length)
-    }
-
-    /// Returns whether `other` starts with all that this file has before its offset.
-    pub fn is_continued_by(&mut self, other: &mut Content) -> io::Result<bool> {
-        self.has_equal_range(other, 0..self.checkpoint.offset)
-    }
-
-    /// Leaves an unterminated last line to the reader that starts at `start` in `copy`, if that has
-    /// all the unread bytes too. A longer copy shows that the log has a writer.
-    pub fn hand_over_to_copy(&mut self, copy: &mut Content, start: &mut CommittedOffset) {
-        let unread = self.checkpoint.offset..self.length;
-        if self.length > 0 && self.has_equal_range(copy, unread).unwrap_or(false) {
-            (self.is_copied, self.is_final_line_tried) = (true, true);
-            start.first_length = self.checkpoint.first_length;
-        }
-    }
-
-    fn has_equal_range(&mut self, other: &mut Content, range: Range<u64>) -> io::Result<bool> {
-        for start in range.clone().step_by(COMPARISON_BYTES as usize) {
-            let range = start..range.end.min(start + COMPARISON_BYTES);
-            if self.content.read_range(range.clone())? != other.read_range(range)? {
-                return Ok(false);
-            }
-        }
+        self.file.id = identity.list_dated_ids().next_back();
+        self.identity = identity;
         Ok(true)
     }
 
-    /// Returns false if the file still has the modification time of `checkpoint`.
-    pub fn is_modified_since(&self, checkpoint: &CommittedOffset) -> bool {
-        !(self.content.get_metadata())
-            .is_ok_and(|metadata| get_modified_ns(&metadata) == checkpoint.modified_ns)
+    fn has_checkpoint(&mut self, checkpoint: Checkpoint) -> io::Result<bool> {
+        let range = get_preceding_range(checkpoint.get_offset(), SIGNATURE_BYTES);
+        let bytes = self.content.read_range(range.clone())?;
+        Ok(Checkpoint::new(range.start + bytes.len() as u64, &bytes) == checkpoint)
     }
 
-    /// Returns whether the next [`Self::read_block`] will find that the content has changed.
-    pub fn is_truncated(&mut self) -> io::Result<bool> {
-        let checkpoint = &self.checkpoint;
-        Ok(!self.content.is_compressed()
-            && read_signature(&mut self.content, checkpoint.offset)? != checkpoint.signature)
-    }
-
-    /// Returns whether the unterminated last `line` counts as complete, and logs a long wait once.
-    fn check_final_line_delay(&mut self, line: &[u8], now: Instant) -> bool {
-        let has_writer = self.length != self.checkpoint.first_length
-            || self.length.is_multiple_of(WRITER_BUFFER_BYTES);
-        // Truncated JSON gives no evidence, so it is read again when it grows.
-        let needs_newline = has_writer && !line.starts_with(b"{");
-        let idle_time = now.duration_since(self.changed_at);
-        if needs_newline && (FINAL_LINE_DELAY..STALLED_WRITER_DELAY).contains(&idle_time) {
-            if !std::mem::replace(&mut self.is_wait_logged, true) {
-                let path = self.checkpoint.path.display();
-                tracing::info!(%path, "waiting for the newline of the last line");
-            }
-            return false;
+    /// Returns the next lines, with a span that the caller must sync before [`Self::ingest_block`].
+    pub fn read_block<P: Pipeline>(
+        &mut self,
+        input: &FileInput<P>,
+        now: Instant,
+    ) -> io::Result<Progress> {
+        if self.content.refresh_version()? {
+            (self.changed_at, self.is_at_end, self.is_positioned) = (now, false, false);
         }
-        idle_time >= FINAL_LINE_DELAY
-    }
-
-    /// Ingests the next block. `is_closing` states that the file will not grow any more.
-    pub fn read_block(&mut self, now: Instant, is_closing: bool) -> io::Result<Progress> {
-        if now >= self.next_written_back.1 + WRITEBACK_DELAY {
-            self.written_back = self.next_written_back.0;
-            self.next_written_back = (self.checkpoint.get_position(), now);
-        }
-        let metadata = self.content.get_metadata()?;
-        let (offset, length) = (self.checkpoint.offset, metadata.len());
-        if length != self.length {
-            if self.length == 0 {
-                self.checkpoint.first_length = length;
-            }
-            (self.is_wait_logged, self.is_copied) = (false, false);
-            (self.length, self.changed_at, self.is_final_line_tried) = (length, now, false);
-        }
-        // An empty file with a new modification time was written and truncated between two polls.
-        let modified_ns = get_modified_ns(&metadata);
-        if length == 0 && modified_ns != self.checkpoint.modified_ns {
-            return Ok(Progress::Truncated);
-        }
-        if self.is_pending() {
+        // A rewrite with the same length may fall into the same tick of the modification time.
+        if self.is_at_end && (self.content.is_compressed() || self.has_checkpoint(self.position)?) {
             return Ok(Progress::AtEnd);
         }
-        let create_error = || io::Error::other("the compressed file is incomplete or damaged");
-        if let Some(failed_length) = self.failed_length {
-            if length == failed_length || now < self.changed_at + ARCHIVE_RETRY_DELAY {
-                return Err(create_error());
+        if !self.is_positioned {
+            if let Some(progress) = self.find_position(input, now)? {
+                return Ok(progress);
             }
-            self.content.rewind()?;
+            self.is_positioned = true;
         }
-        // One read covers the signature and the block, so a truncation cannot fall between them.
-        let prefix_length = offset.min(SIGNATURE_BYTES) as usize;
-        let result = (self.content).read_range(offset - prefix_length as u64..offset + BLOCK_BYTES);
-        self.failed_length = self.content.has_failed().then_some(length);
-        let mut bytes = result?;
-        let (prefix, block) = bytes.split_at(prefix_length.min(bytes.len()));
-        if compute_signature(prefix) != self.checkpoint.signature {
-            return Ok(Progress::Truncated);
+        // One read covers the signature and the lines, so a truncation cannot fall between them.
+        let offset = self.position.get_offset();
+        let start = offset.saturating_sub(SIGNATURE_BYTES);
+        let mut bytes = self.content.read_range(start..offset + BLOCK_BYTES)?;
+        let (prefix, block) = bytes.split_at(bytes.len().min((offset - start) as usize));
+        if Checkpoint::new(offset, prefix) != self.position
+            || (offset == 0 && Identity::from_head(block) != self.identity)
+        {
+            return Ok(Progress::Replaced);
         }
-        self.checkpoint.modified_ns = modified_ns;
-        // After `copytruncate`, a writer without `O_APPEND` leaves a hole before its next line.
-        let hole_length = block.iter().take_while(|byte| **byte == 0).count();
-        if hole_length > 0 {
-            self.checkpoint.offset += hole_length as u64;
-            self.checkpoint.signature = compute_signature(&bytes[..prefix_length + hole_length]);
-            return Ok(Progress::Behind);
-        }
-        let is_at_end = (block.len() as u64) < BLOCK_BYTES;
-        // The offset is inside a line if that line was too long, or was taken as complete.
-        let skipped_length = match prefix.last() {
-            None | Some(b'\n' | 0) => 0,
-            Some(_) => memchr::memchr(b'\n', block).map_or(block.len(), |index| index + 1),
+        let prefix_length = prefix.len();
+        let get_checkpoint = |length: usize| {
+            Checkpoint::new(offset + length as u64, &bytes[..prefix_length + length])
         };
-        let whole_length = get_whole_lines_length(block).max(skipped_length);
-        let is_final_line = whole_length == 0 && is_at_end;
-        if is_final_line {
-            if self.failed_length.is_some() {
-                return Err(create_error());
+        let first_length = match find_first_record(prefix.last(), block) {
+            Record::Line(length) => length,
+            Record::Skipped { length, is_cut } => {
+                if is_cut {
+                    input.pipeline.count_drop(DropReason::PartialLine);
+                }
+                self.position = get_checkpoint(length);
+                return Ok(Progress::Skipped);
             }
-            if block.is_empty()
-                || self.is_final_line_tried
-                || !(is_closing || self.check_final_line_delay(block, now))
-            {
+            Record::Unterminated => {
+                let text = block.iter().filter(|byte| **byte > b' ');
+                self.unterminated_bytes = if text.count() > 0 { block.len() as u64 } else { 0 };
+                self.is_at_end = true;
                 return Ok(Progress::AtEnd);
             }
-            self.is_final_line_tried = true;
-        }
-        let consumed_length = if whole_length == 0 {
-            block.len()
-        } else {
-            whole_length
         };
-        let is_closing_with_rest = is_closing && consumed_length < block.len();
-        bytes.truncate(prefix_length + consumed_length);
-        let signature = compute_signature(&bytes);
-        bytes.drain(..prefix_length + skipped_length);
-        // A final line without evidence is read again if it grows. One with evidence counts once.
-        if self.sink.ingest_lines(bytes)? || !is_final_line {
-            self.recent_offsets.truncate(MAX_RECENT_OFFSETS - 1);
-            (self.recent_offsets).push_front((offset, self.checkpoint.signature));
-            self.checkpoint.offset += consumed_length as u64;
-            self.checkpoint.signature = signature;
-        }
-        Ok(
-            if is_at_end && !is_closing_with_rest && self.failed_length.is_none() {
-                Progress::AtEnd
-            } else {
-                Progress::Behind
-            },
-        )
+        let first_end = offset + first_length as u64;
+        let Some((id, last_offset)) = self.identity.find_id(first_end) else {
+            return Ok(Progress::Replaced);
+        };
+        let hole_start = memchr::memmem::find(block, HOLE).unwrap_or(block.len());
+        let measure_lines = |max_offset: u64| {
+            let lines = &block[..(max_offset - offset).min(hole_start as u64) as usize];
+            get_whole_lines_length(lines).max(first_length)
+        };
+        let last_end = offset + measure_lines(last_offset) as u64;
+        let Span(span_end, settings) = input.reserve_span(&self.file, id, first_end..=last_end);
+        let length = measure_lines(span_end.min(last_end));
+        let end = get_checkpoint(length);
+        let has_successor = block.len() as u64 == BLOCK_BYTES || block[length..].contains(&b'\n');
+        bytes.truncate(prefix_length + length);
+        bytes.drain(..prefix_length);
+        self.unterminated_bytes = 0;
+        Ok(Progress::Read(Block {
+            lines: bytes,
+            has_successor,
+            key: input.get_key(id),
+            settings,
+            end,
+        }))
     }
+
+    /// Advances to the greatest checkpoint that the content has. Returns `None` if reading may follow.
+    fn find_position<P: Pipeline>(
+        &mut self,
+        input: &FileInput<P>,
+        now: Instant,
+    ) -> io::Result<Option<Progress>> {
+        if !self.identity.is_complete() && !self.update_identity()? {
+            return Ok(Some(Progress::Replaced));
+        }
+        let (offset, max_offset) = (self.position.get_offset(), self.content.get_max_length());
+        let (is_known, mut checkpoints) = input.list_checkpoints(&self.identity);
+        let known_length = checkpoints.last().map_or(0, |last| last.get_offset());
+        let waiting_since = match self.is_matched {
+            true => self.opened_at,
+            false => self.changed_at,
+        };
+        if is_known && known_length > max_offset && now < waiting_since + COPY_DELAY {
+            return Ok(Some(Progress::Waiting));
+        }
+        let is_compressed = self.content.is_compressed();
+        let is_rotation = is_compressed || !self.is_matched;
+        let age_ns = match is_rotation && !is_known && offset == 0 {
+            true => (input.get_unread_time(&self.file))
+                .saturating_sub(self.content.version.modified_ns),
+            false => 0,
+        };
+        // Each checkpoint that an archive lacks may cost a whole decompression.
+        if age_ns < OFFSET_V1_MARGIN_NS && !(is_compressed && is_known) {
+            let offsets = &input.shared.offsets_v1;
+            checkpoints.extend(offsets.list_checkpoints(&self.file.path, offset + 1..=max_offset));
+            checkpoints.sort_unstable();
+        }
+        checkpoints.retain(|checkpoint| (offset + 1..=max_offset).contains(&checkpoint.get_offset()));
+        let Some(checkpoint) = self.find_greatest_checkpoint(checkpoints)? else {
+            self.is_at_end = age_ns > 0;
+            return Ok(self.is_at_end.then_some(Progress::Historic));
+        };
+        if let Some((id, _)) = self.identity.find_id(checkpoint.get_offset()) {
+            (input.lock_registry()).add_checkpoint(input.get_key(id), checkpoint);
+        }
+        (self.position, self.sink) = (checkpoint, None);
+        Ok(None)
+    }
+
+    /// `checkpoints` are in ascending order, which is the only cheap one in a compressed file.
+    fn find_greatest_checkpoint(
+        &mut self,
+        mut checkpoints: Vec<Checkpoint>,
+    ) -> io::Result<Option<Checkpoint>> {
+        let (is_ascending, mut greatest) = (self.content.is_compressed(), None);
+        if !is_ascending {
+            checkpoints.reverse();
+        }
+        for checkpoint in checkpoints {
+            if (is_ascending || greatest.is_none()) && self.has_checkpoint(checkpoint)? {
+                greatest = Some(checkpoint);
+            }
+        }
+        Ok(greatest)
+    }
+
+    /// Makes the evidence of `block` durable, and advances to its end.
+    pub fn ingest_block<P: Pipeline<Sink = S>>(
+        &mut self,
+        input: &FileInput<P>,
+        block: Block,
+    ) -> io::Result<()> {
+        let mut sink = match self.sink.take() {
+            Some((settings, sink)) if settings == block.settings => sink,
+            _ => self.restore_sink(input.pipeline.create_sink(&block.settings))?,
+        };
+        sink.ingest_lines(block.lines)?;
+        input.lock_registry().add_checkpoint(block.key, block.end);
+        (self.position, self.sink) = (block.end, Some((block.settings, sink)));
+        Ok(())
+    }
+
+    /// Gives the new `sink` the state that the lines before the position leave.
+    fn restore_sink(&mut self, mut sink: S) -> io::Result<S> {
+        let offset = self.position.get_offset();
+        let mut header = (self.content).read_range(0..offset.min(HEADER_REPLAY_BYTES))?;
+        header.truncate(get_whole_lines_length(&header));
+        let start = offset.saturating_sub(RECENT_REPLAY_BYTES);
+        let recent = (self.content).read_range(start.max(header.len() as u64)..offset)?;
+        sink.replay_lines(&header);
+        sink.replay_lines(&recent);
+        Ok(sink)
+    }
+
+    /// Records that the present version needs no more reading.
+    pub fn finish_reading<P: Pipeline>(&self, input: &FileInput<P>) {
+        let keys = Vec::from_iter(self.identity.list_ids().map(|id| input.get_key(id)));
+        (input.lock_registry()).add_finished(self.content.version, keys);
+    }
+}
+
+/// What a block starts with.
+enum Record {
+    /// A line with its newline, or the start of one that is too long.
+    Line(usize),
+    /// The rest of a line that is too long or that release 0.2 has read, or a hole. `is_cut` states
+    /// that the start of a line precedes the hole.
+    Skipped { length: usize, is_cut: bool },
+    Unterminated,
+}
+
+/// `previous` is the byte before `block`.
+fn find_first_record(previous: Option<&u8>, block: &[u8]) -> Record {
+    let is_full = block.len() as u64 == BLOCK_BYTES;
+    let line_length = memchr::memchr(b'\n', block).map(|index| index + 1);
+    let line = &block[..line_length.unwrap_or(block.len())];
+    let is_at_line_start = matches!(previous, None | Some(b'\n' | 0));
+    if let Some(start) = memchr::memmem::find(line, HOLE) {
+        let length = start + (line[start..].iter().take_while(|byte| **byte == 0)).count();
+        // A writer that has preallocated its file will overwrite the zeros at its end.
+        return match length < block.len() || is_full {
+            true => Record::Skipped {
+                length,
+                is_cut: start > 0 && is_at_line_start,
+            },
+            false => Record::Unterminated,
+        };
+    }
+    match line_length.or(is_full.then_some(block.len())) {
+        None => Record::Unterminated,
+        Some(length) if is_at_line_start => Record::Line(length),
+        Some(length) => Record::Skipped {
+            length,
+            is_cut: false,
+        },
+    }
+}
+
+fn get_preceding_range(offset: u64, length: u64) -> Range<u64> {
+    offset.saturating_sub(length)..offset
 }
 
 fn get_whole_lines_length(bytes: &[u8]) -> usize {
     memchr::memrchr(b'\n', bytes).map_or(0, |index| index + 1)
-}
-
-#[cfg(test)]
-thread_local! {
-    /// The number of calls of [`read_signature`].
-    pub static SIGNATURE_READ_COUNT: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
-}
-
-fn read_signature(content: &mut Content, offset: u64) -> io::Result<u64> {
-    #[cfg(test)]
-    SIGNATURE_READ_COUNT.set(SIGNATURE_READ_COUNT.get() + 1);
-    let bytes = content.read_range(offset.saturating_sub(SIGNATURE_BYTES)..offset)?;
-    Ok(compute_signature(&bytes))
-}
-
-/// Returns the signature of the offset at which `bytes` end.
-fn compute_signature(bytes: &[u8]) -> u64 {
-    xxh3_64(&bytes[bytes.len().saturating_sub(SIGNATURE_BYTES as usize)..])
 }
