@@ -21,9 +21,6 @@ pub enum ParseError {
     /// The line is a Zeek row, but no earlier header describes its columns.
     #[error("Zeek row has no matching #fields header")]
     MissingZeekHeader,
-    /// The line has no newline, and may end inside an address or a name.
-    #[error("line has no newline, and may end inside an address or a name")]
-    Truncated,
     /// The line starts a JSON array.
     #[error("line starts a JSON array, expected one object on each line")]
     JsonArray,

@@ -72,6 +72,8 @@ pub struct Event<'a> {
     pub repeat_count: u32,
     /// Whether the line states more events than [`crate::MAX_REPEAT_COUNT`].
     pub exceeds_repeat_limit: bool,
+    /// Whether the time is in autumn's repeated hour, states no zone, and may be an hour early.
+    pub has_ambiguous_time: bool,
     /// Whether the input declares that `host.name` is the machine that wrote the line.
     pub has_declared_host: bool,
     pub(crate) blocked_source: Option<&'a str>,
@@ -134,38 +136,6 @@ impl<'a> Event<'a> {
             ValueKind::Number => Some(normalize_number(field.value, arena)),
             _ => Some(field.value),
         })
-    }
-
-    /// Returns whether the line ends with an address, a port or a name. If the line is incomplete,
-    /// that value may be the prefix of another. It also returns true for a line of sshd that is cut
-    /// in or just after the client's address and port.
-    pub fn ends_with_entity(&self) -> bool {
-        const PREFIXES: [&str; 4] = ["source.", "destination.", "user.", "dns.question."];
-        let is_last_word = |value| {
-            let before = self.line.strip_suffix::<&str>(value);
-            before.is_some_and(|before| !before.ends_with(char::is_alphanumeric))
-        };
-        let is_entity_field = |name: &str| PREFIXES.iter().any(|prefix| name.starts_with(prefix));
-        self.has_cut_ssh_client()
-            || self
-                .fields()
-                .any(|field| is_entity_field(field.name) && is_last_word(field.value))
-    }
-
-    /// Returns whether the line is sshd's, and ends inside `from ADDRESS port PORT`, or inside the
-    /// `ssh2` or `[preauth]` that follows a port.
-    fn has_cut_ssh_client(&self) -> bool {
-        let is_address_character = |c: char| c.is_ascii_hexdigit() || c == '.' || c == ':';
-        let mut words = self.line.split_ascii_whitespace().rev();
-        let [last, second, third] = [(); 3].map(|()| words.next().unwrap_or_default());
-        self.get("event.dataset") == Some("sshd")
-            && (last == "from"
-                || (second == "from" && last.chars().all(is_address_character))
-                || "port".starts_with(last)
-                || (third == "port"
-                    && ["ssh", "[preauth"]
-                        .iter()
-                        .any(|word| word.starts_with(last))))
     }
 
     /// Returns whether a `group-by` value of this event is an entity. Every value of an ECS document

@@ -35,9 +35,6 @@ pub struct ParserOptions {
     /// with one parser for each file. On a network input, an equal line may be a retry or a
     /// relay's copy, whose host name and fraction of a second may differ.
     pub count_equal_lines: bool,
-    /// Release 0.1 may have acknowledged the events before this time. They get the time that it
-    /// read in their lines, so that a line which is sent again counts once.
-    pub version_1_end_ms: Option<i64>,
 }
 
 impl Default for ParserOptions {
@@ -45,7 +42,6 @@ impl Default for ParserOptions {
         Self {
             time_zone: TimeZone::UTC,
             count_equal_lines: false,
-            version_1_end_ms: None,
         }
     }
 }
@@ -75,12 +71,10 @@ impl Default for Parser {
 impl Parser {
     /// Creates a parser for the start of a stream.
     pub fn new(options: ParserOptions) -> Self {
-        let mut time_parser = TimeParser::new(options.time_zone);
-        time_parser.version_1_end_ms = options.version_1_end_ms;
         Self {
             arena: Bump::new(),
             layouts: LayoutCache::default(),
-            time_parser,
+            time_parser: TimeParser::new(options.time_zone),
             history: History::default(),
             settings: Arc::default(),
             file_format: None,
@@ -238,6 +232,7 @@ impl Parser {
             has_declared_host,
             has_unset_clock: record.has_unset_clock,
             blocked_source: record.blocked_source,
+            has_ambiguous_time: self.time_parser.is_ambiguous(record.time_ms),
             is_repeat_summary: record.is_repeat_summary,
             log_key: record.log_key,
             position: record.position,

@@ -83,8 +83,8 @@ pub(crate) struct TimeParser {
     cache: Cell<Option<(CivilMinute, i64, i64)>>,
     /// The last minute that was converted from the input's zone.
     pub previous_local_ms: Cell<Option<i64>>,
-    /// See [`crate::ParserOptions::version_1_end_ms`].
-    pub version_1_end_ms: Option<i64>,
+    /// The last minute of the repeated hour that was given its earlier instant after both had passed.
+    ambiguous_minute_ms: Cell<Option<i64>>,
 }
 
 impl TimeParser {
@@ -93,7 +93,7 @@ impl TimeParser {
             time_zone,
             cache: Cell::new(None),
             previous_local_ms: Cell::new(None),
-            version_1_end_ms: None,
+            ambiguous_minute_ms: Cell::new(None),
         }
     }
 
@@ -270,7 +270,16 @@ impl TimeParser {
             Some(previous_ms) if (earlier_ms - previous_ms).abs() <= MAX_DISORDER_MS => false,
             _ => later_ms + MAX_DISORDER_MS >= now_ms,
         };
+        let is_ambiguous = !is_later && later_ms <= now_ms;
+        (self.ambiguous_minute_ms).set(is_ambiguous.then_some(earlier_ms));
         Some(if is_later { later_ms } else { earlier_ms })
+    }
+
+    /// Returns whether the last result, `time_ms`, may be an hour early.
+    #[inline]
+    pub fn is_ambiguous(&self, time_ms: Option<i64>) -> bool {
+        (self.ambiguous_minute_ms.get().zip(time_ms))
+            .is_some_and(|(minute_ms, time_ms)| (minute_ms..minute_ms + 60_000).contains(&time_ms))
     }
 
     fn convert_minute(&self, civil: CivilMinute, time_zone: &TimeZone, now_ms: i64) -> Option<i64> {

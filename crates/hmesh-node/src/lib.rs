@@ -21,7 +21,6 @@ mod resolver;
 mod service;
 mod shared_host;
 mod tls;
-mod upgrade_time;
 
 pub use disk_budget::measure_directory;
 pub use driver::MeshHandle;

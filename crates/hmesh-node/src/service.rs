@@ -28,7 +28,6 @@ use crate::problems::write_own_problems;
 use crate::process::count_dropped_log_lines;
 use crate::reload::Reloader;
 use crate::resolver::resolve_names;
-use crate::upgrade_time::record_upgrade_time;
 
 /// How long requests in progress may take to finish after SIGTERM.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -109,10 +108,6 @@ impl Service {
         let is_fleet_recorded =
             check_recorded_fleet(&config.data_directory, credentials.trust_root())
                 .with_context(describe_directory)?;
-        // A full disk must not prevent the start.
-        if let Err(error) = record_upgrade_time(&config.data_directory, &file_system) {
-            tracing::warn!(%error, "cannot record the time of the upgrade from 0.1");
-        }
         let server = Server::bind(&config.http, &config.data_directory)?;
         let http_tls = server.listener.tls.clone();
         let reloader = Reloader {

@@ -6,4 +6,4 @@ mod logs;
 
 pub use file_system::{DiskFileSystem, FileSystem, MemoryFileSystem, SyncHandle, SyncKind};
 pub use index::DiskIndex;
-pub use logs::{Store, StoreOptions, find_version_1_wal};
+pub use logs::{Store, StoreOptions};

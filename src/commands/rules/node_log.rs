@@ -70,7 +70,6 @@ impl<'a> NodeLog<'a> {
         let mut parser = Parser::new(ParserOptions {
             time_zone: time_zone.clone(),
             count_equal_lines: true,
-            ..ParserOptions::default()
         });
         parser.set_settings(self.settings.clone());
         let mut origin = self.origin;

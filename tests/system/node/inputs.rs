@@ -113,12 +113,12 @@ fn syslog_accepts_both_framings_datagrams_and_local_times() {
         ];
         config.inputs[1].time_zone = "Asia/Tokyo".to_owned().try_into().ok();
     });
-    let [counted, delimited, unterminated] =
+    let [counted, delimited, zero_terminated] =
         [1, 2, 3].map(|port| format!("<38>{}", format_failure(port)));
     let mut client = TcpStream::connect(fleet.get_input_address(InputKind::SyslogTcp)).unwrap();
     write!(
         client,
-        "{} {counted}{delimited}\r\n{unterminated}",
+        "{} {counted}{delimited}\r\n{zero_terminated}\0",
         counted.len()
     )
     .unwrap();
@@ -154,25 +154,23 @@ fn equal_lines_of_a_file_count_once_each_across_restarts_and_a_rotation() {
     fleet.restart_node(|config| config.inputs = vec![build_file_input(&path)]);
     fleet.wait_for_score(2);
 
-    // The saved offset is still 0, so the node reads the file again.
-    fleet.restart_node(|_| writeln!(file, "{line}").unwrap());
+    // Without its registry, the node reads the file again.
+    let data_directory = fleet.cluster.get_data_directory(fleet.find_member(NODE));
+    let registry_path = data_directory.join("file-registry-v1.jsonl");
+    fleet.restart_node(|_| {
+        fs::remove_file(&registry_path).unwrap();
+        writeln!(file, "{line}").unwrap();
+    });
     fleet.wait_for_score(3);
 
-    let data_directory = fleet.cluster.get_data_directory(fleet.find_member(NODE));
-    let saved_offset = format!("\"offset\":{},", file.metadata().unwrap().len());
-    let is_offset_file = |entry: fs::DirEntry| {
-        fs::read_to_string(entry.path()).is_ok_and(|text| text.contains(&saved_offset))
-    };
-    assert!(wait_until(RECOVERY_TIMEOUT, || fs::read_dir(
-        &data_directory
-    )
-    .unwrap()
-    .flatten()
-    .any(is_offset_file)));
+    let checkpoint = format!("[[{},", file.metadata().unwrap().len());
+    assert!(wait_until(RECOVERY_TIMEOUT, || {
+        fs::read_to_string(&registry_path).is_ok_and(|text| text.contains(&checkpoint))
+    }));
     fleet.restart_node(|_| {
         writeln!(file, "{line}").unwrap();
         fs::rename(&path, path.with_extension("log.1")).unwrap();
-        fs::write(&path, format_failure(2)).unwrap();
+        fs::write(&path, format_failure(2) + "\n").unwrap();
     });
     fleet.wait_for_score(5);
     let get_accepted_count = || fleet.get_metric("hmesh_ingest_accepted_events_total", "file");
@@ -249,18 +247,29 @@ fn a_partial_line_blames_nobody_and_counts_once_when_it_is_complete() {
             build_file_input(&path),
         ];
     });
-    let whole = format_failure(2);
-    let after_a_line = format!("{}\n{}", format_failure(1), &whole[..whole.len() - 2]);
-    for text in [after_a_line, format_line("second"), whole] {
+    let [first, second] = [1, 2].map(format_failure);
+    let after_a_line = format!("{first}\n{}", &second[..second.len() - 2]);
+    for text in [
+        after_a_line,
+        format_line("second"),
+        second.clone(),
+        second + "\n",
+    ] {
         let mut client = TcpStream::connect(fleet.get_input_address(InputKind::SyslogTcp)).unwrap();
         client.write_all(text.as_bytes()).unwrap();
         client.shutdown(std::net::Shutdown::Write).unwrap();
         std::io::read_to_string(client).unwrap();
     }
-    let count_rejections = || fleet.get_metric("hmesh_ingest_rejected_events_total", "truncated");
-    assert!(wait_until(RECOVERY_TIMEOUT, || count_rejections() == 2.0));
-    assert_eq!(fleet.get_metric("hmesh_drops_total", "partial_line"), 1.0);
+    assert_eq!(fleet.get_metric("hmesh_drops_total", "partial_line"), 3.0);
+    fleet.wait_for_log("a message needs a newline");
+    let get_waiting_bytes = || fleet.get_metric("hmesh_file_unterminated_bytes", "") as u64;
+    let length = path.metadata().unwrap().len();
+    assert!(wait_until(RECOVERY_TIMEOUT, || get_waiting_bytes() == length));
     fleet.wait_for_score(2);
+    let mut file = fs::File::options().append(true).open(path).unwrap();
+    file.write_all(b"\n").unwrap();
+    fleet.wait_for_score(3);
+    assert!(wait_until(RECOVERY_TIMEOUT, || get_waiting_bytes() == 0));
 }
 
 #[test]

@@ -232,7 +232,7 @@ fn syslog_over_tls_requires_a_client_certificate_and_sends_no_session_ticket() {
         let connection =
             rustls::ClientConnection::new(Arc::new(config), address.ip().into()).unwrap();
         let mut stream = rustls::StreamOwned::new(connection, TcpStream::connect(address)?);
-        stream.write_all(format_failure(port).as_bytes())?;
+        writeln!(stream, "{}", format_failure(port))?;
         stream.conn.send_close_notify();
         std::io::read_to_string(&mut stream).map(|_| stream.conn.tls13_tickets_received())
     };

@@ -4,6 +4,7 @@ mod clock;
 mod collectors;
 mod data_directory;
 mod declarations;
+mod files;
 mod http_api;
 mod identity;
 mod inputs;

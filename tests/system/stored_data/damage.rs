@@ -191,7 +191,7 @@ fn damage_to_each_file_of_a_node_and_a_console_gives_no_wrong_answer_and_no_stal
     for (name, expected_kinds) in [
         (
             NODE,
-            "wal- segment- .run -manifest alerts.sqlite lines-v1 deferred-v1 file-offsets fleet.crt",
+            "wal- segment- .run -manifest alerts.sqlite lines-v1 deferred-v1 file-registry fleet.crt",
         ),
         ("console", "wal- alerts.sqlite-wal fleet.crt"),
     ] {

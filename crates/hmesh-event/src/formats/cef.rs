@@ -35,11 +35,8 @@ pub(super) fn parse_message<'a>(header: &mut Header<'a>, record: &mut Record<'a>
         add_unescaped(name, value, record);
     }
     add_extension(text, record);
-    let header_time_ms = record.time_ms;
     let event_time = record.get_any(&["eventtime", "FTNTFGTeventtime", "ad.eventtime"]);
-    // Release 0.1 did not read those fields.
-    if !record.set_time(event_time) || record.precedes_upgrade() {
-        record.set_inner_time(header_time_ms);
+    if !record.set_time(event_time) {
         record.set_time(record.get_any(&["rt", "UNIFIutcTime"]));
     }
     // `start` and `end` describe an activity, so they stand in only for a missing time.

@@ -295,11 +295,6 @@ impl<'a> Record<'a> {
         time_ms.is_some()
     }
 
-    /// Whether the present time is before [`crate::ParserOptions::version_1_end_ms`].
-    pub fn precedes_upgrade(&self) -> bool {
-        self.time_ms.is_some() && self.time_ms < self.time_parser.version_1_end_ms
-    }
-
     /// Applies a timestamp from inside the message, which overrides the header's.
     pub fn set_inner_time(&mut self, inner_ms: Option<i64>) {
         self.time_ms = inner_ms.or(self.time_ms);

@@ -178,7 +178,7 @@ fn a_host_whose_name_is_a_number_is_not_a_year() {
 }
 
 #[test]
-fn lines_from_before_an_upgrade_keep_the_time_that_release_0_1_read() {
+fn a_fortigate_line_and_a_bind_lookup_have_one_time_on_every_node() {
     let event_ms = parse_reference_time("2027-01-08T10:00:00Z");
     let cef = format!(
         "2027-01-08T11:00:00Z fw CEF:0|Fortinet|Fortigate|v7|00013|deny|3|FTNTFGTeventtime={}",
@@ -187,18 +187,44 @@ fn lines_from_before_an_upgrade_keep_the_time_that_release_0_1_read() {
     let client = "ns named[1]: client @0x7f 203.0.113.9#4022 (a.example):";
     let query = format!("2027-01-08T10:00:00Z {client} query: a.example IN A + (10.0.0.53)");
     let denied = format!("2027-01-08T10:00:01Z {client} query (cache) 'a.example/A/IN' denied");
-    for (version_1_end_ms, expected_offsets_ms) in [
-        (None, [0, 0, 0]),
-        (Some(event_ms), [0, 0, 0]),
-        (Some(event_ms + 2000), [3_600_000, 0, 1000]),
+    let mut parser = Parser::default();
+    let times_ms = [&cef, &query, &denied].map(|line| parse_event(&mut parser, line).time_ms);
+    assert_eq!(times_ms, [Some(event_ms); 3]);
+}
+
+#[test]
+fn a_late_line_of_the_repeated_hour_gets_the_earlier_time_and_is_marked_as_ambiguous() {
+    for (time, now, expected, is_ambiguous) in [
+        ("02:30:10", "00:30:10", "00:30:10", false),
+        ("02:30:10", "01:30:10", "01:30:10", false),
+        ("02:30:10", "12:00:00", "00:30:10", true),
+        ("03:30:10", "12:00:00", "02:30:10", false),
     ] {
         let mut parser = Parser::new(ParserOptions {
-            version_1_end_ms,
+            time_zone: TimeZone::get("Europe/Berlin").unwrap(),
             ..ParserOptions::default()
         });
-        let offsets_ms = [&cef, &query, &denied]
-            .map(|line| parse_event(&mut parser, line).time_ms.unwrap() - event_ms);
-        assert_eq!(offsets_ms, expected_offsets_ms);
+        let [now_ms, expected_ms] =
+            [now, expected].map(|time| parse_reference_time(&format!("2026-10-25T{time}Z")));
+        let line = format!("Oct 25 {time} a b: c");
+        for _ in 0..2 {
+            let event = parser.parse_line(line.as_bytes(), now_ms).unwrap().unwrap();
+            let actual = (event.time_ms, event.has_ambiguous_time);
+            assert_eq!(actual, (Some(expected_ms), is_ambiguous), "{time} {now}");
+        }
+    }
+}
+
+#[test]
+fn the_abbreviation_of_another_zone_leaves_a_line_in_the_zone_of_its_input() {
+    for (zone, expected) in [("UTC", "18:00"), ("Asia/Tokyo", "09:00")] {
+        let mut parser = Parser::new(ParserOptions {
+            time_zone: TimeZone::get(zone).unwrap(),
+            ..ParserOptions::default()
+        });
+        let line = "Jan 08 2027 18:00:00 JST: %SEC_LOGIN-4-LOGIN_FAILED: Login failed";
+        let expected_ms = parse_reference_time(&format!("2027-01-08T{expected}:00Z"));
+        assert_eq!(parse_event(&mut parser, line).time_ms, Some(expected_ms));
     }
 }
 

@@ -18,8 +18,6 @@ pub struct Batch {
     pub received_ms: i64,
     bytes: Bytes,
     framing: Framing,
-    /// Whether the last record had no delimiter, and may be incomplete.
-    pub has_partial_record: bool,
     /// The sender of each record. It is empty if they all have one.
     pub senders: Vec<u64>,
 }
@@ -39,7 +37,6 @@ impl Batch {
             received_ms: get_unix_ms(),
             bytes,
             framing,
-            has_partial_record: false,
             senders: Vec::new(),
         }
     }
@@ -47,17 +44,6 @@ impl Batch {
     /// Each line is a record.
     pub fn from_lines(bytes: Bytes) -> Self {
         Self::new(bytes, Framing::Lines { offset: 0 })
-    }
-
-    /// Returns whether the next record may be incomplete.
-    pub fn is_at_partial_record(&self) -> bool {
-        self.has_partial_record
-            && match &self.framing {
-                Framing::Ranges(ranges) => ranges.len() == 1,
-                Framing::Lines { offset } => (self.bytes.get(*offset..))
-                    .is_some_and(|rest| memchr::memchr(b'\n', rest).is_none()),
-                Framing::Undetermined => false,
-            }
     }
 
     /// If all of `bytes` is one JSON array that starts with an object, each element is a record.

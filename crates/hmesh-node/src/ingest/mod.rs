@@ -86,8 +86,6 @@ pub struct Ingestor {
     deferred: Arc<tokio::sync::Mutex<DeferredStore>>,
     history: HistoryStore,
     host_names: RecentHostNames,
-    /// See [`hmesh_event::ParserOptions::version_1_end_ms`].
-    version_1_end_ms: Option<i64>,
     free_workers: Arc<Semaphore>,
     free_observations: Semaphore,
     /// Orders the submissions that wait for replication.
@@ -125,7 +123,6 @@ impl Ingestor {
             deferred: Arc::new(DeferredStore::open(data_directory, max_deferred_bytes).into()),
             history: HistoryStore::open(data_directory),
             host_names: RecentHostNames::default(),
-            version_1_end_ms: crate::upgrade_time::read_upgrade_time(data_directory),
             free_workers: Arc::new(Semaphore::new(config.max_workers.get().into())),
             free_observations: Semaphore::new(MAX_UNSYNCED_OBSERVATIONS),
             submission_lock: Default::default(),

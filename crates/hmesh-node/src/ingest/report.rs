@@ -53,7 +53,6 @@ impl Reason {
     pub fn get_label(&self) -> &'static str {
         match self {
             Self::Parse(ParseError::LineTooLong) => "too_long",
-            Self::Parse(ParseError::Truncated) => "truncated",
             Self::Parse(_) => "malformed",
             Self::Time(TimeError::TooFarAhead(_)) => "too_far_ahead",
             Self::Time(TimeError::TooOld(_)) => "too_old",

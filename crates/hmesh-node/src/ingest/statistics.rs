@@ -32,10 +32,11 @@ pub enum DropReason {
     RepeatLimit,
     EqualLineLimit,
     EventShortened,
+    AmbiguousTime,
 }
 
 /// Every reason is exported from the start, so that Prometheus sees its first increase.
-const DROP_LABELS: [(DropReason, &str); 14] = [
+const DROP_LABELS: [(DropReason, &str); 15] = [
     (DropReason::OverCapacity, "over_capacity"),
     (DropReason::Disk, "disk"),
     (DropReason::UdpQueueFull, "udp_queue_full"),
@@ -50,6 +51,7 @@ const DROP_LABELS: [(DropReason, &str); 14] = [
     (DropReason::RepeatLimit, "repeat_limit"),
     (DropReason::EqualLineLimit, "equal_line_limit"),
     (DropReason::EventShortened, "event_shortened"),
+    (DropReason::AmbiguousTime, "ambiguous_time"),
 ];
 
 #[derive(Default)]
@@ -152,7 +154,8 @@ impl IngestStatistics {
             }
         }
         let help = "Bytes after the last newline of the followed files, which give no event yet.";
-        (writer.begin_gauge("file_unterminated_bytes", help)).write_sample(&[], self.unterminated_bytes);
+        (writer.begin_gauge("file_unterminated_bytes", help))
+            .write_sample(&[], self.unterminated_bytes);
         writer.write_collector(&self.durations);
         self.sources.write_metrics(writer);
         for (reason, label) in DROP_LABELS {

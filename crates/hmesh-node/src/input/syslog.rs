@@ -72,6 +72,22 @@ struct StreamSource<'a> {
     result: Option<std::io::Result<()>>,
 }
 
+impl StreamSource<'_> {
+    /// A message without its delimiter may be the start of one that its sender will send again.
+    fn end_stream(&mut self, result: std::io::Result<()>) {
+        let byte_count = self.client.buffer.trim_ascii().len();
+        if byte_count > 0 {
+            self.input.ingestor.count_drop(DropReason::PartialLine);
+        }
+        self.result = Some(result.and_then(|()| match byte_count {
+            0 => Ok(()),
+            _ => Err(std::io::Error::other(format!(
+                "dropped the last {byte_count} bytes: a message needs a newline, a zero byte or an octet count"
+            ))),
+        }));
+    }
+}
+
 impl BatchSource for StreamSource<'_> {
     async fn receive_batch(&mut self) -> Option<Batch> {
         if self.result.is_some() {
@@ -80,10 +96,7 @@ impl BatchSource for StreamSource<'_> {
         let is_open = match read_until_shutdown(&mut self.client, &self.input.shutdown).await {
             Ok(Some(is_open)) => is_open,
             result => {
-                if result.is_err() && !self.client.buffer.trim_ascii().is_empty() {
-                    self.input.ingestor.count_drop(DropReason::PartialLine);
-                }
-                self.result = Some(result.map(drop));
+                self.end_stream(result.map(drop));
                 return None;
             }
         };
@@ -96,19 +109,10 @@ impl BatchSource for StreamSource<'_> {
             }
             buffer.advance(length);
         }
-        let mut has_partial_record = false;
         if !is_open {
-            self.result = Some(Ok(()));
-            has_partial_record = self.decoder.is_final_line(buffer);
-            if has_partial_record {
-                messages.push_record(buffer);
-            } else if !buffer.trim_ascii().is_empty() {
-                self.input.ingestor.count_drop(DropReason::PartialLine);
-            }
+            self.end_stream(Ok(()));
         }
-        let mut batch = messages.take_batch();
-        batch.has_partial_record = has_partial_record;
-        Some(batch)
+        Some(messages.take_batch())
     }
 }
 

@@ -28,7 +28,6 @@ use std::ops::Range;
 
 use hmesh_log::{Coverage, LogId};
 pub use store::{Store, StoreOptions};
-pub use wal::find_version_1_wal;
 
 use crate::FileSystem;
 

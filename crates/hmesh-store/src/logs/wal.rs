@@ -51,21 +51,6 @@ pub struct Recovered {
     is_complete: bool,
 }
 
-/// Returns the name of the newest WAL file, if release 0.1 wrote it.
-pub fn find_version_1_wal(file_system: &dyn FileSystem) -> io::Result<Option<String>> {
-    let Some(&id) = list_file_ids(file_system, PREFIX)?.last() else {
-        return Ok(None);
-    };
-    let name = format_file_name(PREFIX, id);
-    let length = file_system.get_length(&name)?;
-    let first_frame = FrameReader::new(file_system, &name, 0..length).scan_frame()?;
-    let is_version_1 = matches!(
-        first_frame,
-        Some((_, Some(WalFrame::Header { version: 1 })))
-    );
-    Ok(is_version_1.then_some(name))
-}
-
 fn read_wal(file_system: &dyn FileSystem, id: FileId) -> io::Result<Recovered> {
     let name = &format_file_name(PREFIX, id);
     let length = file_system.get_length(name)?;

@@ -57,9 +57,7 @@ impl RecentLookups {
             && lookup.is_continued_by(stage, record.time_ms)
         {
             (lookup.last_stage, lookup.last_time_ms) = (stage, record.time_ms);
-            if !record.precedes_upgrade() {
-                record.time_ms = lookup.first_time_ms;
-            }
+            record.time_ms = lookup.first_time_ms;
             record.set_message(record.arena.alloc_str(&lookup.first_text));
             record.continuation_index = stage as u8;
         } else if text.len() <= MAX_TEXT_BYTES {

@@ -10,10 +10,10 @@ use std::time::{Duration, Instant};
 
 use super::content::FileVersion;
 use super::failures::FailureLog;
-use super::reader::{FileReader, Progress};
-use super::scanner::{Candidate, Scanner};
 use super::input::FileInput;
 use super::pipeline::Pipeline;
+use super::reader::{FileReader, Progress};
+use super::scanner::{Candidate, Scanner};
 use crate::ingest::DropReason;
 
 /// An attempt that fails after the archive was opened may have decompressed most of it.

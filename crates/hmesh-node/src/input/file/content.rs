@@ -189,10 +189,8 @@ impl Decoder {
                 let length = self.window.len().min((range.end - range.start) as usize);
                 return Ok(self.window[..length].to_vec());
             }
-            let (step, previous_length) = (
-                STEP_BYTES.min(range.end - self.position),
-                self.window.len(),
-            );
+            let (step, previous_length) =
+                (STEP_BYTES.min(range.end - self.position), self.window.len());
             match (&mut self.stream).take(step).read_to_end(&mut self.window) {
                 Err(error) if error.raw_os_error().is_some() => return Err(error),
                 result => self.is_damaged = result.is_err(),

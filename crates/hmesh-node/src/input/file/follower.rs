@@ -12,11 +12,11 @@ use std::{fs, io};
 
 use super::content::FileVersion;
 use super::failures::FailureLog;
+use super::input::FileInput;
+use super::pipeline::{LineSink, Pipeline};
 use super::reader::{Block, FileReader, Progress};
 use super::registry::OpenFile;
 use super::scanner::{Candidate, Scan, Scanner, TIME_RESOLUTION};
-use super::input::FileInput;
-use super::pipeline::{LineSink, Pipeline};
 use crate::ingest::DropReason;
 
 /// How long a writer may take to reopen its log after a rotation.
@@ -71,7 +71,8 @@ impl<P: Pipeline> Follower<P> {
             self.find_lost_files(searched_count, now);
         } else if scan.failures.is_empty() {
             let error = io::Error::other("no regular file matches yet");
-            scan.failures.push((self.input.pattern.as_str().into(), error));
+            scan.failures
+                .push((self.input.pattern.as_str().into(), error));
         }
         if std::mem::take(&mut self.has_new_open_files) {
             let open_files = (self.readers.iter().map(|reader| &reader.file))
@@ -235,7 +236,8 @@ impl<P: Pipeline> Follower<P> {
     fn search_directory(&mut self, directory: &Path, lost_files: &mut Vec<LostFile>, now: Instant) {
         let open_ids = BTreeSet::from_iter(self.readers.iter().map(|open| open.get_version().file));
         let times_ns = lost_files.iter().map(|lost| lost.file.version.modified_ns);
-        let min_modified_ns = (times_ns.min().unwrap_or(0)).saturating_sub(TIME_RESOLUTION.as_nanos() as i64);
+        let min_modified_ns =
+            (times_ns.min().unwrap_or(0)).saturating_sub(TIME_RESOLUTION.as_nanos() as i64);
         for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
             let Some(metadata) = entry.metadata().ok().filter(fs::Metadata::is_file) else {
                 continue;
@@ -302,6 +304,9 @@ impl LostFile {
 
     fn get_search_key(&self) -> SearchKey {
         let file = self.file.version.file;
-        (self.file.id).map_or(SearchKey::Inode(file.inode, file.created_ns), SearchKey::Content)
+        (self.file.id).map_or(
+            SearchKey::Inode(file.inode, file.created_ns),
+            SearchKey::Content,
+        )
     }
 }

@@ -103,7 +103,8 @@ fn has_time(line: &[u8]) -> bool {
             && matches!([bytes[1], bytes[4]], [b':', b':'] | [b'-', b'-'])
     };
     line.windows(7).any(is_time_of_day)
-        || (line.split(|byte| !byte.is_ascii_digit())).any(|digits| digits.len() >= MIN_EPOCH_DIGITS)
+        || (line.split(|byte| !byte.is_ascii_digit()))
+            .any(|digits| digits.len() >= MIN_EPOCH_DIGITS)
 }
 
 #[cfg(test)]

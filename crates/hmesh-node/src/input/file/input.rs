@@ -111,7 +111,8 @@ impl<P: Pipeline> FileInput<P> {
         }
         checkpoints.sort_unstable();
         checkpoints.dedup();
-        let is_known = (identity.list_dated_ids()).any(|id| registry.touch_record(self.get_key(id)));
+        let is_known =
+            (identity.list_dated_ids()).any(|id| registry.touch_record(self.get_key(id)));
         (is_known, checkpoints)
     }
 
@@ -153,7 +154,8 @@ impl<P: Pipeline> FileInput<P> {
     pub fn record_unopened_log(&self, candidate: &Candidate) {
         let (path, modified_ns) = (&candidate.log_path, candidate.version.modified_ns);
         if modified_ns < self.get_start_time(path) {
-            self.lock_registry().set_start_time(hash_path(path), modified_ns);
+            self.lock_registry()
+                .set_start_time(hash_path(path), modified_ns);
         }
     }
 

@@ -53,11 +53,17 @@ pub fn open_file_inputs(
     data_directory: &Path,
 ) -> anyhow::Result<Arc<FileInputs>> {
     // `follow_files` reports an invalid pattern, with the number of its input.
-    let inputs = (configs.iter().filter(|config| config.kind == InputKind::File)).filter_map(|config| {
+    let inputs = (configs
+        .iter()
+        .filter(|config| config.kind == InputKind::File))
+    .filter_map(|config| {
         let pattern = parse_pattern(config.path.as_ref()?).ok()?;
         Some((pattern, config.host.clone()))
     });
-    Ok(Arc::new(FileInputs::open(data_directory, inputs.collect())?))
+    Ok(Arc::new(FileInputs::open(
+        data_directory,
+        inputs.collect(),
+    )?))
 }
 
 /// Starts following `pattern`. The returned future completes after the shutdown.

@@ -75,7 +75,10 @@ impl OffsetsV1 {
         for stored in offsets {
             // Release 0.1 stored the names of symbolic links.
             let target = stored.path.canonicalize().ok();
-            for path in [Some(stored.path), stored.link_path, target].iter().flatten() {
+            for path in [Some(stored.path), stored.link_path, target]
+                .iter()
+                .flatten()
+            {
                 let directory = path.parent().unwrap_or(path).to_owned();
                 let checkpoints = self.checkpoints.entry(directory).or_default();
                 checkpoints.push(Checkpoint(stored.offset, stored.signature));

@@ -65,7 +65,8 @@ impl IngestorPipeline {
     }
 
     fn get_time_zone(&self) -> (TimeZone, String) {
-        let zone = (self.input.time_zone.clone()).unwrap_or_else(|| self.input.ingestor.get_time_zone());
+        let zone =
+            (self.input.time_zone.clone()).unwrap_or_else(|| self.input.ingestor.get_time_zone());
         let mut encoded = self.encoded_zone.lock();
         encoded.take_if(|(previous, _)| *previous != zone);
         let encode_zone = || {
@@ -83,7 +84,9 @@ fn encode_time_zone(zone: &TimeZone, tzif_path: &Path) -> String {
     let read_rule = || {
         let bytes = std::fs::read(tzif_path).ok()?;
         let rule = str::from_utf8(bytes.rsplit(|byte| *byte == b'\n').nth(1)?).ok()?;
-        let rule_offset = TimeZone::posix(rule).ok()?.to_offset(jiff::Timestamp::now());
+        let rule_offset = TimeZone::posix(rule)
+            .ok()?
+            .to_offset(jiff::Timestamp::now());
         (rule_offset == offset).then(|| rule.to_owned())
     };
     let print_zone = |zone: &TimeZone| DateTimePrinter::new().time_zone_to_string(zone).ok();
@@ -102,8 +105,11 @@ impl Pipeline for IngestorPipeline {
     fn get_settings(&self, log_path: &Path) -> Settings {
         // The pattern may match a rotation too, which has the format of its log.
         let declared = &self.input.settings;
-        let mut paths = [log_path.to_owned()].into_iter().chain(list_log_paths(log_path));
-        let path = paths.find(|path| (declared.formats.find_format(&path.to_string_lossy())).is_some());
+        let mut paths = [log_path.to_owned()]
+            .into_iter()
+            .chain(list_log_paths(log_path));
+        let path =
+            paths.find(|path| (declared.formats.find_format(&path.to_string_lossy())).is_some());
         let settings = StoredSettings {
             time_zone: self.get_time_zone().1,
             source: declared.for_file(path.as_deref().unwrap_or(log_path)),

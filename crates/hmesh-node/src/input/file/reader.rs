@@ -8,10 +8,10 @@ use hmesh_event::MAX_LINE_BYTES;
 
 use super::content::{Content, FileVersion};
 use super::identity::{Checkpoint, HEAD_BYTES, Identity, SIGNATURE_BYTES};
-use super::registry::{OpenFile, RecordKey, Settings, Span};
-use super::scanner::Candidate;
 use super::input::FileInput;
 use super::pipeline::{LineSink, Pipeline};
+use super::registry::{OpenFile, RecordKey, Settings, Span};
+use super::scanner::Candidate;
 use crate::ingest::DropReason;
 
 /// Holds the longest accepted line with CRLF, so a block without a newline is a rejected line.
@@ -175,7 +175,11 @@ impl<S: LineSink> FileReader<S> {
             }
             Record::Unterminated => {
                 let text = block.iter().filter(|byte| **byte > b' ');
-                self.unterminated_bytes = if text.count() > 0 { block.len() as u64 } else { 0 };
+                self.unterminated_bytes = if text.count() > 0 {
+                    block.len() as u64
+                } else {
+                    0
+                };
                 self.is_at_end = true;
                 return Ok(Progress::AtEnd);
             }
@@ -228,8 +232,9 @@ impl<S: LineSink> FileReader<S> {
         let is_compressed = self.content.is_compressed();
         let is_rotation = is_compressed || !self.is_matched;
         let age_ns = match is_rotation && !is_known && offset == 0 {
-            true => (input.get_unread_time(&self.file))
-                .saturating_sub(self.content.version.modified_ns),
+            true => {
+                (input.get_unread_time(&self.file)).saturating_sub(self.content.version.modified_ns)
+            }
             false => 0,
         };
         // Each checkpoint that an archive lacks may cost a whole decompression.
@@ -238,7 +243,8 @@ impl<S: LineSink> FileReader<S> {
             checkpoints.extend(offsets.list_checkpoints(&self.file.path, offset + 1..=max_offset));
             checkpoints.sort_unstable();
         }
-        checkpoints.retain(|checkpoint| (offset + 1..=max_offset).contains(&checkpoint.get_offset()));
+        checkpoints
+            .retain(|checkpoint| (offset + 1..=max_offset).contains(&checkpoint.get_offset()));
         let Some(checkpoint) = self.find_greatest_checkpoint(checkpoints)? else {
             self.is_at_end = age_ns > 0;
             return Ok(self.is_at_end.then_some(Progress::Historic));
@@ -308,7 +314,10 @@ enum Record {
     Line(usize),
     /// The rest of a line that is too long or that release 0.2 has read, or a hole. `is_cut` states
     /// that the start of a line precedes the hole.
-    Skipped { length: usize, is_cut: bool },
+    Skipped {
+        length: usize,
+        is_cut: bool,
+    },
     Unterminated,
 }
 

@@ -32,8 +32,11 @@ pub fn list_log_paths(path: &Path) -> Vec<PathBuf> {
         .flat_map(|(index, _)| [extension, ""].map(|suffix| format!("{}{suffix}", &name[..index])))
         .filter(|log_name| !log_name.is_empty() && is_rotated_name(name, log_name));
     let mut paths = Vec::from_iter(
-        (uncompressed_name.map(str::to_owned).into_iter().chain(log_names))
-            .map(|name| path.with_file_name(name)),
+        (uncompressed_name
+            .map(str::to_owned)
+            .into_iter()
+            .chain(log_names))
+        .map(|name| path.with_file_name(name)),
     );
     paths.dedup();
     paths

@@ -90,10 +90,9 @@ impl Scanner {
         let parent = self.pattern.parent().unwrap_or(&self.pattern);
         // `a/**/*.log` covers `a`, but the expansion of `a/**` omits it.
         let root = parent.parent().filter(|_| parent.ends_with("**"));
-        for directory in [parent].into_iter().chain(root).flat_map(expand_pattern) {
-            if let Ok(directory) = directory {
-                directories.entry(directory).or_default().has_pattern = true;
-            }
+        let parents = [parent].into_iter().chain(root);
+        for directory in parents.flat_map(expand_pattern).flatten() {
+            directories.entry(directory).or_default().has_pattern = true;
         }
         for entry in expand_pattern(&self.pattern) {
             match entry {
@@ -187,7 +186,9 @@ impl Scanner {
         let is_listed_in = |(directory, listing): (&PathBuf, &Listing)| {
             let listed_path = directory.join(path.file_name().unwrap_or_default());
             self.find_log(&listed_path, &listing.logs).is_some()
-                && listed_path.canonicalize().is_ok_and(|target| target == path)
+                && listed_path
+                    .canonicalize()
+                    .is_ok_and(|target| target == path)
         };
         has_compression_suffix(path) && self.listings.iter().any(is_listed_in)
     }
@@ -231,7 +232,15 @@ impl Scan {
 /// Returns the file that the symbolic link `path` names, even if a rotation has just renamed it.
 fn find_link_target(path: &Path) -> Option<PathBuf> {
     let target = path.with_file_name(fs::read_link(path).ok()?);
-    let resolve_parent = || Some(target.parent()?.canonicalize().ok()?.join(target.file_name()?));
+    let resolve_parent = || {
+        Some(
+            target
+                .parent()?
+                .canonicalize()
+                .ok()?
+                .join(target.file_name()?),
+        )
+    };
     path.canonicalize().ok().or_else(resolve_parent)
 }
 

@@ -8,8 +8,6 @@ use super::{MAX_DIGITS, count_prefix, parse_digits};
 
 /// The length of the shortest timestamp.
 const MIN_DATED_MESSAGE_BYTES: usize = 15;
-/// The ends of sshd's messages and of JSON, whose parser rejects an incomplete object.
-const FINAL_WORDS: [&[u8]; 3] = [b" ssh2", b" [preauth]", b"}"];
 
 /// The result of one [`SyslogDecoder::decode_frame`] call.
 #[derive(Debug, PartialEq, Eq)]
@@ -35,8 +33,6 @@ pub struct SyslogDecoder {
     skip_length: usize,
     /// Whether the last message was octet-counted.
     was_counted: bool,
-    /// Whether any message was delimited or octet-counted.
-    has_messages: bool,
     /// Whether the first message that was not blank was delimited.
     starts_delimited: Option<bool>,
 }
@@ -67,7 +63,7 @@ impl SyslogDecoder {
             self.searched_length = 0;
             // In a delimited stream, a delimiter may yet show that a count is part of a short line.
             if message.len() > MAX_LINE_BYTES && (!is_delimited || input.len() > MAX_LINE_BYTES) {
-                (self.was_counted, self.has_messages) = (true, true);
+                self.was_counted = true;
                 self.skip_length = message.len();
                 return Some((SyslogFrame::TooLong, message.start));
             }
@@ -76,7 +72,7 @@ impl SyslogDecoder {
                 self.searched_length = checked_length;
                 return None;
             }
-            (self.was_counted, self.has_messages) = (true, true);
+            self.was_counted = true;
             return Some((SyslogFrame::Message(message), end));
         }
         let searched_length = std::mem::take(&mut self.searched_length);
@@ -92,7 +88,6 @@ impl SyslogDecoder {
             }
         };
         (self.is_skipping_line, self.was_counted) = (end.is_none(), false);
-        self.has_messages = true;
         let length = end.map_or(input.len(), |end| end + 1);
         if !input[..end.unwrap_or(length)].trim_ascii().is_empty() {
             self.starts_delimited.get_or_insert(true);
@@ -103,17 +98,6 @@ impl SyslogDecoder {
     /// Returns the index of a delimiter that ends a message within its octet count.
     fn find_overriding_delimiter(&self, bytes: &[u8]) -> Option<usize> {
         (self.starts_delimited == Some(true)).then(|| memchr::memchr2(b'\n', 0, bytes))?
-    }
-
-    /// Returns whether `rest`, left over at the end of the stream, is a line without its newline. A
-    /// sender that has delimited other messages has died in this one, unless its end shows otherwise.
-    pub fn is_final_line(&self, rest: &[u8]) -> bool {
-        let has_known_end = FINAL_WORDS
-            .iter()
-            .any(|end| rest.trim_ascii().ends_with(end));
-        !rest.is_empty()
-            && parse_octet_count(rest, self.was_counted).is_none()
-            && (!self.has_messages || has_known_end)
     }
 }
 

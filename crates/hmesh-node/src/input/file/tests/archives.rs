@@ -9,11 +9,17 @@ fn the_compressed_copy_of_an_open_file_is_not_read_again() {
     for (unread_text, late_text) in [("", ""), ("two\n", ""), ("", "late\n")] {
         let mut fixture = Fixture::new();
         fixture.append_lines("a.log", unread_text);
-        let mut writer = File::options().append(true).open(fixture.get_path("a.log")).unwrap();
+        let mut writer = File::options()
+            .append(true)
+            .open(fixture.get_path("a.log"))
+            .unwrap();
         fixture.compress_file("a.log", "a.log.2.gz");
         writer.write_all(add_times(late_text).as_bytes()).unwrap();
         fixture.append_bytes("a.log.1.gz", compress_lines("3\n"));
-        assert_eq!(fixture.poll_to_end(), format!("3\n{unread_text}{late_text}"));
+        assert_eq!(
+            fixture.poll_to_end(),
+            format!("3\n{unread_text}{late_text}")
+        );
     }
 }
 
@@ -73,7 +79,10 @@ fn damaged_archives_keep_no_descriptor_and_are_reported_once() {
 #[test]
 fn a_read_error_at_any_step_drops_no_rotation() {
     let text = "one\ntwo\nthree\n";
-    for (name, bytes) in [("a.log.1", add_times(text).into()), ("a.log.1.gz", compress_lines(text))] {
+    for (name, bytes) in [
+        ("a.log.1", add_times(text).into()),
+        ("a.log.1.gz", compress_lines(text)),
+    ] {
         for read_count in 0..30 {
             let mut fixture = Fixture::new();
             fixture.replace_file(name, &bytes);
@@ -142,7 +151,10 @@ fn a_checkpoint_that_no_new_rotation_has_is_not_sought_in_every_old_archive() {
         fixture.backdate_file(&name, 3600);
     }
     assert_eq!(fixture.poll_to_end(), "");
-    assert!(DECODED_BYTES.replace(0) < 8 * 70_000, "more than the heads were decompressed");
+    assert!(
+        DECODED_BYTES.replace(0) < 8 * 70_000,
+        "more than the heads were decompressed"
+    );
     fixture.restart_node();
     fixture.write_lines("a.log", "two\n");
     assert_eq!(fixture.poll_to_end(), "two\n");

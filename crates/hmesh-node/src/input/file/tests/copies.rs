@@ -19,7 +19,9 @@ fn copytruncate_loses_no_line_even_if_the_file_regrows_past_the_offset() {
 #[test]
 fn a_copy_is_not_read_again_at_any_step_of_copytruncate() {
     for name in ["a.1.log", "a.log.1"] {
-        for (late_text, is_restarted) in [("", false), ("", true), ("late\n", false), ("late\n", true)] {
+        for (late_text, is_restarted) in
+            [("", false), ("", true), ("late\n", false), ("late\n", true)]
+        {
             let mut fixture = Fixture::new();
             fixture.append_lines("a.log", "two\n");
             assert_eq!(fixture.poll_after(1), "two\n");
@@ -73,7 +75,10 @@ fn a_log_that_is_replaced_with_a_longer_copy_is_not_read_again() {
 #[test]
 fn a_rotation_that_arrives_over_5_minutes_after_its_new_log_is_read() {
     let text = "one\ntwo\n";
-    for (name, bytes) in [("a.log.1", add_times(text).into()), ("a.log.1.gz", compress_lines(text))] {
+    for (name, bytes) in [
+        ("a.log.1", add_times(text).into()),
+        ("a.log.1.gz", compress_lines(text)),
+    ] {
         for is_restarted in [false, true] {
             let mut fixture = Fixture::new();
             fixture.replace_file("a.log", add_times("three\n"));
@@ -83,7 +88,9 @@ fn a_rotation_that_arrives_over_5_minutes_after_its_new_log_is_read() {
             }
             fixture.replace_file(name, &bytes);
             // `rsync -a` gives the file and the directory the times of their sources.
-            for name in [name, "."] { fixture.backdate_file(name, 3600); }
+            for name in [name, "."] {
+                fixture.backdate_file(name, 3600);
+            }
             assert_eq!(fixture.poll_to_end(), "two\n");
         }
     }
@@ -104,7 +111,10 @@ fn a_log_that_has_lost_its_last_line_is_not_read_again() {
     for (content, expected) in [
         (add_times("one\n"), ""),
         (add_times("one\ntwo\nnew\n"), "new\n"),
-        (add_times("one\n") + &"\0".repeat(20) + &add_times("new\n"), "new\n"),
+        (
+            add_times("one\n") + &"\0".repeat(20) + &add_times("new\n"),
+            "new\n",
+        ),
     ] {
         let mut fixture = Fixture::new();
         for line in ["two\n", "three\n"] {
@@ -151,7 +161,11 @@ fn logs_with_one_header_or_one_first_line_do_not_share_their_zones() {
 #[test]
 fn a_new_pattern_continues_in_the_files_that_another_has_read() {
     let mut fixture = Fixture::new();
-    for (pattern, line) in [("*.log*", "two\n"), ("a.log", "three\n"), ("*.log", "four\n")] {
+    for (pattern, line) in [
+        ("*.log*", "two\n"),
+        ("a.log", "three\n"),
+        ("*.log", "four\n"),
+    ] {
         fixture.inputs = vec![(pattern, "")];
         fixture.restart_node();
         fixture.append_lines("a.log", line);
@@ -170,7 +184,9 @@ fn equal_files_are_read_once_for_each_declared_host() {
     for (hosts, expected) in [(["", ""], "one\n"), (["web-1", "web-2"], "one\none\n")] {
         let mut fixture = Fixture::with_pattern("");
         fixture.inputs = vec![("a.log", hosts[0]), ("b.log", hosts[1])];
-        for name in ["a.log", "b.log"] { fixture.append_lines(name, "one\n"); }
+        for name in ["a.log", "b.log"] {
+            fixture.append_lines(name, "one\n");
+        }
         fixture.restart_node();
         assert_eq!(fixture.poll_to_end(), expected);
         fixture.inputs[0].1 = "renamed";

@@ -50,7 +50,10 @@ fn the_line_in_which_the_last_copy_ends_is_read_from_the_compressed_rotation() {
         let mut fixture = Fixture::new();
         fixture.replace_file("a.log", add_times(&format!("{start}{cut_line}")));
         assert_eq!(fixture.poll_after(1) + &fixture.poll_after(4), "");
-        fixture.replace_file("a.log.1.gz", compress_lines(&format!("{start}two\nthree\n")));
+        fixture.replace_file(
+            "a.log.1.gz",
+            compress_lines(&format!("{start}two\nthree\n")),
+        );
         fixture.replace_file("a.log", "");
         assert_eq!(fixture.poll_after(1), "two\nthree\n");
     }
@@ -95,7 +98,11 @@ fn a_hole_after_half_a_line_joins_no_lines() {
 #[test]
 fn a_log_without_times_is_read_once() {
     let mut fixture = Fixture::new();
-    for text in ["first\n".into(), "no time\n".repeat(10_000), "last\n".into()] {
+    for text in [
+        "first\n".into(),
+        "no time\n".repeat(10_000),
+        "last\n".into(),
+    ] {
         fixture.append_bytes("b.log", &text);
         assert!(fixture.poll_to_end() == text);
         fixture.restart_node();

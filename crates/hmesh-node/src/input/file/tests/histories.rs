@@ -150,7 +150,10 @@ impl History {
     fn lose_power(&mut self) {
         let registry = fs::read_to_string(self.fixture.get_registry_path()).unwrap();
         let mut entries = Vec::from_iter(registry.split('\n'));
-        while entries.last().is_some_and(|last| last.starts_with("{\"checkpoints")) {
+        while entries
+            .last()
+            .is_some_and(|last| last.starts_with("{\"checkpoints"))
+        {
             entries.pop();
         }
         fs::write(self.fixture.get_registry_path(), entries.join("\n")).unwrap();
@@ -170,7 +173,10 @@ impl History {
             self.fixture.poll_once();
             self.fixture.pipeline.0.lock().fails_after_storing = false;
         }
-        if matches!(action, Kill | KillDuringIngestion | PowerLoss | RunUnmounted | ChangePattern) {
+        if matches!(
+            action,
+            Kill | KillDuringIngestion | PowerLoss | RunUnmounted | ChangePattern
+        ) {
             self.fixture.followers.clear();
         }
         let names = self.list_names();
@@ -195,7 +201,11 @@ impl History {
                 }
             }
             Rsync if !self.source.is_empty() => {
-                let name = if self.random.random() { name } else { "auth.log" };
+                let name = if self.random.random() {
+                    name
+                } else {
+                    "auth.log"
+                };
                 self.fixture.replace_file(name, self.read_file(name));
             }
             Start if self.fixture.followers.is_empty() => self.fixture.restart_node(),
@@ -237,7 +247,9 @@ impl History {
             }
         }
         self.run_action(Action::Start);
-        for seconds in [1, 3] { self.fixture.poll_until_idle(seconds); }
+        for seconds in [1, 3] {
+            self.fixture.poll_until_idle(seconds);
+        }
         let recording = self.fixture.pipeline.0.lock();
         let lines = (recording.lines.iter()).filter(|(line, _)| line != self.header);
         let mut zones = BTreeMap::new();
@@ -247,7 +259,10 @@ impl History {
             let first_zone = *zones.entry(line.as_str()).or_insert(zone);
             assert_eq!(first_zone, zone, "seed {seed}: doubled {line:?}");
         }
-        for line in text.split_inclusive('\n').filter(|line| *line != self.header) {
+        for line in text
+            .split_inclusive('\n')
+            .filter(|line| *line != self.header)
+        {
             assert!(zones.contains_key(line), "seed {seed}: lost {line:?}");
         }
         (zones.len(), lines.count() - zones.len())

@@ -117,7 +117,10 @@ impl Simulation {
             self.rename_file(&format!("{old}.gz"), &format!("{new}.gz"));
         }
         if self.options.method == Method::CopyTruncate {
-            self.write_file(&rotated_name, &fs::read(self.fixture.get_path(&name)).unwrap());
+            self.write_file(
+                &rotated_name,
+                &fs::read(self.fixture.get_path(&name)).unwrap(),
+            );
             self.fixture.write_lines(&name, "");
         } else {
             self.rename_file(&name, &rotated_name);

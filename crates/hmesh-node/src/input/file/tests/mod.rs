@@ -155,9 +155,14 @@ impl Fixture {
             let pattern = super::parse_pattern(&self.get_path(pattern)).unwrap();
             (pattern, host.parse().ok())
         }));
-        let shared = Arc::new(FileInputs::open(&self.get_data_directory(), inputs.clone()).unwrap());
+        let shared =
+            Arc::new(FileInputs::open(&self.get_data_directory(), inputs.clone()).unwrap());
         for (pattern, _) in inputs {
-            let input = Arc::new(FileInput::new(shared.clone(), pattern, self.pipeline.clone()));
+            let input = Arc::new(FileInput::new(
+                shared.clone(),
+                pattern,
+                self.pipeline.clone(),
+            ));
             self.followers.push(Followers {
                 files: Follower::new(input.clone()),
                 archives: ArchiveFollower::new(input),
@@ -166,7 +171,10 @@ impl Fixture {
     }
 
     fn append_bytes(&self, name: &str, bytes: impl AsRef<[u8]>) {
-        let file = File::options().append(true).create(true).open(self.get_path(name));
+        let file = File::options()
+            .append(true)
+            .create(true)
+            .open(self.get_path(name));
         file.unwrap().write_all(bytes.as_ref()).unwrap();
     }
 
@@ -232,12 +240,18 @@ impl Fixture {
 
     /// Returns the sorted lines that are ingested until every rotation is closed.
     fn poll_to_end(&mut self) -> String {
-        sort_lines(&[1, 3, 400, 1].map(|seconds| self.poll_after(seconds)).concat())
+        sort_lines(
+            &[1, 3, 400, 1]
+                .map(|seconds| self.poll_after(seconds))
+                .concat(),
+        )
     }
 
     /// Like [`Self::poll_to_end`], but each line is followed by `@` and its zone.
     fn poll_with_zones(&mut self) -> String {
-        for seconds in [1, 3, 400, 1] { self.poll_until_idle(seconds); }
+        for seconds in [1, 3, 400, 1] {
+            self.poll_until_idle(seconds);
+        }
         let lines = std::mem::take(&mut self.pipeline.0.lock().lines);
         let format_line = |(line, zone): &(String, Settings)| {
             format!("{}@{zone}\n", line.replace(TIME, "").trim_end())

@@ -47,7 +47,14 @@ fn a_deleted_log_is_read_while_its_writer_appends_to_it() {
 
 #[test]
 fn a_restart_resumes_in_a_file_that_was_rotated_meanwhile() {
-    for name in ["a.log.1", "a.1.log", "a-1.log", "old", "old.gz", "old-20270109.log.gz"] {
+    for name in [
+        "a.log.1",
+        "a.1.log",
+        "a-1.log",
+        "old",
+        "old.gz",
+        "old-20270109.log.gz",
+    ] {
         let mut fixture = Fixture::new();
         fixture.restart_node();
         fixture.append_lines("a.log", "two\n");
@@ -58,7 +65,10 @@ fn a_restart_resumes_in_a_file_that_was_rotated_meanwhile() {
         fixture.append_lines("a.log", "three\n");
         fixture.append_lines("unrelated", "unrelated\n");
         assert_eq!(fixture.poll_to_end(), "three\ntwo\n", "{name}");
-        assert_eq!(fixture.pipeline.0.lock().replayed, add_times("one\n").as_bytes());
+        assert_eq!(
+            fixture.pipeline.0.lock().replayed,
+            add_times("one\n").as_bytes()
+        );
         fixture.restart_node();
         assert_eq!(fixture.poll_to_end(), "", "{name}");
         assert_eq!(fixture.count_missing_files(), 0, "{name}");
@@ -73,7 +83,12 @@ fn an_empty_log_is_found_by_its_inode_after_a_restart() {
     fixture.restart_node();
     fixture.append_lines("b.log", "two\n");
     fixture.rename_file("b.log", "old");
-    let has_creation_time = fixture.get_path("old").metadata().unwrap().created().is_ok();
+    let has_creation_time = fixture
+        .get_path("old")
+        .metadata()
+        .unwrap()
+        .created()
+        .is_ok();
     assert_eq!(fixture.poll_to_end() == "two\n", has_creation_time);
 }
 
@@ -97,7 +112,9 @@ fn a_restart_reads_every_rotation_since_the_first_start_and_no_older_one() {
     let mut fixture = Fixture::new();
     fixture.append_lines("a.log.4", "before the first start\n");
     fixture.append_bytes("a.log.5.gz", compress_lines("before the first start too\n"));
-    for name in ["a.log.4", "a.log.5.gz"] { fixture.backdate_file(name, 60); }
+    for name in ["a.log.4", "a.log.5.gz"] {
+        fixture.backdate_file(name, 60);
+    }
     let long_text = String::from_iter((0..200_000).map(|number| format!("{number}\n")));
     fixture.append_lines("a.log", &long_text);
     assert!(fixture.poll_after(1) == long_text);
@@ -118,7 +135,10 @@ fn a_start_with_a_clock_that_is_ahead_hides_no_later_rotation() {
     let mut fixture = Fixture::new();
     fixture.followers.clear();
     let registry = fs::read_to_string(fixture.get_registry_path()).unwrap();
-    let entry = registry.lines().find(|line| line.contains("start_time")).unwrap();
+    let entry = registry
+        .lines()
+        .find(|line| line.contains("start_time"))
+        .unwrap();
     let entry = format!("\n{},{}]}}", entry.split(',').next().unwrap(), i64::MAX);
     fs::write(fixture.get_registry_path(), registry.clone() + &entry).unwrap();
     fixture.restart_node();
@@ -278,7 +298,9 @@ fn a_log_that_was_rotated_while_it_could_not_be_opened_is_read() {
         if is_restarted {
             fixture.restart_node();
         }
-        for name in ["b.log", "b.log.1"] { set_readable(fixture.get_path(name), true); }
+        for name in ["b.log", "b.log.1"] {
+            set_readable(fixture.get_path(name), true);
+        }
         assert_eq!(fixture.poll_to_end(), "three\ntwo\n");
     }
 }

@@ -34,7 +34,11 @@ fn write_offsets(fixture: &Fixture, pattern: &str, offsets: &[Value]) {
 #[test]
 fn the_offsets_of_release_0_1_resume_in_a_compressed_file() {
     let mut fixture = Fixture::with_pattern("*.log");
-    write_offsets(&fixture, "*.log", &[create_offset(&fixture, "a.log", "one\n")]);
+    write_offsets(
+        &fixture,
+        "*.log",
+        &[create_offset(&fixture, "a.log", "one\n")],
+    );
     fixture.append_bytes("a.log.1.gz", compress_lines("one\ntwo\n"));
     fixture.backdate_file("a.log.1.gz", 3 * HOUR_SECONDS);
     fixture.restart_node();
@@ -88,7 +92,11 @@ fn an_upgrade_reads_what_release_0_2_had_not_read_and_nothing_else() {
 #[test]
 fn the_offsets_of_release_0_2_wait_for_a_log_that_is_mounted_later() {
     let mut fixture = Fixture::with_pattern("*.log");
-    write_offsets(&fixture, "*.log", &[create_dated_offset(&fixture, "a.log", "one\n", 3)]);
+    write_offsets(
+        &fixture,
+        "*.log",
+        &[create_dated_offset(&fixture, "a.log", "one\n", 3)],
+    );
     for _ in 0..2 {
         fixture.restart_node();
         assert_eq!(fixture.poll_to_end(), "");
@@ -101,7 +109,11 @@ fn the_offsets_of_release_0_2_wait_for_a_log_that_is_mounted_later() {
 fn what_release_0_2_read_after_a_downgrade_is_not_read_again() {
     let mut fixture = Fixture::new();
     fixture.append_lines("a.log", "two\nthree\n");
-    write_offsets(&fixture, "*.log", &[create_dated_offset(&fixture, "a.log", "one\ntwo\n", 0)]);
+    write_offsets(
+        &fixture,
+        "*.log",
+        &[create_dated_offset(&fixture, "a.log", "one\ntwo\n", 0)],
+    );
     fixture.restart_node();
     assert_eq!(fixture.poll_to_end(), "three\n");
 }
