@@ -13,8 +13,8 @@ use crate::timeline::{HostCondition, Period};
 use crate::world::World;
 use crate::{CutDirection, HostIndex, Impairment};
 
-/// The alert store commits asynchronously, so a crash loses the alerts of this last interval.
-const ALERT_COMMIT_MS: i64 = 50;
+/// An alert store commits asynchronously, so a crash loses the alerts of this last interval.
+pub const ALERT_COMMIT_MS: i64 = 50;
 
 /// Something that goes wrong for a while.
 #[derive(Clone, Debug)]
@@ -175,6 +175,9 @@ impl World<'_> {
         crash: Crash,
         replacement: Option<DiskReplacement>,
     ) {
+        if index == self.scenario.topology.get_console() {
+            self.console_store.crash_store(replacement);
+        }
         let host = &mut self.hosts[index];
         host.process = None;
         host.alert_indexes
@@ -233,13 +236,20 @@ impl World<'_> {
         }
         if host.process.is_none() && !host.has_fault(|fault| matches!(fault, HostFault::Crash(..)))
         {
-            let config = self.scenario.topology.build_config(index);
+            let config = self
+                .scenario
+                .topology
+                .build_config(index, host.retention_ms);
+            let reported = match index == self.scenario.topology.get_console() {
+                true => self.console_store.open_store().get_coverage(),
+                false => host.list_reported(&self.history),
+            };
             host.start_process(
                 self.now_ms,
                 config,
                 self.first_rules.clone(),
                 self.scenario.store_options,
-                &self.history,
+                reported,
                 self.rng.random(),
             );
             self.history
@@ -269,6 +279,8 @@ impl World<'_> {
             is_healthy: host.is_healthy(),
             is_over_budget: host.is_over_budget(),
             clock_offset_ms: host.get_clock_offset_ms(),
+            retention_ms: (host.process.as_ref())
+                .map_or(host.retention_ms, |process| process.retention_ms),
         });
         let is_network_impaired = !paths.impairments.is_empty();
         let periods = &mut self.history.timeline.0;

@@ -1,7 +1,8 @@
 //! What clients observed in a run, and which faults were active. The checks read only this.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use hmesh_alerts::StoredAlert;
 use hmesh_proto::{Alert, Position};
 
 use crate::timeline::Timeline;
@@ -81,8 +82,10 @@ pub struct History {
     pub submissions: Vec<Submission>,
     /// In order of time.
     pub alerts: Vec<ServedAlert>,
-    /// The indexes in `alerts` of those that the console lists at the end.
-    pub console_alert_indexes: Vec<usize>,
+    /// What the console's alert store lists at the end.
+    pub console_alerts: Vec<StoredAlert>,
+    /// The ids of the alerts that a client has read, which followed the console through the run.
+    pub followed_ids: BTreeSet<String>,
     pub quarantines: Vec<Quarantine>,
     pub scores: Vec<ScoreReply>,
     pub timeline: Timeline,
@@ -108,9 +111,7 @@ pub struct History {
 
 impl History {
     pub fn iter_console_alerts(&self) -> impl Iterator<Item = &Alert> {
-        self.console_alert_indexes
-            .iter()
-            .map(|&index| &self.alerts[index].alert)
+        self.console_alerts.iter().map(|stored| &stored.alert)
     }
 
     /// Whether a revocation may void something that `host` signed from `from_ms` to `until_ms`.

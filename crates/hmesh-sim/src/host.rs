@@ -36,6 +36,7 @@ pub enum Request {
 pub struct Process {
     pub mesh: Mesh,
     pub started_ms: i64,
+    pub retention_ms: i64,
     /// The number of inputs that it has handled.
     pub step_count: u64,
     pub sync_results: mpsc::Receiver<SyncResult>,
@@ -43,17 +44,20 @@ pub struct Process {
     pub submissions: BTreeMap<SubmissionId, Request>,
     /// Inputs that arrived during a pause.
     pub deferred_inputs: Vec<Input>,
-    /// The times of the current timer and disk events. Others are obsolete.
+    /// The times of the current timer, sync and commit events. Others are obsolete.
     pub timer_ms: Option<i64>,
     pub sync_completion_ms: Option<i64>,
+    pub commit_ms: Option<i64>,
 }
 
 pub struct Host {
     pub credentials: Credentials,
     /// The number of keys that the host had before `credentials`.
     pub key_index: u32,
+    /// The retention period in the configuration file.
+    pub retention_ms: i64,
     pub disk: Arc<MemoryFileSystem>,
-    /// The alert store, as indexes in `History::alerts`.
+    /// A node's alert store, as indexes in `History::alerts`.
     pub alert_indexes: Vec<usize>,
     pub backup: (Snapshot, Vec<usize>),
     pub process: Option<Process>,
@@ -64,10 +68,11 @@ pub struct Host {
 }
 
 impl Host {
-    pub fn new(credentials: Credentials) -> Self {
+    pub fn new(credentials: Credentials, retention_ms: i64) -> Self {
         Host {
             credentials,
             key_index: 0,
+            retention_ms,
             disk: Arc::default(),
             alert_indexes: Vec::new(),
             backup: Default::default(),
@@ -136,13 +141,25 @@ impl Host {
         }
     }
 
+    /// Returns the positions of the verdicts that a node's alert store needs no report of.
+    pub fn list_reported(&self, history: &History) -> Coverage {
+        let mut reported = Coverage::default();
+        (self
+            .alert_indexes
+            .iter()
+            .map(|&index| &history.alerts[index]))
+        .filter(|served| served.alert.verified)
+        .for_each(|served| reported.insert_position(served.position));
+        reported
+    }
+
     pub fn start_process(
         &mut self,
         now_ms: i64,
         config: MeshConfig,
         rules: Arc<RuleSet>,
         store_options: StoreOptions,
-        history: &History,
+        reported: Coverage,
         seed: [u8; 32],
     ) {
         let (sender, sync_results) = mpsc::channel();
@@ -153,15 +170,6 @@ impl Host {
         };
         let store = Store::open(self.disk.clone(), store_options, on_synced)
             .expect("the store recovers from every fault");
-        let mut reported = Coverage::default();
-        for served in self
-            .alert_indexes
-            .iter()
-            .map(|&index| &history.alerts[index])
-            .filter(|served| served.alert.verified)
-        {
-            reported.insert_position(served.position);
-        }
         let mesh = Mesh::new(
             config,
             self.credentials.clone(),
@@ -174,12 +182,14 @@ impl Host {
         self.process = Some(Process {
             mesh,
             started_ms: now_ms,
+            retention_ms: self.retention_ms,
             step_count: 0,
             sync_results,
             submissions: BTreeMap::new(),
             deferred_inputs: vec![Input::Timeout],
             timer_ms: None,
             sync_completion_ms: None,
+            commit_ms: None,
         });
     }
 }

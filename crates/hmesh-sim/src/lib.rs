@@ -4,6 +4,7 @@
 //! A [`Scenario`] lists the events that clients send and the faults that occur. [`run_scenario`]
 //! executes it, records a history, and checks that history against each promise.
 
+mod alert_store;
 mod checks;
 mod fault;
 mod history;

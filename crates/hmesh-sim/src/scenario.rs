@@ -29,6 +29,8 @@ pub enum Action {
         /// Whether it keeps its data directory.
         keeps_disk: bool,
     },
+    /// Changes the retention period of a host from its next start on.
+    SetRetention(HostIndex, i64),
     /// Copies every disk, for [`DiskReplacement::Backup`](crate::DiskReplacement::Backup).
     BackUpDisks,
     /// Injects a fault and ends it later.
@@ -99,26 +101,35 @@ impl Scenario {
 
     /// Returns the time by which the fleet must have converged, at which the run ends.
     pub(crate) fn compute_deadline_ms(&self) -> i64 {
+        let get_end_ms = |(time_ms, action): &(i64, Action)| match action {
+            Action::Inject { duration_ms, .. } => time_ms + duration_ms,
+            _ => *time_ms,
+        };
+        self.actions.iter().map(get_end_ms).fold(0, i64::max) + self.compute_convergence_ms()
+    }
+
+    /// Returns the time that P5 and P6 allow after the last fault.
+    pub(crate) fn compute_convergence_ms(&self) -> i64 {
+        CONVERGENCE_MS + self.compute_backlog_ms()
+    }
+
+    /// Returns the time that the busiest vessel needs to upload all its events.
+    pub(crate) fn compute_backlog_ms(&self) -> i64 {
         let mut byte_counts = vec![0; self.topology.get_sites().len()];
-        let mut last_ms = 0;
-        for (time_ms, action) in &self.actions {
-            last_ms = last_ms.max(*time_ms);
-            match action {
-                Action::Inject { duration_ms, .. } => last_ms = last_ms.max(time_ms + duration_ms),
-                Action::Send(host, events) if self.topology.is_on_vessel(*host) => {
-                    let event_count = events.len() as i64;
-                    let divisor = if event_count > MAX_SMALL_REQUEST_EVENTS {
-                        10
-                    } else {
-                        1
-                    };
-                    byte_counts[self.topology.get_site(*host)] +=
-                        event_count * BACKLOG_BYTES_PER_EVENT / divisor;
-                }
-                _ => {}
+        for (_, action) in &self.actions {
+            if let Action::Send(host, events) = action
+                && self.topology.is_on_vessel(*host)
+            {
+                let event_count = events.len() as i64;
+                let divisor = if event_count > MAX_SMALL_REQUEST_EVENTS {
+                    10
+                } else {
+                    1
+                };
+                byte_counts[self.topology.get_site(*host)] +=
+                    event_count * BACKLOG_BYTES_PER_EVENT / divisor;
             }
         }
-        let backlog_bytes = byte_counts.into_iter().max().unwrap_or(0);
-        last_ms + CONVERGENCE_MS + backlog_bytes * 8 / SATELLITE_KBIT_S
+        byte_counts.into_iter().max().unwrap_or(0) * 8 / SATELLITE_KBIT_S
     }
 }

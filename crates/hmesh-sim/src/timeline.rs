@@ -12,6 +12,7 @@ pub struct HostCondition {
     pub is_healthy: bool,
     pub is_over_budget: bool,
     pub clock_offset_ms: i64,
+    pub retention_ms: i64,
 }
 
 /// The conditions from `start_ms` until the next period.

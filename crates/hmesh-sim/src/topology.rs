@@ -28,6 +28,8 @@ pub struct Topology {
     pub delegated_nodes: BTreeSet<HostIndex>,
     /// The `disk_budget_mib` of each node. Empty if no node has a budget.
     pub disk_budgets_mib: Vec<u32>,
+    /// The retention period of each host at the start. Empty if all have the default.
+    pub retentions_ms: Vec<i64>,
 }
 
 impl Topology {
@@ -46,6 +48,7 @@ impl Topology {
             closed_nodes: BTreeSet::new(),
             delegated_nodes: BTreeSet::new(),
             disk_budgets_mib: Vec::new(),
+            retentions_ms: Vec::new(),
         }
     }
 
@@ -160,7 +163,12 @@ impl Topology {
         )
     }
 
-    pub(crate) fn build_config(&self, host: HostIndex) -> MeshConfig {
+    pub(crate) fn get_retention_ms(&self, host: HostIndex) -> i64 {
+        let configured_ms = self.retentions_ms.get(host).copied();
+        configured_ms.unwrap_or_else(|| MeshConfig::default().get_retention_ms())
+    }
+
+    pub(crate) fn build_config(&self, host: HostIndex, retention_ms: i64) -> MeshConfig {
         let peers = self
             .get_peers(host)
             .filter(|&peer| peer != self.get_console());
@@ -184,6 +192,8 @@ impl Topology {
                 })
                 .collect(),
             sites: sites.collect(),
+            // The half millisecond survives the rounding down.
+            retention_days: (retention_ms as f64 + 0.5) / 86_400_000.0,
             disk_budget_mib: self.disk_budgets_mib.get(host).copied(),
             ..MeshConfig::default()
         }

@@ -4,18 +4,22 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hmesh_correlate::{Extractor, ObservationOrigin, RuleSet};
+use hmesh_event::MAX_FUTURE_MS;
 use hmesh_identity::Uplink;
 use hmesh_proto::{Output, SubmitError, VerdictOutcome};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::alert_store::ConsoleStore;
+use crate::fault::ALERT_COMMIT_MS;
 use crate::history::{History, Publication, Quarantine, ScoreReply, ServedAlert, Submission};
 use crate::host::{Host, Input, Request};
 use crate::network::{Network, ProcessState, TransportEvent};
 use crate::operator::Office;
 use crate::pack::get_publication_index;
 use crate::scheduler::Scheduler;
+use crate::workload::EPOCH_MS;
 use crate::{Action, Event, HostFault, HostIndex, Pack, RuleKind, Scenario, Topology};
 
 /// A query that is the first to read a corrupt index is refused. A client repeats it after this.
@@ -36,6 +40,8 @@ enum WorldEvent {
     FaultEnd(usize),
     Timer(HostIndex),
     SyncCompletion(HostIndex),
+    /// The console's alert store commits.
+    Commit,
 }
 
 pub struct World<'a> {
@@ -46,6 +52,9 @@ pub struct World<'a> {
     pub network: Network,
     pub history: History,
     pub office: Office,
+    pub console_store: ConsoleStore,
+    /// The `store_id` and the last sequence of a client that follows the console's alerts.
+    client_cursor: (String, i64),
     /// The pack with which every process starts.
     pub first_rules: Arc<RuleSet>,
     scheduler: Scheduler<WorldEvent>,
@@ -69,7 +78,9 @@ impl<'a> World<'a> {
         World {
             scenario,
             now_ms: 0,
-            hosts: credentials.into_iter().map(Host::new).collect(),
+            hosts: (credentials.into_iter().enumerate())
+                .map(|(host, credentials)| Host::new(credentials, topology.get_retention_ms(host)))
+                .collect(),
             network: Network::new(topology.clone(), ChaCha8Rng::from_rng(&mut rng)),
             rng,
             history: History {
@@ -81,6 +92,8 @@ impl<'a> World<'a> {
                 ..History::default()
             },
             office,
+            console_store: ConsoleStore::new(),
+            client_cursor: Default::default(),
             scheduler,
             extractor: Extractor::new(first_rules.clone()),
             first_rules,
@@ -111,8 +124,8 @@ impl<'a> World<'a> {
         let end_ms = self.scenario.compute_deadline_ms();
         self.run_until(end_ms);
         let alert_count = self.history.alerts.len();
-        let console = self.scenario.topology.get_console();
-        let console_alert_indexes = self.hosts[console].alert_indexes.clone();
+        self.follow_alerts();
+        let console_alerts = self.console_store.list_alerts(0).alerts;
         self.history.final_publication_indexes = (self.hosts.iter().enumerate())
             .filter_map(|(index, host)| {
                 let process = host.process.as_ref().filter(|_| host.is_healthy())?;
@@ -128,7 +141,7 @@ impl<'a> World<'a> {
         self.history.alerts.truncate(alert_count);
         History {
             end_ms,
-            console_alert_indexes,
+            console_alerts,
             ..self.history
         }
     }
@@ -159,6 +172,20 @@ impl<'a> World<'a> {
         }
     }
 
+    /// Reads the console's new alerts as a client does, which starts again at a new `store_id`.
+    fn follow_alerts(&mut self) {
+        let (store_id, sequence) = &mut self.client_cursor;
+        let mut listing = self.console_store.list_alerts(*sequence);
+        if listing.store_id != *store_id {
+            listing = self.console_store.list_alerts(0);
+            (*store_id, *sequence) = (listing.store_id, 0);
+        }
+        for stored in listing.alerts {
+            *sequence = stored.sequence;
+            self.history.followed_ids.insert(stored.alert.id);
+        }
+    }
+
     pub fn enter_span(&self, host: HostIndex) -> tracing::span::EnteredSpan {
         tracing::info_span!(parent: None, "", ms = self.now_ms, host).entered()
     }
@@ -184,6 +211,14 @@ impl<'a> World<'a> {
                     .is_some_and(|process| take_if_due(&mut process.timer_ms))
                 {
                     self.handle_input(host, Input::Timeout);
+                }
+            }
+            WorldEvent::Commit => {
+                let console = &mut self.hosts[self.scenario.topology.get_console()];
+                if (console.process.as_mut())
+                    .is_some_and(|process| take_if_due(&mut process.commit_ms))
+                {
+                    self.follow_alerts();
                 }
             }
             WorldEvent::SyncCompletion(index) => {
@@ -222,7 +257,11 @@ impl<'a> World<'a> {
             Action::QueryScore(host, event) => self.query_score(*host, *event, true),
             Action::Command(server, command) => self.run_command(index, *server, *command),
             Action::Reenrol { host, keeps_disk } => self.reenrol_host(*host, *keeps_disk),
+            Action::SetRetention(host, retention_ms) => {
+                self.hosts[*host].retention_ms = *retention_ms
+            }
             Action::BackUpDisks => {
+                self.console_store.back_up_store();
                 for host in &mut self.hosts {
                     host.backup = (host.disk.take_snapshot(), host.alert_indexes.clone());
                 }
@@ -331,6 +370,11 @@ impl<'a> World<'a> {
                 let (submission, rules) =
                     (&mut history.submissions[submission_index], mesh.get_rules());
                 submission.pack = history.publications[get_publication_index(&rules)].pack;
+                // The reply lists the others as rejected.
+                let valid_times_ms =
+                    now.unix_ms - process.retention_ms..=now.unix_ms + MAX_FUTURE_MS;
+                (submission.events)
+                    .retain(|event| valid_times_ms.contains(&(EPOCH_MS + event.time_ms)));
                 let mut extractor = Extractor::new(rules);
                 let observations: Vec<_> = (submission.events.iter())
                     .flat_map(|event| event.extract_observations(&mut extractor))
@@ -357,7 +401,15 @@ impl<'a> World<'a> {
             },
             Input::Timeout => mesh.handle_timeout(now),
         }
+        let is_console = index == self.scenario.topology.get_console();
         while let Some(output) = mesh.poll_output(now) {
+            if is_console && let Output::Verdict { position, outcome } = &output {
+                (self.console_store.open_store()).submit(*position, outcome.clone());
+                if process.commit_ms.is_none() {
+                    let commit_ms = *process.commit_ms.insert(self.now_ms + ALERT_COMMIT_MS);
+                    self.scheduler.schedule_event(commit_ms, WorldEvent::Commit);
+                }
+            }
             match output {
                 Output::Network(command) => self.network.execute_command(index, command),
                 Output::Acknowledged { submission, result } => {
@@ -397,7 +449,9 @@ impl<'a> World<'a> {
                 | Output::LookupAnswered { .. } => {}
             }
         }
-        mesh.handle_verdicts_committed();
+        if process.commit_ms.is_none() {
+            mesh.handle_verdicts_committed();
+        }
         process.step_count += 1;
         if let Err(invariant) = mesh.check_invariants(process.step_count % LOG_CHECK_STRIDE == 0) {
             (history.broken_invariants.entry(invariant)).or_insert((self.now_ms, index));

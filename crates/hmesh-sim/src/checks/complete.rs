@@ -2,11 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use super::connectivity::list_scopes;
+use hmesh_oracle::RequiredEpisode;
+
+use super::connectivity::{find_healthy_end_ms, list_scopes};
 use super::rule_changes::{get_final_index, select_required};
 use super::survival::may_need_corrupt_chunk;
 use super::{Run, build_oracle, iter_copies};
-use crate::workload::{EPOCH_MS, describe_episode, get_identity, parse_episode};
+use crate::workload::{EPOCH_MS, Entity, describe_episode, get_identity, parse_episode};
 
 pub fn find_violations(run: &Run) -> Vec<String> {
     // Without a shore site, a vessel's own nodes must list its episodes.
@@ -46,6 +48,7 @@ pub fn find_violations(run: &Run) -> Vec<String> {
     });
     required
         .filter(|required| !listed.contains(&get_identity(required.episode)))
+        .filter(|required| !may_expire_unlisted(run, required))
         .map(|required| {
             format!(
                 "no alert for {} at {} ms, completed at {} ms by {:?}; withheld: {}, only by node: {}",
@@ -58,4 +61,18 @@ pub fn find_violations(run: &Run) -> Vec<String> {
             )
         })
         .collect()
+}
+
+/// Whether the episode may have expired before its first deadline that the console's last disk saw.
+fn may_expire_unlisted(run: &Run, required: &RequiredEpisode<Entity>) -> bool {
+    let (history, console) = (run.history, run.topology.get_console());
+    let losses = history.disk_losses.iter().filter(|loss| loss.1 == console);
+    // A command can change which episodes exist, and which verdicts are valid.
+    let start_ms = (losses.map(|loss| loss.0))
+        .chain(history.commands.iter().map(|record| record.time_ms))
+        .fold(required.completed_ms, i64::max);
+    let deadline_ms =
+        find_healthy_end_ms(run.topology, history, console, start_ms, run.convergence_ms);
+    let deadline_ms = deadline_ms.unwrap_or(i64::MAX).min(history.end_ms);
+    (run.expiry).may_have_expired(required.event_time_ms - EPOCH_MS, deadline_ms)
 }

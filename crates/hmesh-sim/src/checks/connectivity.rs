@@ -61,26 +61,39 @@ pub fn list_scopes(topology: &Topology) -> Vec<Range<HostIndex>> {
     }
 }
 
-/// Returns the time by which every host that is not revoked or retired must know of `record`: the end
-/// of the first interval of [`PROPAGATION_MS`] without faults, unless the command may be lost by then.
+/// Returns the end of the first interval of `duration_ms` after `start_ms` in which `host` is connected
+/// with all others that are not revoked or retired.
+pub fn find_healthy_end_ms(
+    topology: &Topology,
+    history: &History,
+    host: HostIndex,
+    start_ms: i64,
+    duration_ms: i64,
+) -> Option<i64> {
+    let is_healthy = |period: &Period| {
+        topology.get_hosts().all(|other| {
+            period.is_connected(host, other)
+                || other != host
+                    && history.find_exclusion_ms(other) <= period.start_ms.max(start_ms)
+        })
+    };
+    (history.timeline.get_periods_from(start_ms).iter())
+        .map(|period| period.start_ms.max(start_ms))
+        .find(|&from_ms| history.timeline.find_end_ms(from_ms, is_healthy) > from_ms + duration_ms)
+        .map(|from_ms| from_ms + duration_ms)
+}
+
+/// Returns the time by which every host that is not revoked or retired must know of `record`, unless
+/// the command may be lost by then.
 pub fn find_known_ms(
     topology: &Topology,
     history: &History,
     record: &CommandRecord,
 ) -> Option<i64> {
-    let (timeline, server) = (&history.timeline, record.server);
-    let is_healthy = |period: &Period| {
-        topology.get_hosts().all(|host| {
-            period.is_connected(server, host)
-                || history.find_exclusion_ms(host) <= period.start_ms.max(record.time_ms)
-        })
-    };
-    let periods = timeline.get_periods_from(record.time_ms).iter();
-    let known_ms = periods
-        .map(|period| period.start_ms.max(record.time_ms))
-        .find(|&start_ms| timeline.find_end_ms(start_ms, is_healthy) > start_ms + PROPAGATION_MS)?
-        + PROPAGATION_MS;
-    let is_durable =
-        record.is_acknowledged && !history.is_disk_lost(server, record.time_ms, known_ms);
+    let CommandRecord {
+        server, time_ms, ..
+    } = *record;
+    let known_ms = find_healthy_end_ms(topology, history, server, time_ms, PROPAGATION_MS)?;
+    let is_durable = record.is_acknowledged && !history.is_disk_lost(server, time_ms, known_ms);
     (is_durable && !topology.get_shore_sites().is_empty()).then_some(known_ms)
 }

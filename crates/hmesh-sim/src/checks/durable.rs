@@ -58,6 +58,7 @@ pub fn find_violations(run: &Run) -> Vec<String> {
         } = *reply;
         let (lowest, highest) = compute_score_bounds(run, reply);
         let is_valid = match score {
+            _ if run.expiry.may_have_expired(event.time_ms, time_ms) => score <= Some(highest),
             Some(score) => (lowest..=highest).contains(&score),
             None => time_ms <= run.history.end_ms,
         };

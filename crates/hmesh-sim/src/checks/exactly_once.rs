@@ -1,5 +1,5 @@
 //! P5: an episode has one id wherever it is decided, and every alert that a surviving disk holds
-//! reaches the console. The alert store lists each id once.
+//! reaches the console. The console lists each id once, and a client that follows it misses none.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -8,10 +8,18 @@ use hmesh_proto::Alert;
 use super::rule_changes::may_be_void_rule;
 use super::{Run, TIMELY_MS};
 use crate::history::ServedAlert;
-use crate::workload::{parse_episode, parse_versioned_episode};
+use crate::workload::{EPOCH_MS, parse_episode, parse_versioned_episode};
 
 pub fn find_violations(run: &Run) -> Vec<String> {
     let mut violations = Vec::new();
+    let mut listed_ids = BTreeSet::new();
+    for Alert { id, .. } in run.history.iter_console_alerts() {
+        if !listed_ids.insert(id) || !run.history.followed_ids.contains(id) {
+            violations.push(format!(
+                "the console lists {id} twice, or its client missed it"
+            ));
+        }
+    }
     let (mut ids, mut episodes) = (BTreeMap::new(), BTreeMap::new());
     // A revocation retains only the entries that still exist, so a proof of a lost one is void.
     let has_lost_entries = run.history.revocations.iter().any(|revoked| {
@@ -49,6 +57,7 @@ pub fn find_violations(run: &Run) -> Vec<String> {
             && served.time_ms + TIMELY_MS < run.history.end_ms;
         if can_reach_console
             && !may_be_void(run, served)
+            && !may_precede_refill(run, served)
             && !run
                 .history
                 .is_disk_lost(served.host, served.time_ms, i64::MAX)
@@ -73,4 +82,11 @@ fn may_be_void(run: &Run, served: &ServedAlert) -> bool {
     signers
         .filter_map(|name| run.topology.find_host(name))
         .any(|signer| run.history.may_be_void(signer, 0, served.time_ms))
+}
+
+/// Whether the console lost its disk after the alert was decided, and its refill may omit it as expired.
+fn may_precede_refill(run: &Run, served: &ServedAlert) -> bool {
+    let decided_ms = run.find_decision(served).map_or(0, |(_, time_ms)| time_ms);
+    (run.history).is_disk_lost(run.topology.get_console(), decided_ms, i64::MAX)
+        && (run.expiry).may_have_expired(served.alert.event_time.0 - EPOCH_MS, run.history.end_ms)
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use hmesh_oracle::{Episode, Oracle, RequiredEpisode};
 
 use super::connectivity::find_route_end_ms;
+use super::expiry::Expiry;
 use super::rule_changes::find_stable_pack;
 use crate::history::{History, ServedAlert};
 use crate::workload::{EPOCH_MS, Entity, get_host, get_identity, get_rule_kind, parse_episode};
@@ -99,6 +100,7 @@ pub(super) fn measure_latencies(
     topology: &Topology,
     history: &History,
     oracle: &Oracle<Entity>,
+    expiry: &Expiry,
 ) -> Vec<LatencySample> {
     let mut alerts = BTreeMap::<_, Vec<_>>::new();
     for served in &history.alerts {
@@ -120,6 +122,10 @@ pub(super) fn measure_latencies(
     };
     required
         .filter(has_stable_rule)
+        .filter(|required| {
+            let deadline_ms = required.completed_ms + MAX_LATENCY_MS;
+            !expiry.may_have_expired(required.event_time_ms - EPOCH_MS, deadline_ms)
+        })
         .filter_map(|required| {
             measure_latency(
                 topology,

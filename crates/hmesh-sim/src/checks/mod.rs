@@ -5,6 +5,7 @@ mod complete;
 mod connectivity;
 mod durable;
 mod exactly_once;
+mod expiry;
 mod latency;
 mod no_centre;
 mod no_false_alert;
@@ -18,6 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hmesh_oracle::{Episode, Oracle};
 pub use latency::{LatencyClass, LatencySample, TIMELY_MS, summarize_latencies};
 
+use self::expiry::Expiry;
 use crate::history::{History, ServedAlert, Submission};
 use crate::workload::{EPOCH_MS, Entity, EventKey, parse_episode};
 use crate::{Event, HostIndex, RuleKind, Scenario, Topology};
@@ -60,6 +62,9 @@ struct Run<'a> {
     console_episodes: BTreeSet<Episode<Entity>>,
     /// For each submission, whether P4 promises that it survives the run.
     survivals: Vec<bool>,
+    expiry: Expiry,
+    /// The time that P5 and P6 allow after the last fault.
+    convergence_ms: i64,
     latencies: Vec<LatencySample>,
     /// For each key, the indexes of the submissions that have it, each with the number of distinct
     /// events of that key that its node had been sent by then.
@@ -163,6 +168,8 @@ pub(crate) fn check_history(scenario: &Scenario, history: &History) -> Report {
             .iter()
             .flat_map(|submission| iter_copies(submission, true)),
     );
+    let backlog_ms = scenario.compute_backlog_ms();
+    let expiry = Expiry::new(topology, &history.timeline);
     let run = Run {
         event_counts: count_events(history),
         topology,
@@ -174,9 +181,11 @@ pub(crate) fn check_history(scenario: &Scenario, history: &History) -> Report {
         survivals: history
             .submissions
             .iter()
-            .map(|submission| survival::must_survive(topology, history, submission))
+            .map(|submission| survival::must_survive(topology, history, submission, backlog_ms))
             .collect(),
-        latencies: latency::measure_latencies(topology, history, &oracle),
+        latencies: latency::measure_latencies(topology, history, &oracle, &expiry),
+        expiry,
+        convergence_ms: scenario.compute_convergence_ms(),
         oracle,
     };
     let broken_invariants = (history.broken_invariants.iter())

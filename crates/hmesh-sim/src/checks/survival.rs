@@ -6,6 +6,8 @@ use crate::timeline::RECONNECTION_MS;
 
 /// After this much contact with its site, an event survives the loss of two disks.
 const REPLICATION_MS: i64 = 5000;
+/// After this much contact with the shore, a mirror has it.
+const UPLOAD_MS: i64 = 9000;
 const REPLICA_COUNT: usize = 2;
 
 /// Whether the event at `index` may extend a chunk that is already corrupt, or repeat an event of one
@@ -45,26 +47,68 @@ pub fn may_need_corrupt_chunk(
     history.corruptions.iter().any(is_affected) && !topology.get_peers(host).any(is_in_contact)
 }
 
-/// Tracks a lower bound on the number of copies. Which peers hold the replicas is not promised, so
-/// each loss of a peer's disk is assumed to take one.
-pub fn must_survive(topology: &Topology, history: &History, submission: &Submission) -> bool {
-    let Some(mut start_ms) = submission.acknowledged_ms else {
+/// Whether `submission` is in its site at the end, or in the mirrors that restore that. An upload takes
+/// `backlog_ms` more than on an idle link.
+pub fn must_survive(
+    topology: &Topology,
+    history: &History,
+    submission: &Submission,
+    backlog_ms: i64,
+) -> bool {
+    let Some(acknowledged_ms) = submission.acknowledged_ms else {
         return false;
     };
-    if history.may_be_void(submission.host, start_ms, start_ms) {
-        return false;
-    }
+    !history.may_be_void(submission.host, acknowledged_ms, acknowledged_ms)
+        && (must_stay_in_site(topology, history, submission.host, acknowledged_ms)
+            || must_stay_in_mirrors(topology, history, submission, UPLOAD_MS + backlog_ms))
+}
+
+/// Whether the origin's site and the shore were connected for `upload_ms` while the origin had the
+/// events, and no other shore site has lost a disk since. Any of their nodes may be the mirror.
+fn must_stay_in_mirrors(
+    topology: &Topology,
+    history: &History,
+    submission: &Submission,
+    upload_ms: i64,
+) -> bool {
     let (origin, peers) = (submission.host, topology.get_peers(submission.host));
+    let mirrors = (topology.get_shore_nodes()).filter(|node| !peers.contains(node));
+    let is_uploaded = |start_ms: i64| {
+        let end_ms = start_ms + upload_ms;
+        (mirrors.clone().chain(peers.clone())).all(|node| {
+            history
+                .timeline
+                .find_disconnection_ms(origin, node, start_ms)
+                >= end_ms
+        }) && !history.is_disk_lost(origin, submission.sent_ms, end_ms)
+            && !(mirrors.clone()).any(|node| history.is_disk_lost(node, start_ms, i64::MAX))
+    };
+    mirrors.clone().next().is_some()
+        && (submission.acknowledged_ms)
+            .is_some_and(|start_ms| iter_contact_starts_ms(history, start_ms).any(is_uploaded))
+}
+
+/// Iterates over the times from `start_ms` on at which hosts may begin to count as connected.
+fn iter_contact_starts_ms(history: &History, start_ms: i64) -> impl Iterator<Item = i64> {
+    let periods = (history.timeline).get_periods_from(start_ms - RECONNECTION_MS);
+    (periods.iter()).map(move |period| start_ms.max(period.start_ms + RECONNECTION_MS))
+}
+
+/// Tracks a lower bound on the number of copies. Which peers hold the replicas is not promised, so
+/// each loss of a peer's disk is assumed to take one.
+fn must_stay_in_site(
+    topology: &Topology,
+    history: &History,
+    origin: usize,
+    mut start_ms: i64,
+) -> bool {
+    let peers = topology.get_peers(origin);
     let (mut is_on_origin, mut replica_count) = (true, 0);
     for &(loss_ms, host) in &history.disk_losses {
         if loss_ms < start_ms || !peers.contains(&host) {
             continue;
         }
-        let periods = history
-            .timeline
-            .get_periods_from(start_ms - RECONNECTION_MS)
-            .iter();
-        let contact_starts = periods.map(|period| start_ms.max(period.start_ms + RECONNECTION_MS));
+        let contact_starts = iter_contact_starts_ms(history, start_ms);
         for contact_ms in
             contact_starts.take_while(|contact_ms| contact_ms + REPLICATION_MS <= loss_ms)
         {

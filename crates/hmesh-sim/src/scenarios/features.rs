@@ -10,6 +10,7 @@ use super::commands::{
     add_operator_revocation, add_pack_sequence, add_publication, add_reenrolment, add_retirement,
     add_revocation,
 };
+use super::sites::{add_short_retention, add_site_clock_step, add_site_disk_loss};
 use super::streams::{add_attack_with_shared_id, add_copied_stream, add_equal_lines};
 use super::traffic::{add_attack, add_attacks, add_distinct_entities, add_flood};
 use super::{DAY_MS, HOUR_MS, choose_one};
@@ -20,8 +21,8 @@ use crate::{
 
 /// The share of seeds that use each enabled feature, so that features also occur without others.
 const FEATURE_PROBABILITY: f64 = 0.4;
-/// The same for [`Feature::Backlog`], which takes several times as long as the rest of a run.
-const BACKLOG_PROBABILITY: f64 = 0.1;
+/// The share of seeds that use a feature which takes several times as long as the rest of a run.
+const SLOW_FEATURE_PROBABILITY: f64 = 0.1;
 
 const COMPOSITE_RULES: [RuleKind; 4] = [
     RuleKind::Capped,
@@ -77,12 +78,29 @@ pub enum Feature {
     Reenrolment,
     /// A node or a whole site is switched off and retired
     Retirement,
+    /// A site loses all its disks, and is restored from its mirrors
+    SiteDisks,
+    /// All clocks of a site are wrong by up to 400 days
+    SiteClocks,
+    /// The retention period is one or two minutes, and the run is long enough for evidence to expire
+    ShortRetention,
 }
 
 impl Feature {
     /// Returns every feature.
     pub fn list_all() -> &'static [Feature] {
         <Feature as clap::ValueEnum>::value_variants()
+    }
+
+    /// Returns the random numbers of this feature, if it is in `features` and `seed` uses it.
+    pub(super) fn draw_use(self, seed: u64, features: &[Feature]) -> Option<ChaCha8Rng> {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        rng.set_stream(1 + self as u64);
+        let probability = match self {
+            Feature::Backlog | Feature::ShortRetention => SLOW_FEATURE_PROBABILITY,
+            _ => FEATURE_PROBABILITY,
+        };
+        (features.contains(&self) && rng.random_bool(probability)).then_some(rng)
     }
 }
 
@@ -108,11 +126,9 @@ fn list_rules(features: &[Feature]) -> Vec<RuleKind> {
 pub fn add_features(scenario: &mut Scenario, features: &[Feature], end_ms: i64) {
     let rules = list_rules(features);
     for &feature in Feature::list_all() {
-        let rng = &mut ChaCha8Rng::seed_from_u64(scenario.seed);
-        rng.set_stream(1 + feature as u64);
-        if !features.contains(&feature) || !rng.random_bool(FEATURE_PROBABILITY) {
+        let Some(rng) = &mut feature.draw_use(scenario.seed, features) else {
             continue;
-        }
+        };
         scenario.features.push(feature);
         match feature {
             Feature::Firewalls => add_firewalls(&mut scenario.topology, rng),
@@ -131,12 +147,12 @@ pub fn add_features(scenario: &mut Scenario, features: &[Feature], end_ms: i64) 
             Feature::OperatorRevocation => add_operator_revocation(scenario, rng, end_ms),
             Feature::Reenrolment => add_reenrolment(scenario, rng, end_ms),
             Feature::Retirement => add_retirement(scenario, rng, end_ms),
+            Feature::SiteDisks => add_site_disk_loss(scenario, rng, end_ms),
+            Feature::SiteClocks => add_site_clock_step(scenario, rng, end_ms),
+            Feature::ShortRetention => add_short_retention(scenario, rng, end_ms),
             Feature::OldEvents => add_old_attacks(scenario, rng, end_ms),
             Feature::DiskBudgets => add_disk_budgets(scenario, rng, end_ms),
-            Feature::Backlog if rng.random_bool(BACKLOG_PROBABILITY / FEATURE_PROBABILITY) => {
-                add_backlog(scenario, rng, end_ms)
-            }
-            Feature::Backlog => {}
+            Feature::Backlog => add_backlog(scenario, rng, end_ms),
             Feature::CopiedStreams | Feature::CopiedFloods => {
                 let (stream_count, event_counts) = match feature {
                     Feature::CopiedStreams => (8, [5, 8, 40]),
@@ -171,6 +187,8 @@ pub fn add_features(scenario: &mut Scenario, features: &[Feature], end_ms: i64) 
             }
         }
     }
+    let omitted_rules = scenario.omitted_rules;
+    scenario.retain_events(|event| !omitted_rules.contains(&event.rule));
 }
 
 fn add_firewalls(topology: &mut Topology, rng: &mut impl Rng) {

@@ -6,6 +6,7 @@ mod features;
 mod fleet;
 mod long;
 mod random;
+mod sites;
 mod streams;
 mod traffic;
 

@@ -51,6 +51,10 @@ fn generate_scenario(
     site_sizes: &[usize],
     time_scale: i64,
 ) -> Scenario {
+    let time_scale = match Feature::ShortRetention.draw_use(seed, features) {
+        Some(_) => time_scale.max(5),
+        None => time_scale,
+    };
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
     let shore_site_count = choose_one(rng, &[0, 1, 1, 2, 2, 3, 3, 4, 5]);
     let vessel_count = choose_one(rng, &[0, 1, 1, 2, 2, 3]).max(usize::from(shore_site_count == 0));
