@@ -99,6 +99,11 @@ impl Scenario {
         });
     }
 
+    pub(crate) fn remove_events_of_omitted_rules(&mut self) {
+        let omitted_rules = self.omitted_rules;
+        self.retain_events(|event| !omitted_rules.contains(&event.rule));
+    }
+
     /// Returns the time by which the fleet must have converged, at which the run ends.
     pub(crate) fn compute_deadline_ms(&self) -> i64 {
         let get_end_ms = |(time_ms, action): &(i64, Action)| match action {

@@ -187,8 +187,7 @@ pub fn add_features(scenario: &mut Scenario, features: &[Feature], end_ms: i64) 
             }
         }
     }
-    let omitted_rules = scenario.omitted_rules;
-    scenario.retain_events(|event| !omitted_rules.contains(&event.rule));
+    scenario.remove_events_of_omitted_rules();
 }
 
 fn add_firewalls(topology: &mut Topology, rng: &mut impl Rng) {

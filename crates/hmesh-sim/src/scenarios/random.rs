@@ -42,6 +42,7 @@ pub fn generate_loaded(seed: u64, features: &[Feature]) -> Scenario {
         add_burst(&mut scenario, rng, start_ms, entity_count);
     }
     add_flapping_uplink(&mut scenario, rng, last_ms + 1);
+    scenario.remove_events_of_omitted_rules();
     scenario
 }
 
