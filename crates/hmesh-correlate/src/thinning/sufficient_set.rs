@@ -61,10 +61,12 @@ impl SufficientSet {
 
     /// Records an event, which is published unless `withheld` holds it.
     pub fn record_event(&mut self, item: &Item, time_ms: i64, withheld: Option<&Withheld>) {
+        let equal_lines = self.members.range(item.get_line_slots());
+        let units = item.count_added_units(equal_lines.map(|(slot, _)| slot));
         let member = self.members.entry(item.slot).or_insert_with(|| {
-            self.total_units += item.units;
+            self.total_units += units;
             SetMember {
-                units: item.units,
+                units,
                 newest_ms: i64::MIN,
                 first_published_ms: None,
                 withheld: None,
@@ -101,10 +103,11 @@ impl SufficientSet {
 
     fn record_earlier_event(&mut self, item: &Item, time_ms: i64) {
         let earlier = &mut self.earlier;
+        let units = item.count_added_units(earlier.slots.range(item.get_line_slots()));
         if !earlier.slots.insert(item.slot) {
             return;
         }
-        earlier.total_units += item.units;
+        earlier.total_units += units;
         earlier.newest_ms = earlier.newest_ms.max(Some(time_ms));
         if earlier.total_units >= item.sufficient_units {
             self.satisfied_from_ms = std::mem::take(earlier).newest_ms;

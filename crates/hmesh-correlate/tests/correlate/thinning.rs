@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hmesh_correlate::*;
-use hmesh_event::Parser;
+use hmesh_event::{Parser, SourceSettings};
 use rand::prelude::*;
 
 use crate::generator::*;
@@ -497,4 +497,32 @@ fn a_flood_with_long_gaps_is_thinned() {
         is_thinned(25_000),
         "a flood with gaps of 25 s is not thinned"
     );
+}
+
+#[test]
+fn undeclared_copies_at_the_flooded_node_do_not_fill_a_sufficient_set() {
+    let rules = compile_rule("type: event_count, rules: [a], timespan: 1h, condition: {gte: 300}");
+    for hosts in [[Some("web-1"), None], [None, Some("web-1")]] {
+        let [mut flooded, mut other] = [1, 2].map(|node| Origin::new(&rules, node));
+        for index in 0..1000 {
+            for host in hosts {
+                let host = host.map(|host| host.parse().unwrap());
+                flooded.parser.set_settings(Arc::new(SourceSettings {
+                    host,
+                    ..SourceSettings::default()
+                }));
+                flooded.acknowledge_fields(START_MS + index, r#""kind":"a""#);
+            }
+        }
+        flooded.advance_clock(MAX_PAUSE_MS);
+        assert!(!flooded.withheld.is_empty());
+        // Only the first sufficient set precedes this event.
+        other.acknowledge_fields(START_MS + 500, r#""kind":"a","host.name":"web-2""#);
+        let facts = [&flooded.published[..], &other.published[..]].concat();
+        let key = &facts[0].contribution.key;
+        let score = rules.rules()[0]
+            .compute_scores(key, &facts, START_MS + 500)
+            .score;
+        assert!((300.0..=502.0).contains(&score), "{score}");
+    }
 }
