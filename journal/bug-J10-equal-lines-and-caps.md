@@ -1,12 +1,19 @@
 # J10: equal lines count once, and caps undercount silently
 - Class: W
-- State: partly fixed
+- State: a limit for equal lines; the cap of 1,000 repeats remains
 - Found by: a model that read the journal
-- Test: `crates/hmesh-event/tests/parsing/identity.rs`: `equal_lines_at_different_positions_of_a_shipped_log_count_as_in_the_file`, `offsets_that_restart_within_a_second_add_no_event`, `positions_separate_no_lines_of_two_logs_or_of_another_machine`, `a_line_reports_that_its_equal_lines_may_have_been_evicted`; `tests/system/node/identity.rs`: `a_line_with_too_many_repeats_is_counted_as_a_drop`; `tests/system/node/inputs.rs`: `an_event_with_too_many_array_elements_is_counted_as_a_drop`; expected to fail: `crates/hmesh-event/tests/parsing/known_bugs.rs`: `equal_lines_of_one_connection_are_separate_events`, `a_repeat_summary_counts_in_full`
-- Rerun: `array_limit`, `identity`, `copy_inflation`, `relay_copies` and `shipper_restart` pass. Four equal lines in Filebeat's envelope, partly sent again and to a second node, were 1 event on 0.2.0 and are 4 now
-- Cost: up to 16 KB for each stream with matched lines. If a relay writes one line twice to a file, without a header, and Filebeat ships that file, it counts twice, as it does if a node reads the file
-- Remaining: equal lines of one second over the network count once, unless they state their positions and are close together in one connection or request. The caps still undercount, and each has a counter
+- Test: `crates/hmesh-event/tests/parsing/identity.rs`: `undeclared_equal_lines_count_once_because_they_may_be_copies`, `equal_lines_at_different_positions_of_a_shipped_log_count_as_in_the_file`; expected to fail: `crates/hmesh-event/tests/parsing/known_bugs.rs`: `a_repeat_summary_counts_in_full`
+- Cost: none in this release
+- Remaining: one host's equal lines of one second count once over the network, unless they state their positions. A line stands for at most 1,000 events, and the excess has a counter
 - Upgrade: equal lines from Filebeat and journald now count separately, so such scores rise
+
+## Release 0.3
+
+Equal lines of different declared hosts now count separately ([declared-host.md](declared-host.md)).
+
+**The limit.** In one history, a host logs a message three times in a second. In the other, it logs it once, and RELP sends it three times in one session. The node gets the same frames, and takes the lower count.
+
+## Release 0.2
 
 **Positions.** Filebeat states a line's file and offset, and journald an entry's microsecond. No relay changes them. Equal lines at rising
 positions of one log now get the numbers that a node reading the file gives them; any other gets 0, as in 0.2.0. So the numbers in use never

@@ -1,11 +1,16 @@
 # T151: access lines after an nginx error entry give no evidence
 - Class: W
-- State: partly fixed
+- State: fixed for a declared format; otherwise T44's limit
 - Found by: the tester of the input fixes, a model
-- Test: `crates/hmesh-event/tests/parsing/client_text.rs`: `access_lines_that_share_a_log_with_nginx_entries_are_parsed`, `an_open_nginx_entry_hides_no_line_of_another_stream_priority_or_sender`, `an_ecs_access_document_may_follow_an_nginx_entry`, `a_debug_entry_ends_with_its_closing_quote`, `an_entry_without_a_connection_hides_no_line_and_ends_no_other_entry`; expected to fail: `crates/hmesh-event/tests/parsing/known_bugs.rs`: `another_program_may_share_a_file_with_nginx_entries`
-- Rerun: `nginx_shared_log` failed for the tester and passes now. `client_text` still passes
-- Cost: a JSON line near an entry is parsed twice; not measured
-- Remaining: in a file that begins with an nginx entry, lines of a third format within 2,048 bytes of a connection's entry are not parsed, until one lies further away
+- Test: `crates/hmesh-event/tests/parsing/error_log.rs`: `a_declared_source_counts_its_own_format_after_any_entry`, `an_entry_blocks_no_other_host_file_tag_stream_priority_or_sender`
+- Cost: an undeclared file with both of nginx's logs gives no evidence, and is reported as `nginx_error_log`
+- Upgrade to 0.3: write the access log to its own file or stream, or declare that file as `web_access`
+
+## Release 0.3
+
+The guess at where an entry ends is deleted ([declared-format.md](declared-format.md)). A declared file counts every line of its format, wherever it lies. A container's standard output is a source of its own, and needs no declaration.
+
+## Release 0.2
 
 The fix of T44 took every line within 2,048 bytes of an entry for a client's text, if the file had begun with an entry. nginx's
 container image writes both logs to one file, and each 404 writes an entry before its access line.

@@ -1,11 +1,15 @@
 # T288: a truncated nginx entry hides the next entries of every client
 - Class: W
-- State: partly fixed
+- State: fixed for a declared format; otherwise T44's limit
 - Found by: the formats tester, a model
-- Test: `crates/hmesh-event/tests/parsing/client_text.rs`: `a_truncated_nginx_entry_hides_no_later_entry`; expected to fail: `crates/hmesh-event/tests/parsing/known_bugs.rs`: `a_truncated_url_of_spaces_hides_no_shipped_nginx_entry`
-- Rerun: `nginx_truncated_utf8` failed for the tester and passes now
-- Cost: none known
-- Remaining: if a shipper sends nginx's error log, a 2,000-byte URL of whitespace or U+FFFD hides up to 2 KB of the next lines
+- Test: `crates/hmesh-event/tests/parsing/error_log.rs`: `a_declared_source_counts_its_own_format_after_any_entry`
+- Cost: see T44
+
+## Release 0.3
+
+No entry's length is followed any more ([declared-format.md](declared-format.md)). Under `web_error`, every entry counts, whatever precedes it.
+
+## Release 0.2
 
 An entry without its context stayed open for 2,048 characters, but nginx's limit is in bytes. Spaces and newlines were not counted either.
 

@@ -1,11 +1,17 @@
 # T294: a Host header or an NTLM workstation name becomes the client's address
 - Class: S
-- State: partly fixed
+- State: fixed for a declared format
 - Found by: the formats tester, a model
-- Test: `crates/hmesh-event/tests/parsing/client_text.rs`: `a_host_header_with_spaces_is_not_the_client`, `an_ntlm_workstation_is_not_an_address`, `a_host_header_selects_no_other_format_in_an_access_log_file`; expected to fail: `crates/hmesh-event/tests/parsing/known_bugs.rs`: `a_virtual_host_with_a_comma_is_not_the_client`, `a_host_header_selects_no_other_format_in_the_first_line`
-- Rerun: `client_chosen_address` failed for the tester. Only its case `host_with_comma_from_private_client` still fails
-- Cost: a request with status 400 and two possible clients has no address or user. In a file with virtual hosts, a line of another format that ends like such a request is not parsed. Nor does event 4776 if a relay writes its client's address as the workstation
-- Remaining: if an access log starts with `$host` or `$http_host`, a client on a private network can choose its address. With `$http_host` any client can imitate another format, if the log is shipped, or before the first ordinary line of a file
+- Test: `crates/hmesh-event/tests/parsing/declarations.rs`: `a_virtual_host_with_a_comma_is_not_the_client`, `a_host_header_selects_no_other_format_in_the_first_line`
+- Cost: none
+- Remaining: under `auto`, an access log that starts with `$host` or `$http_host` is as ambiguous as before
+- Upgrade to 0.3: declare such a log as `web_access_vhost`
+
+## Release 0.3
+
+A declared source runs one parser, so a Host header selects no other ([declared-format.md](declared-format.md)). `web_access_vhost` says that the first word is a virtual host, and never a list of forwarded addresses.
+
+## Release 0.2
 
 A Host header of `ADDRESS - x` reads as the client and the start of a user name. Servers answer such a header with 400, so a line with that status
 and two such readings now names no client. Event 4776's `Workstation` is only ever a host name.

@@ -1,11 +1,17 @@
 # T43: a truncated sshd line blames an address in the user name
 - Class: S
-- State: partly fixed
+- State: a limit
 - Found by: the inputs tester, a model
-- Test: `crates/hmesh-event/tests/parsing/client_text.rs`: `a_message_that_sshd_truncated_names_no_address`, `an_entry_that_nginx_truncated_names_no_address`; expected to fail: `crates/hmesh-event/tests/parsing/known_bugs.rs`: `an_sshd_line_that_a_relay_cuts_at_256_bytes_names_no_forged_address`
-- Rerun: `sshd_truncation` (a copy that loads the rules of 0.1, as the built-in pack has changed) failed before and passes now
-- Cost: such lines give no evidence against the real client either
-- Remaining: behind a syslog daemon that cuts lines at about 256 bytes, a client can still choose the address
+- Test: `crates/hmesh-event/tests/parsing/client_text.rs`: `an_sshd_line_that_a_relay_cuts_at_256_bytes_names_no_forged_address`, `a_message_that_sshd_truncated_names_no_address`
+- Cost: a login attempt with an invalid name of over 64 characters gives no evidence against its address
+- Remaining: a relay that cuts lines at under about 170 bytes, or that trims a padding of spaces after a long header, can still leave a forged address
+
+## Release 0.3
+
+**The limit.** In one history, a relay cut the line just after an address that the client put in its user name. In the other, a client at that address used the padding as its name.
+The lines are equal. No account has a name that long, so sshd's line about an invalid user of over 64 characters, as written, now has no address.
+
+## Release 0.2
 
 sshd escapes each byte outside ASCII to five characters, and cuts its message at 500. A long name removed the real address,
 and the parser took one from the name.

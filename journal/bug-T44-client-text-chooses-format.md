@@ -1,12 +1,20 @@
 # T44: a client's text chooses the log format
 - Class: S
-- State: partly fixed
+- State: fixed; a limit inside nginx's error log
 - Found by: the inputs tester, a model
-- Test: `crates/hmesh-event/tests/parsing/client_text.rs`: `the_virtual_host_does_not_choose_the_format`, `a_line_that_another_program_quotes_is_not_parsed`, `the_text_after_a_newline_in_an_nginx_entry_is_not_a_line`, `a_file_of_nginx_entries_admits_no_other_format_after_an_imitated_end`, `a_long_url_hides_no_nginx_authentication_failure`; expected to fail: `crates/hmesh-event/tests/parsing/known_bugs.rs`: `a_url_with_a_newline_forges_no_nginx_entry`, `a_url_with_a_newline_forges_no_access_line`
-- Rerun: all four variants of `client_text` (a copy that loads the rules of 0.1, as the built-in pack has changed) failed before and pass now
-- Cost: a few comparisons for each line, not measured
-- Remaining: a client can still write a whole entry, in that log's own format, into an nginx error log file or the output of `sshd -e`. If it imitates the end of an nginx entry, it can write an access line too, and any format if the lines arrive without a file name. Logging through syslog escapes the newline. An entry that a 2,000-byte user name truncates contains no address
+- Test: `crates/hmesh-event/tests/parsing/error_log.rs`: `a_source_gives_no_evidence_after_an_nginx_entry_and_is_named`, `a_named_source_stays_blocked_in_the_next_connection`, `the_format_of_a_pattern_does_not_admit_lines_of_an_error_log`; `crates/hmesh-event/tests/parsing/declarations.rs`: `a_declared_format_gives_the_events_of_auto_and_of_no_other_format`
+- Cost: an undeclared source that contains nginx's error log gives no evidence, even of real failed logins
+- Remaining: a client can forge lines of the declared format in an error log that is declared, and in the output of `sshd -e`. A node sees the rest of an entry without its start, up to 2 KB, if a shipper's batch ends inside it and the next goes to another node, to a restarted one, or names no path or tag
 - Upgrade: a netfilter line with neither the kernel's tag, an uptime nor ulogd's header needs a prefix in brackets or of at most two words
+- Upgrade to 0.3: send nginx's error log through its own `syslog:` target, or declare it as `web_error`
+
+## Release 0.3
+
+A source gives no evidence after an entry about a connection, and is named in the input's health ([declared-format.md](declared-format.md)). With real nginx and `path = "*.log"`, 0 of 10 forged addresses alerted.
+
+**The limit.** In one history, nginx wrote two entries. In the other, it wrote one whose URL contains the second. The bytes are equal, so the second gives no evidence.
+
+## Release 0.2
 
 A Host header started a CEF record or broke the line as JSON, an SSH banner was read as a netfilter line, and `%0a` in a URL
 wrote any line into nginx's error log.

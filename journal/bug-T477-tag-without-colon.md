@@ -1,11 +1,16 @@
 # T477: RFC 5424 messages without a process id are not recognised in rsyslog's files
 - Class: W
-- State: open
+- State: fixed for a declared format
 - Found by: a tester, a model
-- Test: expected to fail: `crates/hmesh-event/tests/parsing/known_bugs.rs`: `a_record_after_a_tag_without_a_colon_equals_its_rfc_5424_message`
-- Rerun: `rfc5424_in_rsyslog_file` failed for the tester, and passed only with the fix that was undone
-- Cost: none known
-- Remaining: as in 0.2.1, CEF, FortiGate, JSON and web error messages that were sent as RFC 5424 without a process id are unrecognised in rsyslog's default files. They count if they are sent to the node directly
+- Test: `crates/hmesh-event/tests/parsing/declarations.rs`: `a_record_after_a_tag_without_a_colon_equals_its_rfc_5424_message`
+- Cost: none
+- Remaining: undeclared, such lines are unrecognised, and counted as such
+
+## Release 0.3
+
+A key of `formats` is a tag with or without its colon, and a declared format may follow one word after the host ([declared-format.md](declared-format.md)).
+
+## Release 0.2
 
 rsyslog writes such a message's tag, or `-`, without a colon. Only the name of a program with a parser is taken for that tag.
 

@@ -1,11 +1,20 @@
 # T50: equal lines of several servers count as one event
 - Class: W
-- State: open
+- State: fixed for declared hosts; a limit without them
 - Found by: the inputs tester, a model
-- Test: expected to fail: `tests/system/node/known_bugs.rs`: `equal_lines_in_the_files_of_two_web_servers_are_two_events`; `crates/hmesh-event/tests/parsing/known_bugs.rs`: `equal_lines_of_two_servers_behind_one_relay_are_two_events`
-- Rerun: `equal_access_lines` (a copy that loads the rules of 0.1, as the built-in pack has changed) still fails. It passed with the second attempt below, which was not kept
-- Cost: none
-- Remaining: equal lines of one second count once, unless they are in one log ([J10](bug-J10-equal-lines-and-caps.md)). A scanner that probes several web servers in the same second is missed, unless the log format starts with `$server_addr`
+- Test: `tests/system/node/declarations.rs`: `equal_lines_in_the_files_of_two_web_servers_are_two_events`, `a_file_without_host_names_and_an_error_log_are_named_problems`; `crates/hmesh-correlate/tests/correlate/declared_hosts.rs`; `crates/hmesh-sim/tests/promises.rs`: `equal_lines_of_declared_hosts_break_no_promise`; the limit: `crates/hmesh-event/tests/parsing/identity.rs`: `undeclared_equal_lines_count_once_because_they_may_be_copies`
+- Cost: one more field in each observation of a declared input. A wrong declaration counts a copy as an event
+- Remaining: undeclared equal lines of one second count once. A file input whose matching lines name no host is reported as `undeclared_host`
+- Upgrade to 0.3: set `host` in each input
+
+## Release 0.3
+
+An input declares who wrote its lines, which the bytes cannot tell ([declared-host.md](declared-host.md)). Three real nginx servers, probed in parallel, alerted for 10 of 10 addresses.
+
+**The limit.** In one history, two web servers log one request each. In the other, one server logs it, and a log server copies the line. Without a declaration, both nodes read
+the same bytes in both. The mesh takes the lower count.
+
+## Release 0.2
 
 A line's identity is its message and second. One sign separates equal lines without risk: different positions in one log. That is now used
 for shipped files and journals as well as for a node's own files. Each other sign also occurs among copies of one event:

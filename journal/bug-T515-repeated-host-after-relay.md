@@ -1,11 +1,16 @@
 # T515: UniFi's sshd line is not recognised after a relay replaces its host
 - Class: W
-- State: open
+- State: fixed for a declared format
 - Found by: a model, from an unconfirmed lead
-- Test: expected to fail: `crates/hmesh-event/tests/parsing/known_bugs.rs`: `a_repeated_host_name_is_skipped_after_a_relay_has_replaced_the_first`
-- Rerun: `hmesh parse` shows it in 0.2.1 and now. A model wrote the line; syslog-ng was not run
-- Cost: none known
-- Remaining: `TIME 10.0.0.1 UDM-Pro sshd[812]: …` has no fields. It has them if the relay keeps the host name, or writes a colon after the second one
+- Test: `crates/hmesh-event/tests/parsing/declarations.rs`: `a_repeated_host_name_is_skipped_after_a_relay_has_replaced_the_first`
+- Cost: none
+- Remaining: undeclared, such lines are unrecognised, and counted as such
+
+## Release 0.3
+
+`formats = { "UDM-Pro" = "auto" }` makes the second name a tag, under which the program's own tag may follow ([declared-format.md](declared-format.md)). `format = "sshd"` works too.
+
+## Release 0.2
 
 UniFi writes its host name twice, and the parser skips a word that equals the host. After a relay has replaced the first, the two differ.
 

@@ -1,11 +1,17 @@
 # T732: a client that chooses an application's whole `message` can choose the event's fields
 - Class: W
-- State: open
+- State: fixed for a declared format
 - Found by: a developer, a model
-- Test: expected failure: `crates/hmesh-event/tests/parsing/known_bugs.rs`: `a_message_that_imitates_a_log_line_overrides_no_field_of_an_application`
-- Rerun: `application_message:syslog` fails on 0.2.2: the client has 0 and its victim 5
-- Cost: none known
-- Remaining: if an application's JSON has a `message` that starts with a client's text, and no ECS field such as `event.action`, the client can forge an event or override its fields. So it can through an OTLP body
+- Test: `crates/hmesh-event/tests/parsing/declarations.rs`: `a_message_that_imitates_a_log_line_overrides_no_field_of_an_application`
+- Cost: none
+- Remaining: under `auto`, an object whose `message` is a log line is an envelope
+- Upgrade to 0.3: declare an application's log as `json`
+
+## Release 0.3
+
+Under `json`, only field names mark an envelope, and a client chooses none of those ([declared-format.md](declared-format.md)). The application's `message` is never parsed.
+
+## Release 0.2
 
 An object whose `message` has a syslog header or a known format is an envelope, and the line's fields, time and identity apply.
 

@@ -59,6 +59,7 @@ fn has_episode(kind: &str, threshold: usize, copies: &[LineCopy]) -> bool {
         let score = rule.evaluate_at(&episode.key, witness.time_ms, &witness.facts);
         assert_eq!(score, Some(witness.score), "{copies:?}");
         assert!(witness.score <= exact_score, "{copies:?}");
+        assert!(witness.facts.len() as f64 <= witness.score, "{copies:?}");
     }
     !witnesses.is_empty()
 }
