@@ -34,7 +34,7 @@ pub use jiff::tz::TimeZone;
 pub use lines::LineReader;
 pub use parser::{Parser, ParserOptions};
 pub use repeats::RepeatSummary;
-pub use settings::{DeclaredHost, Format, FormatTable, SourceSettings};
+pub use settings::{DeclaredHost, Format, FormatTable, RepeatSummaries, SourceSettings};
 pub use time::{WrittenTime, parse_written_time};
 pub use unrecognised::UnrecognisedCounts;
 

@@ -7,7 +7,7 @@ use bumpalo::Bump;
 
 use crate::{
     CanonicalValue, DeclaredHost, Event, Format, MAX_JSON_DEPTH, MAX_LINE_BYTES, MAX_REPEAT_COUNT,
-    ParseError, SourceSettings, TimeZone,
+    ParseError, RepeatSummaries, SourceSettings, TimeZone,
     entity::canonicalize_host,
     fingerprint::{Content, OccurrenceCounter},
     formats::{
@@ -217,6 +217,10 @@ impl Parser {
         }
         let has_declared_host = (self.settings.host.as_ref())
             .is_some_and(|host| apply_declared_host(host, &mut record));
+        let repeat_summaries = self.settings.repeat_summaries;
+        if record.is_repeat_summary && repeat_summaries == RepeatSummaries::Ignore {
+            record.repeat_count = 0;
+        }
         let fields = record.fields.into_bump_slice();
         let content = record.content.unwrap_or(Content::Document(fields));
         Ok(Some(Event {
@@ -233,7 +237,8 @@ impl Parser {
             has_unset_clock: record.has_unset_clock,
             blocked_source: record.blocked_source,
             has_ambiguous_time: self.time_parser.is_ambiguous(record.time_ms),
-            is_repeat_summary: record.is_repeat_summary,
+            is_repeat_summary: record.is_repeat_summary
+                && repeat_summaries == RepeatSummaries::Match,
             log_key: record.log_key,
             position: record.position,
             is_container_line: record.is_container_line,

@@ -19,6 +19,8 @@ pub struct SourceSettings {
     pub format: Format,
     /// The formats of single tags and files.
     pub formats: FormatTable,
+    /// What a line such as `message repeated 5 times` counts as.
+    pub repeat_summaries: RepeatSummaries,
     /// The file that the process reads itself.
     pub file_path: Option<String>,
     /// Whether the input is one file and no pattern, so that `format` is declared for that very file.
@@ -75,6 +77,27 @@ impl From<DeclaredHost> for String {
             DeclaredHost::EachLine => "*".into(),
             DeclaredHost::Name(name) => name,
         }
+    }
+}
+
+/// The value of an input's `repeat_summaries`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RepeatSummaries {
+    /// The repeats count, except those whose full copies the node's site already has.
+    #[default]
+    Match,
+    /// They all count, because no other path delivers full copies.
+    Count,
+    /// None counts, because another path delivers full copies.
+    Ignore,
+}
+
+impl FromStr for RepeatSummaries {
+    type Err = serde::de::value::Error;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        Self::deserialize(name.into_deserializer())
     }
 }
 

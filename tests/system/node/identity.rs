@@ -90,6 +90,21 @@ fn a_repeat_summary_takes_no_events_of_a_host_in_another_domain() {
 }
 
 #[test]
+fn a_request_may_declare_that_its_repeat_summaries_are_ignored() {
+    let fleet = start_single_node();
+    for (port, value, expected) in [
+        (1, "ignore", (200, 0)),
+        (2, "count", (200, 5)),
+        (3, "all", (400, 5)),
+    ] {
+        let request = fleet.build_post(format_summary(Timestamp::now(), port, 5));
+        let status = super::send_request(request.query(&[("repeat_summaries", value)])).0;
+        assert_eq!(status, expected.0);
+        fleet.wait_for_score(expected.1);
+    }
+}
+
+#[test]
 fn a_line_with_too_many_repeats_is_counted_as_a_drop() {
     let fleet = start_single_node();
     for (repeat_count, expected_count) in [(1000, 0.0), (1001, 1.0)] {

@@ -230,6 +230,42 @@ fn otlp_json_reports_rejections_and_feeds_the_health_summary() {
 }
 
 #[test]
+fn otlp_takes_20_mib_and_counts_what_it_refuses() {
+    let fleet = start_single_node();
+    let records = serde_json::json!([{"body": 7}, {"body": {"stringValue": format_failure(1)}}]);
+    let body = serde_json::json!({"resourceLogs": [{"scopeLogs": [{"logRecords": records}]}]});
+    let post_body = |length: usize| {
+        let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+        let mut bytes = body.to_string().into_bytes();
+        bytes.resize(length, b' ');
+        encoder.write_all(&bytes).unwrap();
+        let request = (fleet
+            .get_client(NODE)
+            .build_request(reqwest::Method::POST, "/v1/logs"))
+        .header("Content-Type", "application/json")
+        .header("Content-Encoding", "gzip");
+        super::send_request(
+            request
+                .timeout(RECOVERY_TIMEOUT)
+                .body(encoder.finish().unwrap()),
+        )
+    };
+    assert_eq!(
+        post_body(20 << 20).1["partialSuccess"]["rejectedLogRecords"],
+        1
+    );
+    fleet.wait_for_score(1);
+    let expected = serde_json::json!({"message": "the body exceeds 20 MiB, uncompressed"});
+    assert_eq!(post_body((20 << 20) + 1), (413, expected));
+    assert_eq!(post_body(10).0, 400);
+    assert_eq!(fleet.get_metric("hmesh_drops_total", "invalid_record"), 1.0);
+    assert_eq!(
+        fleet.get_metric("hmesh_drops_total", "request_refused"),
+        2.0
+    );
+}
+
+#[test]
 fn a_partial_line_blames_nobody_and_counts_once_when_it_is_complete() {
     let fleet = start_single_node();
     let path = fleet.cluster.get_directory().join("auth.log");

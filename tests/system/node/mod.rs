@@ -54,6 +54,7 @@ fn build_listener(kind: InputKind) -> InputConfig {
         host: None,
         format: Default::default(),
         formats: Default::default(),
+        repeat_summaries: Default::default(),
         tls: None,
     }
 }

@@ -96,6 +96,7 @@ impl Scenario {
             host: None,
             format: Default::default(),
             formats: Default::default(),
+            repeat_summaries: Default::default(),
             kind: InputKind::File,
             path: Some(log_path),
             listen: None,

@@ -1,7 +1,7 @@
 //! A syslog summary of repeated messages, beside the full copies of another path.
 
 use hmesh_correlate::*;
-use hmesh_event::{Parser, ParserOptions, RecentHostNames};
+use hmesh_event::{Parser, ParserOptions, RecentHostNames, RepeatSummaries, SourceSettings};
 
 use crate::support::*;
 
@@ -28,6 +28,15 @@ fn format_summary(second: u32, repeat_count: u32) -> String {
 
 /// Returns the score after each of `streams` has reached another node of one site, in order.
 fn compute_score(streams: &[&[String]], is_file: bool) -> Score {
+    compute_score_with(streams, is_file, RepeatSummaries::Match)
+}
+
+/// Like [`compute_score`], for inputs that declare `repeat_summaries`.
+fn compute_score_with(
+    streams: &[&[String]],
+    is_file: bool,
+    repeat_summaries: RepeatSummaries,
+) -> Score {
     let rules = try_compile_rules(RULES).unwrap();
     let (mut engine, mut extractor) = (create_engine(&rules, &[]), Extractor::new(rules.clone()));
     let mut busy_keys = BusyKeys::default();
@@ -39,6 +48,11 @@ fn compute_score(streams: &[&[String]], is_file: bool) -> Score {
             count_equal_lines: is_file,
             ..ParserOptions::default()
         });
+        let settings = SourceSettings {
+            repeat_summaries,
+            ..SourceSettings::default()
+        };
+        parser.set_settings(settings.into());
         for line in *lines {
             let event = parser
                 .parse_line(line.as_bytes(), START_MS)
@@ -147,6 +161,19 @@ fn a_busy_key_is_read_for_one_summary_of_a_minute() {
 }
 
 #[test]
+fn full_copies_add_nothing_to_an_earlier_repeat_summary_that_its_input_ignores() {
+    let full = Vec::from_iter((0..6).map(format_failure));
+    let bsd_summary = "Jan  8 00:00:30 crane-7 last message repeated 5 times".to_owned();
+    for (summary, is_file) in [(format_summary(5, 5), false), (bsd_summary, true)] {
+        let reduced = [format_failure(0), summary];
+        for streams in [[&full[..], &reduced], [&reduced, &full]] {
+            let score = compute_score_with(&streams, is_file, RepeatSummaries::Ignore);
+            assert_eq!(score.score, 6.0);
+        }
+    }
+}
+
+#[test]
 #[should_panic(expected = "a repeat summary and its later full copies count twice")]
 fn full_copies_add_nothing_to_an_earlier_repeat_summary() {
     let full = Vec::from_iter((0..6).map(format_failure));
@@ -227,18 +254,17 @@ fn a_repeat_summary_matches_the_full_copies_of_its_host_in_any_spelling() {
 }
 
 #[test]
-#[should_panic(expected = "a summary takes the events of another node's host with its first label")]
-fn a_repeat_summary_takes_no_events_of_another_host_whose_first_line_shares_its_second() {
-    let count_events = |hosts: [&str; 2]| {
+fn a_summary_that_may_be_a_copy_of_another_hosts_lines_gets_the_lower_count_unless_declared() {
+    let count_events = |hosts: [&str; 2], repeat_summaries| {
         let [mut full, reduced] = format_two_runs(hosts);
         full[5] = format_failure(0).replace("crane-7 ", hosts[0]);
-        compute_score(&[&full, &reduced], false).score
+        compute_score_with(&[&full, &reduced], false, repeat_summaries).score
     };
-    assert_eq!(count_events(["ftp-1 ", "ftp-2 "]), 11.0);
-    let score = count_events(["ftp.dmz.example ", "ftp.ot.example "]);
-    assert!((6.0..=11.0).contains(&score), "score={score}");
     assert_eq!(
-        score, 11.0,
-        "a summary takes the events of another node's host with its first label"
+        count_events(["ftp-1 ", "ftp-2 "], RepeatSummaries::Match),
+        11.0
     );
+    let hosts = ["ftp.dmz.example ", "ftp.ot.example "];
+    assert_eq!(count_events(hosts, RepeatSummaries::Match), 6.0);
+    assert_eq!(count_events(hosts, RepeatSummaries::Count), 11.0);
 }

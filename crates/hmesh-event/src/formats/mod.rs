@@ -18,6 +18,7 @@ mod shipper_fields;
 mod shipper_time;
 mod sshd;
 mod suricata;
+mod syslog_ng;
 pub(crate) mod web;
 mod windows;
 pub(crate) mod zeek;

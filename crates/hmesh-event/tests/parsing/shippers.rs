@@ -132,3 +132,41 @@ fn syslog_ng_keeps_identities() {
         .args(["persist-file", "pidfile", "control"].map(|name| format!("--{name}={path}/{name}")));
     assert_identities_are_kept(&mut command, directory.path(), &["rfc3164", "rfc5424"]);
 }
+
+#[test]
+fn the_json_of_syslog_ng_keeps_the_identity_of_a_line_that_is_not_utf_8() {
+    let access =
+        r#"203.0.113.9 - - [08/Jan/2027:09:59:00 +0000] "GET /caf\xe9 HTTP/1.1" 404 1 "-" "a""#;
+    let format_failure = |user: &[u8]| {
+        [
+            b"Failed password for ",
+            user,
+            b" from 203.0.113.9 port 22 ssh2",
+        ]
+        .concat()
+    };
+    let own_escapes = format_failure(br"\xc3\xb8\xe9");
+    for (program, raw, shipped) in [
+        (
+            "sshd",
+            format_failure(b"caf\xe9\xe2\x82"),
+            format_failure(br"caf\xe9\xe2\x82"),
+        ),
+        ("sshd", own_escapes.clone(), own_escapes),
+        ("apache2", access.into(), access.into()),
+    ] {
+        let line = [
+            format!("2027-01-08T09:59:00Z crane-7 {program}[41]: ").as_bytes(),
+            &raw,
+        ]
+        .concat();
+        let envelope = serde_json::json!({
+            "ISODATE": "2027-01-08T09:59:00+00:00", "HOST": "crane-7", "PROGRAM": program, "PID": "41",
+            "MESSAGE": String::from_utf8(shipped).unwrap(),
+        });
+        assert_eq!(
+            get_identity(&envelope.to_string()),
+            get_identity(&String::from_utf8_lossy(&line))
+        );
+    }
+}

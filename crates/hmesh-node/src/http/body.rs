@@ -11,7 +11,7 @@ use bytes::{Bytes, BytesMut};
 use hmesh_alerts::ApiError;
 use http_body_util::BodyExt;
 
-use crate::ingest::{DropReason, Ingestor, MAX_BATCH_BYTES, Protocol, Reservation};
+use crate::ingest::{DropReason, Ingestor, Protocol, Reservation};
 
 /// A stalled upload releases its share of the memory budget after this time.
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
@@ -29,13 +29,15 @@ thread_local! {
 /// Returns the decompressed body, and the share of the memory budget that it occupies.
 pub async fn read_body(
     ingestor: &Ingestor,
+    protocol: Protocol,
     request: Request,
 ) -> Result<(Bytes, Reservation), ApiError> {
+    let max_bytes = ingestor.budget.get_max_request_bytes(protocol);
     let mut reservation = ingestor.budget.create_reservation();
     let declared_length = usize::try_from(request.body().size_hint().lower()).unwrap_or(usize::MAX);
     // Only bytes that have arrived are reserved, because a client may take hours to send the rest.
     let admission = check_gate(ingestor)
-        .and_then(|()| check_length(declared_length))
+        .and_then(|()| check_length(declared_length, max_bytes))
         .and_then(|()| is_gzip(&request));
     let is_compressed = match admission {
         Ok(is_compressed) => is_compressed,
@@ -45,20 +47,27 @@ pub async fn read_body(
         }
     };
     let mut body = request.into_body();
-    let mut bytes =
-        match collect_frames(ingestor, &mut body, declared_length, &mut reservation).await {
-            Ok(bytes) => bytes,
-            Err(error) => {
-                drop(reservation);
-                discard_body(body).await;
-                return Err(error);
-            }
-        };
+    let mut bytes = match collect_frames(
+        ingestor,
+        &mut body,
+        declared_length,
+        max_bytes,
+        &mut reservation,
+    )
+    .await
+    {
+        Ok(bytes) => bytes,
+        Err(error) => {
+            drop(reservation);
+            discard_body(body).await;
+            return Err(error);
+        }
+    };
     if is_compressed {
         bytes = ingestor
-            .run_on_worker(move || decompress_gzip(&bytes))
+            .run_on_worker(move || decompress_gzip(&bytes, max_bytes))
             .await?;
-        grow_reservation(ingestor, &mut reservation, bytes.len())?;
+        grow_reservation(ingestor, &mut reservation, bytes.len(), max_bytes)?;
     }
     Ok((bytes, reservation))
 }
@@ -67,6 +76,7 @@ async fn collect_frames(
     ingestor: &Ingestor,
     body: &mut Body,
     declared_length: usize,
+    max_bytes: usize,
     reservation: &mut Reservation,
 ) -> Result<Bytes, ApiError> {
     let mut buffer = BytesMut::new();
@@ -85,7 +95,7 @@ async fn collect_frames(
         let frame = frame
             .map_err(|error| ApiError::bad_request(format!("cannot read the body: {error}")))?;
         let data = frame.into_data().unwrap_or_default();
-        grow_reservation(ingestor, reservation, buffer.len() + data.len())?;
+        grow_reservation(ingestor, reservation, buffer.len() + data.len(), max_bytes)?;
         if declared_length > 0 && data.len() == declared_length {
             return Ok(data);
         }
@@ -106,12 +116,9 @@ fn check_gate(ingestor: &Ingestor) -> Result<(), ApiError> {
     Ok(())
 }
 
-fn check_length(byte_count: usize) -> Result<(), ApiError> {
-    if byte_count > MAX_BATCH_BYTES {
-        let message = format!(
-            "the body exceeds {} MiB, uncompressed",
-            MAX_BATCH_BYTES >> 20
-        );
+fn check_length(byte_count: usize, max_bytes: usize) -> Result<(), ApiError> {
+    if byte_count > max_bytes {
+        let message = format!("the body exceeds {} MiB, uncompressed", max_bytes >> 20);
         return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, message));
     }
     Ok(())
@@ -121,8 +128,9 @@ fn grow_reservation(
     ingestor: &Ingestor,
     reservation: &mut Reservation,
     byte_count: usize,
+    max_bytes: usize,
 ) -> Result<(), ApiError> {
-    check_length(byte_count)?;
+    check_length(byte_count, max_bytes)?;
     if !reservation.try_grow_to(byte_count) {
         ingestor.count_drop(DropReason::OverCapacity);
         let message = "pending input has reached ingest.max_pending_mib; send the request again";
@@ -146,10 +154,10 @@ fn is_gzip(request: &Request) -> Result<bool, ApiError> {
 }
 
 /// Stops one byte past the size limit.
-fn decompress_gzip(compressed: &[u8]) -> Result<Bytes, ApiError> {
+fn decompress_gzip(compressed: &[u8], max_bytes: usize) -> Result<Bytes, ApiError> {
     let mut output = Vec::new();
     flate2::bufread::MultiGzDecoder::new(compressed)
-        .take(MAX_BATCH_BYTES as u64 + 1)
+        .take(max_bytes as u64 + 1)
         .read_to_end(&mut output)
         .map_err(|error| ApiError::bad_request(format!("invalid gzip body: {error}")))?;
     Ok(output.into())

@@ -28,6 +28,14 @@ pub fn find_protocol(path: &str) -> Option<Protocol> {
     }
 }
 
+/// Counts a reply after which a client does not send its events again.
+pub fn count_refusal(ingestor: &Ingestor, status: StatusCode) {
+    let retried = [StatusCode::TOO_MANY_REQUESTS, StatusCode::REQUEST_TIMEOUT];
+    if status.is_client_error() && !retried.contains(&status) {
+        ingestor.count_drop(DropReason::RequestRefused);
+    }
+}
+
 pub async fn ingest_request(
     ingestor: &Arc<Ingestor>,
     jobs: &RequestJobs,
@@ -47,7 +55,7 @@ pub async fn ingest_request(
     };
     let uri = request.uri().clone();
     let content_type = request.headers().get(header::CONTENT_TYPE).cloned();
-    let (body, reservation) = read_body(ingestor, request).await?;
+    let (body, reservation) = read_body(ingestor, protocol, request).await?;
     let byte_count = body.len();
     let key =
         (byte_count > SMALL_BATCH_BYTES).then(|| jobs.compute_key((uri, &content_type), &body));
@@ -118,9 +126,11 @@ fn open_stream(
         stream.shift_ms = text.parse().context("invalid shift_ms")?;
     }
     let format = parameters.get_optional("format").map(str::parse);
+    let repeat_summaries = parameters.get_optional("repeat_summaries").map(str::parse);
     stream.settings = Arc::new(SourceSettings {
         host: (parameters.get_optional("host").map(str::parse)).transpose()?,
         format: format.transpose()?.unwrap_or_default(),
+        repeat_summaries: repeat_summaries.transpose()?.unwrap_or_default(),
         ..SourceSettings::default()
     });
     Ok(stream)

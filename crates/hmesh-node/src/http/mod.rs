@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
+use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use hyper::Request;
 use hyper::body::Incoming;
@@ -33,7 +34,7 @@ use self::jobs::RequestJobs;
 pub use self::routes::{Api, MetricsSource, collect_metrics};
 use crate::config::HttpConfig;
 use crate::descriptors::DescriptorUse;
-use crate::ingest::Ingestor;
+use crate::ingest::{Ingestor, Protocol};
 use crate::listener::{Connection, Listener};
 
 /// Longer than the idle timeout of common clients, so that the client closes first and no request
@@ -108,6 +109,8 @@ impl Handlers {
         if let Some(ingestor) = &self.ingestor
             && let Some(protocol) = events::find_protocol(request.uri().path())
         {
+            let content_type =
+                (protocol == Protocol::Otlp).then(|| request.headers().get(CONTENT_TYPE).cloned());
             let response = async {
                 let request = self
                     .tokens
@@ -115,7 +118,14 @@ impl Handlers {
                     .await?;
                 events::ingest_request(ingestor, &self.jobs, protocol, request).await
             };
-            return Ok(response.await.into_response());
+            let mut response = response.await.into_response();
+            if !response.status().is_success()
+                && let Some(content_type) = content_type
+            {
+                response = otlp::convert_error(content_type.as_ref(), response).await;
+            }
+            events::count_refusal(ingestor, response.status());
+            return Ok(response);
         }
         request.extensions_mut().insert(authorization.clone());
         self.router.call(request).await

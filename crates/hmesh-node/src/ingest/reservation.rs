@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use super::MAX_BATCH_BYTES;
+use super::{MAX_BATCH_BYTES, Protocol};
 
+/// The OTLP specification recommends this limit to servers and clients.
+const MAX_OTLP_BYTES: usize = 20 << 20;
 /// A larger reservation leaves the headroom free, so that slow uploads block no ordinary request.
 const SMALL_BATCH_BYTES: usize = 1 << 20;
 
@@ -13,6 +15,7 @@ const SMALL_BATCH_BYTES: usize = 1 << 20;
 pub struct MemoryBudget {
     free_bytes: Arc<AtomicUsize>,
     headroom_bytes: usize,
+    max_otlp_bytes: usize,
 }
 
 impl MemoryBudget {
@@ -23,10 +26,20 @@ impl MemoryBudget {
             "ingest.max_pending_mib = {max_pending_mib} is below the size of one request, {} MiB",
             MAX_BATCH_BYTES >> 20
         );
+        let max_otlp_bytes = byte_count.min(MAX_OTLP_BYTES);
         Ok(Self {
             free_bytes: Arc::new(byte_count.into()),
-            headroom_bytes: (byte_count / 8).min(byte_count - MAX_BATCH_BYTES),
+            headroom_bytes: (byte_count / 8).min(byte_count - max_otlp_bytes),
+            max_otlp_bytes,
         })
+    }
+
+    /// Returns the size limit of a request body, before and after decompression.
+    pub fn get_max_request_bytes(&self, protocol: Protocol) -> usize {
+        match protocol {
+            Protocol::Otlp => self.max_otlp_bytes,
+            _ => MAX_BATCH_BYTES,
+        }
     }
 
     pub fn get_free_bytes(&self) -> usize {

@@ -33,10 +33,12 @@ pub enum DropReason {
     EqualLineLimit,
     EventShortened,
     AmbiguousTime,
+    InvalidRecord,
+    RequestRefused,
 }
 
 /// Every reason is exported from the start, so that Prometheus sees its first increase.
-const DROP_LABELS: [(DropReason, &str); 15] = [
+const DROP_LABELS: [(DropReason, &str); 17] = [
     (DropReason::OverCapacity, "over_capacity"),
     (DropReason::Disk, "disk"),
     (DropReason::UdpQueueFull, "udp_queue_full"),
@@ -52,6 +54,8 @@ const DROP_LABELS: [(DropReason, &str); 15] = [
     (DropReason::EqualLineLimit, "equal_line_limit"),
     (DropReason::EventShortened, "event_shortened"),
     (DropReason::AmbiguousTime, "ambiguous_time"),
+    (DropReason::InvalidRecord, "invalid_record"),
+    (DropReason::RequestRefused, "request_refused"),
 ];
 
 #[derive(Default)]

@@ -2,6 +2,7 @@
 //!
 //! Records are decoded one at a time: a decoded request can take 90 times its encoded size.
 
+use std::borrow::Cow;
 use std::fmt;
 
 use anyhow::{Result, ensure};
@@ -9,15 +10,13 @@ use bytes::{Buf, Bytes};
 use hmesh_event::{
     BODY_FIELD, JSON_BODY_FIELD, MAX_LINE_BYTES, OBSERVED_TIME_FIELD, USER_ATTRIBUTE_FIELD,
 };
-use opentelemetry_proto::tonic::common::v1::{AnyValue, KeyValue, any_value};
-use opentelemetry_proto::tonic::logs::v1::LogRecord;
-use opentelemetry_proto::tonic::resource::v1::Resource;
-use prost::Message;
 use prost::encoding::{DecodeContext, decode_key, skip_field};
-use serde::de::{DeserializeOwned, MapAccess, Visitor};
+use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer as _};
 use serde_json::value::RawValue;
 use serde_json::{Deserializer, Map, Value};
+
+use super::messages::{LogRecord, decode_log_record, decode_resource};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Encoding {
@@ -42,10 +41,6 @@ const RESOURCE_LOGS: Field = (1, "resourceLogs");
 const RESOURCE: Field = (1, "resource");
 const SCOPE_LOGS: Field = (2, "scopeLogs");
 const LOG_RECORDS: Field = (2, "logRecords");
-const BODY: Field = (5, "body");
-/// The encoded keys of `AnyValue.string_value` and `AnyValue.bytes_value`.
-const STRING_VALUE_KEY: u8 = 0x0a;
-const BYTES_VALUE_KEY: u8 = 0x3a;
 
 /// Each record repeats its resource's attributes. This is the most that those may total in one
 /// request, as JSON: 64 KiB for each of the 8,192 records of a Collector's default batch.
@@ -71,7 +66,12 @@ pub struct RequestDecoder {
 }
 
 impl RequestDecoder {
-    pub fn new(encoding: Encoding, body: Bytes) -> Result<Self> {
+    pub fn new(encoding: Encoding, mut body: Bytes) -> Result<Self> {
+        if let Encoding::Json = encoding
+            && let Cow::Owned(text) = String::from_utf8_lossy(&body)
+        {
+            body = text.into();
+        }
         Ok(Self {
             encoding,
             resource_logs: FieldReader::new(encoding, body, RESOURCE_LOGS)?,
@@ -95,17 +95,17 @@ impl RequestDecoder {
                     return Ok(Some(Item::Invalid(error.clone())));
                 }
                 self.remaining_bytes = self.remaining_bytes.saturating_sub(self.resource_bytes);
-                let result = decode_message(self.encoding, record.clone())
-                    .or_else(|error| decode_with_bytes_body(self.encoding, record).ok_or(error));
-                return Ok(Some(match result {
+                return Ok(Some(match decode_log_record(self.encoding, record) {
                     Ok(record) => Item::Line(convert_record(&self.resource_attributes, record)),
                     Err(error) => Item::Invalid(format!("invalid log record: {error}")),
                 }));
             } else if let Some(logs) = self.scope_logs.read_message()? {
                 self.log_records = FieldReader::new(self.encoding, logs, LOG_RECORDS)?;
             } else if let Some(logs) = self.resource_logs.read_message()? {
-                self.decode_resource(logs.clone())?;
-                self.resource_error = self.check_repeated_bytes(logs.clone())?;
+                self.resource_error = match self.read_resource(logs.clone()) {
+                    Ok(()) => self.check_repeated_bytes(logs.clone())?,
+                    Err(error) => Some(format!("invalid resource: {error}")),
+                };
                 self.scope_logs = FieldReader::new(self.encoding, logs, SCOPE_LOGS)?;
             } else {
                 return Ok(None);
@@ -113,7 +113,7 @@ impl RequestDecoder {
         }
     }
 
-    fn decode_resource(&mut self, resource_logs: Bytes) -> Result<()> {
+    fn read_resource(&mut self, resource_logs: Bytes) -> Result<()> {
         let mut reader = FieldReader::new(self.encoding, resource_logs, RESOURCE)?;
         self.resource_attributes.clear();
         if let Some(resource) = reader.read_message()? {
@@ -122,8 +122,7 @@ impl RequestDecoder {
                 length <= MAX_LINE_BYTES,
                 "a resource has {length} bytes, the limit is {MAX_LINE_BYTES}"
             );
-            let resource: Resource = decode_message(self.encoding, resource)?;
-            self.resource_attributes = convert_attributes(resource.attributes);
+            self.resource_attributes = decode_resource(self.encoding, resource)?;
         }
         let value_count: usize = self.resource_attributes.values().map(count_values).sum();
         let json_length = serde_json::to_vec(&self.resource_attributes)?.len();
@@ -234,57 +233,8 @@ impl<'de> Visitor<'de> for FieldVisitor {
     }
 }
 
-fn decode_message<T: Message + Default + DeserializeOwned>(
-    encoding: Encoding,
-    message: Bytes,
-) -> Result<T> {
-    Ok(match encoding {
-        Encoding::Protobuf => T::decode(message)?,
-        Encoding::Json => serde_json::from_slice(&message).or_else(|_| {
-            let mut value = serde_json::from_slice(&message)?;
-            normalize_json(&mut value);
-            serde_json::from_str(&value.to_string())
-        })?,
-    })
-}
-
-/// Decodes a Protocol Buffers `record` whose body is a string that is not UTF-8, by reading it as bytes.
-fn decode_with_bytes_body(encoding: Encoding, record: Bytes) -> Option<LogRecord> {
-    let mut reader = FieldReader::new(encoding, record.clone(), BODY).ok()?;
-    let body = reader.read_message().ok()??;
-    let (FieldReader::Protobuf(_, rest), Some(&STRING_VALUE_KEY)) = (reader, body.first()) else {
-        return None;
-    };
-    let mut bytes = record.to_vec();
-    bytes[record.len() - rest.len() - body.len()] = BYTES_VALUE_KEY;
-    LogRecord::decode(&bytes[..]).ok()
-}
-
-/// Rewrites the valid values that `opentelemetry_proto` refuses: an empty list without `values`,
-/// and a double in a string, such as `"NaN"`.
-fn normalize_json(value: &mut Value) {
-    match value {
-        Value::Array(elements) => elements.iter_mut().for_each(normalize_json),
-        Value::Object(fields) => {
-            for name in ["arrayValue", "kvlistValue"] {
-                if let Some(Value::Object(list)) = fields.get_mut(name) {
-                    list.entry("values").or_insert(Value::Array(Vec::new()));
-                }
-            }
-            if let Some(Value::String(text)) = fields.get("doubleValue") {
-                match text.parse::<f64>() {
-                    Ok(number) if number.is_finite() => fields["doubleValue"] = number.into(),
-                    _ => _ = fields.remove("doubleValue"),
-                }
-            }
-            fields.values_mut().for_each(normalize_json);
-        }
-        _ => {}
-    }
-}
-
 pub fn convert_record(resource: &Map<String, Value>, record: LogRecord) -> String {
-    let body = convert_value(record.body.unwrap_or_default());
+    let body = record.body;
     // A whole ECS document stays apart from the attributes, and so has the same identity on every input.
     let is_document = |value: &Value| value.get("@timestamp").is_some();
     let is_text = body.is_string();
@@ -316,7 +266,7 @@ pub fn convert_record(resource: &Map<String, Value>, record: LogRecord) -> Strin
             break;
         }
     }
-    fields.extend(convert_attributes(record.attributes));
+    fields.extend(record.attributes);
     if is_text && fields.contains_key("user.name") {
         fields.insert(USER_ATTRIBUTE_FIELD.into(), true.into());
     }
@@ -326,23 +276,4 @@ pub fn convert_record(resource: &Map<String, Value>, record: LogRecord) -> Strin
             .filter(|(_, value)| !value.is_null()),
     );
     Value::Object(fields).to_string()
-}
-
-pub fn convert_attributes(attributes: Vec<KeyValue>) -> Map<String, Value> {
-    let convert_pair = |pair: KeyValue| (pair.key, convert_value(pair.value.unwrap_or_default()));
-    attributes.into_iter().map(convert_pair).collect()
-}
-
-fn convert_value(value: AnyValue) -> Value {
-    use any_value::Value::*;
-    match value.value {
-        Some(StringValue(text)) => text.into(),
-        Some(BoolValue(flag)) => flag.into(),
-        Some(IntValue(number)) => number.into(),
-        Some(DoubleValue(number)) => number.into(),
-        Some(BytesValue(bytes)) => String::from_utf8_lossy(&bytes).into(),
-        Some(ArrayValue(array)) => array.values.into_iter().map(convert_value).collect(),
-        Some(KvlistValue(list)) => convert_attributes(list.values).into(),
-        _ => Value::Null,
-    }
 }

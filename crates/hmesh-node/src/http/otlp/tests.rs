@@ -9,11 +9,39 @@ use proptest::prelude::*;
 use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
 use prost::Message;
-use serde_json::json;
+use serde_json::{Map, json};
 
-use super::decode::{
-    Encoding, Item, MAX_REPEATED_BYTES, RequestDecoder, convert_attributes, convert_record,
-};
+use super::decode::{Encoding, Item, MAX_REPEATED_BYTES, RequestDecoder};
+
+/// Converts the types that the specification generates, as a reference for the node's decoder.
+fn convert_record(resource: &Map<String, serde_json::Value>, record: LogRecord) -> String {
+    let record = super::messages::LogRecord {
+        time_unix_nano: record.time_unix_nano,
+        observed_time_unix_nano: record.observed_time_unix_nano,
+        body: convert_value(record.body.unwrap_or_default()),
+        attributes: convert_attributes(record.attributes),
+    };
+    super::decode::convert_record(resource, record)
+}
+
+fn convert_attributes(attributes: Vec<KeyValue>) -> Map<String, serde_json::Value> {
+    let convert_pair = |pair: KeyValue| (pair.key, convert_value(pair.value.unwrap_or_default()));
+    attributes.into_iter().map(convert_pair).collect()
+}
+
+fn convert_value(value: AnyValue) -> serde_json::Value {
+    use Value::*;
+    match value.value {
+        Some(StringValue(text)) => text.into(),
+        Some(BoolValue(flag)) => flag.into(),
+        Some(IntValue(number)) => number.into(),
+        Some(DoubleValue(number)) => number.into(),
+        Some(BytesValue(bytes)) => String::from_utf8_lossy(&bytes).into(),
+        Some(ArrayValue(array)) => array.values.into_iter().map(convert_value).collect(),
+        Some(KvlistValue(list)) => convert_attributes(list.values).into(),
+        _ => serde_json::Value::Null,
+    }
+}
 
 fn decode_request(encoding: Encoding, body: Vec<u8>) -> anyhow::Result<Vec<Item>> {
     let mut decoder = RequestDecoder::new(encoding, body.into())?;
@@ -77,6 +105,7 @@ fn generate_request() -> impl Strategy<Value = ExportLogsServiceRequest> {
             body: Some(body),
             attributes,
             time_unix_nano,
+            observed_time_unix_nano: 7,
             ..LogRecord::default()
         });
     let scope = (vec(record, 0..3), "a?").prop_map(|(log_records, schema_url)| ScopeLogs {
@@ -153,16 +182,95 @@ fn an_oversized_record_loses_no_other() {
 fn an_invalid_record_loses_no_other() {
     let items = decode_json_bodies(&[json!(7), json!({"stringValue": "a"})]);
     assert!(matches!(items[..], [Item::Invalid(_), Item::Line(_)]));
+}
 
-    let request = json!({"resourceLogs": [{"scopeLogs": [{"logRecords": [{"body": {"stringValue": "caf~"}}]}]}]});
-    let request: ExportLogsServiceRequest = serde_json::from_value(request).unwrap();
-    let latin_1 =
-        (request.encode_to_vec().into_iter()).map(|byte| if byte == b'~' { 0xe9 } else { byte });
-    let items = decode_request(Encoding::Protobuf, latin_1.collect()).unwrap();
+#[test]
+fn a_byte_that_is_not_utf_8_is_replaced_in_any_string() {
+    let attributes = |key| json!([{"key": key, "value": {"stringValue": "caf~"}}]);
+    let record =
+        json!({"body": {"stringValue": "~"}, "severityText": "~", "attributes": attributes("a~")});
+    let logs = json!({"resource": {"attributes": attributes("b")}, "scopeLogs": [{"logRecords": [record]}]});
+    let request = json!({"resourceLogs": [logs]});
+    let line = json!({"a~": "caf~", "b": "caf~", "message": "~"}).to_string();
+    let expected = [Item::Line(line.replace('~', "\u{fffd}"))];
+    let generated: ExportLogsServiceRequest = serde_json::from_value(request.clone()).unwrap();
+    for (encoding, body) in encode_request(&generated) {
+        let latin_1 = body
+            .into_iter()
+            .map(|byte| if byte == b'~' { 0xe9 } else { byte });
+        assert_eq!(
+            decode_request(encoding, latin_1.collect()).unwrap(),
+            expected
+        );
+    }
+    let surrogates = request.to_string().replace('~', r"\udce9");
     assert_eq!(
-        items,
-        [Item::Line(json!({"message": "caf\u{fffd}"}).to_string())]
+        decode_request(Encoding::Json, surrogates.into()).unwrap(),
+        expected
     );
+}
+
+#[test]
+fn json_may_have_nulls_unknown_fields_and_every_form_of_a_number() {
+    let attributes = [
+        ("a", json!({"intValue": "1e2", "later": 1})),
+        ("b", json!({"intValue": -3})),
+        ("c", json!({"stringValue": null, "bytesValue": "Pj4-Pw"})),
+        ("d", json!({"arrayValue": {"values": null}})),
+        ("e", json!(null)),
+    ];
+    let attributes = attributes.map(|(key, value)| json!({"key": key, "value": value}));
+    let records = json!([
+        {"attributes": null, "body": null, "timeUnixNano": null, "traceId": null, "flags": null},
+        {"attributes": attributes, "timeUnixNano": 5, "severityNumber": "SEVERITY_NUMBER_INFO"},
+    ]);
+    let request = json!({"resourceLogs": [
+        {"resource": null, "scopeLogs": null},
+        {"resource": {"attributes": null}, "scopeLogs": [{"scope": null, "logRecords": records}]},
+    ]});
+    let expected = [
+        json!({}),
+        json!({"@timestamp": 5, "a": 100, "b": -3, "c": ">>>?", "d": [], "e": null}),
+    ];
+    assert_eq!(
+        decode_request(Encoding::Json, request.to_string().into()).unwrap(),
+        expected.map(|line| Item::Line(line.to_string()))
+    );
+}
+
+#[test]
+fn an_invalid_or_oversized_resource_loses_no_other() {
+    let long_value = json!([{"key": "a".repeat(MAX_LINE_BYTES)}]);
+    let logs = [json!(7), long_value, json!([])].map(|attributes| {
+        json!({"resource": {"attributes": attributes}, "scopeLogs": [{"logRecords": [{}]}]})
+    });
+    let items = decode_request(
+        Encoding::Json,
+        json!({"resourceLogs": logs}).to_string().into(),
+    );
+    assert!(matches!(
+        items.unwrap()[..],
+        [Item::Invalid(_), Item::Invalid(_), Item::Line(_)]
+    ));
+}
+
+#[tokio::test]
+async fn an_error_is_a_status_in_the_encoding_of_the_request_and_a_timeout_is_retried() {
+    use axum::http::{HeaderValue, StatusCode};
+    use axum::response::IntoResponse;
+
+    for (content_type, expected_body) in [
+        ("application/x-protobuf", "\x12\x04slow"),
+        ("application/json", r#"{"message":"slow"}"#),
+    ] {
+        let error = hmesh_alerts::ApiError::new(StatusCode::REQUEST_TIMEOUT, "slow");
+        let content_type = HeaderValue::from_static(content_type);
+        let response = super::convert_error(Some(&content_type), error.into_response()).await;
+        assert_eq!(response.status(), StatusCode::SERVICE_UNAVAILABLE);
+        assert_eq!(response.headers()["content-type"], content_type);
+        let body = axum::body::to_bytes(response.into_body(), 100).await;
+        assert_eq!(body.unwrap(), expected_body);
+    }
 }
 
 #[test]
