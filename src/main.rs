@@ -1,5 +1,9 @@
 //! The `hmesh` command line.
 
+// Its `println!` and `eprintln!` replace those of `std`, which panic on a closed pipe.
+#[macro_use]
+extern crate anstream;
+
 mod commands;
 
 use clap::Parser;

@@ -2,16 +2,45 @@
 //! operator's key and hands it to one node or console, from which it spreads to the fleet.
 
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use hmesh_console::ApiClient;
+use hmesh_console::{ApiClient, StatusError};
 use hmesh_credentials::{Registry, read_credentials, read_identity, record_revocation};
 use hmesh_identity::{Credentials, Identity, NodeId, Role, TrustRoot};
-use hmesh_proto::{ControlCommand, Position, sign_control};
-use reqwest::Method;
+use hmesh_proto::{ControlCommand, ControlStatus, Position, sign_control};
+use reqwest::{Method, StatusCode};
 
 use super::retained_commands::RetainedCommands;
 use super::server::ServerArguments;
+
+/// Long enough for a test and a small transfer by satellite.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Returns the server's status when `is_expected` holds or the timeout ends. Release 0.2 has none.
+pub(super) async fn wait_for_status(
+    client: &ApiClient,
+    is_expected: impl Fn(&ControlStatus) -> bool,
+) -> anyhow::Result<Option<ControlStatus>> {
+    let deadline = Instant::now() + STATUS_TIMEOUT;
+    loop {
+        match client.fetch_json("/v1/control/status").await {
+            Ok(status) if is_expected(&status) || Instant::now() >= deadline => {
+                return Ok(Some(status));
+            }
+            Ok(_) => tokio::time::sleep(STATUS_POLL_INTERVAL).await,
+            Err(error) => {
+                let status = error
+                    .downcast_ref::<StatusError>()
+                    .map(|error| error.status);
+                return (status == Some(StatusCode::NOT_FOUND))
+                    .then_some(None)
+                    .ok_or(error);
+            }
+        }
+    }
+}
 
 /// Who signs a control record, and which server receives it.
 #[derive(clap::Args)]
@@ -68,6 +97,13 @@ impl OperatorArguments {
             )
             .await?;
             println!("{summary}");
+            // A server that was revoked while it was cut off cannot know that no peer will accept this.
+            let has_peer = |status: &ControlStatus| status.synchronized_peer_count > 0;
+            if let Ok(Some(status)) = wait_for_status(client, has_peer).await
+                && !has_peer(&status)
+            {
+                println!("warning: the command is stored here only, and spreads when a peer accepts this server");
+            }
             Ok(())
         })
     }
@@ -146,6 +182,9 @@ pub struct RevokeArguments {
     /// For a site authority: a node that it enrolled, whose history stays valid. Repeatable
     #[arg(long, value_name = "NAME", conflicts_with = "void_history")]
     keep_history_of: Vec<String>,
+    /// Revoke an operator at a server that is cut off, although that may undo commands which it lacks
+    #[arg(long)]
+    force: bool,
     /// The authority that must renew nothing under this key, if CERTIFICATE is not in its directory
     #[arg(long = "ca", env = "HMESH_CA", value_name = "DIR")]
     authority_directory: Option<PathBuf>,
@@ -156,6 +195,7 @@ pub struct RevokeArguments {
 /// Revokes a key and keeps the history that the server knows or that its site holds.
 pub fn revoke_key(arguments: RevokeArguments) -> anyhow::Result<()> {
     let (mut revoked, mut new_positions) = (None, Vec::new());
+    let signer = read_credentials(&arguments.operator.operator_directory)?;
     let directories = [
         arguments.operator.operator_directory.clone(),
         arguments.certificate.with_file_name(""),
@@ -173,6 +213,17 @@ pub fn revoke_key(arguments: RevokeArguments) -> anyhow::Result<()> {
                 // This fails at a server that cannot know the operator's commands.
                 let export = client.fetch_bytes("/v1/control/revocations").await?;
                 let cache = RetainedCommands::for_revocations(&directories, identity.public_key);
+                let is_upper_bound =
+                    arguments.void_history || identity.public_key == signer.identity().public_key;
+                if is_upper_bound && !arguments.force && !cache.is_stored() {
+                    let status = wait_for_status(client, |status| !status.is_cut_off).await?;
+                    ensure!(
+                        !status.is_some_and(|status| status.is_cut_off),
+                        "the server is cut off, so this undoes the commands of {} that it lacks, even if an earlier \
+                         revocation has retained them. Use a connected server, or pass --force",
+                        identity.name
+                    );
+                }
                 let revocations =
                     cache.merge_positions(ControlCommand::list_signed_revocations(
                         trust_root,

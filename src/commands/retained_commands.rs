@@ -35,6 +35,11 @@ impl RetainedCommands {
         }
     }
 
+    /// Whether a revocation of the key was issued from this machine.
+    pub fn is_stored(&self) -> bool {
+        (self.directories.iter()).any(|directory| directory.join(&self.file_name).exists())
+    }
+
     /// Returns the union of `positions` and the stored ones.
     pub fn merge_positions(&self, positions: Vec<Position>) -> anyhow::Result<Vec<Position>> {
         let mut union = BTreeSet::from_iter(positions);

@@ -7,7 +7,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use hmesh_correlate::RuleSet;
-use hmesh_proto::{Alert, MAX_EXPORTED_BYTES, Trust, import_revocations, verify_proof};
+use hmesh_proto::{
+    Alert, MAX_EXPORTED_BYTES, Trust, UNKNOWN_RULE_REASON, import_pack, import_revocations,
+    verify_proof,
+};
 use hmesh_rules::{RuleSource, get_builtin_sources};
 
 use super::alerts::format_alert;
@@ -21,8 +24,8 @@ pub struct Arguments {
     /// A directory that holds the fleet's public certificate, fleet.pem
     #[arg(long, value_name = "DIR")]
     credentials_directory: PathBuf,
-    /// The rules that were in use: a directory, or a file from GET /v1/control/rules
-    /// [default: the built-in pack, or that of release 0.1]
+    /// The rules that were in use, if the proof has no signed pack: a directory, or a file from
+    /// GET /v1/control/rules [default: the built-in pack, or that of release 0.1]
     #[arg(long, value_name = "PATH")]
     rules: Option<PathBuf>,
     /// A file from GET /v1/control/revocations [default: revocations are not checked]
@@ -33,12 +36,15 @@ pub struct Arguments {
 fn read_export(path: &Path) -> anyhow::Result<Vec<u8>> {
     let mut bytes = Vec::new();
     File::open(path)
-        .and_then(|file| file.take(MAX_EXPORTED_BYTES as u64).read_to_end(&mut bytes))
+        .and_then(|file| {
+            file.take(2 * MAX_EXPORTED_BYTES as u64)
+                .read_to_end(&mut bytes)
+        })
         .with_context(|| format!("cannot read {}", path.display()))?;
     Ok(bytes)
 }
 
-/// Only a published pack has the original names of renamed rules.
+/// Reads a published pack or a rule directory.
 fn read_rules(path: &Path) -> anyhow::Result<RuleSet> {
     if path.is_file()
         && let Ok(sources) = serde_json::from_slice::<Vec<RuleSource>>(&read_export(path)?)
@@ -49,30 +55,51 @@ fn read_rules(path: &Path) -> anyhow::Result<RuleSet> {
     Ok(RuleSet::compile(&read_sources(path)?)?)
 }
 
-fn check_proof(arguments: &Arguments, rules: &RuleSet) -> anyhow::Result<Alert> {
+fn read_trust(arguments: &Arguments) -> anyhow::Result<Trust> {
     let trust_root = hmesh_credentials::read_trust_root(&arguments.credentials_directory)?;
-    let trust = match &arguments.revocations {
+    match &arguments.revocations {
         Some(path) => import_revocations(&trust_root, &read_export(path)?)
-            .with_context(|| format!("{} holds no valid revocations", path.display()))?,
-        None => Trust::new(trust_root),
+            .with_context(|| format!("{} holds no valid revocations", path.display())),
+        None => Ok(Trust::new(trust_root)),
+    }
+}
+
+/// Returns the alert of the proof under the first pack that has its rule, and a line that names
+/// that pack if it is the proof's own.
+fn check_proof(arguments: &Arguments) -> anyhow::Result<(Alert, Option<String>)> {
+    let describe_error = || format!("{} is not a valid proof", arguments.file.display());
+    let mut packs = match &arguments.rules {
+        Some(path) => vec![(read_rules(path)?, None)],
+        None => (["builtin", "builtin-0.1"]
+            .into_iter()
+            .flat_map(get_builtin_sources))
+        .map(|sources| Ok((RuleSet::compile(&sources)?, None)))
+        .collect::<anyhow::Result<_>>()?,
     };
-    verify_proof(trust, &read_export(&arguments.file)?, Some(rules))
-        .with_context(|| format!("{} is not a valid proof", arguments.file.display()))
+    let mut trust = read_trust(arguments)?;
+    let proof = read_export(&arguments.file)?;
+    if let Some(pack) = import_pack(&mut trust, &proof).with_context(describe_error)? {
+        let (operator, time) = (pack.operator.escape_debug(), pack.issued_at);
+        let note = format!("the rule is confirmed by the pack that {operator} signed at {time}");
+        packs.push((pack.rules, Some(note)));
+    }
+    let mut results = Vec::new();
+    for (rules, note) in packs {
+        let alert = verify_proof(read_trust(arguments)?, &proof, Some(&rules))
+            .with_context(describe_error)?;
+        if alert.verified {
+            return Ok((alert, note));
+        }
+        results.push(alert);
+    }
+    // A pack that has the rule shows the real reason.
+    results.sort_by_key(|alert| alert.unverified_reason.as_deref() == Some(UNKNOWN_RULE_REASON));
+    Ok((results.swap_remove(0), None))
 }
 
 /// Prints the alert and its evidence if the proof holds.
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let check_with_builtin = |name| {
-        let sources = get_builtin_sources(name).expect("the pack is compiled in");
-        check_proof(&arguments, &RuleSet::compile(&sources)?)
-    };
-    let alert = match &arguments.rules {
-        Some(path) => check_proof(&arguments, &read_rules(path)?)?,
-        None => match check_with_builtin("builtin-0.1")? {
-            alert if alert.verified => alert,
-            _ => check_with_builtin("builtin")?,
-        },
-    };
+    let (alert, pack_note) = check_proof(&arguments)?;
     let path = arguments.file.display();
     ensure!(
         alert.verified,
@@ -89,6 +116,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             Vec::from_iter(rules).join(", ").escape_debug(),
             item.weight
         );
+    }
+    if let Some(note) = pack_note {
+        println!("{note}");
     }
     if arguments.revocations.is_none() {
         println!("revocations were not checked; pass --revocations FILE");

@@ -5,7 +5,7 @@ use hmesh_rules::RuleSource;
 use jiff::Timestamp;
 use serde_json::{Value, json};
 
-use crate::harness::{DETECTION_TIMEOUT, Fleet, RECOVERY_TIMEOUT, expect_success};
+use crate::harness::{DETECTION_TIMEOUT, Fleet, RECOVERY_TIMEOUT, expect_failure, expect_success};
 
 const PORT: [&str; 2] = ["port-01-001", "port-01-002"];
 const VESSEL: [&str; 2] = ["vessel-01-001", "vessel-01-002"];
@@ -183,4 +183,88 @@ fn a_raised_threshold_counts_the_withheld_events_of_a_flood() {
     fleet.send_failures(PORT[1], "192.0.2.1", 1);
     let alert = fleet.wait_for_alert("console", "192.0.2.1", RECOVERY_TIMEOUT);
     assert!((500.0..=1001.0).contains(&alert.score), "{alert:?}");
+}
+
+#[test]
+fn a_cut_off_server_takes_stamped_rules_and_needs_force_for_commands_that_it_cannot_check() {
+    let pack = format_count_pack(["login_failure", "ten_failures"], 1, 10);
+    let fleet = start_fleet(&[("port", 1, 2), ("vessel", 1, 1)], pack);
+    let run_command = |server, arguments: &str| {
+        let arguments = format!("{arguments} --operator keys/operator");
+        fleet
+            .build_api_command(server, &arguments)
+            .output()
+            .unwrap()
+    };
+    let path = fleet.cluster.get_directory().join("renamed.yml");
+    let renamed = format_count_pack(["bad_login", "guessing"], 1, 10);
+    std::fs::write(&path, &renamed).unwrap();
+    let get_revocations = || (fleet.get_client(VESSEL[0])).get_text("/v1/control/revocations");
+    assert!(wait_until(RECOVERY_TIMEOUT, || get_revocations().is_ok()));
+    fleet.run_action("partition vessel-01");
+    fleet.send_failures(PORT[0], "192.0.2.1", 4);
+    std::thread::sleep(DETECTION_TIMEOUT);
+    expect_failure(
+        run_command(VESSEL[0], "rules publish renamed.yml"),
+        "2 rules have no `hmesh-id`",
+    );
+    expect_failure(
+        run_command(VESSEL[0], "revoke keys/operator/certificate.pem"),
+        "pass --force",
+    );
+
+    let output = expect_success(run_command(PORT[1], "rules publish renamed.yml"));
+    assert!(
+        output.contains("Added `hmesh-id` to 1 files") && !output.contains("here only"),
+        "{output}"
+    );
+    let stamped = std::fs::read_to_string(&path).unwrap();
+    let expected = (renamed.replace("title: F", "hmesh-id: login_failure\ntitle: F"))
+        .replace("title: A", "hmesh-id: ten_failures\ntitle: A");
+    assert_eq!(stamped, expected);
+    let mut export = fleet.build_api_command(PORT[1], "rules export --pack fleet exported");
+    expect_success(export.output().unwrap());
+    let exported = std::fs::read_to_string(path.with_file_name("exported/renamed.yml"));
+    assert_eq!(exported.unwrap(), stamped);
+
+    // The vessel can recognize neither rule by its name or definition.
+    let edited = stamped
+        .replace("event.category: authentication, ", "")
+        .replace("gte: 10", "gte: 9");
+    std::fs::write(&path, edited).unwrap();
+    let output = expect_success(run_command(VESSEL[0], "rules publish renamed.yml"));
+    assert!(output.contains("stored here only"), "{output}");
+    fleet.send_failures(VESSEL[0], "192.0.2.1", 5);
+    fleet.run_action("heal");
+    let alert = fleet.wait_for_alert("console", "192.0.2.1", RECOVERY_TIMEOUT);
+    assert_eq!((alert.rule.as_str(), alert.score), ("guessing", 9.0));
+}
+
+#[test]
+fn proofs_verify_by_themselves_after_their_rules_have_changed() {
+    let names = ["login_failure", "ten_failures"];
+    let fleet = start_fleet(&[("port", 1, 2)], format_count_pack(names, 1, 10));
+    let mut ids = Vec::new();
+    for (address, hours) in [("192.0.2.1", 2), ("192.0.2.2", 3)] {
+        fleet.send_attack(PORT, address);
+        ids.push(
+            fleet
+                .wait_for_alert("console", address, RECOVERY_TIMEOUT)
+                .id
+                .clone(),
+        );
+        publish_pack(&fleet, &format_count_pack(names, hours, 10));
+    }
+    for (id, server) in ids.iter().flat_map(|id| [(id, "console"), (id, PORT[0])]) {
+        let request = (fleet.get_client(server))
+            .build_request(Default::default(), &format!("/v1/alerts/{id}/proof"));
+        let proof = request.send().unwrap().bytes().unwrap();
+        std::fs::write(fleet.cluster.get_directory().join("alert.proof"), proof).unwrap();
+        let mut verify = fleet.build_api_command(
+            server,
+            "verify alert.proof --credentials-directory keys/console",
+        );
+        let output = expect_success(verify.output().unwrap());
+        assert!(output.contains("the pack that operator signed"), "{output}");
+    }
 }

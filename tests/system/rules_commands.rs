@@ -245,3 +245,29 @@ fn check_warns_of_an_impossible_group_and_of_a_rule_that_cannot_be_thinned() {
     assert!(check_rule("source.ip/24", 10).contains("`source.ip/24`"));
     assert!(check_rule("source.ip", 1_000_000).contains("a flood of `login` cannot be thinned"));
 }
+
+#[test]
+fn check_refuses_a_pack_that_is_too_large_to_publish() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().to_str().unwrap();
+    expect_success(run_hmesh(&["rules", "export", path]));
+    let comments = "# a line of 32 bytes, or nearly\n".repeat(6 << 15);
+    std::fs::write(directory.path().join("lists/large.txt"), comments).unwrap();
+    let expected = "too large to publish; its largest file is lists/large.txt";
+    expect_failure(run_hmesh(&["rules", "check", path]), expected);
+}
+
+#[test]
+fn a_closed_pipe_changes_no_exit_code() {
+    for (pack, expected) in [("builtin", 0), ("missing", 1)] {
+        let (_, writer) = std::io::pipe().unwrap();
+        let mut command = std::process::Command::new(crate::harness::EXECUTABLE);
+        command
+            .args(["rules", "check", pack])
+            .stdout(writer.try_clone().unwrap());
+        assert_eq!(
+            command.stderr(writer).status().unwrap().code(),
+            Some(expected)
+        );
+    }
+}

@@ -34,6 +34,11 @@ pub trait MeshView: Send + Sync {
     /// Returns the signed verdict at `position`, if this process still holds it.
     fn read_verdict(&self, position: Position) -> Option<Vec<u8>>;
 
+    /// Returns `proof` with the signed rule pack that an offline check needs.
+    fn export_proof(&self, proof: Vec<u8>) -> Vec<u8> {
+        proof
+    }
+
     /// Whether a peer has sent this console all the annotations that it had.
     fn has_annotations(&self) -> bool;
 

@@ -1,5 +1,9 @@
 //! Clusters of real `hmesh` processes for demonstrations, tests and benchmarks. Linux only.
 
+// Its `println!` and `eprintln!` replace those of `std`, which panic on a closed pipe.
+#[macro_use]
+extern crate anstream;
+
 mod bundle;
 mod client;
 mod cluster;

@@ -209,7 +209,7 @@ impl Rule {
         find_host_pair(&self.plan, time_ms, &self.collect_entries(key, facts)).is_some()
     }
 
-    fn collect_entries(&self, key: &Key, facts: &[Fact]) -> Vec<KeyFact> {
+    pub(crate) fn collect_entries(&self, key: &Key, facts: &[Fact]) -> Vec<KeyFact> {
         let facts = facts
             .iter()
             .filter(|fact| fact.contribution.key == *key && key.rule == self.id);

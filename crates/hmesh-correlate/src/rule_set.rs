@@ -1,18 +1,15 @@
 //! A rule pack together with its compiled alerting correlations.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hmesh_rules::{RuleError, RulePack, RuleSource};
+use hmesh_rules::{RuleError, RulePack, RuleSource, compute_pack_version};
 use rustc_hash::FxHashMap;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::derivation::SiteLocalResults;
-use crate::encoding::serialize_value;
 use crate::plan::Leaf;
 use crate::plan::PlanError;
 use crate::versions::derive_version_1_fact;
-use crate::{Fact, Observation, ObservationOrigin, Rule, RuleId};
+use crate::{Fact, Observation, ObservationOrigin, Rule, RuleId, RuleVersions};
 
 /// Why a rule set was refused: the file, line, rule and reason.
 pub type RuleSetError = RuleError;
@@ -24,13 +21,10 @@ pub struct RuleSet {
     sources: Vec<RuleSource>,
     rules: Vec<Arc<Rule>>,
     rules_by_id: FxHashMap<RuleId, Arc<Rule>>,
+    versions_by_id: FxHashMap<RuleId, RuleVersions>,
     version: u64,
     /// For each detection id, the indexes of the rules and leaves that list it.
     leaves_by_detection: FxHashMap<u32, Vec<(usize, usize)>>,
-}
-
-fn compute_version(sources: &[RuleSource]) -> u64 {
-    xxh3_64(&serialize_value(&sources))
 }
 
 impl RuleSet {
@@ -75,13 +69,15 @@ impl RuleSet {
                 }
             }
         }
+        let compile_versions = |rule: &Arc<Rule>| (rule.id(), RuleVersions::compile(&pack, rule));
         Ok(Self {
+            versions_by_id: rules.iter().map(compile_versions).collect(),
             pack,
             sources: sources.to_vec(),
             rules,
             rules_by_id,
             leaves_by_detection,
-            version: compute_version(sources),
+            version: compute_pack_version(sources),
         })
     }
 
@@ -90,9 +86,20 @@ impl RuleSet {
         &self.pack
     }
 
-    /// See [`RulePack::correct_future_times`].
-    pub fn correct_future_times(&mut self, times_ms: &BTreeMap<i64, i64>, now_ms: i64) {
-        self.pack.correct_future_times(times_ms, now_ms);
+    /// Returns the versions of the alerting correlation with `id`.
+    pub fn get_versions(&self, id: RuleId) -> Option<&RuleVersions> {
+        self.versions_by_id.get(&id)
+    }
+
+    /// Returns the event time from which the rule `id` may have episodes that were not found under the pack
+    /// dated `applied_ms`, in evidence that is no older than `oldest_ms`. `None` means that it has none.
+    pub fn find_evaluation_start_ms(
+        &self,
+        id: RuleId,
+        applied_ms: Option<i64>,
+        oldest_ms: i64,
+    ) -> Option<i64> {
+        (self.get_versions(id)?).find_evaluation_start_ms(&self.pack, applied_ms, oldest_ms)
     }
 
     /// The files that the set was compiled from.
@@ -117,7 +124,7 @@ impl RuleSet {
 
     /// Returns the [`Self::pack_id`] of `sources` without compiling them.
     pub fn compute_pack_id(sources: &[RuleSource]) -> u32 {
-        compute_version(sources) as u32
+        compute_pack_version(sources) as u32
     }
 
     /// Returns the leaves that list the detection rule `detection_id`.

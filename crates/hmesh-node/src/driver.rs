@@ -199,6 +199,10 @@ impl MeshView for MeshHandle {
         self.run_query(|mesh| mesh.read_verdict(position))
     }
 
+    fn export_proof(&self, proof: Vec<u8>) -> Vec<u8> {
+        self.run_query(|mesh| mesh.export_proof(proof))
+    }
+
     fn has_annotations(&self) -> bool {
         self.run_query(|mesh| mesh.has_annotations())
     }

@@ -96,11 +96,14 @@ pub use address::Address;
 pub use alert::*;
 pub use api::*;
 pub use config::*;
-pub use control::{ControlCommand, ControlError, import_revocations, sign_control};
+pub use control::{
+    ControlCommand, ControlError, ControlStatus, SignedPack, import_pack, import_revocations,
+    sign_control,
+};
 pub use hmesh_log::encoding;
 use hmesh_log::storage;
 pub use log::{CHUNK_ENTRIES, Coverage, Entries, FLEET_SCOPE, LogId, Position, Stream};
 pub use mesh::Mesh;
 pub use storage::*;
 pub use trust::Trust;
-pub use verdict::{MAX_EXPORTED_BYTES, VerdictError, verify_proof};
+pub use verdict::{MAX_EXPORTED_BYTES, UNKNOWN_RULE_REASON, VerdictError, verify_proof};

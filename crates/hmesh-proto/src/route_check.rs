@@ -46,6 +46,8 @@ pub struct RouteCheck {
     failing_since_ms: Option<i64>,
     tested_ms: i64,
     fast_until_ms: i64,
+    /// Until then, this node tests its route as often as one with a role.
+    polled_until_ms: i64,
     unrouted_count: usize,
     peer_route: Option<PeerRoute>,
     requesters: Vec<(NodeId, i64)>,
@@ -82,6 +84,16 @@ impl RouteCheck {
     /// Whether members reach other sites and this node does not.
     pub fn is_unrouted(&self) -> bool {
         self.is_unrouted
+    }
+
+    /// Whether this node or a member has just heard another site, or there is none to hear. The next
+    /// reconciliation tests that if needed.
+    pub fn poll_contact(&mut self, context: &Context) -> bool {
+        self.polled_until_ms = context.clock_ms + FAST_PERIOD_MS;
+        let lifetime_ms = context.links.scale_delay(PROOF_LIFETIMES_MS.0);
+        self.is_unrouted
+            || (self.contact_ms).is_some_and(|time_ms| context.clock_ms - time_ms < lifetime_ms)
+            || (context.directory.list_shore_sites().iter()).all(|site| context.is_own_site(*site))
     }
 
     /// Removes the address that last answered a test.
@@ -127,7 +139,9 @@ impl RouteCheck {
         let lacks_uplink = is_vessel_node(&context.identity)
             && get_uplink_site_status(context)
                 .is_none_or(|(_, time_ms)| !is_site_status_fresh(context, time_ms));
-        let has_role = is_delegate(context) || get_role_index(context) <= usize::from(lacks_uplink);
+        let has_role = clock_ms < self.polled_until_ms
+            || is_delegate(context)
+            || get_role_index(context) <= usize::from(lacks_uplink);
         let select_ms = |(role_ms, other_ms)| if has_role { role_ms } else { other_ms };
         // Each demotion makes it likelier that the next member asked has a route.
         let unrouted_count = context.membership.view.unrouted.len();

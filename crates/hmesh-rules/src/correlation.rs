@@ -78,6 +78,13 @@ pub struct Correlation {
     pub is_alerting: bool,
 }
 
+impl Correlation {
+    /// Returns the JSON that verdicts sign.
+    pub fn encode_json(&self) -> Vec<u8> {
+        serde_json::to_vec(self).expect("a correlation has no map")
+    }
+}
+
 /// The `type` of a correlation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum CorrelationKind {

@@ -20,13 +20,15 @@ mod source;
 mod version1;
 
 pub use continuation::{
-    ChangeReport, Continuation, RenameHistory, continue_pack, inherit_by_definition,
-    inherit_renames,
+    ChangeReport, Continuation, FormerVersion, PackHeader, RuleHistory, Scope, continue_pack,
+    inherit_by_definition, inherit_renames, stamp_sources,
 };
 pub use correlation::*;
 pub use error::RuleError;
 pub use matcher::MatchState;
 pub use pack::RulePack;
 pub use site_local::SiteLocal;
-pub use source::{RuleSource, get_builtin_sources, get_default_sources, read_rule_directory};
+pub use source::{
+    RuleSource, compute_pack_version, get_builtin_sources, get_default_sources, read_rule_directory,
+};
 pub use version1::CorrelationV1;

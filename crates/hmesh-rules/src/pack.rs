@@ -7,8 +7,9 @@ use hmesh_event::Event;
 use crate::{
     Correlation, MatchState, RuleError, RuleSource,
     continuation::{
-        Definition, RuleIdentity,
+        Definition, RuleHistory, RuleIdentity,
         lineage::{LINEAGE_PATH, Lineage},
+        stamps::{apply_stamps, read_stamps},
     },
     diagnostics,
     expression::Expression,
@@ -30,8 +31,6 @@ pub struct RulePack {
     /// The correlations, and then the detection rules.
     pub(crate) identities: Vec<RuleIdentity>,
     pub(crate) lineage: Lineage,
-    /// When each publication that is dated ahead takes effect, by its date.
-    arrival_times_ms: BTreeMap<i64, i64>,
     correlations: Vec<Correlation>,
     /// The path and line of each correlation, by name.
     locations: BTreeMap<String, (String, usize)>,
@@ -98,6 +97,11 @@ impl RulePack {
                     .err(),
             );
         }
+        catalog.stamps = read_stamps(&catalog, ambiguities);
+        // Release 0.2 knows only the lineage, and must arrive at the same names.
+        if sources.iter().all(|source| source.path != LINEAGE_PATH) {
+            apply_stamps(&mut catalog);
+        }
         for (_, document) in catalog.iter_kind(DocumentKind::Correlation) {
             let error = check_layout(document).err();
             ambiguities.extend(error.map(|error| document.locate_error(error)));
@@ -124,6 +128,7 @@ impl RulePack {
             name: document.name.to_owned(),
             id: document.id.map(str::to_owned),
             original_name: catalog.lineage.get_original_name(document.name).to_owned(),
+            is_stamped: catalog.stamps.contains_key(document.name),
             change_times_ms: catalog.lineage.list_change_times(document.name),
             definition,
         };
@@ -173,7 +178,6 @@ impl RulePack {
                 .collect(),
             identities,
             lineage: catalog.lineage.clone(),
-            arrival_times_ms: BTreeMap::new(),
             correlations: correlations.into_values().collect(),
             locations,
             filter_count: catalog.iter_kind(DocumentKind::Filter).count(),
@@ -240,21 +244,20 @@ impl RulePack {
         self.lineage.publications_ms.last().copied()
     }
 
-    /// Returns the dates of the publications that this pack descends from, and its own, in that order.
-    pub fn get_publications_ms(&self) -> &[i64] {
-        &self.lineage.publications_ms
+    /// Returns the id and the date of the last packs that this one descends from.
+    pub fn get_earlier_packs(&self) -> &[(u32, Option<i64>)] {
+        &self.lineage.earlier_packs
     }
 
-    /// Makes each publication take effect at the time that `times_ms` has for its date, or else at
-    /// `now_ms`, but never after its date.
-    pub fn correct_future_times(&mut self, times_ms: &BTreeMap<i64, i64>, now_ms: i64) {
-        let future_ms = (self.lineage.publications_ms.iter()).filter(|date_ms| **date_ms > now_ms);
-        self.arrival_times_ms = future_ms.map(|date_ms| (*date_ms, now_ms)).collect();
-        self.arrival_times_ms.extend(times_ms);
+    /// Returns the versions of the correlation with `original_name`, if a publication has changed it.
+    pub fn get_history(&self, original_name: &str) -> Option<&RuleHistory> {
+        self.lineage.histories.get(original_name)
     }
 
-    fn correct_time(&self, time_ms: i64) -> i64 {
-        time_ms.min(*self.arrival_times_ms.get(&time_ms).unwrap_or(&time_ms))
+    /// Whether the pack from before the first publication had an alerting correlation whose
+    /// [`Correlation::encode_json`] has the BLAKE3 hash `digest`.
+    pub fn has_initial_digest(&self, digest: [u8; 32]) -> bool {
+        (self.lineage.initial_digests).contains(&blake3::Hash::from(digest).to_string())
     }
 
     /// Whether this pack continues the one published at `published_ms`. It does not if that pack
@@ -263,8 +266,8 @@ impl RulePack {
         self.lineage.publications_ms.contains(&published_ms)
     }
 
-    /// Returns from when the correlation `name` may differ from that of the pack published at
-    /// `applied_ms`. A node that was cut off skips the packs in between.
+    /// Returns the first change of the correlation `name` since the pack published at `applied_ms`, from
+    /// which this pack descends. A node that was cut off skips the packs in between.
     pub fn find_unapplied_change_ms(&self, name: &str, applied_ms: Option<i64>) -> Option<i64> {
         // A publisher's clock may be behind that of an earlier one, so the order decides too.
         let later_ms = (self.lineage.publications_ms.iter().rev())
@@ -272,18 +275,7 @@ impl RulePack {
         let is_unapplied = |time_ms: &i64| {
             Some(*time_ms) > applied_ms || later_ms.clone().any(|later_ms| later_ms == time_ms)
         };
-        let mut times_ms = self.lineage.list_change_times(name).into_iter();
-        (applied_ms.filter(|time_ms| !self.descends_from(*time_ms)))
-            .or_else(|| times_ms.find(is_unapplied))
-            .map(|time_ms| self.correct_time(time_ms))
-    }
-
-    /// Like [`Self::find_unapplied_change_ms`], but no later than the correlation's last change.
-    pub fn find_first_change_ms(&self, name: &str, applied_ms: Option<i64>) -> Option<i64> {
-        let last_ms = self.lineage.changed_ms.get(name).copied();
-        (self.find_unapplied_change_ms(name, applied_ms).into_iter())
-            .chain(last_ms.map(|time_ms| self.correct_time(time_ms)))
-            .min()
+        (self.lineage.list_change_times(name).into_iter()).find(is_unapplied)
     }
 
     /// Returns the number of filters.

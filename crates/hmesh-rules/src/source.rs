@@ -17,6 +17,11 @@ pub struct RuleSource {
     pub text: String,
 }
 
+/// Returns a hash of `sources`. Observations carry its low 32 bits as their pack id, so it is frozen.
+pub fn compute_pack_version(sources: &[RuleSource]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&postcard::to_allocvec(sources).expect("strings are encodable"))
+}
+
 /// Reads every `.yml` and `.yaml` file below `directory`, and its `lists/*.txt`, in path order.
 ///
 /// Hidden entries are skipped: editor lock files, `.git`, and the `..data` directory of a

@@ -11,13 +11,7 @@ use hmesh_sim::{
 use rayon::prelude::*;
 
 /// The triggers of open bugs. Each has a test below that is expected to fail.
-const FAILING_FEATURES: &[Feature] = &[
-    Feature::Floods,
-    Feature::CopiedFloods,
-    Feature::Publication,
-    Feature::PackSequences,
-    Feature::OperatorRevocation,
-];
+const FAILING_FEATURES: &[Feature] = &[Feature::Floods, Feature::CopiedFloods];
 
 fn list_passing_features() -> Vec<Feature> {
     let features = Feature::list_all().iter().copied();
@@ -93,7 +87,6 @@ fn events_that_share_their_id_break_no_promise() {
 }
 
 #[test]
-#[should_panic(expected = "has retroactive")]
 fn sequences_of_packs_break_no_promise() {
     assert_promises_with(Feature::PackSequences, 40);
 }

@@ -7,12 +7,17 @@ mod publish;
 mod replay;
 mod test;
 
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
 use hmesh_console::ApiClient;
 use hmesh_correlate::RuleSet;
-use hmesh_rules::{RulePack, RuleSource, get_builtin_sources, read_rule_directory};
+use hmesh_proto::ControlCommand;
+use hmesh_rules::{
+    RulePack, RuleSource, continue_pack, get_builtin_sources, read_rule_directory, stamp_sources,
+};
+
+use super::server::ServerArguments;
 
 /// The subcommands of `hmesh rules`.
 #[derive(clap::Subcommand)]
@@ -31,13 +36,15 @@ pub enum Command {
     Backtest(backtest::Arguments),
     /// Sign the rules, and replace those of the whole fleet with them
     Publish(publish::Arguments),
-    /// Write the built-in rules to a directory, as a starting point for your own
+    /// Write the built-in rules or the fleet's to a directory, each rule with its `hmesh-id`
     Export {
         /// Created if it is missing
         directory: PathBuf,
-        /// `builtin`, or `builtin-0.1` for the pack of release 0.1
+        /// `builtin`, `builtin-0.1` for the pack of release 0.1, or `fleet` for the one that the server uses
         #[arg(long, default_value = "builtin")]
         pack: String,
+        #[command(flatten)]
+        server: ServerArguments,
     },
 }
 
@@ -49,7 +56,21 @@ impl Command {
             Self::Test(arguments) => test::run(arguments),
             Self::Backtest(arguments) => backtest::run(arguments),
             Self::Publish(arguments) => publish::run(arguments),
-            Self::Export { directory, pack } => export_rules(&directory, &pack),
+            Self::Export {
+                directory,
+                pack,
+                server,
+            } if pack == "fleet" => server.run_with_client(async |client| {
+                export_rules(&directory, &fetch_fleet_sources(client).await?)
+            }),
+            Self::Export {
+                directory, pack, ..
+            } => {
+                let sources = get_builtin_sources(&pack).with_context(|| {
+                    format!("--pack must be `builtin`, `builtin-0.1` or `fleet`, not `{pack}`")
+                })?;
+                export_rules(&directory, &sources)
+            }
         }
     }
 }
@@ -80,8 +101,22 @@ fn compile_rules(sources: &[RuleSource]) -> anyhow::Result<RuleSet> {
     })
 }
 
+/// Fails if the pack `sources`, which includes its generated file, does not fit a control record.
+fn check_pack_size(sources: &[RuleSource]) -> anyhow::Result<()> {
+    let largest = sources.iter().max_by_key(|source| source.text.len());
+    let (path, byte_count) = largest.map_or(("", 0), |source| (&source.path, source.text.len()));
+    (ControlCommand::PublishRules(sources.to_vec()).check_size()).with_context(|| {
+        format!(
+            "the pack is too large to publish; its largest file is {path}, with {byte_count} bytes"
+        )
+    })
+}
+
 fn check_rules(directory: &Path, is_strict: bool) -> anyhow::Result<()> {
-    let rules = compile_rules(&read_sources(directory)?)?;
+    let sources = read_sources(directory)?;
+    let rules = compile_rules(&sources)?;
+    let now_ms = jiff::Timestamp::now().as_millisecond();
+    check_pack_size(&continue_pack(&[], &sources, now_ms)?.sources)?;
     let pack = rules.pack();
     let mut warnings = pack.warnings().to_vec();
     warnings.extend(rules.rules().iter().filter_map(|rule| {
@@ -105,10 +140,14 @@ fn check_rules(directory: &Path, is_strict: bool) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn export_rules(directory: &Path, pack_name: &str) -> anyhow::Result<()> {
-    let sources = get_builtin_sources(pack_name)
-        .with_context(|| format!("--pack must be `builtin` or `builtin-0.1`, not `{pack_name}`"))?;
-    for path in sources.iter().map(|source| directory.join(&source.path)) {
+fn export_rules(directory: &Path, sources: &[RuleSource]) -> anyhow::Result<()> {
+    let mut sources = stamp_sources(sources)?;
+    for source in &mut sources {
+        // A pack that was published from one file has that file's path, and a server may send any.
+        let names = Path::new(&source.path).components();
+        let names = names.filter(|name| matches!(name, Component::Normal(_)));
+        source.path = PathBuf::from_iter(names).display().to_string();
+        let path = directory.join(&source.path);
         ensure!(!path.exists(), "{} already exists", path.display());
     }
     hmesh_cluster::write_rules(directory, &sources)?;

@@ -1,16 +1,22 @@
 //! `hmesh rules publish`: replaces the fleet's rules with a pack that continues them.
 
-use std::path::PathBuf;
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::{MetadataExt, fchown};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use hmesh_console::ApiClient;
 use hmesh_proto::ControlCommand;
-use hmesh_rules::{RuleSource, continue_pack};
+use hmesh_rules::{Continuation, RuleSource, compute_pack_version, continue_pack};
 use reqwest::Method;
 
-use super::{compile_rules, read_sources};
-use crate::commands::control::{OperatorArguments, Submission};
+use super::{check_pack_size, compile_rules, read_sources};
+use crate::commands::control::{OperatorArguments, Submission, wait_for_status};
 use crate::commands::server::ServerArguments;
+
+/// If the server's clock is further ahead of its peers' clocks, the pack is dated by those.
+const MAX_CLOCK_ERROR_MS: i64 = 300_000;
 
 /// The arguments of `hmesh rules publish`.
 #[derive(clap::Args)]
@@ -20,6 +26,9 @@ pub struct Arguments {
     /// Print what would change, and publish nothing
     #[arg(long)]
     dry_run: bool,
+    /// Publish rules without an `hmesh-id` at a server that is cut off
+    #[arg(long)]
+    force: bool,
     /// The credentials directory of an operator
     #[arg(
         long = "operator",
@@ -37,6 +46,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments {
         directory,
         dry_run,
+        force,
         operator_directory,
         server,
     } = arguments;
@@ -48,7 +58,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     );
     let Some(operator_directory) = operator_directory.filter(|_| !dry_run) else {
         return server.run_with_client(async |client| {
-            continue_fleet_pack(client, &sources).await?;
+            continue_fleet_pack(client, &sources, force).await?;
             println!("Dry run: nothing was published");
             Ok(())
         });
@@ -57,18 +67,21 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         operator_directory,
         server,
     };
+    let mut stamped_sources = Vec::new();
     operator.submit_command(async |_, client| {
-        let (sources, min_issue_ms) = continue_fleet_pack(client, &sources).await?;
-        let summary = format!(
-            "Published rule version {:016x}",
-            compile_rules(&sources)?.version()
-        );
+        let (pack, min_issue_ms) = continue_fleet_pack(client, &sources, force).await?;
+        stamped_sources = pack.stamped_sources;
+        let version = compute_pack_version(&pack.sources);
         Ok(Submission {
-            command: ControlCommand::PublishRules(sources),
-            summary,
+            command: ControlCommand::PublishRules(pack.sources),
+            summary: format!("Published rule version {version:016x}"),
             min_issue_ms,
         })
-    })
+    })?;
+    if directory.exists() {
+        write_stamps(&directory, &sources, &stamped_sources);
+    }
+    Ok(())
 }
 
 /// Returns `sources` as the successor of the server's pack, with the lowest issue time that
@@ -76,7 +89,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 async fn continue_fleet_pack(
     client: &ApiClient,
     sources: &[RuleSource],
-) -> anyhow::Result<(Vec<RuleSource>, Option<i64>)> {
+    is_forced: bool,
+) -> anyhow::Result<(Continuation, Option<i64>)> {
+    let status = wait_for_status(client, |status| !status.is_cut_off).await;
+    let status = (status.context("cannot get the rules in use")?).unwrap_or_default();
     let request = client.build_request(Method::GET, "/v1/control/rules");
     let response = (ApiClient::send(request).await).context("cannot get the rules in use")?;
     let min_issue_ms = (response
@@ -84,7 +100,67 @@ async fn continue_fleet_pack(
         .get(ControlCommand::MIN_ISSUE_TIME_HEADER))
     .and_then(|value| value.to_str().ok()?.parse().ok());
     let previous: Vec<RuleSource> = response.json().await?;
-    let continuation = continue_pack(&previous, sources, jiff::Timestamp::now().as_millisecond())?;
-    println!("{}", continuation.report.to_string().trim_end());
-    Ok((continuation.sources, min_issue_ms))
+    let mut published_ms = jiff::Timestamp::now().as_millisecond();
+    // A date in the future would hide the episodes of a site that is cut off until then.
+    if status.clock_error_ms > MAX_CLOCK_ERROR_MS {
+        let error_seconds = status.clock_error_ms / 1000;
+        println!(
+            "warning: the server's clock is {error_seconds} s ahead, so its peers' clocks date the pack"
+        );
+        published_ms = published_ms.saturating_sub(status.clock_error_ms);
+    }
+    let pack = continue_pack(&previous, sources, published_ms)?;
+    println!("{}", pack.report.to_string().trim_end());
+    check_pack_size(&pack.sources)?;
+    if let Some(name) = pack.unstamped_names.first() {
+        ensure!(
+            is_forced || !status.is_cut_off,
+            "the server is cut off and may have missed a rename, and {} rules have no `hmesh-id`, such as `{name}`. \
+             Publish at a connected server, or pass --force if no rule has been renamed meanwhile",
+            pack.unstamped_names.len()
+        );
+    }
+    Ok((pack, min_issue_ms))
+}
+
+/// Replaces each file of `sources` with its stamped version. The pack is published already, so a failure is
+/// only a warning.
+fn write_stamps(directory: &Path, sources: &[RuleSource], stamped_sources: &[RuleSource]) {
+    let mut file_count = 0;
+    for (source, stamped) in sources.iter().zip(stamped_sources) {
+        let path = match directory.is_dir() {
+            true => directory.join(&source.path),
+            false => directory.to_owned(),
+        };
+        match (source != stamped).then(|| replace_text(&path, &source.text, &stamped.text)) {
+            Some(Ok(())) => file_count += 1,
+            Some(Err(error)) => eprintln!(
+                "warning: cannot add `hmesh-id` to {}: {error:#}; `hmesh rules export --pack fleet` writes a copy that has it",
+                path.display()
+            ),
+            None => {}
+        }
+    }
+    if file_count > 0 {
+        println!("Added `hmesh-id` to {file_count} files; keep those lines");
+    }
+}
+
+/// Replaces the file at `path` atomically, if it still has `former_text`.
+fn replace_text(path: &Path, former_text: &str, text: &str) -> anyhow::Result<()> {
+    let path = path.canonicalize()?;
+    ensure!(
+        fs::read_to_string(&path)? == former_text,
+        "it has changed meanwhile"
+    );
+    let metadata = path.metadata()?;
+    ensure!(!metadata.permissions().readonly(), "it is read-only");
+    let mut file = tempfile::NamedTempFile::new_in(path.with_file_name(""))?;
+    file.write_all(text.as_bytes())?;
+    file.as_file().set_permissions(metadata.permissions())?;
+    // Only root can give a file away, and only then does it matter.
+    _ = fchown(&file, Some(metadata.uid()), Some(metadata.gid()));
+    file.as_file().sync_all()?;
+    file.persist(&path)?;
+    Ok(())
 }

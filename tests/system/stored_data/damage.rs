@@ -13,9 +13,9 @@ use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
 use super::recorder::{flush_to_segments, wait_for_index_commit};
-use super::{DIRECTORY, NODE, PEER, copy_directory, wait_for_reply};
+use super::{NODE, PEER, copy_directory, publish_rules, wait_for_reply};
 use crate::entities::{put_annotation, wait_for_json};
-use crate::harness::{Fleet, RECOVERY_TIMEOUT, expect_success, read_test_rules};
+use crate::harness::{Fleet, RECOVERY_TIMEOUT, read_test_rules};
 
 const ATTACKER: &str = "192.0.2.1";
 const STORED_ADDRESSES: [&str; 3] = ["192.0.2.2", "192.0.2.3", "192.0.2.4"];
@@ -76,8 +76,7 @@ impl Scenario {
         // The node defers the last line.
         fs::write(&log_path, text + &format_failure("2099-01-01T00:00:00Z", 0)).unwrap();
         fleet.cluster.start_all().unwrap();
-        let mut publish = fleet.build_api_command(NODE, "rules publish --operator keys/operator");
-        expect_success(publish.arg(format!("{DIRECTORY}/rules")).output().unwrap());
+        publish_rules(&fleet);
         // Only full chunks move to segments.
         for address in STORED_ADDRESSES {
             fleet.send_failures(NODE, address, 60);

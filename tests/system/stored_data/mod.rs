@@ -231,3 +231,12 @@ fn data_directories_of_release_0_2_2_open_without_loss() {
 fn data_directories_of_release_0_2_3_open_without_loss() {
     check_fixture(&Path::new(DIRECTORY).join("v2-0.2.3"), false);
 }
+
+/// Publishes a copy of the fixtures' rules, because the command writes to their files.
+fn publish_rules(fleet: &Fleet) {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("rules.yml");
+    fs::copy(format!("{DIRECTORY}/rules/rules.yml"), &path).unwrap();
+    let mut publish = fleet.build_api_command(NODE, "rules publish --operator keys/operator");
+    crate::harness::expect_success(publish.arg(directory.path()).output().unwrap());
+}

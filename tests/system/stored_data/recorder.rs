@@ -13,10 +13,10 @@ use jiff::Timestamp;
 use serde_json::{Value, json};
 
 use super::{
-    DIRECTORY, NODE, PEER, PENDING_ADDRESS, RECORDING_FILE, Recording, check_fixture,
-    copy_directory, count_entries, create_fleet, lock_fixtures, read_chunks, wait_for_reply,
+    NODE, PEER, PENDING_ADDRESS, RECORDING_FILE, Recording, check_fixture, copy_directory,
+    count_entries, create_fleet, lock_fixtures, publish_rules, read_chunks, wait_for_reply,
 };
-use crate::harness::{Fleet, RECOVERY_TIMEOUT, expect_success};
+use crate::harness::{Fleet, RECOVERY_TIMEOUT};
 
 /// A node commits its indexes once a minute.
 const INDEX_COMMIT_TIMEOUT: Duration = Duration::from_secs(120);
@@ -104,8 +104,7 @@ fn record_fixture() {
 
     // The published pack differs from the configured one, so only the control log can supply it.
     fleet.cluster.start_all().unwrap();
-    let mut publish = fleet.build_api_command(NODE, "rules publish --operator keys/operator");
-    expect_success(publish.arg(format!("{DIRECTORY}/rules")).output().unwrap());
+    publish_rules(&fleet);
     wait_for_reply(
         &fleet,
         PEER,

@@ -122,12 +122,13 @@ pub async fn get_alert(
 }
 
 pub async fn get_proof(State(state): State<ApiState>, id: AlertId) -> Result<Vec<u8>, ApiError> {
-    match find_by_id(&state, id, verdicts::find_proof).await? {
-        ProofLocation::Stored(proof) => Ok(proof),
+    let proof = match find_by_id(&state, id, verdicts::find_proof).await? {
+        ProofLocation::Stored(proof) => proof,
         ProofLocation::Logged(position) => state.mesh.read_verdict(position).ok_or_else(|| {
             ApiError::not_found("this node no longer holds the verdict; export it from the console")
-        }),
-    }
+        })?,
+    };
+    Ok(state.mesh.export_proof(proof))
 }
 
 /// Returns the lines of `items`, which have one origin, or fewer if that becomes unreachable.

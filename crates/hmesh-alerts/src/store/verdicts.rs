@@ -115,15 +115,8 @@ fn store_alert(
         Some(existing) if existing.alert.verified || !alert.verified => {
             let is_same_verdict = (&alert.detected_by, clamp_time(alert.detected_at.0))
                 == (&existing.alert.detected_by, existing.alert.detected_at);
-            let mut stored = existing.clone();
-            // The alert may have been listed before the pack of its rule or of its events arrived.
-            if is_same_verdict && stored.alert.retroactive && !alert.retroactive {
-                stored.alert.retroactive = false;
-                update_document(transaction, &stored)?;
-                undo_retroactivity(transaction, &stored)?;
-            }
             if alert.revoked && is_same_verdict {
-                mark_revoked(transaction, stored)?;
+                mark_revoked(transaction, existing.clone())?;
             }
             return Ok(());
         }
@@ -151,16 +144,9 @@ fn store_alert(
     outbox::requeue_alert(transaction, sequence)?;
     merge_changed_alert(transaction, &stored)?;
     if !alert.retroactive && existing.is_some_and(|existing| existing.alert.retroactive) {
-        undo_retroactivity(transaction, &stored)?;
+        remove_flag(transaction, &stored, AlertFlag::Retroactive)?;
     }
     Ok(())
-}
-
-/// Gives the outputs the alert `stored`, which is no longer retroactive, unless it is muted or they have it.
-/// Its incident loses the flag if no other alert has it.
-fn undo_retroactivity(transaction: &Connection, stored: &StoredAlert) -> Result<()> {
-    outbox::requeue_alert(transaction, stored.sequence)?;
-    remove_flag(transaction, stored, AlertFlag::Retroactive)
 }
 
 /// Removes `flag` from the incident of `stored`, unless one of its alerts has it.

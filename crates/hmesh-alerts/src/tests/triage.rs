@@ -687,13 +687,8 @@ async fn a_close_ends_an_earlier_acknowledgement_that_its_console_had_not_receiv
 }
 
 #[tokio::test]
-async fn an_alert_that_was_retroactive_only_before_its_pack_arrived_goes_to_the_outputs() {
-    for (was_verified, verified, is_muted) in [
-        (false, true, false),
-        (false, false, false),
-        (true, true, false),
-        (false, true, true),
-    ] {
+async fn a_live_verdict_that_replaces_an_unverified_retroactive_one_goes_to_the_outputs() {
+    for is_muted in [false, true] {
         let (_directory, server) = TestServer::start_console().await;
         let window = read_clock().0 / TIMESPAN_MS + 2;
         submit_alert(&server.store, 0, build_alert("a", window - 1));
@@ -716,12 +711,12 @@ async fn an_alert_that_was_retroactive_only_before_its_pack_arrived_goes_to_the_
             };
             submit_alert(&server.store, 1, alert);
         };
-        submit_report(was_verified, true);
+        submit_report(false, true);
         assert!(list_forwarded(&server).await.is_empty());
         let expected_state = if is_muted { "closed" } else { "open" };
         // The repeat sends nothing.
         for expected in [Vec::from_iter((!is_muted).then_some(2)), Vec::new()] {
-            submit_report(verified, false);
+            submit_report(true, false);
             assert_eq!(list_forwarded(&server).await, expected);
             assert_eq!(
                 server.list_field("incidents", "", "state").await,

@@ -104,9 +104,7 @@ impl Engine {
             );
             let digest = checkpoint.rule_digests.get(&rule.id());
             if digest != Some(&hash_definition(rule)) {
-                let changed_ms =
-                    (rules.pack()).find_first_change_ms(rule.name(), checkpoint.published_ms);
-                engine.start_backfill(rule, changed_ms, digest.is_some());
+                engine.evaluate_change(rule, checkpoint.published_ms, digest.is_some());
                 checkpoint
                     .shortfalls
                     .retain(|(episode, _)| episode.key.rule != rule.id());
@@ -127,9 +125,8 @@ impl Engine {
         engine
     }
 
-    /// Replaces the rules. In the background, a new or changed rule is evaluated from one timespan
-    /// before its first change since the previous rules. Without a change time, that covers all
-    /// stored facts of a new rule and the recent ones of a changed rule.
+    /// Replaces the rules. In the background, a new or changed rule is evaluated as far back as
+    /// [`RuleSet::find_evaluation_start_ms`] requires.
     pub fn set_rules(&mut self, rules: Arc<RuleSet>) {
         let applied_ms = self.store.rules.pack().get_published_ms();
         self.store.rules = rules.clone();
@@ -167,13 +164,7 @@ impl Engine {
                             *backfill = Backfill::new(rule, backfill.get_scope());
                         }
                     }
-                    _ => {
-                        let changed_ms = rules.pack().find_first_change_ms(rule.name(), applied_ms);
-                        let undone_ms =
-                            previous_ms.filter(|time_ms| !rules.pack().descends_from(*time_ms));
-                        let first_ms = changed_ms.into_iter().chain(undone_ms).min();
-                        self.start_backfill(rule, first_ms.or(previous_ms), previous.is_some())
-                    }
+                    _ => self.evaluate_change(rule, applied_ms, previous.is_some()),
                 }
                 self.bounds
                     .insert(rule.id(), Bounds::new(rule.clone(), &self.store));
@@ -194,7 +185,7 @@ impl Engine {
         self.store.aliases.insert(source, alias);
     }
 
-    /// Evaluates all stored facts again in the background, from one timespan before each rule's change.
+    /// Evaluates all stored facts again in the background.
     /// Decided episodes are returned again, since their decisions may have used excluded facts.
     pub fn reevaluate_facts(&mut self) {
         self.watches.retain(|_, watch| {
@@ -205,36 +196,32 @@ impl Engine {
             true
         });
         for rule in Vec::from_iter(self.bounds.values().map(|bounds| bounds.rule.clone())) {
-            let pack = self.store.rules.pack();
-            let changed_ms = pack.find_first_change_ms(rule.name(), pack.get_published_ms());
-            self.start_backfill(&rule, changed_ms, false);
+            self.start_backfill(&rule, i64::MIN);
         }
     }
 
-    /// Like [`Self::reevaluate_facts`], but from the oldest stored fact, whenever a rule changed.
-    pub fn reevaluate_history(&mut self) {
-        self.reevaluate_facts();
-        for rule in Vec::from_iter(self.bounds.values().map(|bounds| bounds.rule.clone())) {
-            self.start_backfill(&rule, None, false);
-        }
+    /// Evaluates a new or changed `rule`, whose facts were last evaluated under the pack dated `applied_ms`.
+    /// If no publication explains the change, that covers all facts of a new rule and the recent ones of a known one.
+    fn evaluate_change(&mut self, rule: &Rule, applied_ms: Option<i64>, was_known: bool) {
+        let extent = self.store.get_extent(rule.id(), &VALID_TIMES_MS);
+        // The engine has no clock, and the newest fact may be dated ahead.
+        let recent_ms = (extent.newest_ms).saturating_sub(MAX_FUTURE_MS + rule.timespan_ms());
+        let start_ms = (self.store.rules)
+            .find_evaluation_start_ms(rule.id(), applied_ms, extent.oldest_ms)
+            .unwrap_or(if was_known { recent_ms } else { i64::MIN });
+        self.start_backfill(rule, start_ms);
     }
 
-    fn start_backfill(&mut self, rule: &Rule, changed_ms: Option<i64>, was_known: bool) {
+    /// Looks for the episodes of `rule` from `start_ms` on.
+    fn start_backfill(&mut self, rule: &Rule, start_ms: i64) {
         let extent = self.store.get_extent(rule.id(), &VALID_TIMES_MS);
         if extent.fact_count == 0 {
             return;
         }
-        // The engine has no clock, and the newest fact may be dated ahead.
-        let recent_ms = extent.newest_ms - MAX_FUTURE_MS - rule.timespan_ms();
         let unfinished_ms = self
             .backfills
             .get(&rule.id())
             .map_or(i64::MAX, |backfill| backfill.get_scope().times.start);
-        let start_ms = match changed_ms {
-            Some(changed_ms) => changed_ms.saturating_sub(rule.timespan_ms()),
-            None if was_known => recent_ms,
-            None => extent.oldest_ms,
-        };
         let start_ms = start_ms
             .min(unfinished_ms)
             .clamp(extent.oldest_ms, extent.newest_ms + 1);

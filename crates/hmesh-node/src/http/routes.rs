@@ -15,8 +15,8 @@ use bytes::Bytes;
 use hmesh_alerts::MeshView;
 use hmesh_alerts::{AlertStore, ApiError};
 use hmesh_proto::{
-    ControlCommand, Lookup, LookupAnswer, MAX_MESSAGE_BYTES, Owners, Position, Roles, SiteScore,
-    Status,
+    ControlCommand, ControlStatus, Lookup, LookupAnswer, MAX_MESSAGE_BYTES, Owners, Position,
+    Roles, SiteScore, Status,
 };
 use serde_json::{Value, json};
 use tokio_util::sync::CancellationToken;
@@ -64,6 +64,7 @@ pub fn build_router(
             "/v1/control",
             post(post_control).layer(DefaultBodyLimit::max(MAX_MESSAGE_BYTES)),
         )
+        .route("/v1/control/status", get(get_control_status))
         .route("/v1/control/rules", get(get_rules))
         .route("/v1/control/positions", get(get_positions))
         .route("/v1/control/revocations", get(get_revocations))
@@ -151,11 +152,6 @@ async fn get_score(
     for key in keys {
         scores.push(match fetch_score(&api.mesh, key, at_ms).await {
             Some(LookupAnswer::Score(score)) => score,
-            Some(LookupAnswer::ScoreBeforeRule) => {
-                return Err(ApiError::bad_request(
-                    "at precedes the window in which the rule was published, so the rule has no score",
-                ));
-            }
             _ => return Err(build_not_ready_error()),
         });
     }
@@ -216,6 +212,10 @@ async fn get_rules(State(api): NodeApiState) -> Result<Response, ApiError> {
     let headers =
         min_issue_ms.map(|time_ms| [(ControlCommand::MIN_ISSUE_TIME_HEADER, time_ms.to_string())]);
     Ok((headers, Json(rules.sources())).into_response())
+}
+
+async fn get_control_status(State(api): NodeApiState) -> Json<ControlStatus> {
+    Json(api.mesh.run_query(|mesh| mesh.poll_control_status()))
 }
 
 async fn get_positions(

@@ -71,7 +71,7 @@ pub enum LookupAnswer {
     Score(super::SiteScore),
     /// One item for each key; `None` if the line was not kept.
     Lines(Vec<Option<String>>),
-    /// The time of a [`Lookup::Score`] precedes the events that its rule counts.
+    /// Only release 0.2 sends it: the time of a [`Lookup::Score`] precedes the events that it has derived.
     ScoreBeforeRule,
     /// The copies.
     Copies(CopyAnswer),

@@ -9,7 +9,6 @@ mod counters;
 mod durability;
 mod large_rules;
 mod publications;
-mod renames;
 mod site_status;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -25,8 +24,7 @@ use self::clock::Clock;
 use self::counters::Counters;
 use self::durability::Durability;
 pub use self::durability::{REPLICA_SYNC_MS, ReportQueue};
-pub use self::publications::{MAX_CLOCK_SKEW_MS, MAX_ROLLBACK_DELAY_MS, Publications};
-pub use self::renames::DetectionRenames;
+pub use self::publications::{MAX_CLOCK_SKEW_MS, Publications};
 pub use self::site_status::{
     get_received_site_status, get_uplink_site_status, is_served_by_mirrors, is_site_status_fresh,
     record_site_retention,
@@ -54,12 +52,10 @@ pub enum Signal {
     },
     /// The index of this node's site was committed with this undecided episode.
     CandidateRecovered(Episode),
-    /// `Context::known_rules` has grown, or a pack has arrived.
+    /// `Context::known_rules` has grown.
     RulesLearned,
     /// `Context::rules` was replaced.
     RulesReplaced,
-    /// The pack with this id has inherited renames.
-    RenamesInherited(u32, DetectionRenames),
     /// A revocation voids these held positions.
     Revoked {
         positions: Coverage,

@@ -67,11 +67,6 @@ impl BundleContents {
         self.logs.is_empty()
     }
 
-    pub fn has_pack(&self, records: &Records) -> bool {
-        (self.logs.iter().filter_map(|log| records.get(log)))
-            .any(|record| matches!(record.command, ControlCommand::PublishRules(_)))
-    }
-
     /// Compresses the first record, and as many more as fit [`MAX_CONTROL_BYTES`].
     pub fn build_bundle(&self, context: &mut Context) -> Bundle {
         let (mut records, mut byte_count) = (Vec::new(), 0);

@@ -1,7 +1,8 @@
-//! The fleet's revocations as a file, with which a proof can be checked offline.
+//! The fleet's revocations as a file, and the pack in an exported proof, with which a proof can be checked offline.
 
 use std::collections::BTreeSet;
 
+use hmesh_correlate::RuleSet;
 use hmesh_identity::{Identity, PublicKey, Role, TrustRoot};
 use serde_bytes::{ByteBuf, Bytes};
 
@@ -9,10 +10,12 @@ use super::precedence::select_revocations;
 use super::record::{decode_record, export_record};
 use super::revocation::{is_signed_under, update_revocations, voids_history};
 use super::{Control, ControlCommand, ControlError, HeldRecord, Records};
+use crate::alert::Timestamp;
 use crate::context::Context;
 use crate::encoding::{decode_versioned, encode_versioned};
-use crate::log::{Position, compute_root, hash_leaf};
+use crate::log::{LogId, Position, compute_root, hash_leaf};
 use crate::trust::{Trust, may_write_log};
+use crate::verdict::take_pack;
 
 const EXPORT_VERSION: u8 = 1;
 
@@ -73,32 +76,68 @@ impl ControlCommand {
     }
 }
 
+/// The rule pack in an exported proof.
+pub struct SignedPack {
+    /// Its rules.
+    pub rules: RuleSet,
+    /// The name of the operator who signed it.
+    pub operator: String,
+    /// When that was.
+    pub issued_at: Timestamp,
+}
+
+/// Returns the pack in the exported `proof`, unless it has none or a revocation has undone it.
+pub fn import_pack(
+    trust: &mut Trust,
+    mut proof: &[u8],
+) -> Result<Option<SignedPack>, ControlError> {
+    let Some(record) = take_pack(&mut proof).map_err(|_| ControlError::Malformed)? else {
+        return Ok(None);
+    };
+    let (log, record) = import_record(trust, &record)?;
+    let ControlCommand::PublishRules(sources) = record.command else {
+        return Err(ControlError::Malformed);
+    };
+    if trust.is_revoked_at(&record.signer, Position { log, sequence: 0 }) {
+        return Ok(None);
+    }
+    Ok(Some(SignedPack {
+        rules: RuleSet::compile_published(&sources)
+            .map_err(|error| ControlError::InvalidRules(error.to_string()))?,
+        operator: record.signer.name.clone(),
+        issued_at: Timestamp(record.issued_at_ms),
+    }))
+}
+
 fn import_records(trust: &mut Trust, export: &[u8]) -> Result<Records, ControlError> {
-    let mut records = Records::new();
     let exported: Vec<&Bytes> =
         decode_versioned(EXPORT_VERSION, export).ok_or(ControlError::Malformed)?;
-    for record in exported {
-        let (piece, entry) = decode_record(record)?;
-        let root_hash = compute_root(&Vec::from_iter(piece.entries.iter().map(hash_leaf)));
-        let is_retention = matches!(entry.command, ControlCommand::Retain { .. });
-        let signer = (piece.certificate.as_ref())
-            .and_then(|certificate| trust.verify_certificate(certificate))
-            .filter(|signer| may_write_log(signer, piece.chunk.log))
-            .filter(|signer| is_retention == (signer.role == Role::Node))
-            .filter(|signer| {
-                piece.head.is_some_and(|head| {
-                    head.to_signed_message(signer.public_key, piece.chunk, root_hash)
-                        .verify()
-                })
+    (exported.into_iter())
+        .map(|record| import_record(trust, record))
+        .collect()
+}
+
+/// Decodes `record`, and checks its signature and the role of its signer.
+fn import_record(trust: &mut Trust, record: &[u8]) -> Result<(LogId, HeldRecord), ControlError> {
+    let (piece, entry) = decode_record(record)?;
+    let root_hash = compute_root(&Vec::from_iter(piece.entries.iter().map(hash_leaf)));
+    let is_retention = matches!(entry.command, ControlCommand::Retain { .. });
+    let signer = (piece.certificate.as_ref())
+        .and_then(|certificate| trust.verify_certificate(certificate))
+        .filter(|signer| may_write_log(signer, piece.chunk.log))
+        .filter(|signer| is_retention == (signer.role == Role::Node))
+        .filter(|signer| {
+            piece.head.is_some_and(|head| {
+                head.to_signed_message(signer.public_key, piece.chunk, root_hash)
+                    .verify()
             })
-            .ok_or(ControlError::Unauthorized)?;
-        let record = HeldRecord {
-            signer,
-            issued_at_ms: entry.issued_at_ms,
-            command: entry.command,
-            renames: Default::default(),
-        };
-        records.insert(piece.chunk.log, record);
-    }
-    Ok(records)
+        })
+        .ok_or(ControlError::Unauthorized)?;
+    let record = HeldRecord {
+        signer,
+        issued_at_ms: entry.issued_at_ms,
+        command: entry.command,
+        header: Default::default(),
+    };
+    Ok((piece.chunk.log, record))
 }

@@ -12,6 +12,7 @@ mod precedence;
 mod record;
 mod rejection;
 mod revocation;
+mod status;
 mod transfer;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,19 +20,19 @@ use std::sync::Arc;
 
 use hmesh_correlate::RuleSet;
 use hmesh_identity::{Identity, Role};
-use hmesh_rules::RenameHistory;
+use hmesh_rules::PackHeader;
 
-pub use self::export::import_revocations;
-use self::packs::{Packs, compile_pack, list_missed_packs, load_contact, record_contact};
+pub use self::export::{SignedPack, import_pack, import_revocations};
+use self::packs::{Packs, RulePacks, list_missed_packs, load_rule_packs};
 #[cfg(any(test, feature = "fuzzing"))]
 pub(crate) use self::record::sign_entry;
 pub use self::record::{ControlCommand, ControlError, sign_control};
 pub(crate) use self::record::{ControlEntry, decode_record};
 use self::revocation::{iter_valid_records, update_revocations};
+pub use self::status::ControlStatus;
 use self::transfer::Transfers;
-use crate::alert::Timestamp;
 use crate::api::{ConnectionId, SubmissionId};
-use crate::context::{Context, MAX_CLOCK_SKEW_MS, Publications, Signal};
+use crate::context::{Context, Signal};
 use crate::encoding::compute_hash;
 use crate::flood_backup::BackupHolder;
 use crate::log::{FLEET_SCOPE, LogId, Piece, Position, Refusal, Stream};
@@ -50,7 +51,7 @@ struct HeldRecord {
     issued_at_ms: i64,
     command: ControlCommand,
     /// Empty unless the command is a rule pack.
-    renames: RenameHistory,
+    header: PackHeader,
 }
 
 type Records = BTreeMap<LogId, HeldRecord>;
@@ -70,8 +71,7 @@ pub struct Control {
     has_newest_pack: bool,
     /// Whether this process has, since its start, fetched all records of a peer, or has no peer.
     has_compared_records: bool,
-    /// See [`record_contact`].
-    contact_ms: Option<i64>,
+    rule_packs: RulePacks,
     transfers: Transfers,
     rejections: BTreeMap<ConnectionId, rejection::Rejection>,
     history_knowledge: revocation::HistoryKnowledge,
@@ -124,7 +124,7 @@ impl Control {
             has_peer_hash: false,
             has_newest_pack: false,
             has_compared_records: false,
-            contact_ms: None,
+            rule_packs: RulePacks::new(),
             transfers: Transfers::default(),
             rejections: BTreeMap::new(),
             history_knowledge: Default::default(),
@@ -178,20 +178,7 @@ impl Control {
             return Err(ControlError::ServerExcluded);
         }
         if let ControlCommand::PublishRules(sources) = &entry.command {
-            RuleSet::compile(sources)
-                .map_err(|error| ControlError::InvalidRules(error.to_string()))?;
-            if let Some((issued_at_ms, _)) = self
-                .published
-                .filter(|published| *published > (entry.issued_at_ms, piece.chunk.log))
-            {
-                return Err(ControlError::Superseded(Timestamp(issued_at_ms)));
-            }
-            if entry.issued_at_ms > context.unix_ms.saturating_add(MAX_CLOCK_SKEW_MS)
-                && Some(entry.issued_at_ms) != self.find_min_issue_ms(context)
-            {
-                return Err(ControlError::IssuedInFuture(Timestamp(context.unix_ms)));
-            }
-            context.record_submitted_pack(sources);
+            self.check_submitted_pack(context, sources, (entry.issued_at_ms, piece.chunk.log))?;
         }
         self.append_piece(context, &piece)?;
         self.history_knowledge.last_sender = None;
@@ -213,8 +200,8 @@ impl Control {
     /// Applies the stored commands at the start. Of the rule packs, only the latest is compiled,
     /// unless an earlier release stored them.
     pub fn load_control(&mut self, context: &mut Context) {
-        self.contact_ms = load_contact(context);
-        context.publications = Publications::load(context);
+        self.rule_packs = load_rule_packs(context);
+        (context.publications).insert_ancestry(&self.configured_rules);
         context.known_rules = context.load_state(KNOWN_RULES_STATE);
         let stored_start_ms: Option<i64> = context.load_state(FIRST_START_STATE);
         let is_new_disk = context.known_rules.is_empty();
@@ -233,6 +220,7 @@ impl Control {
             .for_each(|log| self.handle_control_log(context, log));
         self.new_logs.retain(|log| {
             stored_start_ms.is_none()
+                || self.rule_packs.is_empty()
                 || !matches!(self.records[log].command, ControlCommand::PublishRules(_))
         });
         self.apply_records(context);
@@ -262,23 +250,22 @@ impl Control {
         if matches!(command, ControlCommand::Retain { .. }) != (signer.role == Role::Node) {
             return context.count_drop("control_unauthorized");
         }
-        let renames = match &mut command {
-            ControlCommand::PublishRules(sources) => {
-                let sources = std::mem::take(sources);
-                let history = RenameHistory::read(&sources);
-                context.publications.insert_pack(&sources, &history);
-                context.signals.push_back(Signal::RulesLearned);
-                history
-            }
-            _ => RenameHistory::default(),
-        };
+        let mut header = PackHeader::default();
+        if let ControlCommand::PublishRules(sources) = &mut command {
+            let sources = std::mem::take(sources);
+            header = PackHeader::read(&sources);
+            (context.publications).insert_pack(
+                RuleSet::compute_pack_id(&sources),
+                header.get_published_ms(),
+            );
+        }
         self.records.insert(
             log,
             HeldRecord {
                 signer,
                 issued_at_ms,
                 command,
-                renames,
+                header,
             },
         );
         self.new_logs.push(log);
@@ -317,7 +304,7 @@ impl Control {
         while let Some((_, log)) = packs.pop_last() {
             let missed = list_missed_packs(&self.records, &packs, log);
             if (missed.iter().chain([&log])).any(|log| new_logs.contains(log)) {
-                compile_pack(context, &self.records, log, &missed);
+                self.compile_pack(context, log, &missed);
             }
         }
     }
@@ -331,7 +318,7 @@ impl Control {
             match latest {
                 _ if latest == self.published && missed == self.missed_packs => return,
                 None => break (None, missed, self.configured_rules.clone()),
-                Some((_, log)) => match compile_pack(context, &self.records, log, &missed) {
+                Some((_, log)) => match self.compile_pack(context, log, &missed) {
                     Some(rules) => break (latest, missed, rules),
                     None => drop(self.records.remove(&log)),
                 },
@@ -339,6 +326,7 @@ impl Control {
         };
         self.missed_packs = missed;
         if published != self.published || rules.version() != context.rules.version() {
+            context.publications.insert_ancestry(&rules);
             (self.published, context.rules) = (published, rules);
             context.signals.push_back(Signal::RulesReplaced);
         }
@@ -462,6 +450,15 @@ impl Control {
         self.transfers.flush_upload(context, connection)
     }
 
+    fn compute_control_hash(&self, context: &Context) -> u64 {
+        compute_hash(&context.logs.select_held(FLEET_SCOPE, |log| {
+            (self.records.get(&log)).is_some_and(|record| record.command.is_revocation())
+                || !context
+                    .logs
+                    .is_invalid_or_revoked(Position { log, sequence: 0 })
+        }))
+    }
+
     /// Applies the new records, and fetches more from the peers whose hash differs.
     pub fn reconcile_control(
         &mut self,
@@ -475,16 +472,8 @@ impl Control {
         if !self.new_logs.is_empty() {
             self.apply_records(context);
         }
-        let held = context.logs.select_held(FLEET_SCOPE, |log| {
-            (self.records.get(&log)).is_some_and(|record| record.command.is_revocation())
-                || !context
-                    .logs
-                    .is_invalid_or_revoked(Position { log, sequence: 0 })
-        });
-        context.directory.control_hash = compute_hash(&held);
+        context.directory.control_hash = self.compute_control_hash(context);
         self.history_knowledge.record_synchronized_peers(context);
-        context.remove_confirmed_dates();
-        record_contact(context, &mut self.contact_ms);
         let has_differing_peer = self.transfers.reconcile_transfers(context, is_gateway);
         if !self.has_compared_records {
             self.has_peer_hash |= !context

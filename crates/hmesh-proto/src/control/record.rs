@@ -66,6 +66,15 @@ impl ControlCommand {
     /// The HTTP header with the result of [`crate::Mesh::find_min_issue_ms`].
     pub const MIN_ISSUE_TIME_HEADER: &str = "hmesh-min-issue-ms";
 
+    /// Fails if the command exceeds the size of a control record.
+    pub fn check_size(&self) -> Result<(), ControlError> {
+        // The version and the longest issue time precede the command.
+        let byte_count = encode(&(ENTRY_VERSION, i64::MAX, self)).len();
+        (byte_count <= MAX_CONTROL_BYTES)
+            .then_some(())
+            .ok_or(ControlError::TooLarge(byte_count))
+    }
+
     pub(crate) fn is_revocation(&self) -> bool {
         matches!(
             self,
@@ -80,6 +89,9 @@ pub enum ControlError {
     /// The bytes are no control record of a supported version and size.
     #[error("malformed control record, or larger than {MAX_CONTROL_BYTES} bytes")]
     Malformed,
+    /// The command has this many bytes.
+    #[error("the command has {0} bytes, and the limit is {MAX_CONTROL_BYTES}")]
+    TooLarge(usize),
     /// The signature or the certificate is not acceptable.
     #[error("the record is not signed by a valid operator key of this fleet")]
     Unauthorized,
@@ -94,6 +106,11 @@ pub enum ControlError {
         "the rule pack is dated ahead of the server's clock, which shows {0}; check both clocks"
     )]
     IssuedInFuture(crate::alert::Timestamp),
+    /// The date in the pack's lineage is too far from the server's clock, which has the second time.
+    #[error(
+        "the rule pack is dated {0}, but the server's clock shows {1}; they may differ by 60 s, so check both clocks"
+    )]
+    WrongDate(crate::alert::Timestamp, crate::alert::Timestamp),
     /// No peer would accept the record from this server.
     #[error(
         "this server is excluded from the fleet (see `hmesh status`); pass another one with --url"

@@ -7,13 +7,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::bundle::{Bundle, BundleContents};
-use super::packs::record_fetched_pack;
 use super::{Records, store_piece};
 use crate::api::{ConnectionId, MAX_MESSAGE_BYTES};
 use crate::context::Context;
 use crate::link::{LinkKind, Urgency, is_dialled};
 use crate::log::FLEET_SCOPE;
-use crate::wire::{BundleId, ControlMessage, Message, Priority, PublicationTimes};
+use crate::wire::{BundleId, ControlMessage, Message, Priority};
 
 /// Another peer is asked after this long without a fragment.
 const PROGRESS_TIMEOUT_MS: i64 = 10_000;
@@ -26,9 +25,6 @@ struct Request {
     peer_hash: Option<u64>,
     omits_packs: bool,
     progress_ms: i64,
-    /// The uptime at the request.
-    requested_ms: i64,
-    publication_times: Option<PublicationTimes>,
 }
 
 #[derive(Default)]
@@ -86,26 +82,20 @@ impl Transfers {
                 omits_packs,
             } => {
                 let selection = BundleContents::new(context, records, &held, omits_packs);
-                self.start_upload(context, records, selection, connection, resume)
+                self.start_upload(context, selection, connection, resume)
             }
             ControlMessage::Cancel => drop(self.uploads.remove(&connection)),
             ControlMessage::Busy => self.abandon_request(context, connection),
             ControlMessage::Fragment { id, offset, bytes } => {
                 self.handle_fragment(context, connection, id, offset, &bytes);
             }
-            ControlMessage::PublicationTimes(_, times) => {
-                let download = self.find_download(connection);
-                if let Some(request) = download.and_then(|download| download.request.as_mut()) {
-                    request.publication_times = Some(times);
-                }
-            }
+            ControlMessage::PublicationTimes(..) => {}
         }
     }
 
     fn start_upload(
         &mut self,
         context: &mut Context,
-        records: &Records,
         selection: BundleContents,
         connection: ConnectionId,
         resume: Option<(BundleId, usize)>,
@@ -123,11 +113,6 @@ impl Transfers {
             Some((cached, bundle, _)) if cached == selection => bundle,
             _ => Arc::new(selection.build_bundle(context)),
         };
-        if selection.has_pack(records) {
-            let times = context.describe_publication_times();
-            let message = ControlMessage::PublicationTimes(bundle.id.get_priority(), times);
-            send_message(context, connection, message);
-        }
         self.cached = Some((selection, bundle.clone(), context.clock_ms));
         let offset = resume
             .filter(|(id, offset)| *id == bundle.id && *offset < bundle.bytes.len())
@@ -199,8 +184,6 @@ impl Transfers {
         let Request {
             peer_hash,
             omits_packs,
-            publication_times,
-            requested_ms,
             ..
         } = download.request.take()?;
         let pieces = download.partial.take()?.decode_pieces(context);
@@ -210,16 +193,7 @@ impl Transfers {
         let mut has_new_record = false;
         for piece in pieces.iter().flatten() {
             match store_piece(context, piece) {
-                Ok(true) => {
-                    has_new_record = true;
-                    record_fetched_pack(
-                        context,
-                        piece.chunk.log,
-                        publication_times.as_ref(),
-                        requested_ms,
-                    );
-                }
-                Ok(false) => {}
+                Ok(is_new) => has_new_record |= is_new,
                 Err(refusal) => context.count_drop(refusal.get_reason()),
             }
         }
@@ -296,8 +270,6 @@ impl Transfers {
             connection,
             peer_hash: link.control_hash,
             progress_ms: context.clock_ms,
-            requested_ms: context.clock.get_uptime_ms(),
-            publication_times: None,
         });
         let request = ControlMessage::Request {
             omits_packs,

@@ -78,6 +78,7 @@ pub struct Decider {
     pub(super) mask_hash: u64,
     pub(super) late_arrivals: LateArrivals,
     pub(super) audits: Audits,
+    pub(super) pack_requests: super::rule_changes::PackRequests,
 }
 
 impl Decider {

@@ -20,13 +20,14 @@ mod candidate;
 mod copies;
 mod mask;
 mod prover;
+mod rule_changes;
 mod waits;
 mod writer;
 
 use std::collections::BTreeSet;
 use std::task::Poll;
 
-use hmesh_correlate::{Engine, Episode, Finding, Source, WiderWitnessSearch};
+use hmesh_correlate::{Engine, Episode, Finding, Source, Timing, WiderWitnessSearch};
 use hmesh_identity::SiteId;
 
 use self::cancellation::poll_decided;
@@ -34,6 +35,7 @@ use self::candidate::{Candidate, CandidateKey};
 pub use self::candidate::{Decider, Tier};
 use self::mask::build_mask;
 use self::prover::{Proving, request_proofs};
+use self::rule_changes::PACK_POLL_MS;
 use self::waits::{
     FEED_DELAY_MS, RANK_WAIT_MS, compute_ring_wait_ms, compute_site_wait_ms, follows_recent_upload,
     may_have_deleted_copies, may_lack_copies, may_lack_expired_originals, may_lack_mirrored_copies,
@@ -475,27 +477,41 @@ impl Decider {
             {
                 Some(context.clock_ms + COPY_RETRY_MS)
             }
-            // A site has hundreds of standbys, so each keeps its witness and proves it only in turn.
-            Finding::Found(witness) if *tier == Tier::Site => {
-                candidate.proving = Some(Proving::new(rule, witness, 0, context.clock_ms));
-                Some(
-                    context.clock_ms
-                        + (compute_site_wait_ms(context, episode) - prior_wait_ms).max(0),
-                )
-            }
-            // Ring owners all fetch their proofs at once, and wait by rank afterwards.
             Finding::Found(witness) => {
-                let wait_ms = ring_rank.map_or(0, |rank| {
-                    compute_ring_wait_ms(context, rank, &witness.facts)
-                });
-                let proving = candidate.proving.insert(Proving::new(
-                    rule,
-                    witness,
-                    wait_ms,
-                    context.clock_ms,
-                ));
-                request_proofs(context, replicas, ring, *tier, proving);
-                Some(proving.get_due_ms(context.clock_ms))
+                match (self.pack_requests).poll_timing(
+                    context,
+                    replicas,
+                    ring,
+                    &key,
+                    witness.time_ms,
+                ) {
+                    Poll::Pending => Some(context.clock_ms + PACK_POLL_MS),
+                    Poll::Ready(Timing::OutOfScope) => return,
+                    // A site has hundreds of standbys, so each keeps its witness and proves it only in turn.
+                    Poll::Ready(timing) if *tier == Tier::Site => {
+                        candidate.proving =
+                            Some(Proving::new(rule, witness, timing, 0, context.clock_ms));
+                        Some(
+                            context.clock_ms
+                                + (compute_site_wait_ms(context, episode) - prior_wait_ms).max(0),
+                        )
+                    }
+                    // Ring owners all fetch their proofs at once, and wait by rank afterwards.
+                    Poll::Ready(timing) => {
+                        let wait_ms = ring_rank.map_or(0, |rank| {
+                            compute_ring_wait_ms(context, rank, &witness.facts)
+                        });
+                        let proving = candidate.proving.insert(Proving::new(
+                            rule,
+                            witness,
+                            timing,
+                            wait_ms,
+                            context.clock_ms,
+                        ));
+                        request_proofs(context, replicas, ring, *tier, proving);
+                        Some(proving.get_due_ms(context.clock_ms))
+                    }
+                }
             }
         };
         if let Some(changed_ms) = changed_ms {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use hmesh_correlate::{Fact, Rule, Witness};
+use hmesh_correlate::{Fact, Rule, Timing, Witness};
 use hmesh_identity::SiteId;
 
 use super::candidate::{Candidate, CandidateKey, Decider, Tier};
@@ -49,6 +49,7 @@ fn select_proven_facts(facts: &[Fact]) -> Vec<Fact> {
 pub struct Proving {
     pub rule: Arc<Rule>,
     pub witness: Witness,
+    pub timing: Timing,
     pub proof: Proof,
     pub has_checked_copies: bool,
     unproven: BTreeSet<Fact>,
@@ -60,11 +61,18 @@ pub struct Proving {
 }
 
 impl Proving {
-    pub fn new(rule: Arc<Rule>, witness: Witness, rank_wait_ms: i64, clock_ms: i64) -> Self {
+    pub fn new(
+        rule: Arc<Rule>,
+        witness: Witness,
+        timing: Timing,
+        rank_wait_ms: i64,
+        clock_ms: i64,
+    ) -> Self {
         let facts = select_proven_facts(&witness.facts);
         Proving {
             rule,
             witness,
+            timing,
             proof: Proof::default(),
             has_checked_copies: false,
             requests: facts
@@ -275,7 +283,7 @@ impl Decider {
                     apply_proof(context, replicas, ring, Tier::Ring, proving, site, proof);
                 }
             });
-        } else {
+        } else if !(self.pack_requests).handle_proof(context, connection, id, &proof) {
             self.handle_audit_proof(context, connection, id, &proof);
         }
     }

@@ -119,12 +119,11 @@ fn is_left_to_site(context: &Context, witness: &Witness) -> bool {
 /// Whether the index of `tier` may lack copies that refute `witness`, for longer than any timeout.
 pub(super) fn may_lack_copies(
     context: &Context,
-    replicas: &Replicas,
+    _replicas: &Replicas,
     tier: Tier,
     witness: &Witness,
 ) -> bool {
-    may_have_underived_copies(context, replicas, witness)
-        || may_have_expired_copies(context, witness)
+    may_have_expired_copies(context, witness)
         || tier == Tier::Ring && is_left_to_site(context, witness)
 }
 
@@ -155,10 +154,12 @@ pub(super) fn needs_wider_witness(
 }
 
 /// Whether [`may_lack_copies`] holds only until a vessel reports the end of its upload.
-pub(super) fn must_await_upload(context: &Context, replicas: &Replicas, witness: &Witness) -> bool {
-    find_sole_vessel(context, witness).is_some()
-        && !may_have_underived_copies(context, replicas, witness)
-        && !may_have_expired_copies(context, witness)
+pub(super) fn must_await_upload(
+    context: &Context,
+    _replicas: &Replicas,
+    witness: &Witness,
+) -> bool {
+    find_sole_vessel(context, witness).is_some() && !may_have_expired_copies(context, witness)
 }
 
 /// Whether `witness` names one host on one vessel, whose backlog was arriving within [`COPY_WAIT_MS`].
@@ -244,21 +245,6 @@ pub(super) fn may_lack_expired_originals(context: &Context, witness: &Witness) -
             .find_partial_expiry_ms(fact.source.into()))
         .is_some_and(|before_ms| fact.contribution.time_ms < before_ms)
     }) && !has_two_hosts(context, witness)
-}
-
-/// The same, because a new rule was not derived as far back. Such an episode precedes the publication.
-fn may_have_underived_copies(context: &Context, replicas: &Replicas, witness: &Witness) -> bool {
-    let mut contributions = witness.facts.iter().map(|fact| &fact.contribution);
-    replicas
-        .get_replica(&context.identity.site)
-        .is_some_and(|replica| {
-            contributions.any(|contribution| {
-                replica
-                    .derivation
-                    .is_omitted(contribution.key.rule, contribution.time_ms)
-            })
-        })
-        && !has_two_hosts(context, witness)
 }
 
 /// The same, because a refill has brought a copy and not yet its original.

@@ -6,6 +6,7 @@ use hmesh_identity::SiteId;
 
 use super::candidate::{CandidateKey, Decider};
 use super::prover::Proving;
+use super::rule_changes::select_signed_flag;
 use crate::context::Context;
 use crate::encoding::encode;
 use crate::log::{Proof, Stream};
@@ -56,6 +57,7 @@ impl Decider {
         let Proving {
             rule,
             witness,
+            timing,
             proof,
             ..
         } = proving;
@@ -65,7 +67,10 @@ impl Decider {
             .map(|fact| SiteId(fact.source.site))
             .collect();
         let proof = limit_proof_size(proof, &mut context.logs.trust);
+        let changed_ms =
+            (rule.definition().changed_ms).filter(|time_ms| witness.time_ms < *time_ms);
         let verdict = VerdictBody {
+            is_retroactive: select_signed_flag(context, timing, changed_ms, &proof),
             rule: rule.clone(),
             key: episode.key.clone(),
             time_ms: witness.time_ms,

@@ -204,6 +204,7 @@ pub fn build_verdict(key: &Key, proof: Proof) -> VerdictBody {
             .map(|proof| proof.chunk.log.site)
             .collect(),
         proof,
+        is_retroactive: None,
         delays_seconds: Vec::new(),
     }
 }

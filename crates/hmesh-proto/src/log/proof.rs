@@ -122,10 +122,15 @@ impl Proof {
         chunks.map(|chunk| chunk.entries.as_bytes().len()).sum()
     }
 
+    /// Iterates over each entry and its position.
+    pub fn iter_entries(&self) -> impl Iterator<Item = (Position, &[u8])> {
+        self.chunks.iter().flat_map(ChunkProof::iter_entries)
+    }
+
     /// Iterates over the position and event time of each entry.
     pub fn iter_event_times(&self) -> impl Iterator<Item = (Position, i64)> {
-        let entries = self.chunks.iter().flat_map(ChunkProof::iter_entries);
-        entries.filter_map(|(position, entry)| Some((position, get_event_time(entry)?)))
+        self.iter_entries()
+            .filter_map(|(position, entry)| Some((position, get_event_time(entry)?)))
     }
 
     /// Returns the facts of the entries under `rule`, of every key and even if revoked, or

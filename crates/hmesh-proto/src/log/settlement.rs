@@ -78,11 +78,11 @@ pub struct Inventory {
 impl Evaluation {
     /// Returns the time from which `rules` may have episodes that the evaluated pack lacks.
     pub fn find_outdated_ms(&self, rules: &RuleSet) -> Option<i64> {
+        // Rounding bounds the number of distinct results.
+        let oldest_ms = self.oldest_ms.max(0) / DAY_MS * DAY_MS;
         (rules.rules().iter())
             .filter_map(|rule| {
-                rules
-                    .pack()
-                    .find_unapplied_change_ms(rule.name(), self.pack_changed_ms)
+                rules.find_evaluation_start_ms(rule.id(), self.pack_changed_ms, oldest_ms)
             })
             .min()
     }

@@ -54,6 +54,18 @@ impl Mesh {
         self.control.find_min_issue_ms(&self.context)
     }
 
+    /// Returns what an operator's command needs to know of this process. A node may need a few seconds
+    /// after the first call to find that it is not cut off.
+    pub fn poll_control_status(&mut self) -> crate::ControlStatus {
+        let reaches_other_sites = self.route_check.poll_contact(&self.context);
+        self.control.get_status(&self.context, reaches_other_sites)
+    }
+
+    /// Returns the `proof` of an alert with a signed pack that has its rule, for [`crate::import_pack`].
+    pub fn export_proof(&mut self, proof: Vec<u8>) -> Vec<u8> {
+        self.control.export_proof(&mut self.context, proof)
+    }
+
     /// Returns the signed revocations, for [`crate::import_revocations`].
     pub fn export_revocations(&mut self) -> Vec<u8> {
         self.control.export_revocations(&mut self.context)

@@ -28,9 +28,6 @@ impl Mesh {
         let Some(replica) = self.replicas.get_replica(&self.context.identity.site) else {
             return Poll::Ready(None);
         };
-        if replica.derivation.is_omitted(query.key.rule, start_ms) {
-            return Poll::Ready(Some(LookupAnswer::ScoreBeforeRule));
-        }
         let is_rejoining =
             !self.tree.has_synchronized() && self.context.membership.view.ready_count > 1;
         if is_rejoining

@@ -43,9 +43,6 @@ impl Mesh {
                 }
                 Signal::RulesLearned => self.replicas.verdicts.handle_learned_rules(),
                 Signal::RulesReplaced => self.handle_new_rules(),
-                Signal::RenamesInherited(pack_id, renames) => {
-                    self.origin.add_renames(&mut self.context, pack_id, renames)
-                }
                 Signal::Revoked {
                     positions,
                     voids_history,

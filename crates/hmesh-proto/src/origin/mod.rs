@@ -2,7 +2,6 @@
 
 mod copies;
 mod repeat_filter;
-mod translation;
 mod withheld;
 
 use std::collections::BTreeSet;
@@ -15,7 +14,6 @@ use rustc_hash::FxHashSet;
 pub use self::copies::WithheldSearch;
 use self::copies::WithheldTimes;
 use self::repeat_filter::RepeatFilter;
-use self::translation::Translator;
 use self::withheld::WithheldLogs;
 use crate::api::{Output, SubmissionId, SubmitError};
 use crate::context::Context;
@@ -24,7 +22,6 @@ use crate::log::{Position, Stream, encode_observation, get_event_time};
 pub struct Origin {
     thinner: ObservationThinner,
     repeat_filter: RepeatFilter,
-    translator: Translator,
     withheld: WithheldLogs,
     withheld_times: WithheldTimes,
 }
@@ -48,7 +45,6 @@ impl Origin {
         Origin {
             thinner: create_thinner(context),
             repeat_filter: RepeatFilter::new(context.random.random()),
-            translator: Translator::load(context),
             withheld: WithheldLogs::default(),
             withheld_times: WithheldTimes::default(),
         }
@@ -74,14 +70,6 @@ impl Origin {
         }
         context.counters.submitted_contributions += observations.len() as u64;
         self.log_observations(context, observations);
-        // These were matched just before the pack was replaced.
-        let translated = Vec::from_iter(
-            (observations.iter())
-                .filter_map(|observation| self.translator.translate_observation(observation)),
-        );
-        if !translated.is_empty() {
-            self.log_observations(context, &translated);
-        }
         Ok(context.acknowledge_after_sync())
     }
 
@@ -191,9 +179,9 @@ impl Origin {
         self.withheld = WithheldLogs::load(context);
     }
 
-    /// Thins or translates one slice of the stored logs. Returns whether there was work.
+    /// Thins one slice of the stored logs. Returns whether there was work.
     pub fn run_thinning_work(&mut self, context: &mut Context) -> bool {
-        self.withheld.run_slice(context) || self.run_translation_slice(context)
+        self.withheld.run_slice(context)
     }
 
     pub fn restart_thinning(&mut self, context: &mut Context) {

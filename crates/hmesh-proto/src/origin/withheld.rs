@@ -107,22 +107,9 @@ impl WithheldLogs {
         // A required episode of a new rule uses no log that was closed before this time.
         let oldest_ms = (new_rules.iter())
             .map(|rule| {
-                let changed_ms = (context.rules.pack())
-                    .find_first_change_ms(rule.name(), checkpoint.published_ms)
-                    .unwrap_or(context.unix_ms);
-                // Copies are derived for the whole window of the change, so their originals must be too.
-                let window_start_ms =
-                    changed_ms.saturating_sub(changed_ms.rem_euclid(rule.timespan_ms()));
-                // A rule that has been rolled back is evaluated for its absence too.
-                let absences = context.publications.list_absences(&context.rules, rule);
-                let removed_ms = (absences.iter())
-                    .filter(|absence| {
-                        absence.is_rolled_back
-                            && absence.dates_ms.last().copied() >= checkpoint.published_ms
-                    })
-                    .map(|absence| absence.dates_ms[0]);
-                removed_ms
-                    .fold(window_start_ms, i64::min)
+                (context.rules)
+                    .find_evaluation_start_ms(rule.id(), checkpoint.published_ms, i64::MIN)
+                    .unwrap_or(context.unix_ms - rule.timespan_ms())
                     .saturating_sub(rule.horizon_ms())
             })
             .min()

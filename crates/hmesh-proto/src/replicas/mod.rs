@@ -8,7 +8,7 @@ mod verdict_table;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hmesh_correlate::{Engine, Episode, Fact};
+use hmesh_correlate::{Engine, Episode, Fact, RuleId};
 use hmesh_identity::SiteId;
 use serde::{Deserialize, Serialize};
 
@@ -30,7 +30,7 @@ const IDLE_MS: i64 = 3000;
 const DISCOVERY_MS: i64 = 30_000;
 /// An index whose checkpoint has an unknown version is rebuilt.
 const CHECKPOINT_VERSION: u8 = 3;
-/// The version of a checkpoint that also has [`IndexedRules::removals`].
+/// Release 0.2.3 appended the positions that preceded the removal of rules.
 const REMOVALS_CHECKPOINT_VERSION: u8 = 4;
 const INDEXED_CHUNKS_PER_SLICE: usize = 64;
 /// About 14 MB. With more, old facts are evaluated in one pass after their backlog. A node that copies
@@ -49,18 +49,20 @@ struct IndexCheckpoint {
     floor_ms: Option<i64>,
 }
 
+/// A field of a checkpoint that only release 0.2 filled.
+type RemovalTimes = BTreeMap<RuleId, i64>;
+
 /// Returns a checkpoint, and the retention period under which its index dropped facts. Version 2 has no period.
 fn decode_checkpoint(bytes: &[u8]) -> Option<(IndexCheckpoint, Option<i64>)> {
-    let Some(((checkpoint, retention_ms, until_ms), removals)) =
-        decode_versioned(REMOVALS_CHECKPOINT_VERSION, bytes)
-            .or_else(|| Some((decode_versioned(CHECKPOINT_VERSION, bytes)?, Vec::new())))
-    else {
-        return Some((decode_versioned(2, bytes)?, None));
-    };
-    let mut checkpoint: IndexCheckpoint = checkpoint;
-    checkpoint.rules.evaluated_until_ms = until_ms;
-    checkpoint.rules.removals = removals;
-    Some((checkpoint, retention_ms))
+    type Fields = (IndexCheckpoint, Option<i64>, RemovalTimes);
+    type Removals = Vec<(BTreeSet<RuleId>, Coverage)>;
+    let fields = decode_versioned::<Fields>(CHECKPOINT_VERSION, bytes).or_else(|| {
+        Some(decode_versioned::<(Fields, Removals)>(REMOVALS_CHECKPOINT_VERSION, bytes)?.0)
+    });
+    match fields {
+        Some((checkpoint, retention_ms, _)) => Some((checkpoint, retention_ms)),
+        None => Some((decode_versioned(2, bytes)?, None)),
+    }
 }
 
 pub struct Replica {
@@ -204,7 +206,7 @@ impl Replicas {
             .select_held(site, |log| log.stream.is_evidence());
         unindexed.subtract(&checkpoint.indexed);
         let indexed_rules = has_checkpoint.then_some(&checkpoint.rules);
-        let derivation = Derivation::start(context, site, indexed_rules, &unindexed);
+        let derivation = Derivation::start(context, site, indexed_rules);
         let mut replica = Replica {
             engine,
             derivation,
@@ -238,7 +240,7 @@ impl Replicas {
         if (replica.exclude_revoked(site, &context.logs.revoked))
             .is_some_and(|added| overlaps(&added, &checkpoint.indexed))
         {
-            replica.engine.reevaluate_history();
+            replica.engine.reevaluate_facts();
         }
         self.sites.insert(site, replica);
         let evidence = (context.logs).select_held(site, |log| log.stream.is_evidence());
@@ -335,12 +337,8 @@ impl Replicas {
     /// second source.
     pub fn exclude_revoked_evidence(&mut self, context: &Context) {
         for (site, replica) in &mut self.sites {
-            match replica.exclude_revoked(*site, &context.logs.revoked) {
-                Some(added) if overlaps(&added, &context.logs.held) => {
-                    replica.engine.reevaluate_history()
-                }
-                Some(_) => replica.engine.reevaluate_facts(),
-                None => {}
+            if (replica.exclude_revoked(*site, &context.logs.revoked)).is_some() {
+                replica.engine.reevaluate_facts();
             }
         }
     }
@@ -350,8 +348,7 @@ impl Replicas {
         for (site, replica) in &mut self.sites {
             replica.engine.set_rules(context.rules.clone());
             let indexed_rules = Some(&replica.derivation.rules);
-            replica.derivation =
-                Derivation::start(context, *site, indexed_rules, &replica.unindexed);
+            replica.derivation = Derivation::start(context, *site, indexed_rules);
         }
         self.reload_settlements(context);
     }
@@ -405,7 +402,7 @@ impl Replicas {
                 replica.unindexed = context
                     .logs
                     .select_held(*site, |log| log.stream.is_evidence());
-                replica.derivation = Derivation::start(context, *site, None, &replica.unindexed);
+                replica.derivation = Derivation::start(context, *site, None);
             }
             if replica.engine.has_unevaluated_facts()
                 && context.clock_ms - replica.deferred_ms >= BACKLOG_PAUSE_MS
@@ -460,12 +457,8 @@ impl Replicas {
                 floor_ms: Some(replica.floor_ms),
             };
             let retention_ms = Some(context.logs.history.retention_ms);
-            let rules = &replica.derivation.rules;
-            let fields = (checkpoint, retention_ms, &rules.evaluated_until_ms);
-            replica.engine.commit(match rules.removals.is_empty() {
-                true => encode_versioned(CHECKPOINT_VERSION, &fields),
-                false => encode_versioned(REMOVALS_CHECKPOINT_VERSION, &(fields, &rules.removals)),
-            });
+            let fields = (checkpoint, retention_ms, RemovalTimes::new());
+            (replica.engine).commit(encode_versioned(CHECKPOINT_VERSION, &fields));
         }
     }
 }

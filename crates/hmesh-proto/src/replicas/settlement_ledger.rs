@@ -10,9 +10,8 @@
 //!   known now. This happens when two parts of a fleet first meet.
 //! - A settlement is void if a key's history has been voided since. That key's verdicts, copies or
 //!   confirmations may have been all that kept an episode from being decided.
-//! - A settlement is void if its pack lacked a rule whose removal has been rolled back since.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hmesh_correlate::RuleSet;
@@ -57,7 +56,7 @@ impl EvaluationHeader {
 pub struct SettlementLedger {
     /// The positions that are settled under the current rules.
     pub settled: Coverage,
-    /// The positions that are settled under an earlier pack, by the first rule change that it lacks.
+    /// The positions that are settled under an earlier pack, by the time from which they need another evaluation.
     pub outdated: BTreeMap<i64, Coverage>,
     valid_evaluations: Vec<EvaluationHeader>,
     inventories: Vec<InventoryRecord>,
@@ -67,8 +66,6 @@ pub struct SettlementLedger {
     /// The shore sites that were known when the ledger was loaded.
     shore_sites: Vec<SiteId>,
     voided_keys_hash: u64,
-    /// See [`list_rolled_back_dates`].
-    rolled_back_dates_ms: BTreeSet<i64>,
     /// Whether a valid evaluation has become void since then.
     has_void_evaluation: bool,
 }
@@ -78,15 +75,6 @@ fn list_known_shore_sites(context: &Context) -> Vec<SiteId> {
     let mut sites = context.directory.list_shore_sites();
     sites.retain(|site| context.directory.is_certified(*site));
     sites
-}
-
-/// Returns the dates of the packs that lacked a current rule, whose removal was rolled back.
-fn list_rolled_back_dates(context: &Context) -> BTreeSet<i64> {
-    (context.rules.rules().iter())
-        .flat_map(|rule| context.publications.list_absences(&context.rules, rule))
-        .filter(|absence| absence.is_rolled_back)
-        .flat_map(|absence| absence.dates_ms.iter().copied())
-        .collect()
 }
 
 /// Returns the `retained_from_ms` of an entry that is written at the confirmed time.
@@ -125,7 +113,6 @@ impl SettlementLedger {
             let mut ledger = SettlementLedger {
                 shore_sites: list_known_shore_sites(context),
                 voided_keys_hash: context.logs.trust.voided_keys_hash,
-                rolled_back_dates_ms: list_rolled_back_dates(context),
                 inventories,
                 retention_ms: context.config.get_retention_ms(),
                 latest_ms: get_latest_retained_from_ms(context),
@@ -186,8 +173,6 @@ impl SettlementLedger {
                 };
                 if !self.has_shore_majority(&evaluation)
                     || voided_keys_hash != self.voided_keys_hash
-                    || (evaluation.pack_changed_ms)
-                        .is_some_and(|date_ms| self.rolled_back_dates_ms.contains(&date_ms))
                     || (self.inventories.iter())
                         .any(|inventory| header.is_omitted_by(inventory, self.latest_ms))
                 {

@@ -7,7 +7,7 @@ use hmesh_identity::{NodeId, Role, SiteId};
 use self::completion::Completions;
 use crate::alert::VerdictOutcome;
 use crate::api::Output;
-use crate::context::{Context, MAX_CLOCK_SKEW_MS, ReportQueue};
+use crate::context::{Context, ReportQueue};
 use crate::decider::{Decider, Tier};
 use crate::encoding::compute_hash;
 use crate::log::{LogId, Position, Stream};
@@ -47,31 +47,6 @@ fn may_cite_revoked_key(context: &mut Context, bytes: &[u8]) -> bool {
             .is_ok_and(|verdict| verdict.cites_revoked_key(&mut context.logs.trust))
 }
 
-/// Whether the episode of `verdict` was complete before its rule's last change. In doubt it was not,
-/// because such an alert may go to no output.
-fn is_retroactive(context: &Context, verdict: &CheckedVerdict) -> bool {
-    let (body, publications) = (&verdict.body, &context.publications);
-    let Some(date_ms) = body.rule.definition().changed_ms else {
-        return false;
-    };
-    if (verdict.facts.iter().flat_map(|proven| &proven.observation))
-        .any(|observation| publications.has_change(observation.pack_id, date_ms))
-    {
-        return false;
-    }
-    // Every event preceded the pack at its node. That node may have been cut off, unless the decision
-    // followed the publication at once.
-    if let Some(time_ms) = publications.get_known_time(date_ms) {
-        return match body.detected_ms.abs_diff(time_ms) <= MAX_CLOCK_SKEW_MS as u64 {
-            true => body.time_ms < time_ms.max(date_ms),
-            false => body.time_ms < time_ms.min(date_ms),
-        };
-    }
-    let median_ms = context.unix_ms.saturating_sub(context.clock_error_ms);
-    body.time_ms < date_ms
-        && date_ms.saturating_sub(body.detected_ms.max(median_ms)) <= MAX_CLOCK_SKEW_MS
-}
-
 fn emit_alert(
     context: &mut Context,
     replicas: &mut Replicas,
@@ -81,12 +56,8 @@ fn emit_alert(
 ) {
     let is_rule_known = context.is_rule_known(&verdict.rule_digest);
     let mut alert = verdict.build_alert(is_rule_known);
-    alert.retroactive = is_retroactive(context, verdict);
-    // A pack that is still in transit may show that the alert is not retroactive.
-    let awaits_pack = alert.retroactive
-        && (verdict.facts.iter().flat_map(|proven| &proven.observation))
-            .any(|observation| !context.publications.has_pack(observation.pack_id));
-    if !is_rule_known || awaits_pack {
+    alert.retroactive = context.is_retroactive(verdict);
+    if !is_rule_known {
         replicas.verdicts.await_rule(position);
     }
     let origins = verdict.facts.iter().map(|proven| &proven.origin);

@@ -355,21 +355,27 @@ fn entries_that_are_retained_after_a_subscription_has_left_them_out_are_uploaded
 }
 
 #[test]
-#[should_panic(expected = "a confirmed command has no effect")]
-fn a_command_at_a_server_that_was_revoked_while_cut_off_fails_or_takes_effect() {
+fn a_server_that_was_revoked_while_cut_off_never_reports_a_peer_with_its_command() {
     let mut fleet = Fleet::start(&[("port", 2)]);
     let (console, target) = (fleet.console, fleet.get_identity(1).clone());
     fleet.network.isolated = [console].into();
     let command = build_revocation(fleet.get_identity(console), true);
     fleet.submit_command(0, command).unwrap();
     fleet.run_for(REPAIR_MS);
-    let result = fleet.submit_command(console, build_revocation(&target, true));
+    (fleet.submit_command(console, build_revocation(&target, true))).unwrap();
     fleet.network.isolated.clear();
-    fleet.run_for(REPAIR_MS);
-    let is_revoked = fleet.get_mesh(0).context.logs.trust.is_revoked(&target);
-    assert!(
-        result.is_err() || is_revoked,
-        "a confirmed command has no effect"
+    for _ in 0..REPAIR_MS / 100 {
+        let status = fleet.get_mesh(console).poll_control_status();
+        assert_eq!(status.synchronized_peer_count, 0);
+        fleet.run_for(100);
+    }
+    assert!(!fleet.get_mesh(0).context.logs.trust.is_revoked(&target));
+    assert_eq!(
+        fleet
+            .get_mesh(0)
+            .poll_control_status()
+            .synchronized_peer_count,
+        1
     );
 }
 
@@ -716,8 +722,7 @@ fn holders_retain_a_history_after_300_earlier_revocations() {
 }
 
 #[test]
-#[should_panic(expected = "the only holder has retained nothing")]
-fn a_node_with_a_new_disk_retains_the_history_of_its_only_peer() {
+fn a_node_with_a_new_disk_retains_nothing_that_only_the_revoked_key_has_given_it() {
     let mut fleet = Fleet::start(&[("port", 1), ("vessel", 2)]);
     let (holder, revoked, key) = (1, 2, build_key(SMALL_RULE, "target"));
     fleet.network.isolated = [holder, revoked].into();
@@ -733,8 +738,11 @@ fn a_node_with_a_new_disk_retains_the_history_of_its_only_peer() {
     fleet.network.isolated.clear();
     fleet.submit_events(holder, &key, 2..3);
     fleet.run_for(REPAIR_MS);
-    let has_alert = fleet.has_verified_alert(fleet.console, &key);
-    assert!(has_alert, "the only holder has retained nothing");
+    assert!(!fleet.has_verified_alert(fleet.console, &key));
+    // The events count again when their shipper sends them to a valid node.
+    fleet.submit_events(0, &key, 0..2);
+    fleet.run_for(REPAIR_MS);
+    assert!(fleet.has_verified_alert(fleet.console, &key));
 }
 
 #[test]

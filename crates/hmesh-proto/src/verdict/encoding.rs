@@ -1,7 +1,9 @@
 //! The bytes of a verdict, in every version.
 //!
 //! From version 2 on, a verdict starts with its version and a [`VerdictHeader`], so that a release
-//! can store, order and expire verdicts that it cannot read.
+//! can store, order and expire verdicts that it cannot read. Version 3 is version 2 with a
+//! length-prefixed block of [`Attributes`] before the certificate. A verdict that needs none has
+//! version 2, which release 0.2 can read.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -19,8 +21,10 @@ use super::signed_rule::{
 use crate::encoding::{encode, encode_into, take_value};
 use crate::log::{Proof, is_valid_time};
 
-/// The version that this release writes, and the newest that it reads.
-const VERSION: u8 = 2;
+/// The newest version that this release reads.
+const VERSION: u8 = 3;
+/// Kind 1 is reserved for findings.
+const ALERT_KIND: u8 = 0;
 /// Sigma's levels, in the order of [`VerdictHeader::level`].
 const LEVELS: [&str; 5] = ["informational", "low", "medium", "high", "critical"];
 
@@ -67,9 +71,38 @@ impl VerdictHeader {
     }
 }
 
+/// A later release may append fields, which this one ignores.
+#[derive(Serialize, Deserialize)]
+struct Attributes {
+    kind: u8,
+    is_retroactive: bool,
+}
+
+/// The fields from `score` on, which are the same in every version.
+type Remainder = (
+    (f64, i64, u64, i64),
+    (BTreeSet<SiteId>, Proof, Vec<Option<u32>>),
+);
+
+/// Returns the kind of a verdict of version 3, without decoding its rule.
+fn read_kind(mut input: &[u8]) -> Option<u8> {
+    let (_, _, _, _, attributes): (u8, VerdictHeader, &[u8], Remainder, &[u8]) =
+        take_value(&mut input)?;
+    attributes.first().copied()
+}
+
 /// Whether only a later release can read `verdict`.
 pub fn has_later_version(verdict: &[u8]) -> bool {
-    verdict.first() > Some(&VERSION) && VerdictHeader::decode(verdict).is_some()
+    let is_later = match verdict.first() {
+        Some(&VERSION) => read_kind(verdict).is_some_and(|kind| kind != ALERT_KIND),
+        version => version > Some(&VERSION),
+    };
+    is_later && VerdictHeader::decode(verdict).is_some()
+}
+
+/// Returns the digest of the rule of the verdict at the start of `proof`.
+pub fn read_rule_digest(mut proof: &[u8]) -> Option<RuleDigest> {
+    Some(Verdict::take(&mut proof).ok()?.rule_digest)
 }
 
 #[derive(Clone)]
@@ -87,6 +120,8 @@ pub struct VerdictBody {
     pub proof: Proof,
     /// The decider's [`crate::AlertEvidence::late_by_seconds`] of each entry in `proof`.
     pub delays_seconds: Vec<Option<u32>>,
+    /// The decider's [`crate::Alert::retroactive`]. Without it, a reader infers that from `proof`.
+    pub is_retroactive: Option<bool>,
 }
 
 impl VerdictBody {
@@ -105,9 +140,13 @@ impl VerdictBody {
     }
 
     pub fn encode_unsigned(&self) -> Vec<u8> {
-        encode(&(
+        let mut bytes = encode(&(
             (
-                VERSION,
+                if self.is_retroactive.is_some() {
+                    VERSION
+                } else {
+                    2
+                },
                 self.build_header(),
                 Bytes::new(&encode_rule(&self.rule)),
             ),
@@ -118,22 +157,33 @@ impl VerdictBody {
                 self.oldest_ms,
             ),
             (&self.sites, &self.proof, &self.delays_seconds),
-        ))
+        ));
+        if let Some(is_retroactive) = self.is_retroactive {
+            let kind = ALERT_KIND;
+            let attributes = encode(&Attributes {
+                kind,
+                is_retroactive,
+            });
+            encode_into(&Bytes::new(&attributes), &mut bytes);
+        }
+        bytes
     }
 
-    /// Decodes the fields from `score` on, which are the same in both versions.
     fn take_remainder(rule: Arc<Rule>, key: Key, time_ms: i64, input: &mut &[u8]) -> Option<Self> {
+        let ((score, detected_ms, fact_count, oldest_ms), (sites, proof, delays_seconds)): Remainder =
+            take_value(input)?;
         Some(VerdictBody {
             rule,
             key,
             time_ms,
-            score: take_value(input)?,
-            detected_ms: take_value(input)?,
-            fact_count: take_value(input)?,
-            oldest_ms: take_value(input)?,
-            sites: take_value(input)?,
-            proof: take_value(input)?,
-            delays_seconds: take_value(input)?,
+            score,
+            detected_ms,
+            fact_count,
+            oldest_ms,
+            sites,
+            proof,
+            delays_seconds,
+            is_retroactive: None,
         })
     }
 
@@ -154,6 +204,13 @@ impl VerdictBody {
         let rule = decoded.rule.clone();
         let body = Self::take_remainder(rule, header.key.clone(), header.time_ms, input)?;
         (body.build_header() == header).then_some((body, decoded))
+    }
+
+    fn take_version_3(input: &mut &[u8]) -> Option<(Self, DecodedRule)> {
+        let (mut body, decoded) = Self::take_version_2(input)?;
+        let mut block: &[u8] = take_value(input)?;
+        body.is_retroactive = Some(take_value::<Attributes>(&mut block)?.is_retroactive);
+        Some((body, decoded))
     }
 }
 
@@ -216,6 +273,7 @@ impl Verdict {
         let body = match input.split_off_first() {
             Some(1) => VerdictBody::take_version_1(input),
             Some(2) => VerdictBody::take_version_2(input),
+            Some(3) => VerdictBody::take_version_3(input),
             _ => None,
         };
         let (body, rule) = body.ok_or(VerdictError::Malformed)?;

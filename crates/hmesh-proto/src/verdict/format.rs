@@ -12,11 +12,14 @@ use super::signed_rule::{
     RuleDigest, compute_directory_digest, compute_renamed_digest, compute_undated_digest,
     is_former_builtin_rule, list_rule_digests, restore_original_name,
 };
-use super::{Verdict, VerdictBody};
+use super::{Verdict, VerdictBody, take_pack};
 use crate::alert::{Alert, Timestamp};
 use crate::encoding::decode;
 use crate::log::{Proof, ProvenFact};
 use crate::trust::{NodeKeys, Trust};
+
+/// The [`Alert::unverified_reason`] of a verdict whose rule is unknown.
+pub const UNKNOWN_RULE_REASON: &str = "the rule is in no rule pack known here";
 
 /// Why a verdict was not accepted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -216,10 +219,7 @@ impl CheckedVerdict {
             (origin.name.clone(), origin.site_name.clone())
         };
         let unverified_reason = [
-            (
-                !is_rule_known || self.has_rule_summary,
-                "the rule is in no rule pack known here",
-            ),
+            (!is_rule_known || self.has_rule_summary, UNKNOWN_RULE_REASON),
             (
                 self.has_revoked_evidence,
                 "some evidence comes from a revoked key",
@@ -245,6 +245,7 @@ impl CheckedVerdict {
             unverified_reason,
             ..Alert::from_witness(&body.rule, &body.key, &witness, &get_names)
         };
+        alert.retroactive = body.is_retroactive.unwrap_or(alert.retroactive);
         let positions = body.proof.iter_event_times().map(|(position, _)| position);
         let delays: BTreeMap<_, _> = positions.zip(&body.delays_seconds).collect();
         for (item, proven) in alert.evidence.iter_mut().zip(facts) {
@@ -268,6 +269,7 @@ pub fn verify_proof(
     mut proof: &[u8],
     rules: Option<&RuleSet>,
 ) -> Result<Alert, VerdictError> {
+    take_pack(&mut proof)?;
     let mut verdict = Verdict::take(&mut proof)?;
     let undated_digest =
         (verdict.undated_rule_digest).unwrap_or_else(|| compute_undated_digest(&verdict.body.rule));
@@ -295,6 +297,7 @@ pub fn verify_proof(
         verdict.has_revoked_key |= facts.iter().any(|proven| trust.is_revoked(&proven.origin));
         verdict.add_facts(facts);
     }
-    let is_rule_known = rules.is_none() || listed_rule.is_some();
+    let is_rule_known = listed_rule.is_some()
+        || rules.is_none_or(|rules| rules.pack().has_initial_digest(verdict.rule_digest));
     Ok(verdict.build_alert(is_rule_known || is_former_builtin_rule(&verdict.rule_digest)))
 }

@@ -1,14 +1,18 @@
 //! The signed record of a decided episode.
 
 mod encoding;
+mod export;
 mod format;
 mod rule_summary;
 mod signed_rule;
 
 #[cfg(any(test, feature = "fuzzing"))]
 pub use self::encoding::append_signature;
-pub use self::encoding::{Verdict, VerdictBody, VerdictHeader, encode_level, has_later_version};
-pub use self::format::{CheckedVerdict, VerdictError, verify_proof};
+pub use self::encoding::{
+    Verdict, VerdictBody, VerdictHeader, encode_level, has_later_version, read_rule_digest,
+};
+pub use self::export::{attach_pack, take_pack};
+pub use self::format::{CheckedVerdict, UNKNOWN_RULE_REASON, VerdictError, verify_proof};
 pub use self::signed_rule::{
     RuleDigest, compute_rule_digest, decode_large_rule, decode_rule, encode_large_rule,
     encode_rule, is_former_builtin_rule, is_large_rule_with_digest, list_rule_digests,

@@ -47,10 +47,6 @@ const VERSION_1_BUILTIN_DIGESTS: [&str; 5] = [
     "95a42637000452137437c923e62484992aa2cc6a01493aa9fcb653393196f9dc",
 ];
 
-fn encode_json(definition: &Correlation) -> Vec<u8> {
-    serde_json::to_vec(definition).expect("a correlation has no map")
-}
-
 fn compress_json(json: &[u8]) -> Vec<u8> {
     zstd::bulk::compress(json, 0).expect("compression into a Vec succeeds")
 }
@@ -70,7 +66,7 @@ fn compress_rule(rule: &Arc<Rule>) -> Result<Vec<u8>, LargeRuleDigests> {
         if let Some((_, digests)) = (cache.iter()).find(|(cached, _)| cached.as_ptr() == &**rule) {
             return Err(*digests);
         }
-        let json = encode_json(rule.definition());
+        let json = rule.definition().encode_json();
         let compressed = (json.len() <= MAX_JSON_BYTES).then(|| compress_json(&json));
         (compressed.filter(|bytes| bytes.len() <= MAX_COMPRESSED_BYTES)).ok_or_else(|| {
             let digests = LargeRuleDigests {
@@ -85,7 +81,7 @@ fn compress_rule(rule: &Arc<Rule>) -> Result<Vec<u8>, LargeRuleDigests> {
 
 pub fn encode_rule(rule: &Arc<Rule>) -> Vec<u8> {
     compress_rule(rule).unwrap_or_else(|digests| {
-        let mut bytes = compress_json(&encode_json(&summarize_rule(rule)));
+        let mut bytes = compress_json(&summarize_rule(rule).encode_json());
         encode_into(&digests, &mut bytes);
         bytes
     })
@@ -126,7 +122,7 @@ pub fn decode_rule(bytes: &[u8]) -> Option<DecodedRule> {
 /// Returns the digest and the compressed JSON of `rule`, if verdicts carry only its summary.
 pub fn encode_large_rule(rule: &Arc<Rule>) -> Option<(RuleDigest, Vec<u8>)> {
     let digest = compress_rule(rule).err()?.digest;
-    Some((digest, compress_json(&encode_json(rule.definition()))))
+    Some((digest, compress_json(&rule.definition().encode_json())))
 }
 
 /// Reverses [`encode_large_rule`]. Its memory is not limited, so `bytes` must not come from a peer.
@@ -139,7 +135,7 @@ pub fn is_large_rule_with_digest(rule: &Arc<Rule>, digest: &RuleDigest) -> bool 
 }
 
 pub fn compute_rule_digest(rule: &Rule) -> RuleDigest {
-    blake3::hash(&encode_json(rule.definition())).into()
+    blake3::hash(&rule.definition().encode_json()).into()
 }
 
 pub fn compute_version_1_digest(definition: &CorrelationV1) -> RuleDigest {
@@ -183,7 +179,7 @@ fn edit_definitions(rule: &Rule, mut edit: impl FnMut(&mut Correlation)) -> Corr
 /// Hashes `rule` without its change times, which a rule directory does not record.
 pub fn compute_undated_digest(rule: &Rule) -> RuleDigest {
     let definition = edit_definitions(rule, |definition| definition.changed_ms = None);
-    blake3::hash(&encode_json(&definition)).into()
+    blake3::hash(&definition.encode_json()).into()
 }
 
 /// Returns the rule of `rules` with the name of `summary`, under the original name in `summary`.
@@ -207,7 +203,7 @@ pub fn compute_renamed_digest(rule: &Rule, rules: &RuleSet) -> RuleDigest {
             apply_rename(&mut listed.name, &listed.original_name);
         }
     });
-    blake3::hash(&encode_json(&definition)).into()
+    blake3::hash(&definition.encode_json()).into()
 }
 
 /// Like [`compute_undated_digest`], as if nothing had been renamed: a rule directory records no original
@@ -223,5 +219,5 @@ pub fn compute_directory_digest(rule: &Rule, rules: &RuleSet) -> RuleDigest {
             }
         }
     });
-    blake3::hash(&encode_json(&definition)).into()
+    blake3::hash(&definition.encode_json()).into()
 }

@@ -236,7 +236,7 @@ pub enum ControlMessage {
         offset: usize,
         bytes: ByteBuf,
     },
-    /// Precedes the fragments of a bundle with a rule pack, on their channel. Release 0.2.1 sends none.
+    /// Only releases 0.2.2 and 0.2.3 send it, and it is ignored.
     PublicationTimes(Priority, PublicationTimes),
 }
 

@@ -1,10 +1,12 @@
-//! The generated file of a published pack that stores original names and change times.
+//! The generated file of a published pack that stores original names, change times and former versions.
+//!
+//! Release 0.2 reads it too, and ignores the fields from `earlier_packs` on.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Definition, RuleIdentity};
+use super::{Definition, RuleHistory, RuleIdentity};
 use crate::{RuleError, RuleSource};
 
 /// The file's path among the sources of a pack.
@@ -14,7 +16,8 @@ pub(crate) const LINEAGE_PATH: &str = "lineage.json";
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct Lineage {
-    /// For each present or former name, the original name of the last rule that had it, if that differs.
+    /// For each present or former name, the original name of the last rule that had it. Release 0.2
+    /// omitted equal names, and lets a rule without an entry inherit one.
     pub original_names: BTreeMap<String, String>,
     /// The last change of each correlation.
     pub changed_ms: BTreeMap<String, i64>,
@@ -26,6 +29,42 @@ pub(crate) struct Lineage {
     pub publications_ms: Vec<i64>,
     /// The other publications whose renames this file has inherited.
     pub inherited_ms: BTreeSet<i64>,
+    /// The id and the date of the last packs that this one descends from, oldest first.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub earlier_packs: Vec<(u32, Option<i64>)>,
+    /// By the original name of each correlation that has changed.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub histories: BTreeMap<String, RuleHistory>,
+    /// The BLAKE3 hash of each alerting correlation of the initial pack, which no operator has signed.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub initial_digests: Vec<String>,
+}
+
+/// What is known of a published pack without compiling it.
+#[derive(Clone, Debug, Default)]
+pub struct PackHeader(pub(super) Lineage);
+
+impl PackHeader {
+    /// Reads the header of the pack `sources`.
+    pub fn read(sources: &[RuleSource]) -> Self {
+        let source = sources.iter().find(|source| source.path == LINEAGE_PATH);
+        let lineage = source.and_then(|source| Lineage::parse(&source.text).ok());
+        let lineage = lineage.unwrap_or_default();
+        let mut header = Lineage {
+            publications_ms: lineage.publications_ms.clone(),
+            inherited_ms: lineage.inherited_ms.clone(),
+            earlier_packs: Vec::from_iter(lineage.earlier_packs.last().copied()),
+            ..Lineage::default()
+        };
+        header.original_names = lineage.original_names;
+        (header.original_names).retain(|name, original_name| name != original_name);
+        Self(header)
+    }
+
+    /// Returns the date of the last publication that added, changed, renamed or removed a rule.
+    pub fn get_published_ms(&self) -> Option<i64> {
+        self.0.publications_ms.last().copied()
+    }
 }
 
 /// What a later pack needs to continue a rule.
@@ -45,6 +84,7 @@ impl RemovedRule {
             name: self.name.clone(),
             id: self.id.clone(),
             original_name: self.original_name.clone(),
+            is_stamped: false,
             change_times_ms: self.change_times_ms.clone(),
             definition: Definition::Removed {
                 is_correlation: self.is_correlation,
@@ -62,6 +102,11 @@ impl Lineage {
             rule: None,
             reason: error.to_string(),
         })
+    }
+
+    /// Whether release 0.2 wrote this file, or the pack has none.
+    pub fn is_legacy(&self) -> bool {
+        self.earlier_packs.is_empty()
     }
 
     pub fn get_original_name<'a>(&'a self, name: &'a str) -> &'a str {
@@ -90,11 +135,10 @@ impl Lineage {
         }
     }
 
-    /// Returns the file, unless it would be empty.
-    pub fn to_source(&self) -> Option<RuleSource> {
-        (*self != Self::default()).then(|| RuleSource {
+    pub fn to_source(&self) -> RuleSource {
+        RuleSource {
             path: LINEAGE_PATH.into(),
             text: serde_json::to_string(self).expect("the keys are strings"),
-        })
+        }
     }
 }

@@ -1,32 +1,46 @@
 //! Works out which rule of a new pack continues which rule of the earlier ones.
 //!
-//! A rule continues at most one rule of its kind: the one with its `id`, else its name, else its
-//! whole definition, else the one that last had its name. It inherits that rule's *original name*,
-//! which evidence and alert ids hash, so neither a rename nor a rollback changes them.
+//! A rule continues at most one rule of its kind: the one whose *original name* is its `hmesh-id`. Without
+//! that key, it is the one with its `id`, else its name, else its whole definition, else the one that last
+//! had its name. Evidence and alert ids hash the original name, so neither a rename nor a rollback changes them.
 
+mod history;
+mod legacy;
 pub(crate) mod lineage;
-mod renames;
 mod report;
+pub(crate) mod stamps;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+pub use history::{FormerVersion, RuleHistory, Scope};
+pub use legacy::{inherit_by_definition, inherit_renames};
+pub use lineage::PackHeader;
 use lineage::{LINEAGE_PATH, Lineage, RemovedRule};
-pub use renames::{RenameHistory, inherit_by_definition, inherit_renames};
 pub use report::ChangeReport;
+pub use stamps::stamp_sources;
+use stamps::{reserve_unused_name, stamp_files};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     Correlation, CorrelationKind, ListedRule, MAX_NESTING_DEPTH, RuleError, RulePack, RuleSource,
+    compute_pack_version,
 };
 
+/// A publisher whose clock is at most this far behind the previous one's dates its pack after that one.
+const MAX_DATE_ADVANCE_MS: i64 = 120_000;
+const MAX_EARLIER_PACKS: usize = 1024;
 /// Bounds the generated file. It is more than the largest public rule collection has.
 const MAX_REMOVED_RULES: usize = 4096;
 
 /// A pack that is ready to be published.
 #[derive(Debug)]
 pub struct Continuation {
-    /// The new sources, and a generated one with their original names and change times.
+    /// The new sources, and a generated one with their original names and histories.
     pub sources: Vec<RuleSource>,
+    /// The new sources as the operator should keep them: each rule with its `hmesh-id`.
+    pub stamped_sources: Vec<RuleSource>,
+    /// The rules without an `hmesh-id`, whose identity therefore depends on the previous pack.
+    pub unstamped_names: Vec<String>,
     /// What the publication changes.
     pub report: ChangeReport,
 }
@@ -37,6 +51,8 @@ pub(crate) struct RuleIdentity {
     pub name: String,
     pub id: Option<String>,
     pub original_name: String,
+    /// Whether the rule has an `hmesh-id`.
+    pub is_stamped: bool,
     /// The publications that added or changed a correlation, oldest first.
     pub change_times_ms: Vec<i64>,
     pub definition: Definition,
@@ -81,9 +97,55 @@ pub fn continue_pack(
     let removed_rules = old.lineage.removed_rules.iter();
     let removed_rules = Vec::from_iter(removed_rules.map(RemovedRule::to_identity));
     let pairing = Pairing::compute(&old, &removed_rules, &new);
-    let report = ChangeReport::build(&pairing, previous, &sources);
-    sources.extend(build_lineage(&pairing, published_ms).to_source());
-    Ok(Continuation { sources, report })
+    let next_ms = old
+        .get_published_ms()
+        .map(|time_ms| time_ms.saturating_add(1));
+    let published_ms = next_ms
+        .filter(|time_ms| time_ms.saturating_sub(published_ms) <= MAX_DATE_ADVANCE_MS)
+        .map_or(published_ms, |time_ms| time_ms.max(published_ms));
+    let mut lineage = build_lineage(&pairing, published_ms);
+    let stamp_pack = |sources, pack: &RulePack, lineage: &Lineage| {
+        let names = pack.identities.iter().map(|rule| rule.name.as_str());
+        let names = names.map(|name| (name, lineage.get_original_name(name)));
+        stamp_files(sources, &names.collect())
+    };
+    let stamped_sources = stamp_pack(&sources, &new, &lineage);
+    let stamped_previous = stamp_pack(previous, &old, &old.lineage);
+    let report = ChangeReport::build(&pairing, &stamped_previous, &stamped_sources);
+    let unstamped = new.identities.iter().filter(|rule| !rule.is_stamped);
+    let unstamped_names = unstamped.map(|rule| rule.name.clone()).collect();
+    if stamped_sources == stamped_previous && lineage == old.lineage && !lineage.is_legacy() {
+        sources = previous.to_vec();
+    } else {
+        record_previous_pack(&mut lineage, previous, &old);
+        sources.push(lineage.to_source());
+    }
+    Ok(Continuation {
+        sources,
+        stamped_sources,
+        unstamped_names,
+        report,
+    })
+}
+
+fn record_previous_pack(lineage: &mut Lineage, sources: &[RuleSource], pack: &RulePack) {
+    let last_ms = lineage.publications_ms.last().copied();
+    let packs = &mut lineage.earlier_packs;
+    packs.push((
+        compute_pack_version(sources) as u32,
+        pack.get_published_ms(),
+    ));
+    packs.drain(..packs.len().saturating_sub(MAX_EARLIER_PACKS));
+    if last_ms != pack.get_published_ms() {
+        // An earlier publisher's clock may have been far ahead.
+        let limit_ms = last_ms.map(|time_ms| time_ms.saturating_sub(1));
+        (packs.iter_mut()).for_each(|(_, date_ms)| *date_ms = limit_ms.min(*date_ms));
+    }
+    if sources.iter().all(|source| source.path != LINEAGE_PATH) {
+        let alerting = pack.correlations().iter().filter(|rule| rule.is_alerting);
+        let digests = alerting.map(|rule| blake3::hash(&rule.encode_json()).to_string());
+        lineage.initial_digests = digests.collect();
+    }
 }
 
 fn build_lineage(pairing: &Pairing, published_ms: i64) -> Lineage {
@@ -92,28 +154,26 @@ fn build_lineage(pairing: &Pairing, published_ms: i64) -> Lineage {
         original_names: old.lineage.original_names.clone(),
         publications_ms: old.lineage.publications_ms.clone(),
         inherited_ms: old.lineage.inherited_ms.clone(),
+        earlier_packs: old.lineage.earlier_packs.clone(),
+        initial_digests: old.lineage.initial_digests.clone(),
         ..Lineage::default()
     };
-    let old_names = (pairing.iter_old_rules().map(|rule| &rule.original_name))
+    let stamped = new.identities.iter().filter(|rule| rule.is_stamped);
+    let known_names = (pairing.iter_old_rules().chain(stamped))
+        .map(|rule| &rule.original_name)
         .chain(old.lineage.original_names.values());
-    let mut used_names: BTreeSet<_> = old_names.cloned().collect();
+    let mut used_names: BTreeSet<_> = known_names.cloned().collect();
     for rule in &new.identities {
         let predecessor = pairing.get_predecessor(&rule.name);
         let original_name = match predecessor {
             Some(predecessor) => predecessor.original_name.clone(),
-            // The evidence under a used name belongs to another rule. The suffix is no time, so that
-            // two servers give the same directory the same names.
-            None => std::iter::once(rule.name.clone())
-                .chain((1..).map(|number| format!("{}@{number}", rule.name)))
-                .find(|name| used_names.insert(name.clone()))
-                .expect("the sequence is infinite"),
+            None if rule.is_stamped => rule.original_name.clone(),
+            None => reserve_unused_name(&rule.name, &mut used_names),
         };
-        lineage.set_original_name(&rule.name, original_name);
+        (lineage.original_names).insert(rule.name.clone(), original_name);
         if rule.is_correlation() {
             let mut times_ms = predecessor.map_or(Vec::new(), |old| old.change_times_ms.clone());
-            if predecessor
-                .is_none_or(|old| old.is_removed() || !pairing.has_same_definition(old, rule))
-            {
+            if !pairing.is_unchanged(rule) {
                 times_ms.push(published_ms);
             }
             // An earlier publisher's clock may have been ahead.
@@ -132,6 +192,7 @@ fn build_lineage(pairing: &Pairing, published_ms: i64) -> Lineage {
             change_times_ms: rule.change_times_ms.clone(),
         });
     }
+    lineage.histories = history::build_histories(pairing, &lineage, published_ms);
     if lineage != old.lineage {
         lineage.publications_ms.push(published_ms);
     }
@@ -145,6 +206,8 @@ struct Pairing<'a> {
     new: &'a RulePack,
     /// By name in the new pack.
     predecessors: BTreeMap<&'a str, &'a RuleIdentity>,
+    /// The `hmesh-id` of each new rule that has one.
+    stamps: BTreeSet<&'a str>,
 }
 
 impl<'a> Pairing<'a> {
@@ -154,7 +217,17 @@ impl<'a> Pairing<'a> {
             removed_rules,
             new,
             predecessors: BTreeMap::new(),
+            stamps: BTreeSet::new(),
         };
+        let old_rules = pairing.iter_old_rules();
+        let old_rules = BTreeMap::from_iter(
+            old_rules.map(|rule| ((rule.is_correlation(), &rule.original_name), rule)),
+        );
+        for rule in new.identities.iter().filter(|rule| rule.is_stamped) {
+            pairing.stamps.insert(&rule.original_name);
+            let old_rule = old_rules.get(&(rule.is_correlation(), &rule.original_name));
+            (pairing.predecessors).extend(old_rule.map(|old_rule| (rule.name.as_str(), *old_rule)));
+        }
         pairing.pair_rules(|_, rule| rule.id.as_ref(), |_, rule| rule.id.as_ref());
         pairing.pair_rules(
             |_, rule| (!rule.is_removed()).then_some(&rule.name),
@@ -179,7 +252,7 @@ impl<'a> Pairing<'a> {
         }
     }
 
-    /// Pairs the unpaired rules that have the same kind and key, in file order.
+    /// Pairs the unpaired rules without an `hmesh-id` that have the same kind and key, in file order.
     fn pair_rules<Key: Ord>(
         &mut self,
         get_old_key: impl Fn(&Self, &'a RuleIdentity) -> Option<Key>,
@@ -195,7 +268,8 @@ impl<'a> Pairing<'a> {
             }
         }
         for rule in &self.new.identities {
-            if self.get_predecessor(&rule.name).is_none()
+            if !rule.is_stamped
+                && self.get_predecessor(&rule.name).is_none()
                 && let Some(key) = get_new_key(self, rule)
                 && let Some(old_rule) = candidates
                     .get_mut(&(rule.is_correlation(), key))
@@ -218,7 +292,11 @@ impl<'a> Pairing<'a> {
     fn iter_unpaired_rules(&self) -> impl Iterator<Item = &'a RuleIdentity> + use<'a> {
         let predecessors = self.predecessors.values();
         let continued = BTreeSet::from_iter(predecessors.map(|&rule| &rule.original_name));
-        (self.iter_old_rules()).filter(move |rule| !continued.contains(&rule.original_name))
+        let stamps = self.stamps.clone();
+        self.iter_old_rules().filter(move |rule| {
+            !continued.contains(&rule.original_name)
+                && !stamps.contains(rule.original_name.as_str())
+        })
     }
 
     fn hash_old_definition(&self, rule: &RuleIdentity) -> Option<u64> {
@@ -229,6 +307,12 @@ impl<'a> Pairing<'a> {
         hash_definition(self.new, rule, &|listed| {
             Some(&self.get_predecessor(&listed.name)?.original_name)
         })
+    }
+
+    /// Whether the new `rule` continues one of the previous pack that has the same matches or episodes.
+    fn is_unchanged(&self, rule: &RuleIdentity) -> bool {
+        (self.get_predecessor(&rule.name))
+            .is_some_and(|old| !old.is_removed() && self.has_same_definition(old, rule))
     }
 
     fn has_same_definition(&self, old_rule: &RuleIdentity, new_rule: &RuleIdentity) -> bool {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use super::{Pairing, RuleIdentity, lineage::LINEAGE_PATH};
+use super::{Pairing, RuleIdentity};
 use crate::{Correlation, FieldName, ListedRule, RuleSource};
 
 /// The fields that every observation has from its origin.
@@ -153,7 +153,6 @@ impl ChangeReport {
             .iter()
             .map(|source| (source.path.as_str(), &source.text));
         let mut old_files: BTreeMap<_, _> = old_files.collect();
-        old_files.remove(LINEAGE_PATH);
         for RuleSource { path, text } in new_sources {
             match old_files.remove(path.as_str()) {
                 None => self.changes.push(format!("added file {path}")),

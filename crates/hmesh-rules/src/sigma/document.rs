@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// Names travel in verdicts and label metrics.
-const MAX_NAME_BYTES: usize = 256;
+pub(crate) const MAX_NAME_BYTES: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum DocumentKind {
@@ -114,6 +114,8 @@ pub(crate) struct Catalog<'a> {
     pub documents: Vec<Document<'a>>,
     pub lists: Lists<'a>,
     pub lineage: Lineage,
+    /// The `hmesh-id` of each rule that has one, by name.
+    pub stamps: BTreeMap<&'a str, &'a str>,
     indexes: BTreeMap<&'a str, usize>,
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use saphyr_parser::{Event, Parser, ScalarStyle, StrInput};
+use saphyr_parser::{Event, Marker, Parser, ScalarStyle, StrInput};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::error::LineError;
@@ -137,6 +137,41 @@ pub(crate) fn parse_documents(text: &str) -> Result<(Vec<Node>, Vec<LineError>),
         }
     }
     Ok((documents, builder.tag_errors))
+}
+
+/// Where the first key of a document is.
+pub(crate) struct FirstKey {
+    /// In bytes, from the start of the file.
+    pub offset: usize,
+    /// The key's column, or `None` in a flow mapping.
+    pub indentation: Option<usize>,
+}
+
+/// Returns the first key of each document of `text` that is a mapping.
+pub(crate) fn list_first_keys(text: &str) -> Vec<FirstKey> {
+    let content = text.trim_start_matches('\u{feff}');
+    let line_ends = content.match_indices('\n').map(|(index, _)| index + 1);
+    let line_offsets = Vec::from_iter([0].into_iter().chain(line_ends));
+    let find_offset = |marker: Marker| {
+        let line_offset = *line_offsets.get(marker.line().checked_sub(1)?)?;
+        let (index, _) = content[line_offset..].char_indices().nth(marker.col())?;
+        Some(text.len() - content.len() + line_offset + index)
+    };
+    let mut events = Parser::new_from_str(content).map_while(Result::ok);
+    let mut first_keys = Vec::new();
+    while events.any(|(event, _)| matches!(event, Event::DocumentStart(_))) {
+        if let Some((Event::MappingStart(..), mapping)) = events.next()
+            && let Some((_, key)) = events.next()
+            && let Some((start, offset)) = find_offset(mapping.start).zip(find_offset(key.start))
+        {
+            let indentation = (!text[start..].starts_with('{')).then_some(key.start.col());
+            first_keys.push(FirstKey {
+                offset,
+                indentation,
+            });
+        }
+    }
+    first_keys
 }
 
 struct TreeBuilder<'a> {

@@ -16,6 +16,8 @@ fn format_pack(detection: &str, inner: &str, outer: &str) -> String {
 fn publish_packs(texts: &[&str]) -> (RulePack, Continuation) {
     let mut continuation = Continuation {
         sources: vec![build_source("test.yml", texts[0])],
+        stamped_sources: Vec::new(),
+        unstamped_names: Vec::new(),
         report: Default::default(),
     };
     for (time_ms, text) in (1..).zip(&texts[1..]) {
@@ -42,8 +44,10 @@ fn get_lineage(pack: &RulePack) -> Vec<(&str, Option<i64>)> {
 #[test]
 fn an_unchanged_pack_keeps_its_sources() {
     let text = format_pack("a", "b", "c");
-    let (_, continuation) = publish_packs(&[&text, &text]);
-    assert_eq!(continuation.sources, [build_source("test.yml", &text)]);
+    let (_, first) = publish_packs(&[&text, &text]);
+    assert_eq!(first.report.to_string(), "no changes\n");
+    let continuation = continue_pack(&first.sources, &first.stamped_sources, 2).unwrap();
+    assert_eq!(continuation.sources, first.sources);
     assert_eq!(continuation.report.to_string(), "no changes\n");
 }
 
@@ -125,7 +129,7 @@ fn a_change_time_in_the_future_does_not_outlast_the_next_publication() {
         "test.yml",
         &second.replace("gte: 3", "gte: 4"),
     )];
-    let future = continue_pack(&[build_source("test.yml", &first)], &sources, 1000).unwrap();
+    let future = continue_pack(&[build_source("test.yml", &first)], &sources, 1_000_000).unwrap();
     let next = continue_pack(&future.sources, &sources, 5).unwrap();
     let pack = RulePack::compile(&next.sources).unwrap();
     let times_ms = pack

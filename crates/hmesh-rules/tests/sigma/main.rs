@@ -9,6 +9,7 @@ mod lists;
 mod loading;
 mod rollback;
 mod routing;
+mod stamps;
 
 use hmesh_event::Parser;
 use hmesh_rules::{MatchState, RuleError, RulePack, RuleSource};

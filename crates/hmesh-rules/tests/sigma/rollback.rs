@@ -1,6 +1,6 @@
 //! Rules that return after a removal, and packs from a server that missed publications.
 
-use hmesh_rules::{RenameHistory, RulePack, RuleSource, continue_pack, inherit_renames};
+use hmesh_rules::{PackHeader, RulePack, RuleSource, continue_pack, inherit_renames};
 
 use crate::{build_source, format_rule};
 
@@ -67,24 +67,40 @@ fn a_pack_knows_the_first_change_that_an_earlier_one_lacks() {
     let sources = publish_packs(1, &[&first, &second, &third, &other, &third, &third]);
     let pack = RulePack::compile(&sources).unwrap();
     assert_eq!(pack.get_published_ms(), Some(4));
-    let first_changes_ms = [None, Some(1), Some(3), Some(9)]
-        .map(|applied_ms| pack.find_first_change_ms("a_count", applied_ms).unwrap());
-    assert_eq!(first_changes_ms, [1, 2, 4, 4]);
+    let first_changes_ms = [None, Some(1), Some(3), Some(4)]
+        .map(|applied_ms| pack.find_unapplied_change_ms("a_count", applied_ms));
+    assert_eq!(first_changes_ms, [Some(1), Some(2), Some(4), None]);
+}
+
+/// Returns `sources` with the lineage that release 0.2 would have written.
+fn convert_to_release_0_2(mut sources: Vec<RuleSource>) -> Vec<RuleSource> {
+    let text = &mut sources.last_mut().unwrap().text;
+    let mut lineage: serde_json::Map<_, _> = serde_json::from_str(text).unwrap();
+    lineage.retain(|key, _| !["earlier_packs", "histories", "initial_digests"].contains(&&**key));
+    let names = lineage["original_names"].as_object_mut().unwrap();
+    names.retain(|name, original_name| name != original_name);
+    *text = serde_json::to_string(&lineage).unwrap();
+    sources
 }
 
 #[test]
-fn a_pack_inherits_missed_renames_unless_another_rule_has_the_original_name() {
+fn only_a_pack_of_release_0_2_inherits_missed_renames() {
     let [first, renamed] = ["a", "b"].map(|name| format_pair(name, "login", 3));
     let edited = format_pair("b", "logon", 4);
-    let missed = RenameHistory::read(&publish_packs(1, &[&first, &renamed, &edited]));
+    let missed = PackHeader::read(&publish_packs(1, &[&first, &renamed, &edited]));
     let inherit_missed = |text: &str| {
         let sources = publish_packs(5, &[&first, text]);
-        assert!(RenameHistory::read(&sources).lacks_renames_of(&missed));
+        assert!(!PackHeader::read(&sources).lacks_renames_of(&missed));
+        // Release 0.2 tries to, and finds an entry for every rule.
+        let pack = RulePack::compile(&sources).unwrap();
+        assert_eq!(inherit_renames(&pack, &sources, &[&missed]), None);
+        let sources = convert_to_release_0_2(sources);
+        assert!(PackHeader::read(&sources).lacks_renames_of(&missed));
         inherit_renames(&RulePack::compile(&sources).unwrap(), &sources, &[&missed])
     };
     let sources = inherit_missed(&edited).unwrap();
     assert_eq!(list_original_names(&sources), "a a_count");
-    assert!(!RenameHistory::read(&sources).lacks_renames_of(&missed));
+    assert!(!PackHeader::read(&sources).lacks_renames_of(&missed));
     assert_eq!(inherit_missed(&(first.clone() + &edited)), None);
 }
 
@@ -92,9 +108,38 @@ fn a_pack_inherits_missed_renames_unless_another_rule_has_the_original_name() {
 fn a_change_with_an_earlier_time_than_the_previous_publication_is_unapplied() {
     let [first, second, third] = [5, 4, 3].map(|threshold| format_pair("a", "login", threshold));
     let sources = [build_source("test.yml", &third)];
-    let next = continue_pack(&publish_packs(1000, &[&first, &second]), &sources, 5).unwrap();
+    let next = continue_pack(&publish_packs(1_000_000, &[&first, &second]), &sources, 5).unwrap();
     let pack = RulePack::compile(&next.sources).unwrap();
     let changes_ms =
-        [1000, 5].map(|time_ms| pack.find_unapplied_change_ms("a_count", Some(time_ms)));
+        [1_000_000, 5].map(|time_ms| pack.find_unapplied_change_ms("a_count", Some(time_ms)));
     assert_eq!(changes_ms, [Some(5), None]);
+}
+
+#[test]
+fn a_publisher_whose_clock_is_slightly_behind_dates_its_pack_after_the_previous_one() {
+    let [first, second, third] = [5, 4, 3].map(|threshold| format_pair("a", "login", threshold));
+    let sources = [build_source("test.yml", &third)];
+    let next = continue_pack(&publish_packs(50_000, &[&first, &second]), &sources, 5).unwrap();
+    assert_eq!(
+        PackHeader::read(&next.sources).get_published_ms(),
+        Some(50_001)
+    );
+}
+
+#[test]
+fn a_history_keeps_its_versions_for_90_days() {
+    const DAY_MS: i64 = 86_400_000;
+    let mut previous = vec![build_source("test.yml", &format_pair("a", "login", 1))];
+    for day in [10, 20, 105] {
+        let sources = [build_source("test.yml", &format_pair("a", "login", day))];
+        previous = (continue_pack(&previous, &sources, i64::from(day) * DAY_MS).unwrap()).sources;
+    }
+    let pack = RulePack::compile(&previous).unwrap();
+    let history = pack.get_history("a_count").unwrap();
+    let versions = Vec::from_iter(history.former_versions.iter().map(|version| {
+        let threshold = version.decode_definition().unwrap().condition.threshold;
+        (threshold, version.until_ms / DAY_MS)
+    }));
+    assert_eq!(versions, [(10.0, 20), (20.0, 105)]);
+    assert_eq!(history.scope.unwrap().since_ms, 105 * DAY_MS - 60_000);
 }

@@ -175,8 +175,7 @@ impl CopyFinder {
     /// Whether a node may have withheld an event of `task` under another rule, and so have no flood
     /// entry of its key.
     fn is_rule_new(&self, context: &Context, task: &Task) -> bool {
-        let Some(changed_ms) = (context.rules.pack()).find_first_change_ms(task.rule.name(), None)
-        else {
+        let Some(changed_ms) = task.rule.definition().changed_ms else {
             return false;
         };
         (task.query.events.first()).is_some_and(|event| event.time_ms < changed_ms)

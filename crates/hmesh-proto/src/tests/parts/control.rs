@@ -276,12 +276,12 @@ fn the_first_start_after_an_upgrade_learns_the_rules_of_superseded_packs() {
 }
 
 #[test]
-#[should_panic(expected = "retained in")]
-fn a_self_revocation_that_is_repeated_without_its_first_list_keeps_the_pack() {
+fn a_self_revocation_that_is_repeated_with_a_shorter_list_keeps_only_that() {
     let former = issue_operator("former");
     let pack = sign_pack(&former, 1, "retained");
-    let informed = sign_revocation(&former, &former, true, &[&pack]);
-    let uninformed = sign_revocation(&former, &former, true, &[]);
-    let records = [&pack[..], &informed, &uninformed];
+    let later = sign_pack(&former, 2, "undone");
+    let informed = sign_revocation(&former, &former, true, &[&pack, &later]);
+    let uninformed = sign_revocation(&former, &former, true, &[&pack]);
+    let records = [&pack[..], &later, &informed, &uninformed];
     assert_in_any_order(&records, &[&former], &[], "retained");
 }

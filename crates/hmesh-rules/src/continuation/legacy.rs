@@ -1,62 +1,26 @@
-//! Gives a pack the renames of earlier publications that its server had not received.
+//! Reads a pack that release 0.2 published at a server which had missed earlier publications.
+//!
+//! That release gave such a pack their renames, and the stored evidence and alert ids have the
+//! resulting original names. A pack of a later release inherits nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Definition;
-use super::lineage::{LINEAGE_PATH, Lineage};
+use super::lineage::{LINEAGE_PATH, Lineage, PackHeader};
 use crate::{RulePack, RuleSource};
 
-/// The original names that a published pack records, and the publications that it descends from.
-#[derive(Clone, Debug, Default)]
-pub struct RenameHistory {
-    original_names: BTreeMap<String, String>,
-    published_ms: Option<i64>,
-    /// The publications whose renames `original_names` includes.
-    included_ms: BTreeSet<i64>,
-    last_changes_ms: BTreeSet<i64>,
-    /// The original names of the correlations of earlier packs that this one lacks.
-    removed_names: Vec<String>,
-}
-
-impl RenameHistory {
-    /// Reads the history of the pack `sources` without compiling it.
-    pub fn read(sources: &[RuleSource]) -> Self {
-        let source = sources.iter().find(|source| source.path == LINEAGE_PATH);
-        let lineage = source.and_then(|source| Lineage::parse(&source.text).ok());
-        lineage.map_or_else(Self::default, |lineage| Self {
-            original_names: lineage.original_names,
-            last_changes_ms: lineage.changed_ms.into_values().collect(),
-            removed_names: (lineage.removed_rules.into_iter())
-                .filter_map(|rule| rule.is_correlation.then_some(rule.original_name))
-                .collect(),
-            published_ms: lineage.publications_ms.last().copied(),
-            included_ms: lineage
-                .publications_ms
-                .into_iter()
-                .chain(lineage.inherited_ms)
-                .collect(),
-        })
+impl PackHeader {
+    /// Iterates over the publications whose renames the pack includes.
+    fn iter_included_ms(&self) -> impl Iterator<Item = i64> {
+        (self.0.publications_ms.iter().chain(&self.0.inherited_ms)).copied()
     }
 
-    /// Iterates over the dates of the publications that the pack descends from, and its own.
-    pub fn iter_publications(&self) -> impl Iterator<Item = i64> {
-        self.included_ms.iter().copied()
-    }
-
-    /// Iterates over the dates of the last changes of the pack's correlations.
-    pub fn iter_last_changes(&self) -> impl Iterator<Item = i64> {
-        self.last_changes_ms.iter().copied()
-    }
-
-    /// Iterates over the original name of each removed correlation, with the date of this pack.
-    pub fn iter_removed_correlations(&self) -> impl Iterator<Item = (&str, i64)> {
-        (self.removed_names.iter()).filter_map(|name| Some((name.as_str(), self.published_ms?)))
-    }
-
-    /// Whether `other` records a rename, and this pack does not descend from it.
+    /// Whether release 0.2 published this pack without `other`, which records a rename.
     pub fn lacks_renames_of(&self, other: &Self) -> bool {
-        !other.original_names.is_empty()
-            && (other.published_ms).is_some_and(|time_ms| !self.included_ms.contains(&time_ms))
+        self.0.is_legacy()
+            && !other.0.original_names.is_empty()
+            && (other.get_published_ms())
+                .is_some_and(|time_ms| self.iter_included_ms().all(|own_ms| own_ms != time_ms))
     }
 }
 
@@ -66,11 +30,11 @@ impl RenameHistory {
 pub fn inherit_renames(
     pack: &RulePack,
     sources: &[RuleSource],
-    missed: &[&RenameHistory],
+    missed: &[&PackHeader],
 ) -> Option<Vec<RuleSource>> {
     let mut lineage = pack.lineage.clone();
     let mut inherited: BTreeMap<_, _> = (missed.iter())
-        .flat_map(|history| &history.original_names)
+        .flat_map(|header| &header.0.original_names)
         .filter(|(name, _)| !lineage.original_names.contains_key(*name))
         .collect();
     // Two rules cannot share an original name. Each withdrawn name may cause another collision.
@@ -97,7 +61,7 @@ pub fn inherit_renames(
     for (name, original_name) in inherited {
         lineage.set_original_name(name, original_name.clone());
     }
-    (lineage.inherited_ms).extend(missed.iter().flat_map(|history| &history.included_ms));
+    (lineage.inherited_ms).extend(missed.iter().flat_map(|header| header.iter_included_ms()));
     Some(replace_lineage(sources, &lineage))
 }
 
@@ -142,5 +106,5 @@ pub fn inherit_by_definition(
 
 fn replace_lineage(sources: &[RuleSource], lineage: &Lineage) -> Vec<RuleSource> {
     let files = sources.iter().filter(|source| source.path != LINEAGE_PATH);
-    files.cloned().chain(lineage.to_source()).collect()
+    files.cloned().chain([lineage.to_source()]).collect()
 }

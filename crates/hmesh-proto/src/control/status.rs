@@ -1,0 +1,42 @@
+//! Whether a server has the fleet's commands, and whether the fleet has the server's.
+
+use std::collections::BTreeSet;
+
+use hmesh_identity::Role;
+use serde::{Deserialize, Serialize};
+
+use super::Control;
+use crate::context::Context;
+
+/// What an operator's command needs to know of its server.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ControlStatus {
+    /// Whether the server may lack commands, because it reaches no other site, or a minority of its own.
+    pub is_cut_off: bool,
+    /// The connected peers that hold the same commands.
+    pub synchronized_peer_count: usize,
+    /// How far the server's clock is ahead of the median of its own and its peers' clocks.
+    pub clock_error_ms: i64,
+}
+
+impl Control {
+    /// `reaches_other_sites` is true for a node that knows no other shore site.
+    pub fn get_status(&self, context: &Context, reaches_other_sites: bool) -> ControlStatus {
+        let hash = Some(self.compute_control_hash(context));
+        let synchronized_links = (context.links).find_links(|link, peer| {
+            link.control_hash == hash && peer.node != context.identity.node
+        });
+        let peers = (synchronized_links.iter()).filter_map(|link| context.links.get_peer(*link));
+        let peers = BTreeSet::from_iter(peers.map(|peer| peer.node));
+        ControlStatus {
+            is_cut_off: match context.identity.role {
+                Role::Node => {
+                    !reaches_other_sites || context.membership.view.get_minority().is_some()
+                }
+                _ => peers.is_empty(),
+            },
+            synchronized_peer_count: peers.len(),
+            clock_error_ms: context.clock_error_ms,
+        }
+    }
+}
