@@ -228,7 +228,7 @@ impl Control {
             context.store_state(FIRST_START_STATE, &Some(first_start_ms));
         }
         // A revocation that an earlier run answered must retain nothing more.
-        self.history_knowledge.stored_at_start = context.logs.held.clone();
+        self.history_knowledge.stored_at_start = Some(context.logs.held.clone());
     }
 
     /// Reads a record that the log store has accepted. It takes effect with the rest of its transfer.

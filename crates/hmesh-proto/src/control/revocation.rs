@@ -126,8 +126,8 @@ pub fn update_revocations(records: &Records, trust: &mut Trust) {
 /// What shows, without a clock, that entries did not come from a key that was already revoked.
 #[derive(Default)]
 pub struct HistoryKnowledge {
-    /// What the disk held at the start of this process.
-    pub stored_at_start: Coverage,
+    /// What the disk held at the start of this process. `None` while the stored records are loaded.
+    pub stored_at_start: Option<Coverage>,
     /// When a process first used this disk.
     pub first_start_ms: i64,
     /// Some peers that had the same control records as this node while it was ready.
@@ -232,7 +232,9 @@ pub fn sign_held_history(
     let mut newly_revoked = revoked.clone();
     newly_revoked.subtract(&context.logs.revoked);
     let mut received = revoked.clone();
-    received.subtract(&history_knowledge.stored_at_start);
+    if let Some(stored) = &history_knowledge.stored_at_start {
+        received.subtract(stored);
+    }
     let mut stored = revoked.clone();
     stored.subtract(&received);
 
@@ -245,6 +247,12 @@ pub fn sign_held_history(
         let ControlCommand::RevokeKeepingHistory { site, .. } = record.command else {
             continue;
         };
+        // The former key of this node has stored its own revocation, and may have signed more since.
+        if history_knowledge.stored_at_start.is_none()
+            && revocation.origins.contains(&context.identity.node)
+        {
+            continue;
+        }
         let is_new = new_logs.contains(&revocation.log);
         let is_first_of_site =
             is_new && context.is_own_site(site) && !has_site_answered(records, key, site);

@@ -2,6 +2,7 @@
 
 use hmesh_identity::{Credentials, NodeId, PrivateKey};
 
+use super::revocation::build_revocation;
 use super::*;
 
 const ISSUER_SEED: [u8; 32] = [7; 32];
@@ -76,4 +77,30 @@ fn renewed_nodes_stay_members_when_their_former_issuer_is_revoked() {
             assert_eq!(view.ready_count, 2, "is_peer_down {is_peer_down}");
         }
     }
+}
+
+#[test]
+fn a_new_key_on_the_same_disk_retains_nothing_that_the_former_signed_after_its_revocation() {
+    let mut fleet = Fleet::start(&[("port", 3)]);
+    let (former, key) = (
+        fleet.get_identity(0).clone(),
+        build_key(SMALL_RULE, "target"),
+    );
+    let command = build_revocation(&former, true);
+    fleet.submit_command(fleet.console, command).unwrap();
+    fleet.run_for(REPAIR_MS);
+    fleet.submit_events(0, &key, 0..2);
+    fleet.submit_events(1, &key, 2..3);
+    fleet.run_for(REPAIR_MS);
+    let (name, expires_ms) = (&former.name, former.expires_ms);
+    fleet.hosts[0].credentials = AUTHORITY.issue_credentials(
+        name,
+        "port",
+        former.role,
+        former.uplink,
+        [7; 32],
+        expires_ms,
+    );
+    fleet.restart_host(0);
+    fleet.expect_no_alert(&key, REPAIR_MS);
 }
