@@ -1,16 +1,18 @@
-//! The file input under the real logrotate and rsync, with kills and changes of the time zone.
+//! The file input under the real logrotate, rsync and rsyslog, with kills and changes of the time zone.
 
 use std::fs;
 use std::io::Write;
+use std::os::unix::net::UnixDatagram;
 use std::path::Path;
 use std::process::Command;
 
+use hmesh_cluster::wait_until;
 use hmesh_node::config::{InputConfig, TimeZoneName};
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 
 use super::{ADDRESS, NODE, build_file_input, format_failure_at, start_single_node};
-use crate::harness::Fleet;
+use crate::harness::{ChildGuard, Fleet, RECOVERY_TIMEOUT};
 
 /// A line that is read in both has two times, an hour apart.
 const ZONES: [&str; 2] = ["Etc/GMT+1", "UTC"];
@@ -146,4 +148,42 @@ fn each_line_counts_once_under_logrotate() {
 #[ignore = "needs logrotate and rsync"]
 fn each_line_counts_once_in_a_mirror_that_rsync_updates() {
     run_scenarios("mirror");
+}
+
+#[test]
+#[ignore = "needs rsyslog"]
+fn a_file_that_rsyslog_writes_loses_nothing_if_both_are_killed() {
+    const LINE_COUNT: usize = 20;
+    let scenario = Scenario::start("logs/auth.log");
+    let path = scenario.directory.path();
+    let config = format!(
+        r#"module(load="imuxsock" SysSock.Name="{0}/socket")
+        action(type="omfile" file="{0}/logs/auth.log" template="RSYSLOG_FileFormat")"#,
+        path.display()
+    );
+    fs::write(path.join("rsyslog.conf"), config).unwrap();
+    scenario.fleet.run_action(&format!("kill {NODE}"));
+    for ports in [0..LINE_COUNT, LINE_COUNT..2 * LINE_COUNT] {
+        let mut command = Command::new("rsyslogd");
+        command
+            .args(["-n", "-iNONE", "-f"])
+            .arg(path.join("rsyslog.conf"));
+        let _rsyslog = ChildGuard(command.spawn().unwrap());
+        let socket = UnixDatagram::unbound().unwrap();
+        assert!(wait_until(RECOVERY_TIMEOUT, || socket
+            .connect(path.join("socket"))
+            .is_ok()));
+        for port in ports.clone() {
+            let message =
+                format!("<38>sshd[812]: Failed password for ops from {ADDRESS} port {port} ssh2");
+            socket.send(message.as_bytes()).unwrap();
+        }
+        let read_log = || fs::read_to_string(path.join("logs/auth.log")).unwrap_or_default();
+        assert!(wait_until(RECOVERY_TIMEOUT, || read_log()
+            .matches(" ssh2\n")
+            .count()
+            == ports.end));
+    }
+    scenario.fleet.restart_node(|_| {});
+    scenario.fleet.wait_for_score(2 * LINE_COUNT);
 }

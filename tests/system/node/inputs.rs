@@ -370,8 +370,10 @@ pub(super) fn send_beats_event(fleet: &Fleet, event: &serde_json::Value) -> bool
 fn a_beats_event_with_a_long_value_counts_once() {
     let fleet = start_single_node();
     fleet.restart_node(|config| config.inputs = vec![build_listener(InputKind::Beats)]);
-    let event =
-        serde_json::json!({"padding": "x".repeat(MAX_LINE_BYTES), "message": format_failure(1)});
+    let event = serde_json::json!({
+        "array": vec!["x".repeat(1024); MAX_LINE_BYTES / 1024],
+        "padding": "x".repeat(MAX_LINE_BYTES), "message": format_failure(1),
+    });
     assert!(send_beats_event(&fleet, &event) && send_beats_event(&fleet, &event));
     assert!(wait_until(RECOVERY_TIMEOUT, || fleet
         .get_score(NODE, ADDRESS)

@@ -16,12 +16,14 @@ const MAX_HEADER_BYTES: usize = 512;
 const MAX_VALUE_BYTES: usize = 1023;
 /// CEF's limit for `destinationDnsDomain`.
 const MAX_DOMAIN_BYTES: usize = 255;
+const MAX_EXTERNAL_ID_BYTES: usize = 40;
 
 /// Returns one line without control characters.
 pub fn format_cef(stored: &StoredAlert) -> String {
     let alert = &stored.alert;
+    let message_key = stored.format_message_key();
     let mut fields = vec![
-        ("externalId", stored.format_message_key()),
+        ("externalId", shorten_key(&alert.id, &message_key)),
         ("rt", alert.event_time.0.to_string()),
         ("start", alert.window.start.0.to_string()),
         ("end", alert.window.end.0.to_string()),
@@ -62,6 +64,9 @@ pub fn format_cef(stored: &StoredAlert) -> String {
     ] {
         fields.extend([(label_key, label.to_owned()), (key, value)]);
     }
+    if message_key != alert.id {
+        fields.extend([("cs5Label", "key".to_owned()), ("cs5", message_key)]);
+    }
     let extension: Vec<_> = fields
         .iter()
         .map(|(key, value)| format_extension(key, value))
@@ -74,6 +79,15 @@ pub fn format_cef(stored: &StoredAlert) -> String {
         SEVERITIES[get_level_rank(&alert.level).unwrap_or(0)],
         extension.join(" ")
     )
+}
+
+/// Returns `message_key` if it fits in `externalId`, and otherwise `id` with a hash of that key.
+fn shorten_key(id: &str, message_key: &str) -> String {
+    if message_key.len() <= MAX_EXTERNAL_ID_BYTES {
+        return message_key.to_owned();
+    }
+    let hash = xxhash_rust::xxh3::xxh3_64(message_key.as_bytes());
+    format!("{id:.32}-{:07x}", hash >> 36)
 }
 
 fn find_standard_key(field: &str, value: &str) -> Option<&'static str> {

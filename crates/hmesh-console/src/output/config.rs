@@ -26,7 +26,7 @@ pub struct OutputConfig {
     pub headers: BTreeMap<String, String>,
     /// PEM certificates to trust instead of the system's roots.
     pub ca_file: Option<PathBuf>,
-    /// The PEM certificate chain that a `syslog+tls` output presents to its receiver.
+    /// The PEM certificate chain that a `relp+tls` or `syslog+tls` output presents to its receiver.
     pub certificate_file: Option<PathBuf>,
     /// The PEM private key of `certificate_file`.
     pub key_file: Option<PathBuf>,
@@ -58,6 +58,23 @@ pub(super) enum Protocol {
     SyslogTcp,
     SyslogTls,
     SyslogUdp,
+    Relp,
+    RelpTls,
+}
+
+impl Protocol {
+    pub(super) fn is_relp(self) -> bool {
+        matches!(self, Self::Relp | Self::RelpTls)
+    }
+
+    /// Returns whether it carries syslog messages over TLS.
+    pub(super) fn is_syslog_tls(self) -> bool {
+        matches!(self, Self::SyslogTls | Self::RelpTls)
+    }
+
+    pub(super) fn is_acknowledged(self) -> bool {
+        self == Self::Webhook || self.is_relp()
+    }
 }
 
 impl OutputUrl {
@@ -82,8 +99,10 @@ impl TryFrom<String> for OutputUrl {
             Some("syslog+tcp") => Protocol::SyslogTcp,
             Some("syslog+tls") => Protocol::SyslogTls,
             Some("syslog+udp") => Protocol::SyslogUdp,
+            Some("relp") => Protocol::Relp,
+            Some("relp+tls") => Protocol::RelpTls,
             _ => bail!(
-                "url must start with http://, https://, syslog+tcp://, syslog+tls:// or syslog+udp://"
+                "url must start with http://, https://, relp://, relp+tls://, syslog+tcp://, syslog+tls:// or syslog+udp://"
             ),
         };
         let url = Url::parse(&text)?;

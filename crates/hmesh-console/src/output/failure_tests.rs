@@ -64,7 +64,7 @@ async fn alerts_that_fail_promptly_or_slowly_block_no_other() {
             StatusCode::SERVICE_UNAVAILABLE
         })
         .await;
-        run_until(&output, wait_for_count(&output.delivered_count, 1)).await;
+        run_until(&output, wait_for_count(&output.sent_count, 1)).await;
     }
 }
 
@@ -76,7 +76,7 @@ async fn alerts_that_reset_a_syslog_connection_block_no_other_after_an_outage() 
     let output = build_tcp_output(&store, |_| false).await;
     run_until(&output, wait_for_count(&output.failure_count, 15)).await;
     let output = build_tcp_output(&store, |text| !text.contains("suser=refused")).await;
-    run_until(&output, wait_for_count(&output.delivered_count, 1)).await;
+    run_until(&output, wait_for_count(&output.sent_count, 1)).await;
 }
 
 #[tokio::test]
@@ -85,7 +85,7 @@ async fn a_syslog_receiver_that_cannot_finish_a_full_batch_gets_smaller_ones() {
     let store = open_store(&directory);
     submit_refused_alerts(&store, 99);
     let output = build_tcp_output(&store, |text| text.lines().count() <= 10).await;
-    run_until(&output, wait_for_count(&output.delivered_count, 100)).await;
+    run_until(&output, wait_for_count(&output.sent_count, 100)).await;
 }
 
 #[tokio::test]
@@ -190,7 +190,7 @@ async fn a_withdrawal_is_queued_only_after_an_attempt_even_if_its_result_is_unkn
             let message = cef::format_cef(&entry.stored);
             for text in [
                 "|Withdrawn: Repeated",
-                "-withdrawn-3602100 ",
+                &format!(" cs5={}-withdrawn-3602100", entry.stored.alert.id),
                 " act=withdrawn ",
             ] {
                 assert!(message.contains(text), "{message}");

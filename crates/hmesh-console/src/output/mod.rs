@@ -1,11 +1,15 @@
-//! Delivers every alert at least once to each configured receiver.
+//! Delivers every alert at least once to each receiver that acknowledges, and sends it to the others.
 
 mod cef;
 mod config;
 #[cfg(test)]
 mod failure_tests;
 mod level_filter;
+mod relp;
+#[cfg(test)]
+mod relp_tests;
 mod schedule;
+mod splunk;
 mod syslog;
 #[cfg(test)]
 mod tests;
@@ -105,7 +109,9 @@ pub struct AlertOutput {
     store: AlertStore,
     outbox: Outbox,
     sender: Sender,
-    delivered_count: AtomicU64,
+    /// Whether the receiver confirms each alert. Otherwise a sent alert may not be delivered.
+    is_acknowledged: bool,
+    sent_count: AtomicU64,
     failure_count: AtomicU64,
     pending_count: AtomicU64,
 }
@@ -126,6 +132,16 @@ fn format_title(stored: &StoredAlert) -> String {
     format!("{prefix}{}", stored.alert.title)
 }
 
+/// Returns the start of a receiver's `reply`, for an error message.
+fn quote_reply(reply: &str) -> String {
+    const MAX_QUOTED_BYTES: usize = 500;
+    let reply = reply.trim();
+    format!(
+        "{:?}",
+        &reply[..reply.floor_char_boundary(MAX_QUOTED_BYTES)]
+    )
+}
+
 /// Returns the rest of the [`VERIFICATION_TIMEOUT`] of an unverified alert.
 fn get_verification_delay(stored: &StoredAlert) -> Option<Duration> {
     let received_at = UNIX_EPOCH + Duration::from_millis(stored.received_at.0.try_into().ok()?);
@@ -142,9 +158,9 @@ impl AlertOutput {
     ) -> anyhow::Result<Arc<Self>> {
         let has_client_identity = config.certificate_file.is_some() || config.key_file.is_some();
         let sender = match config.url.protocol {
-            protocol if has_client_identity && protocol != Protocol::SyslogTls => Err(
-                anyhow::anyhow!("certificate_file and key_file apply to syslog+tls only"),
-            ),
+            protocol if has_client_identity && !protocol.is_syslog_tls() => Err(anyhow::anyhow!(
+                "certificate_file and key_file apply to relp+tls and syslog+tls only"
+            )),
             Protocol::Webhook => WebhookSender::new(config).map(Sender::Webhook),
             _ => SyslogSender::new(config, host_name).map(Sender::Syslog),
         };
@@ -157,7 +173,8 @@ impl AlertOutput {
             store: store.clone(),
             outbox: Outbox::for_receiver(store.clone(), config.name.clone(), &address, is_selected),
             sender: sender.with_context(describe_output)?,
-            delivered_count: 0.into(),
+            is_acknowledged: config.url.protocol.is_acknowledged(),
+            sent_count: 0.into(),
             failure_count: 0.into(),
             pending_count: 0.into(),
         }))
@@ -165,6 +182,13 @@ impl AlertOutput {
 
     /// Delivers alerts until the future is dropped.
     pub async fn run(self: Arc<Self>) {
+        if !self.is_acknowledged {
+            let output = &self.name;
+            tracing::warn!(
+                output,
+                "syslog has no acknowledgement, so a lost alert can go unnoticed; relp:// has one"
+            );
+        }
         let mut revision = self.store.watch_revision();
         let mut schedule = Schedule::default();
         loop {
@@ -226,7 +250,7 @@ impl AlertOutput {
         let (mut results, has_logged) = (Vec::new(), AtomicBool::new(false));
         let send_batch = async |batch: &[OutboxEntry]| {
             let Err(failure) = self.sender.send_batch(batch).await else {
-                self.delivered_count.fetch_add(batch.len() as u64, Relaxed);
+                self.sent_count.fetch_add(batch.len() as u64, Relaxed);
                 return Ok(());
             };
             if !has_logged.swap(true, Relaxed) {
@@ -268,8 +292,10 @@ impl AlertOutput {
 
 /// Returns the sums over `outputs`.
 pub fn collect_metrics(outputs: &[Arc<AlertOutput>]) -> Metrics {
-    let build_metric = |name, help, select: fn(&AlertOutput) -> &AtomicU64| {
-        let values = outputs.iter().map(|output| select(output).load(Relaxed));
+    let build_metric = |name, help, select: fn(&AlertOutput) -> Option<&AtomicU64>| {
+        let values = outputs
+            .iter()
+            .filter_map(|output| Some(select(output)?.load(Relaxed)));
         Metric {
             name,
             help,
@@ -280,17 +306,22 @@ pub fn collect_metrics(outputs: &[Arc<AlertOutput>]) -> Metrics {
         counters: vec![
             build_metric(
                 "output_delivered_alerts",
-                "Alerts that outputs delivered",
-                |output| &output.delivered_count,
+                "Alerts that the receivers of outputs acknowledged",
+                |output| output.is_acknowledged.then_some(&output.sent_count),
+            ),
+            build_metric(
+                "output_unacknowledged_alerts",
+                "Alerts that were sent over syslog, which has no acknowledgement",
+                |output| (!output.is_acknowledged).then_some(&output.sent_count),
             ),
             build_metric("output_failures", "Failed delivery attempts", |output| {
-                &output.failure_count
+                Some(&output.failure_count)
             }),
         ],
         gauges: vec![build_metric(
             "output_pending_alerts",
             "Alerts that outputs have yet to deliver",
-            |output| &output.pending_count,
+            |output| Some(&output.pending_count),
         )],
         ..Metrics::default()
     }

@@ -175,7 +175,7 @@ async fn a_close_that_precedes_the_batch_is_no_confirmation() {
         let mut stream = listener.accept().await.unwrap().0;
         stream.shutdown().await.unwrap();
         tokio::time::sleep(Duration::from_millis(200)).await;
-        assert_eq!(output.delivered_count.load(Relaxed), 0);
+        assert_eq!(output.sent_count.load(Relaxed), 0);
         drop(stream);
         wait_for_count(&output.failure_count, 1).await;
     })
@@ -326,5 +326,58 @@ async fn syslog_over_tls_presents_the_configured_client_certificate() {
     assert_syslog_message(text.split_once(' ').unwrap().1);
 
     config.url = build_config(format!("syslog+tcp://{}", listener.local_addr().unwrap())).url;
-    assert!(get_error(&config).ends_with("apply to syslog+tls only"));
+    assert!(get_error(&config).ends_with("apply to relp+tls and syslog+tls only"));
+}
+
+#[tokio::test]
+async fn an_alert_that_syslog_may_have_lost_counts_as_unacknowledged_and_never_as_delivered() {
+    // Nothing reads the socket, and the listener discards its input as a proxy without a backend does.
+    let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let urls = [
+        format!("syslog+udp://{}", socket.local_addr().unwrap()),
+        format!("syslog+tcp://{}", listener.local_addr().unwrap()),
+    ];
+    tokio::spawn(async move {
+        while let Ok((mut stream, _)) = listener.accept().await {
+            _ = tokio::io::copy(&mut stream, &mut tokio::io::sink()).await;
+        }
+    });
+    for url in urls {
+        let directory = tempfile::tempdir().unwrap();
+        let output = build_syslog_output(&directory, &build_config(url));
+        run_until(&output, wait_for_count(&output.sent_count, 1)).await;
+        let counters = collect_metrics(&[output]).counters;
+        let expected = [
+            ("output_delivered_alerts", 0.0),
+            ("output_unacknowledged_alerts", 1.0),
+        ];
+        assert_eq!(
+            [0, 1].map(|index| (counters[index].name, counters[index].value)),
+            expected
+        );
+    }
+}
+
+#[test]
+fn each_message_of_an_alert_has_its_own_external_id_of_at_most_40_characters() {
+    let verified = StoredAlert::new(1, build_alert("a", 1), hmesh_proto::Timestamp(0));
+    let mut messages = [(); 5].map(|()| verified.clone());
+    (messages[1].withdrawn, messages[2].single_source) = (true, true);
+    (messages[3].alert.verified, messages[4].alert.verified) = (false, false);
+    messages[4].alert.detected_at.0 += 1;
+    let ids = BTreeSet::from_iter(messages.iter().map(|stored| {
+        let line = cef::format_cef(stored);
+        let id = line
+            .split("externalId=")
+            .nth(1)
+            .unwrap()
+            .split(' ')
+            .next()
+            .unwrap();
+        assert!(id.len() <= 40 && id.starts_with(&verified.alert.id), "{id}");
+        assert!(line.contains(&format!("={}", stored.format_message_key())));
+        id.to_owned()
+    }));
+    assert_eq!(ids.len(), messages.len());
 }

@@ -117,24 +117,4 @@ mod tests {
         let length = unsafe { libc::recv(descriptor, buffer, 0, libc::MSG_ERRQUEUE) };
         assert_eq!(length, 0, "{}", io::Error::last_os_error());
     }
-
-    #[tokio::test]
-    #[should_panic(expected = "dropped datagrams count as delivered")]
-    async fn datagrams_that_a_full_socket_buffer_drops_are_not_delivered() {
-        let is_report_correct = async |datagram_count| {
-            let receiver = UdpSocket::bind("127.0.0.1:0").await.unwrap();
-            // Linux raises the value 1 to its minimum, which holds a few datagrams.
-            enable_option(&receiver, libc::SOL_SOCKET, libc::SO_RCVBUF).unwrap();
-            let datagrams = vec!["alert".repeat(100); datagram_count];
-            let result = send_datagrams(&[receiver.local_addr().unwrap()], &datagrams).await;
-            let receiver = receiver.into_std().unwrap();
-            let received = std::iter::from_fn(|| receiver.recv(&mut [0; 512]).ok());
-            result.is_ok() == (received.count() == datagram_count)
-        };
-        assert!(is_report_correct(1).await);
-        assert!(
-            is_report_correct(64).await,
-            "dropped datagrams count as delivered"
-        );
-    }
 }

@@ -13,13 +13,7 @@ const MAX_LINE_CHARACTERS: usize = 590;
 
 pub fn build_body(format: WebhookFormat, stored: &StoredAlert) -> Value {
     match format {
-        WebhookFormat::SplunkHec => json!({
-            "time": stored.alert.event_time.0 as f64 / 1000.0,
-            "host": stored.alert.detected_by,
-            "source": "hmesh",
-            "sourcetype": "hmesh:alert",
-            "event": stored,
-        }),
+        WebhookFormat::SplunkHec => super::splunk::build_body(stored),
         WebhookFormat::Slack => {
             let lines = summarize_alert(stored).map(|line| {
                 line.replace('&', "&amp;")

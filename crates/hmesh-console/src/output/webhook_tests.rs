@@ -59,7 +59,7 @@ impl Fixture {
     async fn deliver_alerts(&mut self, count: u64) -> Vec<ReceivedRequest> {
         self.config.name.push('x');
         let output = AlertOutput::new(&self.config, &self.store, "console").unwrap();
-        run_until(&output, wait_for_count(&output.delivered_count, count)).await;
+        run_until(&output, wait_for_count(&output.sent_count, count)).await;
         std::iter::from_fn(|| self.requests.try_recv().ok()).collect()
     }
 }
@@ -116,7 +116,7 @@ async fn an_alert_is_sent_once_if_its_proof_is_prompt_and_otherwise_again_when_v
     run_until(&output, async {
         wait_for_count(&output.pending_count, 2).await;
         submit_alert(&fixture.store, 0, verified[0].clone());
-        wait_for_count(&output.delivered_count, 2).await;
+        wait_for_count(&output.sent_count, 2).await;
         submit_alert(&fixture.store, 1, verified[1].clone());
         for (index, suffix, source_count) in [(0, "", 2), (1, "-unverified-3602100", 0), (1, "", 2)]
         {
@@ -169,8 +169,8 @@ async fn each_format_has_its_envelope_and_keeps_log_text_as_text() {
         fixture.deliver_alerts(1).await.remove(0).body
     };
     let splunk = get_body(WebhookFormat::SplunkHec).await;
-    assert_eq!(splunk["time"], 3602.0);
-    assert_eq!(splunk["event"]["entity"]["user.name"], name);
+    let user_name = splunk["event"]["entity"]["user.name"].as_str().unwrap();
+    assert!(user_name.len() > 3000 && name.starts_with(user_name.strip_suffix('…').unwrap()));
 
     let slack = &get_body(WebhookFormat::Slack).await["blocks"][1]["text"];
     let text = slack["text"].as_str().unwrap();
@@ -181,7 +181,99 @@ async fn each_format_has_its_envelope_and_keeps_log_text_as_text() {
     );
 
     let teams = get_body(WebhookFormat::Teams).await;
+    assert!(teams.to_string().len() < 28_000);
     let run = &teams["attachments"][0]["content"]["body"][1]["inlines"][0];
     assert_eq!(run["type"], "TextRun");
     assert!(run["text"].as_str().unwrap().contains("[a](http://b)"));
+}
+
+#[tokio::test]
+async fn a_splunk_event_has_the_time_of_sending_and_fits_the_limit_of_field_extraction() {
+    let mut alerts = ["long evidence", "long text"].map(|name| build_alert(name, 1));
+    alerts[0].evidence = vec![alerts[0].evidence[0].clone(); 100];
+    alerts[1].description = "\u{1}é".repeat(9000);
+    alerts[1].sources = vec!["port-01-001".into(); 2000];
+    alerts[1].caps = (0..900).map(|index| (index.to_string(), 1.0)).collect();
+    let mut fixture = Fixture::start(alerts.clone(), accept_request).await;
+    fixture.config.format = Some(WebhookFormat::SplunkHec);
+    let started_s = UNIX_EPOCH.elapsed().unwrap().as_secs() as f64;
+    let requests = fixture.deliver_alerts(2).await;
+    for (request, alert) in requests.iter().zip(&alerts) {
+        let (event, expected) = (&request.body["event"], serde_json::json!(alert));
+        assert!(event.to_string().len() <= splunk::MAX_EVENT_BYTES);
+        assert!(request.body["time"].as_f64().unwrap() >= started_s);
+        for name in [
+            "id",
+            "rule",
+            "level",
+            "entity",
+            "event_time",
+            "evidence_count",
+            "verified",
+        ] {
+            assert_eq!(event[name], expected[name]);
+        }
+        assert_eq!(event["message_key"], request.idempotency_key);
+    }
+    assert!(
+        requests[0].body["event"]["evidence"]
+            .as_array()
+            .unwrap()
+            .len()
+            > 5
+    );
+}
+
+#[tokio::test]
+async fn an_error_in_the_body_of_a_teams_reply_is_no_delivery() {
+    let mut fixture = Fixture::start([build_alert("a", 1)], |index| match index {
+        0 => "Microsoft Teams endpoint returned HTTP error 429 with ContextId 1".into_response(),
+        1 => "Webhook message delivery failed with error: timeout".into_response(),
+        _ => "1".into_response(),
+    })
+    .await;
+    fixture.config.format = Some(WebhookFormat::Teams);
+    assert_eq!(fixture.deliver_alerts(1).await.len(), 3);
+}
+
+#[tokio::test]
+async fn chat_messages_keep_the_rate_limits_of_their_services() {
+    let alerts = (0..5).map(|window_index| build_alert("a", window_index));
+    let mut fixture = Fixture::start(alerts, accept_request).await;
+    for (format, min_seconds) in [(WebhookFormat::Teams, 2), (WebhookFormat::Slack, 4)] {
+        fixture.config.format = Some(format);
+        let started_at = Instant::now();
+        let requests = fixture.deliver_alerts(5).await;
+        assert!(requests[4].time >= started_at + Duration::from_secs(min_seconds));
+    }
+}
+
+#[tokio::test]
+async fn the_error_of_a_refused_request_quotes_the_reply_without_secrets() {
+    let mut fixture = Fixture::start([], |_| {
+        let body = format!(
+            "no index for\n0123456789abcdef or fedcba9876543210{:60000}.",
+            ""
+        );
+        (StatusCode::BAD_REQUEST, body).into_response()
+    })
+    .await;
+    fixture
+        .config
+        .url
+        .url
+        .set_query(Some("sig=0123456789abcdef"));
+    fixture.config.headers = [("Authorization".into(), "Splunk fedcba9876543210".into())].into();
+    let stored = StoredAlert::new(1, build_alert("a", 1), hmesh_proto::Timestamp(0));
+    let result = WebhookSender::new(&fixture.config)
+        .unwrap()
+        .send_alert(&stored)
+        .await;
+    let message = result.err().unwrap().error.to_string();
+    let expected =
+        r#"the receiver answered 400 Bad Request: "no index for\n[redacted] or [redacted]"#;
+    assert!(
+        message.starts_with(expected) && message.len() < 600,
+        "{message}"
+    );
 }

@@ -20,7 +20,7 @@ const STEP_BYTES: usize = 256 << 10;
 pub enum LumberjackItem<'a> {
     /// One event as JSON.
     Event(&'a [u8]),
-    /// An event over [`MAX_LINE_BYTES`], without the middle of its long strings.
+    /// An event over [`MAX_LINE_BYTES`], without the middle of its long strings and arrays.
     Shortened(&'a [u8]),
     /// An event that exceeds [`MAX_LINE_BYTES`] even then was skipped.
     TooLong,
