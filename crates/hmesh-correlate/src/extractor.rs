@@ -1,6 +1,6 @@
 //! Turns events into observations.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hmesh_event::{CanonicalValue, Collector, Event, canonicalize_value};
@@ -30,8 +30,8 @@ pub struct Extractor {
     match_state: MatchState,
     /// By detection rule. `None` if no alerting correlation lists it.
     recordings: Vec<Option<Recording>>,
-    /// For the tag of each summed field, the tag under which the sum of an array is recorded.
-    sum_tags: BTreeMap<u32, u32>,
+    /// The tags of the fields that a rule sums.
+    summed_tags: BTreeSet<u32>,
     site_name: String,
     is_satellite: bool,
     /// The number of events that had more array elements than count, since the caller last reset it.
@@ -66,7 +66,7 @@ impl Extractor {
                 .iter()
                 .map(plan_recording)
                 .collect(),
-            sum_tags: assign_sum_tags(&rules),
+            summed_tags: collect_summed_tags(&rules),
             rules,
             match_state: MatchState::default(),
             site_name: String::new(),
@@ -119,23 +119,21 @@ impl Extractor {
                 if observation.fields.iter().any(|field| field.tag == *tag) {
                     continue;
                 }
-                let sum = (self.sum_tags.get(tag)).and_then(|sum_tag| {
-                    Some(ObservedField {
-                        tag: *sum_tag,
+                // The elements stay, so that the entry does not depend on how the pack uses the sum.
+                let sum = (self.summed_tags.contains(tag)).then(|| sum_array(event, name));
+                observation
+                    .fields
+                    .extend(sum.flatten().map(|value| ObservedField {
+                        tag: get_sum_tag(*tag),
                         is_entity: false,
-                        value: sum_array(event, name)?,
-                    })
-                });
-                let has_elements = sum.as_ref().is_none_or(|sum| sum.tag != *tag);
-                observation.fields.extend(sum);
-                if has_elements {
-                    let values = event.get_all(name).take(MAX_COMBINATIONS + 1);
-                    observation.fields.extend(values.map(|value| ObservedField {
-                        tag: *tag,
-                        is_entity: event.is_entity(value),
-                        value: Value::new(&canonicalize_value(name, value)),
+                        value,
                     }));
-                }
+                let values = event.get_all(name).take(MAX_COMBINATIONS + 1);
+                observation.fields.extend(values.map(|value| ObservedField {
+                    tag: *tag,
+                    is_entity: event.is_entity(value),
+                    value: Value::new(&canonicalize_value(name, value)),
+                }));
             }
         }
         observation.detections.sort_unstable();
@@ -202,31 +200,12 @@ impl Extractor {
     }
 }
 
-/// Maps the tag of each field that `rules` sum to that of its arrays' sums.
-///
-/// If possible, that is the same tag, and the sum replaces the elements: earlier releases derive an
-/// amount only from a single value. The elements stay if a rule groups by or counts them, or would
-/// give a copy that was recorded with them another fingerprint.
-fn assign_sum_tags(rules: &RuleSet) -> BTreeMap<u32, u32> {
-    let (mut summed_tags, mut element_tags) = (BTreeSet::new(), BTreeSet::new());
-    for plan in rules.rules().iter().map(|rule| &rule.plan) {
-        for leaf in &plan.leaves {
-            for (index, field) in leaf.fields.iter().enumerate() {
-                let tags = field.tags.iter().map(|(tag, _)| *tag);
-                if leaf.sums_field(field) {
-                    summed_tags.extend(tags.clone());
-                }
-                if leaf.needs_elements(index) || !plan.always_sums_field(field) {
-                    element_tags.extend(tags);
-                }
-            }
-        }
-    }
-    let assign_tag = |tag| match element_tags.contains(&tag) {
-        true => (tag, get_sum_tag(tag)),
-        false => (tag, tag),
-    };
-    summed_tags.into_iter().map(assign_tag).collect()
+fn collect_summed_tags(rules: &RuleSet) -> BTreeSet<u32> {
+    let leaves = rules.rules().iter().flat_map(|rule| &rule.plan.leaves);
+    leaves
+        .flat_map(|leaf| leaf.fields.iter().filter(|field| leaf.sums_field(field)))
+        .flat_map(|field| field.tags.iter().map(|(tag, _)| *tag))
+        .collect()
 }
 
 /// Returns the sum of the non-negative numbers in the field `name`, if it has several values.

@@ -126,7 +126,6 @@ fn an_array_changes_no_fingerprint_of_a_fact_without_its_amount() {
 }
 
 #[test]
-#[should_panic(expected = "copies from before and after the publication have two fingerprints")]
 fn an_event_with_an_array_counts_once_across_the_publication_of_an_outer_rule() {
     let inner = format_rule(
         "inner",
