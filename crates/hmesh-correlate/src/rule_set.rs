@@ -5,6 +5,7 @@ use std::sync::Arc;
 use hmesh_rules::{RuleError, RulePack, RuleSource, compute_pack_version};
 use rustc_hash::FxHashMap;
 
+use crate::counter::Counter;
 use crate::derivation::SiteLocalResults;
 use crate::plan::Leaf;
 use crate::plan::PlanError;
@@ -30,7 +31,13 @@ pub struct RuleSet {
 impl RuleSet {
     /// Loads `sources`, and returns the first error if any rule is refused.
     pub fn compile(sources: &[RuleSource]) -> Result<Self, RuleSetError> {
-        Self::from_pack(RulePack::compile(sources)?, sources)
+        let rules = Self::from_pack(RulePack::compile(sources)?, sources)?;
+        let is_inexact = |rule: &&Arc<Rule>| rule.plan.stages.iter().any(Counter::reuses_episodes);
+        match rules.rules.iter().find(is_inexact) {
+            Some(rule) => Err((rules.pack)
+                .build_correlation_error(rule.name(), PlanError::RepeatedGroups.to_string())),
+            None => Ok(rules),
+        }
     }
 
     /// Loads a pack that is already published; see [`RulePack::compile_published`].

@@ -57,6 +57,13 @@ impl CompositeCounter {
         }
     }
 
+    pub fn merge_chains(&mut self, other: Self) {
+        for ((counter, units), (other, other_units)) in self.0.iter_mut().zip(other.0) {
+            counter.merge_chains(other);
+            *units = other_units.max(*units);
+        }
+    }
+
     /// Returns the sum of the parts with full relative precision, if all have decayed below their caps.
     pub fn get_decayed_value(&self, stage: &Stage, time_ms: i64) -> Option<(u128, i64)> {
         let mut values = SmallVec::<[_; 4]>::new();

@@ -12,7 +12,8 @@ use smallvec::SmallVec;
 use super::Match;
 use crate::plan::Stage;
 
-/// A longer rule is counted by [`super::WindowCounter`] if possible, and else by [`super::OrderedCounter`].
+/// A longer rule is counted by [`super::WindowCounter`] if possible, and else refused. One that release
+/// 0.2 has published is counted by [`super::OrderedCounter`].
 const MAX_STEP_COUNT: u32 = 5;
 
 /// What only one step of a chain may use.
@@ -132,6 +133,14 @@ impl EpisodeCounter {
             }
         }
         self.get_longest_chain().len() as u128
+    }
+
+    /// The next [`Self::advance`] drops the redundant chains.
+    pub fn merge_chains(&mut self, other: Self) {
+        for (chains, others) in self.chains.iter_mut().zip(other.chains) {
+            chains.extend(others);
+            chains.sort_by_key(|chain| Reverse(chain.times_ms[0]));
+        }
     }
 
     fn get_longest_chain(&self) -> &[i64] {

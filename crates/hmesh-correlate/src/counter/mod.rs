@@ -15,6 +15,7 @@ use composite::CompositeCounter;
 use distinct::DistinctCounter;
 use episodes::EpisodeCounter;
 use ordered::OrderedCounter;
+use smallvec::SmallVec;
 use sum::SumCounter;
 use windows::WindowCounter;
 
@@ -94,6 +95,57 @@ impl Counter {
             Self::Ordered(counter) => counter.advance(stage, time_ms, matches),
             Self::Episodes(counter) => counter.advance(stage, time_ms, matches),
             Self::Windows(counter) => counter.advance(stage, time_ms, matches),
+        }
+    }
+
+    /// Like [`Self::advance`] for an ordered stage. Each of `reservations` is a further match, with the sorted
+    /// events that serve no other step of a chain that uses it. A chain uses at most one of them.
+    pub fn advance_with_reservations(
+        &mut self,
+        stage: &Stage,
+        precision: Precision,
+        time_ms: i64,
+        matches: &[Match],
+        reservations: &[(Match, SmallVec<[u32; 2]>)],
+    ) -> u128 {
+        let former = self.clone();
+        let mut units = self.advance(stage, precision, time_ms, matches);
+        for (nested_match, events) in reservations {
+            let is_reserved = |other: &Match| {
+                u32::try_from(other.event).is_ok_and(|event| events.binary_search(&event).is_ok())
+            };
+            let mut usable = matches.to_vec();
+            usable.retain(|other| !is_reserved(other));
+            usable.insert(
+                usable.partition_point(|other| other < nested_match),
+                *nested_match,
+            );
+            let mut branch = former.clone();
+            units = units.max(branch.advance(stage, precision, time_ms, &usable));
+            self.merge_chains(branch);
+        }
+        units
+    }
+
+    /// Adds the chains of `other`, which counts the same ordered stage at the same time.
+    fn merge_chains(&mut self, other: Self) {
+        match (self, other) {
+            (Self::Composite(counter), Self::Composite(other)) => counter.merge_chains(other),
+            (Self::Ordered(counter), Self::Ordered(other)) => counter.merge_chains(other),
+            (Self::Episodes(counter), Self::Episodes(other)) => counter.merge_chains(other),
+            (Self::Windows(counter), Self::Windows(other)) => counter.merge_chains(other),
+            _ => {}
+        }
+    }
+
+    /// Whether the counter of `stage` or of one of its parts would take one inner episode for several steps.
+    pub fn reuses_episodes(stage: &Stage) -> bool {
+        match Self::new(stage) {
+            Self::Composite(_) => {
+                (stage.parts.iter()).any(|part| Self::reuses_episodes(&part.stage))
+            }
+            Self::Ordered(_) => episodes::get_repeated_steps(stage) != 0,
+            _ => false,
         }
     }
 

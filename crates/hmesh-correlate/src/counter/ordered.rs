@@ -47,6 +47,16 @@ impl OrderedCounter {
         self.chains.len() as u128
     }
 
+    pub fn merge_chains(&mut self, other: Self) {
+        for (index, chain) in other.chains.into_iter().enumerate() {
+            match self.chains.get_mut(index) {
+                Some(own) if own[0] < chain[0] => *own = chain,
+                Some(_) => {}
+                None => self.chains.push(chain),
+            }
+        }
+    }
+
     pub fn append_support(&self, times: &mut Vec<i64>) {
         times.extend(self.chains.last().into_iter().flatten());
     }

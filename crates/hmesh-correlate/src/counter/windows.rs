@@ -63,6 +63,17 @@ impl WindowCounter {
                 chains.push(chain.clone());
             }
         }
+        self.keep_best_chains(chains);
+        self.chains.first().map_or(0, |chain| chain.times_ms.len()) as u128
+    }
+
+    pub fn merge_chains(&mut self, mut other: Self) {
+        other.chains.append(&mut self.chains);
+        self.keep_best_chains(other.chains);
+    }
+
+    /// Adds those of `chains` that are not redundant to a counter that has none.
+    fn keep_best_chains(&mut self, mut chains: Vec<Chain>) {
         chains.sort_by_key(|Chain { times_ms, episodes }| {
             (Reverse((times_ms.len(), times_ms[0])), episodes.len())
         });
@@ -76,7 +87,6 @@ impl WindowCounter {
                 });
             self.chains.extend((!is_redundant).then_some(chain));
         }
-        self.chains.first().map_or(0, |chain| chain.times_ms.len()) as u128
     }
 
     pub fn append_support(&self, times: &mut Vec<i64>) {

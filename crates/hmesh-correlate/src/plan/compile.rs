@@ -28,6 +28,11 @@ pub enum PlanError {
     /// A `temporal_ordered` rule is too long.
     #[error("temporal_ordered lists more than {MAX_STEPS} rules")]
     TooManySteps,
+    /// No counter of such a rule is both exact and fast.
+    #[error(
+        "a temporal_ordered of over 5 steps cannot repeat a correlation that groups by more fields than it does; use fewer steps, or count that correlation with event_count"
+    )]
+    RepeatedGroups,
     /// The weights do not fit one fixed-point scale.
     #[error("the largest weight is more than 1e17 times the smallest")]
     WeightRange,

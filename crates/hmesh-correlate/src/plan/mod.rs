@@ -135,7 +135,8 @@ pub(crate) struct Plan {
     pub fixed_significances: rustc_hash::FxHashMap<u32, f64>,
     /// As in release 0.1, every match of a nested group counts, and takes no event from another step.
     pub counts_every_nested_match: bool,
-    /// As in release 0.2.0, one episode of a nested group may serve several ordered steps.
+    /// As in release 0.2.0, one episode of a nested group may serve several ordered steps, and a match
+    /// takes only one of its millisecond's events from the other steps.
     pub reuses_nested_episodes: bool,
 }
 

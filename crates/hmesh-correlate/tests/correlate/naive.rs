@@ -82,8 +82,14 @@ fn has_two_nodes(evidence: &[&Event]) -> bool {
 type NestedEpisode<'a> = (&'a str, usize, i64);
 
 /// An event, or a match of a nested rule, with the positions of the listed rules that it matches,
-/// and the episode by which it matches each position of a nested rule.
-type Match<'a> = (&'a Event, Vec<usize>, BTreeMap<usize, NestedEpisode<'a>>);
+/// the episode by which it matches each position of a nested rule, and the events that it takes
+/// from other steps.
+type Match<'a> = (
+    &'a Event,
+    Vec<usize>,
+    BTreeMap<usize, NestedEpisode<'a>>,
+    Vec<usize>,
+);
 
 /// The evaluation of one rule and one address.
 pub struct Evaluation<'a> {
@@ -135,9 +141,13 @@ impl Definition {
         let mut matches = BTreeMap::<(&str, i64, usize), Match<'a>>::new();
         let (mut windows, mut nested_evidence) = (BTreeMap::new(), Vec::new());
         for (position, listed) in self.listed.iter().enumerate() {
-            let mut add_match = |identity, event, episode: Option<NestedEpisode<'a>>| {
-                let found =
-                    (matches.entry(identity)).or_insert((event, Vec::new(), BTreeMap::new()));
+            let mut add_match = |identity, event, episode: Option<NestedEpisode<'a>>, taken| {
+                let found = (matches.entry(identity)).or_insert((
+                    event,
+                    Vec::new(),
+                    BTreeMap::new(),
+                    taken,
+                ));
                 found.1.push(position);
                 found.2.extend(episode.map(|episode| (position, episode)));
             };
@@ -146,7 +156,9 @@ impl Definition {
                     events
                         .iter()
                         .filter(|event| event.kinds.contains(*name))
-                        .for_each(|event| add_match(("", 0, event.id), event, None));
+                        .for_each(|event| {
+                            add_match(("", 0, event.id), event, None, vec![event.id])
+                        });
                 }
                 Listed::Nested(nested) => {
                     let get_group = |event: &Event| {
@@ -180,20 +192,21 @@ impl Definition {
                                 inner.events.iter().partition(|other| {
                                     other.time_ms == time_ms && self.is_shared(nested, other)
                                 });
-                            let is_same = |other: &&Listed| matches!(other, Listed::Nested(other) if other.name == nested.name);
-                            if shared.is_empty()
-                                || shared.len() > 1
-                                    && self.listed.iter().filter(is_same).count() > 1
+                            let is_independent = shared.is_empty()
                                 || others.iter().any(|other| other.time_ms == time_ms)
-                                    && nested.evaluate_events(others).is_condition_met(time_ms)
-                            {
-                                let identity = (nested.name.as_str(), time_ms, group);
-                                add_match(identity, event, episode);
-                                windows.insert(identity, time_ms / nested.timespan_ms);
+                                    && nested.evaluate_events(others).is_condition_met(time_ms);
+                            if let ([event], false) = (&shared[..], is_independent) {
+                                add_match(("", 0, event.id), event, episode, vec![event.id]);
                             } else {
-                                for event in shared {
-                                    add_match(("", 0, event.id), event, episode);
-                                }
+                                let identity = (nested.name.as_str(), time_ms, group);
+                                let taken = shared.iter().filter(|_| !is_independent);
+                                add_match(
+                                    identity,
+                                    event,
+                                    episode,
+                                    taken.map(|event| event.id).collect(),
+                                );
+                                windows.insert(identity, time_ms / nested.timespan_ms);
                             }
                             let times_ms = time_ms + 1 - nested.get_horizon_ms()..=time_ms;
                             let evidence = events.iter().copied().filter(|other| {
@@ -220,7 +233,12 @@ impl Definition {
 /// Returns the most `steps` that extend `chain` with unused matches and episodes in time order.
 fn count_steps(matches: &[&Match<'_>], chain: &[usize], steps: &[usize]) -> usize {
     let mut longest = chain.len();
-    for (index, (event, positions, episodes)) in matches.iter().enumerate() {
+    for (index, (event, positions, episodes, taken)) in matches.iter().enumerate() {
+        let conflicts_with = |used: &usize| {
+            let (other, _, _, other_taken) = matches[*used];
+            taken.iter().any(|id| other_taken.contains(id))
+                || taken.len().min(other_taken.len()) > 1 && other.time_ms == event.time_ms
+        };
         let is_used = |episode| {
             (chain.iter().zip(steps))
                 .any(|(used, step)| matches[*used].2.get(step) == Some(episode))
@@ -232,6 +250,7 @@ fn count_steps(matches: &[&Match<'_>], chain: &[usize], steps: &[usize]) -> usiz
             && is_in_order
             && positions.contains(&steps[chain.len()])
             && !chain.contains(&index)
+            && !chain.iter().any(conflicts_with)
             && !episodes.get(&steps[chain.len()]).is_some_and(is_used)
         {
             longest = longest.max(count_steps(matches, &[chain, &[index]].concat(), steps));

@@ -55,7 +55,6 @@ fn the_event_that_completes_an_inner_rule_serves_no_later_step() {
 }
 
 #[test]
-#[should_panic(expected = "a necessary event of the inner match serves a later step")]
 fn no_event_that_an_inner_match_needs_serves_a_later_step_of_its_millisecond() {
     let outer = "type: temporal_ordered, rules: [scan, b], timespan: 1h";
     let has_episode_with_step = |step_ms| {
@@ -71,6 +70,16 @@ fn no_event_that_an_inner_match_needs_serves_a_later_step_of_its_millisecond() {
         !has_episode_with_step(0),
         "a necessary event of the inner match serves a later step"
     );
+}
+
+#[test]
+fn the_events_of_an_inner_match_serve_a_chain_that_does_not_use_it() {
+    let burst = [21, 22, 23].map(|port| (2, 2 * HOUR_MS, "ab", port));
+    let outer = "type: temporal_ordered, rules: [scan, b, b], timespan: 6h";
+    assert!(has_episode(outer, &[&build_scan(0)[..], &burst].concat()));
+    let later = [(1, 2 * HOUR_MS, "b", 80), (1, 2 * HOUR_MS + 1, "b", 80)];
+    assert!(has_episode(outer, &[&burst[..], &later].concat()));
+    assert!(!has_episode(outer, &[&burst[..], &later[1..]].concat()));
 }
 
 #[test]
@@ -230,28 +239,19 @@ fn long_ordered_rules_have_the_naive_score() {
 }
 
 #[test]
-#[should_panic(expected = "one group of an inner rule serves six steps")]
-fn an_ordered_rule_of_six_steps_needs_another_group_or_window_for_each() {
-    let outer =
-        "type: temporal_ordered, rules: [probe, probe, probe, probe, probe, probe], timespan: 1h";
+fn an_ordered_rule_of_six_steps_that_repeats_an_inner_rule_with_groups_is_refused() {
     let inner =
         "type: event_count, rules: [a], group-by: [port], timespan: 1h, condition: {gte: 1}";
-    let rules =
-        try_compile_rules(&(format_rule("main", outer) + &format_rule("probe", inner))).unwrap();
-    let count_episodes = |port_count| {
-        let mut origins = Origins::new(&rules);
-        let facts = Vec::from_iter((0..6).flat_map(|index| {
-            let fields = format!(r#""kind":"a","port":{}"#, index % port_count);
-            origins.acknowledge_event(index as u64, START_MS + index, &fields)
-        }));
-        collect_witnesses(&mut create_engine(&rules, &facts)).len()
+    let compile_steps = |steps: &str| {
+        let outer =
+            format!("type: temporal_ordered, timespan: 1h, rules: [probe, probe, a, a, {steps}");
+        try_compile_rules(&(format_rule("main", &outer) + &format_rule("probe", inner)))
     };
-    assert_eq!(count_episodes(6), 1);
-    assert_eq!(
-        count_episodes(1),
-        0,
-        "one group of an inner rule serves six steps"
-    );
+    assert!(compile_steps("probe]").is_ok());
+    for steps in ["probe, b]", "probe, a, b], condition: (probe and a) or b"] {
+        let error = compile_steps(steps).unwrap_err().to_string();
+        assert!(error.contains("over 5 steps cannot repeat"), "{error}");
+    }
 }
 
 #[test]
