@@ -52,5 +52,7 @@ pub use provenance::{HostId, Provenance};
 pub use rule::{KeyError, Rule};
 pub use rule_set::{RuleSet, RuleSetError};
 pub use scope::{EpisodeEvidence, RuleVersions, Timing};
-pub use thinning::{Admission, FLOOD_EVENT_COUNT, ObservationThinner};
+pub use thinning::{
+    Admission, FLOOD_EVENT_COUNT, MAX_UNRELEASED_BYTES, ObservationThinner, UnreleasedHandle,
+};
 pub use token_bucket::{Rate, TokenBucket};

@@ -36,7 +36,11 @@ impl TermSets {
             return true;
         }
         // A slot that names an event can repeat only in that event's copies.
-        let candidate_count = if item.slot.0 == 0 { usize::MAX } else { 1 };
+        let candidate_count = if item.slot.time_ms.is_none() {
+            usize::MAX
+        } else {
+            1
+        };
         let mut candidates = self.newest.iter().enumerate().rev().take(candidate_count);
         if let Some((index, &(_, units, _))) = candidates.find(|(_, member)| member.0 == item.slot)
         {
@@ -113,7 +117,10 @@ impl Sampler {
             };
             let host = Item::for_host(contribution, end_ms);
             let node = Item {
-                slot: (0, source.node.into()),
+                slot: Slot {
+                    time_ms: None,
+                    id: source.node,
+                },
                 ..Item::for_host(contribution, end_ms)
             };
             for (item, is_by_node) in [(score, false), (host, false), (node, true)] {

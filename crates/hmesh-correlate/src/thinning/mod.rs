@@ -7,36 +7,47 @@
 //! matters. All between are redundant, whatever other nodes hold. The same goes for the first and
 //! newest event of each counted value, and of two hosts. journal/thinning.md has the argument.
 //!
-//! The newest set matters only after its slice, so it is released then, or when the flood pauses. That of
-//! a later step of an ordered rule may matter at any time. If that step is a detection rule, its set is
-//! small, and is also released at short intervals.
+//! The newest set matters only after its slice, so it is released then, or when the flood pauses. A
+//! later step of an ordered rule may matter at any time, so its newest events are released at short
+//! intervals.
+//!
+//! An observation is withheld only if all its sets have it. So the memory of all of them is reserved
+//! at once or not at all, and the keys that find no room take none from the others.
 
 mod sufficient_set;
 pub(crate) mod term;
+mod unreleased;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::sufficient_set::SufficientSet;
 use self::term::{Item, Term};
+use self::unreleased::UnreleasedObservations;
+pub use self::unreleased::{MAX_UNRELEASED_BYTES, UnreleasedHandle};
 use crate::{Episode, Fact, Observation, ObservationOrigin, RuleSet};
 
 /// A window is flooded once it has more distinct events than this.
 pub const FLOOD_EVENT_COUNT: usize = 64;
 /// A sufficient set of more events is not worth its memory.
 const MAX_SET_SIZE: usize = 4096;
-/// The limit of all sets together.
-const MAX_TOTAL_SET_SIZE: usize = 1 << 15;
-const MAX_WINDOW_COUNT: usize = 1 << 15;
-/// A flood has paused after three of its longest recent gaps, but at least this long.
-const MIN_PAUSE_MS: i64 = 700;
-/// The longest wait for a release that an episode may need. It is below [`IDLE_TIMEOUT_MS`], and
-/// below the 30 s by which withheld events may delay an alert.
+/// The memory of all sets together. An address that guesses passwords under the built-in pack reserves
+/// about 20 kB, in about 15 windows.
+const MAX_RESERVED_BYTES: usize = 64 << 20;
+const MAX_WINDOW_COUNT: usize = 1 << 16;
+/// A flood has paused after this many of its longest recent gaps, within [`PAUSE_LIMITS_MS`].
+const PAUSE_GAP_COUNT: i64 = 3;
+const PAUSE_LIMITS_MS: (i64, i64) = (700, 180_000);
+/// The longest wait for a release that an episode may need. It is below the 30 s by which withheld
+/// events may delay an alert.
 const MAX_RELEASE_DELAY_MS: i64 = 20_000;
-/// A window is forgotten after one to two times this long without an event.
+/// A window is forgotten after one to two times this long without an event, unless that is no pause.
 const IDLE_TIMEOUT_MS: i64 = 30_000;
+/// Replaces [`IDLE_TIMEOUT_MS`] for unflooded windows while there is no room for another.
+const FULL_IDLE_TIMEOUT_MS: i64 = 1000;
 
 /// What to do with an acknowledged observation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,22 +67,30 @@ pub struct ObservationThinner {
     site_name: String,
     is_satellite: bool,
     windows: BTreeMap<Episode, ThinningWindow>,
-    /// The windows with unreleased events, each with the event time from which an episode may need those.
-    withholding: BTreeMap<Episode, i64>,
-    total_set_size: usize,
-    next_cleanup_ms: i64,
+    withholding: BTreeMap<Episode, ReleaseTimes>,
+    unreleased: UnreleasedObservations,
+    reserved_bytes: usize,
+    last_cleanup_ms: i64,
     /// Scratch memory.
     facts: Vec<Fact>,
 }
 
+/// When an episode may need the unreleased events of a window.
+struct ReleaseTimes {
+    /// The end of their first slice, in event time.
+    slice_end_ms: i64,
+    /// The monotonic time at which the newest events of later steps are due.
+    step_due_ms: Option<i64>,
+}
+
 #[derive(Default)]
 struct ThinningWindow {
-    /// The times and fingerprints of its first distinct events, until it is flooded.
-    events: SmallVec<[(i64, u32); 1]>,
+    /// A hash of each of its first distinct events, until it is flooded.
+    events: SmallVec<[u32; 4]>,
     is_flooded: bool,
     follows_flood: bool,
     /// Empty until the window is flooded.
-    sets: BTreeMap<Term, SufficientSet>,
+    sets: BTreeMap<Term, Box<SufficientSet>>,
     /// The latest event time of the key.
     newest_ms: i64,
     last_offer_ms: i64,
@@ -82,7 +101,10 @@ struct ThinningWindow {
 
 impl ThinningWindow {
     fn count_event(&mut self, observation: &Observation, now_ms: i64) {
-        let event = (observation.time_ms, observation.fingerprint);
+        let event = xxh3_64_with_seed(
+            &observation.time_ms.to_le_bytes(),
+            observation.get_masked_fingerprint().into(),
+        ) as u32;
         if !self.is_flooded && !self.events.contains(&event) {
             if self.events.len() == FLOOD_EVENT_COUNT {
                 (self.is_flooded, self.events) = (true, SmallVec::new());
@@ -92,19 +114,30 @@ impl ThinningWindow {
         }
         let gap_ms = now_ms
             .saturating_sub(self.last_offer_ms)
-            .clamp(0, MAX_RELEASE_DELAY_MS);
+            .clamp(0, PAUSE_LIMITS_MS.1);
         self.gap_ms = gap_ms.max(self.gap_ms - gap_ms / 16);
         self.last_offer_ms = now_ms;
         self.newest_ms = self.newest_ms.max(observation.time_ms);
     }
 
+    fn has_paused(&self, now_ms: i64) -> bool {
+        let pause_ms = (PAUSE_GAP_COUNT * self.gap_ms).clamp(PAUSE_LIMITS_MS.0, PAUSE_LIMITS_MS.1);
+        now_ms.saturating_sub(self.last_offer_ms) >= pause_ms
+    }
+
     fn is_release_due(&self, slice_end_ms: i64, now_ms: i64, unix_ms: i64) -> bool {
-        let pause_ms = (3 * self.gap_ms).clamp(MIN_PAUSE_MS, MAX_RELEASE_DELAY_MS);
         let may_release = self
             .last_release_ms
             .is_none_or(|last_ms| now_ms.saturating_sub(last_ms) >= MAX_RELEASE_DELAY_MS);
-        now_ms.saturating_sub(self.last_offer_ms) >= pause_ms
-            || may_release && slice_end_ms <= unix_ms.max(self.newest_ms)
+        self.has_paused(now_ms) || may_release && slice_end_ms <= unix_ms.max(self.newest_ms)
+    }
+
+    fn count_reserved_bytes(&self) -> usize {
+        (self
+            .sets
+            .values()
+            .map(|set| SufficientSet::compute_size_bytes(set.capacity)))
+        .sum()
     }
 }
 
@@ -117,8 +150,9 @@ impl ObservationThinner {
             is_satellite,
             windows: BTreeMap::new(),
             withholding: BTreeMap::new(),
-            total_set_size: 0,
-            next_cleanup_ms: i64::MIN,
+            unreleased: UnreleasedObservations::default(),
+            reserved_bytes: 0,
+            last_cleanup_ms: i64::MIN,
             facts: Vec::new(),
         }
     }
@@ -133,7 +167,7 @@ impl ObservationThinner {
         let mut facts = std::mem::take(&mut self.facts);
         self.rules.derive_facts(observation, &origin, &mut facts);
         let (mut is_flood, mut may_withhold) = (!facts.is_empty(), !facts.is_empty());
-        let (mut items, mut host_items) = (Vec::new(), Vec::new());
+        let mut items = Vec::new();
         for Fact { contribution, .. } in facts.drain(..) {
             let rule = self
                 .rules
@@ -144,24 +178,22 @@ impl ObservationThinner {
             let (is_flooded, follows_flood) = self.count_event(&episode, observation, now_ms);
             is_flood &= is_flooded || follows_flood;
             let end_ms = (episode.window + 1) * episode.timespan_ms;
-            if is_flooded && let Some(item) = Item::for_score(&rule.plan, &contribution, end_ms) {
+            if may_withhold
+                && is_flooded
+                && let Some(item) = Item::for_score(&rule.plan, &contribution, end_ms)
+            {
                 items.push((episode.clone(), item));
-                host_items.push((episode, Item::for_host(&contribution, end_ms)));
+                // So an entry of the flood log precedes every withheld event and one follows it,
+                // which tells a decider to ask this node for copies.
+                items.push((episode, Item::for_host(&contribution, end_ms)));
             } else {
                 may_withhold = false;
             }
         }
         self.facts = facts;
-        if is_flood {
-            // Only entries of the flood log report hosts. So one of them precedes every withheld
-            // event and one follows it, which tells a decider that this node may hold more.
-            items.append(&mut host_items);
-        }
         let is_withheld = may_withhold
-            && items.iter().all(|(episode, item)| {
-                self.is_redundant(episode, item, observation.time_ms, items.len())
-            });
-        self.record_items(&items, observation, is_withheld);
+            && self.reserve_sets(&items)
+            && self.record_items(&items, observation, now_ms);
         match (is_withheld, is_flood) {
             (true, _) => Admission::Withhold,
             (_, true) => Admission::PublishFlood,
@@ -200,73 +232,108 @@ impl ObservationThinner {
         (false, follows_flood)
     }
 
-    /// Also requires room for the observation's `item_count` items, so that it can be released.
-    fn is_redundant(
-        &self,
-        episode: &Episode,
-        item: &Item,
-        time_ms: i64,
-        item_count: usize,
-    ) -> bool {
-        self.windows[episode]
-            .sets
-            .get(&item.term)
-            .is_some_and(|set| {
-                set.covers_event(item.slot, time_ms)
-                    && (set.has_slot(item.slot)
-                        || set.len() < MAX_SET_SIZE
-                            && self.total_set_size + item_count <= MAX_TOTAL_SET_SIZE)
-            })
+    /// Makes room for all `items` in their sets, or for none. Returns whether it did.
+    fn reserve_sets(&mut self, items: &[(Episode, Item)]) -> bool {
+        let (empty_set, mut growths, mut added_bytes) = (SufficientSet::default(), Vec::new(), 0);
+        for (episode, item) in items {
+            let set = (self.windows[episode].sets.get(&item.term)).map_or(&empty_set, |set| set);
+            let Some(capacity) = set.compute_capacity(item) else {
+                return false;
+            };
+            if capacity > set.capacity {
+                added_bytes += SufficientSet::compute_size_bytes(capacity)
+                    - SufficientSet::compute_size_bytes(set.capacity);
+                growths.push((episode, item, capacity));
+            }
+        }
+        if self.reserved_bytes + added_bytes > MAX_RESERVED_BYTES {
+            return false;
+        }
+        for (episode, item, capacity) in growths {
+            let window = self.windows.get_mut(episode).expect("a flooded window");
+            let set = window.sets.entry(item.term.clone()).or_default();
+            self.reserved_bytes -= SufficientSet::compute_size_bytes(set.capacity);
+            set.capacity = capacity.max(set.capacity);
+            self.reserved_bytes += SufficientSet::compute_size_bytes(set.capacity);
+        }
+        true
     }
 
+    /// Adds `items`, which are those of `observation`, to their sets. Returns whether it is withheld.
     fn record_items(
         &mut self,
         items: &[(Episode, Item)],
         observation: &Observation,
-        is_withheld: bool,
-    ) {
-        let withheld = is_withheld.then(|| Arc::new(Mutex::new(Some(observation.clone()))));
+        now_ms: i64,
+    ) -> bool {
+        let is_withheld = self.unreleased.has_room_for(observation)
+            && items.iter().all(|(episode, item)| {
+                self.windows[episode].sets[&item.term].covers_event(item.slot, observation.time_ms)
+            });
+        let withheld = is_withheld.then(|| self.unreleased.insert(observation));
         for (episode, item) in items {
-            // Published events leave room for withheld ones, which mostly replace a member.
-            if !is_withheld && self.total_set_size >= MAX_TOTAL_SET_SIZE - MAX_SET_SIZE {
-                return;
-            }
             let window = self.windows.get_mut(episode).expect("a flooded window");
-            let set = window.sets.entry(item.term.clone()).or_default();
-            if is_withheld || set.len() < MAX_SET_SIZE {
-                self.total_set_size -= set.len();
-                set.record_event(item, observation.time_ms, withheld.as_ref());
-                self.total_set_size += set.len();
-            }
+            let set = window.sets.get_mut(&item.term).expect("a reserved set");
+            set.record_event(item, observation.time_ms, withheld.as_ref());
             if is_withheld {
-                let end_ms = self.withholding.entry(episode.clone()).or_insert(i64::MAX);
-                *end_ms = item.term.end_ms.min(*end_ms);
-                if item.is_later_step {
-                    *end_ms = (observation.time_ms + MAX_RELEASE_DELAY_MS).min(*end_ms);
+                let times = (self.withholding.entry(episode.clone())).or_insert(ReleaseTimes {
+                    slice_end_ms: i64::MAX,
+                    step_due_ms: None,
+                });
+                times.slice_end_ms = item.term.end_ms.min(times.slice_end_ms);
+                if item.step_event_count > 0 {
+                    let due_ms = now_ms + item.step_interval_ms;
+                    times.step_due_ms = Some(times.step_due_ms.unwrap_or(due_ms).min(due_ms));
                 }
             }
         }
+        is_withheld
     }
 
     /// Returns the withheld observations that must be published in the flood log now. Call it
     /// several times a second. `now_ms` is monotonic, and `unix_ms` is the wall clock.
     pub fn poll_release(&mut self, now_ms: i64, unix_ms: i64) -> Vec<Observation> {
-        let released =
+        let mut released =
             self.release_windows(|window, end_ms| window.is_release_due(end_ms, now_ms, unix_ms));
-        let is_full = self.windows.len() >= MAX_WINDOW_COUNT;
-        if now_ms >= self.next_cleanup_ms || is_full {
-            self.next_cleanup_ms = now_ms.saturating_add(IDLE_TIMEOUT_MS);
-            self.windows.retain(|_, window| {
-                now_ms.saturating_sub(window.last_offer_ms) < IDLE_TIMEOUT_MS
-                    && (window.is_flooded || !is_full)
-            });
-            let sets = self
-                .windows
-                .values()
-                .flat_map(|window| window.sets.values());
-            self.total_set_size = sets.map(SufficientSet::len).sum();
+        for (episode, times) in &mut self.withholding {
+            if times
+                .step_due_ms
+                .take_if(|due_ms| *due_ms <= now_ms)
+                .is_some()
+                && let Some(window) = self.windows.get_mut(episode)
+            {
+                let sets = window.sets.values_mut();
+                released.extend(sets.flat_map(|set| set.release_step_observations()));
+            }
         }
+        self.remove_idle_windows(now_ms);
         released
+    }
+
+    fn remove_idle_windows(&mut self, now_ms: i64) {
+        let is_full = self.windows.len() >= MAX_WINDOW_COUNT;
+        let interval_ms = if is_full {
+            FULL_IDLE_TIMEOUT_MS
+        } else {
+            IDLE_TIMEOUT_MS
+        };
+        if now_ms.saturating_sub(self.last_cleanup_ms) < interval_ms {
+            return;
+        }
+        self.last_cleanup_ms = now_ms;
+        // A window with unreleased events has not paused.
+        self.windows.retain(|_, window| {
+            let idle_ms = now_ms.saturating_sub(window.last_offer_ms);
+            match is_full && !window.is_flooded {
+                true => idle_ms < FULL_IDLE_TIMEOUT_MS,
+                false => idle_ms < IDLE_TIMEOUT_MS || !window.has_paused(now_ms),
+            }
+        });
+        self.reserved_bytes = (self
+            .windows
+            .values()
+            .map(ThinningWindow::count_reserved_bytes))
+        .sum();
     }
 
     /// Returns what must be published so that these rules need nothing else withheld so far.
@@ -274,16 +341,9 @@ impl ObservationThinner {
         self.release_windows(|_, _| true)
     }
 
-    /// Iterates over what [`release_all`](Self::release_all) would return, with duplicates.
-    /// The windows with the fewest set members come first.
-    pub fn iter_unreleased(&self) -> impl Iterator<Item = Observation> {
-        let mut windows = Vec::from_iter(self.withholding.keys().map(|key| &self.windows[key]));
-        windows.sort_by_cached_key(|window| {
-            window.sets.values().map(SufficientSet::len).sum::<usize>()
-        });
-        (windows.into_iter())
-            .flat_map(|window| window.sets.values())
-            .flat_map(SufficientSet::iter_unreleased)
+    /// Returns a handle of each observation since the last call that a release may have to publish.
+    pub fn take_new_unreleased(&mut self) -> Vec<UnreleasedHandle> {
+        self.unreleased.take_new_handles()
     }
 
     /// Returns whether a later [`poll_release`](Self::poll_release) may return something.
@@ -296,19 +356,21 @@ impl ObservationThinner {
         is_due: impl Fn(&ThinningWindow, i64) -> bool,
     ) -> Vec<Observation> {
         let mut released = BTreeSet::new();
-        self.withholding.retain(|episode, end_ms| {
+        self.withholding.retain(|episode, times| {
             let window = self
                 .windows
                 .get_mut(episode)
                 .expect("a window is released before it is forgotten");
-            if !is_due(window, *end_ms) {
+            if !is_due(window, times.slice_end_ms) {
                 return true;
             }
             window.last_release_ms = Some(window.last_offer_ms);
             window.sets.retain(|term, set| {
                 released.extend(set.release_observations());
                 let has_ended = term.end_ms <= window.newest_ms;
-                self.total_set_size -= if has_ended { set.len() } else { 0 };
+                if has_ended {
+                    self.reserved_bytes -= SufficientSet::compute_size_bytes(set.capacity);
+                }
                 !has_ended
             });
             false

@@ -1,113 +1,159 @@
 //! The first and the newest sufficient set of one term, which decide what may be withheld.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Mutex};
+use std::collections::VecDeque;
+use std::sync::Arc;
 
+use super::MAX_SET_SIZE;
 use super::term::{Item, Slot};
+use super::unreleased::Withheld;
 use crate::Observation;
-
-/// A withheld observation, shared by the sets that it is in. The first release takes it.
-pub(super) type Withheld = Arc<Mutex<Option<Observation>>>;
 
 struct SetMember {
     units: u128,
+    slot_id: u64,
     newest_ms: i64,
-    /// The time of the slot's earliest published event.
-    first_published_ms: Option<i64>,
+    /// The time of the slot's earliest published event, or `i64::MAX`.
+    first_published_ms: i64,
     /// The event at `newest_ms`, while it is unpublished.
-    withheld: Option<Withheld>,
+    withheld: Option<Arc<Withheld>>,
 }
 
 /// The newest events of a term, down to a sufficient set. Of the first set, only its end is kept.
 #[derive(Default)]
 pub(super) struct SufficientSet {
-    members: BTreeMap<Slot, SetMember>,
-    slots_by_time: BTreeSet<(i64, Slot)>,
+    /// Sorted by `newest_ms` and `slot_id`.
+    members: VecDeque<SetMember>,
+    /// The number of members for which memory is reserved.
+    pub capacity: usize,
     total_units: u128,
     /// From this time on, published events are sufficient until the slice ends.
     satisfied_from_ms: Option<i64>,
     earlier: EarlierEvents,
+    /// See [`Item::step_event_count`].
+    step_event_count: usize,
 }
 
 /// Published events before `satisfied_from_ms`, which become the first set once they are sufficient.
 /// So a source that lags behind another is thinned too.
 #[derive(Default)]
 struct EarlierEvents {
-    slots: BTreeSet<Slot>,
+    /// Sorted.
+    slots: Vec<Slot>,
     total_units: u128,
     newest_ms: Option<i64>,
 }
 
 impl SufficientSet {
-    pub fn len(&self) -> usize {
-        self.members.len()
+    /// Returns the memory of a set with room for `capacity` members, and its share of its window's.
+    pub fn compute_size_bytes(capacity: usize) -> usize {
+        match capacity {
+            0 => 0,
+            _ => 3 * size_of::<Self>() + capacity * (size_of::<SetMember>() + size_of::<Slot>()),
+        }
     }
 
-    pub fn has_slot(&self, slot: Slot) -> bool {
-        self.members.contains_key(&slot)
+    /// Returns the capacity that recording `item` needs, which is at least the present one, or `None`
+    /// if that exceeds [`MAX_SET_SIZE`].
+    pub fn compute_capacity(&self, item: &Item) -> Option<usize> {
+        let replaces_member = (self.members.front()).is_some_and(|oldest| {
+            self.total_units + self.count_added_units(item) - oldest.units >= item.sufficient_units
+        });
+        match self.members.len() < self.capacity
+            || replaces_member
+            || self.find_member(item.slot).is_some()
+        {
+            true => Some(self.capacity),
+            // Only undeclared copies, and summed values that shrink, make a set grow.
+            false => (self.capacity < MAX_SET_SIZE).then(|| {
+                item.estimate_capacity()
+                    .max(2 * self.capacity)
+                    .min(MAX_SET_SIZE)
+            }),
+        }
+    }
+
+    fn count_added_units(&self, item: &Item) -> u128 {
+        let Slot {
+            time_ms: Some(time_ms),
+            id,
+        } = item.slot.get_undeclared()
+        else {
+            return item.units;
+        };
+        let (Ok(index) | Err(index)) = self.find_position(time_ms, id);
+        item.count_added_units(self.members.range(index..).map(|member| Slot {
+            time_ms: Some(member.newest_ms),
+            id: member.slot_id,
+        }))
+    }
+
+    fn find_position(&self, time_ms: i64, slot_id: u64) -> Result<usize, usize> {
+        (self.members).binary_search_by_key(&(time_ms, slot_id), |member| {
+            (member.newest_ms, member.slot_id)
+        })
+    }
+
+    fn find_member(&self, slot: Slot) -> Option<usize> {
+        match slot.time_ms {
+            Some(time_ms) => self.find_position(time_ms, slot.id).ok(),
+            None => (self.members.iter()).rposition(|member| member.slot_id == slot.id),
+        }
     }
 
     /// Returns whether published events make one in `slot` at `time_ms` redundant within its slice.
     pub fn covers_event(&self, slot: Slot, time_ms: i64) -> bool {
-        let slot_from_ms = self
-            .members
-            .get(&slot)
-            .and_then(|member| member.first_published_ms);
-        [self.satisfied_from_ms, slot_from_ms]
-            .into_iter()
-            .flatten()
-            .any(|from_ms| from_ms <= time_ms)
+        self.satisfied_from_ms
+            .is_some_and(|from_ms| from_ms <= time_ms)
+            || (self.find_member(slot))
+                .is_some_and(|index| self.members[index].first_published_ms <= time_ms)
     }
 
     /// Records an event, which is published unless `withheld` holds it.
-    pub fn record_event(&mut self, item: &Item, time_ms: i64, withheld: Option<&Withheld>) {
-        let equal_lines = self.members.range(item.get_line_slots());
-        let units = item.count_added_units(equal_lines.map(|(slot, _)| slot));
-        let member = self.members.entry(item.slot).or_insert_with(|| {
+    pub fn record_event(&mut self, item: &Item, time_ms: i64, withheld: Option<&Arc<Withheld>>) {
+        self.step_event_count = item.step_event_count;
+        let former = (self.find_member(item.slot)).and_then(|index| self.members.remove(index));
+        let mut member = former.unwrap_or_else(|| {
+            let units = self.count_added_units(item);
             self.total_units += units;
             SetMember {
                 units,
+                slot_id: item.slot.id,
                 newest_ms: i64::MIN,
-                first_published_ms: None,
+                first_published_ms: i64::MAX,
                 withheld: None,
             }
         });
         if withheld.is_none() {
-            member.first_published_ms =
-                Some(member.first_published_ms.unwrap_or(time_ms).min(time_ms));
+            member.first_published_ms = member.first_published_ms.min(time_ms);
         }
         if time_ms > member.newest_ms {
-            self.slots_by_time.remove(&(member.newest_ms, item.slot));
-            self.slots_by_time.insert((time_ms, item.slot));
-            member.newest_ms = time_ms;
-            member.withheld = withheld.cloned();
+            (member.newest_ms, member.withheld) = (time_ms, withheld.cloned());
         }
-        if withheld.is_none()
-            && self
-                .satisfied_from_ms
-                .is_none_or(|from_ms| time_ms < from_ms)
-        {
+        let (Ok(index) | Err(index)) = self.find_position(member.newest_ms, member.slot_id);
+        if self.members.len() == self.members.capacity() {
+            // Doubling would exceed the reservation. The new member precedes the eviction of an old one.
+            let free_count = (self.capacity + 1).saturating_sub(self.members.len());
+            (self.members).reserve_exact(self.members.len().min(free_count).max(1));
+        }
+        self.members.insert(index, member);
+        if withheld.is_none() && (self.satisfied_from_ms).is_none_or(|from_ms| time_ms < from_ms) {
             self.record_earlier_event(item, time_ms);
         }
         while self.members.len() > 1
-            && let Some(&(_, oldest)) = self.slots_by_time.first()
-            && self.total_units - self.members[&oldest].units >= item.sufficient_units
+            && self.total_units - self.members[0].units >= item.sufficient_units
         {
-            self.slots_by_time.pop_first();
-            self.total_units -= self
-                .members
-                .remove(&oldest)
-                .map_or(0, |member| member.units);
+            self.total_units -= self.members.pop_front().map_or(0, |member| member.units);
         }
     }
 
     fn record_earlier_event(&mut self, item: &Item, time_ms: i64) {
         let earlier = &mut self.earlier;
-        let units = item.count_added_units(earlier.slots.range(item.get_line_slots()));
-        if !earlier.slots.insert(item.slot) {
+        let Err(index) = earlier.slots.binary_search(&item.slot) else {
             return;
-        }
-        earlier.total_units += units;
+        };
+        let start = (earlier.slots).partition_point(|slot| *slot < item.slot.get_undeclared());
+        earlier.total_units += item.count_added_units(earlier.slots[start..].iter().copied());
+        earlier.slots.insert(index, item.slot);
         earlier.newest_ms = earlier.newest_ms.max(Some(time_ms));
         if earlier.total_units >= item.sufficient_units {
             self.satisfied_from_ms = std::mem::take(earlier).newest_ms;
@@ -117,13 +163,18 @@ impl SufficientSet {
         }
     }
 
-    /// Iterates over the members that are unpublished.
-    pub fn iter_unreleased(&self) -> impl Iterator<Item = Observation> {
-        (self.members.values()).filter_map(|member| member.withheld.as_ref()?.lock().ok()?.clone())
-    }
-
     /// Returns the members that are unpublished, and marks them as published.
     pub fn release_observations(&mut self) -> impl Iterator<Item = Observation> {
-        (self.members.values_mut()).filter_map(|member| member.withheld.take()?.lock().ok()?.take())
+        self.release_newest(usize::MAX)
+    }
+
+    /// Like [`Self::release_observations`], for the members that a later step of an ordered rule needs.
+    pub fn release_step_observations(&mut self) -> impl Iterator<Item = Observation> {
+        self.release_newest(self.step_event_count)
+    }
+
+    fn release_newest(&mut self, count: usize) -> impl Iterator<Item = Observation> {
+        (self.members.iter_mut().rev().take(count))
+            .filter_map(|member| member.withheld.take()?.take_observation())
     }
 }

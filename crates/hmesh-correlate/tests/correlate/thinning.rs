@@ -405,7 +405,6 @@ fn a_flood_of_a_later_step_completes_an_ordered_episode_within_the_longest_pause
 }
 
 #[test]
-#[should_panic(expected = "the episode waits for the end of the slice")]
 fn a_flood_of_a_nested_later_step_completes_an_ordered_episode_within_the_longest_pause() {
     let outer = "type: temporal_ordered, rules: [b, burst], timespan: 1d";
     let inner = "type: event_count, rules: [a], timespan: 1h, condition: {gte: 10}";
@@ -484,7 +483,6 @@ fn the_builtin_pack_thins_a_scanner_but_publishes_its_login_at_once() {
 }
 
 #[test]
-#[should_panic(expected = "a flood with gaps of 25 s is not thinned")]
 fn a_flood_with_long_gaps_is_thinned() {
     let rules = compile_rule("type: event_count, condition: {gte: 10}, rules: [a], timespan: 1h");
     let is_thinned = |interval_ms| {
@@ -525,4 +523,40 @@ fn undeclared_copies_at_the_flooded_node_do_not_fill_a_sufficient_set() {
             .score;
         assert!((300.0..=502.0).contains(&score), "{score}");
     }
+}
+
+/// Makes `address_count` addresses guess one account's password in turn, under the built-in pack.
+/// Returns the withheld share of the attempts after the first 130 of each.
+fn measure_withheld_share(address_count: usize) -> f64 {
+    let rules = Arc::new(RuleSet::compile(&hmesh_rules::get_default_sources()).unwrap());
+    let (mut parser, mut extractor) = (Parser::default(), Extractor::new(rules.clone()));
+    let mut thinner = ObservationThinner::new(rules, "", false);
+    let mut attempts = Vec::new();
+    for index in 0..address_count {
+        let (high, low) = (index / 256, index % 256);
+        let line = format!(
+            "2027-01-08T00:00:00Z gw sshd[7]: Failed password for ingrid from 51.{high}.{low}.1 port 22 ssh2"
+        );
+        let event = parser.parse_line(line.as_bytes(), START_MS);
+        extractor.extract_observations(&event.unwrap().unwrap(), &mut attempts);
+    }
+    let mut withheld_count = 0;
+    for round in 0..140 {
+        let now_ms = 250 * round;
+        for attempt in &mut attempts {
+            attempt.time_ms = START_MS + now_ms;
+            let admission = thinner.offer_observation(attempt, now_ms);
+            withheld_count += usize::from(round >= 130 && admission == Admission::Withhold);
+        }
+        thinner.poll_release(now_ms, START_MS + now_ms);
+    }
+    withheld_count as f64 / (10 * address_count) as f64
+}
+
+#[test]
+fn thousands_of_floods_are_thinned_and_more_do_not_stop_that() {
+    let share = measure_withheld_share(2000);
+    assert!(share > 0.99, "{share}");
+    let share = measure_withheld_share(6000);
+    assert!(share > 2000.0 / 6000.0, "{share}");
 }

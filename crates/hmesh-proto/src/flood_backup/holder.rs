@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use hmesh_correlate::MAX_UNRELEASED_BYTES;
 use hmesh_identity::{Identity, NodeId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::{MAX_UNRELEASED_BYTES, UPDATE_INTERVAL_MS};
+use super::UPDATE_INTERVAL_MS;
 use crate::context::{Context, Signal, get_retention_time};
 use crate::log::{LogId, Stream};
 use crate::wire::Decoder;
@@ -17,8 +18,9 @@ const SILENCE_TIMEOUT_MS: i64 = 5 * UPDATE_INTERVAL_MS;
 const PUBLISHED_LIFETIME_MS: i64 = 180_000;
 /// The delay before an update is synced.
 const SYNC_DELAY_MS: i64 = 1000;
-/// The limits of one origin's updates. They cover its current and its replaced backup.
-const MAX_ORIGIN_BYTES: usize = 8 * MAX_UNRELEASED_BYTES;
+/// The limits of one origin's updates. They cover its backups, of which half may be obsolete, and as
+/// many replaced ones.
+const MAX_ORIGIN_BYTES: usize = 4 * MAX_UNRELEASED_BYTES;
 const MAX_ORIGIN_UPDATES: usize = 1024;
 
 /// One stored message. Each is its own state value, so that none is written twice.

@@ -3,7 +3,8 @@
 //! A *backup* is a flood log that its origin signs but does not publish. Two *holders* store it outside
 //! their logs. The origin ends it once those observations are released, or are in a later backup. If
 //! the origin falls silent instead, the holders publish it. It has only acknowledged observations, so a
-//! needless publication, as in a network partition, changes no episode.
+//! needless publication, as in a network partition, changes no episode. A large flood has many
+//! backups, which together hold every unreleased observation.
 
 mod holder;
 mod writer;
@@ -13,5 +14,3 @@ pub use self::writer::BackupWriter;
 
 /// The interval between an origin's updates. With a holder's sync, it is below the 5 s of P4.
 const UPDATE_INTERVAL_MS: i64 = 2000;
-/// Unreleased entries beyond this size have no backup. Releasing them instead would stop thinning.
-const MAX_UNRELEASED_BYTES: usize = 2 << 20;

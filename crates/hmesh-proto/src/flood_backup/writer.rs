@@ -1,15 +1,16 @@
-//! Writing the backup of this node's unreleased observations, and sending it to its holders.
+//! Writing the backups of this node's unreleased observations, and sending them to their holders.
 
 use std::collections::BTreeMap;
 
+use hmesh_correlate::UnreleasedHandle;
 use hmesh_identity::NodeId;
 use rand::Rng;
 
-use super::{MAX_UNRELEASED_BYTES, UPDATE_INTERVAL_MS};
+use super::UPDATE_INTERVAL_MS;
 use crate::api::ConnectionId;
 use crate::context::Context;
 use crate::log::merkle::{Head, hash_leaves};
-use crate::log::{CHUNK_ENTRIES, ChunkId, LogId, Piece, Stream};
+use crate::log::{CHUNK_ENTRIES, ChunkId, LogId, Piece, Stream, encode_observation};
 use crate::origin::Origin;
 use crate::placement::REPLICA_COUNT;
 use crate::tree::require_member_link;
@@ -19,25 +20,29 @@ use crate::wire::{Encoder, Message, SiteMessage};
 const END_DELAY_MS: i64 = 2 * UPDATE_INTERVAL_MS;
 /// A backup is replaced once it has this many more obsolete bytes than unreleased ones.
 const OBSOLETE_SLACK_BYTES: usize = 2048;
+/// A backup of this size takes no more entries, so it fits one message and is cheap to replace.
+const FULL_BACKUP_BYTES: usize = 256 << 10;
+/// One reconciliation sends a holder no further backup after this many bytes.
+const MAX_BURST_BYTES: usize = 1 << 20;
 
 struct Backup {
     log: LogId,
     entries: Vec<Vec<u8>>,
+    /// One for each of `entries`.
+    handles: Vec<UnreleasedHandle>,
+    total_bytes: usize,
     /// The connection to each holder, and the number of entries sent on it.
     sent_counts: BTreeMap<NodeId, (ConnectionId, usize)>,
 }
 
 #[derive(Default)]
 pub struct BackupWriter {
-    current: Option<Backup>,
-    /// The previous backup, and the time at which it ends.
-    replaced: Option<(LogId, i64)>,
+    /// Oldest first. Only the last one grows.
+    backups: Vec<Backup>,
+    /// The replaced backups, each with the time at which it ends.
+    replaced: Vec<(LogId, i64)>,
     holders: Vec<NodeId>,
     next_update_ms: i64,
-}
-
-fn count_bytes<'a>(entries: impl IntoIterator<Item = &'a Vec<u8>>) -> usize {
-    entries.into_iter().map(Vec::len).sum()
 }
 
 impl Backup {
@@ -50,8 +55,17 @@ impl Backup {
                 epoch: context.random.random_range(0..LogId::EPOCH_LIMIT),
             },
             entries: Vec::new(),
+            handles: Vec::new(),
+            total_bytes: 0,
             sent_counts: BTreeMap::new(),
         }
+    }
+
+    fn is_mostly_obsolete(&self) -> bool {
+        let entries = self.entries.iter().zip(&self.handles);
+        let unreleased = entries.filter(|(_, handle)| handle.is_unreleased());
+        let unreleased_bytes: usize = unreleased.map(|(entry, _)| entry.len()).sum();
+        unreleased_bytes == 0 || self.total_bytes > 2 * unreleased_bytes + OBSOLETE_SLACK_BYTES
     }
 
     /// Returns the message that carries the entries from `first_sequence` on, signed.
@@ -85,62 +99,94 @@ impl Backup {
 }
 
 impl BackupWriter {
-    pub fn reconcile_backup(&mut self, context: &mut Context, origin: &Origin) {
+    pub fn reconcile_backup(&mut self, context: &mut Context, origin: &mut Origin) {
         if context.membership.view.enrolled_count < 2 {
             return;
         }
-        if self.current.is_none() && !origin.is_withholding() {
+        if self.backups.is_empty() && !origin.is_withholding() {
             // A short burst is released by then, and needs no backup.
             self.next_update_ms = context.clock_ms + UPDATE_INTERVAL_MS;
         }
         let is_update_due = context.clock_ms >= self.next_update_ms;
-        let ended = (self.replaced).take_if(|(_, end_ms)| *end_ms <= context.clock_ms);
         if is_update_due {
             self.next_update_ms = context.clock_ms + UPDATE_INTERVAL_MS;
-            self.update_backup(context, origin);
+            self.update_backups(context, origin.take_new_unreleased());
         }
-        if self.current.is_none() && self.replaced.is_none() && ended.is_none() {
+        if self.backups.is_empty() && self.replaced.is_empty() {
             return self.holders.clear();
         }
         self.select_holders(context);
-        for &holder in &self.holders {
-            let Some(connection) = require_member_link(context, holder) else {
-                continue;
-            };
-            if let Some(backup) = &mut self.current {
-                let sent = (backup.sent_counts).insert(holder, (connection, backup.entries.len()));
-                let sent_count = sent.filter(|sent| sent.0 == connection).map(|sent| sent.1);
-                // An update without entries shows that this node still runs.
-                if is_update_due || sent_count.is_none() {
-                    let message = backup.build_message(context, sent_count.unwrap_or(0));
-                    context.links.send(connection, message);
-                }
-            }
-            if let Some((log, _)) = ended {
+        let links = Vec::from_iter(
+            (self.holders.iter())
+                .filter_map(|holder| Some((*holder, require_member_link(context, *holder)?))),
+        );
+        let mut has_sent_all = true;
+        for link in &links {
+            has_sent_all &= self.send_updates(context, *link, is_update_due);
+        }
+        let clock_ms = context.clock_ms;
+        let is_ended = |(_, end_ms): &mut (LogId, i64)| has_sent_all && *end_ms <= clock_ms;
+        for (log, _) in self.replaced.extract_if(.., is_ended) {
+            for (_, connection) in &links {
                 let message = SiteMessage::EndFloodBackup { epoch: log.epoch };
-                context.links.send(connection, Message::Site(message));
+                context.links.send(*connection, Message::Site(message));
             }
         }
     }
 
-    /// Adds the unreleased entries that the backup lacks, or replaces it if it is mostly obsolete.
-    fn update_backup(&mut self, context: &mut Context, origin: &Origin) {
-        let mut unreleased = origin.encode_unreleased(MAX_UNRELEASED_BYTES);
-        let is_obsolete = |backup: &mut Backup| {
-            let obsolete = (backup.entries.iter()).filter(|entry| !unreleased.contains(*entry));
-            unreleased.is_empty()
-                || count_bytes(obsolete) > count_bytes(&unreleased) + OBSOLETE_SLACK_BYTES
-        };
-        if self.replaced.is_none() {
-            self.replaced = (self.current.take_if(is_obsolete))
-                .map(|backup| (backup.log, context.clock_ms + END_DELAY_MS));
-        }
-        if !unreleased.is_empty() {
-            let backup = self.current.get_or_insert_with(|| Backup::new(context));
-            for entry in &backup.entries {
-                unreleased.remove(entry);
+    /// Sends `holder` some of the entries that it lacks. Returns whether that was all.
+    fn send_updates(
+        &mut self,
+        context: &mut Context,
+        (holder, connection): (NodeId, ConnectionId),
+        is_update_due: bool,
+    ) -> bool {
+        let mut sent_bytes = 0;
+        for backup in &mut self.backups {
+            let sent = backup
+                .sent_counts
+                .get(&holder)
+                .filter(|sent| sent.0 == connection);
+            let sent_count = sent.map_or(0, |(_, count)| *count);
+            if sent_count < backup.entries.len() && sent_bytes >= MAX_BURST_BYTES {
+                return false;
             }
-            backup.entries.extend(unreleased);
+            // An update without entries shows that this node still runs.
+            if is_update_due || sent_count < backup.entries.len() {
+                sent_bytes += backup.entries[sent_count..]
+                    .iter()
+                    .map(Vec::len)
+                    .sum::<usize>();
+                let message = backup.build_message(context, sent_count);
+                context.links.send(connection, message);
+                (backup.sent_counts).insert(holder, (connection, backup.entries.len()));
+            }
+        }
+        true
+    }
+
+    /// Appends the unreleased entries of `handles`, and those of the backups that are mostly obsolete.
+    fn update_backups(&mut self, context: &mut Context, handles: Vec<UnreleasedHandle>) {
+        self.append_entries(context, handles);
+        let mut moved = Vec::new();
+        for mut backup in (self.backups).extract_if(.., |backup| backup.is_mostly_obsolete()) {
+            (self.replaced).push((backup.log, context.clock_ms + END_DELAY_MS));
+            moved.append(&mut backup.handles);
+        }
+        self.append_entries(context, moved);
+    }
+
+    fn append_entries(&mut self, context: &mut Context, handles: Vec<UnreleasedHandle>) {
+        for handle in handles {
+            let Some(entry) = handle.read_observation(encode_observation) else {
+                continue;
+            };
+            let open = (self.backups).pop_if(|backup| backup.total_bytes < FULL_BACKUP_BYTES);
+            let mut backup = open.unwrap_or_else(|| Backup::new(context));
+            backup.total_bytes += entry.len();
+            backup.entries.push(entry);
+            backup.handles.push(handle);
+            self.backups.push(backup);
         }
     }
 

@@ -495,7 +495,7 @@ impl Mesh {
             }
         }
         self.origin.release_due_observations(&mut self.context);
-        (self.backup_writer).reconcile_backup(&mut self.context, &self.origin);
+        (self.backup_writer).reconcile_backup(&mut self.context, &mut self.origin);
         self.backup_holder.publish_silent_backups(&mut self.context);
         self.route_signals();
         self.decider

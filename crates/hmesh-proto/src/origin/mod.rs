@@ -4,9 +4,7 @@ mod copies;
 mod repeat_filter;
 mod withheld;
 
-use std::collections::BTreeSet;
-
-use hmesh_correlate::{Admission, Observation, ObservationThinner};
+use hmesh_correlate::{Admission, Observation, ObservationThinner, UnreleasedHandle};
 use hmesh_identity::Uplink;
 use rand::Rng;
 use rustc_hash::FxHashSet;
@@ -139,20 +137,9 @@ impl Origin {
         self.thinner.is_withholding()
     }
 
-    /// Returns the first entries that [`Self::release_withheld_log`] would publish, up to `max_bytes`.
-    pub fn encode_unreleased(&self, max_bytes: usize) -> BTreeSet<Vec<u8>> {
-        let (mut entries, mut total_bytes) = (BTreeSet::new(), 0);
-        for observation in self.thinner.iter_unreleased() {
-            let entry = encode_observation(&observation);
-            if !entries.contains(&entry) {
-                total_bytes += entry.len();
-                if total_bytes > max_bytes {
-                    break;
-                }
-                entries.insert(entry);
-            }
-        }
-        entries
+    /// Returns a handle of each observation since the last call that a release may have to publish.
+    pub fn take_new_unreleased(&mut self) -> Vec<UnreleasedHandle> {
+        self.thinner.take_new_unreleased()
     }
 
     /// Publishes every withheld observation that could ever matter under the current rules, and

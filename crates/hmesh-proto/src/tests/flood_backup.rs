@@ -187,7 +187,7 @@ fn count_stored_bytes(fleet: &mut Fleet, host: HostIndex) -> usize {
 
 #[test]
 fn a_holder_limits_the_backups_of_one_sender_and_deletes_them_after_their_publication() {
-    for (update_bytes, update_count, stored_count) in [(1 << 20, 20, 16), (100, 1100, 1024)] {
+    for (update_bytes, update_count, stored_count) in [(1 << 20, 70, 64), (100, 1100, 1024)] {
         let mut fleet = Fleet::start(&[("port", 2)]);
         for epoch in 0..update_count {
             let message = Message::Site(SiteMessage::FloodBackup {
@@ -243,10 +243,10 @@ fn a_revocation_that_keeps_the_history_keeps_the_backup() {
     }
 }
 
-/// Floods host 0 with keys whose unreleased entries exceed 2 MiB together, and with `small_key`.
+/// Floods host 0 with keys whose unreleased entries take 8 MB together, and with `small_key`.
 /// Returns the former keys.
-fn run_oversized_flood(fleet: &mut Fleet, small_key: &Key) -> Vec<Key> {
-    let keys = Vec::from_iter((0..10).map(|index| build_key(HUGE_RULE, &format!("{index:0250}"))));
+fn run_large_flood(fleet: &mut Fleet, small_key: &Key) -> Vec<Key> {
+    let keys = Vec::from_iter((0..30).map(|index| build_key(HUGE_RULE, &format!("{index:0250}"))));
     for index in 0..40 {
         for key in &keys {
             fleet.submit_events(0, key, index * BATCH_SIZE..(index + 1) * BATCH_SIZE);
@@ -257,10 +257,10 @@ fn run_oversized_flood(fleet: &mut Fleet, small_key: &Key) -> Vec<Key> {
 }
 
 #[test]
-fn a_flood_above_the_backup_limit_is_thinned_and_a_smaller_one_is_backed_up() {
+fn a_large_flood_is_thinned_and_displaces_no_backup_of_a_smaller_one() {
     let mut fleet = Fleet::start(&[("port", 3)]);
     let small_key = build_key(SMALL_RULE, "target");
-    let key_count = run_oversized_flood(&mut fleet, &small_key).len() as u64;
+    let key_count = run_large_flood(&mut fleet, &small_key).len() as u64;
     let expected_count = key_count * (64 + 900) + 64 + 3;
     assert_eq!(count_published_events(&mut fleet, 1), expected_count);
     destroy_host(&mut fleet, 0);
@@ -269,10 +269,9 @@ fn a_flood_above_the_backup_limit_is_thinned_and_a_smaller_one_is_backed_up() {
 }
 
 #[test]
-#[should_panic(expected = "entries above the backup limit were lost with their disk")]
-fn a_flood_above_the_backup_limit_survives_the_loss_of_its_disk() {
+fn a_flood_of_many_large_sets_survives_the_loss_of_its_disk() {
     let mut fleet = Fleet::start(&[("port", 3)]);
-    let keys = run_oversized_flood(&mut fleet, &build_key(SMALL_RULE, "target"));
+    let keys = run_large_flood(&mut fleet, &build_key(SMALL_RULE, "target"));
     destroy_host(&mut fleet, 0);
     for key in &keys {
         let mut contributions = build_contributions(key, 0..1);
@@ -280,10 +279,69 @@ fn a_flood_above_the_backup_limit_survives_the_loss_of_its_disk() {
         fleet.submit_contributions(1, contributions);
     }
     fleet.run_for(REPAIR_MS);
-    let alert_count = count_verified_alerts(&fleet);
-    assert!(alert_count >= 5, "{alert_count} alerts");
-    assert!(
-        alert_count == keys.len(),
-        "entries above the backup limit were lost with their disk"
+    assert_eq!(count_verified_alerts(&fleet), keys.len());
+}
+
+#[test]
+fn the_backup_of_a_flood_with_old_dates_passes_the_nodes_that_keep_no_history() {
+    let mut fleet = Fleet::start(&[("port", 100)]);
+    fleet.run_for(REPAIR_MS);
+    // The holders follow the origin's id. These are below the tree's second level.
+    let view = fleet.get_mesh(0).context.membership.view.clone();
+    let is_deep = |node| view.order.iter().position(|other| other == node) > Some(9);
+    let mut neighbours = view.alive.windows(3);
+    let node = neighbours
+        .find(|nodes| {
+            nodes.iter().all(is_deep)
+                && nodes[1..].iter().all(|node| {
+                    let index = view.order.iter().position(|other| other == node).unwrap();
+                    crate::placement::find_parent(&view.order, index)
+                        .is_some_and(|parent| !view.archives.contains(&parent))
+                })
+        })
+        .unwrap()[0];
+    let origin = (0..100)
+        .find(|host| fleet.get_identity(*host).node == node)
+        .unwrap();
+    let key = build_key(SMALL_RULE, "target");
+    assert!(fleet.get_mesh(origin).context.logs.history.floor_ms > START_MS - DAY_MS);
+    let submit_old_events = |fleet: &mut Fleet, host, event_ids, age_ms: i64| {
+        let mut contributions = build_contributions(&key, event_ids);
+        (contributions.iter_mut()).for_each(|contribution| contribution.time_ms -= age_ms);
+        fleet.submit_contributions(host, contributions);
+    };
+    for index in 0..36 {
+        submit_old_events(
+            &mut fleet,
+            origin,
+            index * BATCH_SIZE..(index + 1) * BATCH_SIZE,
+            DAY_MS,
+        );
+        fleet.run_for(500);
+    }
+    destroy_host(&mut fleet, origin);
+    fleet.run_for(REPAIR_MS / 2);
+    let event_id = 25 * BATCH_SIZE;
+    submit_old_events(
+        &mut fleet,
+        (origin + 1) % 100,
+        event_id..event_id + 1,
+        DAY_MS - HOUR_MS,
     );
+    fleet.run_until(2 * TIMELY_MS, |fleet| count_verified_alerts(fleet) > 0);
+}
+
+#[test]
+fn a_site_that_is_retired_during_a_flood_uploads_its_end() {
+    for site_name in ["vessel", "port-a"] {
+        let mut fleet = Fleet::start(&[(site_name, 3), ("port-b", 1), ("port-c", 1)]);
+        let key = build_key(SMALL_RULE, "target");
+        run_flood(&mut fleet, &key, 0..20);
+        let site = fleet.get_identity(0).site;
+        (fleet.submit_command(3, ControlCommand::RetireSite { site })).unwrap();
+        run_flood(&mut fleet, &key, 20..40);
+        fleet.run_for(REPAIR_MS);
+        (0..3).for_each(|host| destroy_host(&mut fleet, host));
+        assert!(is_detected(&mut fleet, 3, &key, 39), "{site_name}");
+    }
 }
