@@ -178,6 +178,7 @@ function describeProblem({ kind, subject, value }) {
       disk_full: "The disk budget is used up, so the collector refuses events.",
       archive_filling: `This archive will be full in ${duration}. Raise its disk budget.`,
       disk_small: `The disk budget holds only ${duration} of evidence, so the collector takes no role.`,
+      withheld_deleted: `A new rule may miss attacks: this collector had no room for a flood's events of over ${duration} ago.`,
       history_unavailable: `Other sites depend on this collector, whose disk budget holds only ${duration}.`,
       silent_source: `${name} has sent nothing for ${duration}.`,
       clock_skew: `The events of ${name} are ${duration} ${value > 0 ? "ahead" : "behind"}. Check its clock and time zone.`,

@@ -542,6 +542,7 @@ impl Mesh {
                 self.diagnosis
                     .update_findings(&self.context, &self.route_check, outage_ms);
                 let mut problems = self.retention.list_problems(&self.context);
+                problems.extend(self.origin.find_problem(&self.context));
                 problems.extend(self.diagnosis.iter_problems().cloned());
                 (self.health).send_reports(&mut self.context, &self.replicator, problems)
             }

@@ -13,7 +13,7 @@ pub use self::copies::WithheldSearch;
 use self::copies::WithheldTimes;
 use self::repeat_filter::RepeatFilter;
 use self::withheld::WithheldLogs;
-use crate::api::{Output, SubmissionId, SubmitError};
+use crate::api::{Output, Problem, SubmissionId, SubmitError};
 use crate::context::Context;
 use crate::log::{Position, Stream, encode_observation, get_event_time};
 
@@ -154,6 +154,10 @@ impl Origin {
     /// Does one slice of `search`. Returns whether it is finished.
     pub fn run_search_slice(&mut self, context: &mut Context, search: &mut WithheldSearch) -> bool {
         search.run_slice(context, &mut self.withheld_times)
+    }
+
+    pub fn find_problem(&self, context: &Context) -> Option<Problem> {
+        self.withheld.find_problem(context)
     }
 
     /// Returns a time that no event of a deleted withheld log follows, if there is such a log.

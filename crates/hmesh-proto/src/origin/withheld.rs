@@ -13,6 +13,7 @@ use hmesh_correlate::{Admission, ObservationThinner, Rule};
 use serde::{Deserialize, Serialize};
 
 use super::{create_thinner, publish_released};
+use crate::api::Problem;
 use crate::context::Context;
 use crate::log::{ChunkId, LogId, Position, Stream, decode_observation, derive_facts};
 use crate::verdict::{RuleDigest, compute_rule_digest};
@@ -23,6 +24,7 @@ const CHUNKS_PER_SLICE: usize = 16;
 /// Below this share of the disk budget, closed logs stay for the retention period. It is just below
 /// the range in which a node raises its floor.
 const KEPT_PERCENT: u64 = 75;
+const PROBLEM_DURATION_MS: i64 = 86_400_000;
 
 #[derive(Default, Serialize, Deserialize)]
 struct ThinningCheckpoint {
@@ -60,6 +62,8 @@ pub struct WithheldLogs {
     newest_unclosed_ms: i64,
     /// The latest closing time of a deleted log.
     pub deleted_until_ms: Option<i64>,
+    /// When a new rule last needed a deleted log.
+    missed_ms: Option<i64>,
 }
 
 impl WithheldLogs {
@@ -114,6 +118,9 @@ impl WithheldLogs {
             })
             .min()
             .unwrap_or(i64::MAX);
+        if self.deleted_until_ms >= Some(oldest_ms) {
+            self.missed_ms = Some(context.clock_ms);
+        }
         // A data directory may come from another node, whose events this one must not sign.
         let is_own = |log: LogId| log.origin == context.identity.node;
         checkpoint
@@ -139,6 +146,17 @@ impl WithheldLogs {
             unread: unread.into(),
             finished: Vec::new(),
         });
+    }
+
+    /// Returns the problem that a new rule has recently needed events that the disk had no room for.
+    pub fn find_problem(&self, context: &Context) -> Option<Problem> {
+        (self.missed_ms).filter(|missed_ms| context.clock_ms - missed_ms < PROBLEM_DURATION_MS)?;
+        Some(Problem {
+            kind: "withheld_deleted".to_owned(),
+            node: context.identity.name.clone(),
+            value: (context.unix_ms - self.deleted_until_ms?) / 1000,
+            ..Problem::default()
+        })
     }
 
     /// Thins some stored chunks. Returns whether a pass was running.

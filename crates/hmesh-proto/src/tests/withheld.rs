@@ -194,8 +194,9 @@ fn other_files_count_toward_the_budget_that_limits_withheld_logs() {
     assert_eq!(count_withheld_logs(&mut fleet), 0);
 }
 
-/// Publishes a higher threshold while a flooded vessel is cut off. Returns whether that pack alerts.
-fn has_alert_after_late_pack(disk_budget_mib: u32) -> bool {
+/// Publishes a higher threshold while a flooded vessel is cut off. Returns whether that pack alerts,
+/// and whether the flooded node reports that it has deleted events that the pack needs.
+fn publish_late_pack(disk_budget_mib: u32) -> (bool, bool) {
     let mut fleet = Fleet::create(&[("vessel", 2), ("port", 1)]);
     fleet.hosts[0].config.disk_budget_mib = Some(disk_budget_mib);
     fleet.hosts[0].storage.lock_content().bytes_per_entry = 1 << 20;
@@ -214,26 +215,27 @@ fn has_alert_after_late_pack(disk_budget_mib: u32) -> bool {
     fleet.run_for(REPAIR_MS);
     submit_events_at(&mut fleet, 1, &key, first_ms + 10_000, 0..1);
     fleet.run_for(TIMELY_MS);
-    !fleet.list_alerts(fleet.console, &key).is_empty()
+    let mesh = fleet.get_mesh(0);
+    let is_reported = mesh.origin.find_problem(&mesh.context).is_some();
+    (
+        !fleet.list_alerts(fleet.console, &key).is_empty(),
+        is_reported,
+    )
 }
 
 #[test]
 fn a_pack_that_arrives_after_a_long_outage_gets_the_withheld_events_since_its_publication() {
-    assert!(has_alert_after_late_pack(10_000));
+    assert_eq!(publish_late_pack(10_000), (true, false));
 }
 
 #[test]
 fn a_late_pack_gets_the_withheld_events_of_a_node_that_has_used_half_of_its_budget() {
-    assert!(has_alert_after_late_pack(120));
+    assert_eq!(publish_late_pack(120), (true, false));
 }
 
 #[test]
-#[should_panic(expected = "the withheld events were deleted")]
-fn a_late_pack_gets_the_withheld_events_of_a_node_whose_budget_is_nearly_used() {
-    assert!(
-        has_alert_after_late_pack(92),
-        "the withheld events were deleted"
-    );
+fn a_node_whose_budget_is_nearly_used_reports_the_deleted_events_that_a_late_pack_needs() {
+    assert_eq!(publish_late_pack(92), (false, true));
 }
 
 #[test]
