@@ -124,7 +124,7 @@ pub fn add_equal_lines(
     let servers = &servers[..rng.random_range(1..=servers.len())];
     let log_server = choose_one(rng, &[first, second, nodes.end - 1]);
     let start_ms = rng.random_range(send_times.clone());
-    let line_count = choose_one(rng, &[2, 3, 4, 8, 50]);
+    let line_count = choose_one(rng, &[2, 3, 4, 8, 50, 150]);
     for index in 0..line_count {
         let line = Event {
             rule,
