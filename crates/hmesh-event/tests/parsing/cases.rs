@@ -1,9 +1,11 @@
 //! Sample lines of each kind, with model-labelled values, and seeded mutations of them.
 
+use std::sync::Arc;
+
 use hmesh_event::{Parser, ParserOptions};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::{NOW_MS, parse_last_line};
 
@@ -63,10 +65,7 @@ fn spliced_and_mutated_samples_never_panic() {
         "last message repeated 9 times",
     ];
     let mut random = ChaCha8Rng::seed_from_u64(line_count);
-    let mut parser = Parser::new(ParserOptions {
-        count_equal_lines: true,
-        ..ParserOptions::default()
-    });
+    let mut parser = Parser::default();
     for _ in 0..line_count {
         let mut text = samples.choose(&mut random).unwrap().clone().into_bytes();
         for _ in 0..random.random_range(1..4) {
@@ -85,6 +84,27 @@ fn spliced_and_mutated_samples_never_panic() {
                     .iter()
                     .copied(),
             );
+        }
+        // An nginx entry would block all later lines.
+        if random.random_bool(0.05) {
+            let format = [
+                "auto",
+                "auto",
+                "auto",
+                "sshd",
+                "cef",
+                "json",
+                "web",
+                "web_access_vhost",
+                "zeek",
+                "text",
+            ];
+            let settings = json!({"host": "web-1", "format": format.choose(&mut random), "formats": {"sshd": "auto"}});
+            parser = Parser::new(ParserOptions {
+                count_equal_lines: true,
+                ..ParserOptions::default()
+            });
+            parser.set_settings(Arc::new(serde_json::from_value(settings).unwrap()));
         }
         parser.preview_lines(&text);
         for line in text.split(|byte| *byte == b'\n') {
