@@ -4,7 +4,7 @@
 - Found by: a tester, a model
 - Test: `crates/hmesh-event/tests/parsing/windows.rs`: `an_event_is_its_computer_channel_record_id_and_second_through_any_shipper`; `crates/hmesh-event/tests/parsing/shipper_times.rs`: `a_record_with_a_time_of_its_own_is_the_same_event_whenever_it_is_read`
 - Cost: a Windows event counts at the start of its second, so the events of one second are simultaneous for ordered rules
-- Remaining: an application's object to which Filebeat or Logstash adds `@timestamp` is dated by that, since it cannot be told from the application's own
+- Remaining: an object whose own time has an unlisted field name, or an ECS object to which Logstash adds `@timestamp`, is dated by its shipper
 - Upgrade: Windows events, and objects with a time of reading, have new identities. One that both 0.2 and 0.3 acknowledge counts twice, so let shippers empty their queues first
 
 Fluent Bit's `date` preceded `TimeCreated`, and was part of the identity. A backlog of ten days became one burst, and a second reading doubled each score.

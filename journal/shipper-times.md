@@ -37,3 +37,8 @@ The line keeps its own second, so it equals its copies on other paths.
 ## Cisco's unset clock
 
 `*` says that the clock is not authoritative, not that it is wrong. Always taking the relay's time would count two relays' copies twice, for devices that worked in 0.2. So the device's time stays if it is within a minute of the relay's.
+
+## Cost
+
+Instructions for one line, counted with Cachegrind, in 0.2.3 and with declared formats and these changes: sshd through syslog 3,727 and 3,785; an ECS document 2,082 and 2,177; Filebeat's envelope 15,165 and 16,127.
+A first version looked for an envelope's tag three times, and took 19,299.

@@ -28,6 +28,7 @@ pub(crate) fn parse_json_line<'a>(
     let (mut has_ecs_fields, mut has_vendor_fields, mut has_derived_fields) = (false, false, false);
     let (mut has_user_name, mut has_user_attribute, mut has_json_body) = (false, false, false);
     let (mut has_shipper_times, mut has_native_message, mut is_decoded_cef) = (false, false, false);
+    let mut has_application_time = false;
     for field in &record.fields {
         match field.name {
             "@timestamp" if field.kind != ValueKind::Null => {
@@ -39,6 +40,7 @@ pub(crate) fn parse_json_line<'a>(
                 message = message.or(Some(decode_invalid_bytes(field.value, record.arena)))
             }
             "msg" | "Message" => has_native_message = true,
+            "timestamp" | "ts" | "time" => has_application_time = true,
             "cef.name" => is_decoded_cef = true,
             "event.original" => original = Some(field.value),
             BODY_FIELD => body = Some(field.value),
@@ -70,7 +72,7 @@ pub(crate) fn parse_json_line<'a>(
     }
     let is_document = has_ecs_fields || (has_user_name && !has_user_attribute);
     has_ecs_fields |= has_user_name;
-    if has_shipper_times {
+    if has_shipper_times || (has_application_time && timestamp.is_some()) {
         apply_shipper_times(is_document, record);
     } else {
         record.set_time(timestamp.unwrap_or_else(|| find_timestamp(record)));
@@ -283,7 +285,7 @@ fn unwrap_line<'a>(
 ) -> Option<Record<'a>> {
     let envelope_header = read_envelope_header(record);
     let origin = [envelope_header.outer_host, record.get_any(PATH_FIELDS)];
-    let has_tag = !read_tag(record).0.is_empty();
+    let has_tag = !envelope_header.program.is_empty() && !read_tag(record).0.is_empty();
     let mut inner = record.create_nested();
     inner.shipped_path = origin[1];
     if (!has_tag || !origin[1].is_empty())

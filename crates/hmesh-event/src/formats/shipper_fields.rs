@@ -212,15 +212,15 @@ pub(super) fn read_native_message<'a>(record: &Record<'a>) -> Option<&'a str> {
 /// Returns what an envelope states about its line, and makes its time the source of a missing year.
 pub(super) fn read_envelope_header<'a>(record: &mut Record<'a>) -> Header<'a> {
     record.now_ms = record.time_ms.unwrap_or(record.now_ms);
-    apply_parsed_time(record);
-    let (tag, pid) = read_tag(record);
+    let (program, pid) = match read_tag(record) {
+        ("", _) => (record.get_any(PROGRAM_FIELDS), ""),
+        tag => tag,
+    };
+    apply_parsed_time(!program.is_empty(), record);
     Header {
         time_ms: record.time_ms,
         outer_host: record.get_any(HOST_FIELDS),
-        program: match tag {
-            "" => record.get_any(PROGRAM_FIELDS),
-            tag => tag,
-        },
+        program,
         pid: match pid {
             "" => record.get_any(PID_FIELDS),
             pid => pid,

@@ -3,7 +3,7 @@
 //! Most shippers add the time at which they read a record. It differs at each reading, so it dates a
 //! record only if that has no time of its own, and is then no part of its identity either.
 
-use super::shipper_fields::{PROGRAM_FIELDS, is_nxlog_record, read_tag};
+use super::shipper_fields::is_nxlog_record;
 use crate::{OBSERVED_TIME_FIELD, ValueKind, record::Record, text::take_before};
 
 /// Where shippers put the time when there is no `@timestamp`.
@@ -40,15 +40,8 @@ pub(super) fn is_shipper_time_field(name: &str) -> bool {
 /// `is_document` says that it is in ECS, where `@timestamp` is the event's time.
 pub(super) fn apply_shipper_times(is_document: bool, record: &mut Record<'_>) {
     record.set_zone(record.get_any(&["event.timezone", "TZOFFSET"]));
-    let has_field = |name| !record.get(name).is_empty();
-    // Logstash adds `@timestamp` to the JSON of rsyslog, syslog-ng and NXLog when it receives that.
-    let origin_name = match () {
-        _ if is_document => None,
-        _ if has_field("timereported") => Some("timereported"),
-        _ if has_field("ISODATE") && has_field("MESSAGE") => Some("ISODATE"),
-        _ => (has_field("EventTime") && is_nxlog_record(record)).then_some("EventTime"),
-    };
-    let read_name = match origin_name.is_some() && has_field("@timestamp") {
+    let origin_name = find_origin_time_name(is_document, record);
+    let read_name = match origin_name.is_some() && !record.get("@timestamp").is_empty() {
         true => "@timestamp",
         false => find_read_time_name(record),
     };
@@ -61,6 +54,21 @@ pub(super) fn apply_shipper_times(is_document: bool, record: &mut Record<'_>) {
         record.set_time(own_time);
     } else if set_own_time(record.get(read_name), own_time, record) {
         record.remove_from_identity(read_name);
+    }
+}
+
+/// Returns the name of the field with the record's own time, if Filebeat or Logstash may have added `@timestamp`.
+fn find_origin_time_name(is_document: bool, record: &Record<'_>) -> Option<&'static str> {
+    let has_field = |name: &str| !record.get(name).is_empty();
+    let is_stamped = has_field("log.offset") || (!is_document && has_field("@version"));
+    let mut application_names = ["timestamp", "ts", "time"]
+        .into_iter()
+        .filter(|_| is_stamped);
+    match () {
+        _ if !is_document && has_field("timereported") => Some("timereported"),
+        _ if !is_document && has_field("ISODATE") && has_field("MESSAGE") => Some("ISODATE"),
+        _ if !is_document && has_field("EventTime") && is_nxlog_record(record) => Some("EventTime"),
+        _ => application_names.find(|name| is_exact_time(&record.get(name))),
     }
 }
 
@@ -104,13 +112,14 @@ fn has_fluent_bit_date(record: &Record<'_>) -> bool {
 }
 
 /// Lets the time of `envelope` supply the zone of its line, if the shipper may have parsed it from that line.
-pub(super) fn apply_parsed_time(envelope: &mut Record<'_>) {
+/// `has_program` says that the shipper has parsed the line's header.
+pub(super) fn apply_parsed_time(has_program: bool, envelope: &mut Record<'_>) {
     let timestamp = envelope.get("@timestamp");
     if timestamp.len() == OTLP_TIME_DIGIT_COUNT
         && timestamp.bytes().all(|byte| byte.is_ascii_digit())
     {
         envelope.set_parsed_instant(true);
-    } else if !read_tag(envelope).0.is_empty() || !envelope.get_any(PROGRAM_FIELDS).is_empty() {
+    } else if has_program {
         envelope.set_parsed_instant(false);
     }
 }

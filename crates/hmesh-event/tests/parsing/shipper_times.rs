@@ -143,6 +143,20 @@ fn a_record_with_a_time_of_its_own_is_the_same_event_whenever_it_is_read() {
 }
 
 #[test]
+fn an_application_s_time_wins_over_the_timestamp_that_filebeat_or_logstash_adds() {
+    let read_record = |marker: &str, read_time: &str| {
+        let record = json!({"@timestamp": read_time, marker: 1, "time": "2027-01-08T09:59:00Z", "action": "a"});
+        get_identity(&record.to_string(), "UTC")
+    };
+    for marker in ["log.offset", "@version"] {
+        let identity = read_record(marker, "2027-01-08T10:00:00Z");
+        assert_eq!(identity.0, Some(LOGIN_MS));
+        assert_eq!(identity, read_record(marker, "2027-01-08T11:00:00Z"));
+    }
+    assert_eq!(read_record("other", "2027-01-08T10:00:00Z").0, Some(NOW_MS));
+}
+
+#[test]
 fn a_decoded_cef_record_is_classified_with_or_without_its_line() {
     let line = "CEF:0|Acme|Gate|1|100|Packet|5|act=Drop src=203.0.113.9 dst=10.0.0.1 dpt=22 cnt=3";
     let mut record = json!({
