@@ -33,7 +33,7 @@ mod versions;
 
 pub use busy_keys::BusyKeys;
 pub use engine::{
-    Engine, Limits, ScanCursor, ScanQuery, ScoreQuery, Statistics, WiderWitnessSearch,
+    Engine, FactUse, Limits, ScanCursor, ScanQuery, ScopedSearch, ScoreQuery, Statistics,
 };
 pub use evidence::*;
 pub use extractor::Extractor;

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use hmesh_rules::{Correlation, CorrelationKind, CorrelationV1};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
 
+use crate::counter::Precision;
 use crate::decimal::convert_units_to_f64;
 use crate::encoding::{decode_entity, describe_token, get_token, serialize_value};
-use crate::evaluator::{KeyFact, evaluate_entries, find_host_pair};
+use crate::evaluator::{Evaluator, KeyFact, evaluate_entries, find_host_pair, split_by_time};
 use crate::extractor::canonicalize_field;
 use crate::plan::{Plan, PlanError, hash_semantics};
 use crate::{Contribution, Episode, Fact, Key, RuleId};
@@ -187,6 +188,17 @@ impl Rule {
     /// that time, the condition holds, and they have two sources, by host or by node.
     pub fn evaluate_at(&self, key: &Key, time_ms: i64, facts: &[Fact]) -> Option<f64> {
         evaluate_entries(&self.plan, time_ms, &self.collect_entries(key, facts))
+    }
+
+    /// Returns whether `facts` alone prove `episode` at any time of its window.
+    pub fn has_episode(&self, episode: &Episode, facts: &[Fact]) -> bool {
+        let mut entries = self.collect_entries(&episode.key, facts);
+        entries.dedup();
+        let mut evaluator = Evaluator::new(&self.plan, Precision::Condition);
+        split_by_time(&entries).any(|entries| {
+            evaluator.add_entries(&self.plan, entries)
+                && episode.get_time_range().contains(&entries[0].time_ms)
+        })
     }
 
     /// Returns whether `facts` prove an episode with at least `score`, as this release counts or as

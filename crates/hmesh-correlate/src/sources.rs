@@ -203,6 +203,9 @@ impl NodeTest {
 
     #[inline]
     fn add_copies(&mut self, event: &[KeyFact]) {
+        if event.iter().any(|entry| entry.is_in_gap) {
+            return;
+        }
         if let ([entry], [holder]) = (event, &mut self.nodes[..]) {
             if holder.0 != entry.source.node {
                 *holder = (entry.source.node, self.newest_ms);
@@ -226,9 +229,9 @@ impl NodeTest {
         }
     }
 
-    /// Returns whether no node holds every event after `after_ms`. There must be such an event.
+    /// Returns whether there are events after `after_ms`, and no node holds all of them.
     pub fn has_two_nodes(&self, after_ms: i64) -> bool {
-        (self.nodes.iter()).all(|(_, lacked_ms)| *lacked_ms > after_ms)
+        self.newest_ms > after_ms && (self.nodes.iter()).all(|(_, lacked_ms)| *lacked_ms > after_ms)
     }
 
     /// Appends the times of events that no single node holds.

@@ -373,6 +373,14 @@ impl Driver {
                 }
             }
             Output::Verdict { position, outcome } => self.alerts.submit(position, outcome),
+            Output::SingleSource { alert_id, node } => {
+                let alerts = self.alerts.clone();
+                tokio::spawn(async move {
+                    if let Err(error) = alerts.mark_single_source(alert_id.clone(), node).await {
+                        tracing::error!(alert_id, %error, "cannot mark an alert as single-source");
+                    }
+                });
+            }
             // The ingest path reads the mesh's rules for each batch.
             Output::RulesChanged(rules) => {
                 let version = format!("{:016x}", rules.version());

@@ -49,6 +49,8 @@ pub struct Site {
     pub search_cursor: usize,
     /// The latest report, its time, and the link that brought it.
     pub site_status: Option<(SiteStatus, i64, ConnectionId)>,
+    /// The time of the last report that followed a stale one.
+    pub reconnected_ms: Option<i64>,
 }
 
 impl Site {
@@ -175,6 +177,7 @@ impl Directory {
             next_search_ms: 0,
             search_cursor: 0,
             site_status: None,
+            reconnected_ms: None,
         });
         if site.config.uplink == Uplink::Terrestrial {
             let seeds = Vec::from_iter(seeds.iter().filter_map(Address::get_socket_address));

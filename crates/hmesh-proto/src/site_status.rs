@@ -4,7 +4,8 @@ use hmesh_identity::{NodeId, SiteId};
 
 use crate::api::ConnectionId;
 use crate::context::{
-    Context, get_received_site_status, get_uplink_site_status, record_site_retention,
+    Context, get_received_site_status, get_uplink_site_status, is_site_status_fresh,
+    record_site_retention,
 };
 use crate::directory::is_vessel_node;
 use crate::encoding::compute_hash;
@@ -151,6 +152,8 @@ pub fn handle_site_status(
 ) {
     let is_subscribed = replicator.get_inbound(&(id, connection)).is_some()
         || ring.get_feed_link(id) == Some(connection);
+    let was_stale = get_received_site_status(context, id)
+        .is_some_and(|(_, known_ms)| !is_site_status_fresh(context, known_ms));
     let Some(site) = context
         .directory
         .sites
@@ -182,6 +185,7 @@ pub fn handle_site_status(
     if is_newer {
         let retention_ms = site_status.retention_ms;
         site.site_status = Some((site_status, time_ms, connection));
+        site.reconnected_ms = was_stale.then_some(time_ms).or(site.reconnected_ms);
         record_site_retention(context, id, retention_ms);
     }
 }

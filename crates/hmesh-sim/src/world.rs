@@ -445,6 +445,7 @@ impl<'a> World<'a> {
                     VerdictOutcome::RevocationsApplied => {}
                 },
                 Output::RulesChanged(_)
+                | Output::SingleSource { .. }
                 | Output::LinesRequested { .. }
                 | Output::LookupAnswered { .. } => {}
             }

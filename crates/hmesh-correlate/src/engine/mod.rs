@@ -14,6 +14,7 @@ mod partial;
 mod reader;
 mod repeats;
 mod scan;
+mod scope;
 mod score;
 mod search;
 mod shortfall;
@@ -28,9 +29,9 @@ use std::ops::{Range, RangeInclusive};
 
 use backfill::Backfill;
 use bounds::{Assessment, Bounds, Insert};
-pub use copies::WiderWitnessSearch;
 use reader::{FactStore, select_key};
 pub use scan::{ScanCursor, ScanQuery};
+pub use scope::{FactUse, ScopedSearch};
 pub use score::ScoreQuery;
 use smallvec::SmallVec;
 use watch::{Watch, WatchStatus, WatchTable, select_windows};

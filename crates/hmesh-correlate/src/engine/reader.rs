@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use super::scope::{FactClassifier, FactUse};
 use crate::encoding::serialize_value;
-use crate::evaluator::KeyFact;
+use crate::evaluator::{KeyFact, has_several_nodes, split_by_time};
 use crate::plan::Plan;
 use crate::{
     Direction, EvidenceIndex, Extent, Fact, IndexedRule, Key, RuleId, RuleSet, Selection, Source,
@@ -155,6 +156,8 @@ pub(super) struct KeyReader<'a> {
     pub plan: &'a Plan,
     pub key: &'a Key,
     pub is_visible: &'a mut dyn FnMut(&Source) -> bool,
+    /// Applies to the visible facts.
+    pub classify: Option<FactClassifier<'a>>,
 }
 
 pub(super) fn select_key(key: &Key, times: Range<i64>) -> Selection {
@@ -191,6 +194,21 @@ impl KeyReader<'_> {
         }
         // The stable sort merges the sorted runs of the index.
         entries.sort();
-        entries
+        let Some(classify) = self.classify.take() else {
+            return entries;
+        };
+        let mut used = Vec::with_capacity(entries.len());
+        for entries in split_by_time(&entries) {
+            let has_copies = has_several_nodes(entries);
+            for entry in entries {
+                let fact_use = classify(&self.build_fact(entry), has_copies);
+                used.extend((fact_use != FactUse::Ignored).then(|| KeyFact {
+                    is_in_gap: fact_use == FactUse::InGap,
+                    ..entry.clone()
+                }));
+            }
+        }
+        self.classify = Some(classify);
+        used
     }
 }

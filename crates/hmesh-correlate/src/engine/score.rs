@@ -73,6 +73,7 @@ impl Engine {
             plan,
             key: &query.key,
             is_visible: &mut |source| is_visible(source),
+            classify: None,
         };
         let start_ms = at_ms - plan.root().timespan_ms;
         while !sweep.unread.is_empty() {

@@ -124,6 +124,7 @@ impl Engine {
             plan: &plan,
             key: &episode.key,
             is_visible: &mut |_| true,
+            classify: None,
         };
         let mut outcome =
             (partials.unmasked).search(&mut reader, &episode.get_time_range(), first_read + budget);
@@ -202,6 +203,7 @@ fn search_witness(
             plan,
             key,
             is_visible: &mut |_| true,
+            classify: None,
         };
         match prove_crossing(&mut partials.unmasked, &mut reader, &window, budget) {
             Ok(witness) if witness.facts.iter().all(|fact| is_visible(&fact.source)) => {
@@ -226,6 +228,7 @@ fn search_witness(
             plan,
             key,
             is_visible: &mut record_visibility,
+            classify: None,
         },
         &window,
         budget,

@@ -338,19 +338,39 @@ fn a_check_of_copies_keeps_to_the_read_budget() {
     assert_eq!(copy_count, 2000);
 }
 
-#[test]
-#[should_panic(expected = "one call reads all evidence of the key")]
-fn a_search_without_unproven_copies_keeps_to_the_read_budget() {
-    let (mut engine, episode) = create_engine_with_copies();
-    engine.find_witness_without(&episode, &Default::default(), &|_| true);
-    assert!(
-        engine.get_read_count() < 512,
-        "one call reads all evidence of the key"
-    );
+/// Runs a scoped search to its end, and asserts that each call keeps to the read budget.
+fn find_scoped_witness(
+    engine: &mut Engine,
+    episode: &Episode,
+    classify: fn(&Fact, bool) -> FactUse,
+) -> Option<Witness> {
+    let mut search = ScopedSearch::default();
+    loop {
+        let first_read = engine.get_read_count();
+        let progress = engine.poll_scoped_witness(episode, &mut search, &mut { classify });
+        assert!(engine.get_read_count() - first_read < 512);
+        if let std::task::Poll::Ready(witness) = progress {
+            return witness;
+        }
+    }
 }
 
 #[test]
-fn a_search_for_a_wider_witness_keeps_to_the_read_budget() {
+fn a_search_without_unproven_copies_keeps_to_the_read_budget() {
+    let (mut engine, episode) = create_engine_with_copies();
+    let witness = find_scoped_witness(&mut engine, &episode, |_, _| FactUse::Counted);
+    assert_eq!(witness, None);
+    let witness = find_scoped_witness(&mut engine, &episode, |fact, has_copies| {
+        match (fact.contribution.time_ms - START_MS, fact.source.node) {
+            (900, 1) | (950, 3) if has_copies => FactUse::Ignored,
+            _ => FactUse::Counted,
+        }
+    });
+    assert_eq!(witness.unwrap().time_ms, START_MS + 950);
+}
+
+#[test]
+fn a_search_for_a_witness_by_host_keeps_to_the_read_budget() {
     let rules = compile_rule("type: event_count, rules: [a], timespan: 1h, condition: {gte: 5}");
     let mut origins = Origins::new(&rules);
     let mut acknowledge_event = |node, index, host: &str| {
@@ -367,14 +387,6 @@ fn a_search_for_a_wider_witness_keeps_to_the_read_budget() {
     engine.insert_facts(&facts);
     let witness = collect_witnesses(&mut engine).into_values().next().unwrap();
     assert_eq!(witness.time_ms, START_MS + 2000);
-    let mut search = WiderWitnessSearch::new(witness);
-    let wider = loop {
-        let first_read = engine.get_read_count();
-        let progress = engine.poll_wider_witness(&episode, &mut search, &|_| true);
-        assert!(engine.get_read_count() - first_read < 1024);
-        if let std::task::Poll::Ready(wider) = progress {
-            break wider;
-        }
-    };
+    let wider = find_scoped_witness(&mut engine, &episode, |_, _| FactUse::InGap);
     assert_eq!(wider.unwrap().time_ms, START_MS + 4000);
 }

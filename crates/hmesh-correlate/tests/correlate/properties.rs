@@ -474,8 +474,7 @@ fn copies_with_one_fingerprint_in_both_releases_prove_their_episode() {
 }
 
 #[test]
-#[should_panic(expected = "copies of events that release 0.1 acknowledged are a second source")]
-fn a_node_that_acknowledged_one_second_in_two_releases_is_its_only_source() {
+fn entries_of_release_0_1_that_may_be_other_events_hide_no_episode() {
     let has_episode = |is_upgraded: bool| {
         let rules =
             compile_rule("type: event_count, rules: [a], timespan: 1h, condition: {gte: 8}");
@@ -494,10 +493,7 @@ fn a_node_that_acknowledged_one_second_in_two_releases_is_its_only_source() {
         !collect_witnesses(&mut create_engine(&rules, &facts)).is_empty()
     };
     assert!(!has_episode(false));
-    assert!(
-        !has_episode(true),
-        "copies of events that release 0.1 acknowledged are a second source"
-    );
+    assert!(has_episode(true));
 }
 
 #[test]

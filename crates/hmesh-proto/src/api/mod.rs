@@ -159,6 +159,14 @@ pub enum Output {
         /// The result of the check.
         outcome: Box<VerdictOutcome>,
     },
+    /// On a console: one node had acknowledged all evidence of an alert, which its decider could not
+    /// know. It may be reported more than once.
+    SingleSource {
+        /// The alert.
+        alert_id: String,
+        /// The name of that node.
+        node: String,
+    },
     /// A published rule pack replaces the rules in use.
     RulesChanged(Arc<RuleSet>),
     /// A peer asks for log lines of this node; reply with `answer_lines`.

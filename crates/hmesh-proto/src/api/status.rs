@@ -32,6 +32,8 @@ pub struct SiteScore {
     pub score: f64,
     /// The names of the nodes that acknowledged the evidence, sorted.
     pub sources: Vec<String>,
+    /// False on a vessel that has yet to learn whether its mirrors hold evidence that it has lost.
+    pub complete: bool,
 }
 
 /// The roles that a node has in its own view.

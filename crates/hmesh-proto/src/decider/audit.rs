@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::task::Poll;
 
-use hmesh_correlate::{Engine, Episode, Fact, Source};
+use hmesh_correlate::{Engine, Episode, Fact};
 use hmesh_identity::SiteId;
 
 use super::cancellation::{SampleCheck, poll_decided};
@@ -73,6 +73,16 @@ impl Audits {
     /// Whether every audit that had started at `time_ms` has ended.
     pub fn is_finished_until(&self, time_ms: i64) -> bool {
         (self.running.values()).all(|audit| audit.started_ms > time_ms)
+    }
+
+    /// Whether `copy` counts although its site has failed an audit. One that is newer than that audit
+    /// needs a proof too: a server could otherwise replace its forgeries faster than they are audited.
+    pub fn is_copy_proven(&self, context: &mut Context, episode: &Episode, copy: &Fact) -> bool {
+        // P1 forbids ignoring an authentic copy in this node's own logs, whatever the server did.
+        self.proven_copies.contains(copy) || {
+            let proof = context.logs.build_proof([copy.source.into()]);
+            verify_copies(context, episode, &proof).contains(copy)
+        }
     }
 }
 
@@ -243,29 +253,5 @@ impl Decider {
                 visit(copy);
             }
         })
-    }
-
-    /// Returns the unproven copies from `sites`, including those newer than the failed audit: a
-    /// server could otherwise replace its forgeries faster than they are audited.
-    pub(super) fn find_unproven_copies(
-        &self,
-        context: &mut Context,
-        ring: &mut RingOwner,
-        episode: &Episode,
-        sites: &BTreeSet<SiteId>,
-    ) -> BTreeSet<Source> {
-        let mut copies = BTreeSet::new();
-        let mut unread_ms = Some(i64::MIN);
-        while let Some(start_ms) = unread_ms {
-            unread_ms = self.visit_unproven_copies(ring, episode, start_ms, |copy| {
-                if sites.contains(&SiteId(copy.source.site)) {
-                    copies.insert(copy);
-                }
-            });
-        }
-        // P1 forbids ignoring an authentic copy in this node's own site, whatever the server did.
-        let local_proof = (context.logs).build_proof(copies.iter().map(|copy| copy.source.into()));
-        let proven = verify_copies(context, episode, &local_proof);
-        copies.difference(&proven).map(|copy| copy.source).collect()
     }
 }

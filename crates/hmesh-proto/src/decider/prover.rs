@@ -6,10 +6,12 @@ use std::sync::Arc;
 use hmesh_correlate::{Fact, Rule, Timing, Witness};
 use hmesh_identity::SiteId;
 
-use super::candidate::{Candidate, CandidateKey, Decider, Tier};
+use super::candidate::{Attempts, CandidateKey, Decider, State, Tier};
 use super::get_engine;
-use crate::api::ConnectionId;
+use super::mask::build_mask;
+use crate::api::{ConnectionId, CopyCheck};
 use crate::context::Context;
+use crate::encoding::compute_hash;
 use crate::log::{Position, Proof};
 use crate::proof_server::HEAD_WAIT_MS;
 use crate::replicas::Replicas;
@@ -51,38 +53,42 @@ pub struct Proving {
     pub witness: Witness,
     pub timing: Timing,
     pub proof: Proof,
-    pub has_checked_copies: bool,
+    /// Whether the search for `witness` took gaps into account.
+    pub has_avoided_gaps: bool,
+    /// The answer to the request for copies, once that has arrived.
+    pub copy_check: CopyCheck,
+    /// This node's whole wait by rank.
+    pub rank_wait_ms: i64,
+    /// The part of that wait which follows the last proof.
+    pub turn_delay_ms: i64,
     unproven: BTreeSet<Fact>,
     /// The sites that have not answered, with the request sent to each.
     requests: BTreeMap<SiteId, Option<(u64, ConnectionId)>>,
-    rank_wait_ms: i64,
     deadline_ms: i64,
     repeat_count: u8,
+    revocations_hash: u64,
 }
 
 impl Proving {
-    pub fn new(
-        rule: Arc<Rule>,
-        witness: Witness,
-        timing: Timing,
-        rank_wait_ms: i64,
-        clock_ms: i64,
-    ) -> Self {
+    pub fn new(rule: Arc<Rule>, witness: Witness, timing: Timing, context: &Context) -> Self {
         let facts = select_proven_facts(&witness.facts);
         Proving {
             rule,
             witness,
             timing,
             proof: Proof::default(),
-            has_checked_copies: false,
             requests: facts
                 .iter()
                 .map(|fact| (SiteId(fact.source.site), None))
                 .collect(),
             unproven: facts.into_iter().collect(),
-            rank_wait_ms,
-            deadline_ms: clock_ms + PROOF_TIMEOUT_MS,
+            has_avoided_gaps: false,
+            copy_check: CopyCheck::default(),
+            rank_wait_ms: 0,
+            turn_delay_ms: 0,
+            deadline_ms: context.clock_ms + PROOF_TIMEOUT_MS,
             repeat_count: 0,
+            revocations_hash: compute_hash(&context.logs.trust.revocations),
         }
     }
 
@@ -94,6 +100,20 @@ impl Proving {
         !self.requests.is_empty()
     }
 
+    pub fn has_sent_requests(&self) -> bool {
+        self.iter_request_ids().next().is_some()
+    }
+
+    /// Whether all of the witness still counts. The view or a revocation may have changed that.
+    pub fn is_visible(&self, context: &Context, tier: Tier) -> bool {
+        let mask = build_mask(context, tier);
+        self.revocations_hash == compute_hash(&context.logs.trust.revocations)
+            && (self.witness.facts.iter()).all(|fact| {
+                mask.is_visible(&fact.source)
+                    && !context.logs.is_invalid_or_revoked(fact.source.into())
+            })
+    }
+
     pub fn iter_request_ids(&self) -> impl Iterator<Item = u64> {
         self.requests.values().flatten().map(|(id, _)| *id)
     }
@@ -101,7 +121,7 @@ impl Proving {
     /// Returns when the candidate must be looked at next.
     pub fn get_due_ms(&self, clock_ms: i64) -> i64 {
         match (self.is_finished(), self.requests.is_empty()) {
-            (true, _) => clock_ms + self.rank_wait_ms,
+            (true, _) => clock_ms + self.turn_delay_ms,
             (false, true) => clock_ms,
             (false, false) => self.deadline_ms,
         }
@@ -131,13 +151,13 @@ impl Proving {
     }
 
     /// Excludes what could not be proven from the candidate's next witness.
-    pub fn record_failure(self, candidate: &mut Candidate) {
-        candidate.attempted_ms = self.deadline_ms - PROOF_TIMEOUT_MS;
+    pub(super) fn record_failure(self, attempts: &mut Attempts) {
+        attempts.attempted_ms = self.deadline_ms - PROOF_TIMEOUT_MS;
         let sources = self.unproven.into_iter().map(|fact| fact.source);
-        candidate
+        attempts
             .unproven_sources
             .extend(sources.filter(|source| !self.requests.contains_key(&SiteId(source.site))));
-        candidate.unproven_sites.extend(self.requests.into_keys());
+        attempts.unproven_sites.extend(self.requests.into_keys());
     }
 }
 
@@ -251,11 +271,12 @@ impl Decider {
         let Some(mut candidate) = self.take_candidate(&key) else {
             return;
         };
-        let due_ms = candidate.proving.as_mut().map_or(clock_ms, |proving| {
+        let (mut state, mut due_ms) = (std::mem::take(&mut candidate.state), candidate.due_ms);
+        if let State::Proving(proving) = &mut state {
             update(proving);
-            proving.get_due_ms(clock_ms)
-        });
-        self.put_candidate(key, candidate, Some(due_ms));
+            due_ms = Some(proving.get_due_ms(clock_ms));
+        }
+        self.put_candidate(key, candidate, (state, due_ms));
     }
 
     pub fn handle_proof(
@@ -274,9 +295,8 @@ impl Decider {
                 .find(|(_, request)| **request == Some((id, connection)))
                 .map(|(site, _)| *site)
         };
-        if let Some(key) = self.proof_requests.get(&id).cloned().filter(|key| {
-            (self.candidates[key].proving.as_ref())
-                .is_some_and(|proving| find_site(proving).is_some())
+        if let Some(key) = self.requests.get(&id).cloned().filter(|key| {
+            matches!(&self.candidates[key].state, State::Proving(proving) if find_site(proving).is_some())
         }) {
             self.update_proving(key, context.clock_ms, |proving| {
                 if let Some(site) = find_site(proving) {

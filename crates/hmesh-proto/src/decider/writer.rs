@@ -112,6 +112,11 @@ impl Decider {
             }
         }
         context.counters.verdicts += 1;
+        tracing::debug!(
+            alert_id = hex::encode(episode.get_id()),
+            ?tier,
+            "decided an episode"
+        );
         context.append_entries(context.identity.site, Stream::Verdict, [verdict]);
         self.finish_candidate(context, replicas, ring, *tier, episode);
     }

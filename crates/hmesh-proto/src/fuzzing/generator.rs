@@ -377,8 +377,10 @@ impl<'a> Generator<'a> {
                 since_ms: self.generate_number() as i64,
             },
             6 => SyncMessage::Restored,
-            7 if self.generate_value() => SyncMessage::RefillFollows(self.generate_coverage()),
-            7 => SyncMessage::EvidenceFollows(self.generate_coverage()),
+            7 if self.generate_value() => {
+                SyncMessage::RefillFollows(self.generate_coverage(), self.generate_value())
+            }
+            7 => SyncMessage::EvidenceFollows(self.generate_coverage(), self.generate_value()),
             8 if self.generate_value() => SyncMessage::Expired(self.generate_coverage()),
             8 => SyncMessage::Omit(self.generate_coverage()),
             9 if self.generate_value() => SyncMessage::PartlyExpired(crate::log::PartialExpiry {

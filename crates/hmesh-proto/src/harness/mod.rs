@@ -42,6 +42,8 @@ pub struct Host {
     pub is_disk_stalled: bool,
     /// The latest outcome of each verdict.
     pub outcomes: BTreeMap<Position, VerdictOutcome>,
+    /// The node of each alert id that was reported to have a single source.
+    pub single_sources: BTreeMap<String, String>,
     pub lookup_answers: BTreeMap<RequestId, Option<crate::LookupAnswer>>,
     mesh: Option<Mesh>,
 }
@@ -89,6 +91,7 @@ impl Fleet {
                 clock_offset_ms: 0,
                 is_disk_stalled: false,
                 outcomes: BTreeMap::new(),
+                single_sources: BTreeMap::new(),
                 lookup_answers: BTreeMap::new(),
                 mesh: None,
             })
@@ -201,6 +204,9 @@ impl Fleet {
                     self.hosts[host].lookup_answers.insert(request, answer);
                 }
                 Output::Acknowledged { result, .. } => result.unwrap(),
+                Output::SingleSource { alert_id, node } => {
+                    self.hosts[host].single_sources.insert(alert_id, node);
+                }
                 Output::RulesChanged(_) => {}
             }
         }

@@ -31,6 +31,8 @@ pub struct RetainedHistory {
     pub oldest_appended_ms: i64,
     /// The time by which data expires: this process's wall clock, as far as another site has confirmed it.
     pub confirmed_ms: Option<i64>,
+    /// The wall clock of the connected peer that is furthest ahead.
+    pub peer_clock_ms: Option<i64>,
     /// The retention period in force, which is at least the configured one.
     pub retention_ms: i64,
     /// The evidence that this node has deleted as expired, under any retention period, precedes this time.
@@ -50,14 +52,6 @@ impl RetainedHistory {
     pub fn get_guaranteed_ms(&self) -> i64 {
         (self.confirmed_ms.unwrap_or(0) - self.retention_ms).max(0)
     }
-
-    /// Returns the time before which the originals of the entry at `position` may be gone, if it has
-    /// survived an expiry that reached into the present retention period.
-    pub fn find_partial_expiry_ms(&self, position: super::Position) -> Option<i64> {
-        (self.partial_expiries.get(&position.log.site))
-            .filter(|expiry| expiry.positions.contains(position))
-            .map(|expiry| expiry.before_ms)
-    }
 }
 
 impl Default for RetainedHistory {
@@ -69,6 +63,7 @@ impl Default for RetainedHistory {
             external_bytes: 0,
             oldest_appended_ms: i64::MAX,
             confirmed_ms: None,
+            peer_clock_ms: None,
             retention_ms: 0,
             expired_ms: i64::MIN,
             expired_vessel_evidence: Default::default(),

@@ -178,6 +178,16 @@ impl Mesh {
                     answer.map(|answer| *answer),
                 )
             }
+            Message::LookupAnswer(request, answer)
+                if self.reporter.has_request(request, connection) =>
+            {
+                self.reporter.handle_lookup_answer(
+                    &mut self.context,
+                    &self.replicator,
+                    (request, connection),
+                    answer.map(|answer| *answer),
+                )
+            }
             Message::LookupAnswer(request, answer) => self.lookups.handle_answer(
                 &mut self.context,
                 connection,

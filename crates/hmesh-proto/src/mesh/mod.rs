@@ -422,7 +422,7 @@ impl Mesh {
                 self.gateway.get_uplink(),
             );
             send_uplink_site_status(&mut self.context, &mut self.replicator, &self.gateway);
-            self.shore_contact.update_report(&self.context);
+            self.shore_contact.update_report(&mut self.context);
         } else {
             reconcile_shore_links(&mut self.context, &self.replicas);
         }
@@ -470,6 +470,7 @@ impl Mesh {
             );
         } else {
             reconcile_console(&mut self.context, &mut self.replicator);
+            (self.reporter).reconcile_source_checks(&mut self.context, &self.replicator);
             self.reporter.reconcile_completions(
                 &mut self.context,
                 &mut self.replicas,

@@ -8,6 +8,7 @@ use hmesh_identity::NodeId;
 use super::Mesh;
 use crate::api::{ConnectionId, LookupAnswer, RequestId, SiteScore};
 use crate::decider::{Tier, evaluate_visible};
+use crate::directory::is_vessel_node;
 use crate::lookup::{MAX_JOBS, REQUEST_TIMEOUT_MS};
 use crate::wire::Message;
 
@@ -61,6 +62,8 @@ impl Mesh {
         Poll::Ready(Some(LookupAnswer::Score(SiteScore {
             score: score.score,
             sources,
+            complete: !is_vessel_node(&self.context.identity)
+                || self.shore_contact.has_met_mirror(),
         })))
     }
 

@@ -57,8 +57,7 @@ impl Mesh {
                     finder.check_witness(&mut parts, request, is_ring, witness, timeout_ms)
                 }
                 Signal::CopiesChecked(request, check) => {
-                    self.decider
-                        .handle_copies(&mut self.context, request, check)
+                    self.decider.handle_copies(&self.context, request, check)
                 }
             }
         }

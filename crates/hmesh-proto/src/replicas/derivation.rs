@@ -8,7 +8,7 @@ use hmesh_identity::SiteId;
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
-use crate::log::{Coverage, Stream};
+use crate::log::Coverage;
 
 const CHUNKS_PER_SLICE: usize = 64;
 /// The first period that is derived. Each further one doubles the age reached.
@@ -30,23 +30,11 @@ impl RuleProgress {
     }
 }
 
-/// When this node started to derive a rule. Origins then start to thin their withheld logs again.
-#[derive(Clone, Copy)]
-pub struct DerivationStart {
-    pub clock_ms: i64,
-    pub unix_ms: i64,
-    /// Whether the site has a flood log, and so may have withheld events.
-    pub has_flood: bool,
-}
-
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct IndexedRules {
     /// The publication of the pack that has these rules.
     published_ms: Option<i64>,
     progress: BTreeMap<RuleId, RuleProgress>,
-    /// The last start in this run of each rule's derivation.
-    #[serde(skip)]
-    starts: BTreeMap<RuleId, DerivationStart>,
 }
 
 impl IndexedRules {
@@ -95,12 +83,6 @@ impl Derivation {
             ..Derivation::default()
         };
         derivation.rules.published_ms = context.rules.pack().get_published_ms();
-        let floods = (context.logs).select_held(site, |log| log.stream == Stream::Flood);
-        let start = DerivationStart {
-            clock_ms: context.clock_ms,
-            unix_ms: context.unix_ms,
-            has_flood: !floods.is_empty(),
-        };
         for rule in context.rules.rules() {
             let complete = RuleProgress {
                 derivation_id: rule.derivation_id(),
@@ -108,11 +90,6 @@ impl Derivation {
                 is_complete: true,
             };
             let progress = indexed.map_or(complete, |indexed| indexed.resume_rule(context, rule));
-            let rule_start = match progress.is_complete {
-                true => indexed.and_then(|indexed| indexed.starts.get(&rule.id()).copied()),
-                false => Some(start),
-            };
-            (derivation.rules.starts).extend(rule_start.map(|start| (rule.id(), start)));
             (derivation.incomplete).extend((!progress.is_complete).then(|| rule.clone()));
             derivation.rules.progress.insert(rule.id(), progress);
         }
@@ -126,10 +103,6 @@ impl Derivation {
     pub fn is_derived(&self, rule: RuleId, time_ms: i64) -> bool {
         (self.rules.progress.get(&rule))
             .is_some_and(|progress| progress.is_complete || self.derived_ms <= time_ms)
-    }
-
-    pub fn get_start(&self, rule: RuleId) -> Option<DerivationStart> {
-        self.rules.starts.get(&rule).copied()
     }
 
     /// Inserts the facts of some chunks into `engine`. Returns whether any work remained.

@@ -230,10 +230,7 @@ impl Replicas {
             needed_ms: i64::MIN / 2,
             handing_off_ms: context.clock_ms,
         };
-        // If the shorter period has deleted entries, the others may be copies without their originals.
-        if let Some(former_ms) = retention_ms.flatten()
-            && context.logs.history.expired_ms <= context.logs.get_retention_start_ms()
-        {
+        if let Some(former_ms) = retention_ms.flatten() {
             replica.record_retention_growth(context, context.logs.history.retention_ms - former_ms);
         }
         // A checkpoint leaves out what was revoked then, and is written only after the evaluation.

@@ -4,7 +4,8 @@
 //! subscriber would otherwise take those chunks for complete logs until the backlog reaches them.
 //!
 //! `EvidenceFollows` names the positions, since no gap reveals a log of which a node has received
-//! nothing. They stay known until they arrive, or their backlog has stopped for too long.
+//! nothing. It also bounds their event times, so that later events need not wait. They stay known
+//! until they arrive, or their backlog has stopped for too long.
 
 use hmesh_identity::SiteId;
 
@@ -15,21 +16,61 @@ use crate::link::{SubscriptionKey, Urgency, get_site_keys, is_dialled};
 use crate::log::{Coverage, Stream};
 use crate::replicas::Replicas;
 use crate::timing::{BACKLOG_PAUSE_MS, COPY_WAIT_MS};
-use crate::wire::Purpose;
+use crate::wire::{Purpose, SyncMessage};
+
+/// The most chunks that are read for the event times of one announcement.
+const MAX_DATED_CHUNKS: usize = 2048;
 
 /// The evidence of this node's site that tree neighbours have announced.
 #[derive(Default)]
 pub struct AnnouncedEvidence {
     /// Includes the positions that have arrived since the last pruning.
     positions: Coverage,
+    /// An upper bound of their event times.
+    newest_ms: i64,
     /// Whether their backlog has stopped.
     is_stalled: bool,
+}
+
+impl AnnouncedEvidence {
+    /// Returns the announcement of `positions` of `site`, which this node holds or awaits.
+    pub(super) fn build_message(
+        &self,
+        context: &mut Context,
+        site: SiteId,
+        positions: Coverage,
+    ) -> SyncMessage {
+        let logs = &mut context.logs;
+        let is_relayed = context.identity.site == site && !logs.held.is_superset(&positions);
+        let mut newest_ms = if is_relayed { self.newest_ms } else { i64::MIN };
+        let mut unread = logs.held.select_common(&positions);
+        // Storage knows the times of whole segments. Only the rest needs a read.
+        let held_count = unread.count_entries();
+        if held_count > MAX_DATED_CHUNKS as u64 {
+            unread.subtract(&logs.storage.select_older(context.unix_ms));
+        }
+        if unread.count_entries() < held_count {
+            newest_ms = newest_ms.max(context.unix_ms);
+        }
+        for (chunk, _) in std::iter::from_fn(|| unread.pop_chunk()).take(MAX_DATED_CHUNKS) {
+            newest_ms = newest_ms.max(logs.read_chunk(chunk, |chunk| chunk.times.newest_ms));
+        }
+        if !unread.is_empty() {
+            newest_ms = i64::MAX;
+        }
+        SyncMessage::EvidenceFollows(positions, newest_ms)
+    }
 }
 
 impl Replicator {
     /// Whether any announced evidence has yet to arrive.
     pub fn lacks_announced_evidence(&self) -> bool {
         !self.announced.positions.is_empty()
+    }
+
+    /// Returns an upper bound of the event times of the announced evidence, if any has yet to arrive.
+    pub fn get_announced_newest_ms(&self) -> Option<i64> {
+        (self.lacks_announced_evidence()).then_some(self.announced.newest_ms)
     }
 
     /// Whether tree neighbours have announced all unflooded evidence of `positions`.
@@ -77,13 +118,12 @@ impl Replicator {
         replicas: &mut Replicas,
         (site, source): SubscriptionKey,
         mut positions: Coverage,
+        newest_ms: i64,
     ) {
         let key = (site, source);
         if let Some(evidence) = self.accept_refill_offer(context, key, &positions) {
-            self.record_refill_positions(context, key, evidence.clone());
-            positions = (evidence.iter())
-                .filter(|(log, _)| log.stream == Stream::Evidence)
-                .collect();
+            self.record_refill_positions(context, key, evidence.clone(), newest_ms);
+            positions = evidence;
         } else if (self.inbound.get(&key)).is_none_or(|inbound| inbound.purpose != Purpose::Tree) {
             return;
         }
@@ -95,6 +135,9 @@ impl Replicator {
         }
         if !is_within_range_limit(&announced.positions, &positions) {
             return context.count_drop("announcement_over_limit");
+        }
+        if announced.positions.is_empty() || announced.newest_ms < newest_ms {
+            announced.newest_ms = newest_ms;
         }
         announced.positions.extend(positions.iter());
         announced.is_stalled = false;

@@ -375,16 +375,16 @@ impl Replicator {
                 positions,
                 since_ms,
             } => self.handle_refill_request(key, positions, since_ms),
-            SyncMessage::RefillFollows(positions) => {
-                self.handle_refill_positions(context, key, &positions)
+            SyncMessage::RefillFollows(positions, newest_ms) => {
+                self.handle_refill_positions(context, key, &positions, newest_ms)
             }
             SyncMessage::Expired(positions) => {
                 self.handle_expired_positions(context, key, &positions)
             }
             // `Mesh` routes this, since it also concerns feeds.
             SyncMessage::PartlyExpired(_) => {}
-            SyncMessage::EvidenceFollows(positions) => {
-                self.handle_announced_positions(context, replicas, key, positions)
+            SyncMessage::EvidenceFollows(positions, newest_ms) => {
+                self.handle_announced_positions(context, replicas, key, positions, newest_ms)
             }
             SyncMessage::Unsubscribe => {
                 if let Some(link) = context.links.get_mut(connection) {

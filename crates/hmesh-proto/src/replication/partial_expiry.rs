@@ -4,6 +4,8 @@
 //! original is gone. The record names positions, so it never covers a later event, whatever its time.
 //! A subscriber adopts it only for the entries that it lacks, since it may have the others' originals.
 
+use std::collections::BTreeSet;
+
 use hmesh_identity::SiteId;
 
 use super::{Replicator, is_within_range_limit};
@@ -41,7 +43,8 @@ fn merge_partial_expiry(context: &mut Context, site: SiteId, added: &PartialExpi
     has_changed
 }
 
-/// Removes the records whose time has expired again, and makes one of this node's own deletions.
+/// Removes the records whose time has expired again, and records this node's own deletions for every
+/// site that it holds.
 pub fn review_partial_expiries(context: &mut Context) {
     let (site, needed_ms) = (context.identity.site, get_oldest_needed_ms(context));
     let expiries = &mut context.logs.history.partial_expiries;
@@ -51,12 +54,20 @@ pub fn review_partial_expiries(context: &mut Context) {
     }
     let history = &context.logs.history;
     let recorded_ms = (history.partial_expiries.get(&site)).map(|expiry| expiry.before_ms);
-    if history.expired_ms > recorded_ms.unwrap_or(needed_ms) {
-        let expiry = PartialExpiry {
-            before_ms: history.expired_ms,
-            positions: (context.logs).select_held(site, |log| log.stream.is_evidence()),
-        };
-        merge_partial_expiry(context, site, &expiry);
+    let before_ms = history.expired_ms;
+    if before_ms <= recorded_ms.unwrap_or(needed_ms) {
+        return;
+    }
+    let held = context.logs.held.iter_logs().map(|log| log.site);
+    for site in BTreeSet::from_iter(held.chain([site])) {
+        let positions = (context.logs).select_held(site, |log| log.stream.is_evidence());
+        if context.is_own_site(site) || !positions.is_empty() {
+            let expiry = PartialExpiry {
+                before_ms,
+                positions,
+            };
+            merge_partial_expiry(context, site, &expiry);
+        }
     }
 }
 

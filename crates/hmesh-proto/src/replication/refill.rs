@@ -4,8 +4,8 @@
 //! gateway requests that once its own site can supply nothing more. The mirror announces what it will
 //! send, so the vessel treats the transfer like the backlog of a heal.
 //!
-//! A refill can last for hours and be interrupted for days, and it can bring a copy before its original.
-//! Every node therefore stores its positions until all have arrived or expired, for its decider.
+//! A refill can last for hours and be interrupted for days. Every node therefore stores its positions
+//! until all have arrived or expired, for its decider and its scores.
 
 use hmesh_identity::{SiteId, Uplink};
 
@@ -109,8 +109,20 @@ impl Replicator {
     }
 
     /// Whether `position` belongs to a refill of which a part has yet to arrive.
+    #[cfg(test)]
     pub fn is_in_incomplete_refill(&self, position: Position) -> bool {
         self.refill_positions.contains(position)
+    }
+
+    /// Returns all positions of the refill if it lacks some. Flood logs count only with `includes_floods`.
+    pub fn find_incomplete_refill(
+        &self,
+        context: &Context,
+        includes_floods: bool,
+    ) -> Option<&Coverage> {
+        let needed = (self.refill_positions.iter())
+            .filter(|(log, _)| includes_floods || log.stream == Stream::Evidence);
+        (!is_complete(&context.logs, &needed.collect())).then_some(&self.refill_positions)
     }
 
     /// Whether a refill has yet to bring evidence that may be dated `start_ms` or later.
@@ -125,6 +137,7 @@ impl Replicator {
         context: &mut Context,
         (site, source): SubscriptionKey,
         mut positions: Coverage,
+        newest_ms: i64,
     ) {
         positions.subtract(&self.expired_positions);
         if self.refill_positions.is_superset(&positions) || is_complete(&context.logs, &positions) {
@@ -133,9 +146,11 @@ impl Replicator {
         if !is_within_range_limit(&self.refill_positions, &positions) {
             return context.count_drop("announcement_over_limit");
         }
-        self.refill_positions.extend(positions.iter_site(site));
         // Inputs accept events up to a day ahead.
-        self.refill_newest_ms = Some(context.unix_ms + DAY_MS);
+        self.refill_newest_ms = (self.refill_newest_ms)
+            .filter(|_| !self.refill_positions.is_empty())
+            .max(Some(newest_ms.min(context.unix_ms + DAY_MS)));
+        self.refill_positions.extend(positions.iter_site(site));
         context.store_state(NEWEST_STATE_NAME, &self.refill_newest_ms);
         context.store_state(STATE_NAME, &self.refill_positions);
         for (key, outbound) in self.outbound.range(get_site_keys(site)) {
@@ -168,7 +183,8 @@ impl Replicator {
 
     pub(super) fn send_refill_positions(&self, context: &mut Context, key: SubscriptionKey) {
         if !self.refill_positions.is_empty() {
-            let message = SyncMessage::RefillFollows(self.refill_positions.clone());
+            let newest_ms = self.refill_newest_ms.unwrap_or(i64::MAX);
+            let message = SyncMessage::RefillFollows(self.refill_positions.clone(), newest_ms);
             context.links.send(key.1, Message::Sync(key.0, message));
         }
     }
@@ -178,6 +194,7 @@ impl Replicator {
         context: &mut Context,
         key: SubscriptionKey,
         positions: &Coverage,
+        newest_ms: i64,
     ) {
         if context.identity.uplink == Uplink::Satellite
             && (self.inbound.get(&key)).is_some_and(|inbound| inbound.purpose == Purpose::Tree)
@@ -187,15 +204,21 @@ impl Replicator {
                 key,
                 self.expired_positions.select_common(positions),
             );
-            self.record_refill_positions(context, key, positions.iter_site(key.0).collect());
+            self.record_refill_positions(
+                context,
+                key,
+                positions.iter_site(key.0).collect(),
+                newest_ms,
+            );
         }
     }
 
-    /// Forgets the positions of a refill once all have arrived.
+    /// Forgets the positions of a refill once all have arrived or expired.
     pub fn finish_complete_refill(&mut self, context: &mut Context) {
         let positions = &self.refill_positions;
         if !positions.is_empty()
             && (is_complete(&context.logs, positions)
+                || (self.refill_newest_ms).is_some_and(|ms| ms < get_oldest_needed_ms(context))
                 || is_remainder_revoked(&mut context.logs, positions))
         {
             self.refill_positions = Coverage::default();

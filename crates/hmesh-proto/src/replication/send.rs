@@ -241,7 +241,8 @@ impl Replicator {
         }
         let mut has_sent = !outbound.unannounced.is_empty();
         if has_sent {
-            let message = SyncMessage::EvidenceFollows(std::mem::take(&mut outbound.unannounced));
+            let positions = std::mem::take(&mut outbound.unannounced);
+            let message = self.announced.build_message(context, site, positions);
             context.links.send(connection, Message::Sync(site, message));
         }
         let next_batch_ms = outbound.find_next_batch_ms(context.clock_ms);

@@ -1,10 +1,13 @@
 //! Checking stored verdicts, and reporting them to the driver as alerts.
 
 mod completion;
+mod recheck_schedule;
+mod single_source;
 
 use hmesh_identity::{NodeId, Role, SiteId};
 
 use self::completion::Completions;
+use self::single_source::SourceChecks;
 use crate::alert::VerdictOutcome;
 use crate::api::Output;
 use crate::context::{Context, ReportQueue};
@@ -21,6 +24,7 @@ const REPORTED_PER_SLICE: usize = 6;
 #[derive(Default)]
 pub struct Reporter {
     completions: Completions,
+    source_checks: SourceChecks,
 }
 
 /// Whether this process lists the alerts in the logs of `site`.
@@ -147,6 +151,9 @@ impl Reporter {
                 if is_sample && context.identity.role == Role::Console {
                     self.completions
                         .add_verdict(&verdict, position, context.clock_ms);
+                }
+                if context.identity.role == Role::Console {
+                    (self.source_checks).add_verdict(&verdict, position, context.clock_ms);
                 }
                 emit_alert(context, replicas, position, &verdict, bytes);
             }

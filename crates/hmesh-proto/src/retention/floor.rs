@@ -32,6 +32,19 @@ const ROLE_LINGER_MS: i64 = 120_000;
 /// It fetches the history only after it has had the role this long. While a site starts, many nodes
 /// have one briefly.
 const ROLE_DELAY_MS: i64 = 15_000;
+/// A node notices a cut within this time.
+const CUT_DETECTION_MS: i64 = 30_000;
+
+/// The exception to a floor in the future, which would keep a side without an archive from detecting.
+#[derive(Clone, Copy, PartialEq)]
+enum CutFloor {
+    /// An archive is in reach, or the floor is in the past.
+    Unused,
+    /// The node keeps its side's evidence from this time on.
+    Lowered(i64),
+    /// That has filled the disk again.
+    Exceeded,
+}
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct StoredFloor {
@@ -45,6 +58,7 @@ struct StoredFloor {
 pub struct Floor {
     /// The floor that the budget has forced.
     pub(super) pressure_ms: i64,
+    cut_floor: CutFloor,
     stored: Option<StoredFloor>,
     /// The evidence of other sites that the budget has deleted, as last stored.
     stored_deleted: Coverage,
@@ -87,6 +101,7 @@ impl Floor {
             pressure_ms: stored
                 .filter(|stored| stored.budget_bytes >= context.config.get_disk_budget_bytes())
                 .map_or(i64::MIN, |stored| stored.pressure_ms),
+            cut_floor: CutFloor::Unused,
             stored,
             next_step_ms: 0,
             step_external_bytes: 0,
@@ -111,6 +126,13 @@ impl Floor {
 
     /// Gives up an eighth of the history if space is short. Returns whether to expire data now.
     pub(super) fn relieve_pressure(&mut self, context: &mut Context, budget: &Budget) -> bool {
+        // No event can be dated that far ahead, so a wrong clock has set the floor. If only this node's
+        // clock has become slow, its peers' show that.
+        if (context.logs.history.peer_clock_ms).is_some_and(|peer_ms| {
+            (self.pressure_ms).saturating_sub(peer_ms.max(context.unix_ms)) > MAX_FLOOR_LEAD_MS
+        }) {
+            self.pressure_ms = i64::MIN;
+        }
         // A floor in the future leaves the disk nearly empty, and a lower one would fill it again.
         let is_ahead =
             (1..=MAX_FLOOR_LEAD_MS).contains(&self.pressure_ms.saturating_sub(context.unix_ms));
@@ -132,6 +154,9 @@ impl Floor {
             return false;
         }
         self.next_step_ms = context.clock_ms + PRESSURE_STEP_INTERVAL_MS;
+        if self.cut_floor != CutFloor::Unused {
+            self.cut_floor = CutFloor::Exceeded;
+        }
         self.step_external_bytes = context.logs.history.external_bytes;
         let was_short = self.is_short(context);
         let newest_ms = context.unix_ms - MIN_KEPT_MS;
@@ -210,6 +235,25 @@ impl Floor {
         floor_ms.max(self.pressure_ms)
     }
 
+    /// Returns the highest floor with which this node's side can detect without an archive.
+    fn update_cut_floor(&mut self, context: &mut Context) -> i64 {
+        if self.pressure_ms <= context.unix_ms && self.cut_floor == CutFloor::Unused
+            || !list_other_archives(context).is_empty()
+        {
+            self.cut_floor = CutFloor::Unused;
+        } else if self.cut_floor == CutFloor::Unused && context.membership.is_ready() {
+            // The origins send their events since the cut again. The floor is lower, since the
+            // nodes that relay them may notice the cut later.
+            let cut_ms = context.unix_ms - CUT_DETECTION_MS;
+            context.logs.history.complete_ms = cut_ms;
+            self.cut_floor = CutFloor::Lowered(cut_ms - CUT_DETECTION_MS);
+        }
+        match self.cut_floor {
+            CutFloor::Lowered(floor_ms) => floor_ms,
+            CutFloor::Unused | CutFloor::Exceeded => i64::MAX,
+        }
+    }
+
     /// Moves the floor, and obtains from the archives what this node lacks above it.
     pub fn reconcile_floor(
         &mut self,
@@ -218,6 +262,7 @@ impl Floor {
         replicator: &mut Replicator,
     ) {
         let floor_ms = self.choose_floor_ms(context, replicas);
+        let floor_ms = floor_ms.min(self.update_cut_floor(context));
         let is_ready = context.membership.is_ready();
         // A starting node that catches up with a neighbour gets nothing below that one's floor.
         let neighbours = replicator.find_inbound(context.identity.site, Purpose::Tree);

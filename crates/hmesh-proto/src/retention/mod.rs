@@ -181,18 +181,13 @@ impl Retention {
         let growth_ms = retention_ms - std::mem::replace(&mut self.retention_ms, retention_ms);
         let confirmed_ms = context.logs.history.confirmed_ms.unwrap_or(0);
         self.confirmed_ms = self.confirmed_ms.max(confirmed_ms);
-        let has_stepped_back = self.confirmed_ms - confirmed_ms > CLOCK_MARGIN_MS;
-        if growth_ms <= 0 && !has_stepped_back {
+        let step_ms = Some(self.confirmed_ms - confirmed_ms).filter(|ms| *ms > CLOCK_MARGIN_MS);
+        if growth_ms <= 0 && step_ms.is_none() {
             return;
         }
         self.confirmed_ms = confirmed_ms;
-        let expiry_ms = get_expiry_ms(context);
-        context.logs.extend_retention(expiry_ms);
-        if has_stepped_back {
-            // This only admits new facts. The entries that have survived may be copies without originals.
-            replicas.expire_facts(expiry_ms, context.logs.history.floor_ms);
-        }
-        replicas.extend_indexes(context, growth_ms);
+        context.logs.extend_retention(get_expiry_ms(context));
+        replicas.extend_indexes(context, growth_ms.max(0) + step_ms.unwrap_or(0));
         replicas.reload_settlements(context);
         replicator.restart_subscriptions(context);
     }

@@ -120,6 +120,8 @@ impl PeerClocks {
         (self.peer_wall_offsets_ms)
             .retain(|connection, _| context.links.get(*connection).is_some());
         let mut offsets_ms = Vec::from_iter(self.peer_wall_offsets_ms.values().copied());
+        context.logs.history.peer_clock_ms = (offsets_ms.iter().max())
+            .map(|offset_ms| offset_ms.saturating_add(context.clock.get_uptime_ms()));
         let median_index = offsets_ms.len() / 2;
         offsets_ms.push(wall_offset_ms);
         let median_ms = *offsets_ms.select_nth_unstable(median_index).1;

@@ -5,6 +5,7 @@
 //! checkpoint replaces what earlier servers vouched for. So coverage never widens with a selector.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use hmesh_correlate::Fact;
 use hmesh_identity::SiteId;
@@ -35,6 +36,8 @@ pub struct Feed {
     pub oldest_unsettled_ms: Option<i64>,
     /// When the backlog channel last brought unflooded evidence.
     backlog_received_ms: Option<i64>,
+    /// When it last did so outside a scan, because the server itself was receiving a backlog.
+    backlog_relayed_ms: Option<i64>,
     /// The highest event time received.
     newest_event_ms: Option<i64>,
     /// The same at the last subscription. A scan may repeat the facts up to this time.
@@ -47,6 +50,8 @@ pub struct Feed {
     unfinished_id: Option<u64>,
     /// The same for loads and resumptions only.
     scan_id: Option<u64>,
+    /// The highest request that the server has finished.
+    loaded_id: u64,
     requested_checkpoint: Option<u64>,
     received_checkpoint: Option<FeedCheckpoint>,
     next_checkpoint_ms: i64,
@@ -270,9 +275,30 @@ impl RingOwner {
             .is_some_and(|feed| !feed.loads.is_empty() || feed.is_partial)
     }
 
-    pub fn is_feed_loading(&self, site: SiteId) -> bool {
-        (self.owner.as_ref().and_then(|owner| owner.feeds.get(&site)))
-            .is_some_and(Feed::is_scanning)
+    /// Returns the event times for which a connected feed has yet to load facts of `key`, whose rule
+    /// has `horizon_ms`.
+    pub fn list_loading_times(
+        &self,
+        key: &hmesh_correlate::Key,
+        horizon_ms: i64,
+    ) -> Vec<Range<i64>> {
+        let Some(owner) = &self.owner else {
+            return Vec::new();
+        };
+        let partition = key.get_partition();
+        let unrequested_ms =
+            (owner.partitions.get(&partition)).map(|state| i64::MIN..state.low_watermark_ms);
+        let loads = (owner.feeds.values().filter(|feed| feed.is_scanning()))
+            .flat_map(|feed| feed.loads.range(feed.loaded_id + 1..))
+            .map(|(_, load)| load)
+            .filter(|load| load.partitions.binary_search(&partition).is_ok())
+            .filter(|load| load.rules.iter().any(|rule| rule.id == key.rule));
+        let convert_reach = |reach_ms: i64| reach_ms.saturating_sub(horizon_ms);
+        (loads
+            .map(|load| load.reach_ms.clone())
+            .chain(unrequested_ms))
+        .map(|reach_ms| convert_reach(reach_ms.start)..convert_reach(reach_ms.end))
+        .collect()
     }
 
     /// Whether the ring's index has the facts of `key` from `site` that reach `time_ms`.
@@ -300,6 +326,13 @@ impl RingOwner {
         (self.owner.as_ref())
             .and_then(|owner| owner.feeds.get(&site)?.backlog_received_ms)
             .is_some_and(|received_ms| context.clock_ms - received_ms < pause_ms)
+    }
+
+    /// Whether the server of `site` has passed on a backlog of its own within the last `pause_ms`.
+    pub fn is_feed_relaying_backlog(&self, context: &Context, site: SiteId, pause_ms: i64) -> bool {
+        (self.owner.as_ref())
+            .and_then(|owner| owner.feeds.get(&site)?.backlog_relayed_ms)
+            .is_some_and(|relayed_ms| context.clock_ms - relayed_ms < pause_ms)
     }
 
     /// Indexes the requested facts of `batch`, and appends them to `facts`, which must be empty.
@@ -332,6 +365,9 @@ impl RingOwner {
                         && Position::from(fact.source).log.stream == Stream::Evidence
                     {
                         feed.backlog_received_ms = Some(context.clock_ms);
+                        if !feed.is_scanning() {
+                            feed.backlog_relayed_ms = Some(context.clock_ms);
+                        }
                     }
                     is_scan |= priority == Priority::Backlog && feed.is_scanning();
                     feed.newest_event_ms =
@@ -372,6 +408,7 @@ impl RingOwner {
         };
         match reply {
             FeedReply::Loaded { id } => {
+                feed.loaded_id = feed.loaded_id.max(id);
                 feed.unfinished_id.take_if(|unfinished| *unfinished == id);
                 if feed
                     .scan_id

@@ -805,7 +805,6 @@ fn submit_events_from(
 }
 
 #[test]
-#[should_panic(expected = "the side with future floors has no alert")]
 fn a_cut_off_side_with_future_floors_detects_an_attack_without_hosts() {
     let mut fleet = start_port_with_future_floors();
     fleet.network.isolated = [0, 1, 2].into();
@@ -886,7 +885,6 @@ fn emptied_archives_copy_the_history_from_one_that_exceeds_its_budget() {
 }
 
 #[test]
-#[should_panic(expected = "the node has kept the floor of its wrong clock")]
 fn a_floor_that_a_wrong_clock_has_set_ends_with_the_correction_of_that_clock() {
     let small = 3;
     let mut fleet = start_fleet(

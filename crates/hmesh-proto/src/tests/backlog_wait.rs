@@ -62,7 +62,7 @@ fn feign_backlog(fleet: &mut Fleet, claimed_origin: HostIndex, epoch: u64) {
         Stream::Evidence,
         epoch,
     );
-    let message = SyncMessage::EvidenceFollows([(log, 0..1)].into_iter().collect());
+    let message = SyncMessage::EvidenceFollows([(log, 0..1)].into_iter().collect(), i64::MAX);
     let payload = Payload::Message(Message::Sync(log.site, message));
     for recipient in 0..fleet.console {
         send_if_connected(fleet, ORIGIN, recipient, &payload);
@@ -295,4 +295,31 @@ fn an_interrupted_upload_does_not_make_a_copy_a_second_source() {
         fleet.run_for(REPAIR_MS);
         assert_eq!(fleet.has_verified_alert(fleet.console, &key), !is_copy);
     }
+}
+
+#[test]
+fn a_site_detects_new_events_in_time_while_a_mirror_restores_it() {
+    let mut fleet = Fleet::start(&[("port-a", 2), ("port-b", 1)]);
+    let [old_key, new_key] = ["old", "new"].map(|user| build_key(SMALL_RULE, user));
+    fleet.submit_events(0, &old_key, 0..2);
+    submit_fillers(&mut fleet, 0, 10_000);
+    fleet.run_for(REPAIR_MS);
+    (0..3).for_each(|host| fleet.stop_host(host));
+    let backlog = ThrottledBacklog::install(&mut fleet, 2, 1);
+    for host in 0..2 {
+        fleet.hosts[host].storage = MemoryStorage::default();
+        fleet.restart_host(host);
+    }
+    fleet.run_for(TIMELY_MS);
+    fleet.restart_host(2);
+    backlog.run_for(&mut fleet, 20_000);
+    let first_id = (fleet.now.unix_ms - START_MS) as u32;
+    fleet.submit_events(0, &new_key, first_id..first_id + 2);
+    fleet.submit_events(1, &new_key, first_id + 2..first_id + 3);
+    fleet.submit_events(1, &old_key, 2..3);
+    backlog.run_for(&mut fleet, TIMELY_MS);
+    assert!(fleet.has_verified_alert(fleet.console, &new_key));
+    // The restore brings the oldest events last, after about 80 s.
+    backlog.run_for(&mut fleet, REPAIR_MS + MAX_WAIT_MS);
+    assert!(fleet.has_verified_alert(fleet.console, &old_key));
 }

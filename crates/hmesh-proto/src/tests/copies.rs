@@ -177,21 +177,15 @@ fn authentic_copies_are_proven_once_without_an_alert_or_a_request_to_a_vessel() 
 }
 
 #[test]
-#[should_panic(expected = "the signed copies of one node hide the episode")]
-fn signed_copies_hide_no_episode_of_events_without_a_host() {
-    let has_alert = |copied_ids| {
-        let mut fleet = Fleet::start(&[("port", 3)]);
-        let key = build_key(SMALL_RULE, "target");
-        fleet.submit_events(2, &key, copied_ids);
-        fleet.run_for(TIMELY_MS);
-        fleet.submit_events(0, &key, 0..2);
-        fleet.submit_events(1, &key, 2..3);
-        fleet.run_for(REPAIR_MS);
-        fleet.has_verified_alert(fleet.console, &key)
-    };
-    assert!(has_alert(0..1));
-    assert!(
-        has_alert(0..3),
-        "the signed copies of one node hide the episode"
-    );
+fn signed_copies_hide_an_episode_without_two_hosts_only_until_their_node_is_revoked() {
+    let mut fleet = Fleet::start(&[("port", 3)]);
+    let key = build_key(SMALL_RULE, "target");
+    fleet.submit_events(2, &key, 0..3);
+    fleet.run_for(TIMELY_MS);
+    fleet.submit_events(0, &key, 0..2);
+    fleet.submit_events(1, &key, 2..3);
+    fleet.expect_no_alert(&key, REPAIR_MS);
+    let command = super::revocation::build_revocation(fleet.get_identity(2), false);
+    fleet.submit_command(fleet.console, command).unwrap();
+    fleet.expect_alert(&key, REPAIR_MS);
 }

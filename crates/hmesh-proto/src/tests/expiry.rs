@@ -501,7 +501,6 @@ fn one_node_whose_retention_period_was_too_short_hides_no_episode_that_its_peers
 }
 
 #[test]
-#[should_panic(expected = "the surviving entries count nothing")]
 fn entries_that_survive_a_shorter_retention_period_count_although_it_deleted_others() {
     let key = build_key(SMALL_RULE, "target");
     let mut fleet = expire_originals(&[("port", 3)], &key);
@@ -619,7 +618,6 @@ fn copies_that_a_mirror_kept_during_a_clock_step_are_no_second_source() {
 }
 
 #[test]
-#[should_panic(expected = "a copy that was fetched again passes for a second source")]
 fn copies_that_a_mirror_fetches_again_after_a_clock_step_are_no_second_source() {
     let has_alert = has_alert_after_clock_step(&[2], false);
     assert!(

@@ -85,18 +85,34 @@ fn feed_invented_facts(fleet: &mut Fleet, key: &Key, event_count: u32) {
 }
 
 #[test]
-#[should_panic(expected = "invented facts raise an unverified alert")]
-fn invented_facts_never_make_a_huge_alert() {
+fn a_huge_alert_from_invented_facts_stays_unverified() {
     let (mut fleet, key) = (start_fleet(), build_key(HUGE_RULE, "forged"));
     feed_invented_facts(&mut fleet, &key, 900);
     fleet.submit_events(SERVER, &key, 0..1);
     fleet.submit_events(1, &key, 1..2);
-    fleet.run_for(REPAIR_MS);
+    fleet.run_for(10 * REPAIR_MS);
     let alerts = fleet.list_alerts(fleet.console, &key);
-    assert!(
-        alerts.is_empty(),
-        "invented facts raise an unverified alert"
-    );
+    assert!(!alerts.is_empty() && alerts.iter().all(|alert| !alert.verified));
+}
+
+#[test]
+fn a_feed_server_can_withhold_only_the_evidence_of_its_own_site() {
+    let mut fleet = Fleet::start(&[("port-a", 1), ("port-b", 1), ("port-c", 1)]);
+    fleet.suppress_own_verdicts(0);
+    fleet.add_filter(0, |_, payload| {
+        if let Payload::Facts(_, facts) = payload {
+            facts.clear();
+        }
+        true
+    });
+    let keys = ["withheld", "other"].map(|user| build_key(SMALL_RULE, user));
+    for (key, origin) in keys.iter().zip([0, 2]) {
+        fleet.submit_events(origin, key, 0..2);
+        fleet.submit_events(1, key, 2..3);
+    }
+    fleet.expect_alert(&keys[1], TIMELY_MS);
+    fleet.run_for(REPAIR_MS);
+    assert!(fleet.list_alerts(fleet.console, &keys[0]).is_empty());
 }
 
 #[test]

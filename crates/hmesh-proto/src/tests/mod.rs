@@ -34,6 +34,7 @@ mod retention;
 mod revocation;
 mod rule_changes;
 mod settlement;
+mod single_source;
 mod sites;
 mod slow_backlog;
 mod small_servers;

@@ -541,8 +541,7 @@ fn each_of_two_keys_with_one_name_is_one_source_across_restarts_and_copies() {
 }
 
 #[test]
-#[should_panic(expected = "the attack on the clones has no alert")]
-fn an_attack_that_spans_two_processes_with_one_key_alerts() {
+fn two_processes_with_one_key_are_one_source() {
     let mut fleet = Fleet::create(&[("port", 5)]);
     fleet.hosts[4].credentials = fleet.get_credentials(3);
     fleet.start_hosts();
@@ -553,9 +552,12 @@ fn an_attack_that_spans_two_processes_with_one_key_alerts() {
     }
     fleet.run_for(REPAIR_MS);
     assert!(fleet.has_verified_alert(fleet.console, &control));
+    fleet.expect_no_alert(&key, 0);
+    let problems = list_problems(&mut fleet, 5);
     assert!(
-        fleet.has_verified_alert(fleet.console, &key),
-        "the attack on the clones has no alert"
+        problems
+            .iter()
+            .any(|problem| problem.contains("cloned_key"))
     );
 }
 

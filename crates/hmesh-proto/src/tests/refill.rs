@@ -278,7 +278,6 @@ fn a_refill_that_lacks_a_flood_log_makes_no_copy_a_second_source() {
 }
 
 #[test]
-#[should_panic(expected = "an unrelated flood log delays the refilled episode")]
 fn a_refill_that_lacks_an_unrelated_flood_log_decides_an_episode_on_board() {
     let mut fleet = start_fleet();
     let key = build_key(SMALL_RULE, "unrelated");
@@ -413,25 +412,25 @@ fn a_refill_completes_without_the_expired_middle_of_a_log() {
 }
 
 #[test]
-#[should_panic(expected = "the score omits the evidence at the mirrors")]
-fn an_emptied_vessel_without_an_uplink_serves_no_partial_score() {
+fn an_emptied_vessel_without_an_uplink_says_that_its_scores_may_be_incomplete() {
     let (mut fleet, key) = (start_fleet(), build_key(SMALL_RULE, "target"));
+    let get_score = |fleet: &mut Fleet| {
+        fleet.run_for(REPAIR_MS);
+        let reply = fleet.get_mesh(1).get_score(&key, START_MS + 9).unwrap();
+        (reply.score, reply.complete)
+    };
     fleet.submit_events(2, &key, 0..2);
-    fleet.run_for(REPAIR_MS);
+    assert_eq!(get_score(&mut fleet), (2.0, true));
     fleet.network.isolated = VESSEL.collect();
+    VESSEL.for_each(|host| fleet.restart_host(host));
+    assert_eq!(get_score(&mut fleet), (2.0, true));
     wipe_hosts(&mut fleet, VESSEL);
-    fleet.run_for(REPAIR_MS);
-    let reply = fleet.get_mesh(1).get_score(&key, START_MS + 9);
-    let score = reply.map(|reply| reply.score);
-    assert!(score <= Some(2.0), "score={score:?}");
-    assert!(
-        score.is_none_or(|score| score == 2.0),
-        "the score omits the evidence at the mirrors"
-    );
+    assert_eq!(get_score(&mut fleet), (0.0, false));
+    fleet.network.isolated.clear();
+    assert_eq!(get_score(&mut fleet), (2.0, true));
 }
 
 #[test]
-#[should_panic(expected = "a refill delays an alert of new events")]
 fn new_events_without_a_host_alert_in_time_on_board_during_a_refill() {
     let (mut fleet, key) = (start_fleet(), build_key(SMALL_RULE, "target"));
     fleet.submit_events(2, &build_key(SMALL_RULE, "earlier"), 0..2);
@@ -444,8 +443,9 @@ fn new_events_without_a_host_alert_in_time_on_board_during_a_refill() {
             mesh.get_status().ready && mesh.replicator.lacks_announced_evidence()
         })
     });
-    fleet.submit_events(2, &key, 0..2);
-    fleet.submit_events(3, &key, 2..3);
+    let first_id = (fleet.now.unix_ms - START_MS) as u32;
+    fleet.submit_events(2, &key, first_id..first_id + 2);
+    fleet.submit_events(3, &key, first_id + 2..first_id + 3);
     fleet.run_for(TIMELY_MS);
     let has_alert = fleet.has_verified_alert(2, &key);
     assert!(has_alert, "a refill delays an alert of new events");
@@ -519,8 +519,7 @@ fn a_refill_completes_if_a_restarted_mirror_has_deleted_its_missing_part() {
 }
 
 #[test]
-#[should_panic(expected = "the refill never completes")]
-fn a_refill_completes_if_an_emptied_mirror_never_held_its_expired_part() {
+fn a_refill_that_no_mirror_can_complete_delays_no_alert_and_ends_when_it_has_expired() {
     let (mut fleet, position) = interrupt_refill_before_expiry(false);
     fleet.network.isolated = VESSEL.collect();
     restart_fleet_after(&mut fleet, 2 * DAY_MS);
@@ -528,6 +527,16 @@ fn a_refill_completes_if_an_emptied_mirror_never_held_its_expired_part() {
     fleet.restart_host(PORT);
     fleet.network.isolated.clear();
     fleet.run_for(2 * REPAIR_MS);
+    let key = build_key(SMALL_RULE, "target");
+    fleet.submit_events(3, &key, 2..3);
+    fleet.run_until(TIMELY_MS, |fleet| fleet.has_verified_alert(1, &key));
+    let now_ms = fleet.now.unix_ms;
+    assert!(
+        VESSEL
+            .into_iter()
+            .all(|host| fleet.get_mesh(host).get_score(&key, now_ms).is_some())
+    );
+    restart_fleet_after(&mut fleet, 2 * DAY_MS);
     let host_count = count_incomplete_hosts(&mut fleet, position);
     assert_eq!(host_count, 0, "the refill never completes");
 }
@@ -617,4 +626,24 @@ fn a_refill_from_a_mirror_with_a_shorter_retention_period_makes_no_copy_a_second
     fleet.expect_no_alert(&key, 2 * REPAIR_MS);
     let score = fleet.get_mesh(1).get_score(&key, START_MS + 9);
     assert_eq!(score.unwrap().score, 3.0);
+}
+
+#[test]
+fn entries_whose_head_was_lost_with_the_vessel_prove_no_alert() {
+    let has_alert = |contact_ms| {
+        let mut fleet = Fleet::start(&[("port", 1), ("vessel", 1)]);
+        let key = build_key(LARGE_RULE, "target");
+        fleet.submit_events(1, &key, 0..20);
+        fleet.run_for(REPAIR_MS);
+        fleet.submit_events(1, &key, 20..40);
+        fleet.run_for(contact_ms);
+        assert_eq!(fleet.get_mesh(0).context.counters.merged_contributions, 40);
+        fleet.hosts[1].storage = MemoryStorage::default();
+        fleet.restart_host(1);
+        fleet.submit_events(0, &key, 40..480);
+        fleet.run_for(REPAIR_MS);
+        !fleet.list_alerts(fleet.console, &key).is_empty()
+    };
+    assert!(has_alert(TIMELY_MS));
+    assert!(!has_alert(2000));
 }

@@ -185,7 +185,6 @@ fn a_copy_of_a_deleted_withheld_event_is_no_second_source_of_a_new_rule() {
 }
 
 #[test]
-#[should_panic(expected = "an episode of two hosts waits for the pass")]
 fn a_second_host_ends_the_wait_for_a_pass_on_a_cut_off_vessel() {
     let (mut fleet, _) = start_flooded_fleet("vessel", &[("target", 2), ("other", 200)]);
     fleet.submit_observations(1, &[build_login("target", "198.18.0.2", 1000)]);

@@ -140,7 +140,8 @@ pub enum SyncMessage {
         covered: Coverage,
     },
     /// Evidence that the sender holds or awaits, and has yet to send on this tree link or in a refill.
-    EvidenceFollows(Coverage),
+    /// The number is an upper bound of its event times. Release 0.2 skips it.
+    EvidenceFollows(Coverage, i64),
     /// The subscriber takes these positions from another neighbour's backlog.
     Omit(Coverage),
     /// Ends the omission of these positions.
@@ -150,7 +151,8 @@ pub enum SyncMessage {
     /// Asks a mirror for the `positions` that a vessel has lost, unless they precede `since_ms`.
     RequestRefill { positions: Coverage, since_ms: i64 },
     /// Tells a tree neighbour all the evidence of an incomplete refill, also what has arrived.
-    RefillFollows(Coverage),
+    /// The number is an upper bound of its event times.
+    RefillFollows(Coverage, i64),
     /// Evidence that is too old to be sent, although it may have been announced. Release 0.2.1 sends none.
     Expired(Coverage),
     /// Precedes a backlog, a refill or a feed that may lack originals. Release 0.2.2 sends none.
@@ -516,7 +518,7 @@ impl Message {
             | Message::FeedReply(_, FeedReply::Verdict(priority, _)) => Some(*priority),
             Message::FeedReply(_, FeedReply::Checkpoint(_))
             | Message::Urgent { is_copy: true, .. }
-            | Message::Sync(_, SyncMessage::EvidenceFollows(_) | SyncMessage::Expired(_)) => {
+            | Message::Sync(_, SyncMessage::EvidenceFollows(..) | SyncMessage::Expired(_)) => {
                 Some(Priority::Live)
             }
             Message::LookupAnswer(_, Some(answer))

@@ -274,12 +274,16 @@ impl CopyFinder {
         let facts = parts.load_facts(Some(site), task);
         let copies = facts.list_refuting_copies(&task.rule, &task.query.events);
         // An uplink defers heads, and without one only the origin can prove an entry.
-        let unsigned = (copies.iter())
+        let unsigned: Vec<_> = (copies.iter())
             .filter(|fact| parts.context.logs.is_unsigned(fact.source.into()))
             .map(|fact| get_site_node(fact))
             .collect();
         let positions = Vec::from_iter(copies.iter().map(|fact| fact.source.into()));
         task.add_proof(parts.context, positions);
+        // A further question could only delay this refutation beyond the asker's timeout.
+        if unsigned.is_empty() && !facts.list_full_holders(&task.query.events).is_empty() {
+            return;
+        }
         if is_uploading_backlog(parts.context, parts.replicas, site) {
             let link = find_site_link(parts.context, site);
             return task.send_request(parts.context, link, CopyScope::Site(site), true);

@@ -51,7 +51,7 @@ fn decide_events(event_ids: [Range<u32>; 2]) -> Vec<VerdictOutcome> {
                 is_refuted: false,
                 is_complete: true,
             };
-            decider.handle_copies(&mut context, request, check);
+            decider.handle_copies(&context, request, check);
             decider.run_due_decisions(&mut context, &mut replicas, &replicator, &mut ring);
         }
     }

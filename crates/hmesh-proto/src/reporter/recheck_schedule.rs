@@ -1,0 +1,163 @@
+//! When a console asks again for the copies of an alert that has two sources only by node: soon after
+//! it arrives, and whenever a site regains something that it lacked at the decision.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hmesh_identity::SiteId;
+
+use crate::context::{Context, get_received_site_status, is_site_status_fresh};
+use crate::log::Position;
+
+const STATE_NAME: &str = "alerts-by-node";
+const STORE_INTERVAL_MS: i64 = 15_000;
+/// Beyond this, the oldest alerts are not checked again.
+const MAX_ALERTS: usize = 8192;
+/// The delays of the rounds that follow an alert or a return, each from the previous one. The later
+/// ones cover a lost request, and the backlog inside a site, which no report shows.
+const ROUND_DELAYS_MS: [i64; 4] = [8000, 15_000, 60_000, 600_000];
+/// Covers the time until a site reports a failure, and the difference between two clocks.
+const DEGRADATION_MARGIN_MS: i64 = 120_000;
+
+/// The Unix time of an alert's decision, and the position of its verdict.
+pub type AlertKey = (i64, Position);
+
+/// The parts of a site's report that rise when a node or its evidence returns: whether the report is
+/// fresh, whether it shows no backlog, and the live members.
+type Presence = [usize; 3];
+
+/// The checks of one site for all alerts since it lacked something.
+struct Sweep {
+    since_ms: i64,
+    round: usize,
+    due_ms: i64,
+    /// The last alert of the running round, which goes from the newest to the oldest.
+    cursor: Option<AlertKey>,
+}
+
+#[derive(Default)]
+struct SiteState {
+    presence: Presence,
+    /// The Unix time since which the site has lacked a node, its link or a part of its upload.
+    degraded_ms: Option<i64>,
+    sweep: Option<Sweep>,
+}
+
+#[derive(Default)]
+pub struct RecheckSchedule {
+    alerts: BTreeSet<AlertKey>,
+    /// The due time and the round of the checks in the whole fleet.
+    fleet_checks: BTreeSet<(i64, AlertKey, usize)>,
+    sites: BTreeMap<SiteId, SiteState>,
+    is_loaded: bool,
+    is_changed: bool,
+    next_store_ms: i64,
+}
+
+impl RecheckSchedule {
+    pub fn add_alert(&mut self, alert: AlertKey, clock_ms: i64) {
+        if self.alerts.insert(alert) {
+            self.is_changed = true;
+            (self.fleet_checks).insert((clock_ms + ROUND_DELAYS_MS[0], alert, 0));
+        }
+        if self.alerts.len() > MAX_ALERTS {
+            self.alerts.pop_first();
+        }
+        if self.fleet_checks.len() > 2 * MAX_ALERTS {
+            (self.fleet_checks).retain(|(_, alert, _)| self.alerts.contains(alert));
+        }
+    }
+
+    pub fn remove_alert(&mut self, alert: &AlertKey) {
+        self.is_changed |= self.alerts.remove(alert);
+    }
+
+    /// Keeps the alerts across restarts, and starts a sweep of each site that has regained something.
+    pub fn reconcile_schedule(&mut self, context: &mut Context) {
+        let clock_ms = context.clock_ms;
+        if !std::mem::replace(&mut self.is_loaded, true) {
+            for alert in context.load_state::<BTreeSet<AlertKey>>(STATE_NAME) {
+                self.add_alert(alert, clock_ms);
+            }
+        }
+        if self.is_changed && clock_ms >= self.next_store_ms {
+            (self.is_changed, self.next_store_ms) = (false, clock_ms + STORE_INTERVAL_MS);
+            context.store_state(STATE_NAME, &self.alerts);
+        }
+        for site in context.directory.list_sites() {
+            let Some((status, time_ms)) = get_received_site_status(context, site) else {
+                continue;
+            };
+            let is_connected = is_site_status_fresh(context, time_ms);
+            let has_uploaded = status.backlog_entries == 0;
+            let presence = [
+                is_connected.into(),
+                has_uploaded.into(),
+                status.members_alive,
+            ];
+            // The checks in the whole fleet cover what has returned before this process started.
+            let state = self.sites.entry(site).or_insert(SiteState {
+                presence,
+                degraded_ms: Some(i64::MIN),
+                sweep: None,
+            });
+            let former = std::mem::replace(&mut state.presence, presence);
+            if let Some(degraded_ms) = state.degraded_ms
+                && presence
+                    .iter()
+                    .zip(former)
+                    .any(|(now, former)| *now > former)
+            {
+                let since_ms = degraded_ms.saturating_sub(DEGRADATION_MARGIN_MS);
+                let due_ms = clock_ms + ROUND_DELAYS_MS[0];
+                let former = state.sweep.take();
+                state.sweep = Some(Sweep {
+                    since_ms: (former.as_ref())
+                        .map_or(since_ms, |sweep| sweep.since_ms.min(since_ms)),
+                    round: 0,
+                    due_ms: (former.as_ref()).map_or(due_ms, |sweep| sweep.due_ms.min(due_ms)),
+                    cursor: former.and_then(|sweep| sweep.cursor),
+                });
+            }
+            let is_whole =
+                is_connected && has_uploaded && status.members_alive >= status.members_enrolled;
+            state.degraded_ms = (!is_whole).then(|| state.degraded_ms.unwrap_or(context.unix_ms));
+        }
+    }
+
+    /// Returns an alert that is due, with the site to ask, or `None` for the whole fleet.
+    pub fn pop_due_check(&mut self, clock_ms: i64) -> Option<(AlertKey, Option<SiteId>)> {
+        let sweep = (self.sites.iter_mut())
+            .filter(|(_, state)| {
+                (state.sweep.as_ref()).is_some_and(|sweep| sweep.due_ms <= clock_ms)
+            })
+            .min_by_key(|(_, state)| state.sweep.as_ref().map(|sweep| sweep.due_ms));
+        let sweep_due_ms =
+            (sweep.as_ref()).and_then(|(_, state)| Some(state.sweep.as_ref()?.due_ms));
+        while let Some(&(due_ms, alert, round)) = self.fleet_checks.first()
+            && due_ms <= sweep_due_ms.unwrap_or(clock_ms)
+        {
+            self.fleet_checks.pop_first();
+            if self.alerts.contains(&alert) {
+                // The return of a site has its own rounds.
+                if round == 0 {
+                    (self.fleet_checks).insert((clock_ms + ROUND_DELAYS_MS[2], alert, 1));
+                }
+                return Some((alert, None));
+            }
+        }
+        let (&site, state) = sweep?;
+        let mut sweep = state.sweep.take()?;
+        let next = match sweep.cursor {
+            Some(cursor) => self.alerts.range(..cursor).next_back(),
+            None => self.alerts.last(),
+        };
+        sweep.cursor = next.copied().filter(|alert| alert.0 >= sweep.since_ms);
+        sweep.round += usize::from(sweep.cursor.is_none());
+        // The sites and the checks in the whole fleet take turns.
+        let delay_ms = sweep
+            .cursor
+            .map_or(ROUND_DELAYS_MS.get(sweep.round), |_| Some(&0));
+        sweep.due_ms = clock_ms + delay_ms?;
+        Some((state.sweep.insert(sweep).cursor?, Some(site)))
+    }
+}

@@ -1,0 +1,258 @@
+//! A console's search for the node that had every event of an alert, and was unreachable or late when
+//! that was decided. The alert is then marked. It is never withdrawn, or signed copies could cancel any.
+//!
+//! A check first asks for the copies of the verdict's events. Only if one node has signed all of them
+//! does it fetch the rest of the episode's evidence, which may still have two sources.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hmesh_correlate::{EventId, Fact};
+use hmesh_identity::{NodeId, SiteId};
+
+use super::Reporter;
+use super::recheck_schedule::{AlertKey, RecheckSchedule};
+use crate::api::{
+    ConnectionId, CopyAnswer, CopyQuery, CopyScope, EvidenceLookup, Lookup, LookupAnswer, Output,
+    RequestId,
+};
+use crate::context::Context;
+use crate::log::{Position, ProvenFact};
+use crate::replication::Replicator;
+use crate::verdict::CheckedVerdict;
+use crate::wire::{Message, Purpose};
+
+const MAX_CHECKS: usize = 16;
+const STARTS_PER_PASS: usize = 8;
+const TIMEOUT_MS: i64 = 5000;
+/// An episode with more facts in one site is not marked.
+const MAX_SITE_FACTS: usize = 8192;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    /// Asking for the copies of the verdict's events.
+    Copies,
+    /// Fetching the episode's facts from every site.
+    Evidence,
+    /// Asking the suspect whether it has withheld the events that it seems to lack.
+    Withheld,
+}
+
+struct Check {
+    alert: AlertKey,
+    verdict: CheckedVerdict,
+    stage: Stage,
+    /// The open requests, each with its link and the site that it asks about.
+    requests: BTreeMap<(RequestId, ConnectionId), SiteId>,
+    deadline_ms: i64,
+    /// A copy of the node that has all of the verdict's events.
+    suspect: Option<ProvenFact>,
+    facts: Vec<Fact>,
+}
+
+impl Check {
+    fn iter_events(&self) -> impl Iterator<Item = EventId> {
+        (self.verdict.facts.iter()).map(|proven| proven.fact.contribution.get_event_id())
+    }
+
+    fn send_lookup(
+        &mut self,
+        context: &mut Context,
+        replicator: &Replicator,
+        site: SiteId,
+        lookup: Lookup,
+    ) {
+        let holders = replicator.find_inbound(site, Purpose::Verdicts).into_iter();
+        let get_heard_ms = |link: &ConnectionId| Some(context.links.get(*link)?.last_received_ms);
+        if let Some(connection) = holders.max_by_key(get_heard_ms) {
+            let request = RequestId(context.allocate_id());
+            let message = Message::RequestLookup {
+                request,
+                site,
+                node: None,
+                lookup: Box::new(lookup),
+            };
+            context.links.send(connection, message);
+            self.requests.insert((request, connection), site);
+            self.deadline_ms = context.clock_ms + 2 * TIMEOUT_MS;
+        }
+    }
+
+    fn build_copies_lookup(&self, events: BTreeSet<EventId>, scope: CopyScope) -> Lookup {
+        Lookup::Copies(CopyQuery {
+            key: self.verdict.body.key.clone(),
+            events,
+            other_events: BTreeSet::new(),
+            suspects: Vec::new(),
+            scope,
+            timeout_ms: TIMEOUT_MS,
+        })
+    }
+
+    /// Adds the authentic copies of `answer`, and notes a node that has all of the verdict's events.
+    fn add_copies(&mut self, context: &mut Context, answer: &CopyAnswer) {
+        let (body, trust) = (&self.verdict.body, &mut context.logs.trust);
+        let events = BTreeSet::from_iter(self.iter_events());
+        let mut held_events = BTreeMap::<_, BTreeSet<EventId>>::new();
+        let proofs = answer.proofs.iter();
+        for copy in proofs
+            .filter_map(|proof| proof.verify(trust, &body.rule))
+            .flatten()
+        {
+            if copy.is_revoked || copy.fact.contribution.key != body.key {
+                continue;
+            }
+            let held = held_events.entry(copy.origin.public_key).or_default();
+            held.insert(copy.fact.contribution.get_event_id());
+            self.facts.push(copy.fact.clone());
+            if held.len() >= events.len() && held.is_superset(&events) {
+                self.suspect.get_or_insert(copy);
+            }
+        }
+    }
+
+    fn request_evidence(&mut self, context: &mut Context, replicator: &Replicator) {
+        let body = &self.verdict.body;
+        let window = body.get_episode().get_time_range();
+        let lookup = Lookup::Evidence(EvidenceLookup {
+            keys: vec![body.key.clone()],
+            times: window.start - body.rule.horizon_ms()..window.end,
+            max_facts: MAX_SITE_FACTS,
+            returns_facts: true,
+            before: None,
+            max_events: 0,
+        });
+        for site in context.directory.list_sites() {
+            self.send_lookup(context, replicator, site, lookup.clone());
+        }
+    }
+
+    /// Starts the next stage. Returns whether the episode has one source, once that is known.
+    fn advance_stage(&mut self, context: &mut Context, replicator: &Replicator) -> Option<bool> {
+        let source = self.suspect.as_ref()?.fact.source;
+        let body = &self.verdict.body;
+        if self.stage == Stage::Copies {
+            self.stage = Stage::Evidence;
+            let mut unasked = body.sites.clone();
+            self.request_evidence(context, replicator);
+            unasked.retain(|site| self.requests.values().all(|asked| asked != site));
+            // A sample says nothing about the rest of those sites' evidence.
+            if !unasked.is_empty() && !self.verdict.is_complete {
+                self.requests.clear();
+            }
+            return None;
+        }
+        (self.facts).extend(self.verdict.facts.iter().map(|proven| proven.fact.clone()));
+        let has_episode = body.rule.has_episode(&body.get_episode(), &self.facts);
+        if !has_episode || self.stage == Stage::Withheld {
+            return Some(!has_episode);
+        }
+        let get_event = |fact: &Fact| fact.contribution.get_event_id();
+        let mut lacking = BTreeSet::from_iter(self.facts.iter().map(get_event));
+        for fact in self
+            .facts
+            .iter()
+            .filter(|fact| fact.source.node == source.node)
+        {
+            lacking.remove(&get_event(fact));
+        }
+        self.stage = Stage::Withheld;
+        let site = SiteId(source.site);
+        let lookup = self.build_copies_lookup(lacking, CopyScope::Node(site, NodeId(source.node)));
+        self.send_lookup(context, replicator, site, lookup);
+        None
+    }
+}
+
+#[derive(Default)]
+pub struct SourceChecks {
+    schedule: RecheckSchedule,
+    running: Vec<Check>,
+}
+
+impl SourceChecks {
+    /// Schedules the checks of `verdict`, unless it shows two hosts.
+    pub fn add_verdict(&mut self, verdict: &CheckedVerdict, position: Position, clock_ms: i64) {
+        let body = &verdict.body;
+        let facts = Vec::from_iter(verdict.facts.iter().map(|proven| proven.fact.clone()));
+        if !verdict.has_rule_summary && !body.rule.has_two_hosts(&body.key, body.time_ms, &facts) {
+            (self.schedule).add_alert((body.detected_ms, position), clock_ms);
+        }
+    }
+
+    fn start_check(&mut self, context: &mut Context, replicator: &Replicator) -> Option<()> {
+        let (alert, site) = self.schedule.pop_due_check(context.clock_ms)?;
+        let bytes = context.logs.read_entry(alert.1).unwrap_or_default();
+        let Ok(verdict) = context.check_verdict(&bytes) else {
+            self.schedule.remove_alert(&alert);
+            return Some(());
+        };
+        let mut check = Check {
+            alert,
+            verdict,
+            stage: Stage::Copies,
+            requests: BTreeMap::new(),
+            deadline_ms: 0,
+            suspect: None,
+            facts: Vec::new(),
+        };
+        let scope = site.map_or(CopyScope::Fleet(context.identity.site), CopyScope::Site);
+        let lookup = check.build_copies_lookup(check.iter_events().collect(), scope);
+        // Any holder passes a request on to the key's owner.
+        let site = site.unwrap_or(alert.1.log.site);
+        check.send_lookup(context, replicator, site, lookup);
+        self.running.push(check);
+        Some(())
+    }
+}
+
+impl Reporter {
+    pub fn reconcile_source_checks(&mut self, context: &mut Context, replicator: &Replicator) {
+        let checks = &mut self.source_checks;
+        checks.schedule.reconcile_schedule(context);
+        (checks.running)
+            .retain(|check| !check.requests.is_empty() && check.deadline_ms > context.clock_ms);
+        for _ in 0..STARTS_PER_PASS.min(MAX_CHECKS - checks.running.len()) {
+            if checks.start_check(context, replicator).is_none() {
+                break;
+            }
+        }
+    }
+
+    pub fn has_request(&self, request: RequestId, connection: ConnectionId) -> bool {
+        (self.source_checks.running.iter())
+            .any(|check| check.requests.contains_key(&(request, connection)))
+    }
+
+    pub fn handle_lookup_answer(
+        &mut self,
+        context: &mut Context,
+        replicator: &Replicator,
+        request: (RequestId, ConnectionId),
+        answer: Option<LookupAnswer>,
+    ) {
+        let checks = &mut self.source_checks;
+        let mut running = checks.running.iter_mut();
+        let Some(check) = running.find(|check| check.requests.contains_key(&request)) else {
+            return;
+        };
+        check.requests.remove(&request);
+        match answer {
+            Some(LookupAnswer::Copies(answer)) => check.add_copies(context, &answer),
+            Some(LookupAnswer::Evidence(evidence)) if evidence.facts.len() < MAX_SITE_FACTS => {
+                check.facts.extend(evidence.facts)
+            }
+            // A later round tries again.
+            _ => return check.requests.clear(),
+        }
+        if check.requests.is_empty()
+            && check.advance_stage(context, replicator) == Some(true)
+            && let Some(suspect) = &check.suspect
+        {
+            checks.schedule.remove_alert(&check.alert);
+            context.outputs.push_back(Output::SingleSource {
+                alert_id: hex::encode(check.verdict.body.get_episode().get_id()),
+                node: suspect.origin.name.clone(),
+            });
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Alerts whose second source may be a copy that no decider could know of. Each is raised in time,
+//! and marked once the console reaches the node that has every event.
+
+use std::ops::Range;
+
+use super::partial_views::{ONE_HOST, submit_host_events};
+use super::*;
+
+/// The deadline for marking an alert after a heal.
+const MARK_DEADLINE_MS: i64 = 30_000;
+
+/// Returns the nodes that the console has reported as the single source of an alert.
+fn list_single_sources(fleet: &Fleet) -> Vec<String> {
+    Vec::from_iter((fleet.hosts[fleet.console].single_sources.values()).cloned())
+}
+
+#[track_caller]
+fn expect_single_source(fleet: &mut Fleet, host: HostIndex) {
+    fleet.run_until(MARK_DEADLINE_MS, |fleet| {
+        !list_single_sources(fleet).is_empty()
+    });
+    let alerts = fleet.list_alerts(fleet.console, &build_key(SMALL_RULE, "target"));
+    let expected = [(alerts[0].id.clone(), fleet.get_identity(host).name.clone())];
+    assert_eq!(fleet.hosts[fleet.console].single_sources, expected.into());
+}
+
+/// Cuts the last node of `sites` off with `event_ids`, and raises an alert on events 100 to 102 at hosts
+/// 0 and 1. Returns the fleet, in which the cut lasts, and that node.
+fn raise_alert_during_cut(sites: &[(&str, usize)], event_ids: Range<u32>) -> (Fleet, HostIndex) {
+    let mut fleet = Fleet::start(sites);
+    let absent = fleet.console - 1;
+    fleet.network.isolated = [absent].into();
+    submit_host_events(&mut fleet, absent, ONE_HOST, event_ids);
+    fleet.run_for(REPAIR_MS);
+    submit_host_events(&mut fleet, 0, ONE_HOST, 100..102);
+    submit_host_events(&mut fleet, 1, ONE_HOST, 102..103);
+    fleet.expect_alert(&build_key(SMALL_RULE, "target"), TIMELY_MS);
+    fleet.run_for(15 * REPAIR_MS);
+    assert_eq!(list_single_sources(&fleet), [""; 0]);
+    (fleet, absent)
+}
+
+const TOPOLOGIES: [&[(&str, usize)]; 4] = [
+    &[("port", 3)],
+    &[("port-a", 2), ("port-b", 1)],
+    &[("port", 2), ("vessel", 1)],
+    &[("vessel-a", 2), ("port", 1), ("vessel-b", 1)],
+];
+
+#[test]
+fn a_side_of_a_cut_alerts_and_the_alert_is_marked_if_the_absent_node_had_every_event() {
+    for sites in TOPOLOGIES {
+        let (mut fleet, absent) = raise_alert_during_cut(sites, 100..103);
+        fleet.network.isolated.clear();
+        expect_single_source(&mut fleet, absent);
+    }
+}
+
+#[test]
+fn an_alert_is_not_marked_if_the_absent_node_lacked_an_event() {
+    for sites in TOPOLOGIES {
+        let (mut fleet, _) = raise_alert_during_cut(sites, 100..102);
+        fleet.network.isolated.clear();
+        fleet.run_for(15 * REPAIR_MS);
+        assert_eq!(list_single_sources(&fleet), [""; 0]);
+    }
+}
+
+#[test]
+fn an_alert_is_not_marked_if_a_later_event_gives_its_episode_two_sources() {
+    let (mut fleet, _) = raise_alert_during_cut(TOPOLOGIES[1], 100..103);
+    submit_host_events(&mut fleet, 1, ONE_HOST, 103..104);
+    fleet.network.isolated.clear();
+    fleet.run_for(15 * REPAIR_MS);
+    assert_eq!(list_single_sources(&fleet), [""; 0]);
+}
+
+#[test]
+fn an_alert_is_marked_if_the_absent_node_has_withheld_the_events() {
+    for sites in TOPOLOGIES {
+        let (mut fleet, absent) = raise_alert_during_cut(sites, 0..300);
+        submit_host_events(&mut fleet, 1, ONE_HOST, 103..110);
+        fleet.network.isolated.clear();
+        expect_single_source(&mut fleet, absent);
+    }
+}
+
+#[test]
+fn an_alert_is_marked_although_the_console_was_down_at_the_heal() {
+    let (mut fleet, absent) = raise_alert_during_cut(TOPOLOGIES[2], 100..103);
+    fleet.stop_host(fleet.console);
+    fleet.network.isolated.clear();
+    fleet.run_for(REPAIR_MS);
+    fleet.restart_host(fleet.console);
+    expect_single_source(&mut fleet, absent);
+}
+
+#[test]
+fn an_alert_is_marked_if_the_copy_of_its_last_event_follows_the_decision() {
+    for (host, delay_ms) in [(None, 400), (ONE_HOST, 3000)] {
+        let mut fleet = Fleet::start(&[("port-a", 2), ("port-b", 1)]);
+        submit_host_events(&mut fleet, 0, host, 0..2);
+        fleet.run_for(TIMELY_MS);
+        submit_host_events(&mut fleet, 1, host, 2..3);
+        fleet.run_for(delay_ms);
+        submit_host_events(&mut fleet, 0, host, 2..3);
+        fleet.expect_alert(&build_key(SMALL_RULE, "target"), TIMELY_MS - delay_ms);
+        expect_single_source(&mut fleet, 0);
+    }
+}
