@@ -8,6 +8,8 @@ use hmesh_credentials::Registry;
 use hmesh_identity::{Identity, PublicKey, Role, Subject, Uplink};
 use serde::de::{DeserializeOwned, IntoDeserializer};
 
+use super::verify::read_revocations;
+
 /// The subcommands of `hmesh ca`.
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -40,6 +42,9 @@ pub enum Command {
     Renew {
         /// The old certificate, which may have expired
         certificate: PathBuf,
+        /// A current file from GET /v1/control/revocations. Required if another site authority issued the certificate
+        #[arg(long, value_name = "FILE")]
+        revocations: Option<PathBuf>,
         #[command(flatten)]
         issue: IssueArguments,
     },
@@ -146,8 +151,22 @@ pub fn run(command: Command) -> anyhow::Result<()> {
                 &issue.output_directory,
             )?
         }
-        Command::Renew { certificate, issue } => Registry::open(&issue.authority.directory)?
-            .renew_certificate(&certificate, issue.get_expiry_ms(), &issue.output_directory)?,
+        Command::Renew {
+            certificate,
+            revocations,
+            issue,
+        } => {
+            let registry = Registry::open(&issue.authority.directory)?;
+            let trust = revocations.map(|path| read_revocations(registry.get_trust_root(), &path));
+            let is_revoked = (trust.transpose()?)
+                .map(|trust| move |identity: &Identity| trust.is_revoked(identity));
+            registry.renew_certificate(
+                &certificate,
+                is_revoked.as_ref().map(|is_revoked| is_revoked as _),
+                issue.get_expiry_ms(),
+                &issue.output_directory,
+            )?
+        }
         Command::Delegate { site, issue } => {
             let registry = Registry::open(&issue.authority.directory)?;
             let uplink = site.resolve_uplink(&registry, Role::Node)?;

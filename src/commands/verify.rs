@@ -44,6 +44,15 @@ fn read_export(path: &Path) -> anyhow::Result<Vec<u8>> {
     Ok(bytes)
 }
 
+/// Reads a file from `GET /v1/control/revocations`.
+pub fn read_revocations(
+    trust_root: &hmesh_identity::TrustRoot,
+    path: &Path,
+) -> anyhow::Result<Trust> {
+    import_revocations(trust_root, &read_export(path)?)
+        .with_context(|| format!("{} holds no valid revocations", path.display()))
+}
+
 /// Reads a published pack or a rule directory.
 fn read_rules(path: &Path) -> anyhow::Result<RuleSet> {
     if path.is_file()
@@ -58,8 +67,7 @@ fn read_rules(path: &Path) -> anyhow::Result<RuleSet> {
 fn read_trust(arguments: &Arguments) -> anyhow::Result<Trust> {
     let trust_root = hmesh_credentials::read_trust_root(&arguments.credentials_directory)?;
     match &arguments.revocations {
-        Some(path) => import_revocations(&trust_root, &read_export(path)?)
-            .with_context(|| format!("{} holds no valid revocations", path.display())),
+        Some(path) => read_revocations(&trust_root, path),
         None => Ok(Trust::new(trust_root)),
     }
 }

@@ -2,7 +2,9 @@
 
 use std::process::{Command, Output};
 
-use hmesh_identity::{Identity, Uplink};
+use hmesh_identity::{Identity, PublicKey, Uplink};
+use hmesh_proto::encoding::encode_versioned;
+use hmesh_proto::{ControlCommand, sign_control};
 
 use crate::harness::{EXECUTABLE, expect_failure, expect_success};
 
@@ -33,6 +35,19 @@ impl Workstation {
         expect_success(self.run_command(arguments))
     }
 
+    /// Writes the answer to `GET /v1/control/revocations` in a fleet whose operator has revoked `public_key`.
+    fn write_revocations(&self, public_key: PublicKey) {
+        let operator =
+            hmesh_credentials::read_credentials(&self.0.path().join("operator")).unwrap();
+        let command = ControlCommand::Revoke {
+            node: Default::default(),
+            public_key,
+            retained: Vec::new(),
+        };
+        let export = encode_versioned(1, &vec![sign_control(&operator, 0, command)]);
+        std::fs::write(self.0.path().join("revocations"), export).unwrap();
+    }
+
     fn read_identity(&self, directory: &str) -> Identity {
         hmesh_credentials::read_credentials(&self.0.path().join(directory))
             .unwrap()
@@ -54,7 +69,16 @@ fn key_generated_on_a_node_is_enrolled_at_sea_and_renewed_ashore() {
     let at_sea = workstation.read_identity("spare");
     assert!(at_sea.issuer_key.is_some() && at_sea.uplink == Uplink::Satellite);
 
-    workstation.run_successfully("ca renew spare/certificate.pem --output spare");
+    let renewal = "ca renew spare/certificate.pem --output spare";
+    expect_failure(workstation.run_command(renewal), "pass --revocations");
+    let renewal = format!("{renewal} --revocations revocations");
+    workstation.run_successfully(
+        "ca enrol --site office --name operator --role operator --output operator",
+    );
+    workstation.write_revocations(at_sea.issuer_key.unwrap());
+    expect_failure(workstation.run_command(&renewal), "has been revoked");
+    workstation.write_revocations(workstation.read_identity("first").public_key);
+    workstation.run_successfully(&renewal);
     let renewed = workstation.read_identity("spare");
     assert_eq!((renewed.node, renewed.issuer_key), (at_sea.node, None));
     assert!(renewed.expires_ms > at_sea.expires_ms);

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use hmesh_identity::{
-    Authority, Certificate, Identity, IdentityError, PublicKey, Role, Subject, Uplink,
+    Authority, Certificate, Identity, IdentityError, PublicKey, Role, Subject, TrustRoot, Uplink,
 };
 
 use crate::key_files::*;
@@ -55,6 +55,11 @@ pub enum EnrolmentError {
         "the key of {0}, or the site authority that issued it, has been revoked: enrol a new key with a new name"
     )]
     KeyRevoked(String),
+    /// The same risk, but the authority cannot tell, since revocations are made without it.
+    #[error(
+        "another site authority issued the certificate of {0}, and may have been revoked: pass --revocations with a current file from GET /v1/control/revocations"
+    )]
+    RevocationsRequired(String),
 }
 
 /// An authority with the record of what it has issued.
@@ -82,6 +87,11 @@ impl Registry {
             issued_directory: directory.join(ISSUED_DIRECTORY),
             revoked_directory: directory.join(REVOKED_DIRECTORY),
         })
+    }
+
+    /// Returns the root of this authority's fleet.
+    pub fn get_trust_root(&self) -> &TrustRoot {
+        self.authority.trust_root()
     }
 
     /// Certifies `public_key`, or else a new key, and writes the credentials to `output_directory`.
@@ -119,14 +129,20 @@ impl Registry {
     }
 
     /// Issues the certificate at `certificate_path` again, for the same key, until `expires_ms`.
+    /// `is_revoked_in_fleet` applies the fleet's revocations. They are required if the renewal replaces a
+    /// site authority as the issuer, because that authority's revocation then no longer covers the key.
     pub fn renew_certificate(
         &self,
         certificate_path: &Path,
+        is_revoked_in_fleet: Option<&dyn Fn(&Identity) -> bool>,
         expires_ms: i64,
         output_directory: &Path,
     ) -> Result<Identity, EnrolmentError> {
         self.check_authority_unexpired()?;
         let trust_root = self.authority.trust_root();
+        let identity = trust_root
+            .verify_certificate(&read_identity(certificate_path, trust_root)?.certificate)?;
+        let is_revoked_in_fleet = is_revoked_in_fleet.map(|is_revoked| is_revoked(&identity));
         let Identity {
             name,
             site_name,
@@ -135,12 +151,18 @@ impl Registry {
             public_key,
             issuer_key,
             ..
-        } = trust_root
-            .verify_certificate(&read_identity(certificate_path, trust_root)?.certificate)?;
+        } = identity;
         let is_revoked =
             |key: PublicKey| self.revoked_directory.join(format!("{key}.pem")).exists();
-        if is_revoked(public_key) || issuer_key.is_some_and(is_revoked) {
+        if is_revoked(public_key)
+            || issuer_key.is_some_and(is_revoked)
+            || is_revoked_in_fleet == Some(true)
+        {
             return Err(EnrolmentError::KeyRevoked(name));
+        }
+        let own_key = self.authority.private_key().public_key();
+        if is_revoked_in_fleet.is_none() && issuer_key.is_some_and(|key| key != own_key) {
+            return Err(EnrolmentError::RevocationsRequired(name));
         }
         let subject = Subject {
             name,

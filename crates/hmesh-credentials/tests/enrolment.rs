@@ -1,7 +1,7 @@
 //! What an authority refuses to issue.
 
 use hmesh_credentials::{EnrolmentError, Registry, record_revocation};
-use hmesh_identity::{NEVER_EXPIRES_MS, Role, Subject, Uplink};
+use hmesh_identity::{Identity, NEVER_EXPIRES_MS, Role, Subject, Uplink};
 
 fn build_subject(name: &str) -> Subject {
     Subject {
@@ -26,7 +26,7 @@ fn an_expired_site_authority_issues_nothing_and_changes_no_file() {
     );
     let expected = std::fs::read(&certificate).unwrap();
     for result in [
-        site.renew_certificate(&certificate, NEVER_EXPIRES_MS, &node),
+        site.renew_certificate(&certificate, Some(&|_| false), NEVER_EXPIRES_MS, &node),
         site.enrol_subject(&build_subject("other"), None, NEVER_EXPIRES_MS, &other),
     ] {
         assert!(matches!(result, Err(EnrolmentError::AuthorityExpired)));
@@ -50,7 +50,8 @@ fn a_certificate_of_a_revoked_site_authority_is_not_renewed() {
     ));
     let assert_refused = || {
         let certificate = node.join("certificate.pem");
-        let result = fleet.renew_certificate(&certificate, NEVER_EXPIRES_MS, &node);
+        let result =
+            fleet.renew_certificate(&certificate, Some(&|_| false), NEVER_EXPIRES_MS, &node);
         assert!(matches!(result, Err(EnrolmentError::KeyRevoked(_))));
     };
     record_revocation(&issued, &issuer).unwrap();
@@ -61,7 +62,6 @@ fn a_certificate_of_a_revoked_site_authority_is_not_renewed() {
 }
 
 #[test]
-#[should_panic(expected = "the CA has renewed a key whose issuer is revoked")]
 fn a_revocation_by_a_copy_of_the_certificate_prevents_a_renewal() {
     let directory = tempfile::tempdir().unwrap();
     let [ca, site_ca, node] = ["ca", "site-ca", "node"].map(|name| directory.path().join(name));
@@ -71,9 +71,15 @@ fn a_revocation_by_a_copy_of_the_certificate_prevents_a_renewal() {
     let site = Registry::open(&site_ca).unwrap();
     (site.enrol_subject(&build_subject("node"), None, NEVER_EXPIRES_MS, &node)).unwrap();
     record_revocation(&site_ca.join("certificate.pem"), &issuer).unwrap();
-    let result = fleet.renew_certificate(&node.join("certificate.pem"), NEVER_EXPIRES_MS, &node);
-    assert!(
-        result.is_err(),
-        "the CA has renewed a key whose issuer is revoked"
-    );
+    let certificate = node.join("certificate.pem");
+    let result = fleet.renew_certificate(&certificate, None, NEVER_EXPIRES_MS, &node);
+    assert!(matches!(
+        result,
+        Err(EnrolmentError::RevocationsRequired(_))
+    ));
+    let is_revoked = |identity: &Identity| identity.issuer_key == Some(issuer.public_key);
+    let result = fleet.renew_certificate(&certificate, Some(&is_revoked), NEVER_EXPIRES_MS, &node);
+    assert!(matches!(result, Err(EnrolmentError::KeyRevoked(_))));
+    // The issuer's own renewal stays under its revocation.
+    (site.renew_certificate(&certificate, None, NEVER_EXPIRES_MS, &node)).unwrap();
 }

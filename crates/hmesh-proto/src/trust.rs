@@ -80,7 +80,8 @@ impl Trust {
         !self.revocations.is_empty()
     }
 
-    pub(crate) fn is_revoked(&self, identity: &Identity) -> bool {
+    /// Whether the key of `identity` or of its issuer is revoked.
+    pub fn is_revoked(&self, identity: &Identity) -> bool {
         self.find_revocations(identity).next().is_some()
     }
 

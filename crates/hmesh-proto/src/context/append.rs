@@ -73,6 +73,20 @@ impl Context {
         self.log_ends.get(&(site, stream)).copied()
     }
 
+    /// Returns the position of the last entry of each open evidence log, unless it has expired.
+    pub fn select_last_entries(&mut self) -> Coverage {
+        let ends = self
+            .log_ends
+            .values()
+            .filter(|end| end.log.stream.is_evidence());
+        let positions: Coverage = ends
+            .map(|end| (end.log, end.sequence - 1..end.sequence))
+            .collect();
+        let mut positions = self.logs.held.select_common(&positions);
+        self.logs.subtract_expired(&mut positions);
+        positions
+    }
+
     /// Makes the next entry of `stream` start a new log, and returns the old one.
     pub fn close_log(&mut self, site: SiteId, stream: Stream) -> Option<LogId> {
         self.log_ends.remove(&(site, stream)).map(|end| end.log)

@@ -70,8 +70,9 @@ fn require_upload(context: &mut Context, replicator: &mut Replicator) {
 fn is_site_requested(replicator: &Replicator, feed_server: &FeedServer, site: SiteId) -> bool {
     let mut subscriptions = replicator.iter_outbound(get_site_keys(site));
     feed_server.iter_feeds(get_site_keys(site)).next().is_some()
-        || subscriptions
-            .any(|(key, outbound)| !is_dialled(key.1) && outbound.purpose != Purpose::Handoff)
+        || subscriptions.any(|(key, outbound)| {
+            !is_dialled(key.1) && !matches!(outbound.purpose, Purpose::Handoff | Purpose::Archive)
+        })
 }
 
 /// Whether the peer on `connection` has reported that it may refuse evidence for lack of space.
@@ -132,8 +133,9 @@ fn reconcile_mirror(
             && !partner.is_some_and(|connection| is_peer_exhausted(context, connection));
     }
     let is_synchronized = partners.iter().all(Option::is_some)
-        && (replicator.iter_inbound(get_site_keys(site)))
-            .all(|(_, inbound)| inbound.purpose == Purpose::Uplink || inbound.is_caught_up());
+        && (replicator.iter_inbound(get_site_keys(site))).all(|(_, inbound)| {
+            matches!(inbound.purpose, Purpose::Uplink | Purpose::Archive) || inbound.is_caught_up()
+        });
     let is_first = rank == Some(0) && !is_source_live;
     replicas.update_holder_state(context, site, is_synchronized, is_first);
     let peers = replicator.find_inbound(site, Purpose::Mirror);

@@ -225,6 +225,9 @@ impl<'a> Generator<'a> {
             3 if self.generate_value() => {
                 Message::SiteRetentions(vec![(site, self.generate_time())])
             }
+            3 if self.generate_value() => {
+                Message::ReachedSites(self.generate_list(Self::generate_site))
+            }
             3 => Message::NoticeStates {
                 site,
                 episodes: self.generate_list(Self::generate_value),
@@ -349,7 +352,15 @@ impl<'a> Generator<'a> {
         use Purpose::*;
         match self.generate_value::<u8>() % 11 {
             0 => SyncMessage::Subscribe {
-                purpose: self.choose_value(&[Tree, Mirror, Handoff, Uplink, Verdicts, Annotations]),
+                purpose: self.choose_value(&[
+                    Tree,
+                    Mirror,
+                    Handoff,
+                    Uplink,
+                    Verdicts,
+                    Annotations,
+                    Archive,
+                ]),
                 covered: self.generate_coverage(),
             },
             1 => SyncMessage::Unsubscribe,
@@ -396,7 +407,7 @@ impl<'a> Generator<'a> {
     }
 
     fn generate_site_message(&mut self) -> SiteMessage {
-        match self.generate_value::<u8>() % 11 {
+        match self.generate_value::<u8>() % 14 {
             0 => SiteMessage::Suspect {
                 suspect: self.generate_node(),
                 accuser: self.generate_node(),
@@ -428,6 +439,25 @@ impl<'a> Generator<'a> {
                 self.generate_value::<bool>()
                     .then(|| self.generate_coverage()),
             ),
+            11 => SiteMessage::RequestVerdictPage(crate::wire::VerdictPageRequest {
+                id: self.generate_number(),
+                site: self.generate_site(),
+                purpose: self.choose_value(&[Purpose::Verdicts, Purpose::Uplink]),
+                to_dialler: self.generate_value(),
+                covered: self.generate_coverage(),
+            }),
+            12 => SiteMessage::VerdictPage {
+                id: self.generate_number(),
+                pieces: self.generate_list(Self::generate_value::<u8>).into(),
+            },
+            13 => SiteMessage::RequestLookupAfter {
+                positions: self.generate_coverage(),
+                request: RequestId(self.generate_number()),
+                lookup: Box::new(crate::Lookup::Score(
+                    self.generate_key(),
+                    self.generate_time(),
+                )),
+            },
             _ => SiteMessage::Summary(self.generate_coverage()),
         }
     }

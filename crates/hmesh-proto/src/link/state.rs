@@ -142,6 +142,8 @@ pub struct Link {
     /// `None` until the peer's first `Servers`.
     pub peer_reach: Option<Reach>,
     pub has_peer_console: bool,
+    /// The last `ReachedSites` that the shore end of a satellite link has sent.
+    pub reached_sites: Option<Vec<SiteId>>,
     /// A gateway's last `OfferSketch`, until it unsubscribes.
     pub offered_sketch: Option<Sketch>,
     /// Whether the answer to the gateway's `Subscribe` waits for a larger sketch.
@@ -195,6 +197,7 @@ impl Link {
             is_peer_side_closed: false,
             peer_reach: None,
             has_peer_console: false,
+            reached_sites: None,
             offered_sketch: None,
             is_sketch_requested: false,
             delivery_window: None,

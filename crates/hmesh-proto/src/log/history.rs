@@ -112,11 +112,6 @@ impl super::LogStore {
         self.expired.extend(positions.iter());
     }
 
-    /// Makes later subscriptions ask for the deleted `positions`.
-    pub fn forget_deleted(&mut self, positions: &super::Coverage) {
-        self.expired.subtract(positions);
-    }
-
     /// Makes later subscriptions to `sites` ask for what has been deleted of them.
     pub fn forget_deleted_sites(&mut self, sites: &[SiteId]) {
         if !sites.is_empty() {

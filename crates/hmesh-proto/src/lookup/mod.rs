@@ -33,7 +33,7 @@ use crate::replication::Replicator;
 use crate::ring::RingOwner;
 use crate::timing::BACKLOG_PAUSE_MS;
 use crate::uplink::Gateway;
-use crate::wire::Message;
+use crate::wire::{Message, SiteMessage};
 
 pub const REQUEST_TIMEOUT_MS: i64 = 4000;
 /// For a request from another site, this counts from when its next hop was last heard.
@@ -114,7 +114,8 @@ impl Lookups {
         mut lookup: Lookup,
     ) -> RequestId {
         let request = RequestId(context.allocate_id());
-        let node = node.or_else(|| find_archive(context, replicator, site, &lookup));
+        let archive = find_archive(context, replicator, site, &lookup).filter(|_| node.is_none());
+        let node = node.or(archive);
         let has_room = self.has_room_for(&lookup);
         let is_for_lines = matches!(lookup, Lookup::Lines { .. });
         let is_local = replicas.get_replica(&site).is_some()
@@ -146,15 +147,21 @@ impl Lookups {
             },
         );
         if let Some(connection) = next_hop {
-            context.links.send(
-                connection,
-                Message::RequestLookup {
+            let lookup = Box::new(lookup);
+            let message = match archive {
+                Some(_) => Message::Site(SiteMessage::RequestLookupAfter {
+                    positions: context.select_last_entries(),
+                    request,
+                    lookup,
+                }),
+                None => Message::RequestLookup {
                     request,
                     site,
                     node,
-                    lookup: Box::new(lookup),
+                    lookup,
                 },
-            );
+            };
+            context.links.send(connection, message);
         } else if has_room && is_local {
             let is_partial = is_catching_up(context, replicas, replicator, site);
             self.start_job(context, request, (site, node), lookup, is_partial);

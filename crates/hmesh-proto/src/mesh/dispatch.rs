@@ -11,13 +11,14 @@ use crate::fleet::{
 };
 use crate::link::{Link, LinkKind, SubscriptionKey, get_site_keys, is_dialled};
 use crate::log::{Coverage, Entries, PartialExpiry};
+use crate::replication::handle_page_request;
 use crate::replication::send_partial_expiry;
 use crate::retention::{handle_receipt_request, handle_site_retentions};
 use crate::site_status::handle_site_status;
 use crate::tree::{
     broadcast_suspicion, handle_addresses_request, handle_members_request, handle_summary_request,
 };
-use crate::uplink::handle_silent_mirror;
+use crate::uplink::{handle_reached_sites, handle_silent_mirror};
 use crate::wire::{
     Decoder, FeedReply, Fragment, Message, OutlineMessage, Priority, SiteMessage, SyncMessage,
 };
@@ -119,6 +120,9 @@ impl Mesh {
                 &record,
             ),
             Message::Sites(records) => handle_sites(&mut self.context, connection, records),
+            Message::ReachedSites(sites) if is_shore_node(&peer) => {
+                handle_reached_sites(&mut self.context, connection, sites)
+            }
             Message::Servers(list) => handle_servers(&mut self.context, connection, list),
             Message::Dialled { address, is_seed } => {
                 handle_dialled(&mut self.context, connection, address, is_seed)
@@ -380,8 +384,22 @@ impl Mesh {
                 handle_held_request(&mut self.context, connection, positions)
             }
             SiteMessage::Held(held) => {
+                if let Some(held) = &held {
+                    self.retention.handle_held(peer.node, held);
+                }
                 (self.backpressure).handle_held(peer.node, held, self.context.clock_ms)
             }
+            SiteMessage::RequestVerdictPage(request) => {
+                handle_page_request(&mut self.context, connection, request)
+            }
+            SiteMessage::VerdictPage { id, pieces } => {
+                (self.replicator).handle_page(&mut self.context, peer.node, id, &pieces)
+            }
+            SiteMessage::RequestLookupAfter {
+                positions,
+                request,
+                lookup,
+            } => self.defer_lookup((connection, request), positions, lookup),
             SiteMessage::RequestSummary => handle_summary_request(&mut self.context, connection),
             SiteMessage::Floor(floor_ms) => {
                 self.replicator

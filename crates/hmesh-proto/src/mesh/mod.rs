@@ -1,6 +1,7 @@
 //! The state of one process, and the order in which its roles run.
 
 mod bulk;
+mod deferred_lookups;
 mod dispatch;
 mod inputs;
 mod invariants;
@@ -49,7 +50,7 @@ use crate::site_status::{send_site_status, send_uplink_site_status};
 use crate::storage::Storage;
 use crate::timer::{Timer, TimerTable};
 use crate::tree::{Tree, broadcast_suspicion};
-use crate::uplink::{Gateway, ShoreContact};
+use crate::uplink::{Gateway, ShoreContact, announce_reached_sites};
 use crate::wire::Priority;
 
 /// Roles are reconciled at any wake-up this long after the last pass, and at the latest after
@@ -104,6 +105,7 @@ pub struct Mesh {
     has_unfinished_work: bool,
     bulk: BulkWork,
     score_requests: std::collections::VecDeque<scores::ScoreRequest>,
+    deferred_lookups: Vec<deferred_lookups::DeferredLookup>,
 }
 
 impl Mesh {
@@ -157,6 +159,7 @@ impl Mesh {
             has_unfinished_work: true,
             bulk: BulkWork::default(),
             score_requests: Default::default(),
+            deferred_lookups: Vec::new(),
         };
         mesh.recover_state(&reported);
         mesh
@@ -362,6 +365,7 @@ impl Mesh {
         });
         self.decider
             .collect_candidates(&self.context, &mut self.replicas, &mut self.ring);
+        self.start_deferred_lookups();
         self.has_unfinished_work |=
             self.lookups
                 .run_slice(&mut self.context, &mut self.replicas, &mut self.ring);
@@ -425,6 +429,7 @@ impl Mesh {
             self.shore_contact.update_report(&mut self.context);
         } else {
             reconcile_shore_links(&mut self.context, &self.replicas);
+            announce_reached_sites(&mut self.context);
         }
         if self.context.identity.role == Role::Node {
             reconcile_replicas(

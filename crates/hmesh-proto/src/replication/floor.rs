@@ -1,13 +1,10 @@
-//! Keeps old evidence out of the backlogs of nodes that would only delete it, and tracks the verdicts
-//! that this node has deleted before it could send them.
-
-use hmesh_identity::SiteId;
+//! Keeps old evidence out of the backlogs of nodes that would only delete it.
 
 use super::Replicator;
 use crate::api::ConnectionId;
 use crate::context::Context;
-use crate::link::{Urgency, get_site_keys};
-use crate::log::{ChunkId, Coverage};
+use crate::link::Urgency;
+use crate::log::ChunkId;
 use crate::wire::Purpose;
 
 /// Whether the peer on `connection` keeps nothing as old as `chunk`.
@@ -40,29 +37,6 @@ impl Replicator {
         {
             outbound.cancel_positions(&context.logs.select_below_floor(link.peer_floor_ms));
         }
-    }
-
-    /// Removes up to `max_count` deleted verdicts of `site` that its subscribers outside the tree lack.
-    /// Returns `None` unless one of them needs a batch and has been sent the previous one.
-    pub fn take_deleted_verdicts(&mut self, site: SiteId, max_count: u64) -> Option<Coverage> {
-        let mut batch: Option<Coverage> = None;
-        for (_, outbound) in self.outbound.range_mut(get_site_keys(site)) {
-            if outbound.purpose != Purpose::Tree
-                && !outbound.has_backlog_verdicts()
-                && let Some(mut deleted) = outbound.deleted_verdicts.take()
-            {
-                let batch = batch.get_or_insert_default();
-                deleted.subtract(batch);
-                for _ in batch.count_entries()..max_count {
-                    let Some(position) = deleted.pop_position() else {
-                        break;
-                    };
-                    batch.insert_position(position);
-                }
-                outbound.deleted_verdicts = Some(deleted).filter(|deleted| !deleted.is_empty());
-            }
-        }
-        batch
     }
 
     /// Asks every server of evidence again for all that this node lacks.

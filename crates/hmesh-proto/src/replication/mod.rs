@@ -26,6 +26,7 @@ mod superseded;
 mod urgency;
 mod urgent_upload;
 mod verdict_queue;
+mod verdict_relay;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -43,6 +44,7 @@ use self::resumption::build_sketch_answer;
 pub use self::send::{ChangeClass, request_heads};
 use self::urgency::UrgencyFilter;
 use self::verdict_queue::StormDetector;
+pub use self::verdict_relay::handle_page_request;
 use crate::api::ConnectionId;
 use crate::context::Context;
 use crate::directory::is_shore_node;
@@ -79,6 +81,7 @@ impl Purpose {
             // Settlements never travel ashore: if the shore lost them, it also lost the evidence,
             // and must evaluate that again.
             (Purpose::Uplink, _) => to_dialler == (stream == Stream::Settlement),
+            (Purpose::Archive, _) => !to_dialler && stream.is_verdict(),
             (Purpose::Verdicts, _) => to_dialler && stream.is_verdict(),
         }
     }
@@ -293,6 +296,7 @@ impl Replicator {
                     && is_shore_node(&context.identity)
                     && (peer.role == Role::Console || context.is_own_site(peer.site));
             }
+            Purpose::Archive => peer.role == Role::Node && context.is_own_site(peer.site),
             Purpose::Verdicts => peer.role == Role::Console,
         };
         is_peer_eligible && may_hold_site(context, site)
@@ -339,7 +343,7 @@ impl Replicator {
                 self.outbound.insert(key, outbound);
                 context.links.schedule_flush(connection, Urgency::Immediate);
                 if !is_dialled(connection) {
-                    if purpose != Purpose::Annotations {
+                    if !matches!(purpose, Purpose::Annotations | Purpose::Archive) {
                         replicas.open_replica(context, site);
                     }
                     context.request_reconciliation();

@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use super::duplicate_verdicts::DuplicateVerdicts;
 use super::urgent_upload::UrgentUpload;
 use super::verdict_queue::{VerdictClass, VerdictQueue};
+use super::verdict_relay::VerdictRelay;
 use super::{ChangeClass, is_within_range_limit};
 use crate::link::{Shares, SiteStatusCursor, Urgency};
 use crate::log::{Appended, ChunkId, Coverage, LogId, LogStore, Piece, Position, Stream};
@@ -115,9 +116,7 @@ pub struct Outbound {
     pub(super) duplicate_verdicts: DuplicateVerdicts,
     /// Positions that the peer held at the subscription and this node lacked. They are not relayed.
     held_by_peer: Coverage,
-    /// The verdicts that the peer lacks and this node has deleted. It starts as `Some`, even if empty,
-    /// since a tree neighbour may have deleted verdicts that this node has never received.
-    pub(super) deleted_verdicts: Option<Coverage>,
+    pub(super) verdict_relay: VerdictRelay,
     /// A gateway's `RequestRefill`, until this mirror can serve it.
     pub(super) refill_request: Option<(Coverage, i64)>,
     /// Positions that the peer takes from another neighbour. They do not join `backlog`.
@@ -166,10 +165,6 @@ impl Outbound {
             .collect();
         let mut held_by_peer = covered.clone();
         logs.retain_missing(&mut held_by_peer);
-        let mut deleted_verdicts: Coverage = (logs.get_deleted().iter_site(site))
-            .filter(|(log, _)| log.stream.is_verdict())
-            .collect();
-        deleted_verdicts.subtract(covered);
         let recent_chunks = select_recent_chunks(&missing, logs);
         let mut outbound = Outbound {
             purpose,
@@ -196,7 +191,7 @@ impl Outbound {
             backlog: missing,
             duplicate_verdicts: DuplicateVerdicts::default(),
             held_by_peer,
-            deleted_verdicts: Some(deleted_verdicts),
+            verdict_relay: VerdictRelay::new(site, covered),
             refill_request: None,
             omitted: Coverage::default(),
             last_backlog_logs: [None; 2],
@@ -262,7 +257,9 @@ impl Outbound {
             || match priority {
                 Priority::Live => !self.live.is_empty(),
                 Priority::Backlog => {
-                    !self.backlog.is_empty() || !self.duplicate_verdicts.postponed.is_empty()
+                    !self.backlog.is_empty()
+                        || !self.duplicate_verdicts.postponed.is_empty()
+                        || self.verdict_relay.has_pieces()
                 }
             }
     }

@@ -49,6 +49,9 @@ fn take_piece(
     logs: &mut LogStore,
     skipped: &mut SkippedChunks,
 ) -> Option<Piece> {
+    if priority == Priority::Backlog && outbound.verdict_relay.has_pieces() {
+        return outbound.verdict_relay.pop_piece();
+    }
     while skipped.chunk_count < MAX_EXPIRED_READS {
         let duplicate = outbound.pop_duplicate_verdict(priority);
         let (id, pending) = duplicate.or_else(|| outbound.pop_chunk(priority, is_batch_due))?;
@@ -67,8 +70,7 @@ fn take_piece(
                 (skipped.positions).insert(id.log, id.get_range(0..entry_count));
                 skipped.chunk_count += 1;
             } else if id.log.stream.is_verdict() {
-                let deleted = outbound.deleted_verdicts.get_or_insert_default();
-                deleted.insert(id.log, id.get_range_from(0));
+                outbound.verdict_relay.record_deleted(id);
             }
             continue;
         };
@@ -90,6 +92,9 @@ fn take_piece(
                 .is_none_or(|head| head.entry_count < piece.offset)
         {
             continue;
+        }
+        if id.log.stream.is_verdict() && outbound.purpose != Purpose::Tree {
+            outbound.verdict_relay.record_sent(id);
         }
         return Some(piece);
     }

@@ -12,26 +12,39 @@ use rand::seq::IndexedRandom;
 
 use crate::api::ConnectionId;
 use crate::context::Context;
+use crate::log::Coverage;
 use crate::replication::{Outbound, Replicator};
 use crate::routing::partition_other_archives;
 use crate::tree::require_member_link;
-use crate::wire::{Priority, Purpose};
+use crate::wire::{Message, Priority, Purpose, SiteMessage};
 
 const HANDOFF_STATE_NAME: &str = "history-handoff";
 /// The mean interval between checks without a cause. Each costs an exchange of coverage.
 const CHECK_INTERVAL_MS: i64 = 600_000;
 /// Spreads the checks of all nodes after the archives have returned.
 const MAX_CHECK_DELAY_MS: i64 = 5000;
-/// An archive that has refused the end of a handoff reports its exhausted budget within this time.
+const REQUEST_INTERVAL_MS: i64 = 1000;
+/// After this time, an archive that has been sent everything and still lacks entries is given up.
+const HANDOFF_TIMEOUT_MS: i64 = 30_000;
+/// An archive syncs what it holds within this time.
 const CONFIRMATION_DELAY_MS: i64 = 3000;
+
+/// A subscription with one archive, until that has what this node held at its start.
+struct Check {
+    archive: NodeId,
+    started_ms: i64,
+    /// In a handoff, the evidence that the archive has not confirmed yet.
+    unconfirmed: Option<Coverage>,
+    next_request_ms: i64,
+    /// When `unconfirmed` became empty.
+    confirmed_ms: Option<i64>,
+}
 
 #[derive(Default)]
 pub struct ArchiveSync {
     /// The archives that have supplied everything above the current floor.
     finished: BTreeSet<NodeId>,
-    checked_archive: Option<NodeId>,
-    /// Since when that archive has been sent all that it lacked.
-    sent_ms: Option<i64>,
+    check: Option<Check>,
     next_check_ms: i64,
     /// Whether this node has served history, or had no archive, since it last sent one what it lacked.
     is_handoff_pending: bool,
@@ -44,16 +57,41 @@ fn is_sending_backlog(context: &Context, connection: ConnectionId, outbound: &Ou
             .is_none_or(|link| link.count_bytes_in_flight(Priority::Backlog) > 0)
 }
 
-/// Whether `archive` has been sent what it lacks, and no other node of the site awaits a backlog. An
-/// archive omits what another node is sending it, so that node must wait too.
-fn has_sent_history(context: &mut Context, replicator: &Replicator, archive: NodeId) -> bool {
-    let site = context.identity.site;
-    require_member_link(context, archive)
-        .is_some_and(|connection| replicator.get_outbound(&(site, connection)).is_some())
-        && (replicator.find_inbound(site, Purpose::Tree).into_iter()).all(|connection| {
-            (replicator.get_outbound(&(site, connection)))
-                .is_none_or(|outbound| !is_sending_backlog(context, connection, outbound))
-        })
+impl Check {
+    fn start(context: &mut Context, archive: NodeId, is_handoff: bool) -> Self {
+        let unconfirmed = is_handoff.then(|| {
+            let mut evidence =
+                (context.logs).select_signed(context.identity.site, |log| log.stream.is_evidence());
+            context.logs.subtract_expired(&mut evidence);
+            evidence
+        });
+        Check {
+            archive,
+            started_ms: context.clock_ms,
+            unconfirmed,
+            next_request_ms: 0,
+            confirmed_ms: None,
+        }
+    }
+
+    /// Asks the archive what it holds of a handoff. Returns whether it has had time to sync all of it.
+    fn confirm_handoff(&mut self, context: &mut Context) -> bool {
+        let Some(unconfirmed) = &self.unconfirmed else {
+            return false;
+        };
+        if unconfirmed.is_empty() {
+            let confirmed_ms = *self.confirmed_ms.get_or_insert(context.clock_ms);
+            return context.clock_ms - confirmed_ms >= CONFIRMATION_DELAY_MS;
+        }
+        if context.clock_ms >= self.next_request_ms
+            && let Some(connection) = require_member_link(context, self.archive)
+        {
+            self.next_request_ms = context.clock_ms + REQUEST_INTERVAL_MS;
+            let request = SiteMessage::RequestHeld(unconfirmed.clone());
+            context.links.send(connection, Message::Site(request));
+        }
+        false
+    }
 }
 
 /// Keeps a subscription with `archive`. Returns whether both directions have caught up.
@@ -83,6 +121,13 @@ impl ArchiveSync {
     pub fn set_handoff_pending(&mut self, context: &mut Context, is_pending: bool) {
         if std::mem::replace(&mut self.is_handoff_pending, is_pending) != is_pending {
             context.store_state(HANDOFF_STATE_NAME, &is_pending);
+        }
+    }
+
+    pub fn handle_held(&mut self, node: NodeId, held: &Coverage) {
+        let check = self.check.as_mut().filter(|check| check.archive == node);
+        if let Some(unconfirmed) = check.and_then(|check| check.unconfirmed.as_mut()) {
+            unconfirmed.subtract(held);
         }
     }
 
@@ -124,9 +169,8 @@ impl ArchiveSync {
     /// Sends an archive what it lacks, if a check is due. Returns whether that allows a handoff to end.
     pub fn continue_check(&mut self, context: &mut Context, replicator: &mut Replicator) -> bool {
         let (_, archives) = partition_other_archives(context);
-        if (self.checked_archive).is_none_or(|archive| !archives.contains(&archive)) {
-            (self.checked_archive, self.sent_ms) = (None, None);
-        }
+        self.check
+            .take_if(|check| !archives.contains(&check.archive));
         if archives.is_empty() {
             self.next_check_ms = i64::MAX;
             self.schedule_check(context);
@@ -135,19 +179,19 @@ impl ArchiveSync {
         if context.clock_ms < self.next_check_ms {
             return false;
         }
-        self.checked_archive =
-            (self.checked_archive).or_else(|| archives.choose(&mut context.random).copied());
-        let Some(archive) = self.checked_archive else {
-            return false;
-        };
-        let is_exchanged = exchange_logs(context, replicator, archive);
-        self.sent_ms = has_sent_history(context, replicator, archive)
-            .then(|| self.sent_ms.unwrap_or(context.clock_ms));
-        let delay_ms = i64::from(self.is_handoff_pending) * CONFIRMATION_DELAY_MS;
-        let is_confirmed =
-            (self.sent_ms).is_some_and(|sent_ms| context.clock_ms - sent_ms >= delay_ms);
-        if is_exchanged && (is_confirmed || self.sent_ms.is_none()) {
-            self.checked_archive = None;
+        let check = self.check.get_or_insert_with(|| {
+            let archive = *archives
+                .choose(&mut context.random)
+                .expect("there is an archive");
+            Check::start(context, archive, self.is_handoff_pending)
+        });
+        let is_exchanged = exchange_logs(context, replicator, check.archive);
+        let is_confirmed = check.confirm_handoff(context);
+        let is_awaiting = check.unconfirmed.is_some()
+            && (check.confirmed_ms.is_some()
+                || context.clock_ms - check.started_ms < HANDOFF_TIMEOUT_MS);
+        if is_confirmed || is_exchanged && !is_awaiting {
+            self.check = None;
             self.next_check_ms = context.clock_ms
                 + context
                     .random

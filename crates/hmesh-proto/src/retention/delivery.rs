@@ -108,6 +108,16 @@ impl Retention {
         verdicts
     }
 
+    /// Like [`Self::select_undelivered`], with the verdicts that this node has left to the archives.
+    fn select_without_receipt(&self, context: &Context, site: SiteId) -> Coverage {
+        let deleted = context.logs.get_deleted().iter_site(site);
+        let mut verdicts: Coverage = deleted.filter(|(log, _)| log.stream.is_verdict()).collect();
+        verdicts.subtract(&self.deliveries.delivered);
+        verdicts.subtract(&context.logs.revoked);
+        verdicts.extend(self.select_undelivered(context, site).iter());
+        verdicts
+    }
+
     /// Logs the receipt of `console`, if it names a verdict of `site` that had none.
     pub fn handle_receipt(
         &mut self,
@@ -122,7 +132,7 @@ impl Retention {
         {
             return context.count_drop("receipt_false");
         }
-        let undelivered = self.select_undelivered(context, site);
+        let undelivered = self.select_without_receipt(context, site);
         if (positions.iter()).any(|(log, range)| undelivered.intersect(log, range).next().is_some())
         {
             self.deliveries.next_record_ms =
@@ -160,7 +170,7 @@ impl Retention {
         let subscriptions = (replicator.iter_outbound(..))
             .filter(|(_, outbound)| outbound.purpose == Purpose::Verdicts);
         for (&(site, connection), _) in subscriptions {
-            let undelivered = self.select_undelivered(context, site);
+            let undelivered = self.select_without_receipt(context, site);
             if !undelivered.is_empty() {
                 (context.links).send(connection, Message::RequestReceipt(site, undelivered));
             }

@@ -69,7 +69,7 @@ pub struct Floor {
     /// Since when this node has served history without a break.
     role_start_ms: Option<i64>,
     was_exhausted: bool,
-    archive_sync: ArchiveSync,
+    pub(super) archive_sync: ArchiveSync,
 }
 
 /// Returns the confirmed time, or else the wall clock as far as peers' evidence supports it. That is

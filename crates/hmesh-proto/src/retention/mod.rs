@@ -9,9 +9,8 @@ mod delivery;
 mod floor;
 mod peer_clocks;
 mod site_retentions;
-mod verdict_fetch;
 
-use hmesh_identity::{Identity, Role, SiteId};
+use hmesh_identity::{Identity, NodeId, Role, SiteId};
 
 use self::budget::Budget;
 use self::budget::{RELEASE_PERCENT, get_share_bytes};
@@ -21,7 +20,6 @@ use self::floor::{Floor, MIN_KEPT_MS};
 use self::peer_clocks::PeerClocks;
 use self::site_retentions::PeerRetentions;
 pub use self::site_retentions::handle_site_retentions;
-use self::verdict_fetch::VerdictFetch;
 use crate::api::{ConnectionId, Problem, SubmitError};
 use crate::context::{Context, REPLICA_SYNC_MS, get_longest_horizon_ms};
 use crate::directory::is_shore_node;
@@ -48,7 +46,8 @@ pub struct Retention {
     deliveries: Deliveries,
     budget: Budget,
     floor: Floor,
-    verdict_fetch: VerdictFetch,
+    /// Whether the budget has limited this node since its start. Otherwise only expiry has deleted verdicts.
+    was_limited: bool,
     /// The retention period for which the subscriptions and the indexes are complete.
     retention_ms: i64,
     /// The latest confirmed time since they were last extended.
@@ -116,7 +115,7 @@ impl Retention {
             deliveries: Deliveries::default(),
             budget: Budget::default(),
             floor: Floor::load(context),
-            verdict_fetch: VerdictFetch::default(),
+            was_limited: false,
             retention_ms: context.logs.history.retention_ms,
             confirmed_ms: context.logs.history.confirmed_ms.unwrap_or(0),
             was_site_full: false,
@@ -208,8 +207,20 @@ impl Retention {
         self.apply_longer_retention(context, replicas, replicator);
         review_partial_expiries(context);
         self.floor.reconcile_floor(context, replicas, replicator);
-        self.verdict_fetch.was_limited |= self.floor.is_limited(context);
-        (self.verdict_fetch).continue_fetch(context, replicator, &self.budget);
+        if context.membership.is_ready() {
+            self.was_limited |= self.floor.is_limited(context);
+            if !context.membership.has_archive_budget() {
+                replicator.archive_mirrored_verdicts(context, replicas);
+            }
+            if self.was_limited || !context.membership.has_archive_budget() {
+                replicator.relay_verdicts(context);
+            }
+        }
+    }
+
+    /// Passes a member's answer to `RequestHeld`.
+    pub fn handle_held(&mut self, node: NodeId, held: &Coverage) {
+        self.floor.archive_sync.handle_held(node, held);
     }
 
     /// Makes the next pass read the settlement logs again.

@@ -1,5 +1,7 @@
 //! Archives, floors and the disk budget. Every evidence entry takes 1 MiB.
 
+use hmesh_identity::Identity;
+
 use super::partial_views::{ONE_HOST, submit_host_events};
 use super::retention::*;
 use super::slow_backlog::{ThrottledBacklog, is_backlog};
@@ -562,6 +564,43 @@ fn a_node_keeps_old_evidence_until_it_has_sent_it_to_a_returned_archive() {
 }
 
 #[test]
+fn a_backlog_toward_another_node_does_not_delay_a_handoff() {
+    let mut fleet = start_fleet(&[("port", 8)], |host| if host < 5 { 2000 } else { 1000 });
+    let (holder, origin, stalled) = (6, 7, 5);
+    fleet.network.isolated = (5..8).collect();
+    fleet.run_for(REPAIR_MS);
+    fleet.submit_contributions(origin, build_filler(START_MS));
+    age_fleet(&mut fleet);
+    fleet.stop_host(origin);
+    // This node subscribes to the holder, which keeps a backlog in flight toward it.
+    fleet.hosts[stalled].storage = MemoryStorage::default();
+    fleet.add_filter(stalled, |_, payload| {
+        if let Payload::Message(Message::Heartbeat { received_bytes, .. }) = payload {
+            received_bytes[Priority::Backlog as usize] = 0;
+        }
+        true
+    });
+    fleet.restart_host(stalled);
+    fleet.network.isolated.clear();
+    let Identity { site, node, .. } = *fleet.get_identity(holder);
+    for _ in 0..5 * REPAIR_MS / 500 {
+        fleet.apply_input(stalled, |mesh, _| {
+            if let Some(connection) = crate::tree::require_member_link(&mut mesh.context, node) {
+                let purpose = crate::wire::Purpose::Tree;
+                (mesh.replicator).require_subscription(
+                    &mut mesh.context,
+                    (site, connection),
+                    purpose,
+                );
+            }
+        });
+        fleet.run_for(500);
+    }
+    let has_history = [0, 4, holder].map(|host| count_evidence(&fleet, host) >= 128);
+    assert_eq!(has_history, [true, true, false]);
+}
+
+#[test]
 fn shore_sites_with_room_decide_the_episodes_of_one_that_exceeds_its_budget() {
     let names = ["port-a", "port-b", "port-c", "port-d", "port-e"];
     for (port_count, exhausted) in [(2, 0), (2, 1), (5, 0), (5, 1), (5, 2)] {
@@ -953,7 +992,6 @@ pub(super) fn fetch_score(
 }
 
 #[test]
-#[should_panic(expected = "the archive's score omits the event")]
 fn a_score_that_an_archive_answers_includes_the_last_event_of_the_asking_node() {
     let small = 15;
     let mut fleet = start_fleet(&[("port", 16)], |host| if host < 5 { 1000 } else { 100 });

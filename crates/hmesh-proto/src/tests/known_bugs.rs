@@ -45,29 +45,3 @@ fn an_episode_of_low_ranking_keys_on_three_vessels_precedes_their_backlogs() {
         "an episode that the outlines miss waits for the backlogs"
     );
 }
-
-#[test]
-#[should_panic(expected = "the vessel detects with only one half of the shore")]
-fn a_vessel_detects_with_both_halves_of_four_ports() {
-    let mut fleet = Fleet::start(&[
-        ("port-a", 1),
-        ("port-b", 1),
-        ("port-c", 1),
-        ("port-d", 1),
-        ("vessel", 1),
-    ]);
-    fleet.network.cut_groups = [[0, 1, fleet.console].into(), [2, 3].into()];
-    fleet.run_for(2 * REPAIR_MS);
-    let mut has_alert = |port: HostIndex| {
-        let key = build_key(SMALL_RULE, &port.to_string());
-        fleet.submit_events(4, &key, 0..2);
-        fleet.submit_events(port, &key, 2..3);
-        fleet.run_for(REPAIR_MS);
-        (0..5).any(|host| fleet.has_verified_alert(host, &key))
-    };
-    assert!(has_alert(0));
-    assert!(
-        has_alert(2),
-        "the vessel detects with only one half of the shore"
-    );
-}

@@ -5,7 +5,6 @@ use super::*;
 
 const ARCHIVE: HostIndex = 0;
 const SMALL: HostIndex = 3;
-/// A batch of [`SMALL`] has two verdicts.
 const BUDGET_BYTES: u64 = 1 << 20;
 
 /// Starts a fleet in which only [`SMALL`] connects the first site to others.
@@ -64,7 +63,7 @@ fn a_small_server_delivers_the_alerts_of_a_console_outage() {
 }
 
 #[test]
-fn a_small_server_refills_a_console_only_while_it_has_room() {
+fn a_small_server_refills_a_console_without_storing_the_verdicts() {
     let mut fleet = start_fleet(&[("port", 4)]);
     let (keys, console) = (raise_alerts(&mut fleet, 10), fleet.console);
     delete_verdicts(&mut fleet);
@@ -74,10 +73,9 @@ fn a_small_server_refills_a_console_only_while_it_has_room() {
     fleet.hosts[console].outcomes.clear();
     fleet.run_for(TIMELY_MS);
     fleet.restart_host(console);
-    fleet.run_for(REPAIR_MS);
-    assert!(fleet.hosts[console].outcomes.is_empty());
-    set_usage_percent(&mut fleet, 85);
     expect_alerts(&mut fleet, &keys);
+    fleet.run_for(REPAIR_MS);
+    assert_eq!(count_stored_entries(&fleet, SMALL, Stream::Verdict), 0);
 }
 
 /// The port of [`start_isolated_vessel`].
@@ -127,7 +125,6 @@ fn a_small_gateway_uploads_the_verdicts_that_it_deletes_while_they_await_the_lin
 }
 
 #[test]
-#[should_panic(expected = "the refill omits the vessel's alerts")]
 fn a_small_mirror_refills_a_console_with_the_alerts_of_a_vessel() {
     let (mut fleet, key) = (
         start_fleet(&[("port", 4), ("vessel", 2)]),
@@ -152,7 +149,6 @@ fn a_small_mirror_refills_a_console_with_the_alerts_of_a_vessel() {
 }
 
 #[test]
-#[should_panic(expected = "deleted verdicts take over 30 s to reach the console")]
 fn a_small_server_delivers_many_deleted_verdicts_in_time() {
     let mut fleet = start_fleet(&[("port", 4)]);
     fleet.stop_host(fleet.console);

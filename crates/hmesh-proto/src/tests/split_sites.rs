@@ -166,3 +166,35 @@ fn a_vessel_uploads_twice_only_while_the_shore_is_split() {
         assert_eq!(count_uploads(&mut fleet), 1);
     }
 }
+
+#[test]
+fn a_vessel_detects_with_every_side_of_a_split_shore() {
+    let ports = ["port-a", "port-b", "port-c", "port-d", "port-e", "port-f"].map(|name| (name, 1));
+    // The vessel has three mirrors, so some of these sides have none.
+    let single_ports = (0..6).map(|port| (6, vec![port]));
+    for (port_count, side) in [(4, vec![2, 3])].into_iter().chain(single_ports) {
+        let mut fleet = Fleet::start(&[&ports[..port_count], &[("vessel", 1)]].concat());
+        let vessel = port_count;
+        let others = Vec::from_iter((0..port_count).filter(|port| !side.contains(port)));
+        fleet.network.cut_groups = [
+            others.iter().copied().chain([fleet.console]).collect(),
+            side.iter().copied().collect(),
+        ];
+        fleet.run_for(CONNECTION_MS + TIMELY_MS);
+        for port in [others[0], side[0]] {
+            let key = build_key(SMALL_RULE, &port.to_string());
+            fleet.submit_events(vessel, &key, 0..2);
+            fleet.submit_events(port, &key, 2..3);
+            fleet.run_until(TIMELY_MS, |fleet| {
+                (0..port_count).any(|host| fleet.has_verified_alert(host, &key))
+            });
+        }
+        let subscriptions = fleet.get_mesh(vessel).replicator.iter_outbound(..);
+        assert_eq!(
+            subscriptions
+                .filter(|(_, outbound)| outbound.is_satellite_upload())
+                .count(),
+            2
+        );
+    }
+}

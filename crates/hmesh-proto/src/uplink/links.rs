@@ -46,43 +46,55 @@ pub(super) fn select_best_reach(
         .collect()
 }
 
+/// Returns the first `count` addresses in `sites` that are not backed off, in the order of this vessel's mirrors.
+fn rank_mirror_addresses(context: &Context, sites: &[SiteId], count: usize) -> Vec<SocketAddr> {
+    let subject = get_mirror_subject(context.identity.site);
+    let select_address = |(site, rank): (SiteId, usize)| {
+        let is_usable = |address: &SocketAddr| !context.links.is_backed_off(*address);
+        let delegates = rank_servers(context, site, subject)
+            .into_iter()
+            .filter_map(|(_, address)| address);
+        let seed = context.directory.sites[&site]
+            .contacts
+            .iter()
+            .copied()
+            .find(is_usable);
+        delegates
+            .filter(is_usable)
+            .nth(rank)
+            .or(seed.filter(|_| rank == 0))
+    };
+    rank_replicas(subject, sites)
+        .take(sites.len() * REPLICA_COUNT)
+        .filter_map(select_address)
+        .take(count)
+        .collect()
+}
+
 impl Gateway {
+    fn is_site_backed_off(&self, context: &Context, site: &SiteId) -> bool {
+        (self.failures.get(site)).is_some_and(|(failure_count, time_ms)| {
+            *failure_count >= MAX_SITE_FAILURES && context.clock_ms - time_ms <= SITE_BACKOFF_MS
+        })
+    }
+
+    /// Keeps a link to the best of `sites` that has not failed recently.
+    pub(super) fn dial_any_site(&mut self, context: &mut Context, mut sites: Vec<SiteId>) {
+        sites.retain(|site| !self.is_site_backed_off(context, site));
+        for address in rank_mirror_addresses(context, &sites, 1) {
+            self.require_satellite_link(context, address);
+        }
+    }
+
     /// Returns the addresses of the best `count` mirrors that have not failed recently.
     fn select_mirror_addresses(&self, context: &Context, count: usize) -> Vec<SocketAddr> {
-        let subject = get_mirror_subject(context.identity.site);
         let mut sites = context.directory.list_shore_sites();
-        sites.retain(|site| {
-            self.failures
-                .get(site)
-                .is_none_or(|(failure_count, time_ms)| {
-                    *failure_count < MAX_SITE_FAILURES
-                        || context.clock_ms - time_ms > SITE_BACKOFF_MS
-                })
-        });
+        sites.retain(|site| !self.is_site_backed_off(context, site));
         // If all that offer mirrors have failed, the cause may have been the vessel's own link.
         if (sites.iter()).all(|site| context.directory.sites[site].is_dial_out()) {
             sites = context.directory.list_shore_sites();
         }
-        let select_address = |(site, rank): (SiteId, usize)| {
-            let is_usable = |address: &SocketAddr| !context.links.is_backed_off(*address);
-            let delegates = rank_servers(context, site, subject)
-                .into_iter()
-                .filter_map(|(_, address)| address);
-            let seed = context.directory.sites[&site]
-                .contacts
-                .iter()
-                .copied()
-                .find(is_usable);
-            delegates
-                .filter(is_usable)
-                .nth(rank)
-                .or(seed.filter(|_| rank == 0))
-        };
-        rank_replicas(subject, &sites)
-            .take(sites.len() * REPLICA_COUNT)
-            .filter_map(select_address)
-            .take(count)
-            .collect()
+        rank_mirror_addresses(context, &sites, count)
     }
 
     /// Keeps the link to `address`, or dials it if the schedule allows. Returns it once established.

@@ -9,7 +9,7 @@ mod contact;
 mod dial_schedule;
 mod links;
 mod search;
-mod second_upload;
+mod side_uploads;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -19,7 +19,8 @@ use hmesh_identity::{NodeId, SiteId};
 pub use self::contact::ShoreContact;
 use self::dial_schedule::{DialSchedule, STARTING_RANK};
 use self::links::select_best_reach;
-use self::second_upload::SecondUpload;
+use self::side_uploads::SideUploads;
+pub use self::side_uploads::{announce_reached_sites, handle_reached_sites};
 use crate::api::ConnectionId;
 use crate::context::Context;
 use crate::directory::is_vessel_node;
@@ -70,7 +71,7 @@ pub struct Gateway {
     dial_schedule: DialSchedule,
     /// Set until the mirror has answered.
     early_upload: Option<EarlyUpload>,
-    second_upload: SecondUpload,
+    side_uploads: SideUploads,
     /// When this node last had an uplink or needed none.
     outage_start_ms: i64,
     reconciled_ms: i64,
@@ -402,7 +403,7 @@ impl Gateway {
             self.get_uplink_last_received_ms(context, replicator)
                 .is_some()
         });
-        (self.second_upload).reconcile_upload(context, replicator, working_uplink, &all_mirrors);
+        self.reconcile_side_uploads(context, replicator, working_uplink);
         if working_uplink.is_some() {
             replicator.reconcile_refill(context);
         }

@@ -39,6 +39,8 @@ pub enum Purpose {
     Verdicts,
     /// A console with a holder, or that holder with a delegate of its site.
     Annotations,
+    /// A small mirror gives another site's verdicts to an archive of its own site.
+    Archive,
 }
 
 /// A site's report on itself.
@@ -195,6 +197,30 @@ pub enum SiteMessage {
     RequestHeld(Coverage),
     /// The answer, or `None` if the sender cannot store entries.
     Held(Option<Coverage>),
+    /// Asks an archive for verdicts on behalf of a subscriber of the sender.
+    RequestVerdictPage(VerdictPageRequest),
+    /// The answer. It is empty if there are none.
+    VerdictPage {
+        id: u64,
+        /// In the encoding of a new `Encoder`.
+        pieces: ByteBuf,
+    },
+    /// A `RequestLookup` that the receiver answers only once it holds `positions`, the sender's last entries.
+    RequestLookupAfter {
+        positions: Coverage,
+        request: RequestId,
+        lookup: Box<Lookup>,
+    },
+}
+
+/// Selects the verdicts of `site` outside `covered` that a subscription carries in one direction.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VerdictPageRequest {
+    pub id: u64,
+    pub site: SiteId,
+    pub purpose: Purpose,
+    pub to_dialler: bool,
+    pub covered: Coverage,
 }
 
 /// Names a compressed list of control records.
@@ -479,6 +505,8 @@ pub enum Message {
     },
     /// From a ring owner to a holder with a shorter period: the retention period of each site.
     SiteRetentions(Vec<(SiteId, i64)>),
+    /// To a vessel, the shore sites that the sender reaches, its own included. Release 0.2.3 skips it.
+    ReachedSites(Vec<SiteId>),
 }
 
 impl Message {
