@@ -54,6 +54,12 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} receives more events than it can process." }
 
+      - alert: HmeshPeersTooSlow
+        expr: rate(hmesh_ingest_replication_wait_seconds_total[5m]) > 0.5
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} receives evidence faster than its peers can store it." }
+
       - alert: HmeshNoEvents
         expr: sum without (input) (increase(hmesh_ingest_accepted_events_total[1h])) == 0
         for: 15m
@@ -102,9 +108,22 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} gets no answer from {{ $labels.subject }}." }
 
-      # From the console, so it covers sites whose nodes are not scraped.
+      # These three are from the console, so they cover sites whose nodes are not scraped.
+      - alert: HmeshShoreSiteSilent
+        expr: hmesh_site_connected{uplink="terrestrial"} == 0
+        for: 5m
+        labels: { severity: critical }
+        annotations: { summary: "The console does not hear {{ $labels.site }}." }
+
+      - alert: HmeshVesselSilent
+        expr: hmesh_site_connected{uplink="satellite"} == 0
+        for: 6h
+        labels: { severity: warning }
+        annotations: { summary: "The console has not heard {{ $labels.site }} for 6 hours." }
+
+      # Every syslog feed has programs that no format knows, so unrecognised_lines is no fault.
       - alert: HmeshSiteProblem
-        expr: hmesh_site_problems{kind!~"no_route|dial_unanswered"} > 0
+        expr: hmesh_site_problems{kind!~"no_route|dial_unanswered|unrecognised_lines"} > 0
         for: 30m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.site }} reports {{ $labels.kind }}; see the fleet page." }

@@ -14,8 +14,8 @@ use hmesh_correlate::{Observation, RuleSet};
 use hmesh_identity::{NodeId, PublicKey};
 use hmesh_net::{Transport, TransportEvent, TransportMetrics};
 use hmesh_proto::{
-    ControlError, Coverage, LineKey, Lookup, LookupAnswer, Mesh, Now, Output, Position, RequestId,
-    SiteReport, Status, SubmissionId, SubmitError, SyncToken,
+    ControlError, Coverage, HostHash, LineKey, Lookup, LookupAnswer, Mesh, Now, Output, Position,
+    RequestId, SilentHosts, SiteReport, Status, SubmissionId, SubmitError, SyncToken,
 };
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};
@@ -172,6 +172,15 @@ impl MeshHandle {
 
     pub(crate) fn submit_resolved_name(&self, name: &str, addresses: Vec<std::net::SocketAddr>) {
         self.apply_input(|state, now| state.mesh.handle_resolved_name(now, name, addresses));
+    }
+
+    /// See [`Mesh::search_hosts`].
+    pub(crate) fn search_hosts(
+        &self,
+        silent: SilentHosts,
+        has_heard_since: impl Fn(HostHash, u32) -> bool,
+    ) -> BTreeSet<HostHash> {
+        self.apply_input(|state, now| state.mesh.search_hosts(now, silent, has_heard_since))
     }
 
     pub(crate) fn request_refill(&self) {

@@ -12,7 +12,7 @@ use crate::config::NodeConfig;
 use crate::disk_budget::{SHARE_DIVISOR, compute_default_budget_mib, report_external_bytes};
 use crate::ingest::Ingestor;
 use crate::input::{open_file_inputs, start_input};
-use crate::problems::report_problems;
+use crate::problems::{persist_hosts, report_problems};
 use crate::service::{Service, ServiceConfig};
 use crate::shared_host::{adjust_priority, restrict_affinity};
 
@@ -68,6 +68,10 @@ pub async fn run_node(config_path: PathBuf) -> anyhow::Result<()> {
     }));
     tokio::spawn(ingestor.clone().follow_clock());
     let file_inputs = open_file_inputs(&config.inputs, &config.data_directory)?;
+    tokio::spawn(persist_hosts(
+        ingestor.clone(),
+        config.data_directory.clone(),
+    ));
     for (index, input) in config.inputs.iter().enumerate() {
         start_input(&mut service, &ingestor, input, &file_inputs)
             .with_context(|| format!("[[input]] number {}", index + 1))?;

@@ -1,36 +1,113 @@
 //! The problems that a node reports to the consoles, and a console's metrics of them.
 
+use std::collections::{HashMap, VecDeque};
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hmesh_proto::{Problem, SiteReport};
 
+use crate::data_directory::replace_file;
 use crate::driver::MeshHandle;
-use crate::ingest::Ingestor;
+use crate::ingest::{Ingestor, InputProblem, InputProblemKind};
 use crate::metrics::MetricsWriter;
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
-const MAX_PROBLEMS_PER_KIND: usize = 64;
+/// More than the programs that are counted.
+const MAX_PROBLEMS_PER_KIND: usize = 128;
+const HOSTS_FILE_NAME: &str = "hosts-v1.json";
+const HOSTS_SAVE_INTERVAL: Duration = Duration::from_secs(60);
+/// Every daemon writes a few lines that no format knows, so a console lists a program only from this many
+/// within one to two [`LINE_COUNT_PERIOD`]s.
+const MIN_UNRECOGNISED_LINES: i64 = 100;
+const LINE_COUNT_PERIOD: Duration = Duration::from_mins(30);
+
+/// The counts of unrecognised lines, by program, at the starts of the last two periods.
+struct LineBaselines(VecDeque<(Instant, HashMap<String, i64>)>);
+
+impl LineBaselines {
+    fn new(now: Instant) -> Self {
+        Self([(now, HashMap::new())].into())
+    }
+
+    /// Removes from `problems` the programs that have had few unrecognised lines lately.
+    fn retain_lasting(&mut self, problems: &mut Vec<InputProblem>, now: Instant) {
+        let is_line_count =
+            |problem: &InputProblem| problem.kind == InputProblemKind::UnrecognisedLines;
+        if now - self.0[0].0 >= LINE_COUNT_PERIOD {
+            let counts = problems.iter().filter(|problem| is_line_count(problem));
+            self.0.push_front((
+                now,
+                counts
+                    .map(|problem| (problem.subject.clone(), problem.value))
+                    .collect(),
+            ));
+            self.0.truncate(2);
+        }
+        let (_, baseline) = &self.0[self.0.len() - 1];
+        problems.retain(|problem| {
+            !is_line_count(problem)
+                || problem.value - baseline.get(&problem.subject).unwrap_or(&0)
+                    >= MIN_UNRECOGNISED_LINES
+        });
+    }
+}
 
 /// Passes the problems of the inputs to the mesh. It never completes.
 pub(crate) async fn report_problems(ingestor: Arc<Ingestor>, mesh: MeshHandle) {
     let node = mesh.run_query(|mesh| mesh.get_status()).node;
+    let mut baselines = LineBaselines::new(Instant::now());
     loop {
         tokio::time::sleep(REPORT_INTERVAL).await;
-        let problems = ingestor
-            .get_health(MAX_PROBLEMS_PER_KIND)
-            .problems
-            .into_iter()
-            .map(|problem| Problem {
-                kind: serde_json::json!(problem.kind)
-                    .as_str()
-                    .unwrap_or_default()
-                    .to_owned(),
-                node: node.clone(),
-                subject: problem.subject,
-                value: problem.value,
-            });
+        let now = Instant::now();
+        ingestor.access_hosts(|hosts| {
+            let moved =
+                mesh.search_hosts(hosts.take_due_searches(now), hosts.build_arrival_test(now));
+            hosts.forget_hosts(&moved, now);
+        });
+        let mut problems = ingestor.get_health(MAX_PROBLEMS_PER_KIND).problems;
+        baselines.retain_lasting(&mut problems, now);
+        let problems = problems.into_iter().map(|problem| Problem {
+            kind: serde_json::json!(problem.kind)
+                .as_str()
+                .unwrap_or_default()
+                .to_owned(),
+            node: node.clone(),
+            subject: problem.subject,
+            value: problem.value,
+        });
         mesh.run_query(|mesh| mesh.set_problems(problems.collect()));
+    }
+}
+
+/// Restores the hosts that sent to this node before its start. The returned future saves them
+/// regularly, and never completes.
+pub(crate) fn persist_hosts(
+    ingestor: Arc<Ingestor>,
+    data_directory: PathBuf,
+) -> impl Future<Output = ()> {
+    let path = data_directory.join(HOSTS_FILE_NAME);
+    // A damaged file only delays the next report of a silent host.
+    let saved = serde_json::from_slice(&std::fs::read(&path).unwrap_or_default());
+    ingestor.access_hosts(|hosts| hosts.restore_hosts(saved.unwrap_or_default(), Instant::now()));
+    async move {
+        let mut has_failed = false;
+        loop {
+            tokio::time::sleep(HOSTS_SAVE_INTERVAL).await;
+            let (hosts, path) = (
+                ingestor.access_hosts(|hosts| hosts.save_hosts(Instant::now())),
+                path.clone(),
+            );
+            let task = tokio::task::spawn_blocking(move || {
+                replace_file(&path, &serde_json::to_vec(&hosts)?)
+            });
+            let result = task.await.expect("saving the hosts panicked");
+            if !std::mem::replace(&mut has_failed, result.is_err())
+                && let Err(error) = result
+            {
+                tracing::warn!(file = HOSTS_FILE_NAME, %error, "cannot save the hosts that send to this node");
+            }
+        }
     }
 }
 
@@ -55,14 +132,24 @@ pub fn write_site_metrics(writer: &mut MetricsWriter, sites: &[SiteReport]) {
     };
     write_gauge(
         "site_members_alive",
-        "Live nodes, as last heard.",
-        |report| report.members_alive as u64,
+        "Live nodes; 0 while the site is not heard.",
+        |report| u64::from(report.connected) * report.members_alive as u64,
     );
+
     write_gauge(
         "site_members_enrolled",
         "Enrolled nodes, as last heard.",
         |report| report.members_enrolled as u64,
     );
+    writer.begin_gauge("site_connected", "1 while news from the site is arriving.");
+    for report in sites {
+        let uplink = serde_json::json!(report.uplink);
+        let labels = [
+            ("site", &*report.site),
+            ("uplink", uplink.as_str().unwrap_or_default()),
+        ];
+        writer.write_sample(&labels, u8::from(report.connected));
+    }
     let mut write_counts =
         |name,
          help,
@@ -87,4 +174,63 @@ pub fn write_site_metrics(writer: &mut MetricsWriter, sites: &[SiteReport]) {
         "release",
         |report| &report.health.releases,
     );
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_program_is_reported_only_while_it_has_many_unrecognised_lines() {
+        let start = Instant::now();
+        let (mut baselines, mut reports) = (LineBaselines::new(start), Vec::new());
+        for minute in 0..200 {
+            let counts = [("sshd", 3 + minute / 10), ("winch", 50 * minute.min(70))];
+            let mut problems = Vec::from(counts.map(|(program, value)| InputProblem {
+                kind: InputProblemKind::UnrecognisedLines,
+                subject: program.to_owned(),
+                value,
+            }));
+            baselines.retain_lasting(&mut problems, start + Duration::from_mins(minute as u64));
+            reports.extend(
+                problems
+                    .into_iter()
+                    .map(|problem| (problem.subject, minute)),
+            );
+        }
+        assert_eq!(
+            reports,
+            Vec::from_iter((2..120).map(|minute| ("winch".to_owned(), minute)))
+        );
+    }
+
+    #[test]
+    fn a_site_that_is_not_heard_has_no_live_members() {
+        for (connected, alive_count) in [(true, 3), (false, 0)] {
+            let report = SiteReport {
+                site: "aurora".to_owned(),
+                uplink: hmesh_identity::Uplink::Satellite,
+                is_retired: false,
+                connected,
+                last_heard_ms: Some(0),
+                members_alive: 3,
+                members_enrolled: 3,
+                backlog_entries: 0,
+                rule_version: None,
+                health: Default::default(),
+            };
+            let mut writer = MetricsWriter::default();
+            write_site_metrics(&mut writer, &[report]);
+            let text = writer.into_text();
+            for expected in [
+                format!("hmesh_site_members_alive{{site=\"aurora\"}} {alive_count}"),
+                format!(
+                    "hmesh_site_connected{{site=\"aurora\",uplink=\"satellite\"}} {}",
+                    u8::from(connected)
+                ),
+            ] {
+                assert!(text.lines().any(|line| line == expected), "{text}");
+            }
+        }
+    }
 }

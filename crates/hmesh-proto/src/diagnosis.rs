@@ -1,6 +1,8 @@
 //! What keeps this process from its peers or from a role. Each cause is logged when it starts and
 //! when it ends, and is a [`Problem`] meanwhile.
 
+use std::collections::BTreeSet;
+
 use hmesh_identity::SiteId;
 
 use crate::api::Problem;
@@ -10,6 +12,8 @@ use crate::route_check::RouteCheck;
 
 /// Shorter outages are failovers.
 const REPORT_DELAY_MS: i64 = 20_000;
+/// A server refuses a rule pack that is dated further from its clock.
+const MAX_CLOCK_ERROR_MS: u64 = 60_000;
 /// Random loss rarely drops this many handshakes in a row and none of the tests between them.
 const PATH_MTU_TEST_COUNT: u32 = 3;
 
@@ -17,6 +21,23 @@ const PATH_MTU_TEST_COUNT: u32 = 3;
 pub struct Diagnosis {
     /// Each problem with the site that it concerns.
     findings: Vec<(SiteId, Problem)>,
+}
+
+/// Returns how far this process's clock is ahead, if that is much and two or more peers outvote it.
+pub fn find_clock_error_ms(context: &Context) -> Option<i64> {
+    let count_peers = || {
+        let links = context
+            .links
+            .find_links(|_, peer| peer.node != context.identity.node);
+        BTreeSet::from_iter(
+            links
+                .into_iter()
+                .filter_map(|link| Some(context.links.get_peer(link)?.node)),
+        )
+        .len()
+    };
+    Some(context.clock_error_ms)
+        .filter(|error_ms| error_ms.unsigned_abs() > MAX_CLOCK_ERROR_MS && count_peers() >= 2)
 }
 
 /// Returns the kind of problem that best explains why `site` is not reached, and the address.
@@ -79,6 +100,15 @@ impl Diagnosis {
             if applies {
                 add_finding(identity.site, kind, &identity.name, String::new(), 0);
             }
+        }
+        if let Some(error_ms) = find_clock_error_ms(context) {
+            add_finding(
+                identity.site,
+                "clock_wrong",
+                &identity.name,
+                String::new(),
+                error_ms / 1000,
+            );
         }
         for name in &context.directory.unresolved {
             let is_seed = |site: &Site| {

@@ -25,7 +25,7 @@
 //! | `outline` | the order of a vessel's long backlog |
 //! | `proof_server`, `decider`, `reporter` | from a candidate to a verdict, and from a verdict to an alert |
 //! | `retention` | expiry, floors and the disk budget |
-//! | `lookup`, `diagnosis`, `health` | analysts' questions, and problems for operators |
+//! | `lookup`, `diagnosis`, `health`, `host_search` | analysts' questions, and problems for operators |
 //! | `mesh` | [`Mesh`], which routes between all of them |
 //!
 //! A *part* is a field of [`Mesh`], such as `Replicator`. Its methods take the `Context` and the lower
@@ -65,6 +65,7 @@ pub mod fuzzing;
 #[cfg_attr(not(test), expect(dead_code, reason = "fuzzing uses only a part"))]
 mod harness;
 mod health;
+mod host_search;
 mod link;
 mod log;
 mod lookup;

@@ -169,6 +169,7 @@ function describeProblem({ kind, subject, value }) {
       certificate_expired: "The certificate has expired, so no peer accepts the collector.",
       key_revoked: "The key is revoked, so no peer accepts the collector.",
       cloned_key: `Two processes use this key, at ${name}. They count as one source. Enrol one anew.`,
+      clock_wrong: `The clock is ${duration} ${value > 0 ? "ahead of" : "behind"} those of its peers.`,
       no_route: "The collector has no route to other sites, and is passed over for roles.",
       disk_failed: "The disk has refused writes, so the collector is passed over for roles.",
       name_unresolved: `The host name ${name} does not resolve.`,

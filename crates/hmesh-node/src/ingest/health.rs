@@ -4,30 +4,20 @@
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use hmesh_event::Event;
 use serde::{Deserialize, Serialize};
 
+use super::hosts::{HostTable, SKEW_THRESHOLD_MS};
 use crate::metrics::MetricsWriter;
 
-const MAX_HOSTS: usize = 8192;
 const MAX_PROGRAMS: usize = 100;
 const MAX_NAME_BYTES: usize = 64;
 const MAX_SERIES_PER_METRIC: usize = MAX_PROGRAMS + 1;
 const UNKNOWN_NAME: &str = "unknown";
 /// Stands for the programs beyond [`MAX_PROGRAMS`].
 const OTHER_PROGRAMS: &str = "other";
-/// An event this far from the node's clock is skewed.
-const SKEW_THRESHOLD_MS: u64 = 300_000;
-/// A host is reported for this long after its last skewed event.
-const SKEW_LIFETIME: Duration = Duration::from_secs(900);
-/// The shortest silence that is reported.
-const MIN_SILENCE: Duration = Duration::from_secs(900);
-/// A host is silent after this many times its longest pause, if it had logged for as long.
-const SILENCE_FACTOR: u32 = 3;
-/// A host is forgotten after this time without an event.
-const HOST_LIFETIME: Duration = Duration::from_secs(7 * 86_400);
 
 /// A class of [`InputProblem`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -126,56 +116,18 @@ impl SourceSamples {
     }
 }
 
-struct Host {
-    first_seen_at: Instant,
-    last_seen_at: Instant,
-    longest_pause: Duration,
-    /// The last skew in milliseconds, and its time.
-    skew: Option<(i64, Instant)>,
-}
-
-impl Host {
-    /// Returns the pause that counts as silence, or `None` if the host has no regular rate yet.
-    fn get_silence_timeout(&self) -> Option<Duration> {
-        let timeout = MIN_SILENCE.max(self.longest_pause * SILENCE_FACTOR);
-        (self.last_seen_at - self.first_seen_at >= timeout).then_some(timeout)
-    }
-}
-
 /// The hosts and programs that a node has seen since it started.
 #[derive(Default)]
 pub struct SourceTracker {
-    hosts: HashMap<String, Host>,
+    pub hosts: HostTable,
     /// For each of [`LINE_KINDS`], by program or source.
     line_counts: [HashMap<String, i64>; LINE_KINDS.len()],
-    /// Samples of hosts that did not fit in `hosts`.
-    untracked_count: u64,
-    pruned_at: Option<Instant>,
 }
 
 impl SourceTracker {
     pub fn add_samples(&mut self, samples: &SourceSamples, now: Instant) {
-        self.prune_hosts(now);
         for (name, skew_ms) in &samples.skews_ms {
-            let skew = skew_ms.map(|skew_ms| (skew_ms, now));
-            if let Some(host) = self.hosts.get_mut(name) {
-                // One long outage must not hide the next one.
-                let max_pause = host.get_silence_timeout().unwrap_or(Duration::MAX);
-                host.longest_pause = host
-                    .longest_pause
-                    .max(max_pause.min(now - host.last_seen_at));
-                (host.last_seen_at, host.skew) = (now, skew.or(host.skew));
-            } else if self.hosts.len() < MAX_HOSTS {
-                let host = Host {
-                    first_seen_at: now,
-                    last_seen_at: now,
-                    longest_pause: Duration::ZERO,
-                    skew,
-                };
-                self.hosts.insert(name.into(), host);
-            } else {
-                self.untracked_count += 1;
-            }
+            self.hosts.record_host(name, *skew_ms, now);
         }
         let tables = [
             &samples.unrecognised_counts,
@@ -198,43 +150,9 @@ impl SourceTracker {
         }
     }
 
-    /// Forgets old hosts, and in a full table also idle ones that have no regular rate.
-    fn prune_hosts(&mut self, now: Instant) {
-        if self.pruned_at.is_none_or(|time| now - time >= MIN_SILENCE) {
-            self.pruned_at = Some(now);
-            let is_full = self.hosts.len() >= MAX_HOSTS;
-            self.hosts.retain(|_, host| {
-                let is_evictable = is_full && host.get_silence_timeout().is_none();
-                now - host.last_seen_at
-                    < if is_evictable {
-                        MIN_SILENCE
-                    } else {
-                        HOST_LIFETIME
-                    }
-            });
-        }
-    }
-
     /// Returns the `max_count` worst problems of each kind.
     pub fn get_health(&self, max_count: usize, now: Instant) -> InputHealth {
-        let mut all_problems = Vec::new();
-        for (name, host) in &self.hosts {
-            let silence = now - host.last_seen_at;
-            if silence < HOST_LIFETIME
-                && host
-                    .get_silence_timeout()
-                    .is_some_and(|timeout| silence >= timeout)
-            {
-                all_problems.push((
-                    InputProblemKind::SilentSource,
-                    name,
-                    silence.as_secs() as i64,
-                ));
-            }
-            if let Some((skew_ms, _)) = host.skew.filter(|(_, time)| now - *time < SKEW_LIFETIME) {
-                all_problems.push((InputProblemKind::ClockSkew, name, skew_ms / 1000));
-            }
-        }
+        let mut all_problems = self.hosts.list_problems(now);
         for (kind, counts) in LINE_KINDS.into_iter().zip(&self.line_counts) {
             all_problems.extend(counts.iter().map(|(name, count)| (kind, name, *count)));
         }
@@ -294,13 +212,16 @@ impl SourceTracker {
                 writer.write_sample(&[(label, &problem.subject)], problem.value);
             }
         }
-        writer.add_drops("ingest", "host_table_full", self.untracked_count);
+        writer.add_drops("ingest", "host_table_full", self.hosts.untracked_count);
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
+    use crate::ingest::hosts::MAX_HOSTS;
 
     #[test]
     fn only_a_host_that_pauses_much_longer_than_usual_is_silent() {
@@ -357,10 +278,12 @@ mod tests {
         );
         assert_eq!(health.problems[0].subject.len(), MAX_NAME_BYTES);
         assert_eq!(
-            (health.omitted_count, tracker.untracked_count),
+            (health.omitted_count, tracker.hosts.untracked_count),
             (MAX_HOSTS + MAX_PROGRAMS - 1, 5)
         );
-        tracker.add_samples(&SourceSamples::default(), now + MIN_SILENCE);
-        assert!(tracker.hosts.is_empty());
+        // The idle hosts make room.
+        let later = now + Duration::from_mins(15);
+        tracker.hosts.record_host("new", Some(1_000_000), later);
+        assert_eq!(tracker.hosts.list_problems(later).len(), 1);
     }
 }

@@ -10,6 +10,7 @@ mod deferred;
 mod gate;
 mod health;
 mod history;
+mod hosts;
 mod job;
 mod lines;
 mod protocol;
@@ -37,6 +38,7 @@ use self::deferred::DeferredStore;
 use self::gate::InputGate;
 pub use self::health::{InputHealth, InputProblem, InputProblemKind};
 use self::history::HistoryStore;
+use self::hosts::HostTable;
 use self::job::{Job, SUBMISSION_OBSERVATIONS};
 use self::lines::LineBuffer;
 pub use self::lines::LineStore;
@@ -143,8 +145,19 @@ impl Ingestor {
         self.statistics.lock().unterminated_bytes += byte_count;
     }
 
+    /// Calls `action` with the hosts that send to this node.
+    pub(crate) fn access_hosts<T>(&self, action: impl FnOnce(&mut HostTable) -> T) -> T {
+        action(&mut self.statistics.lock().sources.hosts)
+    }
+
+    fn update_clock_error(&self) {
+        let error_ms = self.mesh.run_query(|mesh| mesh.get_clock_error_ms());
+        self.access_hosts(|hosts| hosts.set_clock_error(error_ms));
+    }
+
     /// Returns the `max_count` worst problems of each kind.
     pub fn get_health(&self, max_count: usize) -> InputHealth {
+        self.update_clock_error();
         self.statistics
             .lock()
             .sources
@@ -152,6 +165,7 @@ impl Ingestor {
     }
 
     pub fn write_metrics(&self, writer: &mut MetricsWriter) {
+        self.update_clock_error();
         self.statistics.lock().write_metrics(writer);
         writer
             .begin_gauge(

@@ -8,6 +8,11 @@ use serde::{Deserialize, Serialize};
 const MAX_LIST_LENGTH: usize = 16;
 const MAX_TEXT_BYTES: usize = 128;
 
+/// A hash of the name of a host that sends logs.
+pub type HostHash = u64;
+/// Hosts, each with the seconds since its last line.
+pub type SilentHosts = Vec<(HostHash, u32)>;
+
 /// One reason why a node may be missing evidence.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Problem {

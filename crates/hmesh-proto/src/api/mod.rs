@@ -10,7 +10,7 @@ use std::sync::Arc;
 use hmesh_correlate::RuleSet;
 use serde::{Deserialize, Serialize};
 
-pub use self::health::{Health, Problem};
+pub use self::health::{Health, HostHash, Problem, SilentHosts};
 pub use self::lookup::*;
 pub use self::status::*;
 use crate::alert::VerdictOutcome;

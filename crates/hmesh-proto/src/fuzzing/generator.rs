@@ -407,7 +407,7 @@ impl<'a> Generator<'a> {
     }
 
     fn generate_site_message(&mut self) -> SiteMessage {
-        match self.generate_value::<u8>() % 14 {
+        match self.generate_value::<u8>() % 16 {
             0 => SiteMessage::Suspect {
                 suspect: self.generate_node(),
                 accuser: self.generate_node(),
@@ -458,6 +458,12 @@ impl<'a> Generator<'a> {
                     self.generate_time(),
                 )),
             },
+            14 => SiteMessage::FindHosts {
+                id: self.generate_number(),
+                asker: self.generate_node(),
+                hosts: self.generate_list(Self::generate_value),
+            },
+            15 => SiteMessage::FoundHosts(self.generate_list(Self::generate_value)),
             _ => SiteMessage::Summary(self.generate_coverage()),
         }
     }

@@ -400,6 +400,14 @@ impl Mesh {
                 request,
                 lookup,
             } => self.defer_lookup((connection, request), positions, lookup),
+            SiteMessage::FindHosts { id, asker, hosts } => self.host_search.broadcast_question(
+                &mut self.context,
+                &self.replicator,
+                Some(connection),
+                (id, asker),
+                hosts,
+            ),
+            SiteMessage::FoundHosts(hosts) => self.host_search.handle_answer(hosts),
             SiteMessage::RequestSummary => handle_summary_request(&mut self.context, connection),
             SiteMessage::Floor(floor_ms) => {
                 self.replicator

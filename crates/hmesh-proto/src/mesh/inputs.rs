@@ -6,10 +6,12 @@ use std::sync::Arc;
 
 use hmesh_correlate::{BusyKeys, Observation, ObservationOrigin, RepeatSummary};
 use hmesh_identity::{Identity, NodeId, Role, SiteId};
+use rand::Rng;
 
 use super::Mesh;
 use crate::api::{
-    ConnectionId, LineKey, Lookup, LookupAnswer, Now, RequestId, SubmissionId, SubmitError,
+    ConnectionId, HostHash, LineKey, Lookup, LookupAnswer, Now, RequestId, SilentHosts,
+    SubmissionId, SubmitError,
 };
 use crate::context::Context;
 use crate::context::ReportQueue;
@@ -186,6 +188,24 @@ impl Mesh {
     /// Replaces the problems that this node reports to the consoles.
     pub fn set_problems(&mut self, problems: Vec<crate::Problem>) {
         self.health.set_input_problems(problems);
+    }
+
+    /// Asks the site for the `silent` hosts, and answers the members' questions with `has_heard_since`,
+    /// which takes a host and its silence there in seconds. Returns the hosts that members have found.
+    pub fn search_hosts(
+        &mut self,
+        now: Now,
+        silent: SilentHosts,
+        has_heard_since: impl Fn(HostHash, u32) -> bool,
+    ) -> BTreeSet<HostHash> {
+        self.advance_clock(now);
+        let context = &mut self.context;
+        if !silent.is_empty() {
+            let header = (context.random.random(), context.identity.node);
+            (self.host_search).broadcast_question(context, &self.replicator, None, header, silent);
+        }
+        self.host_search.answer_questions(context, has_heard_since);
+        self.host_search.take_moved_hosts()
     }
 
     /// Appends `entries` to this console's annotation log.

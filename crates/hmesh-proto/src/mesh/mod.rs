@@ -33,6 +33,7 @@ use crate::fleet::{
 };
 use crate::flood_backup::{BackupHolder, BackupWriter};
 use crate::health::HealthReports;
+use crate::host_search::HostSearch;
 use crate::link::LOOPBACK;
 use crate::log::Coverage;
 use crate::lookup::{CopyFinder, CopyParts, Lookups};
@@ -98,6 +99,7 @@ pub struct Mesh {
     pub(crate) copy_finder: CopyFinder,
     pub(crate) diagnosis: Diagnosis,
     pub(crate) health: HealthReports,
+    pub(crate) host_search: HostSearch,
 
     timers: TimerTable,
     reconciled_ms: i64,
@@ -153,6 +155,7 @@ impl Mesh {
             copy_finder: CopyFinder::default(),
             diagnosis: Diagnosis::default(),
             health: HealthReports::default(),
+            host_search: HostSearch::default(),
             timers,
             reconciled_ms: -RECONCILE_INTERVAL_MS,
             has_new_input: true,

@@ -82,6 +82,11 @@ impl Mesh {
         self.backpressure.is_window_full()
     }
 
+    /// Returns how far the wall clock is ahead of most peers' clocks, or 0 if it is not known to be wrong.
+    pub fn get_clock_error_ms(&self) -> i64 {
+        crate::diagnosis::find_clock_error_ms(&self.context).unwrap_or(0)
+    }
+
     /// Whether this node is an archive that still lacks history which its disk budget would hold.
     pub fn is_copying_history(&self) -> bool {
         self.retention.is_copying_history(&self.context)

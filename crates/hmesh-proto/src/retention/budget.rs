@@ -20,6 +20,10 @@ const SAMPLE_INTERVAL_MS: i64 = 600_000;
 /// A day, so that the estimate covers the daily cycle of a load.
 const MAX_SAMPLES: usize = 144;
 const WARNING_MS: i64 = 14 * DAY_MS;
+/// A prediction reaches at most this many times as far as its samples, so [`WARNING_MS`] needs most of a day.
+const MAX_EXTRAPOLATION_FACTOR: i64 = 16;
+/// Growth is steady if neither half of the samples is this many times slower than the whole.
+const MAX_HALF_RATIO: i64 = 8;
 
 #[derive(Default)]
 pub struct Budget {
@@ -35,6 +39,29 @@ pub struct Budget {
 pub(super) fn get_share_bytes(context: &Context, percent: u64) -> u64 {
     let budget_bytes = context.config.get_disk_budget_bytes();
     budget_bytes / 100 * percent
+}
+
+/// Returns the time in which the growth of `samples` reaches `limit_bytes`, if they support a prediction.
+fn extrapolate_growth_ms(samples: &VecDeque<(i64, u64)>, limit_bytes: u64) -> Option<i64> {
+    // The first interval includes the catch-up after a start.
+    let (first, middle, last) = (
+        *samples.get(1)?,
+        samples[samples.len() / 2],
+        *samples.back()?,
+    );
+    let free_bytes = limit_bytes.saturating_sub(last.1);
+    let extrapolate_ms = |(start_ms, start_bytes): (i64, u64), (end_ms, end_bytes): (i64, u64)| {
+        let grown_bytes = end_bytes
+            .checked_sub(start_bytes)
+            .filter(|bytes| *bytes > 0)?;
+        Some((free_bytes as f64 / grown_bytes as f64 * (end_ms - start_ms) as f64) as i64)
+    };
+    // A replay or a backlog makes only one half of the samples grow.
+    let slower_half_ms = extrapolate_ms(first, middle)?.max(extrapolate_ms(middle, last)?);
+    let full_ms = extrapolate_ms(first, last)?;
+    (slower_half_ms / MAX_HALF_RATIO <= full_ms
+        && full_ms / MAX_EXTRAPOLATION_FACTOR <= last.0 - first.0)
+        .then_some(full_ms)
 }
 
 impl Budget {
@@ -108,14 +135,7 @@ impl Budget {
     /// Returns the time until this archive is full, if that is soon and precedes the time at which
     /// expiry starts to free space, `growth_ms` from now.
     pub(super) fn predict_full_ms(&self, context: &Context, growth_ms: i64) -> Option<i64> {
-        // The first interval includes the catch-up after a start.
-        let (&(first_ms, first_bytes), &(last_ms, last_bytes)) =
-            (self.samples.get(1)?, self.samples.back()?);
-        let free_bytes = get_share_bytes(context, FULL_PERCENT).saturating_sub(last_bytes);
-        let grown_bytes = last_bytes
-            .checked_sub(first_bytes)
-            .filter(|bytes| *bytes > 0)?;
-        let full_ms = (free_bytes as f64 / grown_bytes as f64 * (last_ms - first_ms) as f64) as i64;
+        let full_ms = extrapolate_growth_ms(&self.samples, get_share_bytes(context, FULL_PERCENT))?;
         // Once data expires, only a rising load makes an archive grow.
         let limit_ms = if growth_ms > 0 {
             growth_ms.min(WARNING_MS)
@@ -140,5 +160,30 @@ impl Budget {
             value,
             ..Problem::default()
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LIMIT_BYTES: u64 = 1 << 40;
+
+    fn predict_days(sample_count: u64, get_bytes: impl Fn(u64) -> u64) -> Option<i64> {
+        let samples =
+            (0..sample_count).map(|index| (index as i64 * SAMPLE_INTERVAL_MS, get_bytes(index)));
+        extrapolate_growth_ms(&samples.collect(), LIMIT_BYTES).map(|full_ms| full_ms / DAY_MS)
+    }
+
+    #[test]
+    fn only_steady_growth_of_a_sufficient_duration_predicts_a_full_archive() {
+        let daily_samples = MAX_SAMPLES as u64;
+        let fill_in_10_days = |index| index * LIMIT_BYTES / (10 * daily_samples);
+        // After 40 minutes, 0.3% is used.
+        assert_eq!(predict_days(5, fill_in_10_days), None);
+        assert_eq!(predict_days(daily_samples, fill_in_10_days), Some(9));
+        assert_eq!(predict_days(4, |index| index * LIMIT_BYTES / 20), Some(0));
+        let replay_once = |index| index * 1000 + u64::from(index > 100) * LIMIT_BYTES / 5;
+        assert_eq!(predict_days(daily_samples, replay_once), None);
     }
 }

@@ -119,7 +119,16 @@ impl PeerClocks {
         let wall_offset_ms = context.unix_ms - context.clock.get_uptime_ms();
         (self.peer_wall_offsets_ms)
             .retain(|connection, _| context.links.get(*connection).is_some());
-        let mut offsets_ms = Vec::from_iter(self.peer_wall_offsets_ms.values().copied());
+        // A peer with two links has one vote.
+        let peer_offsets_ms = BTreeMap::from_iter((self.peer_wall_offsets_ms.iter()).map(
+            |(connection, offset_ms)| {
+                (
+                    context.links.get_peer(*connection).map(|peer| peer.node),
+                    *offset_ms,
+                )
+            },
+        ));
+        let mut offsets_ms = Vec::from_iter(peer_offsets_ms.into_values());
         context.logs.history.peer_clock_ms = (offsets_ms.iter().max())
             .map(|offset_ms| offset_ms.saturating_add(context.clock.get_uptime_ms()));
         let median_index = offsets_ms.len() / 2;

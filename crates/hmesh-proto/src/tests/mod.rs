@@ -19,6 +19,7 @@ mod keys;
 mod known_bugs;
 mod later_release;
 mod messages;
+mod monitoring;
 mod networks;
 mod notices;
 mod outlines;

@@ -13,7 +13,7 @@ use serde_bytes::ByteBuf;
 
 use super::FactBatch;
 use super::Sketch;
-use crate::api::{Channel, Health, Lookup, LookupAnswer, RequestId};
+use crate::api::{Channel, Health, HostHash, Lookup, LookupAnswer, RequestId, SilentHosts};
 use crate::encoding::encode;
 use crate::log::{ChunkId, Coverage, LogId, PartialExpiry, Position, Proof};
 
@@ -211,6 +211,14 @@ pub enum SiteMessage {
         request: RequestId,
         lookup: Box<Lookup>,
     },
+    /// Broadcasts the hosts that `asker` no longer hears.
+    FindHosts {
+        id: u64,
+        asker: NodeId,
+        hosts: SilentHosts,
+    },
+    /// Those of them that the sender has heard since.
+    FoundHosts(Vec<HostHash>),
 }
 
 /// Selects the verdicts of `site` outside `covered` that a subscription carries in one direction.

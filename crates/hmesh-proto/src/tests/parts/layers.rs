@@ -6,7 +6,7 @@ use std::path::Path;
 const MODULE_ORDER: &str = "encoding storage timing timer address config placement alert trust log \
     verdict api wire membership link directory context routing replicas origin replication tree \
     backpressure flood_backup control annotations route_check uplink ring fleet site_status outline proof_server \
-    decider reporter retention lookup diagnosis health mesh";
+    decider reporter retention lookup diagnosis health host_search mesh";
 
 fn find_rank(module: &str) -> Option<usize> {
     MODULE_ORDER.split(' ').position(|name| name == module)
