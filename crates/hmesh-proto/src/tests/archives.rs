@@ -997,6 +997,8 @@ fn a_score_that_an_archive_answers_includes_the_last_event_of_the_asking_node() 
     let mut fleet = start_fleet(&[("port", 16)], |host| if host < 5 { 1000 } else { 100 });
     fleet.get_mesh(small).set_external_bytes(85 << 20);
     fleet.run_for(REPAIR_MS);
+    // Otherwise its own 20 events would use up its budget.
+    fleet.hosts[small].storage.lock_content().bytes_per_entry = 1 << 10;
     for index in 0..20 {
         let (key, start_ms) = (build_key(LARGE_RULE, &index.to_string()), fleet.now.unix_ms);
         submit_events_from(&mut fleet, small, &key, start_ms, 0..1);
