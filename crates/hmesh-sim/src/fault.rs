@@ -67,6 +67,11 @@ pub enum HostFault {
     FailingSync,
     /// Syncs take up to 3 s.
     SlowDisk,
+    /// Messages take time to handle, during which all other inputs wait. The host still counts as healthy.
+    SlowProcessor {
+        /// The speed. An entry has about 12 bytes.
+        bytes_per_ms: usize,
+    },
     /// Inverts one random byte of a random file. The end of the fault does not repair it.
     CorruptByte,
     /// Files that the node cannot delete take a share of its disk budget, if it has one.

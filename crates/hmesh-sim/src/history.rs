@@ -20,6 +20,8 @@ pub struct Submission {
     pub acknowledged_ms: Option<i64>,
     /// Whether the node refused it because the archives of its site are full.
     pub is_site_full: bool,
+    /// Whether the node refused it because its peers lacked too much of its evidence.
+    pub is_throttled: bool,
 }
 
 /// An alert that a node or the console began to serve.

@@ -1,6 +1,6 @@
 //! One simulated machine: its disk, its clock and the process that runs on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, mpsc};
 
 use hmesh_correlate::RuleSet;
@@ -44,6 +44,9 @@ pub struct Process {
     pub submissions: BTreeMap<SubmissionId, Request>,
     /// Inputs that arrived during a pause.
     pub deferred_inputs: Vec<Input>,
+    /// Inputs that wait for a slow processor, and the end of its current work.
+    pub queued_inputs: VecDeque<Input>,
+    pub busy_until_ms: i64,
     /// The times of the current timer, sync and commit events. Others are obsolete.
     pub timer_ms: Option<i64>,
     pub sync_completion_ms: Option<i64>,
@@ -84,6 +87,31 @@ impl Host {
 
     pub fn has_fault(&self, predicate: impl Fn(&HostFault) -> bool) -> bool {
         self.faults.values().any(predicate)
+    }
+
+    /// Returns the input to handle now that `input` has arrived. A slow processor handles one at a time.
+    pub fn take_due_input(&mut self, input: Input, now_ms: i64) -> Option<Input> {
+        let bytes_per_ms = self.faults.values().find_map(|fault| match fault {
+            HostFault::SlowProcessor { bytes_per_ms } => Some(*bytes_per_ms),
+            _ => None,
+        });
+        let is_running = self.get_process_state() == ProcessState::Running;
+        let Some(process) = self.process.as_mut().filter(|_| is_running) else {
+            return Some(input);
+        };
+        if !matches!(input, Input::Timeout) {
+            process.queued_inputs.push_back(input);
+        }
+        if now_ms < process.busy_until_ms {
+            return None;
+        }
+        let input = process.queued_inputs.pop_front().unwrap_or(Input::Timeout);
+        if let (Input::Transport(TransportEvent::Message(_, payload)), Some(bytes_per_ms)) =
+            (&input, bytes_per_ms)
+        {
+            process.busy_until_ms = now_ms + (payload.len() / bytes_per_ms) as i64;
+        }
+        Some(input)
     }
 
     pub fn get_process_state(&self) -> ProcessState {
@@ -187,6 +215,8 @@ impl Host {
             sync_results,
             submissions: BTreeMap::new(),
             deferred_inputs: vec![Input::Timeout],
+            queued_inputs: VecDeque::new(),
+            busy_until_ms: 0,
             timer_ms: None,
             sync_completion_ms: None,
             commit_ms: None,

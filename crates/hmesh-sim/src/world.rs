@@ -250,6 +250,7 @@ impl<'a> World<'a> {
                     key_index: self.hosts[*host].key_index,
                     acknowledged_ms: None,
                     is_site_full: false,
+                    is_throttled: false,
                 };
                 self.history.submissions.push(submission);
                 self.handle_input(*host, Input::Submission(self.history.submissions.len() - 1));
@@ -318,6 +319,9 @@ impl<'a> World<'a> {
 
     pub fn handle_input(&mut self, index: HostIndex, input: Input) {
         let _span = self.enter_span(index);
+        let Some(input) = self.hosts[index].take_due_input(input, self.now_ms) else {
+            return;
+        };
         let now = self.hosts[index].read_clocks(self.now_ms);
         let state = self.hosts[index].get_process_state();
         let peer_identity = match input {
@@ -366,6 +370,9 @@ impl<'a> World<'a> {
                 mesh.handle_probe(now, Topology::get_address(peer), &payload)
             }
             Input::Synced((token, result)) => mesh.handle_synced(now, token, result),
+            Input::Submission(submission_index) if mesh.is_replication_behind() => {
+                history.submissions[submission_index].is_throttled = true
+            }
             Input::Submission(submission_index) => {
                 let (submission, rules) =
                     (&mut history.submissions[submission_index], mesh.get_rules());
@@ -458,10 +465,12 @@ impl<'a> World<'a> {
             (history.broken_invariants.entry(invariant)).or_insert((self.now_ms, index));
         }
         // Like a real timer, the simulated one has a resolution of 1 ms.
-        let timer_ms = mesh
-            .poll_timeout()
-            .saturating_add(process.started_ms)
-            .max(self.now_ms + 1);
+        let timeout_ms =
+            match process.queued_inputs.is_empty() && process.busy_until_ms <= self.now_ms {
+                true => mesh.poll_timeout().saturating_add(process.started_ms),
+                false => process.busy_until_ms,
+            };
+        let timer_ms = timeout_ms.max(self.now_ms + 1);
         if process.timer_ms.replace(timer_ms) != Some(timer_ms) {
             self.scheduler
                 .schedule_event(timer_ms, WorldEvent::Timer(index));

@@ -1,11 +1,11 @@
-//! P2 for quiet attacks during a storm of another rule's alerts, and P9 for a flood of distinct
-//! entities.
+//! P2 for quiet attacks during a storm of another rule's alerts, P9 for a flood of distinct
+//! entities, and P4 with peers that are slower than an origin.
 
 use std::ops::Range;
 
 use hmesh_sim::{
-    Action, Event, EventHost, HostIndex, Report, RuleKind, Scenario, TIMELY_MS, Topology,
-    run_scenario,
+    Action, Crash, DiskReplacement, Event, EventHost, Fault, HostFault, HostIndex, Report,
+    RuleKind, Scenario, TIMELY_MS, Target, Topology, run_scenario,
 };
 
 const PORT_NODES: [HostIndex; 2] = [1, 4];
@@ -151,4 +151,32 @@ fn a_flood_of_distinct_entities_leaves_other_attacks_timely() {
         PORT_NODES,
     ];
     assert_eq!(assert_timely_attacks(scenario, &node_pairs).violations, []);
+}
+
+#[test]
+fn acknowledged_events_survive_two_disks_although_the_peers_are_much_slower() {
+    for (seed, node_count) in [(1, 3), (2, 3), (3, 6)] {
+        let mut scenario = Scenario::new(seed, Topology::new(&[node_count], &[]));
+        add_load(
+            &mut scenario,
+            RuleKind::Temporal,
+            &[(0, 0..1)],
+            10_000,
+            15_000,
+        );
+        let loss_ms = LOAD_MS.start + 15_000;
+        for peer in 1..node_count {
+            let fault = HostFault::SlowProcessor { bytes_per_ms: 40 };
+            scenario.add_fault(
+                LOAD_MS.start,
+                15_000,
+                Fault::Host(Target::Host(peer), fault),
+            );
+        }
+        for host in [0, 1] {
+            let fault = HostFault::Crash(Crash::DropWrites, Some(DiskReplacement::Empty));
+            scenario.add_fault(loss_ms, 2000, Fault::Host(Target::Host(host), fault));
+        }
+        assert_eq!(run_scenario(&scenario).violations, [], "seed {seed}");
+    }
 }

@@ -6,13 +6,33 @@
 
 use super::survival::may_need_corrupt_chunk;
 use super::{Run, build_oracle, iter_copies};
-use crate::history::ScoreReply;
+use crate::history::{ScoreReply, Submission};
 use crate::timeline::Period;
 use crate::workload::EPOCH_MS;
 
 const ACKNOWLEDGEMENT_MS: i64 = 250;
 /// A site may refuse events this long after its archives have room again.
 const NOTICE_MS: i64 = 30_000;
+const BURST_EVENTS: usize = 4096;
+const BUSY_EVENTS: usize = 64;
+
+/// Whether the peers of a node may be behind: after a burst, or if it is busy while its site has a fault.
+fn may_throttle(run: &Run, submission: &Submission) -> bool {
+    let Submission { host, sent_ms, .. } = *submission;
+    let count_events = |duration_ms: i64| {
+        let recent = (run.history.submissions.iter()).filter(|other| {
+            other.host == host && (sent_ms - duration_ms..=sent_ms).contains(&other.sent_ms)
+        });
+        recent.map(|other| other.events.len()).sum::<usize>()
+    };
+    let has_fault = (run.topology.get_peers(host)).any(|peer| {
+        run.history
+            .timeline
+            .find_disconnection_ms(host, peer, sent_ms)
+            <= sent_ms
+    });
+    count_events(2000) >= BURST_EVENTS || has_fault && count_events(NOTICE_MS) >= BUSY_EVENTS
+}
 
 pub fn find_violations(run: &Run) -> Vec<String> {
     let mut violations = Vec::new();
@@ -36,6 +56,7 @@ pub fn find_violations(run: &Run) -> Vec<String> {
                 <= sent_ms;
         if is_healthy
             && !may_refuse
+            && !(submission.is_throttled && may_throttle(run, submission))
             && submission
                 .acknowledged_ms
                 .is_none_or(|time_ms| time_ms > deadline_ms)
