@@ -38,10 +38,13 @@ const MIN_BUSY_ENTRIES: u64 = 64;
 const POLL_INTERVAL_MS: i64 = 500;
 /// Replaces [`POLL_INTERVAL_MS`] for an answered request while the window is over half full.
 const FAST_POLL_INTERVAL_MS: i64 = 25;
-/// Extended by the links' slack, because an overloaded peer is the one that must be waited for.
-const ANSWER_TIMEOUT_MS: i64 = 2000;
+/// A peer that has sent nothing for this long, and owes an answer, is out of contact. This timeout and
+/// the next are extended by the links' slack, because an overloaded peer is the one to wait for.
+const SILENCE_TIMEOUT_MS: i64 = 2000;
 /// A peer whose answers show no new entry for this long refuses or never receives them.
 const PROGRESS_TIMEOUT_MS: i64 = 3000;
+/// An overloaded peer's answer may queue this long behind its other work.
+const ANSWER_TIMEOUT_MS: i64 = 15_000;
 /// After this long with a full window, [`RESERVE_ENTRIES`] pass anyway, so no peer can stop an origin.
 const MAX_PAUSE_MS: i64 = 4000;
 const RESERVE_ENTRIES: u64 = 512;
@@ -64,18 +67,22 @@ struct Peer {
     /// The time of the first request since its last answer.
     unanswered_since_ms: Option<i64>,
     answered_ms: i64,
+    /// When any of its messages last arrived.
+    heard_ms: i64,
     /// The time of the first answer that lacked entries and had no new ones.
     stalled_since_ms: Option<i64>,
 }
 
 impl Peer {
-    fn is_silent(&self, clock_ms: i64, timeout_ms: i64) -> bool {
-        (self.unanswered_since_ms).is_some_and(|since_ms| clock_ms - since_ms >= timeout_ms)
-    }
-
-    fn is_stalled(&self) -> bool {
-        (self.stalled_since_ms)
-            .is_some_and(|since_ms| self.answered_ms - since_ms >= PROGRESS_TIMEOUT_MS)
+    /// Whether it is out of contact, cannot store entries, or makes no progress.
+    fn has_failed(&self, clock_ms: i64, slack_ms: i64) -> bool {
+        let is_silent = self.unanswered_since_ms.is_some_and(|since_ms| {
+            clock_ms - since_ms.max(self.heard_ms) >= SILENCE_TIMEOUT_MS + slack_ms
+                || clock_ms - since_ms >= ANSWER_TIMEOUT_MS
+        });
+        let is_stalled = (self.stalled_since_ms)
+            .is_some_and(|since_ms| self.answered_ms - since_ms >= PROGRESS_TIMEOUT_MS + slack_ms);
+        is_silent || is_stalled || self.held.is_none() && self.answered_ms > 0
     }
 
     fn holds_group(&self, group: &Group) -> bool {
@@ -134,7 +141,7 @@ impl Window {
 
     /// Keeps the first [`POLLED_PEER_COUNT`] `candidates` that have not failed, and the failed ones
     /// before them, which may recover.
-    fn select_peers(&mut self, candidates: Vec<NodeId>, clock_ms: i64, timeout_ms: i64) {
+    fn select_peers(&mut self, candidates: Vec<NodeId>, clock_ms: i64, slack_ms: i64) {
         let mut former = std::mem::take(&mut self.peers);
         // Waiting for each replacement's first answer would pause a cut-off node several times.
         let initial_held = former.is_empty().then(Coverage::default);
@@ -144,10 +151,7 @@ impl Window {
                 held: initial_held.clone(),
                 ..Peer::default()
             });
-            let is_refusing = peer.held.is_none() && peer.answered_ms > 0;
-            let has_failed =
-                is_refusing || peer.is_stalled() || peer.is_silent(clock_ms, timeout_ms);
-            working_count += usize::from(!has_failed);
+            working_count += usize::from(!peer.has_failed(clock_ms, slack_ms));
             self.peers.insert(node, peer);
             if working_count == POLLED_PEER_COUNT {
                 break;
@@ -156,10 +160,12 @@ impl Window {
     }
 
     /// Removes the entries that enough peers hold, or that no working peer is left to confirm.
-    fn confirm_entries(&mut self, clock_ms: i64, timeout_ms: i64) {
-        let working = Vec::from_iter(self.peers.values().filter(|peer| {
-            peer.held.is_some() && !peer.is_stalled() && !peer.is_silent(clock_ms, timeout_ms)
-        }));
+    fn confirm_entries(&mut self, clock_ms: i64, slack_ms: i64) {
+        let working = Vec::from_iter(
+            self.peers
+                .values()
+                .filter(|peer| peer.held.is_some() && !peer.has_failed(clock_ms, slack_ms)),
+        );
         while let Some(group) = self.unconfirmed.pop_front_if(|group| {
             let holders = working.iter().filter(|peer| peer.holds_group(group));
             holders.count() >= COPY_COUNT.min(working.len())
@@ -281,10 +287,28 @@ impl Backpressure {
         };
         let (view, own_node) = (&context.membership.view, context.identity.node);
         let core = view.get_core().iter().take(view.ready_count);
-        let candidates = rank_nodes(own_node.0, core.copied().filter(|node| *node != own_node));
-        let timeout_ms = ANSWER_TIMEOUT_MS + context.links.find_highest_slack_ms();
-        window.select_peers(candidates, context.clock_ms, timeout_ms);
-        window.confirm_entries(context.clock_ms, timeout_ms);
+        // A suspicion may only mean overload, so a suspect stays until it fails the tests here.
+        let suspects = (window.peers.keys())
+            .filter(|node| !view.order.contains(node) && view.alive.binary_search(node).is_ok());
+        let others = core
+            .chain(suspects)
+            .copied()
+            .filter(|node| *node != own_node);
+        let candidates = rank_nodes(own_node.0, others);
+        for (node, peer) in &mut window.peers {
+            if peer.unanswered_since_ms.is_some() {
+                let links = context
+                    .links
+                    .find_links(|_, identity| identity.node == *node);
+                let times_ms = links
+                    .iter()
+                    .filter_map(|link| Some(context.links.get(*link)?.last_received_ms));
+                peer.heard_ms = times_ms.fold(peer.heard_ms, i64::max);
+            }
+        }
+        let slack_ms = context.links.find_highest_slack_ms();
+        window.select_peers(candidates, context.clock_ms, slack_ms);
+        window.confirm_entries(context.clock_ms, slack_ms);
         window.send_requests(context);
         if window.is_full() {
             self.busy_until_ms = context.clock_ms + 2 * MAX_LAG_MS;
