@@ -2,9 +2,9 @@
 - Class: L
 - State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-proto/src/tests/small_servers.rs`: `a_small_server_delivers_the_alerts_of_a_console_outage`, `a_small_server_refills_a_console_only_while_it_has_room`, `a_small_gateway_uploads_the_verdicts_of_an_outage`, `a_small_gateway_uploads_the_verdicts_that_it_deletes_while_they_await_the_link`
+- Test: `crates/hmesh-proto/src/tests/small_servers.rs`: `a_small_server_delivers_the_alerts_of_a_console_outage`, `a_small_server_refills_a_console_without_storing_the_verdicts`, `a_small_gateway_uploads_the_verdicts_of_an_outage`, `a_small_gateway_uploads_the_verdicts_that_it_deletes_while_they_await_the_link`
 - Rerun: `small_server_deletes_verdicts` failed before and passes now. `small_mirror_false_alert` and `future_events_fill_small_nodes` pass
-- Cost: a node whose budget has limited it subscribes once to each archive for every new console, mirror or uplink, and for every batch. Deleted verdicts arrive at 10 to 20 a second with a budget of 16 MiB ([T843](bug-T843-small-server-delivers-slowly.md)), and wait while that node is above 90% of its budget. No format or protocol change
+- Cost: that of the [relay](verdict-relay.md), which replaced the batches below in release 0.3
 
 A node that knows an archive deletes verdicts under disk pressure, delivered or not, and then reports them as covered. Consoles and mirrors subscribe only at a site's servers or its gateway. If those were small,
 the archives' copies had no path out of the site. The same held for a small gateway, and for the refill of an emptied console.

@@ -1,12 +1,10 @@
 # Lead: `ca renew` readmits a key that was revoked through its site authority
 - Class: S
-- State: partly fixed
+- State: fixed
 - Found by: the operator tester, a model, from reading
-- Test: `crates/hmesh-credentials/tests/enrolment.rs`: `a_certificate_of_a_revoked_site_authority_is_not_renewed`; expected to fail: `a_revocation_by_a_copy_of_the_certificate_prevents_a_renewal`
-- Rerun: no check exists. A run of the commands on a cluster showed the refusal
-- Cost: `hmesh revoke` writes to the CA's directory
-- Remaining: the CA does not learn of a revocation that 0.1 made, or that named a copy of the certificate outside its `issued/` directory without `--ca` or `HMESH_CA`
-- Upgrade: to make the CA refuse what a site authority revoked under 0.1 has issued, keep those certificates away from `ca renew`, or revoke it again
+- Test: `crates/hmesh-credentials/tests/enrolment.rs`: `a_revocation_by_a_copy_of_the_certificate_prevents_a_renewal`, `a_certificate_of_a_revoked_site_authority_is_not_renewed`; `tests/system/enrolment.rs`: `key_generated_on_a_node_is_enrolled_at_sea_and_renewed_ashore`
+- Cost: renewing a site authority's certificate with another authority needs `--revocations FILE`
+- Remaining: a file that was downloaded before the revocation does not show it
 
 The fleet's CA signs a renewal itself, so the new certificate no longer names the revoked site authority. The CA is offline, and knew of no revocation.
 
@@ -17,3 +15,7 @@ The rest has no fix while the CA is offline. A revocation on another machine, or
 
 The nodes cannot refuse such a certificate instead. It could name the former issuer, but a renewal *before* that issuer's revocation must stay valid: that is how the office adopts a node that was enrolled at sea.
 Only the clocks of two unconnected machines order the two. A renewal after the revocation, and one before it with a clock that is ahead, are the same bytes, and refusing the second would void an honest node's history.
+
+## Release 0.3
+
+The CA stays offline, but gets the missing input: `ca renew` refuses to replace a site authority as the issuer unless it is given the signed records of `GET /v1/control/revocations`. Other renewals need no file, because a revocation of the key itself still applies to the new certificate.
