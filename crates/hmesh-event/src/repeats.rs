@@ -122,13 +122,7 @@ impl RepeatSummary {
     /// Returns the time and fingerprint of the first line, if the host does not suffice to tell
     /// full copies from another host's events. Their node must then have that line too.
     pub fn get_required_copy(&self) -> Option<(i64, u32)> {
-        self.get_first_line()
-            .filter(|_| self.line.is_host_ambiguous)
-    }
-
-    /// Returns the time and fingerprint of the full message, if it is in the summary's stream.
-    pub fn get_first_line(&self) -> Option<(i64, u32)> {
-        let previous = self.previous?;
+        let previous = self.previous.filter(|_| self.line.is_host_ambiguous)?;
         Some((
             self.first_line_ms?,
             compute_fingerprint(previous.content_hash, 0),

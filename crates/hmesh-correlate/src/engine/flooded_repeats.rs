@@ -1,11 +1,9 @@
 //! The repeats of a syslog summary whose full copies a flooded node may have withheld.
 //!
 //! No stored event gives them their identities, and with new ones they would pass for a second source.
-//! The flood meets the condition without them, so they are logged as the line that they repeat.
+//! The flood meets the condition without them, so they give no evidence.
 
 use std::collections::BTreeMap;
-
-use hmesh_event::RepeatSummary;
 
 use super::Engine;
 use crate::{Contribution, Observation, ObservationOrigin};
@@ -15,11 +13,10 @@ const MAX_READ_FACTS: usize = 2048;
 const MAX_RELEASE_INTERVAL_MS: i64 = 660_000;
 
 impl Engine {
-    /// Gives the identity of the first line of `summary` to those of its `repeats` that are still dated
-    /// `summary_ms`, if another node than `origin` is withholding events of their host for all their keys.
-    pub fn merge_flooded_repeats(
+    /// Removes the detections of those `repeats` that are still dated `summary_ms`, if another node
+    /// than `origin` is withholding events of their host for all their keys.
+    pub fn void_flooded_repeats(
         &mut self,
-        summary: &RepeatSummary,
         summary_ms: i64,
         origin: &ObservationOrigin<'_>,
         repeats: &mut [Observation],
@@ -27,7 +24,7 @@ impl Engine {
         let mut repeats = (repeats.iter_mut())
             .filter(|repeat| repeat.time_ms == summary_ms)
             .peekable();
-        let Some((repeat, first_line)) = repeats.peek().zip(summary.get_first_line()) else {
+        let Some(repeat) = repeats.peek() else {
             return;
         };
         let mut facts = Vec::new();
@@ -36,7 +33,7 @@ impl Engine {
             && (facts.iter())
                 .all(|fact| self.is_withheld_by_peer(&fact.contribution, origin.source.node))
         {
-            repeats.for_each(|repeat| (repeat.time_ms, repeat.fingerprint) = first_line);
+            repeats.for_each(|repeat| repeat.detections.clear());
         }
     }
 

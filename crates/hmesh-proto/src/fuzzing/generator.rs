@@ -547,6 +547,23 @@ impl<'a> Generator<'a> {
         }
     }
 
+    fn generate_copy_query(&mut self, site: SiteId) -> crate::CopyQuery {
+        use crate::CopyScope::{Fleet, Node, Site};
+        let [events, other_events] = [(); 2].map(|()| {
+            let events = self.generate_list(|this| this.generate_contribution().get_event_id());
+            events.into_iter().collect()
+        });
+        let scopes = [Fleet(site), Site(site), Node(site, self.generate_node())];
+        crate::CopyQuery {
+            key: self.generate_key(),
+            events,
+            other_events,
+            suspects: self.generate_list(Self::generate_node),
+            scope: self.choose_value(&scopes),
+            timeout_ms: self.choose_value(&[2000, 0, i64::MIN, i64::MAX]),
+        }
+    }
+
     fn generate_control_message(&mut self) -> ControlMessage {
         let bytes: Vec<u8> = self.generate_list(Self::generate_value);
         let id = BundleId {
@@ -700,6 +717,12 @@ impl<'a> Generator<'a> {
                 id,
                 site,
                 partitions: self.generate_partitions(),
+            },
+            19 if self.generate_value() => Message::RequestLookup {
+                request: RequestId(id),
+                site,
+                node: None,
+                lookup: Box::new(crate::Lookup::Copies(self.generate_copy_query(site))),
             },
             19 => {
                 let keys = self.generate_list(|this| LineKey {

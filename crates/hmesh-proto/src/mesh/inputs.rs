@@ -258,7 +258,7 @@ impl Mesh {
             engine.identify_repeats(summary, is_other_host, &origin, busy_keys, repeats);
             let mut logs = self.context.logs.held.iter_site(identity.site);
             if logs.any(|(log, _)| log.stream == Stream::Flood && log.origin != identity.node) {
-                engine.merge_flooded_repeats(summary, summary_ms, &origin, repeats);
+                engine.void_flooded_repeats(summary_ms, &origin, repeats);
             }
         }
     }

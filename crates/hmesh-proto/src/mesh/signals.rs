@@ -65,7 +65,7 @@ impl Mesh {
 
     fn handle_new_rules(&mut self) {
         self.origin.restart_thinning(&mut self.context);
-        self.copy_finder.handle_new_rules(self.context.clock_ms);
+        self.copy_finder.handle_new_rules(&self.context);
         let rules = self.context.rules.clone();
         self.proposer = Proposer::default();
         (self.outliner, self.outline_relay, self.window_requester) = Default::default();

@@ -31,18 +31,41 @@ fn submit_lines(fleet: &mut Fleet, host: HostIndex, lines: impl Iterator<Item = 
     }
 }
 
-#[test]
-fn a_repeat_summary_of_withheld_events_is_no_second_source() {
+/// Returns a fleet whose host 0 has acknowledged 19 connections in full, and withheld some.
+fn start_flooded_fleet() -> Fleet {
     let mut fleet = Fleet::start(&[("port", 3)]);
     let full = (0..19 * 6).map(|attempt| format_line(attempt / 6, attempt % 6, false));
     submit_lines(&mut fleet, 0, full);
     fleet.run_for(TIMELY_MS);
     assert!(fleet.get_mesh(0).context.counters.withheld_contributions > 0);
-    let reduced = [format_line(15, 0, false), format_line(15, 5, true)];
-    submit_lines(&mut fleet, 1, reduced.into_iter());
-    assert_eq!(
-        fleet.get_mesh(1).context.counters.submitted_contributions,
-        6
-    );
-    fleet.expect_no_alert(&build_key(SMALL_RULE, "target"), REPAIR_MS);
+    fleet
+}
+
+#[test]
+fn a_repeat_summary_of_withheld_events_is_no_second_source() {
+    // The first line is in the summary's stream, or in an earlier one.
+    for lines_per_stream in [2, 1] {
+        let mut fleet = start_flooded_fleet();
+        let reduced = [format_line(15, 0, false), format_line(15, 5, true)];
+        for lines in reduced.chunks(lines_per_stream) {
+            submit_lines(&mut fleet, 1, lines.iter().cloned());
+        }
+        assert_eq!(
+            fleet.get_mesh(1).context.counters.submitted_contributions,
+            6
+        );
+        fleet.expect_no_alert(&build_key(SMALL_RULE, "target"), REPAIR_MS);
+    }
+}
+
+#[test]
+fn a_flood_voids_no_repeats_of_another_host_or_of_a_much_later_time() {
+    for summary in [
+        format_line(15, 5, true).replace("crane-7", "crane-8"),
+        format_line(45, 5, true),
+    ] {
+        let mut fleet = start_flooded_fleet();
+        submit_lines(&mut fleet, 1, [summary].into_iter());
+        fleet.expect_alert(&build_key(SMALL_RULE, "target"), TIMELY_MS);
+    }
 }

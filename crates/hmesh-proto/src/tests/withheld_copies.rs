@@ -175,3 +175,59 @@ fn a_copy_that_its_origin_has_not_signed_hides_no_episode() {
     fleet.expect_alert(&key, TIMELY_MS);
     assert!((0..5).any(|host| fleet.count_drops(host, "proof_false") > 0));
 }
+
+#[test]
+fn a_node_that_keeps_no_history_asks_an_archive_which_nodes_were_flooded() {
+    let (mut fleet, key) = (
+        Fleet::start(&[("port", 8)]),
+        build_key(SMALL_RULE, "target"),
+    );
+    let archives = fleet.get_mesh(0).context.membership.view.archives.clone();
+    let small_hosts =
+        Vec::from_iter((0..8).filter(|host| !archives.contains(&fleet.get_identity(*host).node)));
+    let submit_slow_events = |fleet: &mut Fleet, host, event_ids| {
+        let mut events = build_named_events(&key, None, event_ids);
+        for event in &mut events {
+            event.time_ms = START_MS + i64::from(event.fingerprint) * 4000;
+        }
+        fleet.submit_observations(host, &events);
+    };
+    // The flood lasts 40 minutes, and the floor then passes its first half.
+    submit_slow_events(&mut fleet, small_hosts[0], 0..600);
+    let has_passed = |fleet: &mut Fleet| {
+        fleet.get_mesh(small_hosts[1]).context.logs.history.floor_ms > START_MS + HOUR_MS / 3
+    };
+    fleet.run_until(4 * HOUR_MS, has_passed);
+    submit_slow_events(&mut fleet, small_hosts[1], 580..582);
+    submit_slow_events(&mut fleet, small_hosts[2], 582..584);
+    fleet.expect_no_alert(&key, REPAIR_MS);
+}
+
+#[test]
+fn a_deleted_flood_hides_no_late_episode_of_another_key() {
+    let mut fleet = Fleet::start(&[("port", 3)]);
+    let mesh = fleet.get_mesh(0);
+    mesh.set_external_bytes(mesh.context.config.get_disk_budget_bytes() / 100 * 76);
+    let [flooded, other] = ["flooded", "other"].map(|user| build_key(SMALL_RULE, user));
+    submit_flood(&mut fleet, 0, &flooded, None);
+    fleet.submit_events(0, &other, 0..2);
+    fleet.run_for(HOUR_MS + HOUR_MS / 2);
+    assert!(fleet.get_mesh(0).origin.get_deleted_until_ms().is_some());
+    fleet.submit_events(1, &other, 2..3);
+    fleet.submit_events(1, &flooded, 600..601);
+    fleet.expect_alert(&other, TIMELY_MS);
+    fleet.expect_no_alert(&flooded, REPAIR_MS);
+}
+
+#[test]
+fn a_flooded_vessel_that_never_answers_delays_an_alert_across_sites_but_does_not_lose_it() {
+    let (mut fleet, key) = (Fleet::start(&SITES), build_key(SMALL_RULE, "target"));
+    submit_flood(&mut fleet, 6, &key, None);
+    for host in 5..8 {
+        fleet.add_filter(host, |_, payload| {
+            !matches!(payload, Payload::Message(Message::LookupAnswer(..)))
+        });
+    }
+    fleet.submit_events(0, &key, 601..602);
+    fleet.expect_alert(&key, COPY_WAIT_MS + 2 * TIMELY_MS);
+}

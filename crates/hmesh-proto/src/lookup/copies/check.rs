@@ -5,16 +5,22 @@ use std::collections::BTreeSet;
 use hmesh_correlate::{Fact, Rule, Witness};
 use hmesh_identity::{NodeId, SiteId};
 
+use super::task::Task;
 use crate::api::{CopyAnswer, CopyCheck, CopyQuery};
 use crate::context::Context;
 use crate::log::{Position, ProvenFact};
 use crate::trust::NodeKeys;
 
-/// Returns what `answer` means for `witness`, and the copies in it. `site` is the one that the decider
+/// Returns what a task's answer means for `witness`, and the copies in it. `site` is the one that the decider
 /// evaluates, in whose index two keys with one name are two nodes.
 pub fn evaluate_answer(
     context: &mut Context,
-    (rule, query, answer): (&Rule, &CopyQuery, &CopyAnswer),
+    Task {
+        rule,
+        query,
+        answer,
+        ..
+    }: &Task,
     site: Option<SiteId>,
     mut witness: Witness,
 ) -> (CopyCheck, Vec<Fact>) {

@@ -120,7 +120,7 @@ impl WindowFacts {
 
     /// Returns up to `limit` events that one of the flooded `nodes` has not published, oldest first.
     /// Each would be in a later witness, and cost another request.
-    pub fn list_unshared_events(&self, nodes: &[SiteNode], limit: usize) -> Vec<EventId> {
+    pub fn list_unshared_events(&self, nodes: &[SiteNode], limit: usize) -> BTreeSet<EventId> {
         (self.group_by_event().into_iter())
             .filter(|(_, holders)| nodes.iter().any(|node| !holders.contains(node)))
             .map(|(event, _)| event)

@@ -1,0 +1,116 @@
+//! One request for copies that this node has yet to answer, and its open steps.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use hmesh_correlate::{Rule, VALID_TIMES_MS};
+
+use crate::api::{ConnectionId, CopyAnswer, CopyQuery, CopyScope, Lookup, RequestId};
+use crate::context::Context;
+use crate::link::LinkKind;
+use crate::log::Position;
+use crate::timing::SATELLITE_ROUND_TRIP_MS;
+use crate::wire::Message;
+
+pub const MAX_WITNESS_EVENTS: usize = 8192;
+pub const MAX_OTHER_EVENTS: usize = 512;
+/// The most flooded nodes that one step asks. A scanner floods every node.
+pub const MAX_ASKED_NODES: usize = 16;
+/// The most proofs, and deletions, that one peer's answer adds.
+const MAX_ANSWER_ITEMS: usize = 1024;
+/// Each hop shortens the timeout by this, so that its partial answer arrives in time.
+const HOP_TIMEOUT_MS: i64 = 100;
+/// A request whose answer will be late still goes on, so that the next one finds the copies published.
+/// The lower limit ends loops.
+const TIMEOUT_LIMITS_MS: std::ops::Range<i64> = -2000..10_000;
+/// For this long after its start, a node takes a missing link for one that is still being established.
+const STARTUP_MS: i64 = 7000;
+
+/// A request to a peer, or a search of this node's withheld logs.
+#[derive(Clone, Copy)]
+pub struct Step {
+    /// `None` for a search.
+    pub connection: Option<ConnectionId>,
+    /// Whether the task's answer is partial without it.
+    pub is_required: bool,
+}
+
+pub struct Task {
+    pub id: RequestId,
+    pub rule: Arc<Rule>,
+    pub query: CopyQuery,
+    pub deadline_ms: i64,
+    pub open_steps: BTreeMap<RequestId, Step>,
+    pub answer: CopyAnswer,
+}
+
+impl Task {
+    /// Returns `None` if `query` exceeds a limit, or its rule is not in this node's pack.
+    pub fn new(context: &mut Context, query: CopyQuery) -> Option<Task> {
+        let mut events = query.events.iter().chain(&query.other_events);
+        let is_valid = (1..=MAX_WITNESS_EVENTS).contains(&query.events.len())
+            && query.other_events.len() <= MAX_OTHER_EVENTS
+            && query.suspects.len() <= MAX_ASKED_NODES
+            && TIMEOUT_LIMITS_MS.contains(&query.timeout_ms)
+            && events.all(|event| VALID_TIMES_MS.contains(&event.time_ms));
+        let rule = context.rules.get_rule(query.key.rule).cloned();
+        Some(Task {
+            rule: rule.filter(|_| is_valid)?,
+            id: RequestId(context.allocate_id()),
+            deadline_ms: context.clock_ms + query.timeout_ms,
+            query,
+            open_steps: BTreeMap::new(),
+            answer: CopyAnswer::default(),
+        })
+    }
+
+    /// Whether an event precedes the last change of the rule.
+    pub fn precedes_rule_change(&self) -> bool {
+        self.query.events.first().map(|event| event.time_ms) < self.rule.definition().changed_ms
+    }
+
+    /// Sends the query for `scope` on `connection`, if there is one.
+    pub fn send_request(
+        &mut self,
+        context: &mut Context,
+        connection: Option<ConnectionId>,
+        scope: CopyScope,
+        is_required: bool,
+    ) {
+        let Some((id, link)) = connection.and_then(|id| Some((id, context.links.get(id)?))) else {
+            self.answer.is_partial |= context.clock_ms < STARTUP_MS;
+            return;
+        };
+        let transit_ms = i64::from(link.kind == LinkKind::Satellite) * SATELLITE_ROUND_TRIP_MS;
+        let query = CopyQuery {
+            scope,
+            timeout_ms: self.deadline_ms - context.clock_ms - HOP_TIMEOUT_MS - transit_ms,
+            ..self.query.clone()
+        };
+        let request = RequestId(context.allocate_id());
+        let message = Message::RequestLookup {
+            request,
+            site: context.identity.site,
+            node: None,
+            lookup: Box::new(Lookup::Copies(query)),
+        };
+        context.links.send(id, message);
+        let step = Step {
+            connection,
+            is_required,
+        };
+        self.open_steps.insert(request, step);
+    }
+
+    pub fn add_proof(&mut self, context: &mut Context, positions: Vec<Position>) {
+        if !positions.is_empty() {
+            self.answer.proofs.push(context.logs.build_proof(positions));
+        }
+    }
+
+    pub fn merge_answer(&mut self, answer: CopyAnswer) {
+        self.answer.is_partial |= answer.is_partial;
+        (self.answer.proofs).extend(answer.proofs.into_iter().take(MAX_ANSWER_ITEMS));
+        (self.answer.deletions).extend(answer.deletions.into_iter().take(MAX_ANSWER_ITEMS));
+    }
+}
