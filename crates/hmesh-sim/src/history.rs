@@ -15,6 +15,8 @@ pub struct Submission {
     pub sent_ms: i64,
     /// The pack under which the node matched the events.
     pub pack: Pack,
+    /// Its index in `History::publications`.
+    pub publication_index: usize,
     /// The number of keys that the node had before this one.
     pub key_index: u32,
     pub acknowledged_ms: Option<i64>,

@@ -247,6 +247,7 @@ impl<'a> World<'a> {
                     events: events.clone(),
                     sent_ms: self.now_ms,
                     pack: Pack::default(),
+                    publication_index: 0,
                     key_index: self.hosts[*host].key_index,
                     acknowledged_ms: None,
                     is_site_full: false,
@@ -376,7 +377,8 @@ impl<'a> World<'a> {
             Input::Submission(submission_index) => {
                 let (submission, rules) =
                     (&mut history.submissions[submission_index], mesh.get_rules());
-                submission.pack = history.publications[get_publication_index(&rules)].pack;
+                submission.publication_index = get_publication_index(&rules);
+                submission.pack = history.publications[submission.publication_index].pack;
                 // The reply lists the others as rejected.
                 let valid_times_ms =
                     now.unix_ms - process.retention_ms..=now.unix_ms + MAX_FUTURE_MS;

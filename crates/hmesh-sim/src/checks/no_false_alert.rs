@@ -65,11 +65,18 @@ fn check_alert(run: &Run, served: &ServedAlert) -> Result<(), String> {
     };
     let is_reachable = |copy: &Delivery| {
         let node = get_host(copy.node);
+        // Any node of its site or of the shore may have the last replica of a copy.
+        let reaches_replicas = || {
+            let mut holders = (run.topology.get_peers(node)).chain(run.topology.get_shore_nodes());
+            holders.all(|holder| find_end_ms(holder, detected_ms) > detected_ms)
+        };
         let is_stored = |index: usize| {
             let submission = &run.history.submissions[index];
             (submission.host, submission.acknowledged_ms) == (node, copy.acknowledged_ms)
-                && (run.survivals[index] && !run.may_be_withheld(index, key)
-                    || !(run.history).is_disk_lost(node, submission.sent_ms, detected_ms))
+                && (!(run.history).is_disk_lost(node, submission.sent_ms, detected_ms)
+                    || run.survivals[index]
+                        && !run.may_be_withheld(index, key)
+                        && reaches_replicas())
         };
         find_end_ms(node, detected_ms) > detected_ms && run.iter_submissions(key).any(is_stored)
     };

@@ -8,8 +8,8 @@ use hmesh_oracle::{Episode, Oracle, RequiredEpisode};
 use hmesh_proto::Alert;
 
 use super::Run;
-use super::connectivity::{find_known_ms, list_scopes};
-use crate::history::{CommandRecord, History};
+use super::connectivity::{find_healthy_end_ms, find_known_ms, list_scopes};
+use crate::history::{CommandRecord, History, ServedAlert};
 use crate::workload::{
     EPOCH_MS, Entity, describe_episode, get_identity, get_rule_kind, parse_versioned_episode,
 };
@@ -18,8 +18,11 @@ use crate::{Command, HostIndex, Pack, RevokedKey, RuleKind, Topology};
 pub fn find_violations(run: &Run) -> Vec<String> {
     let scopes = list_scopes(run.topology).into_iter();
     let alerts = run.history.iter_console_alerts();
+    let mut ids = BTreeSet::new();
+    let first_alerts = (run.history.alerts.iter()).filter(|served| ids.insert(&served.alert.id));
     (scopes.filter_map(|hosts| check_final_pack(run, hosts).err()))
         .chain(alerts.filter_map(|alert| check_retroactivity(run, alert)))
+        .chain(first_alerts.filter_map(|served| check_decision_time(run, served)))
         .collect()
 }
 
@@ -100,27 +103,52 @@ fn check_final_pack(run: &Run, hosts: Range<HostIndex>) -> Result<(), String> {
 }
 
 /// An alert is retroactive if its time precedes the change to its version of the rule, unless a node
-/// acknowledged one of its events under that version.
+/// acknowledged one of its events under that pack or a later one.
 fn check_retroactivity(run: &Run, alert: &Alert) -> Option<String> {
     let episode = parse_versioned_episode(alert)?;
     let (rule, time_ms) = (get_rule_kind(episode.rule), alert.event_time.0 - EPOCH_MS);
     let has_version = |pack: Pack| pack.find_rule_index(rule) == Some(episode.rule);
     let publications = &run.history.publications;
-    let mut changes_ms = (run.history.iter_publications())
-        .filter(|(_, pack, record)| {
-            has_version(*pack) && !has_version(publications[record.server_publication_index].pack)
-        })
-        .map(|(_, _, record)| record.time_ms);
+    let mut changes = (run.history.iter_publications()).filter(|(_, pack, record)| {
+        has_version(*pack) && !has_version(publications[record.server_publication_index].pack)
+    });
     let is_permitted = if alert.retroactive {
-        changes_ms.any(|change_ms| time_ms < change_ms)
+        changes.any(|(_, _, record)| time_ms < record.time_ms)
     } else {
-        let mut indexes = run.iter_submissions((rule, episode.entity.0));
-        changes_ms.any(|change_ms| change_ms <= time_ms)
-            || has_version(Pack::default())
-            || indexes.any(|index| has_version(run.history.submissions[index].pack))
+        let newest_index = (run.iter_submissions((rule, episode.entity.0)))
+            .map(|index| run.history.submissions[index].publication_index)
+            .max();
+        has_version(Pack::default())
+            || changes
+                .any(|(index, _, record)| record.time_ms <= time_ms || Some(index) <= newest_index)
     };
     let (name, retroactive) = (describe_episode(&episode), alert.retroactive);
     (!is_permitted).then(|| format!("{name} at {time_ms} ms has retroactive: {retroactive}"))
+}
+
+/// No restart, wipe or handoff changes which earlier episodes alert. So none appears once the fleet has
+/// converged after the last command and the key's last event.
+fn check_decision_time(run: &Run, served: &ServedAlert) -> Option<String> {
+    let episode = parse_versioned_episode(&served.alert).filter(|_| served.alert.retroactive)?;
+    let start_ms = (run.iter_submissions((get_rule_kind(episode.rule), episode.entity.0)))
+        .map(|index| run.history.submissions[index].sent_ms)
+        .chain(run.history.commands.iter().map(|record| record.time_ms))
+        .max()?;
+    let console = run.topology.get_console();
+    let converged_ms = find_healthy_end_ms(
+        run.topology,
+        run.history,
+        console,
+        start_ms,
+        run.convergence_ms,
+    )?;
+    let name = describe_episode(&episode);
+    (served.time_ms > converged_ms).then(|| {
+        format!(
+            "{name} first alerts at {} ms, after the convergence at {converged_ms} ms",
+            served.time_ms
+        )
+    })
 }
 
 /// Returns the last pack, and the time from which every host must have it.

@@ -8,7 +8,10 @@ use rand::seq::IteratorRandom;
 
 use super::traffic::add_attacks;
 use super::{SECOND_MS, choose_one};
-use crate::{Action, Command, HostIndex, Pack, PackChange, RevokedKey, RuleKind, Scenario};
+use crate::{
+    Action, Command, Crash, DiskReplacement, Fault, HostFault, HostIndex, Pack, PackChange,
+    RevokedKey, RuleKind, Scenario, Target,
+};
 
 /// Every process runs and has its peers' packs from this long after `end_ms`.
 const LAST_RESTART_MS: i64 = 12_000;
@@ -66,6 +69,22 @@ pub fn add_pack_sequence(scenario: &mut Scenario, rng: &mut impl Rng, end_ms: i6
         };
         packs.push(pack);
         publish_pack(scenario, rng, time_ms, pack, false);
+    }
+}
+
+/// Lets the fleet converge, and then restarts every node and empties some disks of each site.
+pub fn add_late_restarts(scenario: &mut Scenario, rng: &mut impl Rng) {
+    let start_ms = scenario.compute_deadline_ms() + SECOND_MS;
+    for node in scenario.topology.get_nodes() {
+        let peers = scenario.topology.get_peers(node);
+        let is_emptied = node - peers.start < 2 && peers.len() > 2 && rng.random();
+        let crash = HostFault::Crash(Crash::Kill, is_emptied.then_some(DiskReplacement::Empty));
+        let duration_ms = rng.random_range(1..5 * SECOND_MS);
+        scenario.add_fault(
+            start_ms,
+            duration_ms,
+            Fault::Host(Target::Host(node), crash),
+        );
     }
 }
 

@@ -7,8 +7,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::commands::{
-    add_operator_revocation, add_pack_sequence, add_publication, add_reenrolment, add_retirement,
-    add_revocation,
+    add_late_restarts, add_operator_revocation, add_pack_sequence, add_publication,
+    add_reenrolment, add_retirement, add_revocation,
 };
 use super::sites::{add_short_retention, add_site_clock_step, add_site_disk_loss};
 use super::streams::{add_attack_with_shared_id, add_copied_stream, add_equal_lines};
@@ -21,7 +21,7 @@ use crate::{
 
 /// The share of seeds that use each enabled feature, so that features also occur without others.
 const FEATURE_PROBABILITY: f64 = 0.4;
-/// The share of seeds that use a feature which takes several times as long as the rest of a run.
+/// The share of seeds that use a feature which makes a run much longer.
 const SLOW_FEATURE_PROBABILITY: f64 = 0.1;
 
 const COMPOSITE_RULES: [RuleKind; 4] = [
@@ -84,6 +84,8 @@ pub enum Feature {
     SiteClocks,
     /// The retention period is one or two minutes, and the run is long enough for evidence to expire
     ShortRetention,
+    /// After the deadline, all nodes restart and some lose their disks
+    LateRestarts,
 }
 
 impl Feature {
@@ -97,7 +99,9 @@ impl Feature {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         rng.set_stream(1 + self as u64);
         let probability = match self {
-            Feature::Backlog | Feature::ShortRetention => SLOW_FEATURE_PROBABILITY,
+            Feature::Backlog | Feature::ShortRetention | Feature::LateRestarts => {
+                SLOW_FEATURE_PROBABILITY
+            }
             _ => FEATURE_PROBABILITY,
         };
         (features.contains(&self) && rng.random_bool(probability)).then_some(rng)
@@ -150,6 +154,7 @@ pub fn add_features(scenario: &mut Scenario, features: &[Feature], end_ms: i64) 
             Feature::SiteDisks => add_site_disk_loss(scenario, rng, end_ms),
             Feature::SiteClocks => add_site_clock_step(scenario, rng, end_ms),
             Feature::ShortRetention => add_short_retention(scenario, rng, end_ms),
+            Feature::LateRestarts => add_late_restarts(scenario, rng),
             Feature::OldEvents => add_old_attacks(scenario, rng, end_ms),
             Feature::DiskBudgets => add_disk_budgets(scenario, rng, end_ms),
             Feature::Backlog => add_backlog(scenario, rng, end_ms),
