@@ -19,6 +19,8 @@ struct Match {
     /// When the same group of the inner rule next matches in the same window. From then on, a sum
     /// counts that match instead.
     replaced_ms: i64,
+    /// The listed rules whose match in this millisecond needs this event, together with others.
+    reserved_by: u32,
 }
 
 impl Match {
@@ -81,6 +83,7 @@ impl Evaluator {
             inputs,
             values: event.copies[0].delivery.values,
             replaced_ms: i64::MAX,
+            reserved_by: 0,
         };
         let (outer, is_ordered) = (rule, matches!(rule.kind, Kind::TemporalOrdered));
         let mut matches = Vec::from_iter(events.iter().map(|event| build_match(event, 0)));
@@ -101,12 +104,15 @@ impl Evaluator {
                         for (position, event) in matching.iter().enumerate() {
                             let needed =
                                 self.find_needed_events(rule, &group, event.time_ms, other_mask);
+                            // A match that needs several events takes all that other steps could use.
+                            let is_reserved = needed.len() > 1;
                             for needed in &needed {
                                 let is_same =
                                     |other: &Event| std::ptr::eq(other.copies, needed.copies);
                                 let position = events.iter().position(is_same);
-                                matches[position.expect("an event of the group")].inputs |=
-                                    1 << index;
+                                let found = &mut matches[position.expect("an event of the group")];
+                                found.inputs |= u32::from(!is_reserved) << index;
+                                found.reserved_by |= u32::from(is_reserved) << index;
                             }
                             let next_ms = (matching.get(position + 1))
                                 .map(|next| next.time_ms)
@@ -115,7 +121,7 @@ impl Evaluator {
                                         && rule.get_window(*next_ms)
                                             == rule.get_window(event.time_ms)
                                 });
-                            matches.extend(needed.is_empty().then(|| Match {
+                            matches.extend((needed.len() != 1).then(|| Match {
                                 replaced_ms: next_ms.unwrap_or(i64::MAX),
                                 ..build_match(event, 1 << index)
                             }));
@@ -277,7 +283,15 @@ fn measure_prefix(indexes: &[usize], simultaneous: &[Match], used: &mut Vec<usiz
     };
     let (mut longest, mut tried_masks) = (0, BTreeSet::new());
     for (index, found) in simultaneous.iter().enumerate() {
-        if found.has_input(first) && !used.contains(&index) && tried_masks.insert(found.inputs) {
+        let is_compatible = used.iter().all(|&other| {
+            let earlier = &simultaneous[other];
+            other != index
+                && (found.reserved_by & earlier.inputs | earlier.reserved_by & found.inputs) == 0
+        });
+        if found.has_input(first)
+            && is_compatible
+            && tried_masks.insert((found.inputs, found.reserved_by))
+        {
             used.push(index);
             longest = longest.max(1 + measure_prefix(rest, simultaneous, used));
             used.pop();

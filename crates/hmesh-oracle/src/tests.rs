@@ -422,6 +422,28 @@ fn an_inner_episode_counts_once_and_its_last_event_serves_no_other_step() {
 }
 
 #[test]
+fn no_event_that_an_inner_match_needs_serves_a_later_step_of_its_millisecond() {
+    let inner = Input::Nested {
+        rule: build_rule(Kind::EventCount, 2.0),
+        group_field: None,
+    };
+    let rule = Rule {
+        inputs: vec![inner, Input::Detection(3)],
+        ..build_rule(Kind::TemporalOrdered, 2.0)
+    };
+    let copies = [0b1001, 0b1001, 0b1000]
+        .into_iter()
+        .zip(0..)
+        .map(|(matched_rules, node)| Delivery {
+            matched_rules,
+            ..build_copy(node.into(), 5, node)
+        });
+    let copies = Vec::from_iter(copies);
+    assert_eq!(judge_episode(&rule, &copies[..2]), FORBIDDEN);
+    assert_eq!(judge_episode(&rule, &copies), REQUIRED);
+}
+
+#[test]
 fn the_hosts_of_one_events_copies_are_aliases() {
     use Host::Name;
     let rule = build_rule(Kind::EventCount, 1.0);

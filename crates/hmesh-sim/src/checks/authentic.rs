@@ -18,11 +18,18 @@ pub fn find_violations(run: &Run) -> Vec<String> {
 }
 
 fn list_void_verdicts(run: &Run, revoked: &RevokedHost, known_ms: i64) -> Vec<String> {
+    // A site that has lost all its disks is like one that was cut off, and learns of the command again.
+    let has_site_forgotten = |sent_ms: i64| {
+        let mut peers = run.topology.get_peers(revoked.host);
+        peers.all(|peer| run.history.is_disk_lost(peer, revoked.revoked_ms, sent_ms))
+    };
     let is_valid = |time_ms: i64| {
         run.history.submissions.iter().any(|submission| {
             submission.host == revoked.host
                 && (submission.key_index > 0
-                    || !revoked.is_history_void && submission.sent_ms <= known_ms)
+                    || !revoked.is_history_void
+                        && (submission.sent_ms <= known_ms
+                            || has_site_forgotten(submission.sent_ms)))
                 && (submission.events.iter()).any(|event| EPOCH_MS + event.time_ms == time_ms)
         })
     };
