@@ -41,6 +41,8 @@ pub struct RequiredEpisode<E> {
     pub sources: BTreeMap<u32, i64>,
     /// Whether that evidence is insufficient without events that a flooded node may withhold.
     pub needs_withheld_events: bool,
+    /// Whether it has two sources only because one node lacks events that the others may withhold.
+    pub needs_flood_comparison: bool,
     /// Whether it lacks two sources by host.
     pub is_only_by_node: bool,
 }

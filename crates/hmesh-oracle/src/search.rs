@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::evidence::{Event, EventCopy, merge_copies, select_interval};
 use crate::score::Evaluator;
-use crate::sources::{differs_only_in_withheld_events, has_two_hosts, has_two_nodes};
+use crate::sources::{
+    differs_only_in_withheld_events, has_two_hosts, has_two_nodes, lacks_only_withheld_events,
+};
 use crate::{Episode, Input, Kind, RequiredEpisode, Rule};
 
 /// Withheld events need not count after this many half-lives.
@@ -18,6 +20,8 @@ struct Search<'a> {
     deadline_ms: i64,
     counts_withheld: bool,
     accepts_by_node: bool,
+    /// Whether withheld events may be all that one node lacks.
+    compares_floods: bool,
 }
 
 /// Returns `episode` with its completion, if `copies` prove it at the time of one of `candidates`.
@@ -33,6 +37,7 @@ pub(crate) fn find_completion<E>(
         deadline_ms,
         counts_withheld: true,
         accepts_by_node: true,
+        compares_floods: true,
     };
     let find_by = |deadline_ms| build_search(deadline_ms).find_event_time(candidates);
     find_by(i64::MAX)?;
@@ -66,6 +71,10 @@ pub(crate) fn find_completion<E>(
         sources,
         needs_withheld_events: is_unproven(Search {
             counts_withheld: false,
+            ..search
+        }),
+        needs_flood_comparison: is_unproven(Search {
+            compares_floods: false,
             ..search
         }),
         is_only_by_node: is_unproven(Search {
@@ -113,6 +122,7 @@ impl Search<'_> {
             || self.accepts_by_node
                 && has_two_nodes(events)
                 && !(is_exact && differs_only_in_withheld_events(events))
+                && (self.compares_floods || !is_exact || !lacks_only_withheld_events(events))
     }
 
     /// Whether the events of an inner correlation have two sources by themselves, at a match that

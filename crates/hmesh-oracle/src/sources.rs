@@ -97,3 +97,13 @@ pub(crate) fn find_single_source(
             })
     })
 }
+
+/// Whether one node lacks only those of `events` that the others may withhold.
+pub(crate) fn lacks_only_withheld_events(events: &[Event]) -> bool {
+    list_nodes(events).into_iter().any(|node| {
+        events.iter().all(|event| {
+            has_copy(event, |copy| copy.node == node)
+                || event.copies.iter().all(|copy| copy.may_be_withheld)
+        })
+    })
+}

@@ -64,6 +64,14 @@ impl ConsoleStore {
         })
     }
 
+    pub fn mark_single_source(&mut self, alert_id: String, node: String) {
+        let store = self.open_store().clone();
+        (self
+            .runtime
+            .block_on(store.mark_single_source(alert_id, node)))
+        .expect("cannot write to the alert store");
+    }
+
     pub fn back_up_store(&mut self) {
         self.backup_directory = copy_directory(self.directory.path());
     }

@@ -90,6 +90,8 @@ pub struct History {
     pub console_alerts: Vec<StoredAlert>,
     /// The ids of the alerts that a client has read, which followed the console through the run.
     pub followed_ids: BTreeSet<String>,
+    /// When the console first found that one node had all events of an alert, by its id.
+    pub single_source_marks_ms: BTreeMap<String, i64>,
     pub quarantines: Vec<Quarantine>,
     pub scores: Vec<ScoreReply>,
     pub timeline: Timeline,

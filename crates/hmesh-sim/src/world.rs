@@ -453,8 +453,12 @@ impl<'a> World<'a> {
                     }
                     VerdictOutcome::RevocationsApplied => {}
                 },
+                Output::SingleSource { alert_id, node } => {
+                    tracing::info!(alert_id, node, "single source");
+                    (history.single_source_marks_ms.entry(alert_id.clone())).or_insert(self.now_ms);
+                    self.console_store.mark_single_source(alert_id, node)
+                }
                 Output::RulesChanged(_)
-                | Output::SingleSource { .. }
                 | Output::LinesRequested { .. }
                 | Output::LookupAnswered { .. } => {}
             }

@@ -6,8 +6,7 @@ use hmesh_oracle::RequiredEpisode;
 
 use super::connectivity::{find_healthy_end_ms, list_scopes};
 use super::rule_changes::{get_final_index, select_required};
-use super::survival::may_need_corrupt_chunk;
-use super::{Run, build_oracle, iter_copies};
+use super::{Run, build_surviving_oracle};
 use crate::workload::{EPOCH_MS, Entity, describe_episode, get_identity, parse_episode};
 
 pub fn find_violations(run: &Run) -> Vec<String> {
@@ -21,27 +20,9 @@ pub fn find_violations(run: &Run) -> Vec<String> {
         run.console_episodes.clone()
     };
     let required = list_scopes(run.topology).into_iter().flat_map(|nodes| {
-        let submissions = (run.history.submissions.iter().enumerate())
-            .filter(|(_, submission)| nodes.contains(&submission.host));
-        let copies = submissions.flat_map(|(submission_index, submission)| {
-            // What a flooded node withholds is on its own disk alone.
-            let is_origin_lost =
-                run.history
-                    .is_disk_lost(submission.host, submission.sent_ms, i64::MAX);
-            iter_copies(submission, run.survivals[submission_index])
-                .enumerate()
-                .map(move |(index, mut copy)| {
-                    if is_origin_lost && run.may_be_withheld(submission_index, copy.event.get_key())
-                        || may_need_corrupt_chunk(run.topology, run.history, submission, index)
-                    {
-                        copy.acknowledged_ms = None;
-                    }
-                    copy
-                })
-        });
         let final_index = get_final_index(run.history, nodes.clone());
         select_required(
-            &build_oracle(run.topology, copies),
+            &build_surviving_oracle(run, nodes),
             run.history,
             final_index,
         )
@@ -51,13 +32,14 @@ pub fn find_violations(run: &Run) -> Vec<String> {
         .filter(|required| !may_expire_unlisted(run, required))
         .map(|required| {
             format!(
-                "no alert for {} at {} ms, completed at {} ms by {:?}; withheld: {}, only by node: {}",
+                "no alert for {} at {} ms, completed at {} ms by {:?}; withheld: {}, only by node: {}, needs_flood_comparison: {}",
                 describe_episode(&required.episode),
                 required.event_time_ms - EPOCH_MS,
                 required.completed_ms,
                 required.sources,
                 required.needs_withheld_events,
-                required.is_only_by_node
+                required.is_only_by_node,
+ required.needs_flood_comparison
             )
         })
         .collect()

@@ -63,6 +63,8 @@ pub struct LatencySample {
     pub completed_ms: i64,
     /// The time from then until the alert, or until a fault ended the obligation.
     pub latency_ms: i64,
+    /// Whether only a comparison of withheld events shows two sources.
+    pub needs_flood_comparison: bool,
     /// The further delay that P2 permits for this episode.
     pub allowance_ms: i64,
 }
@@ -224,6 +226,7 @@ fn measure_latency(
         is_due_at_console,
         completed_ms,
         latency_ms: (alert_ms - completed_ms).max(0),
+        needs_flood_comparison: required.needs_flood_comparison,
         allowance_ms: if may_be_deferred { ALLOWANCE_MS } else { 0 },
     })
 }

@@ -11,10 +11,12 @@ mod no_centre;
 mod no_false_alert;
 mod no_stale_view;
 mod rule_changes;
+mod single_source;
 mod survival;
 mod timely;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use hmesh_oracle::{Episode, Oracle};
 pub use latency::{LatencyClass, LatencySample, TIMELY_MS, summarize_latencies};
@@ -146,6 +148,34 @@ fn iter_copies(submission: &Submission, is_required: bool) -> impl Iterator<Item
     })
 }
 
+/// Returns the oracle of what `nodes` were sent, in which only the copies that survive the run must count.
+fn build_surviving_oracle(run: &Run, nodes: Range<HostIndex>) -> Oracle<Entity> {
+    let submissions = (run.history.submissions.iter().enumerate())
+        .filter(|(_, submission)| nodes.contains(&submission.host));
+    let copies = submissions.flat_map(|(submission_index, submission)| {
+        // What a flooded node withholds is on its own disk alone.
+        let is_origin_lost =
+            run.history
+                .is_disk_lost(submission.host, submission.sent_ms, i64::MAX);
+        iter_copies(submission, run.survivals[submission_index])
+            .enumerate()
+            .map(move |(index, mut copy)| {
+                if is_origin_lost && run.may_be_withheld(submission_index, copy.event.get_key())
+                    || survival::may_need_corrupt_chunk(
+                        run.topology,
+                        run.history,
+                        submission,
+                        index,
+                    )
+                {
+                    copy.acknowledged_ms = None;
+                }
+                copy
+            })
+    });
+    build_oracle(run.topology, copies)
+}
+
 fn count_events(history: &History) -> BTreeMap<EventKey, BTreeMap<usize, usize>> {
     let mut received = BTreeMap::<_, BTreeSet<_>>::new();
     let mut counts = BTreeMap::<_, BTreeMap<_, _>>::new();
@@ -193,6 +223,7 @@ pub(crate) fn check_history(scenario: &Scenario, history: &History) -> Report {
     let results = [
         ("an invariant", broken_invariants.collect()),
         ("P1", no_false_alert::find_violations(&run)),
+        ("P1's mark", single_source::find_violations(&run)),
         ("P2", timely::find_violations(&run)),
         ("P3", no_stale_view::find_violations(&run)),
         ("P4", durable::find_violations(&run)),

@@ -1,0 +1,52 @@
+//! An alert whose second source was a copy is marked `single_source` once the original is known, and
+//! no alert with two sources is.
+
+use std::collections::BTreeMap;
+
+use hmesh_alerts::StoredAlert;
+use hmesh_oracle::{Delivery, Violation};
+
+use super::connectivity::find_healthy_end_ms;
+use super::{Run, TIMELY_MS, build_surviving_oracle};
+use crate::workload::{EPOCH_MS, describe_episode, parse_versioned_episode};
+
+pub fn find_violations(run: &Run) -> Vec<String> {
+    let (history, console) = (run.history, run.topology.get_console());
+    let oracle = build_surviving_oracle(run, run.topology.get_nodes());
+    let required = oracle.find_required_episodes().into_iter();
+    let completions_ms =
+        BTreeMap::from_iter(required.map(|required| (required.episode, required.completed_ms)));
+    let find_converged_ms = |start_ms| {
+        find_healthy_end_ms(run.topology, history, console, start_ms, run.convergence_ms)
+    };
+    let check_alert = |stored: &StoredAlert| {
+        let (alert, episode) = (&stored.alert, parse_versioned_episode(&stored.alert)?);
+        let name = describe_episode(&episode);
+        if let Some(&marked_ms) = history.single_source_marks_ms.get(&alert.id) {
+            // The console may not yet reach the events that make it an episode.
+            let known_ms = find_converged_ms(*completions_ms.get(&episode)?)?;
+            return (known_ms < marked_ms)
+                .then(|| format!("{name} has two sources, but is marked at {marked_ms} ms"));
+        }
+        let mut served = history.alerts.iter().rev();
+        let listed_ms = served.find(|served| served.alert.id == alert.id)?.time_ms;
+        let claims = hmesh_oracle::Alert {
+            episode,
+            event_time_ms: alert.event_time.0,
+            score: 0.0,
+            detected_ms: history.end_ms + TIMELY_MS,
+        };
+        let result = oracle.check_alert(&claims, |_: &Delivery| true);
+        let is_due = matches!(result, Err(Violation::SingleSource(_)))
+            && alert.verified
+            && listed_ms + run.convergence_ms < history.end_ms
+            && !(run.expiry).may_have_expired(alert.event_time.0 - EPOCH_MS, history.end_ms)
+            && !completions_ms.contains_key(&episode);
+        is_due.then(|| format!("{name} has one source, but is not marked"))
+    };
+    history
+        .console_alerts
+        .iter()
+        .filter_map(check_alert)
+        .collect()
+}
