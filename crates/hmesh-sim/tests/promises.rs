@@ -11,7 +11,7 @@ use hmesh_sim::{
 use rayon::prelude::*;
 
 /// The triggers of open bugs. Each has a test below that is expected to fail.
-const FAILING_FEATURES: &[Feature] = &[Feature::Floods, Feature::CopiedFloods];
+const FAILING_FEATURES: &[Feature] = &[Feature::CopiedFloods];
 
 fn list_passing_features() -> Vec<Feature> {
     let features = Feature::list_all().iter().copied();
@@ -67,18 +67,50 @@ fn random_faults_break_no_promise() {
     }
 }
 
-/// Runs the first `seed_count` seeds that use `feature`, without other features.
-fn assert_promises_with(feature: Feature, seed_count: usize) {
+/// Returns the first `seed_count` seeds that use `feature`, without other features.
+fn draw_scenarios(feature: Feature, seed_count: usize) -> Vec<Scenario> {
     let scenarios = (0..).map(|seed| generate_random(seed, &[feature]));
     let scenarios = scenarios.filter(|scenario| !scenario.features.is_empty());
-    (Vec::from_iter(scenarios.take(seed_count)).par_iter())
+    scenarios.take(seed_count).collect()
+}
+
+fn assert_promises_with(feature: Feature, seed_count: usize) {
+    (draw_scenarios(feature, seed_count).par_iter())
         .for_each(|scenario| drop(run_without_violations(scenario)));
 }
 
+/// Both nodes are flooded. Node 1 lacks events that node 0 has published, and node 0 lacks only one
+/// that node 1 has withheld.
 #[test]
-#[should_panic(expected = "Violation")]
-fn copies_of_a_flood_break_no_promise() {
-    assert_promises_with(Feature::CopiedFloods, 30);
+#[should_panic(expected = "needs_flood_comparison: true")]
+fn two_floods_are_two_sources_if_each_has_an_event_that_the_other_lacks() {
+    let mut scenario = Scenario::new(0, Topology::new(&[2], &[]));
+    for (node, lost_ids) in [(0, 150..151), (1, 10..20)] {
+        for id in (0..300).filter(|id| !lost_ids.contains(id)) {
+            let time_ms = 12_000 + 10 * id as i64;
+            let event = Event {
+                rule: RuleKind::EventCount,
+                entity: 1,
+                time_ms,
+                id,
+                step: 0,
+                value: 0,
+                host: Default::default(),
+            };
+            (scenario.actions).push((time_ms, Action::Send(node, vec![event])));
+        }
+    }
+    run_without_violations(&scenario);
+}
+
+#[test]
+fn copies_of_floods_break_no_other_promise() {
+    let scenarios = draw_scenarios(Feature::CopiedFloods, 30);
+    scenarios.par_iter().for_each(|scenario| {
+        let mut violations = run_scenario(scenario).violations;
+        violations.retain(|violation| !violation.message.contains("needs_flood_comparison: true"));
+        assert_eq!(violations, [], "seed {}", scenario.seed);
+    });
 }
 
 #[test]

@@ -29,12 +29,19 @@ pub fn find_violations(run: &Run) -> Vec<String> {
                 .then(|| format!("{name} has two sources, but is marked at {marked_ms} ms"));
         }
         let mut served = history.alerts.iter().rev();
-        let listed_ms = served.find(|served| served.alert.id == alert.id)?.time_ms;
+        let listed_ms = served
+            .clone()
+            .find(|served| served.alert.id == alert.id)?
+            .time_ms;
+        let (_, decided_ms) = run.find_decision(served.find(|served| {
+            served.alert.id == alert.id && served.alert.detected_by == alert.detected_by
+        })?)?;
         let claims = hmesh_oracle::Alert {
             episode,
             event_time_ms: alert.event_time.0,
             score: 0.0,
-            detected_ms: history.end_ms + TIMELY_MS,
+            // Every copy from before the decision counts as known.
+            detected_ms: decided_ms + TIMELY_MS,
         };
         let result = oracle.check_alert(&claims, |_: &Delivery| true);
         let is_due = matches!(result, Err(Violation::SingleSource(_)))
