@@ -5,8 +5,8 @@ use hmesh_sim::scenarios::{
 };
 use hmesh_sim::{
     Action, Command, Crash, CutDirection, DiskReplacement, Event, Fault, HostFault, HostIndex,
-    Impairment, Pack, PackChange, Report, RevokedKey, RuleKind, Scenario, TIMELY_MS, Target,
-    Topology, run_scenario, summarize_latencies,
+    Impairment, LatencyClass, Pack, PackChange, Report, RevokedKey, RuleKind, Scenario, TIMELY_MS,
+    Target, Topology, run_scenario, summarize_latencies,
 };
 use rayon::prelude::*;
 
@@ -58,7 +58,8 @@ fn random_faults_break_no_promise() {
         .map(|seed| run_without_violations(&generate_random(seed, &list_passing_features())));
     let samples: Vec<_> = reports.flat_map(|report| report.latencies).collect();
     let summaries = summarize_latencies(&samples);
-    assert_eq!(summaries.len(), 4, "every latency class has samples");
+    let usual_classes = summaries.range(..LatencyClass::Withheld);
+    assert_eq!(usual_classes.count(), 4, "every usual class has samples");
     for (class, (_, [_, p99_ms, _])) in summaries {
         assert!(
             p99_ms <= class.get_limit_ms(),
