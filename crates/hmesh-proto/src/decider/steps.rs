@@ -26,8 +26,6 @@ use crate::timing::{BACKLOG_PAUSE_MS, BATCH_INTERVAL_MS};
 const UNPROVEN_RETRY_MS: i64 = 2000;
 /// In a storm, a rank waits a millisecond for each candidate of the rule, up to this long.
 const MAX_STORM_RANK_WAIT_MS: i64 = 5000;
-/// The waiting candidates of a rule are evaluated again at no higher rate than this.
-const RETRIES_PER_MS: i64 = 4;
 
 /// The parts that a decision reads and changes.
 pub(super) struct Parts<'a> {
@@ -244,7 +242,8 @@ impl Decider {
         }
     }
 
-    /// Schedules another search at `due_ms`, or later if many candidates of the rule are waiting.
+    /// Schedules another search at `due_ms`, or later, so that the waiting candidates of a rule cause
+    /// at most one a millisecond.
     fn schedule_retry(
         &self,
         key: &CandidateKey,
@@ -252,7 +251,11 @@ impl Decider {
         clock_ms: i64,
         due_ms: i64,
     ) -> Next {
-        let spacing_ms = self.count_rule_candidates(key.1.key.rule) as i64 / RETRIES_PER_MS;
+        let spacing_ms = match reason {
+            // These end within a few searches.
+            WaitReason::CopyInTransit | WaitReason::PackDates => 0,
+            _ => self.count_rule_candidates(key.1.key.rule) as i64,
+        };
         schedule_state(State::Waiting(reason), due_ms.max(clock_ms + spacing_ms))
     }
 

@@ -397,6 +397,15 @@ fn stored_evidence_counts_again_after_a_restart_with_a_longer_retention_period()
 
 /// Lets a shorter period delete the originals of surviving copies in `sites[0]`, and raises it again.
 fn expire_originals(sites: &[(&str, usize)], key: &Key) -> Fleet {
+    expire_earlier_originals(sites, key, 0..0)
+}
+
+/// Like [`expire_originals`]. The origin also acknowledges `surviving_ids`, which are not deleted.
+fn expire_earlier_originals(
+    sites: &[(&str, usize)],
+    key: &Key,
+    surviving_ids: std::ops::Range<u32>,
+) -> Fleet {
     let mut fleet = Fleet::create(sites);
     for host in &fleet.hosts {
         host.storage.lock_content().indexes = Some(Default::default());
@@ -405,6 +414,12 @@ fn expire_originals(sites: &[(&str, usize)], key: &Key) -> Fleet {
     fleet.submit_events(0, key, 0..3);
     fleet.run_for(REPAIR_MS);
     restart_fleet_after(&mut fleet, 10 * DAY_MS);
+    if !surviving_ids.is_empty() {
+        fleet.submit_events(0, key, surviving_ids);
+        let mut current = build_contributions(&build_key(SMALL_RULE, "current"), [0]);
+        current[0].time_ms = fleet.now.unix_ms;
+        fleet.submit_contributions(0, current);
+    }
     fleet.submit_events(1, key, 0..2);
     fleet.submit_events(2, key, 2..3);
     // These share a chunk with the copies.
@@ -480,6 +495,14 @@ fn copies_whose_originals_had_expired_hide_no_episode_of_new_entries() {
     fleet.submit_events(0, &key, 10..12);
     fleet.expect_no_alert(&key, TIMELY_MS);
     fleet.submit_events(1, &key, 12..13);
+    fleet.expect_alert(&key, TIMELY_MS);
+}
+
+#[test]
+fn a_survivor_that_is_newer_than_all_expired_originals_is_a_source() {
+    let key = build_key(SMALL_RULE, "target");
+    let mut fleet = expire_earlier_originals(&[("port", 3)], &key, 5..6);
+    fleet.submit_events(1, &key, 6..7);
     fleet.expect_alert(&key, TIMELY_MS);
 }
 

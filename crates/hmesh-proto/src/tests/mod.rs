@@ -40,6 +40,7 @@ mod sites;
 mod slow_backlog;
 mod small_servers;
 mod split_sites;
+mod storms;
 mod thinning_passes;
 mod tree;
 mod uplink;

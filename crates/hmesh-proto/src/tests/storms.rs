@@ -1,0 +1,45 @@
+//! Thousands of episodes of one rule at once.
+
+use super::*;
+
+const EPISODE_COUNT: u64 = 2000;
+
+fn submit_storm(fleet: &mut Fleet, origins: [HostIndex; 2]) {
+    for (origin, event_ids) in origins.into_iter().zip([0..2, 2..3]) {
+        let keys = (0..EPISODE_COUNT).map(|index| build_key(SMALL_RULE, &index.to_string()));
+        let contributions = keys.flat_map(|key| build_contributions(&key, event_ids.clone()));
+        fleet.submit_contributions(origin, contributions.collect());
+    }
+}
+
+fn count_alerts(fleet: &Fleet) -> u64 {
+    let outcomes = fleet.hosts[fleet.console].outcomes.values();
+    let ids = outcomes.filter_map(|outcome| match outcome {
+        VerdictOutcome::Accepted { alert, .. } => Some(&alert.id),
+        _ => None,
+    });
+    std::collections::BTreeSet::from_iter(ids).len() as u64
+}
+
+#[test]
+fn the_standbys_of_a_storm_search_for_few_witnesses() {
+    let mut fleet = Fleet::start(&[("port", 3)]);
+    fleet.run_for(REPAIR_MS);
+    submit_storm(&mut fleet, [0, 1]);
+    fleet.run_for(TIMELY_MS);
+    assert_eq!(count_alerts(&fleet), EPISODE_COUNT);
+    let counters = (0..3).map(|host| fleet.get_mesh(host).context.counters.evaluations);
+    // Three nodes and three ring owners would otherwise search for each.
+    let search_count: u64 = counters.sum();
+    assert!(search_count < 3 * EPISODE_COUNT, "{search_count} searches");
+}
+
+#[test]
+fn a_storm_is_decided_although_the_first_decider_of_its_episodes_has_just_died() {
+    let mut fleet = Fleet::start(&[("vessel", 3), ("port", 1)]);
+    fleet.run_for(REPAIR_MS);
+    fleet.stop_host(2);
+    submit_storm(&mut fleet, [0, 1]);
+    fleet.run_for(3 * TIMELY_MS);
+    assert_eq!(count_alerts(&fleet), EPISODE_COUNT);
+}
