@@ -1,11 +1,14 @@
 # J14: whole-key reads stall a node, and some data never expires or is loaded again
 - Class: H
-- State: partly fixed
+- State: fixed; a limit without a console
 - Found by: a model that read the journal
-- Test: as T10; `crates/hmesh-correlate/tests/correlate/costs.rs`: `a_check_of_copies_keeps_to_the_read_budget`, `a_search_for_a_wider_witness_keeps_to_the_read_budget`; `crates/hmesh-proto/src/tests/partial_views.rs`: `a_later_witness_is_found_behind_more_facts_than_one_slice_reads`; expected to fail: `a_search_without_unproven_copies_keeps_to_the_read_budget`
-- Rerun: as T10; the other two parts were only read
-- Cost: as T10
-- Remaining: a ring owner reads a whole key in one call after a server has failed to prove its copies. Without a console, verdicts never expire. One host whose clock is ten days behind makes every new ring owner load ten days
+- Test: `crates/hmesh-correlate/tests/correlate/costs.rs`: `a_search_without_unproven_copies_keeps_to_the_read_budget`, `a_check_of_copies_keeps_to_the_read_budget`, `a_search_for_a_witness_by_host_keeps_to_the_read_budget`
+- Cost: none
+- Remaining: without a console, verdicts never expire. One host whose clock is ten days behind makes every new ring owner load ten days, newest first
+
+The search after a failed audit now reads in slices, like the search around [gaps](gaps.md). It tests each copy as it reads it, instead of listing all unproven ones first, so new forgeries cannot outrun it.
+
+## Until 0.2.3
 
 [T10](bug-T10-hot-key-stall.md) fixes the reads of score queries and nested rules. The four in `engine/copies.rs` were found by reading, and need a key of millions of facts
 that cannot be thinned and names no two hosts. Three now read in slices: an audit keeps its position, and a candidate keeps its search for a witness with more sites or hosts. Either is repeated if the

@@ -2,10 +2,13 @@
 - Class: P
 - State: partly fixed
 - Found by: a model that read the journal
-- Test: `crates/hmesh-sim/tests/failover.rs`: `alerts_stay_timely_when_all_mirrors_fail`. Expected to fail: `crates/hmesh-proto/src/tests/known_bugs.rs`: `a_site_detects_in_time_while_a_mirror_restores_it`. The rest has no test: it shows as percentiles of timed benchmarks, which CI does not run
-- Rerun: none; it has no check. The figures below were measured on 0.2 before its last correctness fixes
-- Cost: none known
-- Remaining: at 64 kbit/s, the p99 of detection is 4.2 to 6.4 s on the production load, and 13 to 16 s under 20 scanners. When all mirrors fail, alerts take up to 5.9 s. A site that has lost all its disks waits for its mirrors' restore
+- Test: `crates/hmesh-proto/src/tests/backlog_wait.rs`: `a_site_detects_new_events_in_time_while_a_mirror_restores_it`; `crates/hmesh-sim/tests/failover.rs`: `alerts_stay_timely_when_all_mirrors_fail`
+- Cost: as [T552](bug-T552-refill-delays-alerts-on-board.md)
+- Remaining: an episode that needs lost events waits until the restore brings them. The latencies at 64 kbit/s (p99 4.2 to 6.4 s, and 13 to 16 s under 20 scanners) and after the failure of all mirrors (up to 5.9 s) were measured on 0.2, and nothing has changed them
+
+A restore no longer delays episodes of newer events ([gaps](gaps.md)). The former test needed two lost events within 5 s, while a throttled restore brought them after about 80 s. Its replacement requires that alert after the restore.
+
+## Until 0.2.3
 
 Release 0.2 reduced the slowest alert after the failure of all mirrors from 8.7 to 5.9 s (docs/uplink-performance.md).
 

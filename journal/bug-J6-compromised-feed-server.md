@@ -1,11 +1,15 @@
 # J6: a compromised feed server or gateway withholds or invents evidence
 - Class: S
-- State: open
+- State: a limit
 - Found by: a model that read the journal
-- Test: `crates/hmesh-proto/src/tests/feeds.rs`: expected to fail: `invented_facts_never_make_a_huge_alert`, and in `known_bugs.rs`: `a_feed_server_cannot_withhold_the_evidence_of_its_site`
-- Rerun: none; it needs a modified peer
+- Test: `crates/hmesh-proto/src/tests/feeds.rs`: `a_huge_alert_from_invented_facts_stays_unverified`, `a_feed_server_can_withhold_only_the_evidence_of_its_own_site`
 - Cost: none
-- Remaining: until it is revoked, such a node can withhold a site's evidence, delay alerts with forged copies, and raise an unverified alert after which the owner stops evaluating the episode (P7)
+- Remaining: until it is revoked, a gateway or feed server can withhold its site's evidence, delay alerts with forged copies, and raise an alert that is listed as unverified
+
+There are two pairs of histories. A site's only gateway withholds events, or the site had none. A sampled verdict's other evidence was invented, or was lost with its disks. The shore has the same inputs within each pair.
+It raises no alert for the first, and lists the second as unverified.
+
+## Until 0.2.3
 
 An owner proves every fact of a witness of up to 480, and only a sample of a larger one. So a feed server can invent the rest.
 

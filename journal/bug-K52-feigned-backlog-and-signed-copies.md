@@ -1,11 +1,14 @@
 # K52: a compromised node delays decisions without bound, and hides episodes with copies
 - Class: S
-- State: partly fixed
+- State: a limit
 - Found by: a model that read the documents of release 0.1
-- Test: `crates/hmesh-proto/src/tests/backlog_wait.rs`: `a_feigned_backlog_delays_a_decision_by_at_most_the_wait`; expected to fail: `copies.rs`: `signed_copies_hide_no_episode_of_events_without_a_host`
-- Rerun: none; it has no check
-- Cost: after the bounded wait, a copy can pass for a second source (T76)
-- Remaining: until it is revoked, a compromised node can hide an episode whose events name no two hosts, by signing copies of all of them first
+- Test: `crates/hmesh-proto/src/tests/copies.rs`: `signed_copies_hide_an_episode_without_two_hosts_only_until_their_node_is_revoked`; `crates/hmesh-proto/src/tests/backlog_wait.rs`: `a_feigned_backlog_delays_a_decision_by_at_most_the_wait`
+- Cost: none
+- Remaining: a compromised node can hide an episode whose events name no two hosts, by signing copies of all of them first. Revoking it with its history raises the alert
+
+The two histories are at the end of this file. Copies that are signed after the decision can only mark the alert.
+
+## Until 0.2.3
 
 Release 0.2 removed the copy lookups, whose refusals restarted a timeout. A feigned backlog now delays a decision by at most 30 s, or 50 s
 outside the core. Events of two hosts are two sources whoever holds copies.

@@ -1,11 +1,14 @@
 # T250: a vessel that loses its disks loses what it uploaded in the last 9 s
 - Class: L
-- State: partly fixed
+- State: a limit
 - Found by: a tester of the fixes, a model, as an unconfirmed lead: 8 of 40 episodes
-- Test: `crates/hmesh-proto/src/tests/refill.rs`: `evidence_survives_its_vessel_after_five_seconds_of_contact_with_the_shore`; expected to fail: `known_bugs.rs`: `evidence_that_the_shore_has_received_survives_its_vessel`
-- Rerun: `mixed_refill` wipes a vessel 5 s after an upload, and lists 40 of 40
-- Cost: an uplink with spare capacity carries twice as many heads: about 4.5 kbit/s more for 50 busy nodes (computed)
-- Remaining: entries of the last 5 s, or 9 s on a congested or slow link, may be ashore without a head. If the vessel then loses all its disks, they raise no alert
+- Test: `crates/hmesh-proto/src/tests/refill.rs`: `entries_whose_head_was_lost_with_the_vessel_prove_no_alert`, `evidence_survives_its_vessel_after_five_seconds_of_contact_with_the_shore`
+- Cost: as in 0.2
+- Remaining: entries of the last 5 s, or 9 s on a congested or slow link, may be ashore without a head. If the vessel then loses all its disks, they raise no alert. `mesh.uplink_signature_interval_ms = 0` avoids that
+
+A mirror has received an unsigned entry, or has invented it. The bytes are the same, so the entry proves nothing.
+
+## Until 0.2.3
 
 A gateway deferred the head of an open chunk for 8 s. After the loss of every disk on board, nobody could sign the entries that the mirrors held.
 

@@ -1,11 +1,15 @@
 # T271: one host alerts if the node that has all its events is in another site
 - Class: W
-- State: open
+- State: fixed; a limit while that site is unreachable
 - Found by: a tester of 0.2.0, a model
-- Test: expected to fail: `crates/hmesh-proto/src/tests/partial_views.rs`: `a_collector_in_another_site_that_has_every_event_is_the_only_source`
-- Rerun: not rerun; its check is `copy_in_other_site`
-- Cost: none
-- Remaining: one host alerts, without a fault, if two collectors of a site each get a part of its events and a collector in another site gets all. The score is right
+- Test: `crates/hmesh-proto/src/tests/partial_views.rs`: `a_collector_in_another_site_that_has_every_event_is_the_only_source`; `tests/system/detection.rs`: `a_collector_in_another_site_with_every_event_prevents_the_alert_or_marks_it_on_its_return`
+- Cost: a site's alert without two hosts comes one round trip to the key's owner later: about 0.7 s on a vessel, and up to 2.5 s just after a link has failed
+- Remaining: as [U5](bug-U5b-copy-as-second-source.md)
+
+A decider now asks the key's owner for copies, through its gateway or a delegate, and only in its turn ([gaps](gaps.md)). After a refutation it asks again only for new events, and no sooner than 1 s plus 16 times its wait by rank.
+That bounds the requests that made the second attempt below too costly: about 12 a second for a steady stream in a site of 250 (computed).
+
+## Until 0.2.3
 
 A site decides from its own index, which has no other site's copies. The ring has them, but its silence does not stop the site.
 

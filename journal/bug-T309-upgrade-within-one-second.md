@@ -1,11 +1,14 @@
 # T309: one host alerts if the upgrade from 0.1 splits one second's events, and a second collector gets the first part
 - Class: W
-- State: partly fixed
+- State: a limit
 - Found by: an operator tester, a model
-- Test: `crates/hmesh-correlate/tests/correlate/properties.rs`: `a_node_holds_the_events_to_which_release_0_1_gave_the_same_fingerprint`; expected to fail: `a_node_that_acknowledged_one_second_in_two_releases_is_its_only_source`
-- Rerun: not rerun; its check, `upgrade_copies`, sends text lines, which are not fixed
-- Cost: a search tests each fact's version once more; not measured
-- Remaining: one host alerts if a node acknowledged some events of one second under 0.1 and the others after its upgrade, and another upgraded node gets the first ones. That now needs text lines, JSON events whose fingerprint or millisecond differs between the releases, or a nested rule. The score is right
+- Test: `crates/hmesh-correlate/tests/correlate/properties.rs`: `entries_of_release_0_1_that_may_be_other_events_hide_no_episode`, `a_node_holds_the_events_to_which_release_0_1_gave_the_same_fingerprint`
+- Cost: none
+- Remaining: one host can alert if a node acknowledged some lines of one second under 0.1 and the others after its upgrade, and another upgraded node gets the first ones. The score is right
+
+The two histories are below. hmesh alerts in both, so that it misses no episode.
+
+## Until 0.2.3
 
 Take events A and B of one second, with equal values in every field that rules use. Node 1 logs one entry under 0.1 and then B under 0.2. Node 2 logs A under 0.2.
 

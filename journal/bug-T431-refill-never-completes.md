@@ -1,12 +1,16 @@
 # T431: a refill that includes expired chunks never completes
 - Class: L
-- State: partly fixed
+- State: fixed
 - Found by: the tester of the final fixes, a model
-- Test: `crates/hmesh-proto/src/tests/refill.rs`: `a_refill_completes_without_the_expired_start_of_a_log`, `a_refill_completes_without_the_expired_middle_of_a_log`, `a_refill_completes_if_its_missing_part_expires_during_an_interruption`, `a_refill_completes_if_a_restarted_mirror_has_deleted_its_missing_part`; expected to fail: `a_refill_completes_if_an_emptied_mirror_never_held_its_expired_part`
-- Rerun: `refill_never_completes` failed before and passes now. `refill_copy`, `refill_old_tail`, `refill_stale_mirror` and `expired_announcement` pass
-- Cost: a new message, `Expired`, which 0.2.1 skips and counts, and two state values, `refill-expired` and `expired-vessel-evidence`. A refill also carries the longest timespan before the retention period
-- Remaining: if the missing part of an interrupted refill expires, and the vessel returns to a mirror that never held it, or has lost its disk or deleted over 4,096 ranges since, only the ring decides the episodes that need refilled events and name no two hosts
-- Upgrade: the mirror and the vessel's nodes both need this release. In the check with a vessel of 0.2.1, that skipped the message, was refilled, and kept the bug
+- Test: `crates/hmesh-proto/src/tests/refill.rs`: `a_refill_that_no_mirror_can_complete_delays_no_alert_and_ends_when_it_has_expired`, `a_refill_completes_without_the_expired_start_of_a_log`, `a_refill_completes_if_a_restarted_mirror_has_deleted_its_missing_part`
+- Cost: an announcement carries one more number
+- Remaining: while no mirror has the missing part, and until the refill's newest event expires, scores on board answer 503 for windows that reach that event. While the vessel is also cut off, its episodes that need refilled events and name no two hosts wait for the heal
+
+A connected vessel no longer waits for its refill beyond the 30 s of any backlog. It asks the key's owner, which has what the mirrors have ([gaps](gaps.md)). The offer now states its newest event time, so the refill ends when that has expired.
+
+What remains has two histories: the missing entries have expired, or a mirror that is down has them.
+
+## Until 0.2.3
 
 The mirror offered expired chunks of a partly expired segment, and never sent them. Since the fix of T365, a vessel awaits the whole offer before it
 decides such episodes.

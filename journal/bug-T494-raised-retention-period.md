@@ -1,11 +1,13 @@
 # T494: after `retention_days` is lowered and raised again, stored evidence counts 0
 - Class: L, W
-- State: partly fixed
+- State: fixed
 - Found by: an operator tester of 0.2.1, a model
-- Test: `crates/hmesh-proto/src/tests/expiry.rs`: `stored_evidence_counts_again_after_a_restart_with_a_longer_retention_period`; expected to fail: `entries_that_survive_a_shorter_retention_period_count_although_it_deleted_others`
-- Rerun: `retention_raised_again` failed for the tester and passes now
-- Cost: an index's checkpoint has version 3, which adds the period. Version 2 is still read, and 0.2.1 rebuilds an index of version 3
-- Remaining: if the shorter period has deleted some evidence of that time, what it left on disk does not count again
+- Test: `crates/hmesh-proto/src/tests/expiry.rs`: `entries_that_survive_a_shorter_retention_period_count_although_it_deleted_others`, `stored_evidence_counts_again_after_a_restart_with_a_longer_retention_period`, `a_survivor_that_is_newer_than_all_expired_originals_is_a_source`
+- Cost: none
+
+Every surviving entry is indexed again. Those whose originals may be gone lie in one of the [gaps](gaps.md): they count for scores, conditions and hosts, and only the test by node ignores them.
+
+## Until 0.2.3
 
 An index drops the facts that have expired, while their entries stay until a whole segment has. With a longer period they count again, but
 a node indexed them again only if the period grew while it ran ([T251](bug-T251-longer-retention-not-applied.md)). The setting changes at a restart.

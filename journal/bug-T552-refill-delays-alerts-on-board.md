@@ -1,11 +1,14 @@
 # T552: a refill delays the alerts on board of new events that name no two hosts
 - Class: P
-- State: open
+- State: fixed
 - Found by: the tester of T431, a model
-- Test: expected to fail: `crates/hmesh-proto/src/tests/refill.rs`: `new_events_without_a_host_alert_in_time_on_board_during_a_refill`
-- Rerun: none
-- Cost: none
-- Remaining: during a vessel's refill and just after it, such alerts can be up to 30 s late on board
+- Test: `crates/hmesh-proto/src/tests/refill.rs`: `new_events_without_a_host_alert_in_time_on_board_during_a_refill`, `events_that_are_sent_again_to_two_nodes_during_a_refill_raise_no_alert`
+- Cost: an announcement reads up to 2,048 chunks for its newest event time
+- Remaining: events that are no newer than the refill's newest wait up to 30 s, as P2 allows for a backlog. One event that is dated ahead extends that to its time. If over 2,048 chunks would have to be read, all events wait
+
+An announcement now bounds the event times of its entries, and later events lie outside its gap ([gaps](gaps.md)). The former test gave the new events the times of the refilled ones, which makes them possible copies. It now dates them at their sending.
+
+## Until 0.2.3
 
 A refill is announced like the backlog of a heal, and a decider waits for a backlog because it may show that one node has every event. Only the refill's events can, and the decider does not know their times.
 

@@ -1,11 +1,19 @@
 # T76: an interrupted backlog makes one host two sources
 - Class: W
-- State: partly fixed
+- State: fixed; a limit while a node is unreachable
 - Found by: the core tester, a model
-- Test: `crates/hmesh-proto/src/tests/partial_views.rs`: `an_upload_that_lacks_the_originals_of_one_host_raises_no_alert_ashore`, `an_upload_that_lacks_originals_without_a_host_raises_no_alert_ashore`, `a_report_of_no_backlog_makes_no_copy_a_second_source_while_the_backlog_arrives`, `the_ring_decides_an_episode_of_one_host_whose_vessel_has_lost_its_disks`; `backlog_wait.rs`: `an_interrupted_upload_does_not_make_a_copy_a_second_source`; expected to fail: `a_side_of_a_cut_takes_no_copy_for_a_second_source`, and in `partial_views.rs`, `an_episode_of_one_host_alerts_although_its_site_never_returns`
-- Rerun: `backlog_copy` failed for the tester and passes now
-- Cost: if one site has all the evidence and it names one host, or on a vessel none, the alert waits out that site's outage. It is lost if that site never returns. It can be lost if a vessel has lost some of that evidence, and the ring owners restart while it is away or within 30 s of its backlog
-- Remaining: a host whose two collectors are in different sites can still alert in this way (P1). So can a shore site's events that name no host. So can a vessel's host, if an original reaches the ring over 30 s after the last sign of a backlog
+- Test: `crates/hmesh-proto/src/tests/partial_views.rs`: `an_episode_of_one_host_alerts_although_its_site_never_returns`, `an_upload_that_lacks_the_originals_of_one_host_raises_no_alert_ashore`, `an_upload_that_lacks_originals_without_a_host_raises_no_alert_ashore`; `crates/hmesh-proto/src/tests/single_source.rs`: `a_side_of_a_cut_alerts_and_the_alert_is_marked_if_the_absent_node_had_every_event`
+- Cost: a witness by node costs the ring a request to each of its sites, and to a vessel itself during its backlog
+- Remaining: if a site is cut off during an upload and never returns, an episode without two hosts of only that site's evidence has no alert ashore. After a complete upload it has one 30 s late, unless all its owners restart in that time
+
+An unfinished upload is now one of the ring's [gaps](gaps.md), for shore sites and events without a host too. A witness that spans sites asks a vessel with a backlog for its copies. A site that was
+cut off with nothing left to upload no longer keeps its episodes from the ring.
+
+Two histories remain. A vessel uploads A's events 2 and 3 and B's event 1, and is never heard again. In one, its unsent backlog has A's event 1, and P1 forbids an alert. In the other it has not, and the episode
+exists. The shore has the same inputs. It raises no alert, because the vessel has decided on board, and a link that fails twice is far more common than a vessel that never returns.
+[U5](bug-U5b-copy-as-second-source.md) has the histories of a node that is cut off from the start.
+
+## Until 0.2.3
 
 The shore had one collector's late events and another's early copies when the link failed again. After its bounded wait, the ring took
 the copies for a second source.

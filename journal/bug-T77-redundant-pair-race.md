@@ -1,11 +1,15 @@
 # T77: one host alerts when the collector that missed events gets the last one first
 - Class: W
-- State: partly fixed
+- State: a limit
 - Found by: the core tester, a model
-- Test: `crates/hmesh-proto/src/tests/partial_views.rs`: `the_collector_that_missed_events_of_one_host_may_get_the_last_one_first`; expected to fail: `the_collector_that_missed_events_without_a_host_may_get_the_last_one_first`
-- Rerun: `pair_race` failed for the tester and passes now
+- Test: `crates/hmesh-proto/src/tests/single_source.rs`: `an_alert_is_marked_if_the_copy_of_its_last_event_follows_the_decision`; `crates/hmesh-proto/src/tests/partial_views.rs`: `the_collector_that_missed_events_of_one_host_may_get_the_last_one_first`
 - Cost: an alert whose events all name one host comes about 1 s later
-- Remaining: copies that are over 1 s apart, or that name no host, can still alert (P1)
+- Remaining: a copy that is over 1 s late, or names no host, can follow the alert. The console then marks the alert
+
+A has events 1 and 2, and B gets event 3. In one history A gets event 3 some time later, and in the other never. Until then every node has the same inputs, and the second needs its alert within 5 s.
+So hmesh alerts. The console asks for copies 8 s and 68 s after the alert, and sets `single_source` if one node has them all.
+
+## Until 0.2.3
 
 The first decider acted at once on two sources by node, although the one event that the other node lacked was milliseconds old.
 

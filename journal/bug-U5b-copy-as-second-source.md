@@ -1,11 +1,14 @@
 # U5: a copy can pass for a second source
 - Class: W
-- State: partly fixed
+- State: a limit
 - Found by: a model that read the refused work
-- Test: `crates/hmesh-proto/src/tests/partial_views.rs`: `an_upload_that_lacks_the_originals_of_one_host_raises_no_alert_ashore`, `an_upload_that_lacks_originals_without_a_host_raises_no_alert_ashore`; expected to fail: `a_side_of_a_cut_takes_no_copy_for_a_second_source`
-- Rerun: see T76 and T77
-- Cost: see T76 and T77
-- Remaining: live copies of events that name no host, a host whose collectors are in two sites or on two sides of a cut, and copies that are over 1 s apart (P1)
+- Test: `crates/hmesh-proto/src/tests/single_source.rs`: `a_side_of_a_cut_alerts_and_the_alert_is_marked_if_the_absent_node_had_every_event`, `an_alert_is_not_marked_if_the_absent_node_lacked_an_event`, `an_alert_is_not_marked_if_a_later_event_gives_its_episode_two_sources`, `an_alert_is_marked_if_the_absent_node_has_withheld_the_events`
+- Cost: the console sends two lookups for each alert without two hosts, and up to four more for each return of a node that was absent at its decision
+- Remaining: a side of a cut can alert on one host whose complete stream is on the other side. The alert is marked after the heal, if it is among the console's newest 8,192 without two hosts and no site has over 8,192 facts of its episode
+
+The two histories are at the end of this file. hmesh alerts in both, and the console marks the first after the heal ([gaps](gaps.md)).
+
+## Until 0.2.3
 
 This file covers only the copies. [T76](bug-T76-interrupted-backlog.md) and [T77](bug-T77-redundant-pair-race.md) reproduced it, and have
 the fixes. No score is inflated in these cases; only the second source is false.
