@@ -1,11 +1,15 @@
 # T301: revoking a cut-off vessel's gateway voids its history if the remaining node has restarted
 - Class: L
-- State: partly fixed
+- State: limit
 - Found by: an operator tester, a model
-- Test: `crates/hmesh-proto/src/tests/revocation.rs`: `a_restarted_node_retains_the_history_of_its_revoked_gateway`, `a_node_that_missed_a_revocation_retains_nothing_that_the_key_sends_at_its_start`; expected to fail: `a_node_with_a_new_disk_retains_the_history_of_its_only_peer`
-- Rerun: `revocation_after_restart` failed for the tester and passes now
-- Cost: one more state value, `first-start`. A node that was stopped during a revocation, and then reaches only the revoked node for 10 s, retains what that sends, as a running node that is cut off with it does. If it learns of the revocation in its first 10 s, it does so 10 s later
-- Remaining: the history is void if the only other running node of the site got its disk after the revocation, or if it had just started and stops again within 10 s of learning of it
+- Test: `crates/hmesh-proto/src/tests/revocation.rs`: `a_restarted_node_retains_the_history_of_its_revoked_gateway`, `a_node_with_a_new_disk_retains_nothing_that_only_the_revoked_key_has_given_it`
+- Cost: none
+- Remaining: the history is void if the only other running node of the site got its disk after the revocation, or had just started and stops again within 10 s of learning of it. Events count again when they are sent to a valid node
+
+The two histories: a node with a new disk gets the revoked key's entries, and then its revocation, from that key alone. The entries are the owner's history, or a thief's forgeries.
+The inputs are equal, so the node retains nothing.
+
+## Up to release 0.2.3
 
 A node that started after the revocation, and learned of it from the revoked node, retained only what its disk had at the start: the thief might have fed it forgeries and hidden the site's answer.
 

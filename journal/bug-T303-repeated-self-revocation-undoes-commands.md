@@ -1,11 +1,15 @@
 # T303: repeating an operator's self-revocation on a cut-off vessel undoes its commands
 - Class: S, L
-- State: partly fixed
+- State: limit
 - Found by: an operator tester, a model
-- Test: `src/commands/retained_commands.rs`: `a_repeat_retains_the_first_revocation_s_commands_from_either_directory`; expected to fail: `crates/hmesh-proto/src/tests/parts/control.rs`: `a_self_revocation_that_is_repeated_without_its_first_list_keeps_the_pack`
-- Rerun: `repeated_self_revocation` and `:self_other` failed for the tester and pass now
-- Cost: `hmesh revoke` of an operator writes `.retained-KEY.json` beside the certificate and in the signer's directory
-- Remaining: a repeat from a machine that has neither file undoes the commands that its server lacks, if the first revocation was the key's own. With `--void-history` that holds for any signer, and for the key's revocations of others ([T490](bug-T490-repeated-void-readmits-keys.md))
+- Test: `crates/hmesh-proto/src/tests/parts/control.rs`: `a_self_revocation_that_is_repeated_with_a_shorter_list_keeps_only_that`; `tests/system/rule_changes.rs`: `a_cut_off_server_takes_stamped_rules_and_needs_force_for_commands_that_it_cannot_check`
+- Cost: at a cut-off server, the first self-revocation or `--void-history` of an operator from a machine needs `--force`
+- Remaining: with `--force`, the revocation undoes the commands that its server lacks
+
+The two histories: the owner retains a pack and later, on board, does not; or a thief retains its own pack and the owner does not. The records are equal, so the shorter list holds.
+`hmesh revoke` now refuses to sign such a list at a cut-off server, unless it has the files of an earlier revocation or `--force`.
+
+## Up to release 0.2.3
 
 A key that revokes itself keeps only what all its revocations retain, and another operator's revocation replaces its own. The cut-off vessel knew none of the commands, so the second record retained nothing.
 

@@ -1,11 +1,14 @@
 # T338: an event with a summed array counts twice across the upgrade
 - Class: W
-- State: partly fixed
+- State: fixed
 - Found by: a tester of the input and counting fixes, a model
-- Test: `crates/hmesh-correlate/tests/correlate/contract.rs`: `an_array_changes_no_fingerprint_of_a_fact_without_its_amount`; expected to fail: `an_event_with_an_array_counts_once_across_the_publication_of_an_outer_rule`
-- Rerun: `array_sum_after_upgrade` failed for the tester and passes now
-- Cost: none known
-- Remaining: an event still counts twice if it is sent both before and after the publication of a rule that lists the sum beside another rule, and that rule counts the earlier copy. The test shows the two fingerprints; it was not run on real processes
+- Test: `crates/hmesh-correlate/tests/correlate/contract.rs`: `an_event_with_an_array_counts_once_across_the_publication_of_an_outer_rule`, `an_array_changes_no_fingerprint_of_a_fact_without_its_amount`
+- Cost: an entry has up to 257 elements beside the sum. A node of release 0.2.0 derives no amount from it
+- Remaining: an entry that release 0.2 wrote has only the sum, so until it expires its resend can still count twice under such an outer rule
+
+The elements are now always recorded beside the sum, which is the first attempt below. Only release 0.2.3 must interoperate with 0.3, and it reads that form.
+
+## Up to release 0.2.3
 
 The fix for [arrays in sums](bug-lead-rules.md) records the sum where 0.2.0 records the elements. An amount enters the fingerprint of every fact of its rule, so a
 leaf that needs no amount had two fingerprints for one event.

@@ -1,11 +1,15 @@
 # T40: a revoked server confirms commands that never leave it
 - Class: S
-- State: partly fixed
+- State: limit
 - Found by: the operator tester, a model
-- Test: `crates/hmesh-proto/src/tests/revocation.rs`: `a_revoked_server_refuses_commands`; expected to fail: `a_command_at_a_server_that_was_revoked_while_cut_off_fails_or_takes_effect`
-- Rerun: `revoked_server` failed before and passes now
-- Cost: none known
-- Remaining: a server that was revoked while it was cut off does not know it, and confirms commands that its peers will not fetch. It reports `key_revoked` after the heal
+- Test: `crates/hmesh-proto/src/tests/revocation.rs`: `a_revoked_server_refuses_commands`, `a_server_that_was_revoked_while_cut_off_never_reports_a_peer_with_its_command`
+- Cost: a command waits for up to 5 s until a peer has it
+- Remaining: such a command never spreads. The command prints that it is stored only at this server
+
+The two histories: a cut-off server has been revoked, or it has not. Its state and inputs are equal, and in the second it must accept the command.
+So the command line now waits until a peer holds the same records, and otherwise prints "stored here only".
+
+## Up to release 0.2.3
 
 The server checked the operator's key, and not its own. It now refuses every command while its certificate is revoked or expired.
 

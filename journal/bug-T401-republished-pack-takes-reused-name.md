@@ -1,11 +1,14 @@
 # T401: an old pack that a stale server publishes again gives a rule the evidence of its name's later holder
 - Class: W, L
-- State: partly fixed
+- State: fixed
 - Found by: a developer's reading, a model
-- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `the_history_of_an_old_pack_that_was_published_again_counts_for_no_other_rule`; expected to fail: `an_old_pack_that_a_stale_server_publishes_again_keeps_its_history`
-- Rerun: reproduced in the protocol's tests only
-- Cost: none known
-- Remaining: if a detection rule's name went to another rule, and a cut-off server then publishes its old pack unchanged, the first rule loses its earlier events. By reading, it gets those of the other rule
+- Test: `crates/hmesh-proto/src/tests/rule_changes/identity.rs`: `an_old_pack_that_a_stale_server_publishes_again_keeps_its_history`, `the_history_of_an_old_pack_that_was_published_again_counts_for_no_other_rule`
+- Cost: none
+- Remaining: an old directory from before its first publication with release 0.3 has no `hmesh-id`, and is paired by name as before
+
+The old files have their own `hmesh-id`, which tells a rollback from an edit. See [rule identity](rule-identity.md).
+
+## Up to release 0.2.3
 
 The old pack inherits the reused name's new id, as in 0.2.0. Its pack id is unchanged, so the fix of [T95](bug-T95-stale-server-forgets-renames.md) made every node log its whole history of that rule again under
 the other rule's id. The next publication of the newer pack then raised false alerts from it. Nodes now translate nothing under the id of a pack that was also published before the renames.

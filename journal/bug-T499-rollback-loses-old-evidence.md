@@ -1,11 +1,13 @@
 # T499: the rollback of a rule's removal loses the by-node episodes of a vessel's outage
 - Class: L
-- State: partly fixed
+- State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `a_rollback_of_a_rule_s_removal_keeps_its_old_evidence`, `an_index_that_was_rebuilt_during_a_rule_s_absence_keeps_the_rule_s_old_evidence`; expected to fail: `a_rule_that_returns_after_four_days_keeps_its_old_evidence`
-- Rerun: `rollback_during_outage` failed for the tester and passes now, also with `:group_by`. `rule_returns_after_weeks` still passes
-- Cost: a rule's return reads the stored entries once. Within three days, it alerts on the episodes of the rule's absence
-- Remaining: a rule that returns after over three days is a new rule: late events complete no episode of one host from before its return
+- Test: `crates/hmesh-proto/src/tests/rule_changes/scope.rs`: `a_rule_that_returns_after_four_days_keeps_its_old_evidence`, `late_evidence_raises_the_old_episodes_that_an_earlier_version_has_too`
+- Cost: a new rule reads all stored entries once, in the background
+
+Every rule is derived from all stored entries. That raises no old alerts any more, because the decision has the limit. See [the scope of a rule change](rule-scope.md).
+
+## Up to release 0.2.3
 
 An index forgot how far back it had a rule's facts when the rule left the pack. At its return, the rule was derived only from its new publication. Older witnesses without two hosts were then refused,
 because their copies might be missing.

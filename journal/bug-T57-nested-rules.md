@@ -1,12 +1,17 @@
 # T57: nested rules give false and missed alerts
 - Class: W
-- State: partly fixed
+- State: fixed
 - Found by: the rules tester, a model
-- Test: `crates/hmesh-correlate/tests/correlate/nesting.rs`: `repeated_events_of_one_inner_episode_count_once`, `the_event_that_completes_an_inner_rule_serves_no_later_step`, `the_sources_of_an_inner_match_count_beyond_the_outer_timespan`, `a_loopback_address_forms_no_inner_group`, `an_outer_threshold_of_zero_misses_no_episode`, `an_ordered_rule_that_lists_an_inner_one_twice_needs_two_of_its_episodes`, `a_step_may_use_an_earlier_episode_so_that_a_later_step_has_one`, `a_proof_that_takes_one_inner_episode_twice_stays_valid`, `an_ordered_rule_of_six_steps_needs_an_episode_for_each`, `long_ordered_rules_have_the_naive_score`; expected to fail: `an_ordered_rule_of_six_steps_needs_another_group_or_window_for_each`, `no_event_that_an_inner_match_needs_serves_a_later_step_of_its_millisecond`
-- Rerun: `nested_rules` failed on 0.2 in 5 cases, and passes now
-- Cost: the evaluation of a nested rule has a second test for two sources; not measured. A verdict is also accepted if it holds as 0.2.0 counted
-- Remaining: an ordered rule of over five steps can take one inner episode for several of them if that inner correlation groups by more fields than the rule. A match that needs several events of one millisecond takes only one of them from other steps
-- Upgrade: an ordered rule of over five steps that lists one correlation several times needs as many of its episodes
+- Test: `crates/hmesh-correlate/tests/correlate/nesting.rs`: `no_event_that_an_inner_match_needs_serves_a_later_step_of_its_millisecond`, `the_events_of_an_inner_match_serve_a_chain_that_does_not_use_it`, `an_ordered_rule_of_six_steps_that_repeats_an_inner_rule_with_groups_is_refused`, `long_ordered_rules_have_the_naive_score`
+- Cost: a match reserves all shared events of its millisecond, even if fewer would do, so a burst within one millisecond needs one more event for the next step. A chain has one such match in a millisecond
+- Remaining: a published pack that has the refused kind of rule keeps it, with the old count, until its next publication
+
+The failed reservation below took the events from every chain. Now the counter advances once without the match, and once from a copy of its former state with the match and without its events.
+The two sets of chains are merged. So `[scan, b, b]` still alerts from an earlier scan, and more evidence undoes no chain. A proof is still accepted if it holds as release 0.2 counted.
+
+The long rule has no counter that is both exact and fast, so it is refused at load.
+
+## Up to release 0.2.3
 
 One scan counted as three, one event served two ordered steps, a slow scan on three nodes had one source, and a loopback address formed
 an inner group.

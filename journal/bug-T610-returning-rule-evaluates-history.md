@@ -1,11 +1,13 @@
 # T610: a rule that returns evaluates the whole retention period
 - Class: W
-- State: partly fixed
+- State: fixed
 - Found by: a tester, a model. A regression of [T499](bug-T499-rollback-loses-old-evidence.md)'s fix that no release had
-- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `a_rule_that_returns_evaluates_its_absence_and_no_earlier_episode`, `a_rule_that_returns_evaluates_late_events_of_its_absence`, `a_restart_keeps_the_positions_that_preceded_a_rule_s_removal`, `a_rollback_raises_no_alert_for_a_settled_episode_of_two_hosts`, `an_index_that_was_rebuilt_during_a_rule_s_absence_evaluates_its_late_events`; expected to fail: `an_index_that_was_rebuilt_during_a_rule_s_absence_evaluates_entries_of_the_earlier_pack`
-- Rerun: `rollback_evaluates_history:settled` failed on 0.2.2, with 50 old alerts, and passes now. `rollback_evaluates_history`, `:tuned` and `rollback_during_outage` still pass. With real processes, a rule was also removed under 0.2.2 and returned under this build, and the reverse: both evaluated the absence. After the downgrade, 0.2.2 showed its own remainder of T499
-- Cost: after a rule's removal, an index's checkpoint has version 4, with the log positions of that moment. Release 0.2.2 rebuilds such an index after a downgrade. After a pack with a new rule, late evidence makes ring owners load its period again
-- Remaining: an index that was rebuilt during the absence, or applied the removal under 0.2.2, has no positions. It misses episodes of one host from over one horizon before the removal, if a node acknowledged their last events under the earlier pack and they arrived during the absence, as after a cut
+- Test: `crates/hmesh-proto/src/tests/rule_changes/scope.rs`: `an_index_that_was_rebuilt_during_a_rule_s_absence_evaluates_entries_of_the_earlier_pack`, `a_rule_that_returns_evaluates_its_absence_and_no_earlier_episode`
+- Cost: a rollback evaluates the whole retention period again at each site
+
+The rule that returns is evaluated for all retained evidence, and the filter decides. An index no longer remembers removals. See [the scope of a rule change](rule-scope.md).
+
+## Up to release 0.2.3
 
 A rule that returned was derived as far back as before, and every derived fact was also evaluated. A threshold that had been lowered since then raised alerts for weeks of old activity.
 

@@ -1,11 +1,13 @@
 # T693: after `--void-history` of an operator, publishing the same rules again loses open episodes and repeats alerts
 - Class: L
-- State: open
+- State: fixed
 - Found by: an operator tester of 0.2.2, a model
-- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: expected to fail: `a_pack_that_is_published_again_after_a_voided_rename_keeps_its_evidence`
-- Rerun: `republished_after_void` failed for the tester, and was not run again
+- Test: `crates/hmesh-proto/src/tests/rule_changes/identity.rs`: `a_pack_that_is_published_again_after_a_voided_rename_keeps_its_evidence`
 - Cost: none
-- Remaining: rules that the voided operator had renamed lose their earlier events, and an episode that continues gets a second alert. `rules publish` warns of the first. A console that is refilled afterwards lists the alerts under the voided packs as unverified. A revocation without `--void-history` has neither effect
+
+The renames no longer exist only in the voided packs: the directory that the valid operator publishes has them. See [rule identity](rule-identity.md).
+
+## Up to release 0.2.3
 
 Evidence and alert ids hash a rule's original name, which only the lineage of the voided packs records. The next publication continues the last valid pack, so a renamed rule is a new one.
 

@@ -1,11 +1,14 @@
 # T711: after a threshold is lowered, an empty disk or late evidence alerts on old activity
 - Class: W
-- State: open
+- State: fixed
 - Found by: the list of leads
-- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: expected to fail: `a_node_with_an_empty_disk_raises_no_old_alert_under_a_lowered_threshold`
-- Rerun: reproduced in the protocol's tests only
-- Cost: none
-- Remaining: until the events from before the change expire, a node with an empty disk or a rebuilt index alerts on those that meet the new threshold. The ring does so for the period that late evidence makes it load. The alerts are true under the current rule and `retroactive`, but one without an earlier alert in its incident goes to the outputs
+- Test: `crates/hmesh-proto/src/tests/rule_changes/scope.rs`: `a_node_with_an_empty_disk_raises_no_old_alert_under_a_lowered_threshold`, `late_evidence_raises_the_old_episodes_that_an_earlier_version_has_too`
+- Cost: each old episode of a changed rule costs a search and a read of its entries
+- Remaining: a change that release 0.2 published has no history, and behaves as before until its earlier events expire
+
+The option that was not tried is the fix. See [the scope of a rule change](rule-scope.md).
+
+## Up to release 0.2.3
 
 The lead was a node that is killed in its first minute. An index is first committed after a minute, so that node rebuilds it. The test needs no revocation.
 

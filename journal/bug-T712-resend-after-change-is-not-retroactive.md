@@ -1,11 +1,17 @@
 # T712: events that are sent again after a rule change raise an alert that is not `retroactive`
 - Class: W
-- State: open
+- State: partly fixed
 - Found by: the list of leads
-- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: expected to fail: `events_that_are_sent_again_after_a_change_raise_no_live_alert`
-- Rerun: reproduced in the protocol's tests only, in three of six combinations of collectors and restarts
-- Cost: none
-- Remaining: if events from before the look-back meet only the changed rule, and are sent again, their one alert can reopen a closed incident and go to the outputs. The score is right
+- Test: `crates/hmesh-proto/src/tests/rule_changes/scope.rs`: `events_that_are_sent_again_after_a_change_raise_no_live_alert`, `an_old_episode_alerts_when_one_of_its_events_first_arrives_after_the_change`; expected to fail: `old_events_that_are_all_sent_again_to_another_connected_site_raise_no_alert`
+- Cost: one more round trip before a ring verdict whose event time precedes the change
+- Remaining: if old events are sent again to another site, and that site alone then has an episode of the changed rule, its alert is live. The score is right
+
+The filter reads the packs of all copies of an event, and takes the earliest. See [the scope of a rule change](rule-scope.md).
+
+A site's decider knows only that site's copies. While it is cut off, a first delivery and a resend are the same input. While it is connected, it could ask the key's owner for the other copies and then for
+their packs. That was not built: the request would delay every alert of a late log, and the ring will stop holding facts.
+
+## Up to release 0.2.3
 
 A copy that is acknowledged under the new pack is a new entry, and starts an evaluation. The witness names one copy of each event, chosen without regard to its pack. If that is the new copy,
 the verdict looks like one of events that first arrived after the change, which must not be `retroactive`.

@@ -1,11 +1,13 @@
 # T73, T100: `hmesh verify` refuses the proofs of a renamed rule
 - Class: W
-- State: partly fixed
+- State: fixed
 - Found by: the core and operator testers, models
-- Test: `crates/hmesh-proto/src/tests/verdicts.rs`: `a_rule_directory_verifies_a_proof_under_original_names_that_select_no_other_rule`, `a_rule_directory_verifies_a_proof_under_a_large_rule_that_alone_was_renamed`; `src/commands/verify.rs`: `a_published_pack_is_read_with_its_original_names`; expected to fail: `a_rule_directory_verifies_a_proof_under_a_renamed_large_rule`
-- Rerun: `verify_renamed` failed for the tester and passes now
-- Cost: `hmesh verify` takes a proof's former names as given, unless one belongs to a detection rule of the directory
-- Remaining: with a rule directory, a proof is still refused if a listed rule was renamed and either its former name was reused or the correlation lists hundreds of rules. The published pack, from `GET /v1/control/rules`, verifies both
+- Test: `crates/hmesh-proto/src/tests/verdicts.rs`: `a_stamped_directory_verifies_a_proof_under_a_renamed_large_rule`; `crates/hmesh-proto/src/tests/rule_changes/identity.rs`: `an_exported_proof_has_a_pack_that_verifies_it_until_its_operator_is_voided`
+- Cost: an exported proof includes its signed pack
+
+A rule directory now has the original names, as `hmesh-id`, and an exported proof needs no directory. See [rule identity](rule-identity.md).
+
+## Up to release 0.2.3
 
 A verdict's rule has the original names, which only the published lineage records, so it differed from the operator's directory.
 

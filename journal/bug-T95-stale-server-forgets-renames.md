@@ -1,12 +1,14 @@
 # T95: a rollback, or a publication at a cut-off server, forgets renames
 - Class: L, W
-- State: partly fixed
+- State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `a_pack_from_a_server_that_missed_renames_keeps_their_evidence_and_alert_ids`, `a_site_whose_pack_missed_a_rename_keeps_its_events_of_that_rule`, `an_event_that_was_matched_before_its_pack_inherited_a_rename_counts`, `events_under_a_reused_name_count_for_their_own_rule`; expected to fail: `events_under_a_reused_name_count_for_no_other_rule`, `an_episode_that_a_site_decided_under_a_missed_rename_is_listed_once`
-- Rerun: `rollback_lineage` and `rollback_lineage:stale_server` failed for the tester and pass now
-- Cost: a pack that inherits renames has another rule version than the one that `rules publish` printed. Each node then reads its own logs once, and the affected events are stored and sent twice. One more state value, `detection-renames`
-- Remaining: if a pack is published at a cut-off server that missed a rename, and that server cannot recognize the rule by `id` or definition: an episode of a renamed correlation that the site decides until the heal can be listed again; and if a detection rule has reused a name, the site's events of that time also count for the rule that had the name, and for their own only if no correlation lists both. A correlation that the pack renames once more gets new alert ids. Rules with an `id` since before the outage are not affected
-- Upgrade: a 0.2.0 node logs its events again only after its upgrade. It also does not inherit by definition, so in that case it has another rule version, and lists the others' alerts of that rule as unverified, until then
+- Test: `crates/hmesh-proto/src/tests/rule_changes/identity.rs`: `events_under_a_reused_name_count_for_no_other_rule`, `an_episode_that_a_site_decided_under_a_missed_rename_is_listed_once`, `a_pack_of_release_0_2_still_inherits_the_renames_that_its_server_had_missed`; `tests/system/rule_changes.rs`: `a_cut_off_server_takes_stamped_rules_and_needs_force_for_commands_that_it_cannot_check`
+- Cost: `rules publish` writes to the rule files, and waits 5 s at a server that is cut off
+- Remaining: with `--force`, rules without an `hmesh-id` are paired with the outdated pack, and nothing corrects that later
+
+The rule file carries its identity, so a cut-off server uses the right ids from the start. See [rule identity](rule-identity.md).
+
+## Up to release 0.2.3
 
 The rollback is T71. In the other variant, the command computed the lineage from the outdated pack of a cut-off vessel. After the heal
 that pack won, so the whole fleet lost the renamed rules' evidence, and a rule that had reused a name got it.

@@ -7,11 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::task::Poll;
 
-use hmesh_correlate::{EpisodeEvidence, Fact, Key, Source, Timing};
+use hmesh_correlate::{EpisodeEvidence, Fact, Source, Timing};
 use hmesh_identity::SiteId;
 
 use super::candidate::{CandidateKey, Tier};
-use super::evaluate_visible;
+use super::get_engine;
 use super::prover::PROOF_TIMEOUT_MS;
 use crate::api::ConnectionId;
 use crate::context::Context;
@@ -110,7 +110,7 @@ impl PackRequests {
         time_ms: i64,
     ) -> Poll<Timing> {
         self.expire_requests(context.clock_ms);
-        let (rules, key): (_, &Key) = (context.rules.clone(), &episode.key);
+        let (rules, key) = (context.rules.clone(), &episode.key);
         let Some((versions, times)) = (rules.get_versions(key.rule))
             .and_then(|versions| Some((versions, versions.get_evidence_times(key, time_ms)?)))
         else {
@@ -119,14 +119,13 @@ impl PackRequests {
         if *tier == Tier::Ring && self.must_wait(candidate, context.clock_ms) {
             return Poll::Pending;
         }
-        let (facts, is_truncated) =
-            evaluate_visible(context, replicas, ring, *tier, |engine, is_visible| {
-                let mut facts = engine.load_facts(key, times, MAX_READ_FACTS);
-                let is_truncated = facts.len() >= MAX_READ_FACTS;
-                facts.retain(|fact| is_visible(&fact.source));
-                (facts, is_truncated)
-            })
-            .unwrap_or_default();
+        let engine = get_engine(context, replicas, ring, *tier);
+        let mut facts = engine.map_or(Vec::new(), |engine| {
+            engine.load_facts(key, times, MAX_READ_FACTS)
+        });
+        let is_truncated = facts.len() >= MAX_READ_FACTS;
+        // Masked facts stay: they enter no score, and nothing would repeat the decision after a heal.
+        facts.retain(|fact| !context.logs.is_invalid_or_revoked(fact.source.into()));
         let classify = |pack_dates_ms: &BTreeMap<Source, i64>| {
             let evidence = EpisodeEvidence {
                 facts: &facts,

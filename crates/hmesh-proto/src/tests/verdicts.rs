@@ -382,7 +382,9 @@ fn is_verified_under_name(
     let verdict = body.sign(&fleet.get_credentials(0));
 
     let text = &mut sources[0].text;
-    *text = (text.replace("login", detection_name)).replace("name: small", "name: renamed")
+    *text = (text.replace("login", detection_name))
+        .replace("name: small", "name: renamed")
+        .replace(&format!("hmesh-id: {detection_name}"), "hmesh-id: login")
         + extra_text;
     let trust = crate::Trust::new(AUTHORITY.trust_root().clone());
     let rules = RuleSet::compile(&sources).unwrap();
@@ -406,10 +408,9 @@ fn a_rule_directory_verifies_a_proof_under_a_large_rule_that_alone_was_renamed()
 }
 
 #[test]
-#[should_panic(expected = "the summary has no original names")]
-fn a_rule_directory_verifies_a_proof_under_a_renamed_large_rule() {
-    let is_verified = is_verified_after_rename(build_largest_pack(3), "");
-    assert!(is_verified, "the summary has no original names");
+fn a_stamped_directory_verifies_a_proof_under_a_renamed_large_rule() {
+    let stamped = hmesh_rules::stamp_sources(&build_largest_pack(3)).unwrap();
+    assert!(is_verified_after_rename(stamped, ""));
 }
 
 #[test]
