@@ -102,7 +102,7 @@ impl OperatorArguments {
             if let Ok(Some(status)) = wait_for_status(client, has_peer).await
                 && !has_peer(&status)
             {
-                println!("warning: the command is stored here only, and spreads when a peer accepts this server");
+                eprintln!("warning: the command is stored here only, and spreads when a peer accepts this server");
             }
             Ok(())
         })

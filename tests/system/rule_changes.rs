@@ -196,6 +196,12 @@ fn a_cut_off_server_takes_stamped_rules_and_needs_force_for_commands_that_it_can
             .output()
             .unwrap()
     };
+    let publish_at = |server| {
+        let output = run_command(server, "rules publish renamed.yml");
+        let notes = String::from_utf8_lossy(&output.stderr).into_owned();
+        expect_success(output);
+        notes
+    };
     let path = fleet.cluster.get_directory().join("renamed.yml");
     let renamed = format_count_pack(["bad_login", "guessing"], 1, 10);
     std::fs::write(&path, &renamed).unwrap();
@@ -213,7 +219,7 @@ fn a_cut_off_server_takes_stamped_rules_and_needs_force_for_commands_that_it_can
         "pass --force",
     );
 
-    let output = expect_success(run_command(PORT[1], "rules publish renamed.yml"));
+    let output = publish_at(PORT[1]);
     assert!(
         output.contains("Added `hmesh-id` to 1 files") && !output.contains("here only"),
         "{output}"
@@ -232,7 +238,7 @@ fn a_cut_off_server_takes_stamped_rules_and_needs_force_for_commands_that_it_can
         .replace("event.category: authentication, ", "")
         .replace("gte: 10", "gte: 9");
     std::fs::write(&path, edited).unwrap();
-    let output = expect_success(run_command(VESSEL[0], "rules publish renamed.yml"));
+    let output = publish_at(VESSEL[0]);
     assert!(output.contains("stored here only"), "{output}");
     fleet.send_failures(VESSEL[0], "192.0.2.1", 5);
     fleet.run_action("heal");

@@ -142,7 +142,7 @@ fn write_stamps(directory: &Path, sources: &[RuleSource], stamped_sources: &[Rul
         }
     }
     if file_count > 0 {
-        println!("Added `hmesh-id` to {file_count} files; keep those lines");
+        eprintln!("Added `hmesh-id` to {file_count} files; keep those lines");
     }
 }
 

@@ -24,7 +24,7 @@ use self::clock::Clock;
 use self::counters::Counters;
 use self::durability::Durability;
 pub use self::durability::{REPLICA_SYNC_MS, ReportQueue};
-pub use self::publications::{MAX_CLOCK_SKEW_MS, Publications};
+pub use self::publications::{MAX_CLOCK_SKEW_MS, Publications, get_pack_id};
 pub use self::site_status::{
     get_received_site_status, get_uplink_site_status, is_served_by_mirrors, is_site_status_fresh,
     record_site_retention,

@@ -27,16 +27,25 @@ impl Publications {
         (self.0).insert(rules.pack_id(), rules.pack().get_published_ms());
     }
 
-    /// Returns the date of the pack that matched `observation`, which is `None` for an entry of release
-    /// 0.1. An unknown pack may be in transit, so it counts as later than all others.
-    pub fn get_pack_date_ms(&self, observation: Option<&Observation>) -> i64 {
-        let observation = observation.filter(|entry| entry.version_1_contribution.is_none());
-        match observation.map(|observation| self.0.get(&observation.pack_id)) {
+    /// Returns the date of the pack with [`get_pack_id`]'s result. An unknown pack may be in transit, so it
+    /// counts as later than all others.
+    pub fn get_pack_date_ms(&self, pack_id: Option<u32>) -> i64 {
+        match pack_id.map(|pack_id| self.0.get(&pack_id)) {
             Some(Some(Some(date_ms))) => *date_ms,
             Some(None) => i64::MAX,
             Some(Some(None)) | None => i64::MIN,
         }
     }
+
+    pub fn has_pack(&self, pack_id: u32) -> bool {
+        self.0.contains_key(&pack_id)
+    }
+}
+
+/// Returns the pack that matched `observation`. An entry of release 0.1 names none.
+pub fn get_pack_id(observation: Option<&Observation>) -> Option<u32> {
+    let observation = observation.filter(|entry| entry.version_1_contribution.is_none())?;
+    Some(observation.pack_id)
 }
 
 impl Context {
@@ -45,7 +54,8 @@ impl Context {
     pub fn is_retroactive(&self, verdict: &CheckedVerdict) -> bool {
         let body = &verdict.body;
         let median_ms = self.unix_ms.saturating_sub(self.clock_error_ms);
-        let get_date_ms = |observation| self.publications.get_pack_date_ms(observation);
+        let get_date_ms =
+            |observation| self.publications.get_pack_date_ms(get_pack_id(observation));
         body.is_retroactive.unwrap_or_else(|| {
             (body.rule.definition().changed_ms).is_some_and(|changed_ms| {
                 body.time_ms < changed_ms

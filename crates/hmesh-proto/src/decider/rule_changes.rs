@@ -14,7 +14,7 @@ use super::candidate::{CandidateKey, Tier};
 use super::get_engine;
 use super::prover::PROOF_TIMEOUT_MS;
 use crate::api::ConnectionId;
-use crate::context::Context;
+use crate::context::{Context, get_pack_id};
 use crate::log::{Position, Proof, decode_observation};
 use crate::replicas::Replicas;
 use crate::ring::RingOwner;
@@ -28,6 +28,12 @@ const MAX_READ_FACTS: usize = 1 << 16;
 const MAX_OPEN_REQUESTS: usize = 128;
 /// An episode is ruled out without a site's answer only after this many requests to it.
 const MAX_ATTEMPT_COUNT: usize = 10;
+/// Evidence can overtake the pack that matched it. Each unknown pack is awaited once, for this long.
+const PACK_WAIT_MS: i64 = 15_000;
+const MAX_AWAITED_PACKS: usize = 1024;
+
+/// The [`get_pack_id`] of each entry.
+type PackIds = BTreeMap<Source, Option<u32>>;
 
 struct Request {
     candidate: CandidateKey,
@@ -38,7 +44,7 @@ struct Request {
 
 #[derive(Default)]
 struct Answers {
-    pack_dates_ms: BTreeMap<Source, i64>,
+    pack_ids: PackIds,
     /// The entries that were requested, and are not in a request that has timed out.
     requested: BTreeSet<Source>,
     open_request_count: usize,
@@ -52,6 +58,28 @@ pub(super) struct PackRequests {
     requests: BTreeMap<u64, Request>,
     answers: BTreeMap<CandidateKey, Answers>,
     pruned_ms: i64,
+    awaited_packs: AwaitedPacks,
+}
+
+/// When the wait for each unknown pack ends, by id.
+#[derive(Default)]
+struct AwaitedPacks(BTreeMap<u32, i64>);
+
+impl AwaitedPacks {
+    /// Whether one of `pack_ids` is unknown, and may arrive soon.
+    fn must_wait(&mut self, context: &Context, pack_ids: &PackIds) -> bool {
+        let mut must_wait = false;
+        for &pack_id in pack_ids.values().flatten() {
+            if !context.publications.has_pack(pack_id) && self.0.len() < MAX_AWAITED_PACKS {
+                let deadline_ms = self
+                    .0
+                    .entry(pack_id)
+                    .or_insert(context.clock_ms + PACK_WAIT_MS);
+                must_wait |= context.clock_ms < *deadline_ms;
+            }
+        }
+        must_wait
+    }
 }
 
 /// Returns the entries of whole events, up to the size of one proof. Those that each log got last come
@@ -77,12 +105,8 @@ fn select_sources(facts: &[Fact]) -> BTreeSet<Source> {
     sources
 }
 
-fn iter_pack_dates(context: &Context, proof: &Proof) -> impl Iterator<Item = (Source, i64)> {
-    proof.iter_entries().map(|(position, entry)| {
-        let observation = decode_observation(entry);
-        let date_ms = context.publications.get_pack_date_ms(observation.as_ref());
-        (position.into(), date_ms)
-    })
+fn decode_pack_id(entry: &[u8]) -> Option<u32> {
+    get_pack_id(decode_observation(entry).as_ref())
 }
 
 /// Returns the flag that a verdict with `timing` signs. It has none if a reader infers from `proof` that
@@ -94,7 +118,9 @@ pub(super) fn select_signed_flag(
     proof: &Proof,
 ) -> Option<bool> {
     let is_evidently_live = earlier_than_ms.is_none_or(|changed_ms| {
-        iter_pack_dates(context, proof).any(|(_, date_ms)| date_ms >= changed_ms)
+        (proof.iter_entries()).any(|(_, entry)| {
+            context.publications.get_pack_date_ms(decode_pack_id(entry)) >= changed_ms
+        })
     });
     (timing != Timing::Live || !is_evidently_live).then_some(timing != Timing::Live)
 }
@@ -126,29 +152,36 @@ impl PackRequests {
         let is_truncated = facts.len() >= MAX_READ_FACTS;
         // Masked facts stay: they enter no score, and nothing would repeat the decision after a heal.
         facts.retain(|fact| !context.logs.is_invalid_or_revoked(fact.source.into()));
-        let classify = |pack_dates_ms: &BTreeMap<Source, i64>| {
+        let classify = |context: &Context, pack_ids: &PackIds| {
+            let dates_ms = (pack_ids.iter())
+                .map(|(source, id)| (*source, context.publications.get_pack_date_ms(*id)));
             let evidence = EpisodeEvidence {
                 facts: &facts,
                 is_truncated,
-                pack_dates_ms,
+                pack_dates_ms: &dates_ms.collect(),
             };
             versions.classify_episode(key, time_ms, &evidence)
         };
         let mut sources = select_sources(&facts);
         if *tier == Tier::Site {
-            let read_date = |source: Source| {
-                let observation = decode_observation(&context.logs.read_entry(source.into())?);
-                let date_ms = context.publications.get_pack_date_ms(observation.as_ref());
-                Some((source, date_ms))
+            let pack_ids = PackIds::from_iter(sources.into_iter().filter_map(|source| {
+                Some((
+                    source,
+                    decode_pack_id(&context.logs.read_entry(source.into())?),
+                ))
+            }));
+            return match self.awaited_packs.must_wait(context, &pack_ids) {
+                true => Poll::Pending,
+                false => Poll::Ready(classify(context, &pack_ids)),
             };
-            return Poll::Ready(classify(
-                &sources.into_iter().filter_map(read_date).collect(),
-            ));
         }
         let answers = self.answers.entry(candidate.clone()).or_default();
         answers.polled_ms = context.clock_ms;
+        if self.awaited_packs.must_wait(context, &answers.pack_ids) {
+            return Poll::Pending;
+        }
         sources.retain(|source| !answers.requested.contains(source));
-        let timing = classify(&answers.pack_dates_ms);
+        let timing = classify(context, &answers.pack_ids);
         // A verdict waits for one timeout at most. Ruling one out takes more.
         let attempt_count = match timing {
             Timing::OutOfScope => MAX_ATTEMPT_COUNT,
@@ -226,21 +259,16 @@ impl PackRequests {
     }
 
     /// Returns whether `proof` answers one of these requests.
-    pub fn handle_proof(
-        &mut self,
-        context: &Context,
-        connection: ConnectionId,
-        id: u64,
-        proof: &Proof,
-    ) -> bool {
+    pub fn handle_proof(&mut self, connection: ConnectionId, id: u64, proof: &Proof) -> bool {
         let is_sender = |_: &u64, request: &mut Request| request.connection == connection;
         let Some((_, request)) = self.requests.extract_if(id..=id, is_sender).next() else {
             return false;
         };
         if let Some(answers) = self.answers.get_mut(&request.candidate) {
-            let dates = iter_pack_dates(context, proof);
-            (answers.pack_dates_ms)
-                .extend(dates.filter(|(source, _)| request.sources.contains(source)));
+            let pack_ids = (proof.iter_entries())
+                .map(|(position, entry)| (position.into(), decode_pack_id(entry)));
+            (answers.pack_ids)
+                .extend(pack_ids.filter(|(source, _)| request.sources.contains(source)));
             answers.open_request_count -= 1;
         }
         true

@@ -114,7 +114,12 @@ pub fn continue_pack(
     let report = ChangeReport::build(&pairing, &stamped_previous, &stamped_sources);
     let unstamped = new.identities.iter().filter(|rule| !rule.is_stamped);
     let unstamped_names = unstamped.map(|rule| rule.name.clone()).collect();
-    if stamped_sources == stamped_previous && lineage == old.lineage && !lineage.is_legacy() {
+    let is_unchanged = match lineage.is_legacy() {
+        // The initial pack keeps its version, unless it needs a lineage to inherit no renames.
+        true => sources == previous && new.identities.iter().all(|rule| !rule.is_stamped),
+        false => stamped_sources == stamped_previous && lineage == old.lineage,
+    };
+    if is_unchanged {
         sources = previous.to_vec();
     } else {
         record_previous_pack(&mut lineage, previous, &old);

@@ -44,8 +44,9 @@ fn get_lineage(pack: &RulePack) -> Vec<(&str, Option<i64>)> {
 #[test]
 fn an_unchanged_pack_keeps_its_sources() {
     let text = format_pack("a", "b", "c");
-    let (_, first) = publish_packs(&[&text, &text]);
-    assert_eq!(first.report.to_string(), "no changes\n");
+    let (_, initial) = publish_packs(&[&text, &text]);
+    assert_eq!(initial.sources, [build_source("test.yml", &text)]);
+    let (_, first) = publish_packs(&[&format_pack("d", "b", "c"), &text]);
     let continuation = continue_pack(&first.sources, &first.stamped_sources, 2).unwrap();
     assert_eq!(continuation.sources, first.sources);
     assert_eq!(continuation.report.to_string(), "no changes\n");

@@ -287,3 +287,34 @@ fn an_unknown_kind_is_a_later_version_and_an_unknown_attribute_is_ignored() {
         );
     }
 }
+
+#[test]
+fn a_decider_awaits_the_pack_of_old_events_and_takes_them_for_new_if_it_never_arrives() {
+    let [high, low] = [50, 2].map(|threshold| format_count("count", "login", threshold));
+    for (delay_ms, is_retroactive) in [(5000, true), (i64::MAX, false)] {
+        let mut fleet = Fleet::start(&[("port", 1), ("vessel", 1)]);
+        fleet.publish_documents(&[LOGIN, &high]);
+        fleet.network.isolated = [1].into();
+        fleet.publish_documents_at(1, &[LOGIN, &format!("{high} # on board")]);
+        fleet.submit_logins(&[0, 1], "user");
+        fleet.publish_documents(&[LOGIN, &low]);
+        let is_blocked = std::rc::Rc::new(std::cell::Cell::new(true));
+        let is_still_blocked = is_blocked.clone();
+        fleet.add_filter(1, move |_, payload| {
+            use crate::wire::ControlMessage::Fragment;
+            !(is_still_blocked.get()
+                && matches!(payload, Payload::Message(Message::Control(Fragment { .. }))))
+        });
+        fleet.network.isolated.clear();
+        let site = fleet.get_identity(1).site;
+        fleet.run_until(REPAIR_MS, |fleet| {
+            !(fleet.get_mesh(0).context.logs)
+                .select_held(site, |log| log.stream.is_evidence())
+                .is_empty()
+        });
+        fleet.run_for(delay_ms.min(REPAIR_MS));
+        is_blocked.set(delay_ms > REPAIR_MS);
+        fleet.assert_alerts(REPAIR_MS, &["count user"]);
+        assert_eq!(fleet.collect_alerts()[0].retroactive, is_retroactive);
+    }
+}
