@@ -23,6 +23,9 @@ pub struct Arguments {
     /// Continue after the page that printed this cursor
     #[arg(long, value_name = "CURSOR")]
     before: Option<String>,
+    /// Only events before this RFC 3339 time
+    #[arg(long, value_name = "TIME")]
+    until: Option<String>,
     /// Print the reply of GET /v1/entity
     #[arg(long)]
     json: bool,
@@ -38,13 +41,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             let request = (client.build_request(Method::GET, "/v1/entity"))
                 .query(&[("field", &arguments.field), ("value", &arguments.value)])
                 .query(&[("limit", arguments.limit)])
-                .query(&[("before", &arguments.before)]);
+                .query(&[("before", &arguments.before), ("until", &arguments.until)]);
             let report: EntityReport = ApiClient::send(request).await?.json().await?;
             if arguments.json {
                 return Ok(writeln!(std::io::stdout(), "{}", format_json(&report)?)?);
             }
             anyhow::ensure!(
-                !report.searched_rules.is_empty(),
+                report.scanned || !report.searched_rules.is_empty(),
                 "no correlation rule groups by {:?} alone",
                 arguments.field
             );
@@ -56,6 +59,12 @@ fn print_report(report: &EntityReport) -> std::io::Result<()> {
     let mut output = TabWriter::new(std::io::stdout());
     let bound = if report.lower_bound { "at least " } else { "" };
     writeln!(output, "events: {bound}{}", report.event_count)?;
+    if let Some(time) = report.scanned_since {
+        writeln!(
+            output,
+            "the logs were read back to {time} only; continue with --until {time}"
+        )?;
+    }
     for missing in &report.missing_sites {
         let since = missing
             .since

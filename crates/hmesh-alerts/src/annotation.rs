@@ -68,6 +68,8 @@ pub enum Action {
         destination: String,
         key: String,
         position: Option<Position>,
+        /// The decider's, in PEM. It shows a voided verdict to a console that no peer sends it to.
+        certificate: Option<String>,
         alert: Box<Alert>,
     },
     /// `node` had acknowledged every event of the verdict that `detected_by` signed at `detected_at`.

@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hmesh_proto::Coverage;
+use hmesh_identity::{Certificate, PublicKey};
+use hmesh_proto::{Coverage, VerdictOutcome};
 use rusqlite::Connection;
 use tokio::time::Instant;
 
-use crate::store::{annotation_signers, annotations, verdicts};
+use crate::annotation::Action;
+use crate::store::{annotation_signers, annotations, deliveries, verdicts};
 use crate::{AlertStore, MeshView, StoreError};
 
 /// The longest delay before another console's annotation is stored.
@@ -23,6 +25,8 @@ pub(crate) struct SyncProgress {
     stored: Coverage,
     /// The voided entries, which it is known not to hold unless a valid entry repeats them.
     voided: Coverage,
+    /// The voided keys with which the outputs' attempts have been compared.
+    compared_keys: BTreeSet<PublicKey>,
 }
 
 /// Copies annotations between `store` and the logs of `mesh`. It never completes.
@@ -52,6 +56,33 @@ pub fn run_annotation_sync(store: AlertStore, mesh: Arc<dyn MeshView>) -> impl F
             _ = tokio::time::timeout(POLL_INTERVAL, store.wait_for_annotation()).await;
         }
     }
+}
+
+/// Quarantines the voided verdicts whose unverified alerts an output has attempted before this console
+/// lost its disk, so that it sends their withdrawals. No peer sends it a voided verdict.
+async fn quarantine_voided_attempts(
+    store: &AlertStore,
+    mesh: &dyn MeshView,
+) -> Result<(), StoreError> {
+    for attempt in store.read(deliveries::list_open_attempts).await? {
+        if let Action::Attempt {
+            position: Some(position),
+            certificate: Some(pem),
+            alert,
+            ..
+        } = attempt.action
+            && Certificate::from_pem(&pem)
+                .is_ok_and(|certificate| mesh.is_history_void(&certificate))
+        {
+            let outcome = VerdictOutcome::Quarantined {
+                origin: alert.detected_by,
+                reason: "the origin's key is revoked".to_owned(),
+                voided_alert_id: None,
+            };
+            store.submit(position, Box::new(outcome));
+        }
+    }
+    Ok(())
 }
 
 impl SyncProgress {
@@ -105,6 +136,10 @@ impl SyncProgress {
         }
         let mut list_appendable: fn(&Connection) -> _ = annotations::list_unsigned;
         if let Some(keys) = voided_keys {
+            if keys != self.compared_keys {
+                quarantine_voided_attempts(store, mesh).await?;
+                self.compared_keys = keys.clone();
+            }
             // No peer sends a voided entry to a console that was restored without its logs.
             let ids =
                 store.read(move |connection| annotation_signers::list_voided(connection, &keys));

@@ -12,7 +12,10 @@ use crate::StoredAlert;
 pub const LEVELS: [&str; 5] = ["informational", "low", "medium", "high", "critical"];
 
 /// The most values in each of an incident's lists. A scanner reaches every node.
-const MAX_LIST_LENGTH: usize = 128;
+pub(crate) const MAX_LIST_LENGTH: usize = 128;
+
+/// The most unlisted values of one detection rule, and of an incident.
+const MAX_UNLISTED_COUNTS: (usize, usize) = (1024, 4096);
 
 /// The most fields in [`Incident::values`].
 const MAX_FIELD_COUNT: usize = 16;
@@ -118,6 +121,13 @@ impl RelatedValues {
         }
     }
 
+    fn contains(&self, value: &String) -> bool {
+        self.values
+            .values()
+            .chain([&self.hosts])
+            .any(|list| list.contains(value))
+    }
+
     fn add_values<'a>(&mut self, field: &str, values: impl IntoIterator<Item = &'a String>) {
         if self.values.len() < MAX_FIELD_COUNT || self.values.contains_key(field) {
             extend_list(self.values.entry(field.to_owned()).or_default(), values);
@@ -182,6 +192,10 @@ pub struct Incident {
     /// What else the evidence names.
     #[serde(flatten)]
     pub related: RelatedValues,
+    /// The hosts and values for which those lists had no room, by detection rule. Only the search uses
+    /// them. A rule with very many does not displace the one login that succeeded.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub unlisted_values: BTreeMap<String, BTreeSet<String>>,
     /// A lower bound of the number of events.
     pub event_count: u64,
     /// The entity's events by site.
@@ -230,6 +244,7 @@ impl Incident {
             detection_rules: BTreeSet::new(),
             original_detection_rules: BTreeMap::new(),
             related: RelatedValues::default(),
+            unlisted_values: BTreeMap::new(),
             event_count: 0,
             activity: BTreeMap::new(),
         };
@@ -242,19 +257,57 @@ impl Incident {
             );
             let rules = item.matches.iter().map(|item| &item.rule);
             extend_list(&mut incident.detection_rules, rules.chain([&item.rule]));
-            incident
-                .related
-                .add_event(&alert.entity, &item.host, &item.fields);
+            incident.add_event(&item.rule, &item.host, &item.fields);
         }
         incident
+    }
+
+    fn add_event(&mut self, rule: &str, host: &Option<String>, fields: &BTreeMap<String, String>) {
+        self.related.add_event(&self.entity, host, fields);
+        self.add_unlisted_values(rule, fields.values().chain(host));
+    }
+
+    fn add_unlisted_values<'a>(
+        &mut self,
+        rule: &str,
+        values: impl IntoIterator<Item = &'a String>,
+    ) {
+        for value in values {
+            if value.len() > MAX_VALUE_BYTES
+                || self.related.contains(value)
+                || self.entity.values().any(|own| own == value)
+            {
+                continue;
+            }
+            let rule_count = self.unlisted_values.get(rule).map_or(0, BTreeSet::len);
+            let total_count: usize = self.unlisted_values.values().map(BTreeSet::len).sum();
+            if rule_count < MAX_UNLISTED_COUNTS.0 && total_count < MAX_UNLISTED_COUNTS.1 {
+                self.unlisted_values
+                    .entry(rule.to_owned())
+                    .or_default()
+                    .insert(value.clone());
+            }
+        }
+    }
+
+    /// Returns the incident as the API serves it: `unlisted_values` is only counted.
+    pub(crate) fn into_json(mut self) -> serde_json::Value {
+        let unlisted = BTreeSet::from_iter(
+            std::mem::take(&mut self.unlisted_values)
+                .into_values()
+                .flatten(),
+        );
+        let mut json = serde_json::json!(self);
+        json["unlisted_value_count"] = unlisted.len().into();
+        json
     }
 
     /// Adds what `site` holds in the evidence window. The caller derives the triage state.
     pub(crate) fn add_evidence(&mut self, site: &str, evidence: SiteEvidence) {
         extend_list(&mut self.sources, &evidence.nodes);
         for event in evidence.samples.iter().chain(&evidence.events) {
-            self.related
-                .add_event(&self.entity, &event.host, &event.fields);
+            let rule = event.rules.first().map_or("", String::as_str);
+            self.add_event(rule, &event.host, &event.fields);
         }
         let last_times = evidence.last_times_ms.into_iter();
         let activity = SiteActivity {
@@ -310,6 +363,13 @@ impl Incident {
         extend_list(&mut self.related.hosts, &other.related.hosts);
         for (field, values) in &other.related.values {
             self.related.add_values(field, values);
+        }
+        // The listed values of `other` may have found no room. Their events' rules are not known.
+        let rule = Vec::from_iter(other.detection_rules).join(" ");
+        let lists = other.related.values.values().chain([&other.related.hosts]);
+        self.add_unlisted_values(&rule, lists.flatten());
+        for (rule, values) in &other.unlisted_values {
+            self.add_unlisted_values(rule, values);
         }
         for (site, activity) in other.activity {
             self.merge_activity(site, activity);

@@ -5,7 +5,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 
 use hmesh_correlate::{Key, KeyScore, Rule, RuleSet};
-use hmesh_identity::{NodeId, PublicKey};
+use hmesh_identity::{Certificate, NodeId, PublicKey};
 use hmesh_proto::{
     Coverage, EvidenceLookup, LineKey, Lookup, LookupAnswer, Position, SiteEvidence, SiteReport,
     Status, Timestamp,
@@ -48,6 +48,9 @@ pub trait MeshView: Send + Sync {
 
     /// Returns the keys whose whole history is void, once the revocations have been compared with a peer's.
     fn list_voided_keys(&self) -> Option<BTreeSet<PublicKey>>;
+
+    /// Whether the history of the key in `certificate` is void.
+    fn is_history_void(&self, certificate: &Certificate) -> bool;
 
     /// Like [`Self::read_annotations`], for the entries whose signer's history is void.
     fn read_voided_annotations(&self, read: &mut Coverage) -> Vec<Vec<u8>>;
@@ -95,6 +98,9 @@ pub struct EntityScore {
     pub threshold: f64,
     pub condition_met: bool,
     pub source_count: usize,
+    /// On the watchlist, whether the rule has alerted in a closed incident, and events have followed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub after_close: bool,
 }
 
 impl EntityScore {
@@ -108,6 +114,7 @@ impl EntityScore {
             threshold: score.threshold,
             condition_met: score.has_met_condition,
             source_count: score.source_count,
+            after_close: false,
         }
     }
 }

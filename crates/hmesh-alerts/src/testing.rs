@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hmesh_correlate::RuleSet;
-use hmesh_identity::{NodeId, PublicKey, SiteId};
+use hmesh_identity::{Certificate, NodeId, PublicKey, SiteId};
 use hmesh_proto::{
     Alert, AlertEvidence, Coverage, LineKey, LogId, Lookup, LookupAnswer, Position, SiteReport,
     Status, Stream, Timestamp, VerdictOutcome, Window,
@@ -103,6 +103,10 @@ impl MeshView for MockMesh {
 
     fn list_voided_keys(&self) -> Option<BTreeSet<PublicKey>> {
         None
+    }
+
+    fn is_history_void(&self, _: &Certificate) -> bool {
+        false
     }
 
     fn read_annotations(&self, _: &mut Coverage) -> Vec<(Vec<u8>, Vec<PublicKey>)> {

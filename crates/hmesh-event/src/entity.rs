@@ -115,7 +115,7 @@ pub(crate) fn normalize_number<'a>(number: &'a str, arena: &'a Bump) -> &'a str 
 }
 
 /// Returns the address in `name`, or else its first label in lower case, unless that is empty.
-pub(crate) fn canonicalize_host(name: &str) -> Option<CanonicalValue<'_>> {
+pub fn canonicalize_host(name: &str) -> Option<CanonicalValue<'_>> {
     if let Some(address) = parse_ip_address(name) {
         return Some(CanonicalValue::Address(address));
     }

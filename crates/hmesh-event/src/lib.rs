@@ -25,7 +25,9 @@ mod unrecognised;
 
 pub use compression::{MAGIC_NUMBER_BYTES, decompress_stream, is_compressed};
 pub use derived::{Collector, DERIVED_FIELD_NAMES, is_derived_field};
-pub use entity::{CanonicalValue, canonicalize_value, is_domain_field, parse_ip_address};
+pub use entity::{
+    CanonicalValue, canonicalize_host, canonicalize_value, is_domain_field, parse_ip_address,
+};
 pub use error::{ParseError, SettingError, TimeError};
 pub use event::{Event, Field, ValueKind};
 pub use history::SharedHistory;

@@ -220,6 +220,10 @@ impl MeshView for MeshHandle {
         self.run_query(|mesh| mesh.list_voided_keys())
     }
 
+    fn is_history_void(&self, certificate: &hmesh_identity::Certificate) -> bool {
+        self.run_query(|mesh| mesh.is_history_void(certificate))
+    }
+
     fn read_annotations(&self, read: &mut Coverage) -> Vec<(Vec<u8>, Vec<PublicKey>)> {
         self.run_query(|mesh| mesh.read_annotations(read))
     }

@@ -4,7 +4,10 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hmesh_correlate::{Fact, Key, Observation, Rule, Source, Witness};
+use hmesh_identity::Certificate;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::verdict::Verdict;
 
 /// Unix milliseconds, written as RFC 3339 UTC with milliseconds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -151,12 +154,16 @@ impl AlertEvidence {
     }
 }
 
+/// Separates the values of an array.
+pub(crate) const VALUE_SEPARATOR: &str = ", ";
+
 /// Maps each field's name to its value, or to the comma-separated values of an array.
 pub(crate) fn join_field_values(fields: Vec<(String, String)>) -> BTreeMap<String, String> {
     let mut joined = BTreeMap::<String, String>::new();
     for (name, value) in fields {
         let entry = joined.entry(name);
-        (entry.and_modify(|values| *values += &format!(", {value}"))).or_insert(value);
+        (entry.and_modify(|values| *values += &format!("{VALUE_SEPARATOR}{value}")))
+            .or_insert(value);
     }
     joined
 }
@@ -319,6 +326,11 @@ impl Alert {
         }
         self
     }
+}
+
+/// Returns the certificate of the decider of the verdict at the start of `proof`, unchecked.
+pub fn find_decider_certificate(mut proof: &[u8]) -> Option<Certificate> {
+    Some(Verdict::take(&mut proof).ok()?.certificate)
 }
 
 /// The result of checking a verdict.

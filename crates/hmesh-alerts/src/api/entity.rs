@@ -1,16 +1,20 @@
 //! `/v1/entity`: asks one holder of each site, and merges their answers.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use futures_util::future::join_all;
-use hmesh_correlate::{Fact, Key, RuleSet};
-use hmesh_proto::{DescribedEvent, EvidenceLookup, LineKey, SiteEvidence, Timestamp};
+use hmesh_correlate::{Fact, Key, RuleSet, Source};
+use hmesh_proto::{
+    DescribedEvent, EvidenceLookup, LineKey, Lookup, LookupAnswer, ScanLookup, SiteEvidence,
+    SiteReport, SiteScan, Stream, Timestamp,
+};
 use serde::{Deserialize, Serialize};
 
+use super::timeline::{Timeline, find_thinned_periods};
 use super::{ApiError, ApiState, check_length, resolve_limit};
 use crate::incident::{Entity, RelatedValues, clamp_time};
 use crate::mesh_view::{
@@ -23,7 +27,6 @@ const DEFAULT_LIMIT: u32 = 100;
 /// The facts that one request reads, shared equally by the sites and keys.
 const FACT_BUDGET: usize = 400_000;
 const MAX_FIELD_COUNT: usize = 16;
-const TIMELINE_BUCKET_COUNT: i64 = 60;
 
 /// The body of `GET /v1/entity`.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -42,6 +45,14 @@ pub struct EntityReport {
     pub missing_sites: Vec<MissingSite>,
     /// The correlation rules that group by the requested fields.
     pub searched_rules: Vec<String>,
+    /// The sites that were asked: all on a console, and its own on a node.
+    #[serde(default)]
+    pub searched_sites: Vec<String>,
+    /// Whether the logs were read for events that count for no rule of `searched_rules`.
+    #[serde(default)]
+    pub scanned: bool,
+    /// If that took too long, the event time from which it is complete. Pass it as `until` to continue.
+    pub scanned_since: Option<Timestamp>,
     /// The number of events in each site that has any.
     pub sites: BTreeMap<String, u64>,
     #[serde(flatten)]
@@ -61,19 +72,13 @@ pub struct EntityEvent {
     pub fields: BTreeMap<String, String>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
-struct Timeline {
-    start: Timestamp,
-    bucket_ms: i64,
-    event_counts: Vec<u64>,
-}
-
 #[derive(Deserialize)]
 pub(super) struct EntityParameters {
     limit: Option<u64>,
     before: Option<String>,
     since: Option<Timestamp>,
     until: Option<Timestamp>,
+    scan: Option<bool>,
 }
 
 fn parse_entity(pairs: &[(String, String)]) -> Result<Entity, ApiError> {
@@ -113,12 +118,14 @@ pub(super) async fn get_entity(
         |time: Option<Timestamp>, default| clamp_time(time.map_or(default, |time| time.0)).0;
     let times = get_bound(parameters.since, 0)..get_bound(parameters.until, i64::MAX);
     let (rules, sites) = (mesh.get_rules(), mesh.get_fleet().await);
+    let indexed_entities = list_indexed_entities(&rules, &entity);
     let answers = join_all(sites.iter().map(|report| {
-        let keys = {
+        let build_site_keys = |entity: &Entity| {
             let mut local_entity = entity.clone();
             (local_entity.entry(SITE_FIELD.to_owned())).or_insert_with(|| report.site.clone());
             build_query_keys(&rules, &local_entity, &report.site)
         };
+        let keys = Vec::from_iter(indexed_entities.iter().flat_map(build_site_keys));
         let lookup = EvidenceLookup {
             max_facts: FACT_BUDGET / sites.len() / keys.len().max(1),
             keys,
@@ -130,37 +137,130 @@ pub(super) async fn get_entity(
         fetch_evidence(&*mesh, &report.site, lookup)
     }))
     .await;
-    let missing_sites = list_missing_sites(&*mesh, &sites, answers.iter().map(Option::is_some));
-    let answers = (sites.into_iter().zip(answers))
-        .filter_map(|(report, answer)| Some((report.site, answer?)));
+    let mut report = EntityReport {
+        searched_sites: sites.iter().map(|report| report.site.clone()).collect(),
+        searched_rules: (indexed_entities
+            .iter()
+            .flat_map(|entity| select_rules(&rules, entity)))
+        .map(|rule| rule.name().to_owned())
+        .collect(),
+        scanned: parameters.scan.unwrap_or_else(|| {
+            entity.contains_key(ScanLookup::ANY_FIELD)
+                || entity.contains_key("host.name")
+                || answers
+                    .iter()
+                    .flatten()
+                    .all(|evidence| evidence.event_count == 0)
+        }),
+        ..EntityReport::default()
+    };
+    let mut lookup = ScanLookup {
+        conditions: entity.clone(),
+        times: times.clone(),
+        before,
+        max_events: limit + 1,
+    };
+    let selected_site = lookup.conditions.remove(SITE_FIELD);
+    let answers = join_all(sites.iter().zip(answers).map(
+        async |(SiteReport { site, .. }, evidence)| {
+            let evidence = evidence?;
+            let is_selected =
+                (selected_site.as_ref()).is_none_or(|name| name.eq_ignore_ascii_case(site));
+            if !report.scanned || !is_selected {
+                return Some((evidence, Some(SiteScan::default())));
+            }
+            match mesh
+                .send_lookup(site, None, Lookup::Scan(lookup.clone()))
+                .await
+            {
+                Some(LookupAnswer::Scan(scan)) => Some((evidence, Some(scan))),
+                _ => Some((evidence, None)),
+            }
+        },
+    ))
+    .await;
+    let have_answered = answers
+        .iter()
+        .map(|answer| matches!(answer, Some((_, Some(_)))));
+    report.missing_sites = list_missing_sites(&*mesh, &sites, have_answered);
+    report.lower_bound =
+        !report.missing_sites.is_empty() || !report.scanned && report.searched_rules.is_empty();
     let merge = move || {
-        let mut report = merge_answers(&rules, &entity, answers, times, limit);
-        report.lower_bound |= !missing_sites.is_empty() || report.searched_rules.is_empty();
-        Json(EntityReport {
-            missing_sites,
-            ..report
-        })
+        let mut merger = Merger {
+            report,
+            entity,
+            times,
+            ..Merger::default()
+        };
+        for (report, answer) in sites.into_iter().zip(answers) {
+            if let Some((evidence, scan)) = answer {
+                merger.add_scan(&report.site, scan.unwrap_or_default());
+                merger.add_evidence(&report.site, evidence);
+            }
+        }
+        Json(merger.finish(&rules, limit))
     };
     tokio::task::spawn_blocking(merge)
         .await
         .map_err(ApiError::unavailable)
 }
 
-fn merge_answers(
-    rules: &RuleSet,
-    entity: &Entity,
-    answers: impl Iterator<Item = (String, SiteEvidence)>,
+/// Returns the entities whose keys a lookup of `entity` reads: itself, or if its only field is
+/// [`ScanLookup::ANY_FIELD`], its value in each field that a rule groups by.
+fn list_indexed_entities(rules: &RuleSet, entity: &Entity) -> BTreeSet<Entity> {
+    let Some(value) = entity
+        .get(ScanLookup::ANY_FIELD)
+        .filter(|_| entity.len() == 1)
+    else {
+        return [entity.clone()].into();
+    };
+    let fields = rules.rules().iter().flat_map(|rule| rule.group_by());
+    (fields.filter(|field| *field != SITE_FIELD))
+        .map(|field| [(field.clone(), value.clone())].into())
+        .collect()
+}
+
+/// Combines the sites' answers.
+#[derive(Default)]
+struct Merger {
+    report: EntityReport,
+    entity: Entity,
     times: Range<i64>,
-    limit: usize,
-) -> EntityReport {
-    let mut report = EntityReport::default();
-    let mut events = BTreeMap::<LineKey, EntityEvent>::new();
-    let (mut event_keys, mut sources) = (BTreeSet::new(), BTreeSet::new());
-    let mut facts_by_key = BTreeMap::<Key, Vec<Fact>>::new();
-    for (site, evidence) in answers {
-        report.lower_bound |= evidence.is_partial;
+    /// The candidates for the page.
+    events: BTreeMap<LineKey, EntityEvent>,
+    /// The time and fingerprint of every event.
+    event_keys: BTreeSet<(i64, u32)>,
+    /// The log entries that have been counted.
+    sources: BTreeSet<Source>,
+    facts_by_key: BTreeMap<Key, Vec<Fact>>,
+    thinned_periods: Vec<RangeInclusive<i64>>,
+}
+
+impl Merger {
+    fn add_scan(&mut self, site: &str, scan: SiteScan) {
+        let mut flood_times_ms = BTreeSet::new();
+        for (key, position) in scan
+            .entries
+            .iter()
+            .filter(|(key, _)| self.times.contains(&key.time_ms))
+        {
+            self.sources.insert((*position).into());
+            self.event_keys.insert((key.time_ms, key.fingerprint));
+            flood_times_ms.extend((position.log.stream == Stream::Flood).then_some(key.time_ms));
+        }
+        let flood = flood_times_ms.first().zip(flood_times_ms.last());
+        (self.thinned_periods).extend(flood.map(|(first_ms, last_ms)| *first_ms..=*last_ms));
+        self.report.scanned_since =
+            (self.report.scanned_since).max(scan.complete_since_ms.map(clamp_time));
+        self.add_evidence(site, scan.evidence);
+    }
+
+    fn add_evidence(&mut self, site: &str, evidence: SiteEvidence) {
+        self.report.lower_bound |= evidence.is_partial;
         for event in evidence.events.iter().chain(&evidence.samples) {
-            report.related.add_event(entity, &event.host, &event.fields);
+            self.report
+                .related
+                .add_event(&self.entity, &event.host, &event.fields);
         }
         for DescribedEvent {
             key,
@@ -170,72 +270,68 @@ fn merge_answers(
             mut fields,
         } in evidence.events
         {
-            fields.retain(|field, _| !entity.contains_key(field));
-            let (time, site) = (clamp_time(key.time_ms), site.clone());
+            // A network's events differ in their addresses.
+            fields.retain(|field, value| {
+                (self.entity.get(field)).is_none_or(|text| text.contains('/') && text != value)
+            });
             let first_copy = EntityEvent {
-                time,
+                time: clamp_time(key.time_ms),
                 node,
-                site,
+                site: site.to_owned(),
                 host,
                 rules: BTreeSet::new(),
                 fields,
             };
-            events.entry(key).or_insert(first_copy).rules.extend(rules);
+            self.events
+                .entry(key)
+                .or_insert(first_copy)
+                .rules
+                .extend(rules);
         }
         for fact in evidence.facts {
             let contribution = &fact.contribution;
-            if times.contains(&contribution.time_ms) {
+            if self.times.contains(&contribution.time_ms) {
                 // A rule that sums a field derives another fingerprint from the same entry.
-                if sources.insert(fact.source) {
-                    event_keys.insert((contribution.time_ms, contribution.fingerprint));
+                if self.sources.insert(fact.source) {
+                    self.event_keys
+                        .insert((contribution.time_ms, contribution.fingerprint));
                 }
-                facts_by_key
+                self.facts_by_key
                     .entry(contribution.key.clone())
                     .or_default()
                     .push(fact);
             }
         }
         if evidence.event_count > 0 {
-            report.sites.insert(site, evidence.event_count);
+            let event_count = self.report.sites.entry(site.to_owned()).or_default();
+            *event_count = evidence.event_count.max(*event_count);
         }
     }
-    let last_key = events
-        .keys()
-        .rev()
-        .take(limit)
-        .next_back()
-        .filter(|_| events.len() > limit);
-    report.next = last_key.map(|key| format!("{}_{}", key.time_ms, key.fingerprint));
-    report.events = events.into_values().rev().take(limit).collect();
-    report.event_count = event_keys.len();
-    report.timeline = build_timeline(&Vec::from_iter(event_keys.iter().map(|key| key.0)));
-    report.searched_rules = select_rules(rules, entity)
-        .map(|rule| rule.name().to_owned())
-        .collect();
-    for (key, facts) in facts_by_key {
-        if let Some(rule) = rules.get_rule(key.rule) {
-            let score = rule.compute_scores(&key, &facts, read_clock().0);
-            report.scores.push(EntityScore::new(rule, &score));
-        }
-    }
-    report
-        .scores
-        .sort_by(|left, right| (&left.rule, &left.entity).cmp(&(&right.rule, &right.entity)));
-    report
-}
 
-/// Counts the ascending `times_ms` in buckets of whole seconds.
-fn build_timeline(times_ms: &[i64]) -> Option<Timeline> {
-    let (first_ms, last_ms) = (*times_ms.first()?, *times_ms.last()?);
-    let bucket_ms = ((last_ms - first_ms) / TIMELINE_BUCKET_COUNT / 1000 + 1) * 1000;
-    let start_ms = last_ms + 1 - bucket_ms * TIMELINE_BUCKET_COUNT;
-    let mut event_counts = vec![0; TIMELINE_BUCKET_COUNT as usize];
-    for time_ms in times_ms {
-        event_counts[((time_ms - start_ms) / bucket_ms) as usize] += 1;
+    fn finish(mut self, rules: &RuleSet, limit: usize) -> EntityReport {
+        let (mut report, events) = (self.report, self.events);
+        let last_key = events
+            .keys()
+            .rev()
+            .take(limit)
+            .next_back()
+            .filter(|_| events.len() > limit);
+        report.next = last_key.map(|key| format!("{}_{}", key.time_ms, key.fingerprint));
+        report.events = events.into_values().rev().take(limit).collect();
+        report.event_count = self.event_keys.len();
+        for (key, facts) in self.facts_by_key {
+            if let Some(rule) = rules.get_rule(key.rule) {
+                let score = rule.compute_scores(&key, &facts, read_clock().0);
+                report.scores.push(EntityScore::new(rule, &score));
+                self.thinned_periods
+                    .extend(find_thinned_periods(&facts, rule.horizon_ms()));
+            }
+        }
+        (report.scores)
+            .sort_by(|left, right| (&left.rule, &left.entity).cmp(&(&right.rule, &right.entity)));
+        report.lower_bound |= !self.thinned_periods.is_empty();
+        let times_ms = Vec::from_iter(self.event_keys.iter().map(|key| key.0));
+        report.timeline = Timeline::build(&times_ms, &self.thinned_periods);
+        report
     }
-    Some(Timeline {
-        start: Timestamp(start_ms),
-        bucket_ms,
-        event_counts,
-    })
 }

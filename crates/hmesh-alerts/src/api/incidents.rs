@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use super::{ApiError, ApiState, check_length, compute_deadline, parse_level, resolve_limit};
 use crate::incident::Incident;
 use crate::store::search::{self, IncidentFilter};
-use crate::store::{annotations, incidents, quarantine};
+use crate::store::{annotations, incidents, quarantine, read_clock};
 
 const DEFAULT_LIMIT: u32 = 50;
 /// Fits the longest domain name.
@@ -40,9 +40,10 @@ pub async fn list_incidents(
     }
     let revision = *revisions.borrow();
     let body = store.read(move |connection| {
+        let incidents = search::list_incidents(connection, &filter, limit)?;
         Ok(json!({
             "revision": revision,
-            "incidents": search::list_incidents(connection, &filter, limit)?,
+            "incidents": Vec::from_iter(incidents.into_iter().map(Incident::into_json)),
             "counts": search::get_facet_counts(connection)?,
             "quarantined_count": quarantine::count_quarantined(connection)?,
         }))
@@ -60,6 +61,11 @@ fn validate_filter(filter: &IncidentFilter) -> Result<(), ApiError> {
         MAX_SEARCH_CHARACTERS,
         "characters",
     )?;
+    let value_length = filter
+        .value
+        .as_ref()
+        .map_or(0, |value| value.chars().count());
+    check_length("value", value_length, MAX_SEARCH_CHARACTERS, "characters")?;
     filter.level.as_deref().map(parse_level).transpose()?;
     Ok(())
 }
@@ -116,11 +122,13 @@ pub async fn get_incident(
             incidents::list_incident_alerts(connection, incident.id, before, limit + 1)?;
         let has_older_alerts = alerts.len() > limit as usize;
         alerts.truncate(limit as usize);
+        let mutes = annotations::list_entity_mutes(connection, &incident.entity)?;
         Ok(Ok(Json(json!({
             "alerts": alerts,
             "has_older_alerts": has_older_alerts,
             "history": annotations::list_history(connection, incident.id)?,
-            "incident": incident,
+            "mutes": annotations::select_active_mutes(mutes, read_clock()),
+            "incident": incident.into_json(),
         }))))
     });
     body.await?

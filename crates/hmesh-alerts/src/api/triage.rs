@@ -57,12 +57,12 @@ async fn annotate_incident(
     id: IncidentId,
     user: UserName,
     build_actions: impl FnOnce(&Connection, &Incident) -> TriageOutcome<Vec<Action>> + Send + 'static,
-) -> Result<Json<Incident>, ApiError> {
+) -> Result<Json<Value>, ApiError> {
     let update =
         move |transaction: &Connection| apply_actions(transaction, &id, &user, build_actions);
     let incident = state.store.write(update).await??;
     state.store.record_annotation();
-    Ok(Json(incident))
+    Ok(Json(incident.into_json()))
 }
 
 /// Updates those of the incidents `ids` that the follower may not have reached yet. Otherwise events
@@ -136,7 +136,7 @@ pub(super) async fn set_state(
     Extension(user): Extension<UserName>,
     id: IdPath,
     request: Body<StateRequest>,
-) -> Result<Json<Incident>, ApiError> {
+) -> Result<Json<Value>, ApiError> {
     let (id, Json(mut request)) = (IncidentId::from_path(id)?, request?);
     request.reason = normalize_text("reason", request.reason, MAX_REASON_CHARACTERS)?;
     if request.state == IncidentState::Closed {
@@ -178,12 +178,15 @@ pub(super) async fn close_incidents(
     let body = state.store.write(move |transaction| {
         let (mut closed, mut refused) = (Vec::new(), Vec::new());
         for SeenIncident { id, last_sequence } in incidents {
-            let request = StateRequest {
-                state: IncidentState::Closed,
-                last_sequence,
-                reason: reason.clone(),
-            };
             match apply_actions(transaction, &id, &user, |connection, incident| {
+                let request = StateRequest {
+                    state: IncidentState::Closed,
+                    last_sequence,
+                    // Another user may have closed it since the list was read.
+                    reason: reason
+                        .clone()
+                        .filter(|_| incident.state != IncidentState::Closed),
+                };
                 request.build_actions(connection, incident)
             })? {
                 Ok(_) => closed.push(id),
@@ -208,7 +211,7 @@ pub(super) async fn set_assignee(
     Extension(user): Extension<UserName>,
     id: IdPath,
     request: Body<AssigneeRequest>,
-) -> Result<Json<Incident>, ApiError> {
+) -> Result<Json<Value>, ApiError> {
     let assignee = normalize_text("assignee", request?.0.assignee, UserName::MAX_CHARACTERS)?;
     let actions = vec![Action::Assign { assignee }];
     annotate_incident(state, IncidentId::from_path(id)?, user, |_, _| {
@@ -228,7 +231,7 @@ pub(super) async fn add_note(
     Extension(user): Extension<UserName>,
     id: IdPath,
     request: Body<NoteRequest>,
-) -> Result<Json<Incident>, ApiError> {
+) -> Result<Json<Value>, ApiError> {
     let text = normalize_text("text", Some(request?.0.text), MAX_NOTE_CHARACTERS)?
         .ok_or_else(|| ApiError::bad_request("text is empty"))?;
     let actions = vec![Action::AddNote { text }];
@@ -250,7 +253,7 @@ pub(super) async fn set_mute(
     Extension(user): Extension<UserName>,
     id: IdPath,
     request: Body<MuteRequest>,
-) -> Result<Json<Incident>, ApiError> {
+) -> Result<Json<Value>, ApiError> {
     let Json(MuteRequest { rule, until }) = request?;
     if let Some(until) = until.filter(|until| *until <= read_clock()) {
         return Err(ApiError::bad_request(format!(

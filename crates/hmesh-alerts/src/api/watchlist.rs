@@ -19,6 +19,7 @@ use crate::mesh_view::{
     EntityScore, MeshView, SITE_FIELD, build_keys, fetch_evidence, list_missing_sites,
 };
 use crate::store::incidents::RecentIncident;
+use crate::store::watchlist::KnownScores;
 use crate::store::{incidents, read_clock};
 
 const DEFAULT_LIMIT: u32 = 50;
@@ -65,10 +66,10 @@ async fn fetch_scores(mesh: &dyn MeshView, site: &str, lookup: &Lookup) -> (Vec<
 fn hash_alerted_keys(connection: &Connection, rules: &RuleSet) -> rusqlite::Result<Vec<u32>> {
     let mut hashes = BTreeSet::new();
     for RecentIncident { entity, .. } in incidents::list_recent(connection)?.iter() {
-        let rank = incidents::find_active_rank(connection, entity, read_clock())?;
+        let known = KnownScores::load(connection, entity, read_clock())?;
         let site = entity.get(SITE_FIELD).map_or("", String::as_str);
         let alerted = build_keys(rules, entity, site).into_iter().filter(|key| {
-            (rules.get_rule(key.rule)).is_some_and(|rule| rank >= get_level_rank(rule.level()))
+            (rules.get_rule(key.rule)).is_some_and(|rule| known.contains(rule.name(), rule.level()))
         });
         hashes.extend(alerted.map(|key| key.get_hash() as u32));
     }
@@ -102,24 +103,31 @@ pub(super) async fn get_watchlist(
             Some(EntityScore::new(rule, score))
         })
         .collect();
+    candidates.sort_by(|left, right| {
+        let compare = |get: fn(&EntityScore) -> f64| {
+            (get(right) / right.threshold).total_cmp(&(get(left) / left.threshold))
+        };
+        (right.condition_met.cmp(&left.condition_met))
+            .then(compare(|item| item.peak_score))
+            .then(compare(|item| item.score))
+            .then(right.source_count.cmp(&left.source_count))
+    });
     let entities = store.read(move |connection| {
-        candidates.sort_by(|left, right| {
-            let compare = |get: fn(&EntityScore) -> f64| (get(right) / right.threshold).total_cmp(&(get(left) / left.threshold));
-(right.condition_met.cmp(&left.condition_met)).then(compare(|item| item.peak_score)).then(compare(|item| item.score)).then(right.source_count.cmp(&left.source_count))
-        });
         let (mut entities, mut listed) = (Vec::new(), BTreeSet::new());
-        for item in candidates {
-            if entities.len() < limit
-                && listed.insert((item.rule.clone(), item.entity.clone()))
-                // An alert of a lower level must not hide a more serious attack.
-                && incidents::find_active_rank(connection, &item.entity, read_clock())? < get_level_rank(&item.level)
-            {
-                entities.push(item);
+        for mut item in candidates {
+            if entities.len() <= limit && listed.insert((item.rule.clone(), item.entity.clone())) {
+                let known = KnownScores::load(connection, &item.entity, read_clock())?;
+                item.after_close = known.continued_rules.contains(&item.rule);
+                entities.extend((!known.contains(&item.rule, &item.level)).then_some(item));
             }
         }
         Ok(entities)
     });
-    Ok(Json(
-        json!({"entities": entities.await?, "missing_sites": missing_sites}),
-    ))
+    let entities = entities.await?;
+    Ok(Json(json!({
+        "entities": entities[..limit.min(entities.len())],
+        "has_more": entities.len() > limit,
+        "missing_sites": missing_sites,
+        "searched_sites": Vec::from_iter(sites.iter().map(|report| &report.site)),
+    })))
 }

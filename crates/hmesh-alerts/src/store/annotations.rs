@@ -275,13 +275,19 @@ pub fn list_entity_mutes(connection: &Connection, entity: &Entity) -> Result<Vec
 
 /// Returns the mutes that are in force at `now`, the latest first.
 pub fn list_active_mutes(connection: &Connection, now: Timestamp) -> Result<Vec<Annotation>> {
-    let mut mutes = connection
+    let mutes = connection
         .prepare_cached(
             "SELECT document FROM annotations WHERE muted_entity NOT NULL
-             ORDER BY time_ms DESC, id DESC",
+             ORDER BY time_ms, id",
         )?
         .query_map([], get_document)?
         .collect::<Result<Vec<Annotation>>>()?;
+    Ok(select_active_mutes(mutes, now))
+}
+
+/// Returns those of `mutes`, whose oldest is first, that are in force at `now`, the latest first.
+pub fn select_active_mutes(mut mutes: Vec<Annotation>, now: Timestamp) -> Vec<Annotation> {
+    mutes.reverse();
     let mut decided = std::collections::BTreeSet::new();
     mutes.retain(|annotation| {
         let Action::Mute {
@@ -297,5 +303,5 @@ pub fn list_active_mutes(connection: &Connection, now: Timestamp) -> Result<Vec<
         let rule = original_rule.as_ref().unwrap_or(rule);
         decided.insert((entity.clone(), rule.clone())) && *until > Some(now)
     });
-    Ok(mutes)
+    mutes
 }

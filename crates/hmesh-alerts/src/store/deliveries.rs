@@ -80,19 +80,37 @@ pub fn is_attempted(connection: &Connection, destination: &str, key: &str) -> Re
         .exists([destination, key])
 }
 
+/// Selects the attempts that no delivery of their verified alert has superseded.
+const SELECT_OPEN_ATTEMPTS: &str = "
+    WITH named AS (
+        SELECT *, substr(message_key, 1, instr(message_key, '-') - 1) AS episode_id FROM attempts
+    )
+    SELECT document FROM named CROSS JOIN annotations ON id = annotation_id WHERE NOT EXISTS (
+        SELECT 1 FROM deliveries WHERE destination = named.destination
+        AND message_key IN (episode_id, episode_id || '-single-source')
+    )";
+
 /// Returns the alert of the verdict at `position` as an output attempted it, and the attempt's time.
 pub fn find_attempted_alert(
     connection: &Connection,
     position: Position,
 ) -> Result<Option<(Alert, Timestamp)>> {
     let annotation = connection
-        .prepare_cached(
-            "SELECT document FROM attempts CROSS JOIN annotations ON id = annotation_id WHERE position = ?",
-        )?
+        .prepare_cached(&format!("{SELECT_OPEN_ATTEMPTS} AND position = ?"))?
         .query_row([Postcard(position)], get_document::<Annotation>)
         .optional()?;
     Ok(annotation.and_then(|annotation| match annotation.action {
         Action::Attempt { alert, .. } => Some((*alert, annotation.time)),
         _ => None,
     }))
+}
+
+/// Returns the attempts that may still need a withdrawal, and whose verdicts are not quarantined.
+pub fn list_open_attempts(connection: &Connection) -> Result<Vec<Annotation>> {
+    connection
+        .prepare(&format!(
+            "{SELECT_OPEN_ATTEMPTS} AND position NOT IN (SELECT position FROM quarantine)"
+        ))?
+        .query_map([], get_document)?
+        .collect()
 }

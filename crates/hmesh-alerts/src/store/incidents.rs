@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use hmesh_proto::Timestamp;
 use rusqlite::{Connection, OptionalExtension, Result, params};
 
 use super::columns::{Document, Json, get_document, parse_json};
@@ -182,22 +181,6 @@ pub fn find_incident_by_sequence(
         )?
         .query_row([sequence], get_document)
         .optional()
-}
-
-/// Returns the highest level rank of the incidents of `entity` whose evidence window is not over.
-pub fn find_active_rank(
-    connection: &Connection,
-    entity: &Entity,
-    now: Timestamp,
-) -> Result<Option<usize>> {
-    let mut select = connection
-        .prepare_cached("SELECT document FROM incidents WHERE entity = ? ORDER BY end_ms DESC")?;
-    select
-        .query_map([Json(entity)], get_document::<Incident>)?
-        .take_while(|row| !matches!(row, Ok(incident) if incident.evidence_window.end <= now))
-        .try_fold(None, |rank, incident| {
-            Ok(rank.max(get_level_rank(&incident?.level)))
-        })
 }
 
 /// The columns of an incident that the follower needs in every round.

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use hmesh_proto::{Alert, Position};
+use hmesh_proto::{Alert, Position, find_decider_certificate};
 use rusqlite::{Connection, OptionalExtension, Result};
 
 use super::annotations::insert_console_action;
@@ -13,6 +13,7 @@ use super::columns::{Json, get_document, parse_postcard};
 use super::deliveries::{is_attempted, is_delivered};
 use super::incidents::find_incident_by_sequence;
 use super::stored_alert::Reopening;
+use super::verdicts::{ProofLocation, find_proof};
 use super::{StoredAlert, read_clock, triage};
 use crate::annotation::Action;
 
@@ -137,10 +138,16 @@ impl Receiver {
         if state.stored.alert.verified || is_attempted(transaction, &destination, &key)? {
             return Ok(());
         }
+        let certificate = match find_proof(transaction, &state.stored.alert.id)? {
+            Some(ProofLocation::Stored(proof)) => find_decider_certificate(&proof),
+            _ => None,
+        };
+        let certificate = certificate.and_then(|certificate| certificate.to_pem().ok());
         let action = Action::Attempt {
             destination,
             key,
             position: state.unverified_position,
+            certificate,
             alert: Box::new(abridge_alert(state.stored.alert)?),
         };
         insert_console_action(transaction, "", read_clock(), action)

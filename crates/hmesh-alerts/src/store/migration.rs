@@ -6,6 +6,7 @@ use super::columns::get_document;
 use super::database::generate_store_id;
 use super::verdicts::update_document;
 use super::{StoreError, StoredAlert, listings, read_clock};
+use crate::incident::MAX_LIST_LENGTH;
 
 const SCHEMA_VERSION: i64 = 3;
 const ALERTS_PER_READ: u32 = 256;
@@ -38,7 +39,8 @@ pub fn initialize_schema(connection: &mut Connection) -> Result<(), StoreError> 
     Ok(transaction.commit()?)
 }
 
-/// Gives each alert a listing, and one item of evidence for each event.
+/// Gives each alert a listing, and one item of evidence for each event. Merging a large alert into its
+/// incident again makes its unlisted values searchable.
 fn migrate_alerts(transaction: &Connection) -> Result<()> {
     let mut select = transaction
         .prepare("SELECT document FROM alerts WHERE sequence > ? ORDER BY sequence LIMIT ?")?;
@@ -54,7 +56,7 @@ fn migrate_alerts(transaction: &Connection) -> Result<()> {
             listings::insert_listing(transaction, stored.sequence, &stored.alert.id)?;
             let item_count = stored.alert.evidence.len();
             stored.alert = stored.alert.group_evidence();
-            if stored.alert.evidence.len() < item_count {
+            if stored.alert.evidence.len() < item_count || item_count > MAX_LIST_LENGTH {
                 update_document(transaction, &stored)?;
             }
         }

@@ -21,7 +21,7 @@ mod closed_alerts;
 pub(crate) mod columns;
 mod coverage;
 pub(crate) mod database;
-mod deliveries;
+pub(crate) mod deliveries;
 mod error;
 mod expiry;
 pub(crate) mod incidents;
@@ -40,6 +40,7 @@ mod stored_alert;
 pub(crate) mod triage;
 mod unchecked_pages;
 pub(crate) mod verdicts;
+pub(crate) mod watchlist;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;

@@ -11,7 +11,9 @@ use super::StoredAlert;
 use super::columns::{Document, Json, Postcard, get_document, get_postcard, parse_json};
 use super::deliveries::find_attempted_alert;
 use super::outbox::requeue_alert;
-use super::verdicts::{AlertRow, PendingVerdict, ProofLocation, get_last_sequence, insert_alert};
+use super::verdicts::{
+    AlertRow, PendingVerdict, ProofLocation, find_alert, get_last_sequence, insert_alert,
+};
 
 /// The most quarantine entries kept. A compromised node can write any number.
 const MAX_QUARANTINE_ENTRIES: i64 = 10_000;
@@ -75,6 +77,10 @@ pub fn restore_withdrawn_alert(transaction: &Connection, position: Position) -> 
         (withdrawn.iter()).find(|stored| stored.alert.detected_at == alert.detected_at)
     {
         return requeue_alert(transaction, stored.sequence);
+    }
+    // Its verification has superseded the unverified alert.
+    if find_alert(transaction, &alert.id)?.is_some_and(|listed| listed.alert.verified) {
+        return Ok(());
     }
     (alert.verified, alert.unverified_reason) = (false, Some(reason));
     let stored = StoredAlert {

@@ -77,9 +77,7 @@ fn migrate_database(path: &Path, options: AlertStoreOptions) -> Result<(), Store
             copy_rows(&old, &format!("SELECT * FROM {table}"), new, &insert)?;
         }
         let mut select = old.prepare(SELECT_INCIDENTS)?;
-        for incident in select.query_map([], read_old_incident)? {
-            migrate_state(new, incident?)?;
-        }
+        migrate_states(new, select.query_map([], read_old_incident)?)?;
         // The new database must not inherit a WAL.
         old.pragma_update(None, "journal_mode", "DELETE")
     })?;
@@ -112,13 +110,27 @@ fn read_old_incident(row: &Row<'_>) -> Result<OldIncident> {
     parse_json(row.get_ref(0)?.as_bytes()?)
 }
 
-/// Turns the state of `old` into an annotation by `admin`, the only user of version 1.
-fn migrate_state(new: &Connection, old: OldIncident) -> Result<()> {
-    if old.state != IncidentState::Open
-        && let Some(incident) = incidents::find_incident_by_sequence(new, old.id)?
+/// Turns the states of `incidents` into annotations by `admin`, the only user of version 1. They held until
+/// its last alert, so they override the annotations of an earlier upgrade from which the console went back.
+fn migrate_states(
+    new: &Connection,
+    incidents: impl Iterator<Item = Result<OldIncident>>,
+) -> Result<()> {
+    let incidents = incidents.collect::<Result<Vec<_>>>()?;
+    let time = incidents
+        .iter()
+        .map(|old| old.received_at)
+        .max()
+        .unwrap_or_default();
+    for old in incidents
+        .iter()
+        .filter(|old| old.state != IncidentState::Open)
     {
-        let actions = triage::build_state_actions(new, &incident, old.state, None, read_clock())?;
-        annotations::annotate_incident(new, &incident, "admin", old.received_at, actions)?;
+        if let Some(incident) = incidents::find_incident_by_sequence(new, old.id)? {
+            let actions =
+                triage::build_state_actions(new, &incident, old.state, None, read_clock())?;
+            annotations::annotate_incident(new, &incident, "admin", time, actions)?;
+        }
     }
     Ok(())
 }
@@ -173,9 +185,10 @@ fn salvage_database(path: &Path, new: &Connection) -> Result<()> {
     for row in salvage_rows(&old, &pages, &ALERTS, read_alert_row) {
         alert_count += usize::from(insert_alert(new, &row?)?);
     }
-    for incident in salvage_rows(&old, &pages, &OLD_INCIDENTS, read_old_incident) {
-        migrate_state(new, incident?)?;
-    }
+    migrate_states(
+        new,
+        salvage_rows(&old, &pages, &OLD_INCIDENTS, read_old_incident),
+    )?;
     tracing::warn!(?path, alert_count, "salvaged the alert store");
     Ok(())
 }

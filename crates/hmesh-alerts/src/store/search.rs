@@ -40,6 +40,8 @@ pub enum Order {
 pub struct IncidentFilter {
     /// An alert id, or words that each name a source or occur in the text or in a facet value.
     pub search: Option<String>,
+    /// A whole value of the entity, a host or a field.
+    pub value: Option<String>,
     /// The triage state.
     pub state: Option<IncidentState>,
     /// The lowest level.
@@ -227,6 +229,7 @@ fn build_terms(incident: &Incident) -> String {
         .values()
         .chain(&incident.related.hosts)
         .chain(incident.related.values.values().flatten())
+        .chain(incident.unlisted_values.values().flatten())
         .flat_map(|value| split_words(value));
     format!(
         " {}  {}",
@@ -305,6 +308,10 @@ fn build_match_expression(
         ("assignee", filter.assignee.as_deref()),
     ] {
         clauses.extend(value.map(|value| quote_phrase(&encode_facet(facet, value))));
+    }
+    if let Some(value) = &filter.value {
+        let words = Vec::from_iter(split_words(value).map(canonicalize_word));
+        clauses.push(quote_phrase(&format!(" {} ", words.join(" "))));
     }
     if let Some(lowest) = filter.level.as_deref() {
         let higher = LEVELS.into_iter().skip_while(|level| *level != lowest);

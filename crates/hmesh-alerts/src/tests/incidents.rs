@@ -1,12 +1,14 @@
 use std::collections::BTreeSet;
 
-use hmesh_proto::Alert;
+use hmesh_proto::{Alert, AlertEvidence, SiteEvidence};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use serde_json::json;
 
 use super::TestServer;
-use crate::testing::{build_alert, submit_alert};
+use crate::store::watchlist::KnownScores;
+use crate::store::{incidents, read_clock};
+use crate::testing::{TIMESPAN_MS, build_alert, submit_alert};
 
 #[tokio::test]
 async fn a_new_alert_reopens_a_closed_incident_but_not_an_acknowledged_one() {
@@ -221,4 +223,67 @@ async fn a_stable_id_of_an_expired_alert_is_not_found_after_a_refill() {
     };
     assert_eq!(get_status(&[1, 2]).await, 200);
     assert_eq!(get_status(&[2]).await, 404);
+}
+
+#[tokio::test]
+async fn the_search_finds_values_beyond_the_lists_and_a_rare_rule_s_value_after_any_number() {
+    let (_directory, server) = TestServer::start_console().await;
+    for window in [1, 2] {
+        let mut alert = build_alert("a", window);
+        let build_item = |rule: &str, name: String| AlertEvidence {
+            rule: rule.into(),
+            fields: [("user.target".to_owned(), name)].into(),
+            ..alert.evidence[0].clone()
+        };
+        let mut items = Vec::from_iter(
+            (0..3000).map(|index| build_item("failure", format!("name-{window}-{index}x"))),
+        );
+        items.push(build_item("success", format!("victim-{window}")));
+        alert.evidence = items;
+        submit_alert(&server.store, window as u64, alert);
+    }
+    for query in ["search=name-1-900x", "search=victim-1", "value=VICTIM-2"] {
+        assert_eq!(server.list_first_sequences(query).await, [1], "{query}");
+    }
+    assert!(server.list_first_sequences("value=victim").await.is_empty());
+    let incident = server.get_incident(1).await["incident"].take();
+    assert!((1000..=4096).contains(&incident["unlisted_value_count"].as_u64().unwrap()));
+    assert!(incident.get("unlisted_values").is_none());
+}
+
+#[tokio::test]
+async fn a_closed_incident_hides_only_its_own_rules_from_the_watchlist_and_only_until_an_event() {
+    let (_directory, server) = TestServer::start_console().await;
+    let alert = build_alert("a", read_clock().0 / TIMESPAN_MS);
+    submit_alert(&server.store, 0, alert.clone());
+    let list_hidden = async || {
+        let entity = alert.entity.clone();
+        let known = (server.store)
+            .read(move |connection| KnownScores::load(connection, &entity, read_clock()));
+        let known = known.await.unwrap();
+        [
+            ("login_count", "high"),
+            ("other", "high"),
+            ("other", "critical"),
+        ]
+        .map(|(rule, level)| known.contains(rule, level))
+    };
+    assert_eq!(list_hidden().await, [true, true, false]);
+    assert_eq!(server.put_state(1, "closed", 1).await, 200);
+    assert_eq!(list_hidden().await, [true, false, false]);
+    let update = server.store.write(|transaction| {
+        let evidence = SiteEvidence {
+            last_times_ms: [("login_failure".to_owned(), read_clock().0 + 5000)].into(),
+            ..SiteEvidence::default()
+        };
+        let incident = incidents::find_incident_by_sequence(transaction, 1)?.unwrap();
+        incidents::update_incident(transaction, &incident, |incident| {
+            incident.add_evidence("port-01", evidence)
+        })
+    });
+    update.await.unwrap();
+    assert_eq!(list_hidden().await, [false; 3]);
+    let mute = serde_json::json!({"rule": "login_count", "until": "9000-01-01T00:00:00Z"});
+    super::triage::annotate(&server, "1/mute", mute).await;
+    assert_eq!(list_hidden().await, [true, false, false]);
 }

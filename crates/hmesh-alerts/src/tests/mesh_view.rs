@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hmesh_correlate::{RuleSet, RuleSource};
-use hmesh_identity::{NodeId, PublicKey, Uplink};
+use hmesh_identity::{Authority, Certificate, NEVER_EXPIRES_MS, NodeId, PublicKey, Role, Uplink};
 use hmesh_proto::{
     Coverage, LineKey, Lookup, LookupAnswer, Position, SiteEvidence, SiteReport, Status, Timestamp,
 };
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 
+use super::alerts::build_unverified_alert;
 use super::triage::annotate;
 use super::{DAY_MS, TestServer};
 use crate::annotation_sync::SyncProgress;
@@ -104,6 +105,10 @@ impl MeshView for StubMesh {
         self.voided_keys.clone()
     }
 
+    fn is_history_void(&self, _: &Certificate) -> bool {
+        self.voided_keys.is_some()
+    }
+
     fn read_annotations(&self, read: &mut Coverage) -> Vec<(Vec<u8>, Vec<PublicKey>)> {
         let entries = self.read_entries(read, false).into_iter();
         Vec::from_iter(entries.map(|entry| (entry, vec![self.signer_key.unwrap_or(SIGNER_KEY)])))
@@ -124,6 +129,7 @@ impl MeshView for StubMesh {
         lookup: Lookup,
     ) -> MeshFuture<'_, Option<LookupAnswer>> {
         Box::pin(std::future::ready(Some(match lookup {
+            Lookup::Scan(_) => LookupAnswer::Scan(Default::default()),
             Lookup::Evidence(_) => LookupAnswer::Evidence(SiteEvidence {
                 is_partial: self.is_partial,
                 ..SiteEvidence::default()
@@ -269,6 +275,46 @@ async fn a_backup_from_before_a_revocation_restores_no_voided_annotation() {
         ["open"; 2],
         "a backup without the annotation logs restores voided annotations"
     );
+}
+
+#[tokio::test]
+async fn a_new_disk_withdraws_an_attempted_alert_whose_voided_verdict_it_never_receives() {
+    let authority = Authority::from_seed([0; 32], "fleet");
+    let credentials = authority.issue_credentials(
+        "a",
+        "port",
+        Role::Node,
+        Uplink::Terrestrial,
+        [1; 32],
+        NEVER_EXPIRES_MS,
+    );
+    let (_first_directory, first) = TestServer::start_console().await;
+    submit_alert(&first.store, 0, build_unverified_alert("forged"));
+    let outbox = Outbox::new(first.store.clone(), "siem".into());
+    outbox
+        .record_attempts(outbox.load_entries(1).await.unwrap())
+        .await
+        .unwrap();
+    // The proof of a synthetic alert has no certificate.
+    let payloads = first.store.read(annotations::list_unlogged).await.unwrap();
+    let mut attempt: Value = serde_json::from_slice(&payloads[0]).unwrap();
+    attempt["certificate"] = credentials.identity().certificate.to_pem().unwrap().into();
+
+    let (_directory, second) = TestServer::start_console().await;
+    let (mut mesh, mut progress) = (StubMesh::default(), SyncProgress::default());
+    mesh.append_annotations(vec![attempt.to_string().into_bytes()]);
+    for (voided_keys, expected) in [(None, &[][..]), (Some([OTHER_KEY].into()), &[true])] {
+        mesh.voided_keys = voided_keys;
+        (progress.copy_annotations(&second.store, &mesh, true).await).unwrap();
+        let entries = Outbox::new(second.store.clone(), "siem".into())
+            .load_entries(8)
+            .await;
+        let flags = entries
+            .unwrap()
+            .into_iter()
+            .map(|entry| entry.stored.withdrawn);
+        assert_eq!(Vec::from_iter(flags), expected);
+    }
 }
 
 #[tokio::test]

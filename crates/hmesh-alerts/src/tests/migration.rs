@@ -1,6 +1,7 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
+use hmesh_proto::Timestamp;
 use serde_json::{Value, json};
 
 use super::TestServer;
@@ -140,4 +141,39 @@ async fn schema_version_2_keeps_ids_and_output_progress_and_lists_each_event_onc
         assert_eq!(ids, expected.clone().into());
         copy_annotations(&console.store, &refilled.store).await;
     }
+}
+
+/// Closes incident 1 after an upgrade, goes back to version 1, which then has `state` for it and gets
+/// another alert, and upgrades again. Returns its state once the mesh has returned the close.
+async fn upgrade_twice(state: &str) -> Value {
+    let directories = [(); 2].map(|()| copy_store(Path::new(FIXTURE_DIRECTORY)));
+    let first = TestServer::start(directories[0].path(), AlertStoreOptions::for_console()).await;
+    for state in ["open", "closed"] {
+        assert_eq!(first.put_state(1, state, 2).await, 200);
+    }
+    let history = first.get_incident(1).await["history"].take();
+    let closed_at: Timestamp = serde_json::from_value(history[2]["time"].clone()).unwrap();
+    let sql = "UPDATE incidents SET document = iif(
+                   id = 1, json_set(document, '$.state', ?), json_set(document, '$.received_at', ?))";
+    rusqlite::Connection::open(directories[1].path().join("alerts.sqlite"))
+        .and_then(|old| old.execute(sql, [state, &Timestamp(closed_at.0 + 1000).to_string()]))
+        .unwrap();
+    let second = TestServer::start(directories[1].path(), AlertStoreOptions::for_console()).await;
+    copy_annotations(&first.store, &second.store).await;
+    second.get_incident(1).await["incident"]["state"].take()
+}
+
+#[tokio::test]
+async fn a_second_upgrade_keeps_the_state_that_was_set_after_going_back() {
+    assert_eq!(upgrade_twice("acknowledged").await, "acknowledged");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the close of the first upgrade returns")]
+async fn a_second_upgrade_keeps_an_incident_open() {
+    assert_eq!(
+        upgrade_twice("open").await,
+        "open",
+        "the close of the first upgrade returns"
+    );
 }

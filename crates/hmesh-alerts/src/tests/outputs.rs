@@ -115,6 +115,20 @@ async fn a_console_that_never_listed_an_attempted_alert_withdraws_it_once() {
 }
 
 #[tokio::test]
+async fn an_alert_that_was_verified_after_its_attempt_is_never_withdrawn() {
+    let (_directory, first) = TestServer::start_console().await;
+    submit_alert(&first.store, 0, build_unverified_alert("a"));
+    assert_eq!(deliver_kinds(&first).await, ["a unverified"]);
+    submit_alert(&first.store, 0, build_alert("a", 1));
+    submit_quarantined(&first.store, 0);
+    assert_eq!(deliver_kinds(&first).await, ["a alert"]);
+    let (_directory, second) = TestServer::start_console().await;
+    copy_annotations(&first.store, &second.store).await;
+    submit_quarantined(&second.store, 0);
+    assert!(deliver_kinds(&second).await.is_empty());
+}
+
+#[tokio::test]
 async fn a_voided_delivery_is_sent_again() {
     let (_directory, server) = TestServer::start_console().await;
     submit_alert(&server.store, 0, build_alert("a", 1));

@@ -20,26 +20,31 @@
  *   assignee: string | null, close_reason: string | null, reopen_reason: string | null,
  *   muted: boolean, flags: string[], rules: string[], sources: string[], hosts: string[],
  *   detection_rules: string[], values: Record<string, string[]>, event_count: number,
- *   evidence_window: TimeWindow, activity: Record<string, {event_count: number}>}} Incident
+ *   evidence_window: TimeWindow, activity: Record<string, {event_count: number}>,
+ *   unlisted_value_count: number}} Incident
  * @typedef {{alert_id: string, time: string, user: string, action: string, state?: IncidentState,
  *   reason?: string, assignee?: string, text?: string, entity?: Record<string, string>,
  *   rule?: string, until?: string, node?: string}} Annotation
  * @typedef {{current_user: string, users: {name: string, role: string}[]}} Users
  * @typedef {{rule: string, level: string, entity: Record<string, string>, score: number,
- *   peak_score: number, threshold: number, source_count: number}} Score
+ *   peak_score: number, threshold: number, source_count: number, condition_met: boolean,
+ *   after_close?: boolean}} Score
  * @typedef {{time: string, node: string, site: string, host?: string, rules: string[],
  *   fields: Record<string, string>}} EntityEvent
- * @typedef {{start: string, bucket_ms: number, event_counts: number[]}} Timeline
+ * @typedef {{start: string, bucket_ms: number, event_counts: number[],
+ *   thinned: boolean[]}} Timeline
  * @typedef {{site: string, since: string | null}} MissingSite
  * @typedef {{events: EntityEvent[], event_count: number, lower_bound: boolean, next: string | null,
  *   scores: Score[], timeline: Timeline | null, missing_sites: MissingSite[], hosts: string[],
  *   sites: Record<string, number>, values: Record<string, string[]>,
- *   searched_rules: string[]}} EntityReport
- * @typedef {{entities: Score[], missing_sites: MissingSite[]}} Watchlist
+ *   searched_rules: string[], searched_sites: string[], scanned: boolean,
+ *   scanned_since: string | null}} EntityReport
+ * @typedef {{entities: Score[], missing_sites: MissingSite[], has_more: boolean,
+ *   searched_sites: string[]}} Watchlist
  * @typedef {{revision: number, incidents: Incident[], quarantined_count: number,
  *   counts: Partial<Record<string, Record<string, number>>>}} IncidentList
  * @typedef {{incident: Incident, alerts: Alert[], history: Annotation[],
- *   has_older_alerts: boolean}} IncidentDetail
+ *   has_older_alerts: boolean, mutes: Required<Annotation>[]}} IncidentDetail
  * @typedef {{status: "found" | "altered" | "not_kept" | "unreachable", line?: string,
  *   truncated?: boolean, verified?: boolean}} LogLine
  * @typedef {{site: string, uplink: string, connected: boolean, last_heard_at: string | null,

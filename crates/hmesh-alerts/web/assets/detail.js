@@ -2,15 +2,25 @@
 
 /** @import { Alert, Incident, IncidentDetail, LogLine, Timeline, Users } from "./api.js" */
 import { describeError, fetchJson, sendRequest } from "./api.js";
-import { createBadge, createButton, createElement, getInput, updateContent } from "./dom.js";
+import {
+  createBadge,
+  createButton,
+  createElement,
+  getElement,
+  getInput,
+  updateContent,
+} from "./dom.js";
 import { buildEntityQuery, renderActivity } from "./entity.js";
 import { renderEvidence, renderProvenance, renderScore } from "./explanation.js";
 import { formatCount, formatEntity, formatShortTime, formatTime } from "./format.js";
 import { getPlotWidth } from "./plot.js";
-import { createStateBadge, renderTriage } from "./triage.js";
+import { canTriage, createStateBadge, renderTriage } from "./triage.js";
 
-/** All three are always shown, so that a second click hits the same button. */
-const STATE_BUTTONS = { open: "Reopen", acknowledged: "Acknowledge", closed: "Close" };
+/**
+ * All three are always shown, so that a second click hits the same button.
+ * @type {Record<string, string>}
+ */
+export const STATE_BUTTONS = { open: "Reopen", acknowledged: "Acknowledge", closed: "Close" };
 
 export class DetailPane {
   /** @type {IncidentDetail | undefined} */
@@ -25,7 +35,13 @@ export class DetailPane {
   /** The query string that selects the page of alerts. */
   #pageQuery = "";
   #requestCount = 0;
-  #pendingActionId = "";
+  /** @type {Set<string>} */
+  #pendingActionIds = new Set();
+  /** @type {Promise<unknown>} Changes are sent in the order in which the user made them. */
+  #lastChange = Promise.resolve();
+  /** @type {Incident | undefined} Names the incident in an error while `#detail` is missing. */
+  #knownIncident;
+  #loadError = "";
   #errorMessage = "";
   #abortController = new AbortController();
 
@@ -58,7 +74,7 @@ export class DetailPane {
       );
       if (requestNumber < this.#requestCount && this.#detail) return;
       if (JSON.stringify(detail) === JSON.stringify(this.#detail)) return;
-      if (!this.#detail) this.#errorMessage = "";
+      this.#loadError = "";
       if (detail.incident.event_count !== this.#detail?.incident.event_count)
         this.#loadTimeline(detail.incident);
       this.#detail = detail;
@@ -74,7 +90,7 @@ export class DetailPane {
         matches.find((alert) => alert.sequence === selected.sequence) ?? matches[0] ?? selected;
     } catch (error) {
       if (this.#detail) return;
-      this.#errorMessage = `This incident cannot be shown: ${describeError(error)}`;
+      this.#loadError = `This incident cannot be shown: ${describeError(error)}`;
     }
     this.render();
   }
@@ -89,7 +105,11 @@ export class DetailPane {
   render() {
     if (this.#abortController.signal.aborted) return;
     const [detail, alert] = [this.#detail, this.#selectedAlert];
-    const error = createElement("p", { class: "banner danger", role: "alert" }, this.#errorMessage);
+    const error = createElement(
+      "p",
+      { class: "banner danger", role: "alert" },
+      this.#errorMessage || this.#loadError,
+    );
     updateContent(
       "detail-pane",
       createElement(
@@ -108,14 +128,37 @@ export class DetailPane {
       ...(alert ? this.#renderAlert(alert) : []),
       !!detail && renderTriage(detail, this.users, this.#sendChange.bind(this)),
     );
+    // A select ignores its `selected` attributes once the user has chosen an option.
+    if (detail && canTriage(this.users) && !this.#pendingActionIds.has("Assign"))
+      getInput("assignee").value = detail.incident.assignee ?? "";
   }
 
   /** @type {import("./triage.js").SendChange} */
   #sendChange(label, path, body, method) {
+    const send = () => sendRequest(`incidents/${this.alertId}/${path}`, { body, method });
     return this.#runAction(label, label, async () => {
-      await sendRequest(`incidents/${this.alertId}/${path}`, { body, method });
+      const response = this.#lastChange.then(send, send);
+      this.#lastChange = response;
+      this.handleUpdate(await (await response).json());
       await this.refresh();
     });
+  }
+
+  /**
+   * Sets the state, also while the incident is loading.
+   * @param {string} state
+   * @param {Incident | undefined} row The incident as the list shows it.
+   */
+  async setState(state, row) {
+    if (!this.#detail && !row) await this.refresh();
+    const reasonInput = this.#detail && state === "closed" ? getInput("close-reason") : undefined;
+    this.#knownIncident = row;
+    const body = {
+      state,
+      reason: reasonInput?.value,
+      last_sequence: (this.#detail?.incident ?? row)?.last_sequence,
+    };
+    return this.#sendChange(STATE_BUTTONS[state], "state", body);
   }
 
   /** @param {IncidentDetail} detail */
@@ -128,14 +171,7 @@ export class DetailPane {
           "aria-keyshortcuts": label[0].toLowerCase(),
         },
         label,
-        () => {
-          const reason = state === "closed" ? getInput("close-reason").value : null;
-          this.#sendChange(label, "state", {
-            state,
-            reason,
-            last_sequence: incident.last_sequence,
-          });
-        },
+        () => this.setState(state, incident),
       ),
     );
     buttons[2].classList.add("primary");
@@ -166,7 +202,8 @@ export class DetailPane {
         title,
         createElement("p", { class: "muted" }, summary.join(" · ")),
       ),
-      createElement("div", { class: "row" }, buttons[0], buttons[1], reasonInput, buttons[2]),
+      canTriage(this.users) &&
+        createElement("div", { class: "row" }, buttons[0], buttons[1], reasonInput, buttons[2]),
       createElement(
         "p",
         { class: "banner warning" },
@@ -233,7 +270,7 @@ export class DetailPane {
    * @param {() => Promise<void>} action
    */
   #createAction(id, label, action) {
-    const isPending = this.#pendingActionId === id;
+    const isPending = this.#pendingActionIds.has(id);
     return createButton({ id, "aria-disabled": isPending }, isPending ? `${label}…` : label, () =>
       this.#runAction(id, label, action),
     );
@@ -246,14 +283,32 @@ export class DetailPane {
    * @param {() => Promise<void>} action
    */
   async #runAction(id, label, action) {
-    if (this.#pendingActionId === id) return false;
-    [this.#pendingActionId, this.#errorMessage] = [id, ""];
+    if (this.#pendingActionIds.has(id)) return false;
+    this.#pendingActionIds.add(id);
+    this.#errorMessage = "";
     this.render();
-    await action().catch((error) => {
-      this.#errorMessage = `${label} failed: ${describeError(error)}`;
-    });
-    this.#pendingActionId = "";
+    const isSuccess = await action().then(
+      () => true,
+      (error) => {
+        this.#errorMessage = `${label} failed: ${describeError(error)}`;
+        if (this.#abortController.signal.aborted) this.#showErrorElsewhere();
+        return false;
+      },
+    );
+    this.#pendingActionIds.delete(id);
     this.render();
-    return !this.#errorMessage;
+    return isSuccess;
+  }
+
+  /** Adds the error to the page's banner, with a link that dismisses it. The user has left this pane. */
+  #showErrorElsewhere() {
+    const entity = (this.#detail?.incident ?? this.#knownIncident)?.entity;
+    const link = createElement(
+      "a",
+      { class: "banner danger", href: `#incidents/${this.alertId}` },
+      `${entity ? formatEntity(entity) : "An incident"}: ${this.#errorMessage}`,
+    );
+    link.onclick = () => link.remove();
+    getElement("action-errors").append(link);
   }
 }

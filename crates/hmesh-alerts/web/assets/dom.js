@@ -68,6 +68,7 @@ function patchChildren(target, source) {
       Object.assign(current, {
         onclick: next.onclick,
         onchange: next.onchange,
+        oninput: next.oninput,
         onsubmit: next.onsubmit,
       });
       patchChildren(current, next);

@@ -1,7 +1,7 @@
 /** What the fleet knows of an entity, with or without an alert: its page, and the watchlist. */
 
 /** @import { EntityReport, Incident, MissingSite, Score, Timeline, Watchlist } from "./api.js" */
-import { fetchJson } from "./api.js";
+import { describeError, fetchJson } from "./api.js";
 import {
   createBadge,
   createCard,
@@ -14,7 +14,12 @@ import {
 } from "./dom.js";
 import { formatCount, formatEntity, formatNumber, formatShortTime, formatTime } from "./format.js";
 import { drawTimeline, getPlotWidth } from "./plot.js";
+import { buildRoute } from "./route.js";
 import { createStateBadge } from "./triage.js";
+
+export const ANY_FIELD = "*";
+const MAX_INCIDENT_ROWS = 20;
+const WATCHLIST_LIMITS = [50, 200, 1000];
 
 /** @param {Record<string, string>} entity */
 export function buildEntityQuery(entity) {
@@ -37,6 +42,21 @@ export function createEntityLink(entity, label = formatEntity(entity)) {
     },
     label,
   );
+}
+
+/**
+ * Returns a link to `view` with `query`, after `changes`.
+ * @param {string} label
+ * @param {string} view
+ * @param {URLSearchParams} query
+ * @param {Record<string, string | null>} changes Null removes a parameter.
+ */
+function createQueryLink(label, view, query, changes) {
+  const changed = new URLSearchParams(query);
+  for (const [name, value] of Object.entries(changes))
+    if (value === null) changed.delete(name);
+    else changed.set(name, value);
+  return createElement("a", { class: "link", href: buildRoute(view, "", changed) }, label);
 }
 
 /** @param {string[][]} pairs Fields and values. */
@@ -79,17 +99,63 @@ function renderRelated(sites, { hosts, values }, others = {}) {
  */
 export function renderActivity(incident, timeline) {
   const { event_count: eventCount, sources, sites, activity } = incident;
+  const events = eventCount ? `At least ${formatCount(eventCount, "event")}` : "Events";
   return createCard(
-    `${eventCount ? `At least ${formatCount(eventCount, "event")}` : "Events"} on ${formatCount(sources.length, "node")} in ${formatCount(sites.length, "site")}`,
+    `${describeFlood(timeline, eventCount) || events} on ${formatCount(sources.length, "node")} in ${formatCount(sites.length, "site")}`,
     [createEntityLink(incident.entity, "All events of this entity")],
-    !!timeline && drawTimeline(timeline, getPlotWidth("detail-pane")),
+    ...renderTimeline(timeline, "detail-pane"),
     renderRelated(
       sites.map((site) =>
         activity[site] ? `${site} (${formatNumber(activity[site].event_count)})` : site,
       ),
       incident,
-      { "Detection rules": incident.detection_rules.join(", ") },
+      {
+        "Detection rules": incident.detection_rules.join(", "),
+        "Not listed": incident.unlisted_value_count
+          ? `At least ${formatCount(incident.unlisted_value_count, "more value")}`
+          : "",
+      },
     ),
+  );
+}
+
+/**
+ * Returns a heading for a thinned flood, and otherwise an empty text.
+ * @param {Timeline | null} timeline
+ * @param {number} eventCount
+ */
+function describeFlood(timeline, eventCount) {
+  return timeline?.thinned.includes(true)
+    ? `A flood with ${formatCount(eventCount, "published event")}`
+    : "";
+}
+
+/**
+ * @param {Timeline | null} timeline
+ * @param {string} paneId
+ */
+function renderTimeline(timeline, paneId) {
+  return [
+    !!timeline && drawTimeline(timeline, getPlotWidth(paneId)),
+    !!timeline?.thinned.includes(true) &&
+      createElement(
+        "p",
+        { class: "muted" },
+        "In the red band a collector had a flood, of which it publishes only the events that a rule needs. The true number may be far higher, and the flood may have lasted longer.",
+      ),
+  ];
+}
+
+/**
+ * @param {string[]} searchedSites
+ * @param {string} serverSite
+ */
+function renderScope(searchedSites, serverSite) {
+  return createElement(
+    "p",
+    { class: "banner warning" },
+    String(searchedSites) === serverSite &&
+      `This server searches only ${serverSite}. The console searches the whole fleet.`,
   );
 }
 
@@ -105,19 +171,27 @@ function renderMissingSites(sites) {
   );
 }
 
-/** @param {Score[]} scores */
-function renderScores(scores) {
+/**
+ * @param {Score[]} scores
+ * @param {boolean} isWatchlist
+ */
+function renderScores(scores, isWatchlist = false) {
   const rows = scores.map((item) =>
     createRow(
-      createEntityLink(item.entity),
-      item.rule,
+      createElement("div", { class: "name" }, createEntityLink(item.entity)),
+      createElement("div", { class: "name" }, item.rule),
       createBadge(item.level),
       ...[item.score, item.peak_score, item.threshold].map(formatNumber),
-      createElement("progress", {
-        value: item.peak_score,
-        max: item.threshold,
-        "aria-label": "Peak",
-      }),
+      createElement(
+        "div",
+        { class: "peak muted" },
+        createElement("progress", {
+          value: item.peak_score,
+          max: item.threshold,
+          "aria-label": "Peak",
+        }),
+        isWatchlist && describeMissingAlert(item),
+      ),
       formatNumber(item.source_count),
     ),
   );
@@ -127,10 +201,25 @@ function renderScores(scores) {
   );
 }
 
-/** @param {URLSearchParams} query */
-export async function loadWatchlist(query) {
+/** @param {Score} score */
+function describeMissingAlert({
+  condition_met: isMet,
+  source_count: sourceCount,
+  after_close: isAfterClose,
+}) {
+  if (isAfterClose) return "Events after a close";
+  if (!isMet) return "Condition not met";
+  return sourceCount > 1 ? "Met, but the nodes may hold copies" : "Met on one source";
+}
+
+/**
+ * @param {URLSearchParams} query
+ * @param {string} serverSite
+ */
+export async function loadWatchlist(query, serverSite) {
   /** @type {Watchlist} */
-  const { entities, missing_sites: missingSites } = await fetchJson(`watchlist?${query}`);
+  const { entities, ...reply } = await fetchJson(`watchlist?${query}`);
+  const nextLimit = WATCHLIST_LIMITS.find((limit) => limit > entities.length);
   const level = createSelect(
     { id: "watchlist-level", "aria-label": "Lowest level" },
     ["informational", "low", "medium", "high", "critical"].map((name) => [name, `${name} and up`]),
@@ -138,7 +227,8 @@ export async function loadWatchlist(query) {
     (name) => (location.hash = `watchlist?level=${name}`),
   );
   return [
-    renderMissingSites(missingSites),
+    renderScope(reply.searched_sites, serverSite),
+    renderMissingSites(reply.missing_sites),
     createCard(
       "Entities without an alert",
       [level],
@@ -148,14 +238,25 @@ export async function loadWatchlist(query) {
         "First those that meet a condition on one source, since an alert needs two. Then those closest to a threshold.",
       ),
       entities.length
-        ? renderScores(entities)
+        ? renderScores(entities, true)
         : createElement("p", { class: "placeholder" }, "No entity has a score."),
+      reply.has_more &&
+        createElement(
+          "p",
+          {},
+          `These are only the first ${formatNumber(entities.length)}. `,
+          !!nextLimit &&
+            createQueryLink("Show more", "watchlist", query, { limit: String(nextLimit) }),
+        ),
     ),
   ];
 }
 
-/** @param {URLSearchParams} query */
-export async function loadEntity(query) {
+/**
+ * @param {URLSearchParams} query
+ * @param {string} serverSite
+ */
+export async function loadEntity(query, serverSite) {
   const form = createElement(
     "form",
     { class: "row" },
@@ -163,14 +264,14 @@ export async function loadEntity(query) {
       id: "entity-field",
       list: "entity-fields",
       "aria-label": "Field",
-      value: query.get("field") ?? "source.ip",
-      required: "",
+      placeholder: "Any field",
+      value: query.get("field")?.replace(ANY_FIELD, "") ?? "",
     }),
     createElement("input", {
       id: "entity-value",
       class: "grow",
       "aria-label": "Value",
-      placeholder: "An address, network, user or domain",
+      placeholder: "An address, network, user, host or domain",
       value: query.get("value") ?? "",
       required: "",
     }),
@@ -178,59 +279,94 @@ export async function loadEntity(query) {
   );
   form.onsubmit = (event) => {
     event.preventDefault();
-    location.hash = `entity?${buildEntityQuery({ [getInput("entity-field").value.trim()]: getInput("entity-value").value.trim() })}`;
+    location.hash = `entity?${buildEntityQuery({ [getInput("entity-field").value.trim() || ANY_FIELD]: getInput("entity-value").value.trim() })}`;
   };
   const values = query.getAll("value");
   if (!values.length) return [form];
-  /** @type {[EntityReport, {incidents: Incident[]}]} */
-  const [report, { incidents }] = await Promise.all([
-    fetchJson(`entity?${query}`),
-    fetchJson(`incidents?order=time&limit=10&search=${encodeURIComponent(values.join(" "))}`).catch(
-      () => ({ incidents: [] }),
-    ),
-  ]);
   const entity = Object.fromEntries(
     query.getAll("field").map((field, index) => [field, values[index]]),
   );
+  /** @type {[EntityReport, Node | false]} */
+  const [report, incidents] = await Promise.all([
+    fetchJson(`entity?${query}`),
+    loadIncidents(entity),
+  ]);
   const sites = Object.entries(report.sites).map(
     ([site, count]) => `${site} (${formatNumber(count)})`,
   );
+  const events = `${report.lower_bound ? "at least " : ""}${formatCount(report.event_count, "event")}`;
   return [
     form,
+    renderScope(report.searched_sites, serverSite),
     renderMissingSites(report.missing_sites),
     createCard(
-      `${formatEntity(entity)}: ${report.lower_bound ? "at least " : ""}${formatCount(report.event_count, "event")} in ${formatCount(sites.length, "site")}`,
+      `${formatEntity(entity)}: ${describeFlood(report.timeline, report.event_count).toLowerCase() || events} in ${formatCount(sites.length, "site")}`,
       [],
-      createElement(
-        "p",
-        { class: "muted" },
-        report.searched_rules.length
-          ? `These are the events that count for ${report.searched_rules.join(", ")}.`
-          : "No rule groups by exactly this, so its events cannot be looked up.",
-      ),
-      !!report.timeline && drawTimeline(report.timeline, getPlotWidth("entity-view")),
+      renderSearchedEvents(report, query),
+      ...renderTimeline(report.timeline, "entity-view"),
       renderRelated(sites, report),
     ),
-    renderIncidents(incidents, values),
+    incidents,
     report.scores.length > 0 && createCard("Scores", [], renderScores(report.scores)),
-    report.events.length > 0 && renderEvents(report, entity),
+    report.events.length > 0 && renderEvents(report, query),
   ];
 }
 
 /**
- * @param {Incident[]} incidents Search results, which may only contain `values` as substrings.
- * @param {string[]} values
+ * Says which events `report` covers, with links to the others.
+ * @param {EntityReport} report
+ * @param {URLSearchParams} query
  */
-function renderIncidents(incidents, values) {
+function renderSearchedEvents(
+  { scanned, scanned_since: since, searched_rules: rules, event_count: eventCount },
+  query,
+) {
+  const [fields, until] = [query.getAll("field"), query.get("until")];
+  /** @type {(label: string, changes: Record<string, string | null>) => Node} */
+  const createLink = (label, changes) =>
+    createQueryLink(label, "entity", query, { before: null, ...changes });
+  const parts = [
+    !!until && `Only events before ${formatTime(until)} UTC. `,
+    scanned
+      ? "The mesh records only the events that match a detection rule, with their host and the fields that a correlation reads. "
+      : `These are the events that count for ${rules.join(", ")}. `,
+    !scanned && createLink("Search all recorded events", { scan: "true" }),
+    !!since && `The search reached back to ${formatTime(since)} UTC. `,
+    !!since && createLink("Search earlier events", { until: since, scan: "true" }),
+    " ",
+    !eventCount &&
+      fields.length === 1 &&
+      fields[0] !== ANY_FIELD &&
+      createLink("Search every field", { field: ANY_FIELD }),
+  ];
+  return createElement("p", { class: "muted" }, ...parts);
+}
+
+/** @param {Record<string, string>} entity Returns a card with the incidents that name its values. */
+async function loadIncidents(entity) {
+  // Events name a host by its first label.
+  const [value, ...others] = Object.entries(entity).map(([field, text]) =>
+    field === "host.name" && !/^[\d.]+$|:/.test(text) ? text.split(".")[0] : text,
+  );
+  const query = new URLSearchParams({
+    value,
+    search: others.join(" "),
+    order: "time",
+    limit: `${MAX_INCIDENT_ROWS + 1}`,
+  });
+  /** @type {Incident[]} */
+  let incidents;
+  try {
+    ({ incidents } = await fetchJson(`incidents?${query}`));
+  } catch (error) {
+    return createElement(
+      "p",
+      { class: "banner danger" },
+      `The search for incidents failed: ${describeError(error)}`,
+    );
+  }
   const rows = incidents
-    .filter((incident) => {
-      const known = [
-        Object.values(incident.entity),
-        incident.hosts,
-        ...Object.values(incident.values),
-      ].flat();
-      return values.every((value) => known.includes(value.toLowerCase()));
-    })
+    .slice(0, MAX_INCIDENT_ROWS)
     .map((incident) =>
       createRow(
         formatTime(incident.last_event_time),
@@ -250,29 +386,32 @@ function renderIncidents(incidents, values) {
       "Incidents",
       [],
       createTable(["Last alert (UTC)", "Title", "Entity", "Level", "State"], rows),
+      incidents.length > rows.length &&
+        createQueryLink("More incidents", "incidents", new URLSearchParams(), {
+          search: [value, ...others].join(" "),
+        }),
     )
   );
 }
 
 /**
  * @param {EntityReport} report
- * @param {Record<string, string>} entity
+ * @param {URLSearchParams} query
  */
-function renderEvents({ events, next }, entity) {
+function renderEvents({ events, next }, query) {
   const rows = events.map((event) =>
     createRow(
       formatTime(event.time),
       event.node,
       event.host ? createEntityLink({ "host.name": event.host }) : "–",
       event.rules.join(", "),
-      createFieldLinks(event.fields, entity),
+      createFieldLinks(event.fields, {}),
     ),
   );
-  const href = `#entity?${buildEntityQuery(entity)}&before=${next}`;
   return createCard(
     "Events",
     [],
     createTable(["Time (UTC)", "Node", "Host", "Matched rules", "Fields"], rows),
-    !!next && createElement("a", { class: "link", href }, "Older events"),
+    !!next && createQueryLink("Older events", "entity", query, { before: next }),
   );
 }

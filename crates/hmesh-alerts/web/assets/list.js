@@ -9,6 +9,7 @@ import {
   sendRequest,
 } from "./api.js";
 import { createBadge, createElement, getElement, getInput, updateContent } from "./dom.js";
+import { ANY_FIELD, createEntityLink } from "./entity.js";
 import { formatCount, formatEntity, formatShortTime } from "./format.js";
 import { buildRoute } from "./route.js";
 import { createStateBadge } from "./triage.js";
@@ -25,10 +26,13 @@ export class ListPane {
   #rows = [];
   /** @type {Incident[]} */
   #latest = [];
-  /** @type {Set<string>} */
   /** The `last_sequence` that each checked incident had when it was checked, by `stable_id`. */
   #checkedIds = new Map();
   #selectedId = "";
+  /** @type {Incident | undefined} The last of `#rows` as it was listed, which later alerts do not move. */
+  #pageEnd;
+  /** The row that took the index of the selected one, if that has left the list. */
+  #successorId = "";
 
   /**
    * @param {(list: IncidentList) => void} handleUpdate
@@ -46,7 +50,7 @@ export class ListPane {
       this.startPolling();
     };
     getElement("newest-page").onclick = () => this.startPolling();
-    getElement("older-page").onclick = () => this.startPolling(this.#latest.at(-1));
+    getElement("older-page").onclick = () => this.startPolling(this.#pageEnd);
     getElement("show-changes").onclick = () => this.startPolling();
     getElement("bulk-close").onclick = () => this.#closeChecked();
     getElement("select-all").onclick = () => {
@@ -59,6 +63,7 @@ export class ListPane {
 
   /** @param {{id: string, query: URLSearchParams}} route */
   showRoute({ id, query }) {
+    if (id !== this.#selectedId) this.#successorId = "";
     this.#selectedId = id;
     if (String(query) !== String(this.#filters)) {
       this.#filters = query;
@@ -76,17 +81,42 @@ export class ListPane {
   selectIncident(incident) {
     this.#selectedId = incident.stable_id;
     this.#saveRoute();
-    this.#updateRows([incident]);
+    this.updateRows([incident]);
   }
 
-  /** @param {number} step */
+  /** @param {string} id */
+  #findIndex(id) {
+    return this.#rows.findIndex((row) => row.stable_id === id);
+  }
+
+  getSelectedRow() {
+    return this.#rows.find((row) => row.stable_id === this.#selectedId);
+  }
+
+  /** Replaces the rows with `#latest`. */
+  #showLatest() {
+    const index = Math.max(this.#findIndex(this.#selectedId), this.#findIndex(this.#successorId));
+    const laterIds = index < 0 ? [] : this.#rows.slice(index).map((row) => row.stable_id);
+    [this.#rows, this.#pageEnd] = [this.#latest, this.#latest.at(-1)];
+    this.#successorId = laterIds.find((id) => this.#findIndex(id) >= 0) ?? "";
+  }
+
+  /**
+   * Changes the route without a `hashchange` event, which the next key could precede. Returns whether it did.
+   * @param {number} step
+   */
   moveSelection(step) {
+    const index = this.#findIndex(this.#selectedId);
+    const successorIndex = this.#findIndex(this.#successorId);
     const row =
-      this.#rows[this.#rows.findIndex((other) => other.stable_id === this.#selectedId) + step];
-    if (!row) return;
-    this.#selectedId = row.stable_id;
+      this.#rows[
+        index < 0 && successorIndex >= 0 ? successorIndex + Math.min(step, 0) : index + step
+      ];
+    if (!row) return false;
+    [this.#selectedId, this.#successorId] = [row.stable_id, ""];
     getElement(`incident-${row.stable_id}`).focus();
-    location.hash = buildRoute("incidents", row.stable_id, this.#filters);
+    history.pushState(null, "", buildRoute("incidents", row.stable_id, this.#filters));
+    return true;
   }
 
   /**
@@ -122,18 +152,25 @@ export class ListPane {
         scrollY ||
         this.#checkedIds.size ||
         scroller.querySelector(".incident:hover");
-      if (isFirstReply || !isInUse) this.#rows = this.#latest;
+      if (isFirstReply || !isInUse) this.#showLatest();
       isFirstReply = false;
       getElement("newest-page").hidden = !previous;
-      getElement("older-page").hidden = list.incidents.length <= PAGE_SIZE;
+      // Older incidents move up into `#latest` when the shown ones leave the filter.
+      const lastId = list.incidents.at(-1)?.stable_id;
+      getElement("older-page").hidden =
+        !lastId || (list.incidents.length <= PAGE_SIZE && this.#findIndex(lastId) >= 0);
       const emptyText = this.#filters.size
         ? "No incident matches."
         : "No incidents of level medium or higher. New ones appear here as they arrive.";
-      getElement("list-empty").textContent = this.#rows.length ? "" : emptyText;
+      // An incident holds a bounded number of its events' values.
+      const search = this.#filters.get("search")?.trim();
+      const lookup =
+        !!search && createEntityLink({ [ANY_FIELD]: search }, "Look for it in all events");
+      updateContent("list-empty", ...(this.#rows.length ? [] : [`${emptyText} `, lookup]));
       this.#renderOptions("state", ["open", "acknowledged", "closed"]);
       for (const facet of ["rule", "site", "assignee"])
         this.#renderOptions(facet, Object.keys(list.counts[facet] ?? {}));
-      this.#updateRows(this.#latest);
+      this.updateRows(this.#latest);
       this.handleUpdate(list);
     };
     pollUntilAborted(signal, MIN_POLL_INTERVAL_MS, update, (error) => {
@@ -147,7 +184,7 @@ export class ListPane {
   }
 
   /** @param {Incident[]} incidents Each replaces its row, and no row moves. */
-  #updateRows(incidents) {
+  updateRows(incidents) {
     this.#rows = this.#rows.map(
       (row) => incidents.find((other) => other.stable_id === row.stable_id) ?? row,
     );
@@ -171,7 +208,14 @@ export class ListPane {
   }
 
   #render() {
+    const focusedId = document.activeElement?.closest(".incident > a")?.id;
     updateContent("incident-list", ...this.#rows.map((row) => this.#renderRow(row)));
+    if (focusedId) {
+      const link =
+        document.getElementById(focusedId) ??
+        document.getElementById(`incident-${this.#successorId}`);
+      link?.focus({ preventScroll: true });
+    }
     for (const { stable_id: id } of this.#rows)
       getInput(`check-${id}`).checked = this.#checkedIds.has(id);
     const [shownIds, latestIds] = [this.#rows, this.#latest].map((rows) =>
@@ -227,6 +271,7 @@ export class ListPane {
         id: `incident-${id}`,
         href: buildRoute("incidents", id, this.#filters),
         tabindex: incident === tabStop ? 0 : -1,
+        title: `${formatEntity(incident.entity)}\n${incident.title}`,
       },
       createLine(
         createElement("span", { class: "entity" }, formatEntity(incident.entity)),

@@ -2,7 +2,7 @@
 
 /** @import { IncidentList, Users } from "./api.js" */
 import { TOKEN_KEY, describeError, fetchJson, pollUntilAborted } from "./api.js";
-import { DetailPane } from "./detail.js";
+import { DetailPane, STATE_BUTTONS } from "./detail.js";
 import { createElement, fillElement, getElement, getInput, updateContent } from "./dom.js";
 import { loadEntity, loadWatchlist } from "./entity.js";
 import { renderFleet } from "./fleet.js";
@@ -10,9 +10,9 @@ import { formatNumber } from "./format.js";
 import { ListPane } from "./list.js";
 import { loadQuarantine } from "./quarantine.js";
 import { getRoute } from "./route.js";
-import { loadMutes } from "./triage.js";
+import { canTriage, loadMutes } from "./triage.js";
 
-/** @type {Record<string, (query: URLSearchParams) => Promise<import("./dom.js").Child[]>>} */
+/** @type {Record<string, (query: URLSearchParams, serverSite: string) => Promise<import("./dom.js").Child[]>>} */
 const VIEW_LOADERS = {
   watchlist: loadWatchlist,
   entity: loadEntity,
@@ -23,7 +23,7 @@ const VIEWS = ["incidents", "fleet", ...Object.keys(VIEW_LOADERS)];
 const FLEET_POLL_INTERVAL_MS = 3000;
 const VIEW_POLL_INTERVAL_MS = 15_000;
 const PLACEHOLDER =
-  "Select an incident to see why it was raised. Keys: j and k move, a acknowledges, c closes, r reopens, x selects, / searches.";
+  "Select an incident to see why it was raised. Keys: j and k move, a acknowledges, c closes, r reopens, n writes a note, x selects, / searches.";
 
 const listPane = new ListPane(handleListUpdate, showConnectionError);
 const tokenInput = getInput("token");
@@ -31,6 +31,9 @@ const tokenInput = getInput("token");
 let detailPane;
 /** @type {Users} */
 let users;
+let serverSite = "";
+/** Where a narrow screen's list was scrolled when an incident replaced it. */
+let listScrollY = 0;
 let viewController = new AbortController();
 
 /** @param {IncidentList} list */
@@ -56,6 +59,8 @@ function showConnectionError(error) {
 
 function showRoute() {
   const route = getRoute();
+  const hadDetail = !!detailPane;
+  if (!hadDetail) listScrollY = scrollY;
   const currentView = VIEWS.includes(route.view) ? route.view : "incidents";
   for (const view of VIEWS) {
     getElement(`${view}-view`).hidden = view !== currentView;
@@ -70,7 +75,7 @@ function showRoute() {
   detailPane = route.id
     ? new DetailPane(route.id, users, (incident) => {
         // The route may have changed before its `hashchange` event has closed this pane.
-        if (getRoute().id !== shownId) return;
+        if (getRoute().id !== shownId) return listPane.updateRows([incident]);
         shownId = incident.stable_id;
         listPane.selectIncident(incident);
       })
@@ -79,13 +84,17 @@ function showRoute() {
     "detail-pane",
     !detailPane && createElement("p", { class: "placeholder" }, PLACEHOLDER),
   );
+  detailPane?.render();
   detailPane?.refresh();
   if (currentView === "incidents") listPane.showRoute(route);
+  getElement("detail-pane").scrollTop = 0;
+  if (detailPane || hadDetail)
+    scrollTo(0, currentView === "incidents" && !detailPane ? listScrollY : 0);
   if (!(currentView in VIEW_LOADERS)) return;
   const id = `${currentView}-view`;
   updateContent(id, createElement("p", { class: "placeholder" }, "Loading…"));
   const updateView = async () => {
-    const content = await VIEW_LOADERS[currentView](route.query);
+    const content = await VIEW_LOADERS[currentView](route.query, serverSite);
     if (!signal.aborted) updateContent(id, ...content);
   };
   pollUntilAborted(signal, VIEW_POLL_INTERVAL_MS, updateView, (error) =>
@@ -108,8 +117,14 @@ function handleKey(event) {
     return;
   }
   const control = document.querySelector(`[aria-keyshortcuts="${CSS.escape(key)}"]`);
-  if (key === "j" || key === "k") listPane.moveSelection(key === "j" ? 1 : -1);
-  else if (key === "/") getElement("search").focus();
+  const state = Object.keys(STATE_BUTTONS).find(
+    (name) => STATE_BUTTONS[name][0].toLowerCase() === key,
+  );
+  if (key === "j" || key === "k") {
+    if (listPane.moveSelection(key === "j" ? 1 : -1)) showRoute();
+  } else if (key === "/") getElement("search").focus();
+  else if (key === "n") document.getElementById("note")?.focus();
+  else if (state && canTriage(users)) detailPane?.setState(state, listPane.getSelectedRow());
   else if (control instanceof HTMLElement) control.click();
   else return;
   event.preventDefault();
@@ -128,6 +143,8 @@ async function signIn(token) {
   }
   if (!getElement("application").hidden) return;
   getElement("server-name").textContent = `${users.current_user} at ${server.node}`;
+  serverSite = server.site;
+  getElement("application").classList.toggle("read-only", !canTriage(users));
   getElement("sign-in").remove();
   getElement("application").hidden = false;
   addEventListener("unauthorized", signOut);

@@ -274,7 +274,7 @@ export function drawPlot(alert, width) {
  * @param {Timeline} timeline
  * @param {number} width In pixels.
  */
-export function drawTimeline({ start, bucket_ms: bucketMs, event_counts: counts }, width) {
+export function drawTimeline({ start, bucket_ms: bucketMs, event_counts: counts, thinned }, width) {
   const startMs = Date.parse(start);
   const axes = new Axes({
     startMs,
@@ -283,14 +283,18 @@ export function drawTimeline({ start, bucket_ms: bucketMs, event_counts: counts 
     width,
     height: TIMELINE_HEIGHT,
   });
-  const bars = counts.map((count, index) =>
-    createShape("rect", {
+  const bucketWidth = axes.getX(startMs + bucketMs) - MARGIN.left;
+  // A thinned bucket's count says nothing about its events, so all of them form one band.
+  const bars = counts.map((count, index) => {
+    const top = thinned[index] ? MARGIN.top : axes.getY(count);
+    return createShape("rect", {
+      class: thinned[index] ? "thinned" : "",
       x: axes.getX(startMs + index * bucketMs),
-      y: axes.getY(count),
-      width: (axes.getX(startMs + bucketMs) - MARGIN.left) * 0.8,
-      height: axes.getY(0) - axes.getY(count),
-    }),
-  );
+      y: top,
+      width: bucketWidth * (thinned[index] ? 1 : 0.8),
+      height: axes.getY(0) - top,
+    });
+  });
   const attributes = {
     class: "plot",
     viewBox: `0 0 ${width} ${TIMELINE_HEIGHT}`,

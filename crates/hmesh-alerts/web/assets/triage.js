@@ -39,12 +39,27 @@ function describeAction({ action, state, reason, assignee, text, rule, until, no
   );
 }
 
+/** @param {Users} users Returns whether the signed-in user may change incidents. */
+export function canTriage({ current_user: currentUser, users }) {
+  return users.find(({ name }) => name === currentUser)?.role !== "read";
+}
+
+/**
+ * Returns the storage key of the user's unsent note on `incident`.
+ * @param {Incident} incident
+ * @param {Users} users
+ */
+function getDraftKey(incident, users) {
+  return `hmesh-draft ${JSON.stringify([users.current_user, incident.id])}`;
+}
+
 /**
  * @param {IncidentDetail} detail
- * @param {Users} users
+ * @param {Users} allUsers
  * @param {SendChange} sendChange
  */
-export function renderTriage({ incident, history }, { users }, sendChange) {
+export function renderTriage({ incident, history, mutes }, allUsers, sendChange) {
+  const [{ users }, draftKey] = [allUsers, getDraftKey(incident, allUsers)];
   const analysts = users
     .filter(({ role }) => ["analyst", "admin"].includes(role))
     .map(({ name }) => name);
@@ -57,18 +72,24 @@ export function renderTriage({ incident, history }, { users }, sendChange) {
     incident.assignee ?? "",
     (name) => sendChange("Assign", "assignee", { assignee: name }),
   );
+  const note = createElement(
+    "textarea",
+    { id: "note", class: "grow", "aria-label": "Note", placeholder: "Note", maxlength: 2000 },
+    sessionStorage.getItem(draftKey) ?? "",
+  );
+  note.oninput = () => sessionStorage.setItem(draftKey, getInput("note").value);
   const noteForm = createElement(
     "div",
     { class: "row" },
-    createElement("textarea", {
-      id: "note",
-      class: "grow",
-      "aria-label": "Note",
-      placeholder: "Note",
-    }),
+    note,
     createButton({}, "Add note", async () => {
       const input = getInput("note");
-      if (await sendChange("Add note", "notes", { text: input.value }, "POST")) input.value = "";
+      const text = input.value;
+      if (!(await sendChange("Add note", "notes", { text }, "POST"))) return;
+      // The user may have gone on typing.
+      const draft = sessionStorage.getItem(draftKey) ?? "";
+      input.value = draft.startsWith(text) ? draft.slice(text.length) : draft;
+      sessionStorage.setItem(draftKey, input.value);
     }),
   );
   /** @type {(label: string, getUntil: () => string | null) => Node} */
@@ -103,10 +124,17 @@ export function renderTriage({ incident, history }, { users }, sendChange) {
   );
   return createCard(
     "Notes and history",
-    [assignee],
+    [canTriage(allUsers) && assignee],
     rows.length > 0 && createTable(["Time (UTC)", "User", "Action"], rows),
-    noteForm,
-    muteForm,
+    canTriage(allUsers) && noteForm,
+    createElement(
+      "p",
+      {},
+      mutes
+        .map(({ rule, until, user }) => `${user} has muted ${rule} until ${formatTime(until)} UTC.`)
+        .join(" "),
+    ),
+    canTriage(allUsers) && muteForm,
   );
 }
 

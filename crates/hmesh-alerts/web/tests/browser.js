@@ -87,16 +87,20 @@ export async function sendGuesses(userName, nodeNames = PORT_NODES, timeMs = Dat
   }
 }
 
-before(async () => {
-  await cluster.start();
-  const executablePath = process.env.CHROMIUM ?? execSync("command -v chromium").toString().trim();
-  browser = await chromium.launch({ executablePath });
-  page = await openPage("console");
-});
+/** Registers the hooks that start and stop the cluster and the browser. */
+export function setUpSession(clusterOptions) {
+  before(async () => {
+    await cluster.start(clusterOptions);
+    const executablePath =
+      process.env.CHROMIUM ?? execSync("command -v chromium").toString().trim();
+    browser = await chromium.launch({ executablePath });
+    page = await openPage("console");
+  });
 
-afterEach(() => assert.deepEqual(pageErrors.splice(0), []));
+  afterEach(() => assert.deepEqual(pageErrors.splice(0), []));
 
-after(async () => {
-  await browser?.close();
-  await cluster.stop();
-});
+  after(async () => {
+    await browser?.close();
+    await cluster.stop();
+  });
+}

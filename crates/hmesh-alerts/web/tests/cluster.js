@@ -18,11 +18,16 @@ export async function runHmesh(...commandArguments) {
 export class Cluster {
   directory = mkdtempSync(join(tmpdir(), "hmesh-web-"));
 
-  async start() {
+  async start({ usesBuiltInRules = false } = {}) {
     const [topology, rules] = ["topology.toml", "rules"].map((name) =>
       join(import.meta.dirname, name),
     );
-    await this.runAction("up", "--topology", topology, "--rules", rules);
+    await this.runAction(
+      "up",
+      "--topology",
+      topology,
+      ...(usesBuiltInRules ? [] : ["--rules", rules]),
+    );
     this.manifest = JSON.parse(readFileSync(join(this.directory, "cluster.json"), "utf8"));
   }
 
@@ -60,11 +65,38 @@ export class Cluster {
         "host.name": nodeName,
         ...fields,
       });
+    await this.sendLines(nodeName, Array.from({ length: count }, formatEvent));
+  }
+
+  async sendLines(nodeName, lines) {
     const response = await fetch(`${this.getUrl(nodeName)}/v1/events`, {
       method: "POST",
       headers: { Authorization: `Bearer ${this.manifest.token}` },
-      body: Array.from({ length: count }, formatEvent).join("\n"),
+      body: lines.join("\n"),
     });
-    assert.equal((await response.json()).accepted, count);
+    assert.equal((await response.json()).accepted, lines.length);
+  }
+
+  /** Sends the console a GET, or by default a PUT of `body`. */
+  async fetchJson(path, body, method = "PUT") {
+    const response = await fetch(`${this.getUrl("console")}/v1/${path}`, {
+      method: body ? method : "GET",
+      headers: {
+        Authorization: `Bearer ${this.manifest.token}`,
+        "Content-Type": "application/json",
+      },
+      body: JSON.stringify(body),
+    });
+    assert.equal(response.status, 200, path);
+    return response.json();
+  }
+
+  async waitForJson(path, isExpected) {
+    const signal = AbortSignal.timeout(40_000);
+    for (;;) {
+      const reply = await this.fetchJson(path);
+      if (await isExpected(reply)) return reply;
+      await setTimeout(200, null, { signal });
+    }
   }
 }

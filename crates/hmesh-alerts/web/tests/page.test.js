@@ -19,10 +19,13 @@ import {
   page,
   saveScreenshot,
   sendGuesses,
+  setUpSession,
   signIn,
   waitForText,
 } from "./browser.js";
 import { runHmesh } from "./cluster.js";
+
+setUpSession();
 
 const INTRUDER = "203.0.113.9";
 

@@ -15,9 +15,12 @@ import {
   openView,
   page,
   sendGuesses,
+  setUpSession,
   signIn,
   waitForText,
 } from "./browser.js";
+
+setUpSession();
 
 const CRAWLER = "203.0.113.60";
 const SITE_NODES = ["port-02-001", "port-02-002", "port-02-003"];

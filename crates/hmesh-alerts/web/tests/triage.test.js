@@ -19,9 +19,12 @@ import {
   page,
   saveScreenshot,
   sendGuesses,
+  setUpSession,
   signIn,
   waitForText,
 } from "./browser.js";
+
+setUpSession();
 
 const getToken = (name) => `token-of-the-user-${name}`;
 const listEntities = () => page.locator(".incident .entity").allTextContents();
@@ -52,9 +55,12 @@ test("an analyst's actions appear in the history, and a reader's are refused", a
 
   const readerPage = await openPage("console", `#token=${getToken("sam")}`);
   await readerPage.locator(".incident", { hasText: "lee" }).click();
-  await readerPage.getByRole("button", { name: "Unmute" }).click();
-  const error = readerPage.getByText("Unmute failed: your token does not permit this.");
-  assert.ok((await error.boundingBox()).y > 0);
+  await readerPage.getByText("kim has muted account_guessing until").waitFor();
+  const controls = readerPage.locator("#set-closed, #assignee, #note, #mute-rule, .incident input");
+  assert.equal(await controls.filter({ visible: true }).count(), 0);
+  const path = `${cluster.getUrl("console")}/v1/incidents/1/mute`;
+  const headers = { Authorization: `Bearer ${getToken("sam")}` };
+  assert.equal((await fetch(path, { method: "PUT", headers })).status, 403);
   await readerPage.close();
   const request = { method: "POST", headers: { Authorization: `Bearer ${getToken("kim")}` } };
   assert.equal((await fetch(`${cluster.getUrl("console")}/v1/control`, request)).status, 403);
@@ -134,9 +140,9 @@ test("a late reply for the previous incident does not undo a move", async () => 
   await page.route("**/v1/incidents/*", (route) => released.then(() => route.continue()));
   await page.reload();
   await findIncident("user28").waitFor();
-  // The reply arrives after the key and before its `hashchange` event.
+  // The reply arrives after the click and before its `hashchange` event.
   await page.evaluate("window.isHashChangeHeld = true");
-  await page.keyboard.type("j");
+  await findIncident("user28").click();
   releaseReplies();
   await page.getByRole("heading", { name: "user29" }).waitFor();
   await page.evaluate(`window.isHashChangeHeld = false; dispatchEvent(new Event("hashchange"))`);

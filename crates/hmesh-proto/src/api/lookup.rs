@@ -49,6 +49,8 @@ pub enum Lookup {
     },
     /// The copies of some events, including those that flooded nodes have withheld.
     Copies(CopyQuery),
+    /// The events with given values, whether or not a rule groups by them.
+    Scan(ScanLookup),
 }
 
 /// The answer to the [`Lookup`] of the same name.
@@ -75,6 +77,8 @@ pub enum LookupAnswer {
     ScoreBeforeRule,
     /// The copies.
     Copies(CopyAnswer),
+    /// The answer to [`Lookup::Scan`].
+    Scan(SiteScan),
 }
 
 /// Where a [`CopyQuery`] looks.
@@ -204,4 +208,34 @@ pub struct SiteEvidence {
     pub samples: Vec<DescribedEvent>,
     /// The facts that were read.
     pub facts: Vec<Fact>,
+}
+
+/// Selects events by their host and recorded values. No index has those, so the holder reads its logs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ScanLookup {
+    /// The fields and values that an event must all have. The field [`ScanLookup::ANY_FIELD`] stands for
+    /// any, and a network matches the addresses in it.
+    pub conditions: BTreeMap<String, String>,
+    /// The event times.
+    pub times: Range<i64>,
+    /// The page has only events before this one.
+    pub before: Option<LineKey>,
+    /// The most events in the page.
+    pub max_events: usize,
+}
+
+impl ScanLookup {
+    /// Stands for the host and every recorded field.
+    pub const ANY_FIELD: &str = "*";
+}
+
+/// The events that a [`ScanLookup`] selects in one site.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SiteScan {
+    /// Has `event_count`, `is_partial`, `events` and `samples`.
+    pub evidence: SiteEvidence,
+    /// One log entry of each counted event.
+    pub entries: Vec<(LineKey, Position)>,
+    /// If the scan ran out of time, the event time from which it is complete.
+    pub complete_since_ms: Option<i64>,
 }

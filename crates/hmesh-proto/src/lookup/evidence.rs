@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use hmesh_correlate::{Engine, Fact, Key, VALID_TIMES_MS};
+use hmesh_correlate::{Engine, Fact, Key, Observation, VALID_TIMES_MS};
 use hmesh_identity::SiteId;
 
 use crate::alert::join_field_values;
@@ -16,12 +16,14 @@ use crate::replicas::Replicas;
 const FACTS_PER_SLICE: usize = 2048;
 const EVENTS_PER_SLICE: usize = 16;
 const MAX_KEYS: usize = 256;
-const MAX_EVENTS: usize = 1024;
+pub const MAX_EVENTS: usize = 1024;
 /// The most facts of one key that are read to fill a page. `max_facts` may be less than a page needs.
 const MAX_PAGE_FACTS: usize = 48 * MAX_EVENTS;
 const MAX_SAMPLES: usize = 256;
+/// A detection rule gets this many samples even if another has filled [`MAX_SAMPLES`].
+const MIN_SAMPLES_PER_RULE: usize = 16;
 /// Bounds the facts of an answer, and separately its described events, so that it fits a message.
-const MAX_PART_BYTES: usize = 3 << 20;
+pub const MAX_PART_BYTES: usize = 3 << 20;
 
 /// Reads the unrevoked facts of one key, from the newest.
 pub struct KeyPager {
@@ -86,8 +88,10 @@ pub struct EvidenceJob {
     /// The fingerprint of each entry. The facts of a rule that sums a field have another one.
     fingerprints: BTreeMap<Position, u32>,
     page: BTreeMap<Reverse<LineKey>, EventCopy>,
-    /// By a hash of all but the event's time, fingerprint and sequence.
-    samples: BTreeMap<u64, (LineKey, Position)>,
+    /// The hashes of all but the time, fingerprint and sequence of the facts that have a sample.
+    patterns: BTreeSet<u64>,
+    samples: BTreeMap<Position, LineKey>,
+    sample_counts_by_rule: BTreeMap<String, usize>,
     described_bytes: usize,
     evidence: SiteEvidence,
 }
@@ -120,7 +124,9 @@ impl EvidenceJob {
             event_keys: BTreeSet::new(),
             fingerprints: BTreeMap::new(),
             page: BTreeMap::new(),
+            patterns: BTreeSet::new(),
             samples: BTreeMap::new(),
+            sample_counts_by_rule: BTreeMap::new(),
             described_bytes: 0,
             evidence: SiteEvidence {
                 is_partial,
@@ -166,7 +172,7 @@ impl EvidenceJob {
             if let Some((Reverse(key), copy)) = self.page.pop_first() {
                 let event = self.describe_event(context, key, copy);
                 self.evidence.events.push(event);
-            } else if let Some((_, (key, position))) = self.samples.pop_first() {
+            } else if let Some((position, key)) = self.samples.pop_first() {
                 let event = self.describe_event(
                     context,
                     key,
@@ -233,11 +239,15 @@ impl EvidenceJob {
         let last_ms = self
             .evidence
             .last_times_ms
-            .entry(detection_rule)
+            .entry(detection_rule.clone())
             .or_insert(key.time_ms);
         *last_ms = key.time_ms.max(*last_ms);
         self.evidence.is_partial |= position.log.stream == Stream::Flood;
-        if self.samples.len() < MAX_SAMPLES {
+        let sample_count = self
+            .sample_counts_by_rule
+            .entry(detection_rule)
+            .or_default();
+        if self.samples.len() < MAX_SAMPLES || *sample_count < MIN_SAMPLES_PER_RULE {
             let pattern = hmesh_correlate::Contribution {
                 time_ms: 0,
                 fingerprint: 0,
@@ -245,15 +255,12 @@ impl EvidenceJob {
                 ..contribution.clone()
             };
             let hash = crate::encoding::compute_hash(&(position.log.origin, pattern));
-            self.samples.entry(hash).or_insert_with(|| {
-                self.evidence.nodes.extend(
-                    context
-                        .logs
-                        .get_origin(position.log)
-                        .map(|origin| origin.name.clone()),
-                );
-                (key, position)
-            });
+            // An event has a fact for each of its rules, and needs only one sample.
+            if self.patterns.insert(hash) && self.samples.insert(position, key).is_none() {
+                *sample_count += 1;
+                let origin = context.logs.get_origin(position.log);
+                (self.evidence.nodes).extend(origin.map(|origin| origin.name.clone()));
+            }
         }
         if self.lookup.returns_facts {
             self.evidence.facts.push(fact);
@@ -274,17 +281,25 @@ impl EvidenceJob {
         self.described_bytes += entry.as_ref().map_or(0, Vec::len);
         let observation =
             (entry.and_then(|entry| hmesh_log::decode_observation(&entry))).unwrap_or_default();
-        let detection_rules = context.rules.describe_detections(&observation);
-        DescribedEvent {
-            key,
-            fields: join_field_values(context.rules.describe_fields(&observation)),
-            node: context
-                .logs
-                .get_origin(copy.position.log)
-                .map(|origin| origin.name.clone())
-                .unwrap_or_default(),
-            host: observation.host.map(|host| host.to_string()),
-            rules: copy.rules.into_iter().chain(detection_rules).collect(),
-        }
+        let mut event = describe_observation(context, key, copy.position, observation);
+        event.rules.extend(copy.rules);
+        event
+    }
+}
+
+/// Describes the entry at `position`.
+pub fn describe_observation(
+    context: &mut Context,
+    key: LineKey,
+    position: Position,
+    observation: Observation,
+) -> DescribedEvent {
+    let origin = context.logs.get_origin(position.log);
+    DescribedEvent {
+        key,
+        fields: join_field_values(context.rules.describe_fields(&observation)),
+        node: origin.map(|origin| origin.name.clone()).unwrap_or_default(),
+        rules: BTreeSet::from_iter(context.rules.describe_detections(&observation)),
+        host: observation.host.map(|host| host.to_string()),
     }
 }

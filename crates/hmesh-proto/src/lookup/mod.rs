@@ -12,6 +12,7 @@ mod copies;
 mod evidence;
 mod observations;
 mod route;
+mod scan;
 mod top_keys;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -25,6 +26,8 @@ use self::evidence::EvidenceJob;
 use self::observations::ObservationsJob;
 pub use self::route::{LINES_HOP_LIMIT, find_archive};
 use self::route::{find_holder_link, find_link_toward_origin};
+use self::scan::SCAN_TIMEOUT_MS;
+pub use self::scan::ScanJob;
 use self::top_keys::TopKeysJob;
 use crate::api::{ConnectionId, Lookup, LookupAnswer, Output, RequestId};
 use crate::context::Context;
@@ -64,6 +67,7 @@ enum LookupJob {
     Evidence(Box<EvidenceJob>),
     TopKeys(TopKeysJob),
     Observations(ObservationsJob),
+    Scan(Box<ScanJob>),
 }
 
 impl LookupJob {
@@ -71,7 +75,7 @@ impl LookupJob {
         match self {
             Self::Evidence(job) => job.returns_facts(),
             Self::TopKeys(_) => true,
-            Self::Observations(_) => false,
+            Self::Observations(_) | Self::Scan(_) => false,
         }
     }
 }
@@ -130,6 +134,7 @@ impl Lookups {
         };
         let deadline_ms = match is_for_lines {
             true => context.clock_ms + LINES_TIMEOUT_MS,
+            false if matches!(lookup, Lookup::Scan(_)) => context.clock_ms + SCAN_TIMEOUT_MS,
             false => context.clock_ms + REQUEST_TIMEOUT_MS,
         };
         let max_deadline_ms = match is_for_lines && !context.is_own_site(site) {
@@ -226,6 +231,9 @@ impl Lookups {
                 let job = ObservationsJob::new(context, site, since_ms, cursor, is_partial);
                 LookupJob::Observations(job)
             }
+            Lookup::Scan(lookup) => {
+                LookupJob::Scan(Box::new(ScanJob::new(context, site, lookup, is_partial)))
+            }
             Lookup::Changes {
                 mut key_hashes,
                 age_ms,
@@ -288,6 +296,7 @@ impl Lookups {
             let answer = match &mut job {
                 LookupJob::Evidence(job) => job.run_slice(context, replicas, site),
                 LookupJob::Observations(job) => job.run_slice(context, replicas, site),
+                LookupJob::Scan(job) => job.run_slice(context, replicas, site),
                 LookupJob::TopKeys(job) => job.run_slice(context, replicas, ring, site),
             };
             match answer {

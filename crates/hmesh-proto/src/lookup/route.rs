@@ -70,6 +70,7 @@ pub fn find_archive(
 ) -> Option<NodeId> {
     let oldest_ms = match lookup {
         Lookup::Evidence(lookup) => lookup.times.start,
+        Lookup::Scan(lookup) => lookup.times.start,
         Lookup::Score(key, at_ms) => {
             at_ms.saturating_sub(context.rules.get_rule(key.rule)?.horizon_ms())
         }

@@ -127,6 +127,12 @@ impl Mesh {
         self.control.list_voided_keys()
     }
 
+    /// Whether this fleet issued `certificate`, and a revocation in force voids its key's history.
+    pub fn is_history_void(&mut self, certificate: &hmesh_identity::Certificate) -> bool {
+        let identity = self.context.logs.trust.verify_certificate(certificate);
+        identity.is_some_and(|identity| self.control.is_history_void(&self.context, &identity))
+    }
+
     /// Returns the verdict at `position`, if it is stored.
     pub fn read_verdict(&mut self, position: Position) -> Option<Vec<u8>> {
         self.context.logs.read_entry(position)

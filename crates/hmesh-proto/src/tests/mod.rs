@@ -34,6 +34,7 @@ mod renewal;
 mod retention;
 mod revocation;
 mod rule_changes;
+mod scans;
 mod settlement;
 mod single_source;
 mod sites;

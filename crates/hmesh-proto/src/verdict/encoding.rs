@@ -237,7 +237,7 @@ pub struct Verdict {
     /// See [`DecodedRule::undated_digest`].
     pub(super) undated_rule_digest: Option<RuleDigest>,
     pub(super) signed_message: Vec<u8>,
-    pub(super) certificate: Certificate,
+    pub(crate) certificate: Certificate,
     pub(super) signature: Signature,
 }
 
@@ -265,7 +265,7 @@ impl Verdict {
     }
 
     /// Decodes the verdict at the start of `input`, and advances `input`.
-    pub(super) fn take(input: &mut &[u8]) -> Result<Verdict, VerdictError> {
+    pub(crate) fn take(input: &mut &[u8]) -> Result<Verdict, VerdictError> {
         if has_later_version(input) {
             return Err(VerdictError::LaterVersion);
         }
