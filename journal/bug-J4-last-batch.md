@@ -1,8 +1,8 @@
 # J4: damage in the last acknowledged batch passes for a torn write
 - Class: L
-- State: partly fixed
+- State: limit
 - Found by: the earlier journal, and the storage tester, a model
-- Test: `crates/hmesh-store/src/logs/tests.rs`: `damage_in_a_batch_without_a_sync_marker_is_told_from_a_torn_write`; expected to fail: `a_truncation_of_the_last_acknowledged_batch_counts_as_corruption`
+- Test: `crates/hmesh-store/src/logs/tests.rs`: `damage_in_a_batch_without_a_sync_marker_is_told_from_a_torn_write`; of the limit: `a_truncated_last_batch_is_dropped_whole_so_that_peers_refill_it`
 - Rerun: `last_batch` failed before and passes now
 - Cost: none known
 - Remaining: if the `Synced` frame is lost too, a truncation or a zeroed sector in the last batch is logged as a torn write, and not counted
@@ -19,3 +19,8 @@ and another write for each acknowledgement. Five store tests that count the file
 
 A read error in the WAL still stops the start, since going on would discard entries that the next read may return. The documented remedy
 is now a copy of that file without its bad blocks, in place of an empty directory.
+
+## Limit
+
+In one history a power loss tears a batch before its sync, and nobody is told that it was stored. In the other the batch is synced and acknowledged, and the disk then drops the same sectors. The bytes are equal, and
+only the second is corruption. The store drops the batch whole and accepts it again, so peers refill it.

@@ -1,8 +1,8 @@
 # T495: `--void-history` of a console leaves its mutes and closes in force
 - Class: S, L
-- State: partly fixed
+- State: limit
 - Found by: a tester, a model
-- Test: `crates/hmesh-alerts/src/tests/mesh_view.rs`: `voided_annotations_are_undone_unless_a_valid_entry_repeats_them`, `a_voided_close_no_longer_links_its_alerts_to_its_anchor`, `a_backup_from_before_a_revocation_restores_no_voided_annotation`, `a_restored_console_signs_logged_annotations_again_only_once_it_knows_the_revocations`, `a_restored_console_keeps_an_annotation_that_had_a_valid_signer_too`, and the expected failure `a_backup_of_release_0_2_2_restores_no_voided_annotation`; `crates/hmesh-proto/src/tests/networks.rs`: `annotations_are_voided_only_with_their_console_s_history`, `a_wiped_console_lists_the_voided_keys_only_after_it_has_reached_a_peer`
+- Test: `crates/hmesh-alerts/src/tests/mesh_view.rs`: `voided_annotations_are_undone_unless_a_valid_entry_repeats_them`, `a_voided_close_no_longer_links_its_alerts_to_its_anchor`, `a_backup_from_before_a_revocation_restores_no_voided_annotation`, `a_restored_console_signs_logged_annotations_again_only_once_it_knows_the_revocations`, `a_restored_console_keeps_an_annotation_that_had_a_valid_signer_too`, and of the limit `an_annotation_without_a_recorded_signer_is_kept_and_shown`; `crates/hmesh-proto/src/tests/networks.rs`: `annotations_are_voided_only_with_their_console_s_history`, `a_wiped_console_lists_the_voided_keys_only_after_it_has_reached_a_peer`
 - Rerun: `voided_console_mute` and `voided_mute_in_backup` failed before and pass now. `voided_mute_in_backup:keep_history` and `:all_logs_lost` pass
 - Cost: after its start, a console appends annotations to its log only after its first exchange, or after 10 s. One that was logged before waits for a peer without a timeout. `alerts.sqlite` has one more table, which earlier releases ignore
 - Remaining: a console whose store was written by 0.2.2 or earlier before the revocation, and whose logs are lost, signs the voided annotations as its own
@@ -18,5 +18,7 @@ No peer sends voided entries to a new disk. So the store also records the keys u
 all its signers, the exchange deletes it. A first attempt failed because a restored console signed such annotations before it knew the revocations. They now wait until
 the console has compared its control records with a peer's, and has that peer's annotations. Without a peer, nobody could receive them anyway. A new annotation does not wait.
 
-The rest has no fix. An older backup names no signer. Take two fleets that differ only in which console wrote an annotation: a voided one, or a valid one whose logs are all lost.
-The restored console has the same store, and gets the same records, but must delete the first and sign the second.
+## Limit
+
+An older backup names no signer. In one history a voided console wrote an annotation, and in the other a valid one whose logs are all lost. The restored console has the same store and
+gets the same records, but must delete the first and sign the second. It keeps the annotation, and shows it with its user in the incident's history and in `/v1/mutes` for review.
