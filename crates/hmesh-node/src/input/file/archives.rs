@@ -54,7 +54,10 @@ impl<P: Pipeline> ArchiveFollower<P> {
             if due_time.is_some_and(|time| time <= now) {
                 let _guard = self.input.shared.archive_lock.lock();
                 let result = FileReader::open(&candidate, now).and_then(|reader| {
-                    due_time = Some(now + RETRY_DELAY);
+                    // A rotation may have given the name to another archive since the scan.
+                    if reader.get_version() == candidate.version {
+                        due_time = Some(now + RETRY_DELAY);
+                    }
                     self.read_archive(reader, &candidate, now)
                 });
                 if let Err(error) = result {

@@ -174,3 +174,19 @@ fn an_archive_of_known_lines_is_decompressed_once() {
     assert_eq!(fixture.poll_to_end(), "");
     assert_eq!(DECODED_BYTES.get(), length);
 }
+
+#[test]
+fn archives_that_are_renamed_while_one_is_read_are_not_delayed() {
+    let mut fixture = Fixture::new();
+    let paths = [1, 2, 3, 4].map(|number| fixture.get_path(&format!("a.log.{number}.gz")));
+    for (number, path) in paths[..3].iter().enumerate() {
+        fs::write(path, compress_lines(&format!("{number}\n"))).unwrap();
+    }
+    fixture.pipeline.0.lock().interruption = Some(Box::new(move || {
+        for pair in paths.windows(2).rev() {
+            fs::rename(&pair[0], &pair[1]).unwrap();
+        }
+        fs::write(&paths[0], compress_lines("3\n")).unwrap();
+    }));
+    assert_eq!(sort_lines(&fixture.poll_after(1)), "0\n1\n2\n3\n");
+}

@@ -37,6 +37,8 @@ struct Recording {
     drops: Vec<DropReason>,
     /// Whether an ingestion stores its lines and then fails, as if the node had been killed.
     fails_after_storing: bool,
+    /// Runs during the next ingestion.
+    interruption: Option<Box<dyn FnOnce() + Send>>,
 }
 
 #[derive(Clone, Default)]
@@ -67,6 +69,9 @@ impl LineSink for (RecordingPipeline, Settings) {
         let mut recording = self.0.0.lock();
         for line in String::from_utf8_lossy(&lines).split_inclusive('\n') {
             recording.lines.push((line.to_owned(), self.1.clone()));
+        }
+        if let Some(interrupt) = recording.interruption.take() {
+            interrupt();
         }
         match recording.fails_after_storing {
             true => Err(io::ErrorKind::Interrupted.into()),
