@@ -190,3 +190,42 @@ fn archives_that_are_renamed_while_one_is_read_are_not_delayed() {
     }));
     assert_eq!(sort_lines(&fixture.poll_after(1)), "0\n1\n2\n3\n");
 }
+
+#[test]
+fn a_compressed_copy_of_the_start_of_its_log_gives_no_line_another_zone() {
+    let long_text = String::from_iter((0..30_000).map(|number| format!("{number}\n")));
+    for (copy, new_lines) in [
+        ("one\n0".into(), ""),
+        (format!("one\n{long_text}"), ""),
+        (
+            format!("one\n{long_text}a longer end\n"),
+            "a longer end@1\n",
+        ),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.append_lines("a.log", &format!("{long_text}last\n"));
+        fixture.poll_after(1);
+        fixture.restart_node();
+        fixture.change_zone();
+        fixture.append_bytes("a.log.2.gz", compress_lines(&copy));
+        let text = fixture.poll_with_zones();
+        let lines = text.split_inclusive('\n');
+        assert_eq!(
+            String::from_iter(lines.filter(|line| line.ends_with("@1\n"))),
+            new_lines
+        );
+    }
+}
+
+#[test]
+fn thousands_of_old_archives_hide_no_new_one() {
+    let mut fixture = Fixture::new();
+    for index in 0..4100 {
+        let name = format!("b{index}x.log.gz");
+        fixture.append_bytes(&name, compress_lines("old\n"));
+        fixture.backdate_file(&name, 3600);
+    }
+    fixture.restart_node();
+    fixture.append_bytes("c.log.gz", compress_lines("two\n"));
+    assert_eq!(fixture.poll_after(1), "two\n");
+}
