@@ -1,11 +1,15 @@
 # J11: times in autumn's repeated hour are an hour off
 - Class: W
-- State: partly fixed
+- State: limit
 - Found by: a model that read the journal
-- Test: `crates/hmesh-event/tests/parsing/time.rs`: `the_repeated_hour_is_resolved_by_the_order_of_the_stream_or_by_the_clock`, `the_abbreviation_of_the_input_zone_resolves_the_repeated_hour`; expected to fail: `crates/hmesh-event/tests/parsing/known_bugs.rs`: `a_line_of_the_repeated_hour_has_one_time_however_late_it_arrives`, `a_zone_abbreviation_sets_the_offset`
-- Rerun: `input_edge_cases:repeated_hour` failed before and passes now
-- Cost: in that hour, a line can count twice if one path has the context and a delayed one does not
-- Remaining: in the repeated hour, a line with neither a zone nor an abbreviation is an hour early if a delayed request or connection starts inside the second pass. The abbreviation of a zone other than the input's is ignored
+- Test: `crates/hmesh-event/tests/parsing/time.rs`: `a_late_line_of_the_repeated_hour_gets_the_earlier_time_and_is_marked_as_ambiguous`; `crates/hmesh-event/tests/parsing/time.rs`: `the_abbreviation_of_another_zone_leaves_a_line_in_the_zone_of_its_input`; `crates/hmesh-event/tests/parsing/time.rs`: `the_repeated_hour_is_resolved_by_the_order_of_the_stream_or_by_the_clock`
+- Cost: none known
+- Remaining: a line of the repeated hour without a zone that arrives after both passes, and whose stream does not show the second, gets the first, and is counted as `ambiguous_time`. The abbreviation of another zone is ignored; set the input's `time_zone`
+
+The two histories: `Oct 25 02:30:00` arrives alone at noon, and was written in the first pass, or in the second. For an abbreviation: `IST` was written in India, or in Ireland.
+The node takes the earlier time and the input's zone, and now counts the first case.
+
+## Before 0.3
 
 A time without a zone always got the earlier instant. It now gets the later one if the stream has already passed the earlier
 one by 10 minutes, or if the later one is the present.

@@ -1,11 +1,14 @@
 # J3: a lost `syslog+udp` alert is recorded as delivered
 - Class: L
-- State: partly fixed
+- State: limit
 - Found by: reading the documents, a model
-- Test: `crates/hmesh-console/src/output/udp.rs`: `an_address_that_reports_an_error_hides_no_other` (the pause after an error), `an_error_after_three_seconds_reaches_the_error_queue_and_fails_the_batch` (what a host that is down needs); expected to fail: `datagrams_that_a_full_socket_buffer_drops_are_not_delivered`
-- Rerun: the new `udp_receiver_outage`: with the receiver's host down for 9 s, 0 of 100 alerts arrived before, and 100 of 100 now
-- Cost: after each UDP batch the next alerts wait 4 s; at most about 140 alerts a second instead of 256 (computed); a crash repeats up to 1,024
-- Remaining: a datagram that a firewall, a congested link or a full socket buffer drops without an ICMP error is recorded as delivered. `syslog+tcp` and `syslog+tls` have no such loss
+- Test: `crates/hmesh-console/src/output/tests.rs`: `an_alert_that_syslog_may_have_lost_counts_as_unacknowledged_and_never_as_delivered`; `crates/hmesh-console/src/output/udp.rs`: `an_error_after_three_seconds_reaches_the_error_queue_and_fails_the_batch`
+- Cost: after each UDP batch the next alerts wait 4 s
+- Remaining: a datagram that is dropped without an ICMP error is lost. It counts as unacknowledged. `relp://` has no such loss
+
+The two histories: the datagram arrived, or was dropped silently. It no longer counts as delivered, and the console has RELP outputs ([outputs.md](outputs.md)).
+
+## Before 0.3
 
 While a UDP receiver's host was down, all alerts were recorded as delivered. The output waited 250 ms for an ICMP error, but "host unreachable" comes after 3 s of ARP requests, and Linux reports it
 only with `IP_RECVERR`. A retry could also fall within the receiver's ICMP rate limit and look successful; that case did not fail in the one run.

@@ -2,10 +2,13 @@
 - Class: L
 - State: partly fixed
 - Found by: a model that read the journal
-- Test: `tests/system/node/inputs.rs`: `an_oversized_relp_message_or_a_hint_blocks_no_later_message`, `a_beats_event_with_a_long_value_counts_once`, `original_lines_are_synced_before_the_acknowledgement_and_a_failure_refuses_no_event`; expected to fail: `tests/system/node/known_bugs.rs`: `a_beats_event_is_acknowledged_only_if_it_counts`
-- Rerun: `input_edge_cases:relp_oversized` failed before and passes now
-- Cost: a RELP client reconnects after such a message. Each acknowledgement waits for a second sync, which runs beside that of the WAL; not measured
-- Remaining: a Beats event that exceeds 1 MiB even without the middle of its long strings is acknowledged, dropped and counted. Rules do not see that middle. With `shared_host`, original lines are not synced
+- Test: `tests/system/node/inputs.rs`: `a_beats_event_with_a_long_value_counts_once`; `crates/hmesh-node/src/input/framing/long_json.rs`: `a_long_array_keeps_its_ends_and_stays_valid`; `tests/system/node/inputs.rs`: `an_oversized_relp_message_or_a_hint_blocks_no_later_message`; expected to fail: `tests/system/node/known_bugs.rs`: `a_beats_event_is_acknowledged_only_if_it_counts`
+- Cost: rules do not see the middle of a long string or array of such an event
+- Remaining: a Beats event whose objects have over 1 MiB of members even then is acknowledged, dropped and counted. With `shared_host`, original lines are not synced
+
+A long array now keeps its first 64 KiB and its last element. An object cannot be cut in the same way: a shipper may write its members in another order when it sends the event again, so the copy would be another event. The expected failure now uses such an object.
+
+## Before 0.3
 
 A message over 1 MiB was skipped and answered `200 OK`, in the belief that a client would repeat it for ever. librelp's
 `scrsp.c` reports an error response and discards the frame, so the answer is now `500`. The existing test expected the wrong

@@ -1,11 +1,13 @@
 # T293: a log that did not exist at the stop loses its rotations
 - Class: L
-- State: partly fixed
+- State: fixed
 - Found by: the formats tester, a model
-- Test: `crates/hmesh-node/src/input/file/tests.rs`: `a_log_without_a_checkpoint_loses_no_rotation_from_before_the_start`, `a_rotation_from_before_the_start_is_read_although_its_log_has_never_appeared`, `a_rotation_that_appears_after_the_start_is_read_without_its_log`; expected to fail: `a_rotation_is_read_although_its_directory_was_unmounted_for_a_whole_run`
-- Rerun: `rotation_without_checkpoint` failed for the tester and passes now
-- Cost: each poll inspects the pattern's directories, and lists one for 2 s after it changes. The first start after 0.2.1 may read the last rotations of an absent log again
-- Remaining: if `path` covers several directories and one stays unmounted for a whole run of the node, a log in it that the node has never seen can lose its earlier rotations
+- Test: `crates/hmesh-node/src/input/file/tests/rotations.rs`: `a_rotation_is_read_although_its_directory_was_unmounted_for_a_whole_run`; `crates/hmesh-node/src/input/file/tests/rotations.rs`: `a_log_directory_that_moves_to_another_disk_is_not_read_again`
+- Cost: see [file-input.md](file-input.md)
+
+Every rotation since the input's first start is a candidate at each poll, and that time never advances ([file-input.md](file-input.md)). A moved directory is recognised by its content.
+
+## Before 0.3
 
 The time of the last scan came from the checkpoints, and there were none. The offsets file is now written even if it is empty, and its modification
 time stands in. That time also applies to a log that first appears long after the start.

@@ -2,7 +2,7 @@
 - Class: L, W
 - State: fixed
 - Found by: the tester of the final input fixes, a model
-- Test: `crates/hmesh-node/src/input/file/tests.rs`: `an_empty_log_with_the_name_of_a_rotation_is_read_after_its_deletion` (T440), `the_unfinished_compression_of_a_copy_is_not_read` (T441), `a_poll_searches_no_rotations_of_idle_logs_with_the_names_of_rotations` (T442), `a_restart_does_not_read_the_rotation_of_an_empty_numbered_log_again` (T443)
+- Test: `crates/hmesh-node/src/input/file/tests/rotations.rs`: `rotations_between_two_polls_lose_no_file`; `crates/hmesh-node/src/input/file/tests/rotations.rs`: `a_deleted_log_is_read_while_its_writer_appends_to_it`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
 - Rerun: `unopened_log_rename`, `copytruncate_partial_gzip`, `empty_logs_slow_input` and `numbered_log_reread` failed for the tester and pass now
 - Cost: a possible copy holds a descriptor. No format change
 

@@ -1,12 +1,18 @@
 # T49: half a line blames another address, and 22.0 is not 22
 - Class: W
-- State: partly fixed
+- State: limit
 - Found by: the inputs tester, a model
-- Test: `tests/system/node/inputs.rs`: `a_partial_line_blames_nobody_and_counts_once_when_it_is_complete`; `crates/hmesh-node/src/input/file/tests.rs`: `a_restart_does_not_complete_a_half_written_line`; `crates/hmesh-event/tests/parsing/identity.rs`: `the_spellings_of_a_json_number_are_one_value`; `crates/hmesh-event/tests/parsing/known_bugs.rs`: `a_line_that_is_cut_after_its_entities_and_sent_again_counts_once`; expected to fail: `a_line_that_is_cut_in_an_optional_field_and_sent_again_counts_once`
-- Rerun: `partial_lines` and `number_spelling` failed before and pass now
-- Cost: a whole line without its newline is dropped, and counted, where it cannot be told from a cut one
-- Remaining: a TCP syslog connection's only line counts twice if it is cut after its entities and then sent again whole, unless it is sshd's and is cut in the `ssh2` or `[preauth]` after its port
-- Upgrade: a syslog sender that delimits its messages must delimit the last one too
+- Test: `tests/system/node/inputs.rs`: `a_partial_line_blames_nobody_and_counts_once_when_it_is_complete`; `crates/hmesh-node/src/input/file/tests/delimiters.rs`: `a_line_without_its_newline_is_reported_and_counts_once_it_has_it`; `crates/hmesh-event/tests/parsing/identity.rs`: `the_spellings_of_a_json_number_are_one_value`
+- Cost: a sender that omits the delimiter of its only or last message gets no event for it
+- Remaining: a whole line without its delimiter does not count. `hmesh_file_unterminated_bytes` and `partial_line` show it, and the node logs it
+- Upgrade: end every line of a file, and every message over TCP, with its delimiter
+
+A record now counts only with its delimiter, in files and over TCP, so no cut line counts, blames another address or counts twice. The guesses from a line's last word are deleted.
+
+No fix counts the whole lines too. In one history a sender writes the whole line `… MARK=0x1` and no newline. In the other it dies before the last byte of `… MARK=0x10`, and sends that line
+again. The node has the same bytes in both, and the first needs an event where the second needs none.
+
+## Before 0.3
 
 The text left at the end of a TCP connection was taken for a line. It now counts only if it is the connection's only message,
 or ends as sshd's messages and JSON do, and never if it ends with an address, a port or a name. Dropping all such text was

@@ -1,11 +1,15 @@
 # T52: an rsyslog restart during an outage loses messages
 - Class: L
-- State: partly fixed
+- State: limit
 - Found by: the inputs tester, a model
-- Test: `tests/system/node/lifecycle.rs`: `a_full_disk_stops_a_relp_client_and_keeps_what_it_has_sent`; expected to fail: `tests/system/node/known_bugs.rs`: `rsyslog_keeps_the_messages_without_a_response_through_its_restart`
-- Rerun: `rsyslog_restart:docs/inputs.md` still fails. Of 100 messages it loses 1 with a full disk (100 before), 1 or 2 after a stop, and 100 after a hang
+- Test: `tests/system/node/files.rs`: `a_file_that_rsyslog_writes_loses_nothing_if_both_are_killed`; `tests/system/node/lifecycle.rs`: `a_full_disk_stops_a_relp_client_and_keeps_what_it_has_sent`
 - Cost: a node with a failing disk refuses RELP sessions
-- Remaining: if rsyslog stops while a RELP node is down, the batch that it was sending and the messages without a response are lost, up to 128 of each. The node never acknowledged them
+- Remaining: if rsyslog stops while a RELP node is down, it loses the batch that it was sending and the messages without a response, up to 128 of each. A file input has no such loss
+
+The loss is inside rsyslog, before any acknowledgement. In one history rsyslog loses a message while the node is down, and in the other that message never existed. The node gets the same input in both.
+The documentation leads with the file input, and the test now runs that set-up through kills of both programs.
+
+## Before 0.3
 
 omrelp removes a message from its queue when it sends it, and keeps it only in memory until the response. A node with a full
 disk accepted session after session, and so drained the disk queue into that memory. It now ends the session, keeps retrying

@@ -1,11 +1,13 @@
 # T671: an archive that takes over 2 s to write is read in part
 - Class: L
-- State: partly fixed
+- State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-node/src/input/file/tests.rs`: `an_archive_is_read_once_wherever_its_writer_pauses`; expected failure: `an_archive_is_read_although_its_writer_pauses_for_over_5_minutes`
-- Rerun: `slowly_written_archive` failed for the tester and passes now
-- Cost: a damaged archive stays open for 5 minutes, and counts as `file_unreadable` meanwhile
-- Remaining: the rest of an archive is lost if its writer stalls for over 5 minutes
+- Test: `crates/hmesh-node/src/input/file/tests/archives.rs`: `an_archive_is_read_although_its_writer_pauses_for_over_5_minutes`; `crates/hmesh-node/src/input/file/tests/archives.rs`: `damaged_archives_keep_no_descriptor_and_are_reported_once`
+- Cost: an incomplete archive is decompressed from its start whenever it has grown and then been idle for a second
+
+An archive is closed at its end, complete or not, and is finished only for its present length and modification time. Growth makes it a candidate again, and no timer is involved ([file-input.md](file-input.md)).
+
+## Before 0.3
 
 The reader of an incomplete archive was dropped at its first error. It now stays open, and takes only whole lines. Once the file has grown and then been idle for 2 s, it is decompressed again and read from the offset.
 

@@ -1,11 +1,13 @@
 # T672: an `auth.log` hides the dated logs that are created and compressed during an outage
 - Class: L
-- State: partly fixed
+- State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-node/src/input/file/tests.rs`: `a_hard_link_to_a_dated_log_hides_no_archive`, `an_idle_log_hides_no_archive_of_a_dated_log`; expected failure: `an_idle_log_hides_no_archive_of_a_log_that_appends_a_date_to_its_name`
-- Rerun: `unsearched_dated_logs:kill` and `:pause` failed for the tester and pass now
-- Cost: after a change of a directory, the scans of 2 s inspect each such archive
-- Remaining: if independent logs are named `auth.log` and `auth.log-DATE`, one of the latter is lost if it is created and compressed while the node is paused or blocked
+- Test: `crates/hmesh-node/src/input/file/tests/archives.rs`: `an_idle_log_hides_no_archive_of_a_log_that_appends_a_date_to_its_name`; `crates/hmesh-node/src/input/file/tests/archives.rs`: `a_log_that_is_created_and_compressed_between_two_polls_is_read_once`
+- Cost: one `stat` a second for each archive: 1% of a core for 3,650, in a test build
+
+No event starts a search any more. Each archive with a matching name is a candidate, on a thread that blocks no other file ([file-input.md](file-input.md)).
+
+## Before 0.3
 
 `auth-DATE.log.gz` was left to the search for the rotations of `auth.log`. That never ran if `auth.log` was a hard link that had been opened under its dated name, or an idle log. Such an archive is now also a missing log of its own.
 

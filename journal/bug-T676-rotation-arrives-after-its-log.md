@@ -1,11 +1,13 @@
 # T676: a rotation that arrives after its new log, as from rsync, is never read
 - Class: L
-- State: partly fixed
+- State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-node/src/input/file/tests.rs`: `a_rotation_that_arrives_after_its_new_log_is_read`; expected failure: `a_rotation_that_arrives_over_5_minutes_after_its_new_log_is_read`
-- Rerun: `mirrored_logs` failed for the tester and passes now
-- Cost: further searches for 5 minutes after a log is replaced
-- Remaining: a rotation is lost if it arrives over 5 minutes after its new log, or the node restarts between them. `rsync --delay-updates` avoids that
+- Test: `crates/hmesh-node/src/input/file/tests/copies.rs`: `a_rotation_that_arrives_over_5_minutes_after_its_new_log_is_read`
+- Cost: see [file-input.md](file-input.md)
+
+A rotation is a candidate whenever it arrives, and its content gives its checkpoint ([file-input.md](file-input.md)).
+
+## Before 0.3
 
 Rotations were searched only in the scan that found the log replaced. If the old file was deleted by then, they are now searched again at each change of the directory, while that file is open, which is 5 minutes.
 

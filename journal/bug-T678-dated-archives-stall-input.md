@@ -1,11 +1,13 @@
 # T678: after `copytruncate` with `dateext`, every old archive is decompressed before a new line is read
 - Class: P
-- State: partly fixed
+- State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-node/src/input/file/tests.rs`: `a_checkpoint_is_sought_in_the_newest_rotation_first`; expected failure: `a_checkpoint_that_no_new_rotation_has_is_not_sought_in_every_old_archive`
-- Rerun: `dated_archives_stall` took 130 s for the tester, and takes 0.5 s now
-- Cost: none known
-- Remaining: the delay remains if no rotation has the checkpoint, as when the node has read lines between the two steps of `copytruncate`
+- Test: `crates/hmesh-node/src/input/file/tests/archives.rs`: `a_checkpoint_that_no_new_rotation_has_is_not_sought_in_every_old_archive`; `crates/hmesh-node/src/input/file/tests/archives.rs`: `an_archive_of_known_lines_is_decompressed_once`
+- Cost: each new archive is decompressed once, on a thread of its own
+
+A file now looks up its checkpoints by its first lines, and no checkpoint is sought in archives ([file-input.md](file-input.md)).
+
+## Before 0.3
 
 A checkpoint was sought in the order of names, which puts the oldest date first. The newest modification time now comes first.
 

@@ -2,10 +2,13 @@
 - Class: W
 - State: partly fixed
 - Found by: the clients tester, a model
-- Test: `crates/hmesh-correlate/tests/correlate/repeats.rs`: `a_repeat_summary_adds_nothing_to_earlier_full_copies`, `a_repeat_summary_that_is_sent_again_adds_nothing`, `a_repeat_summary_matches_the_equal_lines_of_a_file`, `a_repeat_summary_stands_for_no_other_event`, `a_busy_key_is_read_for_one_summary_of_a_minute`; `tests/system/node/identity.rs`: `a_repeat_summary_counts_once_beside_its_full_copies`; expected to fail: `repeats.rs`: `full_copies_add_nothing_to_an_earlier_repeat_summary`
-- Rerun: `repeated_message_copy` failed on 0.2.0 (10 events, a false alert) and passes now (6 events). `identity` and `copy_inflation` still pass
-- Cost: each summary makes up to two reads of 2,048 facts of one key under the mesh's lock. A flood of 60,000 lines of one key, half of them summaries, took 3.4 s, and 2.2 s without summaries (a dev build on a shared host). If one path sends successive summaries of a message to alternating nodes, the repeats of one can pass for copies of the next, which lowers the score. So can earlier equal lines, if a summary is in its first line's second but in another request
-- Remaining: the repeats still count twice if the full copies reach the site after the summary, reach only another site, or name another host. They also do if the summary is apart from its first line and has no copy in its own second, if it reaches a node of 0.2.0, or if another summary of that minute found 256 facts of its key
+- Test: `crates/hmesh-correlate/tests/correlate/repeats.rs`: `full_copies_add_nothing_to_an_earlier_repeat_summary_that_its_input_ignores`; `tests/system/node/identity.rs`: `a_request_may_declare_that_its_repeat_summaries_are_ignored`; `crates/hmesh-correlate/tests/correlate/repeats.rs`: `a_repeat_summary_adds_nothing_to_earlier_full_copies`; expected to fail: `crates/hmesh-correlate/tests/correlate/repeats.rs`: `full_copies_add_nothing_to_an_earlier_repeat_summary`
+- Cost: with the default, each summary makes up to two reads of 2,048 facts of one key. With `ignore`, the repeats are lost if no other path has them
+- Remaining: with the default, the repeats count twice if their full copies reach the site later, reach only another site or name another host, or if the summary is apart from its first line or its key is busy. `repeat_summaries = "ignore"` avoids all of these
+
+An input can now declare `repeat_summaries = "ignore"` or `"count"`, which are exact in any order and in any site. The default still matches, and is wrong in the cases above. No entry that marks a summary was tried.
+
+## Before 0.3
 
 `message repeated 5 times` counted as five events in the summary's second. The full copies on another path are in five earlier
 seconds, so nothing matched them.

@@ -2,11 +2,15 @@
 - Class: W
 - State: partly fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-event/tests/parsing/time.rs`: `lines_from_before_an_upgrade_keep_the_time_that_release_0_1_read`; `crates/hmesh-node/src/upgrade_time.rs`: `only_a_directory_of_release_0_1_gets_the_hour_after_its_last_write`; expected to fail: `crates/hmesh-event/tests/parsing/known_bugs.rs`: `a_fortigate_line_from_before_an_upgrade_has_one_time_on_a_new_disk`
-- Rerun: `upgrade_resent_time` failed for the tester and passes now
-- Cost: a new file, `upgrade-time`
-- Remaining: a node with a new disk lacks that file, so it dates such a line as 0.2 does. If an upgraded node gets the same line, it counts twice
-- Upgrade: FortiGate's CEF lines and BIND's lines keep the dating of 0.1 for events up to 65 minutes after the node was stopped
+- Test: `crates/hmesh-event/tests/parsing/time.rs`: `a_fortigate_line_and_a_bind_lookup_have_one_time_on_every_node`
+- Cost: the workaround of 0.2.1 is deleted, with its file `upgrade-time`
+- Remaining: a FortiGate CEF line or a later line of a BIND lookup that release 0.1 acknowledged counts twice if it is sent again to 0.3 within the retention period, and its two times are in different seconds
+- Upgrade: when upgrading from 0.1, or within 21 days of that upgrade, let shippers empty their queues first
+
+Every node now dates a line from the line alone, so two nodes of 0.3 cannot disagree. That gives up the agreement with 0.1, which only a node with its old disk had. No dating agrees with both:
+another node may have logged the line under 0.1, or under 0.2. A file input resumes at its old offsets, and so sends nothing again.
+
+## Before 0.3
 
 The releases' events are paired within one second. Release 0.2 dates FortiGate's CEF lines by `eventtime` and not by the syslog header,
 and BIND's later lines of a lookup by its first line. So a line that was sent again got another time, and counted twice.

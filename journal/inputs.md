@@ -1,6 +1,6 @@
 # Inputs
 
-These choices were made by reasoning about failures. No alternative was built.
+These choices were made by reasoning about failures. No alternative was built. Release 0.3 replaced the first two: see [file-input.md](file-input.md).
 
 ## File offsets
 
