@@ -192,6 +192,28 @@ fn a_full_memory_budget_gives_429_until_it_is_released() {
 }
 
 #[test]
+fn a_large_request_is_finished_after_its_client_has_gone() {
+    const LINE_COUNT: usize = 100_000;
+    let fleet = start_single_node();
+    let body = String::from_iter((0..LINE_COUNT).map(|port| format_failure(port) + "\n"));
+    let mut connection = TcpStream::connect(fleet.get_http_address()).unwrap();
+    let (token, length) = (fleet.cluster.get_token(), body.len());
+    let head = format!(
+        "POST /v1/events HTTP/1.1\r\nAuthorization: Bearer {token}\r\nContent-Length: {length}\r\n\r\n"
+    );
+    connection.write_all((head + &body).as_bytes()).unwrap();
+    let get_count = |name| fleet.get_metric(name, "") as usize;
+    assert!(wait_until(RECOVERY_TIMEOUT, || get_count(
+        "hmesh_contributions_submitted_total"
+    ) > 0));
+    drop(connection);
+    let is_finished = || get_count("hmesh_ingest_accepted_events_total") == LINE_COUNT;
+    assert!(wait_until(RECOVERY_TIMEOUT, is_finished));
+    let (status, reply) = send_request(fleet.build_post(body));
+    assert_eq!((status, &reply["accepted"]), (200, &LINE_COUNT.into()));
+}
+
+#[test]
 fn each_token_permits_only_its_own_requests() {
     let fleet = start_single_node();
     let tokens = [
