@@ -31,7 +31,10 @@ The options, of which only the last was built:
 
 A wrong guess: the first version asked only the members that the view listed as responsive, and passed the checks on real processes. The simulator's new slow processor
 then lost acknowledged events. Overloaded peers were *suspected* for 2 s, the window had nobody to wait for, and 25,000 entries passed. A suspect now stays until it has sent
-nothing at all for 2 s, plus the links' slack.
+nothing at all for 2 s, plus up to 2 s of the links' slack. Without that cap, a paused peer of an overloaded site delayed a small request by 7.5 s.
+
+With six saturated TCP connections and slow peers, the origin ran at about 10,000 entries a second, and small HTTP requests took up to 2.5 s. What it acknowledged during
+a cut is a backlog afterwards, which the window does not count. That drained at about a fifth of the live rate while the overload lasted.
 
 Not built: a direct subscription around a slow root. It is mutual and carries the whole site, so 250 throttled origins would each add a copy of the site's traffic to
 the core. The lazy repair still grafts after 1.7 s. The remedy is to rank a slow node last.

@@ -43,6 +43,8 @@ const FAST_POLL_INTERVAL_MS: i64 = 25;
 const SILENCE_TIMEOUT_MS: i64 = 2000;
 /// A peer whose answers show no new entry for this long refuses or never receives them.
 const PROGRESS_TIMEOUT_MS: i64 = 3000;
+/// Limits that extension, and so the pause that the failure of a peer causes in an overloaded site.
+const MAX_SLACK_MS: i64 = 2000;
 /// An overloaded peer's answer may queue this long behind its other work.
 const ANSWER_TIMEOUT_MS: i64 = 15_000;
 /// After this long with a full window, [`RESERVE_ENTRIES`] pass anyway, so no peer can stop an origin.
@@ -306,7 +308,7 @@ impl Backpressure {
                 peer.heard_ms = times_ms.fold(peer.heard_ms, i64::max);
             }
         }
-        let slack_ms = context.links.find_highest_slack_ms();
+        let slack_ms = context.links.find_highest_slack_ms().min(MAX_SLACK_MS);
         window.select_peers(candidates, context.clock_ms, slack_ms);
         window.confirm_entries(context.clock_ms, slack_ms);
         window.send_requests(context);
