@@ -1,12 +1,15 @@
 # T270: a disk that is lost during a flood takes acknowledged events that an episode needs
 - Class: L
-- State: partly fixed
+- State: fixed
 - Found by: the core tester, a model
-- Test: `crates/hmesh-proto/src/tests/flood_backup.rs`: `the_end_of_a_running_flood_survives_the_loss_of_its_disk`, `a_flood_survives_its_node_and_any_second_one_and_a_restart_of_the_rest`, `a_new_backup_of_an_emptied_node_does_not_replace_its_former_one`, `a_holder_that_loses_its_disk_or_dies_is_given_the_backup_or_replaced`, `a_backup_is_small_and_unpublished_while_its_origin_runs`, `a_backup_that_is_published_in_a_network_partition_can_be_continued`, `a_holder_publishes_only_what_the_sender_has_signed_as_its_flood_log`, `a_holder_limits_the_backups_of_one_sender_and_deletes_them_after_their_publication`, `the_backup_of_a_revoked_node_is_not_published`. Expected to fail: `a_flood_above_the_backup_limit_survives_the_loss_of_its_disk`
-- Rerun: `flood_disk_loss` failed on 0.2.1 and passes now. So does the case `origin_never_returns` of `flood_mixed_versions`, in which the origin never returns and the deciding site runs mostly 0.2.1. `unthinned_flood`, `vessel_scanner` and `flood_durability` passed before the fix of T572, and were not rerun
-- Cost: two new messages inside a site, and state values named `flood-backup-N`. A flooded node keeps links to two members, and sends each one message every 2 s, which they sync. A node that fails or is cut off for 10 s in a flood has a few more sets published.
-- Remaining: a backup covers 2 MiB of one node's unreleased entries, such as 7,000 with keys of 250 bytes. The rest, from the entities with the largest sets, is lost with the disk as before, so an episode of the next window that needs it is missed
 - Upgrade: nodes of 0.2.0 and 0.2.1 skip the messages and count them as `message_unknown`, so a flood has this protection once its site is upgraded
+- Test: `crates/hmesh-proto/src/tests/flood_backup.rs`: `a_flood_of_many_large_sets_survives_the_loss_of_its_disk` (8 MB), and the other tests of that file
+- Rerun: `flood_durability`, `unthinned_flood` and `vessel_scanner:builtin` pass
+- Cost: a member stores up to 64 MiB of one sender instead of 16, on disk and in memory
+
+A flood now has many backups of up to 256 KiB, and the thinner withholds no more than they can cover. [Flood backups](flood-backups.md) compares that with following the whole withheld log.
+
+## Up to release 0.2.3
 
 The newest sufficient set of a flood is released when its slice ends, when the flood pauses, and every 10 minutes. P4 needs it on
 other disks after 5 s. The flood's first events are published, so the episode of its own window was not affected.

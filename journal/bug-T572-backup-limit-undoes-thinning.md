@@ -2,9 +2,9 @@
 - Class: P
 - State: fixed
 - Found by: the tester of the flood fixes, a model
-- Test: `crates/hmesh-proto/src/tests/flood_backup.rs`: `a_flood_above_the_backup_limit_is_thinned_and_a_smaller_one_is_backed_up`
+- Test: `crates/hmesh-proto/src/tests/flood_backup.rs`: `a_large_flood_is_thinned_and_displaces_no_backup_of_a_smaller_one`
 - Rerun: `backup_limit_undoes_thinning` failed for the tester and passes now, with 0 of 50,000 events published
-- Cost: entries beyond the limit have no backup, so [T270](bug-T270-disk-loss-during-a-flood.md) is only partly fixed
+- Cost: none since the backup has [no limit of its own](flood-backups.md)
 
 80 scanners under a `value_count` of 200 URLs had all their events published, which saturated a vessel's uplink. 0.2.1 published none after the first 40 s.
 No release had this bug.

@@ -1,11 +1,15 @@
 # T666: a new rule raises false alerts before the origin has thinned its withheld events again
 - Class: W
-- State: partly fixed
+- State: fixed
 - Found by: a tester of 0.2.2, a model
-- Test: `crates/hmesh-proto/src/tests/thinning_passes.rs`: `a_new_rule_waits_for_the_withheld_original_of_a_copy`, `the_wait_for_a_pass_ends`, `events_after_the_publication_do_not_wait_for_a_pass`; expected to fail: `a_new_rule_waits_for_a_long_pass`
-- Rerun: `new_rule_before_withheld` fails on 0.2.2 and passes now. It watched for 25 s, which is shorter than the new wait, so a copy that watches for 60 s was run
-- Cost: in the first 30 s of a new rule, an alert waits if its evidence names one host, begins before the pack's arrival, and is of one site with a recent flood. A real episode that used to be decided ahead of a long pass can now be hidden by that pass, as it always was by a short one (T667)
-- Remaining: the false alert, if the origin reaches the events over 30 s after the decider got the pack, as with a very long flood or an origin that is down. Also if the decider restarts in that time or runs 0.2.2, or if the collectors are in two sites
+- Test: `crates/hmesh-proto/src/tests/thinning_passes.rs`: `a_new_rule_waits_for_a_long_pass`, `a_new_rule_waits_for_the_withheld_original_of_a_copy`
+- Rerun: none
+- Cost: for a witness by node with events from before its rule, and for 10 minutes after a pack brings the rule, up to 16 nodes with a flood log are asked in every site
+- Remaining: if a site has more than 16 such nodes, those of the witness come first. A node outside both groups can have withheld every event unnoticed until its pass publishes one
+
+The decider [asks the flooded node](asking-for-copies.md), which searches its withheld logs by time and does not depend on its pass. The 30 s wait is gone.
+
+## Up to release 0.2.3
 
 A node withheld events under a rule by address, and a second collector had copies of some. A new rule by user has no flood entry of that node until its pass over
 the withheld logs reaches those events. Meanwhile the copies passed for a second source.

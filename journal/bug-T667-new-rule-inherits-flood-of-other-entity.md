@@ -1,11 +1,14 @@
 # T667: after a publication, a flood of one entity hides the by-node episodes of others
 - Class: L
-- State: open
+- State: fixed
 - Found by: a tester of 0.2.2, a model
-- Test: expected to fail: `crates/hmesh-proto/src/tests/thinning_passes.rs`: `a_new_rule_takes_a_node_for_flooded_only_with_its_own_entities`. Any fix must keep `the_first_withheld_events_of_an_entity_cover_the_rest_of_a_long_pass`
-- Rerun: `new_rule_inherits_flood` still fails
-- Cost: none known
-- Remaining: if an entity of a new rule has an event inside an earlier flood of another entity, its episodes that name only one host are missed, for one timespan after that event. Episodes of two hosts alert
+- Test: `crates/hmesh-proto/src/tests/thinning_passes.rs`: `a_new_rule_takes_a_node_for_flooded_only_with_its_own_entities`
+- Rerun: none
+- Cost: one round trip to the flooded node before the verdict
+
+A flood entry now only says whom to [ask](asking-for-copies.md), so an inherited one hides nothing.
+
+## Up to release 0.2.3
 
 A pass over the withheld logs appends all that it publishes to the flood log. A decider takes each such entry for a flood of every key that it derives, so the origin counts as
 holding every event of that host, although it has only two of the user.

@@ -1,11 +1,20 @@
 # T70: a cut-off site deletes withheld events that a later pack needs
 - Class: L
-- State: partly fixed
+- State: limit
 - Found by: the core tester, a model
-- Test: `crates/hmesh-proto/src/tests/withheld.rs`: `a_pack_that_arrives_after_a_long_outage_gets_the_withheld_events_since_its_publication`, `a_late_pack_gets_the_withheld_events_of_a_node_that_has_used_half_of_its_budget`; expected to fail: `a_late_pack_gets_the_withheld_events_of_a_node_whose_budget_is_nearly_used`
-- Rerun: `withheld_deleted` failed for the tester and passes now
-- Cost: a flooded node keeps its withheld events for the retention period too, within 75% of its disk budget
-- Remaining: a node that has used 75% of its disk budget still deletes withheld events after the longest timespan, so that a flood cannot make it refuse events
+- Test: `crates/hmesh-proto/src/tests/withheld.rs`: `a_node_whose_budget_is_nearly_used_reports_the_deleted_events_that_a_late_pack_needs`, `a_pack_that_arrives_after_a_long_outage_gets_the_withheld_events_since_its_publication`
+- Rerun: none
+- Cost: a flooded node keeps its withheld events for the retention period, within 75% of its disk budget
+- Remaining: above that share it deletes them after the longest timespan, and a later pack can miss an episode. A larger budget avoids it
+
+Two histories leave the same disk. In both, a cut-off node has room for only one of two floods, and keeps the first.
+
+1. The pack that arrives later needs the first flood.
+2. It needs the second.
+
+The node cannot know which until the pack arrives. It deletes, and if a new rule then needs that time it reports `withheld_deleted` for a day, on the fleet page and in its metrics.
+
+## Up to release 0.2.3
 
 A closed withheld log was deleted after the longest timespan of the rules in use, although a cut-off node cannot know the pack in force.
 The deletion also ran when a pack arrived, before the logs that it needs were marked.

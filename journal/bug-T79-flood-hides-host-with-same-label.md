@@ -1,11 +1,14 @@
 # T79, T573, T574: a flood hides an attack on another host with the same first label, or with an address
 - Class: L
-- State: partly fixed
+- State: fixed
 - Found by: the core tester, a model; T573 and T574 by the tester of the attempt below, a model
-- Test: `crates/hmesh-correlate/tests/correlate/sources.rs`: `a_flood_hides_no_events_of_a_site_that_shares_none`, and in `contract.rs`, `a_flood_stands_for_no_later_event_of_another_site`. Expected to fail: `a_flood_hides_no_other_host_of_its_site`, `a_collector_that_joins_a_flood_in_another_site_is_no_second_source`
-- Rerun: `flood_hides_other_site` failed before and passes now. The cases `same_label` and `address` of `flood_mixed_versions`, with both hosts in one site, still fail
-- Cost: one lookup in a key's list of sites for each evaluated event; not measured. If one host logs to collectors in two sites, and the second starts to receive in the middle of a flood, that host now raises an alert, as it could in 0.1
-- Remaining: a flood still hides a second host in its own site if that host has the same first label, or if only one of the two is named by its address. The same holds across sites if each of them shares an event with another site
+- Test: `crates/hmesh-proto/src/tests/withheld_copies.rs`: `a_flood_hides_no_event_of_another_node`, `copies_of_withheld_events_are_no_second_source`
+- Rerun: both cases of `flood_sources` pass
+- Cost: one round trip to the flooded node before the verdict
+
+A flood no longer stands for any event. The decider [asks the flooded node](asking-for-copies.md) whether it has the second node's events, which tells a second host from a redundant collector.
+
+## Up to release 0.2.3
 
 100 events at `fw.rotterdam.example.com` and 3 at `fw.antwerp.example.com` raised no alert, although 60 and 3 did.
 

@@ -1,11 +1,15 @@
 # T80: one host that logs to two collectors raises an alert when a relay changes its host
 - Class: W
-- State: partly fixed
+- State: fixed
 - Found by: the clients tester, a model
-- Test: `crates/hmesh-correlate/tests/correlate/sources.rs`: `a_host_that_a_relay_renames_is_one_source`, and in `contract.rs`, `copies_of_the_same_events_under_two_host_names_are_one_source`. Expected to fail: `a_flood_of_a_host_that_a_relay_renames_is_one_source`
-- Rerun: `relay_host_name` and `relay_host_name:syslog_ng` failed before and pass now
-- Cost: two real hosts are one source if every line of one equals a line of the other in the same second; those lines already count once (T50)
-- Remaining: such a host still raises an alert if each collector has published an event that the other has not. That happens when they thin a flood of over 64 events differently, or for a moment if one collector has missed events and gets a later one first, or while the copies of both are in a backlog
+- Test: `crates/hmesh-proto/src/tests/withheld_copies.rs`: `copies_of_withheld_events_are_no_second_source`, in its cases with the alias `relay`
+- Rerun: none
+- Cost: one round trip to the flooded node before the verdict, also for a witness of two hosts
+- Remaining: as for every copy, the alias of a node that is not connected, or whose copy is still in transit, [cannot be known](bug-U5b-copy-as-second-source.md)
+
+For a witness of two hosts, the decider [asks the flooded nodes](asking-for-copies.md) of that witness. Their withheld copies give each event both names.
+
+## Up to release 0.2.3
 
 The test by host paired the first event at node A, under one name, with the second event at node B, under the other,
 although both events had copies under both names.

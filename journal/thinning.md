@@ -26,6 +26,11 @@ in it and disable thinning for hours.
 would release everything for a shipper that posts once a second, so the pause is three times the longest recent gap,
 between 0.7 and 20 s. An episode that needs `S` sooner [demands it](#releases-on-demand).
 
+## Release 0.3
+
+A decider [asks a flooded node for copies](asking-for-copies.md), sets are [reserved together](bug-N3-many-floods-not-thinned.md), and the [backups](flood-backups.md) cover every unreleased event.
+A pause may last [up to 3 minutes](bug-J17-slow-acknowledgements-and-unthinned-floods.md).
+
 ## Release 0.2
 
 Entries are now observations, and the contract changed, so the sections from "Copies" on describe release 0.1 only. Its

@@ -103,7 +103,7 @@ impl ThinningWindow {
     fn count_event(&mut self, observation: &Observation, now_ms: i64) {
         let event = xxh3_64_with_seed(
             &observation.time_ms.to_le_bytes(),
-            observation.get_masked_fingerprint().into(),
+            observation.fingerprint.into(),
         ) as u32;
         if !self.is_flooded && !self.events.contains(&event) {
             if self.events.len() == FLOOD_EVENT_COUNT {

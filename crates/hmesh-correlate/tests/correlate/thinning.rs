@@ -560,3 +560,17 @@ fn thousands_of_floods_are_thinned_and_more_do_not_stop_that() {
     let share = measure_withheld_share(6000);
     assert!(share > 2000.0 / 6000.0, "{share}");
 }
+
+#[test]
+fn a_line_and_its_undeclared_copy_are_one_of_the_64_events() {
+    let rules = compile_rule("type: event_count, rules: [a], timespan: 1h, condition: {gte: 3}");
+    let mut origin = Origin::new(&rules, 1);
+    for (index, host) in (0..64).flat_map(|index| [(index, Some("web-1")), (index, None)]) {
+        origin.parser.set_settings(Arc::new(SourceSettings {
+            host: host.map(|host| host.parse().unwrap()),
+            ..SourceSettings::default()
+        }));
+        origin.acknowledge_fields(START_MS + index, r#""kind":"a""#);
+    }
+    assert_eq!(origin.published_count, 128);
+}

@@ -231,3 +231,44 @@ fn a_flooded_vessel_that_never_answers_delays_an_alert_across_sites_but_does_not
     fleet.submit_events(0, &key, 601..602);
     fleet.expect_alert(&key, COPY_WAIT_MS + 2 * TIMELY_MS);
 }
+
+#[test]
+#[should_panic(
+    expected = "the collector that lacks only withheld events passes for the single source"
+)]
+fn two_flooded_collectors_that_each_lack_events_are_two_sources() {
+    // Host 0 lacks a published event, and host 1 lacks `missing_id`.
+    let has_alert = |missing_id: u32| {
+        let (mut fleet, key) = (Fleet::start(&SITES), build_key(SMALL_RULE, "target"));
+        for (host, missing_id) in [(0, 10), (1, missing_id)] {
+            let event_ids = (0..600).filter(|event_id| *event_id != missing_id);
+            fleet.submit_observations(host, &build_named_events(&key, Some("fw"), event_ids));
+        }
+        fleet.run_for(REPAIR_MS);
+        fleet.has_verified_alert(fleet.console, &key)
+    };
+    assert!(has_alert(20));
+    assert!(
+        has_alert(300),
+        "the collector that lacks only withheld events passes for the single source"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the collector with the newest set passes for the single source")]
+fn a_collector_that_takes_over_the_end_of_a_flood_is_a_second_source_in_the_next_window() {
+    // Host 1 has the flood's events from `first_id` on, and one a timespan after its middle.
+    let has_alert = |first_id: u32| {
+        let (mut fleet, key) = (Fleet::start(&SITES), build_key(SMALL_RULE, "target"));
+        submit_flood(&mut fleet, 0, &key, None);
+        let event_ids = (first_id..1200).step_by(2).chain([HOUR_MS as u32 + 600]);
+        fleet.submit_observations(1, &build_named_events(&key, None, event_ids));
+        fleet.run_for(REPAIR_MS);
+        !fleet.hosts[fleet.console].outcomes.is_empty()
+    };
+    assert!(has_alert(1198));
+    assert!(
+        has_alert(1180),
+        "the collector with the newest set passes for the single source"
+    );
+}
