@@ -40,14 +40,14 @@ A witness of two hosts asks only its own flooded nodes, so an ordinary attack on
 
 - The first version evaluated a witness by node ids, so two keys with one name were one node and refuted their own episode.
 - A vessel's decider now needs a round trip to the shore, so the ring's owner decided the same episode too. It waits one round trip longer.
-- A request whose time had run out was refused. On a path over two satellites the origin then never searched, and no repeat could succeed. It now goes on, and the next one finds the copies published.
+- By reading: a request whose time had run out was refused. On a path over two satellites the origin then never searched, and no repeat could succeed. It now goes on, and the next one finds the copies published.
 - Listing the other events only after a first refutation took a third round, and `a_flood_hides_no_event_of_another_node` exceeded 5 s. That saving is now limited to witnesses of two hosts, which scanners have.
-- Any deleted withheld log refuted every late witness by node of its time, whatever the key. It now does so only for the flooded key, or before the rule's change ([T770](bug-T770-copies-derived-before-the-thinned-logs.md)).
+- By reading: any deleted withheld log refuted every late witness by node of its time, whatever the key. It now does so only for the flooded key, or before the rule's change ([T770](bug-T770-copies-derived-before-the-thinned-logs.md)).
 - Repeat summaries broke it as they broke the attempt of 0.2.2 ([T570](bug-T570-summary-of-withheld-events.md)).
 
 ## Results and cost
 
-In the simulator, 4 of the first 60 seeds with copied floods failed before, and 1 after. That one is [N24](bug-N24-single-source-that-lacks-withheld-events.md), as are 2 of 300 seeds with floods, copies, shared ids and declared hosts.
+In the simulator, 4 of the first 60 seeds with copied floods failed before, and 1 after. That one is [N24](bug-N24-single-source-that-lacks-withheld-events.md). Of 300 seeds with floods, copies, shared ids and declared hosts, it and one more, which was not traced, missed an episode by node.
 The p99 of those 300 was 2.2 s in a site and 1.8 s over a satellite, in simulated time.
 
 - A witness by node waits for a round trip to the key's owner, which on a vessel is a satellite's.

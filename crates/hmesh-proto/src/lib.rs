@@ -25,7 +25,7 @@
 //! | `outline` | the order of a vessel's long backlog |
 //! | `proof_server`, `decider`, `reporter` | from a candidate to a verdict, and from a verdict to an alert |
 //! | `retention` | expiry, floors and the disk budget |
-//! | `lookup`, `diagnosis`, `health`, `host_search` | analysts' questions, and problems for operators |
+//! | `lookup`, `diagnosis`, `health`, `host_search` | analysts' questions, deciders' requests for copies, and problems for operators |
 //! | `mesh` | [`Mesh`], which routes between all of them |
 //!
 //! A *part* is a field of [`Mesh`], such as `Replicator`. Its methods take the `Context` and the lower

@@ -242,7 +242,7 @@ impl Evidence {
         }
         if !self.flooded_nodes.is_empty() {
             eprintln!(
-                "warning: {} nodes were flooded and may have withheld events, so a raised threshold can seem unmet",
+                "warning: {} nodes were flooded and may have withheld events, so a raised threshold can seem unmet, and a copy can seem a second source",
                 self.flooded_nodes.len()
             );
         }
