@@ -46,3 +46,6 @@ slow peers could then block every publication. The command dates the pack by the
 
 Together with [rule identity](rule-identity.md), the change removed 1,255 lines outside tests and added 1,994. The estimate had been 1,000 and 420: it lacked the reader of old packs, the requests for the entries' packs and the commands.
 A new rule now reads all stored entries once. Each of its old episodes costs a search and a read of up to 480 entries, on every node that holds them. That was not timed.
+
+With six real nodes in two ports on a loaded host, 10,000 sprays from 17 days earlier met a lowered threshold, half of them across sites. None alerted after the publication, late evidence, a restart or two empty disks.
+All 36 live attacks meanwhile were listed within the first poll of 0.5 s.

@@ -32,7 +32,7 @@ pub struct VerdictTable {
     pub(super) unlisted: Coverage,
     /// Synced verdicts that the driver has not been given, by [`ReportQueue`].
     unreported: [Coverage; ReportQueue::ALL.len()],
-    /// Reported verdicts whose rule, or the pack of whose events, was unknown; they are reported again after a rule change.
+    /// Reported verdicts whose rule was unknown; they are reported again after a rule change.
     awaiting_rule: Coverage,
     /// The hashes of recently reported verdicts.
     reported_hashes: BTreeSet<[u8; 32]>,
