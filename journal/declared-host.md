@@ -16,12 +16,14 @@ A line's identity is its message and second, so that copies through any relay co
 The observation keeps its fingerprint, and gets a field with a reserved tag, which 0.2.3 ignores. A fact's fingerprint is that one XOR a hash of the host, and its provenance has the hash.
 So indexes and bounds see different events, and the evaluator can still recover the line. It makes each undeclared entry a copy of a declared one. More evidence never lowers the count.
 
-With real nginx servers, 10 of 10 parallel scanners alerted. The simulator passed 80 seeds with equal lines and undeclared copies.
+With real nginx servers, 10 of 10 parallel scanners alerted. The simulator's feature `declared-hosts` sends equal lines and undeclared copies.
 
 ## What the first version got wrong
 
 - **Thinning** counted a line and its undeclared copy at one node as two members of a sufficient set. A test with a threshold of 300 saw a published score of 215. They now add their units once.
 - **A witness** had both, so the alert listed more events than its score. The copy now stays only if the proof needs it.
+- **The count towards a flood** took them for two events too, so a node withheld before its 64th. The simulator's check of scores found that in 4 of 100 seeds.
+- **An entity's page** listed both: 8 events for 4 on real processes. It now leaves out the copy, so a page may be shorter than its limit.
 - **Repeat summaries** compared masked fingerprints with unmasked ones. They now unmask each stored copy.
 - **Deferred lines** would have been replayed without their input's settings. The record now has them.
 

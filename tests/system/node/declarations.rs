@@ -54,6 +54,26 @@ fn equal_lines_in_the_files_of_two_web_servers_are_two_events() {
     let has_arrived = || fleet.get_score(NODE, CONTROL_ADDRESS) == 3.0;
     assert!(wait_until(2 * RECOVERY_TIMEOUT, has_arrived));
     assert_eq!(fleet.get_score(NODE, ADDRESS), 2.0);
+    for query in [
+        format!("field=source.ip&value={ADDRESS}"),
+        "field=source.network&value=203.0.113.8/31".into(),
+    ] {
+        let text = fleet
+            .get_client(NODE)
+            .get_text(&format!("/v1/entity?{query}"))
+            .unwrap();
+        let report: Value = text.parse().unwrap();
+        let mut hosts = Vec::from_iter(
+            (report["events"].as_array().unwrap().iter()).map(|event| event["host"].as_str()),
+        );
+        hosts.sort_unstable();
+        assert_eq!(hosts, [Some("web-1"), Some("web-2")], "{report}");
+        assert_eq!(
+            [&report["event_count"], &report["sites"]["port-01"]],
+            [2, 2],
+            "{report}"
+        );
+    }
 }
 
 #[test]

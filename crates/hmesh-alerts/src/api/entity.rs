@@ -230,6 +230,8 @@ struct Merger {
     events: BTreeMap<LineKey, EntityEvent>,
     /// The time and fingerprint of every event.
     event_keys: BTreeSet<(i64, u32)>,
+    /// The time and fingerprint of any undeclared copies of the events with a declared host.
+    copy_keys: BTreeSet<(i64, u32)>,
     /// The log entries that have been counted.
     sources: BTreeSet<Source>,
     facts_by_key: BTreeMap<Key, Vec<Fact>>,
@@ -238,6 +240,11 @@ struct Merger {
 
 impl Merger {
     fn add_scan(&mut self, site: &str, scan: SiteScan) {
+        (self.copy_keys).extend(
+            scan.copy_keys
+                .iter()
+                .map(|key| (key.time_ms, key.fingerprint)),
+        );
         let mut flood_times_ms = BTreeSet::new();
         for (key, position) in scan
             .entries
@@ -296,6 +303,10 @@ impl Merger {
                     self.event_keys
                         .insert((contribution.time_ms, contribution.fingerprint));
                 }
+                if contribution.provenance.get_host_mask().is_some() {
+                    let copy = contribution.get_event_id();
+                    self.copy_keys.insert((copy.time_ms, copy.fingerprint));
+                }
                 self.facts_by_key
                     .entry(contribution.key.clone())
                     .or_default()
@@ -317,7 +328,11 @@ impl Merger {
             .next_back()
             .filter(|_| events.len() > limit);
         report.next = last_key.map(|key| format!("{}_{}", key.time_ms, key.fingerprint));
-        report.events = events.into_values().rev().take(limit).collect();
+        report.events = (events.into_iter().rev().take(limit))
+            .filter(|(key, _)| !self.copy_keys.contains(&(key.time_ms, key.fingerprint)))
+            .map(|(_, event)| event)
+            .collect();
+        self.event_keys.retain(|key| !self.copy_keys.contains(key));
         report.event_count = self.event_keys.len();
         for (key, facts) in self.facts_by_key {
             if let Some(rule) = rules.get_rule(key.rule) {

@@ -236,6 +236,8 @@ pub struct SiteScan {
     pub evidence: SiteEvidence,
     /// One log entry of each counted event.
     pub entries: Vec<(LineKey, Position)>,
+    /// The keys of any undeclared copies of the events with a declared host. Such a copy is no other event.
+    pub copy_keys: BTreeSet<LineKey>,
     /// If the scan ran out of time, the event time from which it is complete.
     pub complete_since_ms: Option<i64>,
 }

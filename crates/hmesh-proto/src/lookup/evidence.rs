@@ -85,6 +85,8 @@ pub struct EvidenceJob {
     /// Each with whether it reads only for the page, and not for the counts.
     readers: Vec<(KeyPager, bool)>,
     event_keys: BTreeSet<LineKey>,
+    /// The keys of any undeclared copies of the events with a declared host.
+    copy_keys: BTreeSet<LineKey>,
     /// The fingerprint of each entry. The facts of a rule that sums a field have another one.
     fingerprints: BTreeMap<Position, u32>,
     page: BTreeMap<Reverse<LineKey>, EventCopy>,
@@ -122,6 +124,7 @@ impl EvidenceJob {
             lookup,
             readers,
             event_keys: BTreeSet::new(),
+            copy_keys: BTreeSet::new(),
             fingerprints: BTreeMap::new(),
             page: BTreeMap::new(),
             patterns: BTreeSet::new(),
@@ -183,7 +186,8 @@ impl EvidenceJob {
                 );
                 self.evidence.samples.push(event);
             } else {
-                self.evidence.event_count = self.event_keys.len() as u64;
+                self.evidence.event_count =
+                    self.event_keys.difference(&self.copy_keys).count() as u64;
                 self.evidence.is_partial |= !replicas.is_indexed(site)
                     || !context.membership.is_ready()
                     || !context.logs.has_history_from(self.lookup.times.start);
@@ -236,6 +240,10 @@ impl EvidenceJob {
             return;
         }
         self.event_keys.insert(key);
+        if let Some(mask) = contribution.provenance.get_host_mask() {
+            let fingerprint = key.fingerprint ^ mask;
+            self.copy_keys.insert(LineKey { fingerprint, ..key });
+        }
         let last_ms = self
             .evidence
             .last_times_ms

@@ -4,7 +4,7 @@
 //! in rounds, each twice as far back in event time, and at its deadline reports how far it has come.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hmesh_correlate::{Observation, RuleSet, Value};
 use hmesh_event::{CanonicalValue, canonicalize_host, canonicalize_value};
@@ -105,6 +105,8 @@ pub struct ScanJob {
     /// All events from this time have been read.
     complete_since_ms: i64,
     entries: BTreeMap<LineKey, Position>,
+    /// See [`SiteScan::copy_keys`].
+    copy_keys: BTreeSet<LineKey>,
     page: BTreeMap<Reverse<LineKey>, (Position, Observation)>,
     /// By a hash of the host and the values.
     samples: BTreeMap<u64, (LineKey, Position, Observation)>,
@@ -130,6 +132,7 @@ impl ScanJob {
             end_ms,
             complete_since_ms: end_ms,
             entries: BTreeMap::new(),
+            copy_keys: BTreeSet::new(),
             page: BTreeMap::new(),
             samples: BTreeMap::new(),
             is_partial,
@@ -200,6 +203,13 @@ impl ScanJob {
             fingerprint: observation.get_masked_fingerprint(),
         };
         self.is_partial |= position.log.stream == Stream::Flood;
+        if key.fingerprint != observation.fingerprint {
+            let fingerprint = observation.fingerprint;
+            self.copy_keys.insert(LineKey { fingerprint, ..key });
+            if self.copy_keys.len() > MAX_ENTRIES {
+                self.copy_keys.pop_first();
+            }
+        }
         self.entries.entry(key).or_insert(position);
         if self.entries.len() > MAX_ENTRIES {
             self.entries.pop_first();
@@ -233,7 +243,9 @@ impl ScanJob {
             }
             describe_observation(context, key, position, observation)
         };
+        self.entries.retain(|key, _| !self.copy_keys.contains(key));
         let mut scan = SiteScan {
+            copy_keys: std::mem::take(&mut self.copy_keys),
             entries: std::mem::take(&mut self.entries).into_iter().collect(),
             complete_since_ms: (!is_complete).then_some(self.complete_since_ms),
             ..SiteScan::default()
