@@ -30,6 +30,8 @@ Those marked * were rejected by reasoning, and not built.
 | | through the first line with `H:MM:SS` or ten digits | the prototype's choice. rsyslog often starts `auth.log` and `syslog` with one message; the shorter file would then get the other's old zone until its next rotation |
 | | records that fork where their checkpoints disagree * | exact, but a growing copy forks at each step, and two readers race for the tip |
 | | three prefixes: the first line, that dated line, and 1 KiB more | chosen. Two logs share spans for at most 1 KiB after their last common prefix of these |
+| two present inputs with equal bytes | one record, unless both declare a host and these differ | built first. The second input's first lines then got the other's zone and format, if the logs started with one line |
+| | one record only if they declare the same zone, host and formats | chosen. A former input's records are always taken over |
 | old archives | read all at the first start * | the prototype's choice. A line of last January without a year would count as today's, and an upgrade would read again what 0.2.3 had read and forgotten |
 | | skip an unknown rotation that is older than the input's first start | chosen. That time never advances, which was the cause of T293 |
 | archives | in the polling thread * | finding the checkpoint of a 1 GB archive would stop all live logs |

@@ -187,3 +187,21 @@ fn a_file_that_rsyslog_writes_loses_nothing_if_both_are_killed() {
     scenario.fleet.restart_node(|_| {});
     scenario.fleet.wait_for_score(2 * LINE_COUNT);
 }
+
+#[test]
+fn equal_files_of_inputs_with_different_zones_are_different_events() {
+    let mut scenario = Scenario::start("logs/auth.log");
+    scenario.zone_index += 1;
+    scenario.append_line();
+    let [path, copy_path] =
+        ["logs", "mirror"].map(|name| scenario.directory.path().join(name).join("auth.log"));
+    fs::copy(path, &copy_path).unwrap();
+    scenario.fleet.restart_node(|config| {
+        let time_zone = Some(TimeZoneName(scenario.get_zone()));
+        config.inputs.push(InputConfig {
+            time_zone,
+            ..build_file_input(&copy_path)
+        });
+    });
+    assert!(wait_until(RECOVERY_TIMEOUT, || scenario.count_events() == 2));
+}

@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use glob::Pattern;
-use hmesh_event::DeclaredHost;
 use parking_lot::{Mutex, MutexGuard};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -25,8 +24,8 @@ pub struct FileInputs {
     /// Held while an archive is read, because a decoder may need hundreds of megabytes.
     pub(super) archive_lock: Mutex<()>,
     patterns: Arc<[Pattern]>,
-    /// The declared hosts, by the hash of their input's pattern.
-    hosts: BTreeMap<u64, DeclaredHost>,
+    /// What each input declares about its lines, by the hash of its pattern.
+    declarations: BTreeMap<u64, String>,
 }
 
 fn hash_pattern(pattern: &Pattern) -> u64 {
@@ -38,10 +37,10 @@ fn hash_path(path: &Path) -> u64 {
 }
 
 impl FileInputs {
-    /// `inputs` has the pattern and the declared host of each input.
+    /// `inputs` has the pattern of each input, and an encoding of its zone, host and formats.
     pub(super) fn open(
         data_directory: &Path,
-        inputs: Vec<(Pattern, Option<DeclaredHost>)>,
+        inputs: Vec<(Pattern, String)>,
     ) -> anyhow::Result<Self> {
         let hashes = Vec::from_iter(inputs.iter().map(|(pattern, _)| hash_pattern(pattern)));
         let path = data_directory.join(Registry::FILE_NAME);
@@ -52,8 +51,8 @@ impl FileInputs {
             offsets_v1: OffsetsV1::load(data_directory, &hashes),
             archive_lock: Mutex::new(()),
             patterns: inputs.iter().map(|(pattern, _)| pattern.clone()).collect(),
-            hosts: (hashes.iter().zip(inputs))
-                .filter_map(|(hash, (_, host))| Some((*hash, host?)))
+            declarations: (hashes.iter().zip(inputs))
+                .map(|(hash, (_, declaration))| (*hash, declaration))
                 .collect(),
         })
     }
@@ -94,10 +93,10 @@ impl<P: Pipeline> FileInput<P> {
     /// Returns the key of `id`, whose record then has what any input has read of that content.
     fn merge_records(&self, registry: &mut Registry, id: ContentId) -> RecordKey {
         let key = self.get_key(id);
-        // Equal lines of two present inputs with different hosts are different events.
-        let hosts = &self.shared.hosts;
+        // Equal bytes are different logs if present inputs give them different hosts, zones or formats.
+        let declarations = &self.shared.declarations;
         registry.inherit_record(key, |input| {
-            (hosts.get(&input).zip(hosts.get(&self.hash))).is_none_or(|(other, own)| other == own)
+            (declarations.get(&input)).is_none_or(|other| *other == declarations[&self.hash])
         });
         key
     }

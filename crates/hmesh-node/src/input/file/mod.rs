@@ -58,7 +58,13 @@ pub fn open_file_inputs(
         .filter(|config| config.kind == InputKind::File))
     .filter_map(|config| {
         let pattern = parse_pattern(config.path.as_ref()?).ok()?;
-        Some((pattern, config.host.clone()))
+        let declaration = (
+            &config.time_zone,
+            &config.host,
+            config.format,
+            &config.formats,
+        );
+        Some((pattern, serde_json::to_string(&declaration).ok()?))
     });
     Ok(Arc::new(FileInputs::open(
         data_directory,

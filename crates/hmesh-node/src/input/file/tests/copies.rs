@@ -180,8 +180,12 @@ fn a_new_pattern_continues_in_the_files_that_another_has_read() {
 }
 
 #[test]
-fn equal_files_are_read_once_for_each_declared_host() {
-    for (hosts, expected) in [(["", ""], "one\n"), (["web-1", "web-2"], "one\none\n")] {
+fn equal_files_are_read_once_for_each_declaration() {
+    for (hosts, expected) in [
+        (["", ""], "one\n"),
+        (["", "web-2"], "one\none\n"),
+        (["web-1", "web-2"], "one\none\n"),
+    ] {
         let mut fixture = Fixture::with_pattern("");
         fixture.inputs = vec![("a.log", hosts[0]), ("b.log", hosts[1])];
         for name in ["a.log", "b.log"] {

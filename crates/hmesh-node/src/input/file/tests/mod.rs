@@ -158,7 +158,7 @@ impl Fixture {
         self.followers.clear();
         let inputs = Vec::from_iter(self.inputs.iter().map(|(pattern, host)| {
             let pattern = super::parse_pattern(&self.get_path(pattern)).unwrap();
-            (pattern, host.parse().ok())
+            (pattern, host.to_string())
         }));
         let shared =
             Arc::new(FileInputs::open(&self.get_data_directory(), inputs.clone()).unwrap());
