@@ -29,6 +29,8 @@ export class ListPane {
   /** The `last_sequence` that each checked incident had when it was checked, by `stable_id`. */
   #checkedIds = new Map();
   #selectedId = "";
+  /** @type {Map<string, Incident>} What the incident panes have read or changed since `#rows` was listed. */
+  #paneIncidents = new Map();
   /** @type {Incident | undefined} The last of `#rows` as it was listed, which later alerts do not move. */
   #pageEnd;
   /** The row that took the index of the selected one, if that has left the list. */
@@ -81,7 +83,7 @@ export class ListPane {
   selectIncident(incident) {
     this.#selectedId = incident.stable_id;
     this.#saveRoute();
-    this.updateRows([incident]);
+    this.updateRow(incident);
   }
 
   /** @param {string} id */
@@ -97,6 +99,7 @@ export class ListPane {
   #showLatest() {
     const index = Math.max(this.#findIndex(this.#selectedId), this.#findIndex(this.#successorId));
     const laterIds = index < 0 ? [] : this.#rows.slice(index).map((row) => row.stable_id);
+    this.#paneIncidents.clear();
     [this.#rows, this.#pageEnd] = [this.#latest, this.#latest.at(-1)];
     this.#successorId = laterIds.find((id) => this.#findIndex(id) >= 0) ?? "";
   }
@@ -170,7 +173,8 @@ export class ListPane {
       this.#renderOptions("state", ["open", "acknowledged", "closed"]);
       for (const facet of ["rule", "site", "assignee"])
         this.#renderOptions(facet, Object.keys(list.counts[facet] ?? {}));
-      this.updateRows(this.#latest);
+      // An earlier reply may have overwritten a change that has since taken its row out of the filter.
+      this.#updateRows([...this.#latest, ...this.#paneIncidents.values()]);
       this.handleUpdate(list);
     };
     pollUntilAborted(signal, MIN_POLL_INTERVAL_MS, update, (error) => {
@@ -183,8 +187,14 @@ export class ListPane {
     });
   }
 
-  /** @param {Incident[]} incidents Each replaces its row, and no row moves. */
-  updateRows(incidents) {
+  /** @param {Incident} incident */
+  updateRow(incident) {
+    this.#paneIncidents.set(incident.stable_id, incident);
+    this.#updateRows([incident]);
+  }
+
+  /** @param {Incident[]} incidents The first with a row's id replaces it, and no row moves. */
+  #updateRows(incidents) {
     this.#rows = this.#rows.map(
       (row) => incidents.find((other) => other.stable_id === row.stable_id) ?? row,
     );

@@ -75,7 +75,7 @@ function showRoute() {
   detailPane = route.id
     ? new DetailPane(route.id, users, (incident) => {
         // The route may have changed before its `hashchange` event has closed this pane.
-        if (getRoute().id !== shownId) return listPane.updateRows([incident]);
+        if (getRoute().id !== shownId) return listPane.updateRow(incident);
         shownId = incident.stable_id;
         listPane.selectIncident(incident);
       })
