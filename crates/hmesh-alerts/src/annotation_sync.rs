@@ -10,7 +10,7 @@ use rusqlite::Connection;
 use tokio::time::Instant;
 
 use crate::annotation::Action;
-use crate::store::{annotation_signers, annotations, deliveries, verdicts};
+use crate::store::{annotation_signers, annotation_updates, annotations, deliveries, metadata};
 use crate::{AlertStore, MeshView, StoreError};
 
 /// The longest delay before another console's annotation is stored.
@@ -95,7 +95,7 @@ impl SyncProgress {
         mesh: &dyn MeshView,
         may_append: bool,
     ) -> Result<(), StoreError> {
-        let store_id = store.read(verdicts::get_store_id).await?;
+        let store_id = store.read(metadata::get_store_id).await?;
         if store_id != self.store_id {
             store.write(annotations::mark_all_unlogged).await?;
             *self = Self {
@@ -128,7 +128,7 @@ impl SyncProgress {
                 (payloads.iter()).try_for_each(|(payload, keys)| {
                     let id = annotations::compute_id(payload);
                     annotation_signers::insert_signer(transaction, id, keys)?;
-                    annotations::insert_annotation(transaction, payload, true)
+                    annotation_updates::insert_annotation(transaction, payload, true)
                 })
             });
             insertion.await?;
@@ -148,7 +148,9 @@ impl SyncProgress {
         }
         if !voided_ids.is_empty() {
             store
-                .write(move |transaction| annotations::delete_annotations(transaction, voided_ids))
+                .write(move |transaction| {
+                    annotation_updates::delete_annotations(transaction, voided_ids)
+                })
                 .await?;
             store.advance_revision();
         }

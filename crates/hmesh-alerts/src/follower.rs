@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::{StreamExt, future::join_all, stream};
+use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
 use hmesh_correlate::RuleSet;
 use hmesh_proto::{EvidenceLookup, Lookup, LookupAnswer};
 use parking_lot::Mutex;
@@ -15,6 +16,7 @@ use tokio::time::Instant;
 
 use crate::incident::Incident;
 use crate::mesh_view::{MeshView, SITE_FIELD, build_keys, fetch_evidence};
+use crate::store::incident_updates;
 use crate::store::incidents::{self, RecentIncident};
 use crate::{AlertStore, StoreError};
 
@@ -219,7 +221,7 @@ pub async fn update_incidents(
         let update = store.write(move |transaction| {
             for (id, answers) in batch {
                 if let Some(incident) = incidents::find_incident(transaction, id)? {
-                    incidents::update_incident(transaction, &incident, |incident| {
+                    incident_updates::update_incident(transaction, &incident, |incident| {
                         for (site, evidence) in answers {
                             incident.add_evidence(&site, evidence);
                         }

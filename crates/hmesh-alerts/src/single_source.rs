@@ -1,7 +1,7 @@
 //! Marks alerts whose two sources turn out to be copies of one node's events.
 
 use crate::annotation::Action;
-use crate::store::{annotations, read_clock, verdicts};
+use crate::store::{alerts, annotation_updates, read_clock};
 use crate::{AlertStore, StoreError};
 
 impl AlertStore {
@@ -14,7 +14,7 @@ impl AlertStore {
         node: String,
     ) -> Result<(), StoreError> {
         let update = self.write(move |transaction| {
-            let stored = verdicts::find_alert(transaction, &alert_id)?;
+            let stored = alerts::find_alert(transaction, &alert_id)?;
             let Some(stored) = stored.filter(|stored| !stored.single_source) else {
                 return Ok(());
             };
@@ -23,7 +23,7 @@ impl AlertStore {
                 detected_by: stored.alert.detected_by,
                 detected_at: stored.alert.detected_at,
             };
-            annotations::insert_console_action(transaction, &alert_id, read_clock(), action)
+            annotation_updates::insert_console_action(transaction, &alert_id, read_clock(), action)
         });
         update.await?;
         self.record_annotation();

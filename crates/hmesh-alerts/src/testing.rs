@@ -10,7 +10,7 @@ use hmesh_proto::{
     Status, Stream, Timestamp, VerdictOutcome, Window,
 };
 
-use crate::store::annotations;
+use crate::store::{annotation_updates, annotations};
 use crate::{AlertStore, LineIntegrity, MeshFuture, MeshView, OriginalLine};
 
 /// The timespan of the rule in [`build_alert`].
@@ -79,8 +79,9 @@ pub fn submit_alert(store: &AlertStore, log_sequence: u64, alert: Alert) {
 pub async fn copy_annotations(source: &AlertStore, destination: &AlertStore) {
     let payloads = source.read(annotations::list_unlogged).await.unwrap();
     let insertion = destination.write(move |transaction| {
-        (payloads.iter())
-            .try_for_each(|payload| annotations::insert_annotation(transaction, payload, true))
+        (payloads.iter()).try_for_each(|payload| {
+            annotation_updates::insert_annotation(transaction, payload, true)
+        })
     });
     insertion.await.unwrap();
 }

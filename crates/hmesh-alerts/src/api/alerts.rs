@@ -15,9 +15,9 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, timeout_at};
 
 use super::{ApiError, ApiState, LineFetcher, MAX_LIMIT, compute_deadline, resolve_limit};
+use crate::store::alerts::ProofLocation;
 use crate::store::listings::{Cursor, find_cursor};
-use crate::store::verdicts::ProofLocation;
-use crate::store::{StoredAlert, quarantine, verdicts};
+use crate::store::{StoredAlert, alerts, quarantine};
 use crate::{LineIntegrity, MeshView, OriginalLine};
 
 const MAX_KEYS_PER_REQUEST: usize = 64;
@@ -72,10 +72,9 @@ pub async fn list_alerts(
         if start.is_some_and(|start| start != stored_start) {
             return Ok(None);
         }
-        let (sequences, alerts): (Vec<_>, Vec<_>) =
-            verdicts::list_alerts(connection, after, limit)?
-                .into_iter()
-                .unzip();
+        let (sequences, alerts): (Vec<_>, Vec<_>) = alerts::list_alerts(connection, after, limit)?
+            .into_iter()
+            .unzip();
         let end = find_cursor(connection, sequences.last().copied().unwrap_or(after))?;
         Ok(Some((end, alerts)))
     };
@@ -118,11 +117,11 @@ pub async fn get_alert(
     State(state): State<ApiState>,
     id: AlertId,
 ) -> Result<Json<StoredAlert>, ApiError> {
-    find_by_id(&state, id, verdicts::find_alert).await.map(Json)
+    find_by_id(&state, id, alerts::find_alert).await.map(Json)
 }
 
 pub async fn get_proof(State(state): State<ApiState>, id: AlertId) -> Result<Vec<u8>, ApiError> {
-    let proof = match find_by_id(&state, id, verdicts::find_proof).await? {
+    let proof = match find_by_id(&state, id, alerts::find_proof).await? {
         ProofLocation::Stored(proof) => proof,
         ProofLocation::Logged(position) => state.mesh.read_verdict(position).ok_or_else(|| {
             ApiError::not_found("this node no longer holds the verdict; export it from the console")
@@ -164,7 +163,7 @@ pub async fn fetch_lines(
     Extension(fetcher): Extension<Arc<LineFetcher>>,
     id: AlertId,
 ) -> Result<Json<Value>, ApiError> {
-    let stored = find_by_id(&state, id, verdicts::find_alert).await?;
+    let stored = find_by_id(&state, id, alerts::find_alert).await?;
     let evidence = &stored.alert.evidence;
     let mut indexes_by_origin = BTreeMap::<_, Vec<usize>>::new();
     for (index, item) in evidence.iter().enumerate() {

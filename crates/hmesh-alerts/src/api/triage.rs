@@ -14,7 +14,7 @@ use super::{ApiError, ApiState, MAX_LIMIT, check_length};
 use crate::annotation::Action;
 use crate::follower::update_incidents;
 use crate::incident::{Incident, IncidentState};
-use crate::store::{annotations, read_clock, triage};
+use crate::store::{annotation_updates, annotations, read_clock, triage};
 
 /// The follower has normally updated an incident this long after its last alert.
 const FOLLOW_DELAY_MS: i64 = 30_000;
@@ -48,7 +48,7 @@ fn apply_actions(
         Ok(actions) => actions,
         Err(refusal) => return Ok(Err(refusal)),
     };
-    annotations::annotate_incident(transaction, &incident, user, read_clock(), actions)?;
+    annotation_updates::annotate_incident(transaction, &incident, user, read_clock(), actions)?;
     Ok((id.find_incident(transaction)?).ok_or_else(|| id.build_not_found()))
 }
 

@@ -1,92 +1,16 @@
-//! The `annotations` table.
+//! Reads the `annotations` table.
 
 use hmesh_proto::{Alert, Timestamp};
-use rusqlite::{Connection, OptionalExtension, Result, params};
+use rusqlite::{Connection, Result};
 
-use super::columns::{Json, compress_bytes, decompress_bytes, get_document};
-use super::{StoredAlert, closed_alerts, deliveries, incidents, outbox, quarantine, verdicts};
-use crate::annotation::{Action, Annotation, CONSOLE_USER};
-use crate::incident::{Entity, Incident};
-
-/// A mute whose `time` is further ahead of the clock records its start separately.
-const MAX_MUTE_DELAY_MS: i64 = 1000;
+use super::closed_alerts;
+use super::columns::{Json, decompress_bytes, get_document};
+use crate::annotation::{Action, Annotation};
+use crate::incident::Entity;
 
 /// Returns the primary key of the annotation whose JSON is `payload`.
 pub fn compute_id(payload: &[u8]) -> [u8; 16] {
     xxhash_rust::xxh3::xxh3_128(payload).to_be_bytes()
-}
-
-fn get_muted_entity(annotation: &Annotation) -> Option<&Entity> {
-    match &annotation.action {
-        Action::Mute { entity, .. } => Some(entity),
-        _ => None,
-    }
-}
-
-/// Adds the annotation whose JSON is `payload`, and updates the incidents that it affects.
-/// `is_logged` says whether it comes from the annotation log. A repeat changes nothing else.
-pub fn insert_annotation(connection: &Connection, payload: &[u8], is_logged: bool) -> Result<()> {
-    let id = compute_id(payload);
-    let mut update = connection
-        .prepare_cached("UPDATE annotations SET is_logged = max(is_logged, ?) WHERE id = ?")?;
-    if update.execute(params![is_logged, id])? > 0 {
-        return Ok(());
-    }
-    let Ok(annotation) = serde_json::from_slice::<Annotation>(payload)
-        .inspect_err(|error| tracing::warn!(%error, "ignoring a malformed annotation"))
-    else {
-        return Ok(());
-    };
-    let muted_entity = get_muted_entity(&annotation).map(Json);
-    connection
-        .prepare_cached(
-            "INSERT INTO annotations
-             VALUES (?1, ?2, (SELECT incident FROM alerts WHERE id = ?2), ?3, ?4, ?5, ?6)",
-        )?
-        .execute(params![
-            id,
-            annotation.alert_id,
-            muted_entity,
-            annotation.time.0,
-            is_logged,
-            compress_bytes(payload)?,
-        ])?;
-    closed_alerts::insert_links(connection, &annotation)?;
-    deliveries::insert_rows(connection, id, &annotation.action)?;
-    match &annotation.action {
-        // An action on this server follows the alerts that it has stored.
-        Action::Mute { entity, .. } if is_logged => outbox::apply_mutes(connection, entity)?,
-        Action::Attempt {
-            position: Some(position),
-            ..
-        } => {
-            quarantine::restore_withdrawn_alert(connection, *position)?;
-        }
-        Action::MarkSingleSource { .. } => {
-            verdicts::update_single_source(connection, &annotation.alert_id)?;
-        }
-        _ => {}
-    }
-    update_incidents(
-        connection,
-        list_affected_incidents(connection, &annotation)?,
-    )
-}
-
-/// Stores an `action` that this console takes itself at `time`.
-pub fn insert_console_action(
-    connection: &Connection,
-    alert_id: &str,
-    time: Timestamp,
-    action: Action,
-) -> Result<()> {
-    let annotation = Annotation {
-        alert_id: alert_id.to_owned(),
-        time,
-        user: CONSOLE_USER.to_owned(),
-        action,
-    };
-    insert_annotation(connection, Json(annotation).encode()?.as_bytes(), false)
 }
 
 /// Whether an annotation says that one node had all the events of the verdict of `alert`.
@@ -108,68 +32,6 @@ pub fn is_marked_single_source(connection: &Connection, alert: &Alert) -> Result
         }
     }
     Ok(false)
-}
-
-/// Deletes the annotations with `ids`, and undoes their effects on incidents and outputs.
-pub fn delete_annotations(
-    connection: &Connection,
-    ids: impl IntoIterator<Item = [u8; 16]>,
-) -> Result<()> {
-    let mut deleted = Vec::<Annotation>::new();
-    for id in ids {
-        let mut delete =
-            connection.prepare_cached("DELETE FROM annotations WHERE id = ? RETURNING document")?;
-        if let Some(annotation) = delete
-            .query_row([id], get_document::<Annotation>)
-            .optional()?
-        {
-            deliveries::delete_rows(connection, id, &annotation.action)?;
-            deleted.push(annotation);
-        }
-    }
-    for annotation in &deleted {
-        match &annotation.action {
-            Action::Mute { entity, .. } => outbox::apply_mutes(connection, entity)?,
-            Action::Deliver { keys, .. } => outbox::requeue_messages(connection, keys)?,
-            Action::MarkSingleSource { .. } => {
-                verdicts::update_single_source(connection, &annotation.alert_id)?;
-            }
-            _ => {}
-        }
-        if annotation.alert_id.is_empty() {
-            continue;
-        }
-        let affected = list_affected_incidents(connection, annotation)?;
-        closed_alerts::rebuild_links(connection, &annotation.alert_id)?;
-        update_incidents(connection, affected)?;
-    }
-    Ok(())
-}
-
-fn list_affected_incidents(
-    connection: &Connection,
-    annotation: &Annotation,
-) -> Result<Vec<Incident>> {
-    let muted_entity = get_muted_entity(annotation).map(Json);
-    let mut affected = connection
-        .prepare_cached(
-            "SELECT document FROM incidents
-             WHERE entity = ? OR id = (SELECT incident FROM alerts WHERE id = ?)",
-        )?
-        .query_map(params![muted_entity, annotation.alert_id], get_document)?
-        .collect::<Result<Vec<Incident>>>()?;
-    affected.extend(closed_alerts::list_linked_incidents(
-        connection,
-        &annotation.alert_id,
-    )?);
-    affected.sort_by_key(|incident| incident.id);
-    affected.dedup_by_key(|incident| incident.id);
-    Ok(affected)
-}
-
-fn update_incidents(connection: &Connection, affected: Vec<Incident>) -> Result<()> {
-    (affected.iter())
-        .try_for_each(|incident| incidents::update_incident(connection, incident, |_| ()))
 }
 
 /// Forgets which annotations are logged: a crash may have lost the end of the log.
@@ -196,48 +58,6 @@ fn select_unlogged(connection: &Connection, condition: &str) -> Result<Vec<Vec<u
         ))?
         .query_map([], |row| decompress_bytes(row.get_ref(0)?.as_bytes()?))?
         .collect()
-}
-
-/// Returns the id of the alert of `incident` that the mesh keeps longest, so that a refilled console has it.
-fn find_anchor(connection: &Connection, incident: &Incident) -> Result<String> {
-    let mut select = connection.prepare_cached(
-        "SELECT document FROM alerts WHERE incident = ? AND withdrawn_sequence = 0",
-    )?;
-    let mut best = None;
-    for stored in select.query_map([incident.id], get_document::<StoredAlert>)? {
-        let alert = stored?.alert;
-        best = best.max(Some((alert.verified, alert.event_time, alert.id)));
-    }
-    Ok(best.map_or_else(|| incident.stable_id.clone(), |(_, _, id)| id))
-}
-
-/// Stores the `actions` that `user` takes at `now`.
-pub fn annotate_incident(
-    connection: &Connection,
-    incident: &Incident,
-    user: &str,
-    now: Timestamp,
-    actions: Vec<Action>,
-) -> Result<()> {
-    let mut earlier = list_annotations(connection, incident.id)?;
-    earlier.extend(list_entity_mutes(connection, &incident.entity)?);
-    let earliest_time_ms = (earlier.iter().map(|annotation| annotation.time.0 + 1))
-        .max()
-        .unwrap_or(0);
-    let alert_id = find_anchor(connection, incident)?;
-    for mut action in actions {
-        if let Action::Mute { since, .. } = &mut action {
-            *since = (earliest_time_ms - now.0 > MAX_MUTE_DELAY_MS).then_some(now);
-        }
-        let annotation = Annotation {
-            alert_id: alert_id.clone(),
-            time: now.max(Timestamp(earliest_time_ms)),
-            user: user.to_owned(),
-            action,
-        };
-        insert_annotation(connection, Json(annotation).encode()?.as_bytes(), false)?;
-    }
-    Ok(())
 }
 
 /// Returns the annotations of incident `id`, the oldest first.

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use super::{AlertStore, StoreError, database};
+use super::{AlertStore, StoreError, connection};
 
 const CHECKPOINT_DELAY: Duration = Duration::from_secs(5);
 /// A checkpoint does not use the page cache of its connection.
@@ -23,7 +23,7 @@ impl AlertStore {
 
     pub(crate) async fn run_checkpoint(&self) -> Result<(), StoreError> {
         self.run_blocking(|shared, _| {
-            let connection = database::open_connection(&shared.path, CACHE_KIB)?;
+            let connection = connection::open_connection(&shared.path, CACHE_KIB)?;
             connection.pragma_update(None, "wal_checkpoint", "PASSIVE")
         })
         .await

@@ -9,7 +9,7 @@ use hmesh_proto::Timestamp;
 use rusqlite::{Connection, OptionalExtension, Result};
 
 use super::columns::get_document;
-use super::incidents::delete_incident;
+use super::incident_updates::delete_incident;
 use super::listings::delete_oldest_tombstones;
 use crate::incident::Incident;
 

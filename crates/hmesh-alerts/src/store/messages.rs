@@ -8,12 +8,12 @@ use std::sync::Arc;
 use hmesh_proto::{Alert, Position, find_decider_certificate};
 use rusqlite::{Connection, OptionalExtension, Result};
 
-use super::annotations::insert_console_action;
+use super::alerts::{ProofLocation, find_proof};
+use super::annotation_updates::insert_console_action;
 use super::columns::{Json, get_document, parse_postcard};
 use super::deliveries::{is_attempted, is_delivered};
 use super::incidents::find_incident_by_sequence;
 use super::stored_alert::Reopening;
-use super::verdicts::{ProofLocation, find_proof};
 use super::{StoredAlert, read_clock, triage};
 use crate::annotation::Action;
 

@@ -3,7 +3,7 @@
 use rusqlite::{Connection, Result};
 
 use super::columns::get_document;
-use super::database::generate_store_id;
+use super::metadata::generate_store_id;
 use super::verdicts::update_document;
 use super::{StoreError, StoredAlert, listings, read_clock};
 use crate::incident::MAX_LIST_LENGTH;

@@ -11,29 +11,39 @@
 //! - Damage is an error, never a wrong answer. It makes the writer rebuild the database. A failed
 //!   read is no damage.
 //!
+//! Modules import only from earlier layers: the tables' readers (`metadata`, `alerts`, `annotations`, `incidents`),
+//! what derives from them (`triage`, `search`, `requeue`), the writers (`incident_updates`, `verdicts`,
+//! `annotation_updates`), and the outputs (`messages`, `outbox`).
+//!
 //! A node defers commits until somebody reads, because its verdict log already holds the verdicts
 //! durably: after a crash the mesh reports again whatever the coverage lacks.
 
+pub(crate) mod alerts;
 pub(crate) mod annotation_signers;
+pub(crate) mod annotation_updates;
 pub(crate) mod annotations;
 mod checkpoint;
 mod closed_alerts;
 pub(crate) mod columns;
+pub(crate) mod connection;
 mod coverage;
 pub(crate) mod database;
 pub(crate) mod deliveries;
 mod error;
 mod expiry;
+pub(crate) mod incident_updates;
 pub(crate) mod incidents;
 mod leaf_pages;
 pub(crate) mod listings;
 mod messages;
+pub(crate) mod metadata;
 mod migration;
 mod outbox;
 mod page_checksums;
 pub(crate) mod quarantine;
 mod queue;
 mod rebuild;
+pub(crate) mod requeue;
 mod rollback;
 pub(crate) mod search;
 mod stored_alert;
@@ -44,7 +54,8 @@ pub(crate) mod watchlist;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicI64};
 use std::time::{Duration, Instant};
 
 use hmesh_proto::{Coverage, Metric, Metrics, Position, Timestamp, VerdictOutcome};
@@ -52,15 +63,17 @@ use parking_lot::{Mutex, RwLock};
 use rusqlite::Connection;
 use tokio::sync::{Notify, watch};
 
-use self::database::{Database, build_corruption_error, run_transaction};
-pub use self::error::StoreError;
+use self::connection::{build_corruption_error, run_transaction};
+use self::database::Database;
 use self::expiry::ExpiryLimits;
 use self::outbox::OutputHold;
-pub use self::outbox::{Outbox, OutboxEntry};
 use self::queue::{MAX_BATCH_VERDICTS, Queue};
 use self::rollback::{ClockStepDetector, RUNTIME_DIRECTORY};
-pub use self::stored_alert::{Reopening, StoredAlert};
 use self::verdicts::PendingVerdict;
+
+pub use self::error::StoreError;
+pub use self::outbox::{Outbox, OutboxEntry};
+pub use self::stored_alert::{Reopening, StoredAlert};
 
 const FILE_NAME: &str = "alerts.sqlite";
 /// This many pending verdicts are committed without further delay.
@@ -416,7 +429,7 @@ impl Shared {
         Ok(Self {
             path: path.to_owned(),
             options,
-            alert_count: verdicts::get_last_sequence(writer)?.into(),
+            alert_count: metadata::get_last_sequence(writer)?.into(),
             quarantined_count: quarantine::count_quarantined(writer)?.into(),
             output_hold: Mutex::default(),
             commit_failure_count: 0.into(),
@@ -470,7 +483,7 @@ impl Shared {
         let mut database = self.database.write();
         *database = None;
         let repaired = database.insert(rebuild::repair_database(&self.path, self.options)?);
-        let last_sequence = verdicts::get_last_sequence(repaired.writer.get_mut())?;
+        let last_sequence = metadata::get_last_sequence(repaired.writer.get_mut())?;
         self.alert_count.store(last_sequence, Relaxed);
         self.is_damaged.store(false, Relaxed);
         self.advance_revision();
@@ -530,7 +543,7 @@ impl Shared {
             std::mem::replace(&mut *self.uptime_updated_at.lock(), Instant::now()).elapsed();
         let (alert_count, quarantined_count, evicted_count) =
             run_transaction(writer, |transaction| {
-                if verdicts::get_last_sequence(transaction)? < self.alert_count.load(Relaxed) {
+                if metadata::get_last_sequence(transaction)? < self.alert_count.load(Relaxed) {
                     return Err(build_corruption_error("the file was rolled back".into()));
                 }
                 expiry::advance_uptime(transaction, elapsed)?;
@@ -543,7 +556,7 @@ impl Shared {
                     expiry::delete_expired(transaction, limits, now, 2 * batch.len())?;
                 }
                 Ok((
-                    verdicts::get_last_sequence(transaction)?,
+                    metadata::get_last_sequence(transaction)?,
                     quarantine::count_quarantined(transaction)?,
                     evicted_count,
                 ))

@@ -3,32 +3,26 @@
 //! Each release checks them once, because an earlier one may have refused a true verdict. An entry's key `release` names the last
 //! one that did. If the verdict passed, the entry gets `is_accepted`. It stays, because the highest id is a counter.
 
-use hmesh_proto::{Coverage, Position};
+use hmesh_proto::{Coverage, Position, Timestamp};
 use rusqlite::{Connection, OptionalExtension, Result, params};
 use serde_json::value::RawValue;
 
-use super::StoredAlert;
-use super::columns::{Document, Json, Postcard, get_document, get_postcard, parse_json};
-use super::deliveries::find_attempted_alert;
-use super::outbox::requeue_alert;
-use super::verdicts::{
-    AlertRow, PendingVerdict, ProofLocation, find_alert, get_last_sequence, insert_alert,
-};
+use super::columns::{Json, Postcard, get_postcard, parse_json};
 
 /// The most quarantine entries kept. A compromised node can write any number.
 const MAX_QUARANTINE_ENTRIES: i64 = 10_000;
 const RELEASE: &str = env!("CARGO_PKG_VERSION");
 
-/// Records `verdict`, and withdraws the unverified alert that came from it, if any.
-pub fn quarantine_verdict(
+/// Records that the verdict at `position`, which arrived at `received_at`, has failed its check.
+pub fn insert_entry(
     transaction: &Connection,
-    verdict: &PendingVerdict,
+    position: Position,
+    received_at: Timestamp,
     origin: &str,
     reason: &str,
 ) -> Result<()> {
-    let position = Postcard(verdict.position);
-    let entry =
-        serde_json::json!({"origin": origin, "reason": reason, "received_at": verdict.received_at});
+    let position = Postcard(position);
+    let entry = serde_json::json!({"origin": origin, "reason": reason, "received_at": received_at});
     transaction.execute(
         "INSERT INTO quarantine (position, document) VALUES (?1, json_set(?2, '$.release', ?3))
          ON CONFLICT (position) DO UPDATE
@@ -39,60 +33,7 @@ pub fn quarantine_verdict(
         "DELETE FROM quarantine WHERE id <= (SELECT max(id) FROM quarantine) - ?",
         [MAX_QUARANTINE_ENTRIES],
     )?;
-    let unverified = transaction
-        .query_row(
-            "SELECT document FROM alerts WHERE unverified_position = ?",
-            [position],
-            get_document::<StoredAlert>,
-        )
-        .optional()?;
-    if let Some(mut stored) = unverified {
-        stored.withdrawn = true;
-        stored.alert.unverified_reason = Some(reason.to_owned());
-        // The id becomes free, so a genuine verdict for the episode reaches followers as a new alert.
-        transaction.execute(
-            "UPDATE alerts SET withdrawn_sequence = sequence, unverified_position = NULL,
-             document = ? WHERE sequence = ?",
-            params![Document(&stored), stored.sequence],
-        )?;
-        requeue_alert(transaction, stored.sequence)?;
-    }
-    restore_withdrawn_alert(transaction, verdict.position)
-}
-
-/// Queues the withdrawal of the alert that an output has attempted for the verdict at `position`, if
-/// that is quarantined. A console that never listed the alert takes it from the attempt's annotation.
-pub fn restore_withdrawn_alert(transaction: &Connection, position: Position) -> Result<()> {
-    let Some(reason) = find_reason(transaction, position)? else {
-        return Ok(());
-    };
-    let Some((mut alert, attempted_at)) = find_attempted_alert(transaction, position)? else {
-        return Ok(());
-    };
-    let withdrawn = transaction
-        .prepare_cached("SELECT document FROM alerts WHERE id = ? AND withdrawn_sequence > 0")?
-        .query_map([&alert.id], get_document)?
-        .collect::<Result<Vec<StoredAlert>>>()?;
-    if let Some(stored) =
-        (withdrawn.iter()).find(|stored| stored.alert.detected_at == alert.detected_at)
-    {
-        return requeue_alert(transaction, stored.sequence);
-    }
-    // Its verification has superseded the unverified alert.
-    if find_alert(transaction, &alert.id)?.is_some_and(|listed| listed.alert.verified) {
-        return Ok(());
-    }
-    (alert.verified, alert.unverified_reason) = (false, Some(reason));
-    let stored = StoredAlert {
-        withdrawn: true,
-        ..StoredAlert::new(get_last_sequence(transaction)? + 1, alert, attempted_at)
-    };
-    let row = AlertRow {
-        stored,
-        proof: ProofLocation::Stored(Vec::new()),
-        unverified_position: None,
-    };
-    insert_alert(transaction, &row).map(drop)
+    Ok(())
 }
 
 /// Ends the quarantine of the verdict at `position`, if it has one.

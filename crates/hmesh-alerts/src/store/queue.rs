@@ -52,7 +52,8 @@ impl Queue {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::store::verdicts::{find_alert, get_last_sequence};
+    use crate::store::alerts::find_alert;
+    use crate::store::metadata::get_last_sequence;
     use crate::testing::{build_alert, submit_alert};
     use crate::{AlertStore, AlertStoreOptions};
 

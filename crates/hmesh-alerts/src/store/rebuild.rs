@@ -14,13 +14,15 @@ use rusqlite::types::{Value, ValueRef};
 use rusqlite::{Connection, Result, Row, ffi, params_from_iter};
 use serde::Deserialize;
 
+use super::alerts::ProofLocation;
 use super::columns::{decompress_bytes, get_document, parse_json, parse_postcard};
-use super::database::{Database, check_pages, list_files, open_with_vfs, run_transaction};
+use super::connection::{check_pages, open_with_vfs, run_transaction};
+use super::database::{Database, list_files};
 use super::leaf_pages::LeafPages;
 use super::page_checksums::{UNCHECKED_VFS, check_reads, classify_errors};
-use super::verdicts::{AlertRow, ProofLocation, insert_alert};
+use super::verdicts::{AlertRow, insert_alert};
 use super::{
-    AlertStoreOptions, StoreError, StoredAlert, annotations, incidents, read_clock, triage,
+    AlertStoreOptions, StoreError, StoredAlert, annotation_updates, incidents, read_clock, triage,
 };
 use crate::incident::IncidentState;
 
@@ -129,7 +131,7 @@ fn migrate_states(
         if let Some(incident) = incidents::find_incident_by_sequence(new, old.id)? {
             let actions =
                 triage::build_state_actions(new, &incident, old.state, None, read_clock())?;
-            annotations::annotate_incident(new, &incident, "admin", time, actions)?;
+            annotation_updates::annotate_incident(new, &incident, "admin", time, actions)?;
         }
     }
     Ok(())
@@ -179,7 +181,7 @@ fn salvage_database(path: &Path, new: &Connection) -> Result<()> {
     // A mute must precede the alerts that it keeps from the outputs.
     let read_payload = |row: &Row<'_>| decompress_bytes(row.get_ref(0)?.as_bytes()?);
     for payload in salvage_rows(&old, &pages, &ANNOTATIONS, read_payload) {
-        annotations::insert_annotation(new, &payload?, false)?;
+        annotation_updates::insert_annotation(new, &payload?, false)?;
     }
     let mut alert_count = 0;
     for row in salvage_rows(&old, &pages, &ALERTS, read_alert_row) {

@@ -20,8 +20,8 @@ use hmesh_proto::Timestamp;
 use rustix::fs::{major, minor};
 
 use super::StoreError;
-use super::database::{Database, generate_store_id};
-use super::verdicts::get_last_sequence;
+use super::database::Database;
+use super::metadata::{generate_store_id, get_last_sequence};
 
 static BOOT_ID: LazyLock<String> =
     LazyLock::new(|| fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default());

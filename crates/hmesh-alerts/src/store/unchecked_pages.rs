@@ -11,9 +11,9 @@ use std::path::Path;
 use rusqlite::{Connection, Result};
 
 use super::columns::get_document;
-use super::database::{check_pages_with, run_transaction};
-use super::outbox::forward_unmuted_alerts;
+use super::connection::{check_pages_with, run_transaction};
 use super::page_checksums::{CONTENT_BYTES, PAGE_BYTES, compute_checksum};
+use super::requeue::forward_unmuted_alerts;
 use super::search::add_to_index;
 
 /// Calls `visit` with the offset and the content of each page that has no checksum, and is not all zeros.

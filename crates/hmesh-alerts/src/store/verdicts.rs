@@ -1,17 +1,18 @@
-//! Turns checked verdicts into alerts, and reads them back.
+//! Turns checked verdicts into alerts.
 
 use hmesh_proto::{Alert, Coverage, Position, Timestamp, VerdictOutcome};
 use rusqlite::{Connection, OptionalExtension, Result, params};
-use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
 
+use super::alerts::{ProofLocation, find_alert};
 use super::annotations::{is_marked_single_source, list_entity_mutes};
-use super::columns::{
-    Document, Postcard, compress_bytes, decompress_bytes, get_document, parse_postcard,
-};
-use super::incidents::{choose_incident_id, find_neighbors, merge_incident, update_incident};
-use super::quarantine::{mark_accepted, may_be_unlisted, quarantine_verdict};
-use super::{AlertStoreOptions, StoredAlert, coverage, listings, outbox, triage};
+use super::columns::{Document, Postcard, get_document};
+use super::deliveries::find_attempted_alert;
+use super::incident_updates::{choose_incident_id, merge_incident, update_incident};
+use super::incidents::find_neighbors;
+use super::metadata::get_last_sequence;
+use super::quarantine::{find_reason, insert_entry, mark_accepted, may_be_unlisted};
+use super::requeue::requeue_alert;
+use super::{AlertStoreOptions, StoredAlert, coverage, listings, requeue, triage};
 use crate::incident::{AlertFlag, Incident, clamp_time};
 
 /// A verdict that waits for its commit.
@@ -19,25 +20,6 @@ pub struct PendingVerdict {
     pub position: Position,
     pub outcome: Box<VerdictOutcome>,
     pub received_at: Timestamp,
-}
-
-/// Where the signed verdict of an alert is.
-#[derive(Serialize, Deserialize)]
-pub enum ProofLocation {
-    /// In the store, which on a console outlives the verdict logs.
-    Stored(Vec<u8>),
-    /// In this node's copy of a verdict log.
-    Logged(Position),
-}
-
-impl ProofLocation {
-    fn encode(&self) -> Result<Vec<u8>> {
-        compress_bytes(&Postcard(self).encode()?)
-    }
-
-    pub(super) fn decode(bytes: &[u8]) -> Result<Self> {
-        parse_postcard(&decompress_bytes(bytes)?)
-    }
 }
 
 /// The columns of `alerts` from which the others derive.
@@ -94,7 +76,14 @@ pub fn store_verdicts(
                 {
                     mark_revoked(transaction, stored)?;
                 }
-                quarantine_verdict(transaction, verdict, origin, reason)?;
+                insert_entry(
+                    transaction,
+                    verdict.position,
+                    verdict.received_at,
+                    origin,
+                    reason,
+                )?;
+                withdraw_alert(transaction, verdict.position, reason)?;
             }
             VerdictOutcome::RevocationsApplied => {}
         }
@@ -141,7 +130,7 @@ fn store_alert(
         "UPDATE alerts SET unverified_position = NULL, document = ?, proof = ? WHERE sequence = ?",
         params![Document(&stored), proof.encode()?, sequence],
     )?;
-    outbox::requeue_alert(transaction, sequence)?;
+    requeue::requeue_alert(transaction, sequence)?;
     merge_changed_alert(transaction, &stored)?;
     if !alert.retroactive && existing.is_some_and(|existing| existing.alert.retroactive) {
         remove_flag(transaction, &stored, AlertFlag::Retroactive)?;
@@ -172,7 +161,7 @@ pub fn update_single_source(transaction: &Connection, id: &str) -> Result<()> {
     }
     update_document(transaction, &stored)?;
     match is_marked {
-        true => outbox::requeue_alert(transaction, stored.sequence),
+        true => requeue::requeue_alert(transaction, stored.sequence),
         false => remove_flag(transaction, &stored, AlertFlag::SingleSource),
     }
 }
@@ -271,51 +260,60 @@ fn clamp_values(mut alert: Alert) -> Alert {
     alert
 }
 
-/// Returns the identifier of the store's numbering.
-pub fn get_store_id(connection: &Connection) -> Result<String> {
-    connection
-        .prepare_cached("SELECT store_id FROM metadata")?
-        .query_row([], |row| row.get(0))
+/// Withdraws the unverified alert that came from the verdict at `position`, if any.
+fn withdraw_alert(transaction: &Connection, position: Position, reason: &str) -> Result<()> {
+    let unverified = transaction
+        .query_row(
+            "SELECT document FROM alerts WHERE unverified_position = ?",
+            [Postcard(position)],
+            get_document::<StoredAlert>,
+        )
+        .optional()?;
+    if let Some(mut stored) = unverified {
+        stored.withdrawn = true;
+        stored.alert.unverified_reason = Some(reason.to_owned());
+        // The id becomes free, so a genuine verdict for the episode reaches followers as a new alert.
+        transaction.execute(
+            "UPDATE alerts SET withdrawn_sequence = sequence, unverified_position = NULL,
+             document = ? WHERE sequence = ?",
+            params![Document(&stored), stored.sequence],
+        )?;
+        requeue_alert(transaction, stored.sequence)?;
+    }
+    restore_withdrawn_alert(transaction, position)
 }
 
-/// Returns the highest sequence ever assigned.
-pub fn get_last_sequence(connection: &Connection) -> Result<i64> {
-    connection
-        .prepare_cached("SELECT last_sequence FROM metadata")?
-        .query_row([], |row| row.get(0))
-}
-
-/// Returns the sequence and the JSON of each alert with a sequence above `after`, in order.
-pub fn list_alerts(
-    connection: &Connection,
-    after: i64,
-    limit: u32,
-) -> Result<Vec<(i64, Box<RawValue>)>> {
-    connection
-        .prepare_cached(
-            "SELECT document, sequence FROM alerts NOT INDEXED
-             WHERE sequence > ? AND withdrawn_sequence = 0 ORDER BY sequence LIMIT ?",
-        )?
-        .query_map(params![after, limit], |row| {
-            Ok((row.get(1)?, get_document(row)?))
-        })?
-        .collect()
-}
-
-/// Returns the alert of the episode `id`.
-pub fn find_alert(connection: &Connection, id: &str) -> Result<Option<StoredAlert>> {
-    connection
-        .prepare_cached("SELECT document FROM alerts WHERE id = ? AND withdrawn_sequence = 0")?
-        .query_row([id], get_document)
-        .optional()
-}
-
-/// Returns the location of the signed verdict of the episode `id`.
-pub fn find_proof(connection: &Connection, id: &str) -> Result<Option<ProofLocation>> {
-    connection
-        .prepare_cached("SELECT proof FROM alerts WHERE id = ? AND withdrawn_sequence = 0")?
-        .query_row([id], |row| {
-            ProofLocation::decode(row.get_ref(0)?.as_bytes()?)
-        })
-        .optional()
+/// Queues the withdrawal of the alert that an output has attempted for the verdict at `position`, if
+/// that is quarantined. A console that never listed the alert takes it from the attempt's annotation.
+pub fn restore_withdrawn_alert(transaction: &Connection, position: Position) -> Result<()> {
+    let Some(reason) = find_reason(transaction, position)? else {
+        return Ok(());
+    };
+    let Some((mut alert, attempted_at)) = find_attempted_alert(transaction, position)? else {
+        return Ok(());
+    };
+    let withdrawn = transaction
+        .prepare_cached("SELECT document FROM alerts WHERE id = ? AND withdrawn_sequence > 0")?
+        .query_map([&alert.id], get_document)?
+        .collect::<Result<Vec<StoredAlert>>>()?;
+    if let Some(stored) =
+        (withdrawn.iter()).find(|stored| stored.alert.detected_at == alert.detected_at)
+    {
+        return requeue_alert(transaction, stored.sequence);
+    }
+    // Its verification has superseded the unverified alert.
+    if find_alert(transaction, &alert.id)?.is_some_and(|listed| listed.alert.verified) {
+        return Ok(());
+    }
+    (alert.verified, alert.unverified_reason) = (false, Some(reason));
+    let stored = StoredAlert {
+        withdrawn: true,
+        ..StoredAlert::new(get_last_sequence(transaction)? + 1, alert, attempted_at)
+    };
+    let row = AlertRow {
+        stored,
+        proof: ProofLocation::Stored(Vec::new()),
+        unverified_position: None,
+    };
+    insert_alert(transaction, &row).map(drop)
 }

@@ -1,12 +1,13 @@
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use hmesh_proto::{Alert, Timestamp};
 
 use super::alerts::{build_unverified_alert, submit_quarantined};
 use super::{DAY_MS, TestServer};
 use crate::AlertStoreOptions;
+use crate::store::metadata::get_last_sequence;
 use crate::store::read_clock;
-use crate::store::verdicts::get_last_sequence;
 use crate::testing::{TIMESPAN_MS, build_alert, build_position, submit_alert};
 
 #[tokio::test]

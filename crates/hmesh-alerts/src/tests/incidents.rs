@@ -7,7 +7,7 @@ use serde_json::json;
 
 use super::TestServer;
 use crate::store::watchlist::KnownScores;
-use crate::store::{incidents, read_clock};
+use crate::store::{incident_updates, incidents, read_clock};
 use crate::testing::{TIMESPAN_MS, build_alert, submit_alert};
 
 #[tokio::test]
@@ -277,7 +277,7 @@ async fn a_closed_incident_hides_only_its_own_rules_from_the_watchlist_and_only_
             ..SiteEvidence::default()
         };
         let incident = incidents::find_incident_by_sequence(transaction, 1)?.unwrap();
-        incidents::update_incident(transaction, &incident, |incident| {
+        incident_updates::update_incident(transaction, &incident, |incident| {
             incident.add_evidence("port-01", evidence)
         })
     });

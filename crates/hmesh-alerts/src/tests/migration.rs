@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use super::TestServer;
 use super::damage::copy_store;
 use crate::store::columns::{Document, get_document};
-use crate::store::database::open_connection;
+use crate::store::connection::open_connection;
 use crate::testing::{build_alert, copy_annotations, submit_alert};
 use crate::{AlertStoreOptions, Outbox, StoredAlert};
 

@@ -4,7 +4,7 @@ use hmesh_proto::{Alert, SiteEvidence};
 
 use super::TestServer;
 use super::alerts::{build_unverified_alert, submit_quarantined};
-use crate::store::{annotations, incidents};
+use crate::store::{annotation_updates, annotations, incident_updates, incidents};
 use crate::testing::{TIMESPAN_MS, build_alert, copy_annotations, submit_alert};
 use crate::{Outbox, StoredAlert};
 
@@ -143,7 +143,7 @@ async fn delete_all_annotations(server: &TestServer) {
         let ids = payloads
             .iter()
             .map(|payload| annotations::compute_id(payload));
-        annotations::delete_annotations(transaction, ids)
+        annotation_updates::delete_annotations(transaction, ids)
     });
     deletion.await.unwrap();
 }
@@ -196,7 +196,7 @@ async fn an_output_learns_once_of_each_reopening() {
                 ..SiteEvidence::default()
             };
             let incident = incidents::find_incident_by_sequence(transaction, 1)?.unwrap();
-            incidents::update_incident(transaction, &incident, |incident| {
+            incident_updates::update_incident(transaction, &incident, |incident| {
                 incident.add_evidence("port-01", evidence);
             })
         });

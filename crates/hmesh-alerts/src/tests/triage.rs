@@ -8,7 +8,7 @@ use crate::Outbox;
 use crate::annotation::Annotation;
 use crate::incident::IncidentState;
 use crate::store::triage::build_state_actions;
-use crate::store::{annotations, incidents, read_clock};
+use crate::store::{annotation_updates, annotations, incident_updates, incidents, read_clock};
 use crate::testing::{TIMESPAN_MS, build_alert, submit_alert};
 
 /// Sends `body` to `/v1/incidents/{path}`, and returns the reply. A number in `path` is an alert's sequence.
@@ -153,7 +153,7 @@ async fn a_retroactive_alert_does_not_close_an_incident_that_its_site_had_reopen
             };
             let update = server.store.write(move |transaction| {
                 let incident = incidents::find_incident_by_sequence(transaction, 1)?.unwrap();
-                incidents::update_incident(transaction, &incident, |incident| {
+                incident_updates::update_incident(transaction, &incident, |incident| {
                     incident.add_evidence("port-02", evidence)
                 })
             });
@@ -285,7 +285,7 @@ async fn alerts_and_annotations_give_one_result_in_any_order() {
                 Err(payload) => (second
                     .store
                     .write(move |transaction| {
-                        annotations::insert_annotation(transaction, &payload, true)
+                        annotation_updates::insert_annotation(transaction, &payload, true)
                     })
                     .await)
                     .unwrap(),
@@ -333,8 +333,9 @@ async fn a_mute_and_its_end_apply_to_the_alerts_that_arrived_first() {
     let alert = build_alert("a", read_clock().0 / TIMESPAN_MS + 2);
     submit_alert(&second.store, 0, alert);
     for (payload, expected) in payloads.into_iter().zip([vec![], vec![1]]) {
-        let insertion = (second.store)
-            .write(move |transaction| annotations::insert_annotation(transaction, &payload, true));
+        let insertion = (second.store).write(move |transaction| {
+            annotation_updates::insert_annotation(transaction, &payload, true)
+        });
         insertion.await.unwrap();
         assert_eq!(list_forwarded(&second).await, expected);
     }
@@ -367,7 +368,7 @@ async fn a_withdrawal_follows_a_mute_only_to_the_outputs_that_attempted_the_aler
         for payload in &payloads[..annotation_count] {
             let payload = payload.clone();
             let insertion = second.store.write(move |transaction| {
-                annotations::insert_annotation(transaction, &payload, true)
+                annotation_updates::insert_annotation(transaction, &payload, true)
             });
             insertion.await.unwrap();
         }
@@ -406,8 +407,9 @@ async fn an_annotation_applies_without_the_alerts_that_have_expired() {
     let payloads = first.store.read(annotations::list_unlogged).await.unwrap();
     let (_directory, second) = TestServer::start_console().await;
     submit_alert(&second.store, 0, build_alert("a", 3));
-    let insertion = (second.store)
-        .write(move |transaction| annotations::insert_annotation(transaction, &payloads[0], true));
+    let insertion = (second.store).write(move |transaction| {
+        annotation_updates::insert_annotation(transaction, &payloads[0], true)
+    });
     insertion.await.unwrap();
     assert_eq!(
         second.list_field("incidents", "", "state").await,
@@ -452,7 +454,7 @@ async fn a_renamed_detection_rule_reopens_nothing() {
         };
         let update = server.store.write(move |transaction| {
             let incident = incidents::find_incident_by_sequence(transaction, 1)?.unwrap();
-            incidents::update_incident(transaction, &incident, |incident| {
+            incident_updates::update_incident(transaction, &incident, |incident| {
                 incident.add_evidence("port-01", evidence);
                 (incident.original_detection_rules).insert(rule.into(), original_rule.into());
             })
@@ -500,8 +502,9 @@ async fn the_verification_of_an_alert_reopens_nothing() {
 
 async fn copy_annotations(source: &TestServer, target: &TestServer) {
     for payload in source.store.read(annotations::list_unlogged).await.unwrap() {
-        let insertion = (target.store)
-            .write(move |transaction| annotations::insert_annotation(transaction, &payload, true));
+        let insertion = (target.store).write(move |transaction| {
+            annotation_updates::insert_annotation(transaction, &payload, true)
+        });
         insertion.await.unwrap();
     }
 }
@@ -546,7 +549,7 @@ async fn a_second_close_applies_without_the_alerts_that_have_expired() {
         };
         let update = server.store.write(move |transaction| {
             let incident = incidents::find_incident_by_sequence(transaction, 1)?.unwrap();
-            incidents::update_incident(transaction, &incident, |incident| {
+            incident_updates::update_incident(transaction, &incident, |incident| {
                 incident.add_evidence("port-09", evidence);
             })
         });
@@ -674,7 +677,13 @@ async fn a_close_ends_an_earlier_acknowledgement_that_its_console_had_not_receiv
                     let incident = incidents::find_incident_by_sequence(transaction, 1)?.unwrap();
                     let state = IncidentState::Closed;
                     let actions = build_state_actions(transaction, &incident, state, None, time)?;
-                    annotations::annotate_incident(transaction, &incident, "lee", time, actions)
+                    annotation_updates::annotate_incident(
+                        transaction,
+                        &incident,
+                        "lee",
+                        time,
+                        actions,
+                    )
                 });
                 second.store.flush().await.unwrap();
                 close.await.unwrap();
@@ -739,7 +748,7 @@ async fn a_mute_and_its_end_apply_at_once_after_an_annotation_from_a_fast_clock(
     let note = json!({"alert_id": first.id, "time": time, "user": "kim", "action": "add_note", "text": "a"});
     submit_alert(&server.store, 0, first);
     let insertion = server.store.write(move |transaction| {
-        annotations::insert_annotation(transaction, note.to_string().as_bytes(), true)
+        annotation_updates::insert_annotation(transaction, note.to_string().as_bytes(), true)
     });
     insertion.await.unwrap();
     assert_eq!(list_forwarded(&server).await, [1]);

@@ -1,0 +1,59 @@
+//! Opens SQLite connections, and runs their transactions and checks.
+
+use std::ffi::CStr;
+use std::path::Path;
+
+use rusqlite::{Connection, FileControl, MAIN_DB, OpenFlags, Result, ffi};
+
+use super::page_checksums::{CHECKED_VFS, CHECKSUM_BYTES, PAGE_BYTES, register_vfs};
+
+/// Opens a connection without changing any setting of the file.
+pub fn open_with_vfs(path: &Path, vfs: &CStr) -> Result<Connection> {
+    register_vfs();
+    Connection::open_with_flags_and_vfs(path, OpenFlags::default(), vfs)
+}
+
+/// Opens a connection whose commits are synced before any other connection sees them.
+pub fn open_connection(path: &Path, cache_kib: i64) -> Result<Connection> {
+    let connection = open_with_vfs(path, CHECKED_VFS)?;
+    connection.pragma_update(None, "page_size", PAGE_BYTES as i64)?;
+    let reserved_bytes = &mut (CHECKSUM_BYTES as i32);
+    connection.file_control(Some(MAIN_DB), FileControl::ReserveBytes(reserved_bytes))?;
+    connection.pragma_update(None, "journal_mode", "WAL")?;
+    connection.pragma_update(None, "synchronous", "FULL")?;
+    connection.pragma_update(None, "temp_store", "MEMORY")?;
+    connection.pragma_update(None, "cache_size", -cache_kib)?;
+    connection.set_prepared_statement_cache_capacity(64);
+    Ok(connection)
+}
+
+/// Fails with `SQLITE_CORRUPT` if a page that is in use is damaged.
+pub fn check_pages(connection: &Connection) -> Result<()> {
+    check_pages_with(connection, "quick_check")
+}
+
+/// Fails with `SQLITE_CORRUPT` if `pragma`, which is `quick_check` or `integrity_check`, reports an error.
+pub fn check_pages_with(connection: &Connection, pragma: &str) -> Result<()> {
+    let report: String =
+        connection.query_row(&format!("PRAGMA {pragma}(1)"), [], |row| row.get(0))?;
+    if report == "ok" {
+        return Ok(());
+    }
+    Err(build_corruption_error(report))
+}
+
+/// Returns an error that makes the store repair itself.
+pub fn build_corruption_error(message: String) -> rusqlite::Error {
+    rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_CORRUPT), Some(message))
+}
+
+/// Commits the effects of `body` if it succeeds.
+pub fn run_transaction<T>(
+    connection: &mut Connection,
+    body: impl FnOnce(&Connection) -> Result<T>,
+) -> Result<T> {
+    let transaction = connection.transaction()?;
+    let result = body(&transaction)?;
+    transaction.commit()?;
+    Ok(result)
+}

@@ -1,0 +1,133 @@
+//! Keeps the `incidents` table in step with the alerts and the annotations.
+
+use rusqlite::{Connection, Result, params};
+
+use super::columns::{Document, Json};
+use super::incidents::ID_DIGIT_COUNT;
+use super::{listings, requeue, search, triage};
+use crate::StoredAlert;
+use crate::incident::{Incident, get_level_rank};
+
+/// Returns the id of the incident that results from adding `stored` to its `neighbors`: that of the
+/// neighbor that was stored first, or else a new one.
+pub fn choose_incident_id(
+    connection: &Connection,
+    stored: &StoredAlert,
+    neighbors: &[Incident],
+) -> Result<i64> {
+    let mut select =
+        connection.prepare_cached("SELECT min(sequence) FROM alerts WHERE incident = ?")?;
+    let mut find_first_sequence =
+        |id: i64| select.query_row([id], |row| row.get::<_, Option<i64>>(0));
+    let first_sequences = (neighbors.iter())
+        .map(|neighbor| Ok((find_first_sequence(neighbor.id)?, neighbor.id)))
+        .collect::<Result<Vec<_>>>()?;
+    if let Some((_, id)) = first_sequences.into_iter().min() {
+        return Ok(id);
+    }
+    let sql = "SELECT 1 FROM metadata WHERE ? <= max_sequence_id";
+    if connection.prepare_cached(sql)?.exists([stored.sequence])? {
+        return Ok(stored.sequence);
+    }
+    let digits = stored.alert.id.get(..ID_DIGIT_COUNT).unwrap_or_default();
+    let mut id = i64::from_str_radix(digits, 16)
+        .unwrap_or(0)
+        .max(search::SEQUENCE_MASK + 1);
+    // An attacker who chooses entities can find two whose ids share these digits.
+    while find_first_sequence(id)?.is_some() {
+        id += 1;
+    }
+    Ok(id)
+}
+
+/// Stores `incident` under its id, merged with its `neighbors`.
+pub fn merge_incident(
+    connection: &Connection,
+    mut incident: Incident,
+    neighbors: Vec<Incident>,
+) -> Result<()> {
+    let (id, mut merged_ids) = (incident.id, Vec::new());
+    for mut neighbor in neighbors {
+        delete_row(connection, &neighbor)?;
+        merged_ids.push(neighbor.id);
+        neighbor.merge(incident);
+        incident = Incident { id, ..neighbor };
+    }
+    for merged_id in merged_ids.into_iter().filter(|merged_id| *merged_id != id) {
+        for sql in [
+            "UPDATE alerts SET incident = ? WHERE incident = ?",
+            "UPDATE annotations SET incident = ? WHERE incident = ?",
+        ] {
+            connection
+                .prepare_cached(sql)?
+                .execute([incident.id, merged_id])?;
+        }
+    }
+    update_triage(connection, &mut incident)?;
+    connection
+        .prepare_cached(
+            "INSERT INTO incidents VALUES (?, ?, ?, ?, ?, ?, (SELECT uptime_ms FROM metadata), ?)",
+        )?
+        .execute(params![
+            incident.id,
+            incident.last_sequence,
+            search::compute_sort_key(incident.last_event_time, incident.last_sequence),
+            Json(&incident.entity),
+            incident.window.end.0,
+            get_level_rank(&incident.level) < get_level_rank("medium"),
+            Document(&incident),
+        ])?;
+    search::add_to_index(connection, &incident)
+}
+
+/// Derives the triage state of `incident`, and tells the outputs if it has been reopened.
+fn update_triage(connection: &Connection, incident: &mut Incident) -> Result<()> {
+    let was_reopened = incident.reopen_reason.is_some();
+    triage::apply_annotations(connection, incident)?;
+    if incident.reopen_reason.is_some()
+        && !was_reopened
+        && let Some(close) = triage::find_last_close(connection, incident)?
+    {
+        requeue::requeue_alert(connection, close.main_sequence)?;
+    }
+    Ok(())
+}
+
+/// Applies `change` and the current annotations to `stored`. `change` must keep the fields that
+/// come from its alerts' sequences and times.
+pub fn update_incident(
+    connection: &Connection,
+    stored: &Incident,
+    change: impl FnOnce(&mut Incident),
+) -> Result<()> {
+    let mut incident = stored.clone();
+    change(&mut incident);
+    update_triage(connection, &mut incident)?;
+    if incident == *stored {
+        return Ok(());
+    }
+    connection
+        .prepare_cached("UPDATE incidents SET document = ? WHERE id = ?")?
+        .execute(params![Document(&incident), incident.id])?;
+    search::remove_from_index(connection, stored)?;
+    search::add_to_index(connection, &incident)
+}
+
+/// Deletes `incident` with its alerts, and with its annotations other than mutes. The alerts leave tombstones.
+pub fn delete_incident(connection: &Connection, incident: &Incident) -> Result<()> {
+    listings::insert_tombstones(connection, incident.id)?;
+    for sql in [
+        "DELETE FROM alerts WHERE incident = ?",
+        "DELETE FROM annotations WHERE incident = ? AND muted_entity IS NULL",
+    ] {
+        connection.prepare_cached(sql)?.execute([incident.id])?;
+    }
+    delete_row(connection, incident)
+}
+
+fn delete_row(connection: &Connection, incident: &Incident) -> Result<()> {
+    connection
+        .prepare_cached("DELETE FROM incidents WHERE id = ?")?
+        .execute([incident.id])?;
+    search::remove_from_index(connection, incident)
+}
