@@ -1,7 +1,7 @@
 //! Finds events by their host or by any recorded value, by reading a site's logs.
 //!
 //! An index of every value would cost each holder more than detection does. So a scan reads the logs
-//! in rounds, each twice as far back in event time, and at its deadline reports how far it has come.
+//! in rounds, each twice as far back in event time, and after the last one that fits reports how far it has come.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,9 +22,9 @@ use crate::replicas::Replicas;
 
 const HOST_FIELD: &str = "host.name";
 const CHUNKS_PER_SLICE: usize = 8;
-/// A scan ends after this time if it has completed a round.
+/// No round starts after this time.
 const TARGET_SCAN_MS: i64 = REQUEST_TIMEOUT_MS / 3;
-/// The first round may have to read several whole segments.
+/// A round may have to read several whole segments.
 pub const SCAN_TIMEOUT_MS: i64 = 24_000;
 const FIRST_ROUND_MS: i64 = 60_000;
 const MAX_CONDITIONS: usize = 16;
@@ -161,18 +161,38 @@ impl ScanJob {
             }
         }
         let is_complete = self.unread.iter().all(Coverage::is_empty);
-        let max_duration_ms = match self.complete_since_ms < self.end_ms {
+        let is_round_complete = self.unread[0].is_empty();
+        let max_duration_ms = match is_round_complete {
             true => TARGET_SCAN_MS,
             false => SCAN_TIMEOUT_MS - REQUEST_TIMEOUT_MS,
         };
         if !is_complete && context.clock_ms - self.started_ms < max_duration_ms {
             return None;
         }
+        if is_round_complete && !is_complete {
+            self.complete_since_ms = self.find_unread_end_ms(context);
+        }
         self.is_partial |= !is_complete
             || !replicas.is_indexed(site)
             || !context.membership.is_ready()
             || !context.logs.has_history_from(self.lookup.times.start);
         Some(LookupAnswer::Scan(self.build_answer(context, is_complete)))
+    }
+
+    /// Returns a time after all unread events, and so near the newest that the first round of a scan
+    /// until that time reads it.
+    fn find_unread_end_ms(&self, context: &Context) -> i64 {
+        let mut times_ms = self.lookup.times.start.max(0)..self.round_start_ms;
+        while times_ms.end.saturating_sub(times_ms.start) > FIRST_ROUND_MS {
+            let middle_ms = times_ms.start.midpoint(times_ms.end);
+            let mut newer = self.unread[1].clone();
+            newer.subtract(&context.logs.storage.select_older(middle_ms));
+            match newer.is_empty() {
+                true => times_ms.end = middle_ms,
+                false => times_ms.start = middle_ms,
+            }
+        }
+        times_ms.end
     }
 
     fn start_round(&mut self, context: &Context) {

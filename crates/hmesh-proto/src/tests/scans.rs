@@ -10,7 +10,7 @@ use crate::log::CHUNK_ENTRIES;
 use crate::lookup::{REQUEST_TIMEOUT_MS, ScanJob};
 use crate::{LookupAnswer, ScanLookup, SiteScan};
 
-/// Scans for the host `crane` before `end_ms`, on a holder whose deadline passes after 12 slices.
+/// Scans for the host `crane` before `end_ms`, on a holder that has time for about 12 slices.
 fn scan_until(fleet: &mut Fleet, end_ms: i64) -> SiteScan {
     let lookup = ScanLookup {
         conditions: [("host.name".to_owned(), "Crane.example.com".to_owned())].into(),
