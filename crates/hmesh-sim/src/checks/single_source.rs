@@ -1,14 +1,15 @@
 //! An alert whose second source was a copy is marked `single_source` once the original is known, and
 //! no alert with two sources is.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 use hmesh_alerts::StoredAlert;
-use hmesh_oracle::{Delivery, Violation};
+use hmesh_oracle::{Delivery, Episode, Violation};
 
 use super::connectivity::find_healthy_end_ms;
 use super::{Run, TIMELY_MS, build_surviving_oracle};
-use crate::workload::{EPOCH_MS, describe_episode, parse_versioned_episode};
+use crate::workload::{EPOCH_MS, Entity, describe_episode, parse_versioned_episode};
 
 pub fn find_violations(run: &Run) -> Vec<String> {
     let (history, console) = (run.history, run.topology.get_console());
@@ -16,6 +17,10 @@ pub fn find_violations(run: &Run) -> Vec<String> {
     let required = oracle.find_required_episodes().into_iter();
     let completions_ms =
         BTreeMap::from_iter(required.map(|required| (required.episode, required.completed_ms)));
+    // A copy that need not survive may still do so.
+    let acknowledged = LazyCell::new(|| run.oracle.find_required_episodes());
+    let may_exist =
+        |episode: &Episode<Entity>| acknowledged.iter().any(|other| other.episode == *episode);
     let find_converged_ms = |start_ms| {
         find_healthy_end_ms(run.topology, history, console, start_ms, run.convergence_ms)
     };
@@ -48,7 +53,7 @@ pub fn find_violations(run: &Run) -> Vec<String> {
             && alert.verified
             && listed_ms + run.convergence_ms < history.end_ms
             && !(run.expiry).may_have_expired(alert.event_time.0 - EPOCH_MS, history.end_ms)
-            && !completions_ms.contains_key(&episode);
+            && !may_exist(&episode);
         is_due.then(|| format!("{name} has one source, but is not marked"))
     };
     history

@@ -65,7 +65,7 @@ pub fn add_site_disk_loss(scenario: &mut Scenario, rng: &mut impl Rng, end_ms: i
     }
 }
 
-/// Steps all clocks of a site, or that of the console. Its hosts may restart with the wrong time.
+/// Steps all clocks of a site, or that of the console. It may be cut off, and restart with the wrong time.
 pub fn add_site_clock_step(scenario: &mut Scenario, rng: &mut impl Rng, end_ms: i64) {
     let topology = &scenario.topology;
     let hosts = topology.get_peers(rng.random_range(topology.get_hosts()));
@@ -75,7 +75,14 @@ pub fn add_site_clock_step(scenario: &mut Scenario, rng: &mut impl Rng, end_ms: 
     );
     let offset_ms = choose_one(rng, &[-step_ms, step_ms]);
     let start_ms = rng.random_range(0..end_ms) * rng.random_range(0..4).min(1);
-    let duration_ms = rng.random_range(1..=end_ms - start_ms);
+    let any_duration_ms = rng.random_range(1..=end_ms - start_ms);
+    let duration_ms = choose_one(rng, &[any_duration_ms, end_ms - start_ms]);
+    if rng.random() {
+        // No mirror can replace what the site deletes.
+        let cut_ms = rng.random_range(0..=start_ms / 2);
+        let cut = Fault::Cut(hosts.clone().collect(), CutDirection::Both);
+        scenario.add_fault(cut_ms, start_ms + duration_ms - cut_ms, cut);
+    }
     let restart_probability = choose_one(rng, &[0.0, 0.5, 1.0]);
     for host in hosts {
         let (target, step) = (Target::Host(host), HostFault::ClockOffset { offset_ms });
