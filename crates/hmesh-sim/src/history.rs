@@ -105,6 +105,8 @@ pub struct History {
     pub publications: Vec<Publication>,
     /// For each healthy host, the index in `publications` of the pack that it has at the end.
     pub final_publication_indexes: BTreeMap<HostIndex, usize>,
+    /// For each healthy node, the indexes in `alerts` of those that it lists at the end.
+    pub final_alert_indexes: BTreeMap<HostIndex, Vec<usize>>,
     pub revocations: Vec<RevokedHost>,
     /// When each retired node was switched off.
     pub retirements: BTreeMap<HostIndex, i64>,

@@ -132,6 +132,10 @@ impl<'a> World<'a> {
                 Some((index, get_publication_index(&process.mesh.get_rules())))
             })
             .collect();
+        self.history.final_alert_indexes = (self.scenario.topology.get_nodes())
+            .filter(|&node| self.hosts[node].is_healthy())
+            .map(|node| (node, self.hosts[node].alert_indexes.clone()))
+            .collect();
         if self.scenario.queries_scores {
             self.query_all_scores();
             self.run_until(end_ms + QUERY_RETRY_MS);

@@ -12,6 +12,7 @@ mod no_false_alert;
 mod no_stale_view;
 mod rule_changes;
 mod single_source;
+mod site_alerts;
 mod survival;
 mod timely;
 
@@ -229,6 +230,7 @@ pub(crate) fn check_history(scenario: &Scenario, history: &History) -> Report {
         ("P4", durable::find_violations(&run)),
         ("P5", exactly_once::find_violations(&run)),
         ("P6", complete::find_violations(&run)),
+        ("P6 in a site", site_alerts::find_violations(&run)),
         ("P7", authentic::find_violations(&run)),
         ("P8", no_centre::find_violations(&run)),
         ("the rules for packs", rule_changes::find_violations(&run)),
