@@ -3,6 +3,7 @@
 
 use super::Run;
 use super::connectivity::find_known_ms;
+use crate::HostIndex;
 use crate::history::RevokedHost;
 use crate::workload::EPOCH_MS;
 
@@ -14,6 +15,17 @@ pub fn find_violations(run: &Run) -> Vec<String> {
             Some(list_void_verdicts(run, revoked, known_ms))
         })
         .flatten()
+        .collect()
+}
+
+/// Returns the hosts of whose first key every node must know that its history is void.
+pub fn list_voided_hosts(run: &Run) -> Vec<HostIndex> {
+    let is_known = |record| find_known_ms(run.topology, run.history, record).is_some();
+    (run.history.revocations.iter())
+        .filter(|revoked| {
+            revoked.is_history_void && is_known(&run.history.commands[revoked.command_index])
+        })
+        .map(|revoked| revoked.host)
         .collect()
 }
 

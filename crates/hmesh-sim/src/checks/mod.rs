@@ -151,8 +151,13 @@ fn iter_copies(submission: &Submission, is_required: bool) -> impl Iterator<Item
 
 /// Returns the oracle of what `nodes` were sent, in which only the copies that survive the run must count.
 fn build_surviving_oracle(run: &Run, nodes: Range<HostIndex>) -> Oracle<Entity> {
+    // A void copy cannot make its node the single source either.
+    let voided_hosts = authentic::list_voided_hosts(run);
     let submissions = (run.history.submissions.iter().enumerate())
-        .filter(|(_, submission)| nodes.contains(&submission.host));
+        .filter(|(_, submission)| nodes.contains(&submission.host))
+        .filter(|(_, submission)| {
+            submission.key_index > 0 || !voided_hosts.contains(&submission.host)
+        });
     let copies = submissions.flat_map(|(submission_index, submission)| {
         // What a flooded node withholds is on its own disk alone.
         let is_origin_lost =

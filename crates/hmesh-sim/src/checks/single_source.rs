@@ -51,6 +51,7 @@ pub fn find_violations(run: &Run) -> Vec<String> {
         let result = oracle.check_alert(&claims, |_: &Delivery| true);
         let is_due = matches!(result, Err(Violation::SingleSource(_)))
             && alert.verified
+            && !alert.revoked
             && listed_ms + run.convergence_ms < history.end_ms
             && !(run.expiry).may_have_expired(alert.event_time.0 - EPOCH_MS, history.end_ms)
             && !may_exist(&episode);

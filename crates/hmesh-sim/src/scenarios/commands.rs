@@ -6,7 +6,7 @@ use std::ops::Range;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
-use super::traffic::add_attacks;
+use super::traffic::{add_attack, add_attacks};
 use super::{SECOND_MS, choose_one};
 use crate::{
     Action, Command, Crash, DiskReplacement, Fault, HostFault, HostIndex, Pack, PackChange,
@@ -172,6 +172,42 @@ fn draw_node(
     ))
 }
 
+/// Adds attacks of which `node` gets every event first. They are episodes once its history is void.
+fn add_hidden_attacks(
+    scenario: &mut Scenario,
+    rng: &mut impl Rng,
+    node: HostIndex,
+    send_times: Range<i64>,
+) {
+    let attacked = [
+        scenario.topology.get_peers(node),
+        scenario.topology.get_nodes(),
+    ];
+    for _ in 0..6 {
+        let (rule, nodes) = (choose_one(rng, RuleKind::BASIC), choose_one(rng, &attacked));
+        let (first_index, start_ms) =
+            (scenario.actions.len(), rng.random_range(send_times.clone()));
+        add_attack(
+            scenario,
+            rng,
+            rule,
+            nodes,
+            start_ms..start_ms + SECOND_MS,
+            0,
+        );
+        let events = scenario.actions[first_index..]
+            .iter()
+            .flat_map(|(_, action)| match action {
+                Action::Send(_, events) => events.clone(),
+                _ => Vec::new(),
+            });
+        let copies = Action::Send(node, events.collect());
+        scenario
+            .actions
+            .push(((start_ms - 6 * SECOND_MS).max(0), copies));
+    }
+}
+
 pub fn add_revocation(scenario: &mut Scenario, rng: &mut impl Rng, end_ms: i64) {
     if let Some((_, node)) = draw_node(scenario, rng, 3) {
         let key = choose_one(
@@ -180,6 +216,7 @@ pub fn add_revocation(scenario: &mut Scenario, rng: &mut impl Rng, end_ms: i64) 
         );
         let time_ms = rng.random_range(0..end_ms);
         add_revocation_of(scenario, rng, key, node, time_ms..end_ms);
+        add_hidden_attacks(scenario, rng, node, 0..time_ms + 1);
     }
 }
 
