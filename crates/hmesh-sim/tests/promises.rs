@@ -292,6 +292,19 @@ fn a_revoked_node_s_history_stays_valid_if_its_only_holder_is_stopped_or_has_a_w
 }
 
 #[test]
+fn an_episode_that_a_vessel_s_copies_had_hidden_meets_the_deadline_once_they_are_void() {
+    let mut scenario = Scenario::new(0, Topology::new(&[1, 1], &[3]));
+    add_episode(&mut scenario, [(12_000, 3); 5]);
+    add_episode(&mut scenario, [0, 0, 0, 1, 1].map(|node| (20_000, node)));
+    let revocation = Command::Revoke {
+        key: RevokedKey::Host(3),
+        is_history_void: true,
+    };
+    scenario.add_command(60_000, 0, revocation);
+    assert_eq!(run_without_violations(&scenario).episode_count, 1);
+}
+
+#[test]
 fn a_node_that_resumes_in_a_minority_does_not_count_what_it_received_before_its_pause() {
     let mut scenario = Scenario::new(0, Topology::new(&[3], &[]));
     scenario.add_fault(

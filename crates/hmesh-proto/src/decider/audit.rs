@@ -116,6 +116,11 @@ fn verify_copies(context: &mut Context, episode: &Episode, proof: &Proof) -> BTr
 }
 
 impl Decider {
+    /// Makes the audits prove every copy again, because a revocation may have voided some.
+    pub fn forget_proven_copies(&mut self) {
+        self.audits.proven_copies.clear();
+    }
+
     pub fn reconcile_audits(
         &mut self,
         context: &mut Context,

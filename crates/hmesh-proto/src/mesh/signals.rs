@@ -88,6 +88,7 @@ impl Mesh {
         }
         self.ring
             .handle_revocation(&mut self.context, voids_history || !revoked.is_empty());
+        self.decider.forget_proven_copies();
         self.replicas.exclude_revoked_evidence(&self.context);
         self.replicas.reload_settlements(&mut self.context);
         // Listed alerts are reported again, to mark those of a revoked decider or source.
