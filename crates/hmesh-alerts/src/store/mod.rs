@@ -78,6 +78,8 @@ pub use self::stored_alert::{Reopening, StoredAlert};
 const FILE_NAME: &str = "alerts.sqlite";
 /// This many pending verdicts are committed without further delay.
 const COMMIT_THRESHOLD: usize = 32;
+/// Further verdicts wait in the mesh's logs, where they take no memory and delay no other rule.
+const CONGESTION_THRESHOLD: usize = 2048;
 /// The most verdicts held in memory while the disk refuses commits.
 const MAX_PENDING_VERDICTS: usize = 100_000;
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -214,7 +216,7 @@ impl AlertStore {
 
     /// Whether so many verdicts wait for a commit that the mesh should pause its reports.
     pub fn is_congested(&self) -> bool {
-        self.0.count_uncommitted() >= MAX_PENDING_VERDICTS / 2
+        self.0.count_uncommitted() >= CONGESTION_THRESHOLD
     }
 
     /// Queues a checked verdict. Does no I/O.

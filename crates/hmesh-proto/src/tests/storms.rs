@@ -43,3 +43,23 @@ fn a_storm_is_decided_although_the_first_decider_of_its_episodes_has_just_died()
     fleet.run_for(3 * TIMELY_MS);
     assert_eq!(count_alerts(&fleet), EPISODE_COUNT);
 }
+
+#[test]
+fn a_congested_process_reports_another_rule_s_alert_before_most_of_a_storm() {
+    for host in 0..3 {
+        let mut fleet = Fleet::start(&[("port", 2)]);
+        let key = fleet.find_key_decided_by(host % 2, LARGE_RULE);
+        fleet.get_mesh(host).set_reports_paused(true);
+        submit_storm(&mut fleet, [0, 1]);
+        fleet.run_for(TIMELY_MS);
+        fleet.submit_events(0, &key, 0..240);
+        fleet.submit_events(1, &key, 240..480);
+        fleet.run_for(TIMELY_MS);
+        fleet.get_mesh(host).set_reports_paused(false);
+        while fleet.list_alerts(host, &key).is_empty() {
+            fleet.apply_input(host, |mesh, now| mesh.handle_timeout(now));
+            let report_count = fleet.hosts[host].outcomes.len() as u64;
+            assert!(report_count < EPISODE_COUNT / 4, "host {host}");
+        }
+    }
+}
