@@ -22,3 +22,6 @@ The events span 200 s, and not weeks. The sizes in the documents extrapolate fro
 
 The default budget is half of the file system, rounded down by up to 11%, and an archive is full at 90% of it. So it needs a file system of 2.5 times its data.
 The default stays: no constant fits both a vessel and a mirror, and `archive_filling` warns of a disk that is too small.
+
+That warning was checked on one node with a budget of 100 MiB, 100 matching events a second, and a clock that ran 40 times as fast. The node refused events from minute 124.
+`hmesh_storage_filling_seconds` appeared by minute 41, and predicted minute 100 then, 117 at minute 61, and 126 at minute 81.
