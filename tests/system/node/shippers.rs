@@ -159,6 +159,26 @@ fn the_documented_logger_and_curl_commands_deliver_events() {
 #[ignore = "needs promtool"]
 fn promtool_accepts_the_metrics_and_the_example_rules() {
     let fleet = start_single_node();
+    // A metric of an input's problem exists only while the problem does.
+    let log_path = fleet.cluster.get_directory().join("mixed.log");
+    let hostless = serde_json::json!({
+        "@timestamp": jiff::Timestamp::now().to_string(),
+        "event": {"category": "authentication", "outcome": "failure"},
+        "source": {"ip": "192.0.2.7"},
+    });
+    let nginx_error =
+        r#"2027/01/08 09:59:00 [error] 41#41: *7 open() "/a" failed, client: unix:, server: a"#;
+    fs::write(
+        &log_path,
+        format!("{hostless}\n{nginx_error}\n{}\n", format_failure(3)),
+    )
+    .unwrap();
+    fleet.restart_node(|config| config.inputs = vec![super::build_file_input(&log_path)]);
+    let has_blocked_line = || fleet.get_metric("hmesh_ingest_blocked_lines_total", "") > 0.0;
+    assert!(hmesh_cluster::wait_until(
+        crate::harness::RECOVERY_TIMEOUT,
+        has_blocked_line
+    ));
     send_request(
         fleet.build_post(format_failure(1) + "\n" + &format_failure_at("2019-03-01T10:00:00Z", 2)),
     );
