@@ -1,7 +1,7 @@
 # N24: a node that lacks only withheld events passes for the single source
 - Class: L
 - State: open
-- Found by: the simulator, in about 1 of 150 seeds with copied floods
+- Found by: the simulator, in 2 or 3 of 300 seeds with copied floods
 - Test: expected to fail: `crates/hmesh-proto/src/tests/withheld_copies.rs`: `two_flooded_collectors_that_each_lack_events_are_two_sources`, `a_collector_that_takes_over_the_end_of_a_flood_is_a_second_source_in_the_next_window`
 - Rerun: none; it has no check
 - Cost: none

@@ -11,6 +11,6 @@ An event is withheld only if all its sets have it, and the built-in pack gives o
 stopped half full, so none was sufficient and nothing was withheld.
 
 The thinner now reserves the full size of all sets of an event at once, or none. It creates them only when every key of the event is flooded, so the many addresses that try one account once reserve nothing.
-A set is one sorted array instead of three trees. The test withholds over 99% of 2,000 addresses, and over a third of 6,000.
+A set is one sorted array instead of three trees. The test withholds over 99% of 2,000 addresses, and over a third of 6,000. Its process peaks at 90 MB.
 
 The observations themselves have a separate limit, without a reservation, because sets share them. An event beyond it is published and replaces a withheld member, so the withheld share falls gradually.

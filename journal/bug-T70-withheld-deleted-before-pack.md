@@ -12,7 +12,7 @@ Two histories leave the same disk. In both, a cut-off node has room for only one
 1. The pack that arrives later needs the first flood.
 2. It needs the second.
 
-The node cannot know which until the pack arrives. It deletes, and if a new rule then needs that time it reports `withheld_deleted` for a day, on the fleet page and in its metrics.
+The node cannot know which until the pack arrives. It deletes, and if a new rule then needs that time it reports `withheld_deleted` for a day, on the fleet page.
 
 ## Up to release 0.2.3
 
