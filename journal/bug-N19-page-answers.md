@@ -9,7 +9,7 @@
 
 | symptom | cause | fix |
 | --- | --- | --- |
-| An attack after a close shows nowhere | A closed incident hid its entity from the watchlist | It hides only its own rules, and only until a later event or while they are muted |
+| An attack after a close shows nowhere | A closed incident hid its entity from the watchlist | It hides only its own rules, and only until another event arrives or while they are muted |
 | A reopened incident reaches no output | Outputs got only alerts | A message of its own, unless the output gets a new alert of the incident |
 | "0 events" for a host, a user in the default field or a /24; links that lead nowhere | Only `group-by` keys could be looked up | A scan of the logs; the default field is "any" |
 | A vessel's page does not state its scope | | The reply has `searched_sites`, and the page a banner |

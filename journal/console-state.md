@@ -38,6 +38,7 @@ The withdrawal after a new disk passed its tests and failed on real processes; s
 ## Costs
 
 - Annotation logs never expire. A batch of deliveries is one entry of about 170 bytes and 35 more for each further alert, on each console and on a few nodes of each shore site. At 1,000 single deliveries a day that is
-  about 60 MB a year before signatures (computed). A console reads all of them at each start, and holds its outputs meanwhile.
+  about 60 MB a year before signatures (computed). A console reads all of them at each start, and holds its outputs meanwhile. With 100,000, a development build on a loaded
+  machine took 0.9 s for that, and 4.9 s with a new disk; they took 40 MB in `alerts.sqlite`. The same run inserted 3,000 alerts a second.
 - The first start of 0.3 needs free disk space for the migration.
 - A voided console's deliveries are sent again.

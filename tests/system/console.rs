@@ -90,6 +90,34 @@ fn a_webhook_gets_what_the_console_shows_of_an_attack_on_24_nodes() {
 }
 
 #[test]
+fn a_webhook_gets_no_repeat_after_the_console_loses_its_disk_and_learns_of_a_reopening() {
+    let fleet = Fleet::create(&[("port", 2, 2)], &read_test_rules());
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let listener = runtime
+        .block_on(tokio::net::TcpListener::bind("127.0.0.1:0"))
+        .unwrap();
+    add_webhook(&fleet, listener.local_addr().unwrap());
+    let (sender, bodies) = mpsc::channel();
+    let handle_post = async move |body: String| _ = sender.send(body.parse::<Value>().unwrap());
+    runtime.spawn(axum::serve(listener, axum::routing::post(handle_post)).into_future());
+    fleet.cluster.start_all().unwrap();
+    fleet.wait_until_connected();
+    // An event of this time completes no episode in a later window.
+    let start_ms = jiff::Timestamp::now().as_millisecond();
+    let id = raise_alert(&fleet, "203.0.113.1");
+    assert_eq!(bodies.recv_timeout(RECOVERY_TIMEOUT).unwrap()["id"], id);
+    put_annotation(&fleet, &format!("{id}/state"), json!({"state": "closed"}));
+    // The documented time that replication needs.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    for action in ["kill console", "wipe console", "start console"] {
+        fleet.run_action(action);
+    }
+    fleet.send_failures_at("port-02-001", "203.0.113.1", 1, start_ms);
+    let body = bodies.recv_timeout(RECOVERY_TIMEOUT).unwrap();
+    assert_eq!(body["reopened"]["reason"], "new site port-02", "{body}");
+}
+
+#[test]
 fn alerts_and_status_read_from_a_console_and_follow_survives_its_wipe() {
     let fleet = Fleet::start(&[("port", 1, 2)]);
     let first_id = raise_alert(&fleet, "203.0.113.1");

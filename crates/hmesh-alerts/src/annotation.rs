@@ -93,4 +93,7 @@ pub struct CloseScope {
     pub detection_rules: BTreeSet<String>,
     /// Older events reopen nothing.
     pub since: Timestamp,
+    /// Its `event_count`. Releases before 0.3 recorded none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub event_count: Option<u64>,
 }

@@ -15,7 +15,8 @@ use crate::{AlertStore, MeshView, StoreError};
 
 /// The longest delay before another console's annotation is stored.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// The longest time for which an alert, or an unlogged annotation, waits for the first exchange.
+/// The longest time for which an alert, or an unlogged annotation, waits for a first exchange that
+/// brings nothing.
 const MAX_OUTPUT_DELAY: Duration = Duration::from_secs(10);
 
 /// The log entries that the database with `store_id` is known to hold.
@@ -42,7 +43,11 @@ pub fn run_annotation_sync(store: AlertStore, mesh: Arc<dyn MeshView>) -> impl F
             // A restored store has other consoles' annotations. If this console signed them before
             // their logs arrive, they would outlast the voiding of their authors.
             let may_append = has_annotations || started_at.elapsed() >= MAX_OUTPUT_DELAY;
+            let former_stored = progress.stored.clone();
             let result = progress.copy_annotations(&store, &*mesh, may_append).await;
+            if progress.stored != former_stored {
+                held_since = None;
+            }
             let has_timed_out = store.has_held_alerts()
                 && held_since.get_or_insert_with(Instant::now).elapsed() >= MAX_OUTPUT_DELAY;
             if has_annotations && result.is_ok() || has_timed_out {

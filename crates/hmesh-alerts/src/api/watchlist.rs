@@ -81,6 +81,7 @@ pub(super) async fn get_watchlist(
     parameters: Result<Query<WatchlistParameters>, QueryRejection>,
 ) -> Result<Json<Value>, ApiError> {
     let Query(parameters) = parameters?;
+    store.record_reader();
     let limit = resolve_limit(parameters.limit, DEFAULT_LIMIT) as usize;
     let lowest_rank = parse_level(parameters.level.as_deref().unwrap_or("medium"))?;
     let (rules, sites) = (mesh.get_rules(), mesh.get_fleet().await);

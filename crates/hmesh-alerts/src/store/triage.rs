@@ -274,6 +274,7 @@ pub fn build_state_actions(
             sites,
             detection_rules,
             since,
+            event_count: Some(incident.event_count),
         })));
     }
     Ok(actions)

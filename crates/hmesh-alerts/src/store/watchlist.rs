@@ -5,7 +5,7 @@ use rusqlite::{Connection, Result};
 
 use super::annotations::{list_annotations, list_entity_mutes};
 use super::columns::{Json, get_document};
-use crate::annotation::{Action, Annotation};
+use crate::annotation::Action;
 use crate::incident::{Entity, Incident, IncidentState, get_level_rank};
 
 /// What the current incidents of one entity already show, or what an analyst has dismissed.
@@ -34,15 +34,7 @@ impl KnownScores {
                 known.open_rank = known.open_rank.max(get_level_rank(&incident.level));
                 continue;
             }
-            let is_close =
-                |annotation: &Annotation| matches!(annotation.action, Action::SetState { .. });
-            let close = list_annotations(connection, incident.id)?
-                .into_iter()
-                .rfind(is_close);
-            let times = (incident.activity.values())
-                .flat_map(|activity| activity.last_event_times.values());
-            let last_event_time = times.max().filter(|time| **time > incident.last_event_time);
-            let is_over = close.is_none_or(|close| last_event_time <= Some(&close.time));
+            let is_over = !has_events_after_close(connection, &incident)?;
             let mutes = list_entity_mutes(connection, entity)?;
             let is_muted = |name: &String| {
                 let until = mutes.iter().rev().find_map(|mute| match &mute.action {
@@ -66,4 +58,23 @@ impl KnownScores {
         self.open_rank >= get_level_rank(level)
             || self.dismissed_rules.iter().any(|name| name == rule)
     }
+}
+
+/// Whether events have arrived since the last close of `incident`. The count reveals those that are dated
+/// earlier, and the times those of an entity whose count has reached its limit.
+fn has_events_after_close(connection: &Connection, incident: &Incident) -> Result<bool> {
+    let annotations = list_annotations(connection, incident.id)?;
+    let close = annotations
+        .into_iter()
+        .rev()
+        .find_map(|annotation| match annotation.action {
+            Action::SetState { scope, .. } => Some((annotation.time, scope?.event_count)),
+            _ => None,
+        });
+    let mut times =
+        (incident.activity.values()).flat_map(|activity| activity.last_event_times.values());
+    Ok(close.is_some_and(|(closed_at, event_count)| {
+        event_count.is_some_and(|count| count < incident.event_count)
+            || times.any(|time| *time > closed_at.max(incident.last_event_time))
+    }))
 }

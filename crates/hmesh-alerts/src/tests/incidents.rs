@@ -273,7 +273,9 @@ async fn a_closed_incident_hides_only_its_own_rules_from_the_watchlist_and_only_
     assert_eq!(list_hidden().await, [true, false, false]);
     let update = server.store.write(|transaction| {
         let evidence = SiteEvidence {
-            last_times_ms: [("login_failure".to_owned(), read_clock().0 + 5000)].into(),
+            // It arrives late, so only the count shows that it is new.
+            event_count: 3,
+            last_times_ms: [("login_failure".to_owned(), read_clock().0 - 60_000)].into(),
             ..SiteEvidence::default()
         };
         let incident = incidents::find_incident_by_sequence(transaction, 1)?.unwrap();

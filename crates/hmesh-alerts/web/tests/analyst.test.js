@@ -315,3 +315,22 @@ test("the watchlist says that it has more rows, and why each has no alert", asyn
   await page.getByRole("link", { name: "Show more" }).click();
   await page.locator("#watchlist-view tbody tr").nth(69).waitFor();
 });
+
+test("an alert is labelled once a returning site shows that one node had all of its events", async () => {
+  const [address, timeMs] = ["203.0.113.250", Date.now() - MINUTE_MS];
+  const lines = Array.from({ length: 8 }, (_, index) =>
+    formatLogin(address, `crew${index}`, "relay", timeMs),
+  );
+  await cluster.runAction("partition", "vessel-02");
+  await cluster.sendLines("vessel-02-001", lines);
+  await cluster.sendLines(PORT_NODES[0], lines.slice(0, 4));
+  await cluster.sendLines(PORT_NODES[1], lines.slice(4));
+  await showIncidents("search=crew0");
+  await findIncident(address).click();
+  await waitForText("Proof verified");
+  await cluster.runAction("heal");
+  await findIncident(address).getByText("single source").waitFor();
+  await waitForText("One node turned out to have all of these events");
+  await waitForText("Found that vessel-02-001 had all the events");
+  await saveScreenshot("single-source");
+});
