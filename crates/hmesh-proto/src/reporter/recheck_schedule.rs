@@ -15,10 +15,11 @@ const MAX_ALERTS: usize = 8192;
 /// The delays of the rounds that follow an alert or a return, each from the previous one. The later
 /// ones cover a lost request, and the backlog inside a site, which no report shows.
 const ROUND_DELAYS_MS: [i64; 4] = [8000, 15_000, 60_000, 600_000];
-/// Covers the time until a site reports a failure, and the difference between two clocks.
+/// Covers the time until a site reports a failure.
 const DEGRADATION_MARGIN_MS: i64 = 120_000;
 
-/// The Unix time of an alert's decision, and the position of its verdict.
+/// When an alert arrived, on the protocol's clock, and the position of its verdict. A wall clock may be
+/// wrong, and an alert that was decided during a failure arrives after its start.
 pub type AlertKey = (i64, Position);
 
 /// The parts of a site's report that rise when a node or its evidence returns: whether the report is
@@ -37,7 +38,7 @@ struct Sweep {
 #[derive(Default)]
 struct SiteState {
     presence: Presence,
-    /// The Unix time since which the site has lacked a node, its link or a part of its upload.
+    /// The time since which the site has lacked a node, its link or a part of its upload.
     degraded_ms: Option<i64>,
     sweep: Option<Sweep>,
 }
@@ -45,6 +46,8 @@ struct SiteState {
 #[derive(Default)]
 pub struct RecheckSchedule {
     alerts: BTreeSet<AlertKey>,
+    /// The positions in `alerts`.
+    positions: BTreeSet<Position>,
     /// The due time and the round of the checks in the whole fleet.
     fleet_checks: BTreeSet<(i64, AlertKey, usize)>,
     sites: BTreeMap<SiteId, SiteState>,
@@ -54,13 +57,19 @@ pub struct RecheckSchedule {
 }
 
 impl RecheckSchedule {
-    pub fn add_alert(&mut self, alert: AlertKey, clock_ms: i64) {
-        if self.alerts.insert(alert) {
+    pub fn add_alert(&mut self, position: Position, clock_ms: i64) {
+        if self.positions.insert(position) {
+            let alert = (clock_ms, position);
+            self.alerts.insert(alert);
             self.is_changed = true;
             (self.fleet_checks).insert((clock_ms + ROUND_DELAYS_MS[0], alert, 0));
         }
-        if self.alerts.len() > MAX_ALERTS {
-            self.alerts.pop_first();
+        if let Some(&oldest) = self
+            .alerts
+            .first()
+            .filter(|_| self.alerts.len() > MAX_ALERTS)
+        {
+            self.remove_alert(&oldest);
         }
         if self.fleet_checks.len() > 2 * MAX_ALERTS {
             (self.fleet_checks).retain(|(_, alert, _)| self.alerts.contains(alert));
@@ -68,6 +77,7 @@ impl RecheckSchedule {
     }
 
     pub fn remove_alert(&mut self, alert: &AlertKey) {
+        self.positions.remove(&alert.1);
         self.is_changed |= self.alerts.remove(alert);
     }
 
@@ -75,13 +85,13 @@ impl RecheckSchedule {
     pub fn reconcile_schedule(&mut self, context: &mut Context) {
         let clock_ms = context.clock_ms;
         if !std::mem::replace(&mut self.is_loaded, true) {
-            for alert in context.load_state::<BTreeSet<AlertKey>>(STATE_NAME) {
-                self.add_alert(alert, clock_ms);
+            for position in context.load_state::<BTreeSet<Position>>(STATE_NAME) {
+                self.add_alert(position, clock_ms);
             }
         }
         if self.is_changed && clock_ms >= self.next_store_ms {
             (self.is_changed, self.next_store_ms) = (false, clock_ms + STORE_INTERVAL_MS);
-            context.store_state(STATE_NAME, &self.alerts);
+            context.store_state(STATE_NAME, &self.positions);
         }
         for site in context.directory.list_sites() {
             let Some((status, time_ms)) = get_received_site_status(context, site) else {
@@ -120,7 +130,7 @@ impl RecheckSchedule {
             }
             let is_whole =
                 is_connected && has_uploaded && status.members_alive >= status.members_enrolled;
-            state.degraded_ms = (!is_whole).then(|| state.degraded_ms.unwrap_or(context.unix_ms));
+            state.degraded_ms = (!is_whole).then(|| state.degraded_ms.unwrap_or(clock_ms));
         }
     }
 

@@ -175,7 +175,7 @@ impl SourceChecks {
         let body = &verdict.body;
         let facts = Vec::from_iter(verdict.facts.iter().map(|proven| proven.fact.clone()));
         if !verdict.has_rule_summary && !body.rule.has_two_hosts(&body.key, body.time_ms, &facts) {
-            (self.schedule).add_alert((body.detected_ms, position), clock_ms);
+            (self.schedule).add_alert(position, clock_ms);
         }
     }
 

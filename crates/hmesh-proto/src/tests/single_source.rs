@@ -108,3 +108,17 @@ fn an_alert_is_marked_if_the_copy_of_its_last_event_follows_the_decision() {
         expect_single_source(&mut fleet, 0);
     }
 }
+
+#[test]
+fn an_alert_is_marked_although_the_clock_of_its_decider_is_slow() {
+    let mut fleet = Fleet::start(&[("port", 2), ("vessel", 1)]);
+    (0..2).for_each(|host| fleet.hosts[host].clock_offset_ms = -HOUR_MS);
+    fleet.run_for(REPAIR_MS);
+    fleet.network.isolated = [2].into();
+    submit_host_events(&mut fleet, 2, ONE_HOST, 0..3);
+    submit_host_events(&mut fleet, 0, ONE_HOST, 0..2);
+    submit_host_events(&mut fleet, 1, ONE_HOST, 2..3);
+    fleet.run_for(15 * REPAIR_MS);
+    fleet.network.isolated.clear();
+    expect_single_source(&mut fleet, 2);
+}
