@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: earlier testers of 0.1, models
-- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `a_longer_timespan_raises_only_retroactive_alerts_of_its_last_timespan`
+- Test: `crates/hmesh-proto/src/tests/rule_changes/`: `a_longer_timespan_raises_only_retroactive_alerts_of_its_last_timespan`
 - Rerun: `rule_publish:timespan` already passed on 0.2
 - Cost: none known
 

@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: earlier testers of 0.1, models
-- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `a_new_correlation_counts_settled_evidence_and_that_of_a_cut_off_vessel`
+- Test: `crates/hmesh-proto/src/tests/rule_changes/`: `a_new_correlation_counts_settled_evidence_and_that_of_a_cut_off_vessel`
 - Rerun: `new_correlation` already passed on 0.2
 - Cost: none known
 

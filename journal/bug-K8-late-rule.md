@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: an earlier round's tester, a model
-- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `an_owner_that_gets_a_rule_three_hours_late_finds_its_episodes`
+- Test: `crates/hmesh-proto/src/tests/rule_changes/`: `an_owner_that_gets_a_rule_three_hours_late_finds_its_episodes`
 - Rerun: it has no check. The test passes on 0.2
 - Cost: none known
 

@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: earlier testers of 0.1, models
-- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `events_sent_again_after_an_overlapping_detection_rule_count_once`
+- Test: `crates/hmesh-proto/src/tests/rule_changes/`: `events_sent_again_after_an_overlapping_detection_rule_count_once`
 - Rerun: `replay_after_publish` already passed on 0.2
 - Cost: none known
 

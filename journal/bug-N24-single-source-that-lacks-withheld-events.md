@@ -2,7 +2,7 @@
 - Class: L
 - State: open
 - Found by: the simulator, in 2 or 3 of 300 seeds with copied floods
-- Test: expected to fail: `crates/hmesh-proto/src/tests/withheld_copies.rs`: `two_flooded_collectors_that_each_lack_events_are_two_sources`, `a_collector_that_takes_over_the_end_of_a_flood_is_a_second_source_in_the_next_window`
+- Test: expected to fail: `crates/hmesh-proto/src/tests/withheld_copies.rs`: `two_flooded_collectors_that_each_lack_events_are_two_sources`, `a_collector_that_takes_over_the_end_of_a_flood_is_a_second_source_in_the_next_window`; `crates/hmesh-sim/tests/promises.rs`: `two_floods_are_two_sources_if_each_has_an_event_that_the_other_lacks`
 - Rerun: none; it has no check
 - Cost: none
 - Remaining: one host's flood goes to two collectors, and each misses some of it. If one of them has every event that the other has published, there is no alert, although no node has all the evidence. An attack on two named hosts is not affected

@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `evidence_that_settled_under_a_losing_pack_is_evaluated_under_the_winning_one`
+- Test: `crates/hmesh-proto/src/tests/rule_changes/`: `evidence_that_settled_under_a_losing_pack_is_evaluated_under_the_winning_one`
 - Rerun: `concurrent_publications` failed for the tester and passes now
 - Cost: a holder that lacks the newest pack also takes that pack's settlements for outdated, until it has the pack
 

@@ -1,10 +1,10 @@
 # T300: a pack from a clock that is ahead suppresses alerts after the clock is corrected
 - Class: L
-- State: fixed
+- State: fixed; a limit if most clocks are ahead
 - Found by: an operator tester, a model
-- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `a_pack_from_a_clock_that_is_ahead_applies_from_its_arrival`, `a_pack_from_a_clock_that_is_ahead_applies_at_a_port_that_was_cut_off`, `a_pack_from_a_clock_that_is_ahead_applies_at_a_port_that_was_cut_off_with_a_vessel`, `a_port_s_outage_is_evaluated_under_a_future_pack_from_a_peer_that_reports_no_time`
+- Test: `crates/hmesh-proto/src/tests/rule_changes/dates.rs`: `a_server_whose_clock_is_ahead_accepts_the_date_of_its_peers_clocks`, `a_pack_that_is_dated_over_a_minute_from_its_server_s_clock_is_refused`
 - Rerun: `future_change_time` failed for the tester and passes now
-- Cost: a new message, `PublicationTimes`, before each transfer of a pack. Three state values: `publication-arrivals`, `publication-known-times` and `control-contact`, which a delegate writes every 10 minutes. A node whose clock is behind evaluates more of the past
+- Cost: a publisher whose clock is over 60 s from the server's cannot publish
 - Upgrade: an older node skips the message, and counts one `message_unknown` for each pack. A pack that comes from an older node is treated as in 0.2.1
 
 Every node took the publisher's date for the time of the change. So live alerts were `retroactive` and went to no output, and a new rule was neither derived nor evaluated for the present.
@@ -16,3 +16,6 @@ the receiver converts them to its own clock. Nodes derive, evaluate, thin and re
 
 If the sender reports no time, a delegate goes back to the last time at which it had the same control records as a peer in another site, and any other node to the arrival.
 [T430](bug-T430-slow-peers-outvote-the-console.md) says which alerts are `retroactive`. [T327](bug-T327-revocation-under-future-dated-pack.md) is the same mistake after a revocation.
+
+Release 0.3 deleted this fix and its tests. No node corrects a date any more; a server refuses a pack that is dated over 60 s from its clock ([the scope of a rule change](rule-scope.md#the-flag-and-the-dates)).
+If the publisher, its server and most of that server's peers share a clock that is ahead, they have the inputs of a fleet whose other sites are slow. A cut-off site's episodes until the pack's date are then missed under the changed rules, which 0.2.3 corrected afterwards. No test shows that case.

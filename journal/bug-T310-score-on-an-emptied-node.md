@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: the operator tester, a model
-- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `a_node_with_an_empty_disk_scores_the_old_events_that_arrive_before_the_pack`
+- Test: `crates/hmesh-proto/src/tests/rule_changes/`: `a_node_with_an_empty_disk_scores_the_old_events_that_arrive_before_the_pack`
 - Rerun: `underived_score` failed for the tester and passes now. Its case `new_rule` is [T272](bug-T272-score-before-a-new-rule.md)
 - Cost: an emptied node reads the evidence that it received before the pack a second time. It can then raise `retroactive` alerts for episodes of that evidence from before the publication, as it already did for evidence that arrived after the pack
 

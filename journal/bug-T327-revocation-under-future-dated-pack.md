@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: a developer's reading, a model
-- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `a_voided_node_s_copies_hide_no_attack_under_a_pack_that_is_dated_ahead`
+- Test: `crates/hmesh-proto/src/tests/rule_changes/`: `a_voided_node_s_copies_hide_no_attack_under_a_pack_that_is_dated_ahead`
 - Rerun: reproduced in the protocol harness only
 - Cost: none known
 

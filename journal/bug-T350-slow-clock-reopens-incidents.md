@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: the tester of the trust fixes, a model
-- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `an_alert_of_earlier_events_is_retroactive_although_its_deciders_clock_is_slow`
+- Test: `crates/hmesh-proto/src/tests/rule_changes/`: `an_alert_of_earlier_events_is_retroactive_although_its_deciders_clock_is_slow`
 - Rerun: `slow_site_reopens` failed for the tester and passes now. `future_change_time` still passes
 - Cost: if a pack was dated ahead, an alert of a changed rule that reaches a server only after that date is `retroactive` there
 

@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: a tester of the fixes, a model
-- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `a_live_alert_is_not_retroactive_at_a_console_that_shares_the_publishers_wrong_clock`
+- Test: `crates/hmesh-proto/src/tests/rule_changes/`: `a_live_alert_is_not_retroactive_at_a_console_that_shares_the_publishers_wrong_clock`
 - Rerun: `console_clock_ahead` failed for the tester and passes now. `slow_site_reopens` and `future_change_time` still pass
 - Cost: none known
 

@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: a tester of the fixes, a model
-- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `an_alert_of_earlier_events_is_retroactive_at_a_site_whose_clocks_are_slow`
+- Test: `crates/hmesh-proto/src/tests/rule_changes/`: `an_alert_of_earlier_events_is_retroactive_at_a_site_whose_clocks_are_slow`
 - Rerun: `slow_site_on_board` failed for the tester and passes now
 - Cost: see [T300](bug-T300-future-dated-pack-suppresses-alerts.md)
 

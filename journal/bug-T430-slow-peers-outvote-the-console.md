@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: the tester of the final fixes, a model
-- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `an_alert_of_earlier_events_is_retroactive_although_most_of_the_consoles_peers_are_slow`, `an_episode_just_before_a_change_is_retroactive_although_its_site_s_clocks_are_slow`
+- Test: `crates/hmesh-proto/src/tests/rule_changes/`: `an_alert_of_earlier_events_is_retroactive_although_most_of_the_consoles_peers_are_slow`, `an_episode_just_before_a_change_is_retroactive_although_its_site_s_clocks_are_slow`
 - Rerun: `slow_port_reopens` failed for the tester and passes now. `console_clock_ahead`, `slow_site_reopens` and `future_change_time` still pass
 - Cost: see [T300](bug-T300-future-dated-pack-suppresses-alerts.md)
 

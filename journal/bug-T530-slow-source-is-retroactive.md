@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: a developer's reading, a model
-- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `an_episode_after_a_change_is_not_retroactive_although_its_sources_clocks_are_slow`
+- Test: `crates/hmesh-proto/src/tests/rule_changes/`: `an_episode_after_a_change_is_not_retroactive_although_its_sources_clocks_are_slow`
 - Rerun: reproduced in the protocol's tests only
 - Cost: none known
 - Upgrade: an alert that late events complete after a rule change is no longer `retroactive`, so it reopens its incident and goes to the outputs

@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: the list of leads
-- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `the_published_pack_verifies_a_proof_from_before_its_renames`
+- Test: `crates/hmesh-proto/src/tests/rule_changes/`: `the_published_pack_verifies_a_proof_from_before_its_renames`
 - Rerun: reproduced in the protocol's tests only
 - Cost: none known
 

@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: a tester of the fixes, a model
-- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `an_episode_during_a_slow_transfer_of_its_pack_is_not_retroactive`
+- Test: `crates/hmesh-proto/src/tests/rule_changes/`: `an_episode_during_a_slow_transfer_of_its_pack_is_not_retroactive`
 - Rerun: `slow_pack_transfer` failed for the tester and passes now, also with `:console`
 - Cost: none known
 

@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: the core tester, a model
-- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `a_port_that_skips_a_pack_applies_its_changes_since_that_publication`
+- Test: `crates/hmesh-proto/src/tests/rule_changes/`: `a_port_that_skips_a_pack_applies_its_changes_since_that_publication`
 - Rerun: `two_publications` failed for the tester and passes now
 - Cost: `lineage.json` grows by 14 bytes for each publication and each change of a correlation. Index checkpoints of earlier 0.2 builds are rebuilt
 

@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: a fixer, a model, while reading the code of [T610](bug-T610-returning-rule-evaluates-history.md)
-- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `a_rule_that_returns_evaluates_the_settled_cross_site_episodes_of_its_absence`
+- Test: `crates/hmesh-proto/src/tests/rule_changes/`: `a_rule_that_returns_evaluates_the_settled_cross_site_episodes_of_its_absence`
 - Rerun: `settled_absence`, with real processes, listed 0 of 10 episodes on 0.2.2 and lists all now
 - Cost: after a rollback, ring owners load the evidence of the absence again: up to three days, or more if late events arrived
 - Upgrade: a site's absence is evaluated only if the holders that feed the ring are upgraded before the rollback

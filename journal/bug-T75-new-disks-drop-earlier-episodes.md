@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: the core tester, a model
-- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `owners_with_new_disks_decide_episodes_by_node_from_before_the_last_change`
+- Test: `crates/hmesh-proto/src/tests/rule_changes/`: `owners_with_new_disks_decide_episodes_by_node_from_before_the_last_change`
 - Rerun: `replaced_owner` failed for the tester and passes now
 - Cost: none known
 

@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: a tester of the fixes, a model. A regression of a fix of [T499](bug-T499-rollback-loses-old-evidence.md) that no release had
-- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `a_late_event_after_a_rule_s_late_return_raises_no_alert_of_its_absence`
+- Test: `crates/hmesh-proto/src/tests/rule_changes/`: `a_late_event_after_a_rule_s_late_return_raises_no_alert_of_its_absence`
 - Rerun: `late_return_at_ring` failed for the tester and passes now
 - Cost: T499 remains for a rule that returns after over three days
 

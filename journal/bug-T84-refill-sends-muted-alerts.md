@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: a tester of release 0.2, a model
-- Test: `crates/hmesh-alerts/src/tests/triage.rs`: `a_mute_and_its_end_apply_to_the_alerts_that_arrived_first`, `new_alerts_wait_for_the_first_exchange_of_annotations`
+- Test: `crates/hmesh-alerts/src/tests/triage.rs`: `a_mute_and_its_end_apply_to_the_alerts_that_arrived_first`, `outputs_wait_for_the_first_exchange_of_annotations`
 - Rerun: `mute_after_refill` failed for the tester and passes now
 - Cost: after a console's start, new alerts wait for the outputs until the annotations have arrived, for at most 10 s
 

@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: a tester of the fixes, a model. A regression of a fix of [T610](bug-T610-returning-rule-evaluates-history.md) that no release had
-- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `a_second_rollback_does_not_evaluate_the_first_absence_again`
+- Test: `crates/hmesh-proto/src/tests/rule_changes/`: `a_second_rollback_does_not_evaluate_the_first_absence_again`
 - Rerun: `second_rollback` failed for the tester and passes now
 - Cost: none known
 

@@ -2,7 +2,7 @@
 - Class: W, L
 - State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-proto/src/tests/rule_changes.rs`: `evidence_of_release_0_1_follows_a_later_site_local`
+- Test: `crates/hmesh-proto/src/tests/rule_changes/`: `evidence_of_release_0_1_follows_a_later_site_local`
 - Rerun: `upgrade_site_local` failed for the tester and passes now
 - Cost: one allocation for each entry of 0.1 that is read
 

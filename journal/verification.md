@@ -2,25 +2,32 @@
 
 ## Unconfirmed leads
 
-- Twice, a vessel never listed an episode of its own that the shore had decided while one of its two nodes was down. Four runs and 180 seeds did not repeat it.
-- After a restart, a lowered threshold missed 9 of 20 cross-site episodes that began before its look-back and ended within it. So did 0.2.2.
-- With 30-day clock steps and a retention of 150 s, 2 episodes were missed and 3 were late. They fit expiry, and were not traced.
+The observations are from release 0.2.3 or earlier. None was traced.
+
+- Twice, a vessel never listed an episode of its own that the shore had decided while one of its two nodes was down. Four runs and 180 seeds did not repeat it. The simulator now checks that every node lists its site's episodes.
+- With 30-day clock steps and a retention of 150 s, 2 episodes were missed and 3 were late. They fit expiry. The simulator now draws both.
 - Once, a verdict counted a vessel's node 46 s after it was cut off.
-- With the built-in pack, 250 brute-forcing addresses at one collector were not thinned.
 - Two alerts were about 55 s late during a console's refill, on a saturated host.
-- One production run had one false alert of one host, which a split port decided 43 s after the heal (T76). It was not traced.
-- With `nocreate` and `compress`, two logs were doubled in one run with changes of time zone. Nine later runs did not repeat it.
-- With rsync's copies, kills and changes of zone, 14 of 24 logs were overcounted, against all 24 on 0.2.2. Only T852 was traced.
-- Once, syslog-ng's JSON doubled a line with invalid UTF-8.
-- From reading: the second search of T602's guard omits recent entries too, and may hide an episode. Entries that overtake its message are not guarded.
-- From reading: in a site of 74 nodes or more, the published backup of a flood with old dates may not pass a parent's floor.
-- From reading: a small node's floor may drop a flood's marker, and keep two other collectors' copies.
+- One production run had one false alert of one host, which a split port decided 43 s after the heal (T76). The decider has been [rewritten](gaps.md) since.
+- From reading: entries that overtake the record of an expiry's survivors lie in no [gap](gaps.md#costs).
 - From reading: the inventory of a holder with a slow clock may expire at once, and void no settlement.
-- From reading: retiring a site during a flood may lose its unreleased events.
-- From reading: a console that goes back to 0.1 and is upgraded again may revive old states of incidents.
-- From reading: a retroactive alert may reach no output if its incident has only an alert of level `low`.
-- From reading: a read error may drop an archive, and NUL bytes after half a line may join two lines.
-- From reading: steady backlog traffic may keep delaying a handoff's confirmation.
+- From reading: a node does not see a flood in another site, so the repeats of a summary of its withheld events may pass for a second source ([T570](bug-T570-summary-of-withheld-events.md)).
+
+## Leads that release 0.3 resolved
+
+| lead | result |
+| --- | --- |
+| after a restart, a lowered threshold missed episodes that began before its look-back | fixed: [the ring started a timespan too late](rule-scope.md#what-the-first-design-missed) |
+| 250 brute-forcing addresses were not thinned | fixed: [N3](bug-N3-many-floods-not-thinned.md) |
+| logs were doubled under `nocreate` with `compress`, and under rsync (two leads) | [the cause is removed](bug-lead-doubled-logs.md) |
+| syslog-ng's JSON doubled a line with invalid UTF-8 | [partly fixed](bug-lead-syslog-ng-escapes.md) |
+| the second search of T602's guard may hide an episode | that search is deleted ([gaps](gaps.md)) |
+| the backup of a flood with old dates may not pass a floor; retiring a site may lose its unreleased events (two leads) | [neither holds](flood-backups.md#two-leads-that-did-not-hold) |
+| a small node's floor may drop a flood's marker | never reproduced. Such a node now asks an archive, in `a_node_that_keeps_no_history_asks_an_archive_which_nodes_were_flooded` |
+| a second upgrade from 0.1 may revive old states | [partly fixed](bug-lead-second-upgrade.md) |
+| a retroactive alert may reach no output | fixed, in `a_retroactive_alert_is_sent_if_the_output_selects_no_earlier_alert_of_its_incident` |
+| a read error may drop an archive, and zeros may join two lines | [fixed](bug-lead-file-read-errors.md) |
+| backlog traffic may delay a handoff's confirmation | [fixed](bug-lead-handoff-confirmation.md) |
 
 ## Release 0.2.3: cost
 
