@@ -5,10 +5,10 @@
 The observations are from release 0.2.3 or earlier. None was traced.
 
 - Twice, a vessel never listed an episode of its own that the shore had decided while one of its two nodes was down. Four runs and 180 seeds did not repeat it. The simulator now checks that every node lists its site's episodes.
-- With 30-day clock steps and a retention of 150 s, 2 episodes were missed and 3 were late. They fit expiry. The simulator now draws both.
+- With 30-day clock steps and a retention of 150 s, 2 episodes were missed and 3 were late. They fit expiry, and [T861](bug-T861-clock-step-refetches-copies.md) may have been the cause. The simulator now draws both.
 - Once, a verdict counted a vessel's node 46 s after it was cut off.
 - Two alerts were about 55 s late during a console's refill, on a saturated host.
-- One production run had one false alert of one host, which a split port decided 43 s after the heal (T76). The decider has been [rewritten](gaps.md) since.
+- One production run had one false alert of one host, which a split port decided 43 s after the heal (T76). It fits a backlog that outlasted the wait of 30 s. The console now [marks](gaps.md#marking-an-alert) such an alert.
 - From reading: entries that overtake the record of an expiry's survivors lie in no [gap](gaps.md#costs).
 - From reading: the inventory of a holder with a slow clock may expire at once, and void no settlement.
 - From reading: a node does not see a flood in another site, so the repeats of a summary of its withheld events may pass for a second source ([T570](bug-T570-summary-of-withheld-events.md)).
@@ -21,7 +21,7 @@ The observations are from release 0.2.3 or earlier. None was traced.
 | 250 brute-forcing addresses were not thinned | fixed: [N3](bug-N3-many-floods-not-thinned.md) |
 | logs were doubled under `nocreate` with `compress`, and under rsync (two leads) | [the cause is removed](bug-lead-doubled-logs.md) |
 | syslog-ng's JSON doubled a line with invalid UTF-8 | [partly fixed](bug-lead-syslog-ng-escapes.md) |
-| the second search of T602's guard may hide an episode | that search is deleted ([gaps](gaps.md)) |
+| the second search of T602's guard may hide an episode | fixed by the [gaps](gaps.md), in `a_survivor_that_is_newer_than_all_expired_originals_is_a_source` |
 | the backup of a flood with old dates may not pass a floor; retiring a site may lose its unreleased events (two leads) | [neither holds](flood-backups.md#two-leads-that-did-not-hold) |
 | a small node's floor may drop a flood's marker | never reproduced. Such a node now asks an archive, in `a_node_that_keeps_no_history_asks_an_archive_which_nodes_were_flooded` |
 | a second upgrade from 0.1 may revive old states | [partly fixed](bug-lead-second-upgrade.md) |
