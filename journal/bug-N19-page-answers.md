@@ -20,6 +20,7 @@
 | The watchlist ends silently | | `has_more`, and a link |
 | A refused or stale assignee | A `select` ignores its attributes after a choice | Its value is set at each rendering |
 | A key is dropped, a failure is not shown, a note is lost | All three lived in the incident's pane | Keys act on the list's row, errors of a closed pane go to a banner, and drafts to the session's storage |
+| "At least 16 events" for 8 that two sites received (found while testing) | The sites' counts were added | The heading counts the distinct events of the timeline. The API's `event_count` is documented as a sum |
 | A bulk close replaces a reason | | The server leaves a closed incident alone |
 
 Reopening an incident on each new host was rejected: a scanner's incident could then never stay closed.

@@ -196,7 +196,7 @@ pub struct Incident {
     /// them. A rule with very many does not displace the one login that succeeded.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub unlisted_values: BTreeMap<String, BTreeSet<String>>,
-    /// A lower bound of the number of events.
+    /// The sum of the counts in `activity`. An event that two sites received counts twice.
     pub event_count: u64,
     /// The entity's events by site.
     pub activity: BTreeMap<String, SiteActivity>,

@@ -97,7 +97,7 @@ export class DetailPane {
 
   /** @param {Incident} incident */
   async #loadTimeline({ entity, evidence_window: { start, end } }) {
-    const path = `entity?${buildEntityQuery(entity)}&since=${start}&until=${end}&limit=0`;
+    const path = `entity?${buildEntityQuery(entity)}&since=${start}&until=${end}&limit=0&scan=false`;
     this.#timeline = (await fetchJson(path).catch(() => ({}))).timeline ?? this.#timeline;
     this.render();
   }

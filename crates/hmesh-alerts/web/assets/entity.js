@@ -98,7 +98,12 @@ function renderRelated(sites, { hosts, values }, others = {}) {
  * @param {Timeline | null} timeline
  */
 export function renderActivity(incident, timeline) {
-  const { event_count: eventCount, sources, sites, activity } = incident;
+  const { sources, sites, activity } = incident;
+  // `incident.event_count` adds the sites' counts, so it has an event twice if two sites received it.
+  const eventCount = Math.max(
+    (timeline?.event_counts ?? []).reduce((sum, count) => sum + count, 0),
+    ...Object.values(activity).map((site) => site.event_count),
+  );
   const events = eventCount ? `At least ${formatCount(eventCount, "event")}` : "Events";
   return createCard(
     `${describeFlood(timeline, eventCount) || events} on ${formatCount(sources.length, "node")} in ${formatCount(sites.length, "site")}`,

@@ -332,5 +332,6 @@ test("an alert is labelled once a returning site shows that one node had all of 
   await findIncident(address).getByText("single source").waitFor();
   await waitForText("One node turned out to have all of these events");
   await waitForText("Found that vessel-02-001 had all the events");
+  await waitForText("At least 8 events on 3 nodes in 2 sites");
   await saveScreenshot("single-source");
 });
