@@ -7,7 +7,7 @@ use super::shipper_fields::{
     read_envelope_header, read_native_message, read_position, read_tag,
 };
 use super::shipper_time::{apply_shipper_times, find_timestamp, is_shipper_time_field};
-use super::syslog_ng::decode_invalid_bytes;
+use super::syslog_ng::decode_message;
 use super::{MessageKind, cef, parse_syslog_message, suricata, web, windows, zeek};
 use crate::{
     BODY_FIELD, Format, JSON_BODY_FIELD, ParseError, USER_ATTRIBUTE_FIELD, ValueKind,
@@ -36,9 +36,7 @@ pub(crate) fn parse_json_line<'a>(
             }
             "message" => message = Some(field.value),
             "log" => message = message.or(Some(field.value)),
-            "MESSAGE" => {
-                message = message.or(Some(decode_invalid_bytes(field.value, record.arena)))
-            }
+            "MESSAGE" => message = message.or_else(|| Some(decode_message(field.value, record))),
             "msg" | "Message" => has_native_message = true,
             "timestamp" | "ts" | "time" => has_application_time = true,
             "cef.name" => is_decoded_cef = true,

@@ -1,14 +1,25 @@
 //! The escapes in the JSON of syslog-ng.
 
-use bumpalo::Bump;
+use crate::record::Record;
 
 /// These mark the access and error lines of web servers, which write `\xNN` themselves.
 const WEB_MARKERS: [&str; 2] = ["] \"", "[client "];
+/// These mark an entry of journald, whose `MESSAGE` has only the program's own escapes.
+const JOURNALD_FIELDS: &[&str] = &[
+    "__REALTIME_TIMESTAMP",
+    "_BOOT_ID",
+    "_HOSTNAME",
+    "_TRANSPORT",
+    "SYSLOG_IDENTIFIER",
+];
 
 /// syslog-ng writes each byte of `message` that is not UTF-8 as `\xNN`, and leaves a backslash as it
 /// is. Returns the text that those bytes give on any other path, unless the escapes are the program's own.
-pub(super) fn decode_invalid_bytes<'a>(message: &'a str, arena: &'a Bump) -> &'a str {
-    if !message.contains(r"\x") || WEB_MARKERS.iter().any(|marker| message.contains(marker)) {
+pub(super) fn decode_message<'a>(message: &'a str, envelope: &Record<'a>) -> &'a str {
+    if !message.contains(r"\x")
+        || WEB_MARKERS.iter().any(|marker| message.contains(marker))
+        || !envelope.get_any(JOURNALD_FIELDS).is_empty()
+    {
         return message;
     }
     let (mut bytes, mut escape_count, mut rest) = (Vec::new(), 0, message.as_bytes());
@@ -21,7 +32,7 @@ pub(super) fn decode_invalid_bytes<'a>(message: &'a str, arena: &'a Bump) -> &'a
     // A program that escapes its own output does so for valid characters too.
     let invalid_count: usize = bytes.utf8_chunks().map(|chunk| chunk.invalid().len()).sum();
     match invalid_count == escape_count {
-        true => arena.alloc_str(&String::from_utf8_lossy(&bytes)),
+        true => envelope.arena.alloc_str(&String::from_utf8_lossy(&bytes)),
         false => message,
     }
 }

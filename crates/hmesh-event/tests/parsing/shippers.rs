@@ -134,6 +134,37 @@ fn syslog_ng_keeps_identities() {
 }
 
 #[test]
+fn an_escape_in_an_entry_of_journald_is_the_text_of_its_program() {
+    let message = r"Failed password for caf\xe9 from 203.0.113.9 port 22 ssh2";
+    let entry = serde_json::json!({
+        "__REALTIME_TIMESTAMP": "1799402340000000", "_HOSTNAME": "crane-7",
+        "SYSLOG_IDENTIFIER": "sshd", "MESSAGE": message,
+    });
+    assert_eq!(
+        get_identity(&entry.to_string()),
+        get_identity(&format!("2027-01-08T09:59:00Z crane-7 sshd: {message}"))
+    );
+}
+
+#[test]
+fn an_ambiguous_escape_in_the_json_of_syslog_ng_is_an_invalid_byte() {
+    let format_failure = |user| format!("Failed password for {user} from 203.0.113.9 port 22 ssh2");
+    let format_line = |user| {
+        format!(
+            "2027-01-08T09:59:00Z crane-7 sshd: {}",
+            format_failure(user)
+        )
+    };
+    // syslog-ng writes this for the byte 0xE9, and for the program's own four characters.
+    let envelope = serde_json::json!({
+        "ISODATE": "2027-01-08T09:59:00+00:00", "PROGRAM": "sshd", "MESSAGE": format_failure(r"caf\xe9"),
+    });
+    let identity = get_identity(&envelope.to_string());
+    assert_eq!(identity, get_identity(&format_line("caf\u{fffd}")));
+    assert_ne!(identity, get_identity(&format_line(r"caf\xe9")));
+}
+
+#[test]
 fn the_json_of_syslog_ng_keeps_the_identity_of_a_line_that_is_not_utf_8() {
     let access =
         r#"203.0.113.9 - - [08/Jan/2027:09:59:00 +0000] "GET /caf\xe9 HTTP/1.1" 404 1 "-" "a""#;
