@@ -1,6 +1,6 @@
 //! The reasons for which a line is rejected.
 
-use crate::{MAX_FIELD_NAME_BYTES, MAX_JSON_DEPTH, MAX_LINE_BYTES};
+use crate::{MAX_FIELD_NAME_BYTES, MAX_JSON_DEPTH, MAX_LINE_BYTES, MAX_REPEAT_COUNT};
 
 /// Why a line yields no event.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -15,6 +15,9 @@ pub enum ParseError {
     /// The line exceeds [`MAX_FIELD_NAME_BYTES`].
     #[error("flattened field names exceed the limit of {MAX_FIELD_NAME_BYTES} bytes")]
     FieldNamesTooLong,
+    /// The line is a repeat summary of this many messages, which exceeds [`MAX_REPEAT_COUNT`].
+    #[error("summary of {0} repeated messages exceeds the limit of {MAX_REPEAT_COUNT}")]
+    TooManyRepeats(u32),
     /// The line has a UTF-16 byte order mark, or a zero in every other byte.
     #[error("text is encoded as UTF-16, expected UTF-8")]
     Utf16,

@@ -49,8 +49,10 @@ pub const MAX_FUTURE_MS: i64 = 24 * 3_600_000;
 /// The most bytes that the dotted field names of one event may total. Flattening repeats an object's
 /// name for each member, so without this limit the cost of a line would be quadratic.
 pub const MAX_FIELD_NAME_BYTES: usize = 16 << 20;
-/// The most events that one line stands for. A higher count in a line is reduced to this.
-pub const MAX_REPEAT_COUNT: u32 = 1000;
+/// The most events that one line stands for. Each is a signed entry with a 32-bit fingerprint, and two
+/// of this many collide in 1% of cases. A repeat summary of more is rejected. A device's own count,
+/// which has no bound in a flood, is reduced to this.
+pub const MAX_REPEAT_COUNT: u32 = 10_000;
 /// The field in which an envelope holds a JSON document as text. That document is the event, and
 /// has its own identity, whatever other fields the envelope has.
 pub const BODY_FIELD: &str = "otlp.body";

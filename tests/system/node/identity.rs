@@ -105,10 +105,30 @@ fn a_request_may_declare_that_its_repeat_summaries_are_ignored() {
 }
 
 #[test]
-fn a_line_with_too_many_repeats_is_counted_as_a_drop() {
+fn a_repeat_summary_counts_in_full_or_is_rejected() {
     let fleet = start_single_node();
-    for (repeat_count, expected_count) in [(1000, 0.0), (1001, 1.0)] {
-        let line = format_summary(Timestamp::now(), 1, repeat_count);
+    let post_summary = |port, repeat_count| {
+        super::send_request(fleet.build_post(format_summary(Timestamp::now(), port, repeat_count)))
+    };
+    let (status, reply) = post_summary(1, 10_001);
+    assert_eq!(status, 400);
+    assert!(
+        reply.to_string().contains("exceeds the limit of 10000"),
+        "{reply}"
+    );
+    assert_eq!(post_summary(2, 10_000).0, 200);
+    let count = fleet.get_metric("hmesh_ingest_contributions_total", "http");
+    assert!(count >= 10_000.0 && count % 10_000.0 == 0.0, "{count}");
+}
+
+#[test]
+fn a_count_of_a_program_above_the_limit_is_reduced_and_counted_as_a_drop() {
+    let fleet = start_single_node();
+    for (repeat_count, expected_count) in [(10_000, 0.0), (10_001, 1.0)] {
+        let line = format!(
+            "{} crane-7 login[7]: PAM {repeat_count} more authentication failures; logname= ruser= rhost=203.0.113.9  user=root",
+            Timestamp::now()
+        );
         fleet.get_client(NODE).post_events(&[line]).unwrap();
         assert_eq!(
             fleet.get_metric("hmesh_drops_total", "repeat_limit"),

@@ -302,8 +302,11 @@ impl<'a> Record<'a> {
 
     /// Multiplies the repeat count by the positive number at the start of `text`, if there is one.
     pub fn multiply_repeat_count(&mut self, text: &str) {
-        if let Ok(factor @ 1..) = split_digits(text).0.parse::<u32>() {
-            self.repeat_count = self.repeat_count.saturating_mul(factor);
-        }
+        let factor = match split_digits(text).0.parse::<u32>() {
+            Ok(factor) => factor.max(1),
+            Err(error) if *error.kind() == std::num::IntErrorKind::PosOverflow => u32::MAX,
+            Err(_) => 1,
+        };
+        self.repeat_count = self.repeat_count.saturating_mul(factor);
     }
 }

@@ -94,8 +94,8 @@ fn counts_inside_a_line_are_applied_once() {
         "PAM 5 more authentication failures; logname= ruser= rhost=203.0.113.9  user=root";
     assert_eq!(count_failures("sshd", &[failure, &repeated, summary]), 6);
     assert_eq!(
-        count_failures("sshd", &[&repeated.replace('5', "4000000000")]),
-        hmesh_event::MAX_REPEAT_COUNT
+        count_failures("sshd", &[&repeated.replace('5', "1500")]),
+        1500
     );
 
     let first = "pam_unix(login:auth): authentication failure; logname= ruser= rhost=  user=root";

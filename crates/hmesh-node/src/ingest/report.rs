@@ -41,11 +41,13 @@ pub enum Reason {
 }
 
 impl Reason {
-    /// Whether the record is too long or too deeply nested.
+    /// Whether the record is too long, too deeply nested or a summary of too many repeats.
     pub fn is_limit(&self) -> bool {
         matches!(
             self,
-            Self::Parse(ParseError::LineTooLong | ParseError::TooDeep)
+            Self::Parse(
+                ParseError::LineTooLong | ParseError::TooDeep | ParseError::TooManyRepeats(_)
+            )
         )
     }
 
@@ -53,6 +55,7 @@ impl Reason {
     pub fn get_label(&self) -> &'static str {
         match self {
             Self::Parse(ParseError::LineTooLong) => "too_long",
+            Self::Parse(ParseError::TooManyRepeats(_)) => "too_many_repeats",
             Self::Parse(_) => "malformed",
             Self::Time(TimeError::TooFarAhead(_)) => "too_far_ahead",
             Self::Time(TimeError::TooOld(_)) => "too_old",
