@@ -349,7 +349,7 @@ fn an_event_with_too_many_array_elements_is_counted_as_a_drop() {
 }
 
 /// Sends `event` as one window, and returns whether it is acknowledged.
-pub(super) fn send_beats_event(fleet: &Fleet, event: &serde_json::Value) -> bool {
+fn send_beats_event(fleet: &Fleet, event: &serde_json::Value) -> bool {
     let (event, one) = (event.to_string(), 1u32.to_be_bytes());
     let length = (event.len() as u32).to_be_bytes();
     let mut client = TcpStream::connect(fleet.get_input_address(InputKind::Beats)).unwrap();
@@ -378,6 +378,24 @@ fn a_beats_event_with_a_long_value_counts_once() {
     assert!(wait_until(RECOVERY_TIMEOUT, || fleet
         .get_score(NODE, ADDRESS)
         == 1.0));
+    assert_eq!(
+        fleet.get_metric("hmesh_drops_total", "event_shortened"),
+        2.0
+    );
+}
+
+#[test]
+fn a_beats_event_with_many_members_counts_once() {
+    let fleet = start_single_node();
+    fleet.restart_node(|config| config.inputs = vec![build_listener(InputKind::Beats)]);
+    let mut event = serde_json::json!({
+        "@timestamp": jiff::Timestamp::now().as_millisecond(), "source.ip": ADDRESS,
+        "event.category": "authentication", "event.outcome": "failure",
+    });
+    (0..MAX_LINE_BYTES / 512)
+        .for_each(|index| event[format!("f{index}")] = "x".repeat(1024).into());
+    assert!(send_beats_event(&fleet, &event) && send_beats_event(&fleet, &event));
+    fleet.wait_for_score(1);
     assert_eq!(
         fleet.get_metric("hmesh_drops_total", "event_shortened"),
         2.0

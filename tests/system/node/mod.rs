@@ -8,7 +8,6 @@ mod files;
 mod http_api;
 mod identity;
 mod inputs;
-mod known_bugs;
 mod lifecycle;
 mod process;
 mod rule_packs;

@@ -29,7 +29,10 @@ pub async fn serve_session(input: &Input, mut client: BufferedConnection) -> any
                 input.ingestor.count_drop(DropReason::EventShortened);
                 events.push_record(json);
             }
-            LumberjackItem::TooLong => input.ingestor.count_drop(DropReason::LineTooLong),
+            LumberjackItem::TooLong(start) => {
+                input.ingestor.count_drop(DropReason::LineTooLong);
+                events.push_record(start);
+            }
             LumberjackItem::WindowEnd(sequence) => sequences.push(sequence),
         });
         let mut ingestion = pin!(stream.ingest_batch(events.take_batch()));

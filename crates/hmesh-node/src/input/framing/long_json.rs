@@ -1,10 +1,12 @@
 //! Shortens a JSON event that exceeds [`MAX_LINE_BYTES`], as its bytes arrive.
 //!
-//! A long string or array loses its middle, so the parsers and rules still see both of its ends. An
-//! object keeps all its members, because a shipper writes them in any order. The result
-//! does not depend on how the input is split, so an event that is sent again counts once.
+//! A long string or array loses its middle, so the parsers and rules still see both of its ends. A large
+//! object loses its largest members. The result depends neither on how the input is split nor on the
+//! order of members, so an event that is sent again counts once.
 
 use hmesh_event::{MAX_JSON_DEPTH, MAX_LINE_BYTES};
+
+use super::long_object::MemberSet;
 
 /// A long string keeps about this many bytes of its start, and one to two times as many of its end.
 const PART_BYTES: usize = 16 << 10;
@@ -27,7 +29,8 @@ pub struct JsonShortener {
 }
 
 enum Container {
-    Object,
+    /// The offset in `output` at which the open member starts, and the complete members.
+    Object(usize, MemberSet),
     /// The offset in `output` of an array's start.
     Array(usize),
     /// The offset in `output` at which the first elements of a long array end.
@@ -54,18 +57,29 @@ impl JsonShortener {
                 if self.output.len() - start >= PART_BYTES && self.starts_character(byte) {
                     self.start_part();
                 }
-            } else {
-                self.handle_structure(byte);
+            } else if !self.handle_structure(byte) {
+                continue;
             }
             self.output.push(byte);
         }
     }
 
-    /// Handles a `byte` outside of strings, before it is appended.
-    fn handle_structure(&mut self, byte: u8) {
-        let length = self.output.len();
+    /// Handles a `byte` outside of strings, and returns whether to append it.
+    fn handle_structure(&mut self, byte: u8) -> bool {
+        let (length, depth) = (self.output.len(), self.containers.len());
         match (byte, self.containers.last_mut()) {
-            (b'{', _) => self.containers.push(Container::Object),
+            (b'{', _) => {
+                (self.containers).push(Container::Object(length + 1, MemberSet::new(depth)))
+            }
+            (b',' | b'}', Some(Container::Object(start, members))) => {
+                members.insert_member(self.output[*start..].trim_ascii());
+                self.output.truncate(*start);
+                if byte == b',' {
+                    return false;
+                }
+                members.write_members(&mut self.output);
+                self.containers.pop();
+            }
             (b'[', _) => self.containers.push(Container::Array(length)),
             (b'}' | b']', _) => _ = self.containers.pop(),
             (b',', Some(Container::LongArray(end))) => self.output.truncate(*end),
@@ -76,6 +90,7 @@ impl JsonShortener {
             }
             _ => {}
         }
+        true
     }
 
     /// Returns false if `byte` continues a UTF-8 sequence or a surrogate pair.
@@ -104,9 +119,13 @@ impl JsonShortener {
         self.part_starts.push(self.output.len());
     }
 
-    /// Returns the shortened event, or `None` if it still exceeds [`MAX_LINE_BYTES`].
-    pub fn get_output(&self) -> Option<&[u8]> {
-        (!self.is_too_long()).then_some(&self.output)
+    /// Returns the shortened event. If that exceeds [`MAX_JSON_DEPTH`] or still [`MAX_LINE_BYTES`],
+    /// the error is its start, which the parser rejects for that reason.
+    pub fn get_output(&self) -> Result<&[u8], &[u8]> {
+        match self.is_too_long() {
+            true => Err(&self.output),
+            false => Ok(&self.output),
+        }
     }
 
     fn is_too_long(&self) -> bool {
@@ -121,7 +140,7 @@ mod tests {
     fn shorten_json(json: &str, read_size: usize) -> Option<Vec<u8>> {
         let mut shortener = JsonShortener::default();
         (json.as_bytes().chunks(read_size)).for_each(|bytes| shortener.push_bytes(bytes));
-        shortener.get_output().map(<[u8]>::to_vec)
+        shortener.get_output().ok().map(<[u8]>::to_vec)
     }
 
     #[test]
@@ -167,8 +186,57 @@ mod tests {
     }
 
     #[test]
-    fn an_object_of_many_short_members_has_no_output() {
-        let json = format!(r#"{{{}"b":1}}"#, r#""a":1,"#.repeat(MAX_LINE_BYTES / 6));
-        assert_eq!(shorten_json(&json, 4096), None);
+    fn a_large_object_keeps_the_same_members_in_any_order() {
+        let build_members = |prefix: &str| {
+            let build_member =
+                |index: usize| format!(r#""{prefix}{index}":"{}""#, ",".repeat(index % 40));
+            Vec::from_iter((0..MAX_LINE_BYTES / 16).map(build_member))
+        };
+        let message = "m".repeat(2000);
+        let build_event = |is_reversed: bool| {
+            let join_members = |mut members: Vec<String>| {
+                if is_reversed {
+                    members.reverse();
+                }
+                format!("{{{}}}", members.join(","))
+            };
+            let mut http = build_members("header");
+            http.push(r#""version":1"#.into());
+            let mut members = build_members("f");
+            members.push(format!(r#""http":{}"#, join_members(http)));
+            members.push(format!(
+                r#" "message":"{message}","source.ip":"203.0.113.9","user":{{}}"#
+            ));
+            join_members(members)
+        };
+        let output = shorten_json(&build_event(false), 1).unwrap();
+        assert!(shorten_json(&build_event(true), 4099).unwrap() == output);
+        let event: serde_json::Value = serde_json::from_slice(&output).unwrap();
+        assert!(event["message"] == message && event["source.ip"] == "203.0.113.9");
+        assert!(event["http"]["version"] == 1 && event["f0"] == "" && event["f39"].is_null());
+    }
+
+    #[test]
+    fn a_message_survives_large_objects_under_every_other_standard_name() {
+        let members = Vec::from_iter((0..2000).map(|index| format!(r#""{index}":"{:999}""#, "")));
+        let object = format!("{{{}}}", members.join(","));
+        let json = format!(r#"{{"http":{object},"url":{object},"message":"m","dns":{object}}}"#);
+        let event: serde_json::Value =
+            serde_json::from_slice(&shorten_json(&json, 4096).unwrap()).unwrap();
+        assert_eq!(event["message"], "m");
+    }
+
+    #[test]
+    fn the_parser_rejects_an_event_that_cannot_be_shortened() {
+        use hmesh_event::{ParseError, Parser};
+        for (unit, expected) in [
+            ("1", ParseError::LineTooLong),
+            (r#"{"a":"#, ParseError::TooDeep),
+        ] {
+            let mut shortener = JsonShortener::default();
+            shortener.push_bytes(format!(r#"{{"a":{}"#, unit.repeat(MAX_LINE_BYTES)).as_bytes());
+            let start = shortener.get_output().unwrap_err();
+            assert_eq!(Parser::default().parse_line(start, 0).err(), Some(expected));
+        }
     }
 }

@@ -20,10 +20,10 @@ const STEP_BYTES: usize = 256 << 10;
 pub enum LumberjackItem<'a> {
     /// One event as JSON.
     Event(&'a [u8]),
-    /// An event over [`MAX_LINE_BYTES`], without the middle of its long strings and arrays.
+    /// An event over [`MAX_LINE_BYTES`], without the middle of its long strings and arrays, and its largest members.
     Shortened(&'a [u8]),
-    /// An event that exceeds [`MAX_LINE_BYTES`] even then was skipped.
-    TooLong,
+    /// The start of an oversized event that cannot be shortened, which the parser rejects.
+    TooLong(&'a [u8]),
     /// A window is complete, and its acknowledgement carries this sequence number.
     WindowEnd(u32),
 }
@@ -85,7 +85,7 @@ impl AckWindow {
                 }
                 emit(
                     (shortener.get_output())
-                        .map_or(LumberjackItem::TooLong, LumberjackItem::Shortened),
+                        .map_or_else(LumberjackItem::TooLong, LumberjackItem::Shortened),
                 );
                 self.count_event(sequence, emit);
             }
@@ -206,7 +206,10 @@ mod tests {
             (LumberjackDecoder::default(), BytesMut::new(), Vec::new());
         for bytes in stream.chunks(read_size) {
             input.extend_from_slice(bytes);
-            while decoder.decode_step(&mut input, |item| items.push(format!("{item:?}")))? {}
+            while decoder.decode_step(&mut input, |item| match item {
+                LumberjackItem::TooLong(_) => items.push("TooLong".into()),
+                item => items.push(format!("{item:?}")),
+            })? {}
         }
         Ok(items)
     }

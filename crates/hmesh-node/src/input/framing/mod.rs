@@ -1,6 +1,7 @@
 //! Decoders for the framing of RELP, of Beats and of syslog over TCP (RFC 6587). They do no I/O.
 
 mod long_json;
+mod long_object;
 mod lumberjack;
 mod relp;
 mod syslog;
