@@ -1,10 +1,10 @@
 # J10: equal lines count once, and caps undercount silently
 - Class: W
-- State: a limit for equal lines; the cap of 1,000 repeats remains
+- State: a limit for equal lines; repeat summaries are fixed
 - Found by: a model that read the journal
-- Test: `crates/hmesh-event/tests/parsing/identity.rs`: `undeclared_equal_lines_count_once_because_they_may_be_copies`, `equal_lines_at_different_positions_of_a_shipped_log_count_as_in_the_file`; expected to fail: `crates/hmesh-event/tests/parsing/known_bugs.rs`: `a_repeat_summary_counts_in_full`
-- Cost: none in this release
-- Remaining: one host's equal lines of one second count once over the network, unless they state their positions. A line stands for at most 1,000 events, and the excess has a counter
+- Test: `crates/hmesh-event/tests/parsing/identity.rs`: `undeclared_equal_lines_count_once_because_they_may_be_copies`, `equal_lines_at_different_positions_of_a_shipped_log_count_as_in_the_file`; `crates/hmesh-event/tests/parsing/repeat_limit.rs`: `a_repeat_summary_counts_in_full`, `a_repeat_summary_above_the_limit_is_rejected`; `tests/system/node/identity.rs`: `a_repeat_summary_counts_in_full_or_is_rejected`
+- Cost: one line can demand 10,000 signed entries for each rule that it matches, and a summary of more gives no evidence, where it gave 1,000 events
+- Remaining: one host's equal lines of one second count once over the network, unless they state their positions. A program's own count, such as CEF's `cnt`, is reduced to 10,000, and `repeat_limit` counts the line
 - Upgrade: equal lines from Filebeat and journald now count separately, so such scores rise
 
 ## Release 0.3
@@ -12,6 +12,10 @@
 Equal lines of different declared hosts now count separately ([declared-host.md](declared-host.md)).
 
 **The limit.** In one history, a host logs a message three times in a second. In the other, it logs it once, and RELP sends it three times in one session. The node gets the same frames, and takes the lower count.
+
+**Repeats.** A summary counts in full up to 10,000. A larger one is rejected with an error that names the limit, and so is a count that overflows 32 bits, which used to count as 1.
+A limit of 100,000 was rejected: about one pair of that many 32-bit fingerprints collides, and each connection holds the observations of its line in memory.
+A firewall's count has no bound in a flood, so rejecting it would hide the largest attacks. It is still reduced.
 
 ## Release 0.2
 

@@ -1,12 +1,15 @@
 # J3: an oversized RELP message is answered OK
 - Class: L
-- State: partly fixed
+- State: fixed
 - Found by: a model that read the journal
-- Test: `tests/system/node/inputs.rs`: `a_beats_event_with_a_long_value_counts_once`; `crates/hmesh-node/src/input/framing/long_json.rs`: `a_long_array_keeps_its_ends_and_stays_valid`; `tests/system/node/inputs.rs`: `an_oversized_relp_message_or_a_hint_blocks_no_later_message`; expected to fail: `tests/system/node/known_bugs.rs`: `a_beats_event_is_acknowledged_only_if_it_counts`
-- Cost: rules do not see the middle of a long string or array of such an event
-- Remaining: a Beats event whose objects have over 1 MiB of members even then is acknowledged, dropped and counted. With `shared_host`, original lines are not synced
+- Test: `tests/system/node/inputs.rs`: `a_beats_event_with_many_members_counts_once`; `crates/hmesh-node/src/input/framing/long_json.rs`: `a_large_object_keeps_the_same_members_in_any_order`, `the_parser_rejects_an_event_that_cannot_be_shortened`; `tests/system/node/inputs.rs`: `a_beats_event_with_a_long_value_counts_once`; `crates/hmesh-node/src/input/framing/long_json.rs`: `a_long_array_keeps_its_ends_and_stays_valid`; `tests/system/node/inputs.rs`: `an_oversized_relp_message_or_a_hint_blocks_no_later_message`
+- Cost: rules do not see the middle of a long string or array of such an event, nor the largest members of a large object
+- Remaining: an oversized event that is no JSON, has over 64 levels, or nests about 16 long arrays is acknowledged, counted and logged like any rejected event. With `shared_host`, original lines are not synced
 
-A long array now keeps its first 64 KiB and its last element. An object cannot be cut in the same way: a shipper may write its members in another order when it sends the event again, so the copy would be another event. The expected failure now uses such an object.
+A long array now keeps its first 64 KiB and its last element. An object cannot be cut in the same way: a shipper may write its members in another order when it sends the event again, so the copy would be another event.
+
+An object therefore keeps the longest prefix of its *sorted* members that fits a budget: 1 MiB at the top, half as much at each level, and at least 64 KiB. The order is standard names first, then size, then text.
+By size alone, many small members would evict `message`. The names are a fixed list, because an identity must not depend on the rule pack. An event that 0.2 shortened and 0.3 cuts further has a new identity.
 
 ## Before 0.3
 
