@@ -2,13 +2,16 @@
 - Class: W
 - State: partly fixed
 - Found by: the list of leads
-- Test: `crates/hmesh-proto/src/tests/rule_changes/scope.rs`: `events_that_are_sent_again_after_a_change_raise_no_live_alert`, `an_old_episode_alerts_when_one_of_its_events_first_arrives_after_the_change`; expected to fail: `old_events_that_are_all_sent_again_to_another_connected_site_raise_no_alert`
+- Test: `crates/hmesh-proto/src/tests/rule_changes/scope.rs`: `events_that_are_sent_again_after_a_change_raise_no_live_alert`, `an_old_episode_alerts_when_one_of_its_events_first_arrives_after_the_change`, `a_cut_off_site_alerts_on_old_events_whether_they_are_new_or_sent_again`; expected to fail: `old_events_that_are_all_sent_again_to_another_connected_site_raise_no_alert`
 - Cost: one more round trip before a ring verdict whose event time precedes the change
 - Remaining: if old events are sent again to another site, and that site alone then has an episode of the changed rule, its alert is live. The score is right
 
 The filter reads the packs of all copies of an event, and takes the earliest. See [the scope of a rule change](rule-scope.md).
 
-A site's decider knows only that site's copies. While it is cut off, a first delivery and a resend are the same input. While it is connected, it could ask the key's owner for the other copies and then for
+A site's decider knows only that site's copies. While it is cut off, this is a limit. In one history, the shore acknowledged the events before the change. In the other, nobody did, and the vessel reads a late log.
+The vessel has the same inputs in both, and alerts, since the second history needs that.
+
+While it is connected, this is an open bug. It could ask the key's owner for the other copies and then for
 their packs. That was not built: the request would delay every alert of a late log, and the ring will stop holding facts.
 
 ## Up to release 0.2.3

@@ -460,6 +460,29 @@ fn an_old_episode_alerts_when_one_of_its_events_first_arrives_after_the_change()
 }
 
 #[test]
+fn a_cut_off_site_alerts_on_old_events_whether_they_are_new_or_sent_again() {
+    let [high, low] = [50, 2].map(|threshold| format_count("count", "login", threshold));
+    let mut fleet = start_fleet(&[LOGIN, &high]);
+    let time_ms = fleet.now.unix_ms - 2 * DAY_MS;
+    let submit_logins = |fleet: &mut Fleet, hosts: [usize; 2], user: &str| {
+        for (index, host) in hosts.into_iter().enumerate() {
+            fleet.submit_login(host, user, time_ms, &format!("machine-{index}"));
+        }
+    };
+    submit_logins(&mut fleet, [0, 1], "resent");
+    fleet.publish_documents(&[LOGIN, &low]);
+    fleet.network.isolated = [3, 4].into();
+    for user in ["new", "resent"] {
+        submit_logins(&mut fleet, [3, 4], user);
+    }
+    fleet.run_for(SETTLEMENT_MS);
+    fleet.network.isolated.clear();
+    fleet.assert_alerts(REPAIR_MS, &["count new", "count resent"]);
+    let alerts = fleet.collect_alerts();
+    assert!(alerts.iter().all(|alert| !alert.retroactive));
+}
+
+#[test]
 #[should_panic(expected = "a resend to another site has raised an alert")]
 fn old_events_that_are_all_sent_again_to_another_connected_site_raise_no_alert() {
     let [high, low] = [50, 2].map(|threshold| format_count("count", "login", threshold));
