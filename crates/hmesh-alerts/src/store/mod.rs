@@ -79,7 +79,7 @@ const FILE_NAME: &str = "alerts.sqlite";
 /// This many pending verdicts are committed without further delay.
 const COMMIT_THRESHOLD: usize = 32;
 /// Further verdicts wait in the mesh's logs, where they take no memory and delay no other rule.
-const CONGESTION_THRESHOLD: usize = 768;
+const CONGESTION_THRESHOLD: usize = 2048;
 /// The most verdicts held in memory while the disk refuses commits.
 const MAX_PENDING_VERDICTS: usize = 100_000;
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -387,7 +387,15 @@ impl AlertStore {
             shared.check_clock_step();
             shared.use_database(|database| {
                 // Stored alerts stay readable on a full disk. The writer logs the failure.
-                let _ = shared.commit_pending(database);
+                // In a storm it commits without a pause and wakes the readers, and one that joined
+                // it would get a page for every two commits.
+                let is_storm = {
+                    let queue = shared.queue.lock();
+                    queue.is_behind && queue.uncommitted_count >= COMMIT_THRESHOLD
+                };
+                if !is_storm {
+                    let _ = shared.commit_pending(database);
+                }
                 Ok((database.store_id.clone(), database.read(query)?))
             })
         })

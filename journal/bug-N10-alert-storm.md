@@ -1,0 +1,30 @@
+# N10: an alert storm takes up to 1.4 GB, and slows the decider
+- Class: H
+- State: fixed
+- Found by: a tester of overload, a model
+- Test: `crates/hmesh-proto/src/tests/storms.rs`: `the_standbys_of_a_storm_search_for_few_witnesses`, `a_storm_is_decided_although_the_first_decider_of_its_episodes_has_just_died`; `crates/hmesh-proto/src/decider/candidate.rs`: `started_candidates_go_first_and_limit_only_the_starts_of_their_rule`. No test covers the two changes of the alert store
+- Cost: in a storm, each rank waits up to 5 s, so a dead first decider delays that rule's alerts
+- Remaining: a waiting candidate takes a few hundred bytes, and the minute's checkpoint lists them all
+
+Every node searched for every candidate's witness and then held it while it waited for its turn, behind all the candidates that had yet to start.
+
+A node now holds at most 256 witnesses of one rule, and advances those first. With more candidates than that, the lower ranks wait before they search, for a time that grows with the queue.
+The checks for changed feeds and views visit only the started and the masked candidates.
+
+The check sends 120,000 episodes at 2,000 a second to a port of two nodes, and one attack of another rule each second. A client follows the console's list. Each row is one run on a host with a load of 35 to 85 on 32 cores,
+so the times are rough. The new builds have assertions and no LTO.
+
+| build | a node's peak resident set, MB | last alert, s | the other rule's alerts at the client: median, maximum, s |
+| --- | --- | --- | --- |
+| 0.2.3 | 477 | 110 | 0.1, 4.6 |
+| the limit of 256 | 370 | 121 | 25, 51 |
+| and the alert store pauses the mesh at 2,048 pending verdicts, not 50,000 | 132 | 80 | 11, 28 |
+| and at 768 (undone) | 157 | 91 | 7.5, 17 |
+| 2,048, and a reader does not join a writer that is behind | 139 | 80 | 0.6, 1.4 |
+
+The limit alone moved the queue into the alert store, whose pending verdicts take about 4 KB each. And with a faster decider, the client fell behind: each read first committed a batch itself, and so got one page for
+every two commits. The first guess was a slow client. A request for a single alert that took a second showed otherwise.
+
+A queue by rule in the reporter was built and removed. Its test passed without it, because a storm's verdicts are already reported after live ones.
+
+The 1.4 GB and 6 alerts a second were not reproduced at this rate.
