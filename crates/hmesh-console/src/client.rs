@@ -155,11 +155,12 @@ mod tests {
 
     #[tokio::test]
     async fn a_cursor_notices_a_rollback_under_the_same_store_id() {
-        // The server's alerts, one letter each. Its cursor is the letters that it has served.
-        let state = Arc::new(Mutex::new(""));
+        // The server's alerts, one letter each, or `None` while it is down. Its cursor is the letters that it has served.
+        let state = Arc::new(Mutex::new(None::<&str>));
         let served = state.clone();
         let list_alerts = async move |RawQuery(query): RawQuery| {
-            let (query, names) = (query.unwrap(), *served.lock().unwrap());
+            let query = query.unwrap();
+            let names = (*served.lock().unwrap()).ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
             let cursor = query
                 .strip_prefix("cursor=")
                 .map_or("", |rest| rest.split('&').next().unwrap());
@@ -176,9 +177,11 @@ mod tests {
         let client = ApiClient::new(&url, "token", None).unwrap();
         let mut cursor = AlertCursor::new(0);
         for (names, expected_count) in [("ab", 2), ("abc", 1), ("ade", 3), ("a", 1)] {
-            *state.lock().unwrap() = names;
+            *state.lock().unwrap() = Some(names);
             let alerts = cursor.fetch_next(&client, false).await.unwrap();
             assert_eq!(alerts.len(), expected_count);
+            *state.lock().unwrap() = None;
+            assert!(cursor.fetch_next(&client, false).await.is_err());
         }
     }
 }

@@ -103,9 +103,10 @@ fn submit_aged_events(
     key: &Key,
     event_ids: std::ops::Range<u32>,
     age_ms: i64,
+    has_host_name: bool,
 ) {
-    // Two hosts need no request for copies, which would wait for a failed uplink.
-    let mut events = build_named_events(key, Some(&format!("host-{host}")), event_ids);
+    let host_name = has_host_name.then(|| format!("host-{host}"));
+    let mut events = build_named_events(key, host_name.as_deref(), event_ids);
     for event in &mut events {
         event.time_ms = fleet.now.unix_ms - age_ms;
     }
@@ -113,12 +114,12 @@ fn submit_aged_events(
 }
 
 /// Makes hosts 3 and 4 complete 40 episodes of an hour ago, and then a current one.
-fn submit_late_and_current_episodes(fleet: &mut Fleet) {
+fn submit_late_and_current_episodes(fleet: &mut Fleet, has_host_names: bool) {
     for index in 0..=40 {
         let key = build_key(SMALL_RULE, &index.to_string());
         let age_ms = i64::from(index < 40) * HOUR_MS;
-        submit_aged_events(fleet, 3, &key, 0..2, age_ms);
-        submit_aged_events(fleet, 4, &key, 2..3, age_ms);
+        submit_aged_events(fleet, 3, &key, 0..2, age_ms, has_host_names);
+        submit_aged_events(fleet, 4, &key, 2..3, age_ms, has_host_names);
     }
 }
 
@@ -126,7 +127,7 @@ fn submit_late_and_current_episodes(fleet: &mut Fleet) {
 fn a_burst_of_late_verdicts_leaves_the_live_channel_free() {
     let mut fleet = Fleet::start(&[("port", 1), ("vessel", 4)]);
     let priorities = record_priorities(&mut fleet, 1, Stream::Verdict);
-    submit_late_and_current_episodes(&mut fleet);
+    submit_late_and_current_episodes(&mut fleet, false);
     fleet.run_for(2000);
     let priorities = priorities.borrow();
     assert_eq!(priorities.len(), 41);
@@ -140,8 +141,9 @@ fn a_new_gateway_sends_recent_chunks_ahead_of_late_verdicts() {
     let verdicts = record_priorities(&mut fleet, 2, Stream::Verdict);
     let evidence = record_priorities(&mut fleet, 2, Stream::Evidence);
     fleet.add_filter(1, |recipient, _| recipient != 0);
-    // This also seals the first evidence chunk of host 3.
-    submit_late_and_current_episodes(&mut fleet);
+    // This also seals the first evidence chunk of host 3. Two host names need no request for copies,
+    // so the verdicts exist before the gateway stops.
+    submit_late_and_current_episodes(&mut fleet, true);
     fleet.run_for(1000);
     fleet.stop_host(1);
     fleet.run_for(TIMELY_MS);
@@ -149,6 +151,24 @@ fn a_new_gateway_sends_recent_chunks_ahead_of_late_verdicts() {
     assert_eq!(*evidence.borrow(), [Priority::Live; 3 + 2]);
     let verdicts = verdicts.borrow();
     assert_eq!((verdicts.len(), count_live(&verdicts)), (41 + 1, 1 + 1));
+}
+
+#[test]
+fn a_request_for_copies_over_a_failed_gateway_leaves_the_current_alert_timely() {
+    let mut fleet = Fleet::start(&[("port", 1), ("vessel", 4)]);
+    fleet.add_filter(1, |recipient, _| recipient != 0);
+    submit_late_and_current_episodes(&mut fleet, false);
+    fleet.run_for(1000);
+    fleet.stop_host(1);
+    fleet.expect_alert(&build_key(SMALL_RULE, "40"), TIMELY_MS - 1000);
+    fleet.run_until(TIMELY_MS, |fleet| {
+        let outcomes = fleet.hosts[fleet.console].outcomes.values();
+        let ids = outcomes.filter_map(|outcome| match outcome {
+            VerdictOutcome::Accepted { alert, .. } if alert.verified => Some(&alert.id),
+            _ => None,
+        });
+        std::collections::BTreeSet::from_iter(ids).len() == 41
+    });
 }
 
 #[test]

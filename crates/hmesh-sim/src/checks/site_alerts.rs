@@ -19,17 +19,20 @@ pub fn find_violations(run: &Run) -> Vec<String> {
             select_required(&oracle, history, get_final_index(history, nodes.clone()));
         required.retain(|required| {
             fleet_episodes.contains(&required.episode)
-                && !required.needs_flood_comparison
                 && !(run.expiry).may_have_expired(required.event_time_ms - EPOCH_MS, history.end_ms)
         });
         for (node, indexes) in history.final_alert_indexes.range(nodes) {
             let alerts = indexes.iter().map(|&index| &history.alerts[index].alert);
             let listed = BTreeSet::from_iter(alerts.filter_map(parse_episode));
             violations.extend(
-                (required.iter().map(|required| required.episode))
-                    .filter(|episode| !listed.contains(&get_identity(*episode)))
-                    .map(|episode| {
-                        format!("host {node} does not list {}", describe_episode(&episode))
+                (required.iter())
+                    .filter(|required| !listed.contains(&get_identity(required.episode)))
+                    .map(|required| {
+                        format!(
+                            "host {node} does not list {}; needs_flood_comparison: {}",
+                            describe_episode(&required.episode),
+                            required.needs_flood_comparison
+                        )
                     }),
             );
         }

@@ -3,6 +3,7 @@
 mod dates;
 mod identity;
 mod scope;
+mod wrong_clocks;
 
 use hmesh_correlate::{Extractor, RuleSet, RuleSource};
 use hmesh_event::Parser;

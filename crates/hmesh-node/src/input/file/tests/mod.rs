@@ -3,6 +3,7 @@
 mod archives;
 mod copies;
 mod delimiters;
+mod edge_cases;
 mod histories;
 mod logrotate;
 mod registry;

@@ -1,0 +1,68 @@
+//! Publications at a server whose clock is ahead, while a site is cut off.
+
+use super::*;
+
+/// The isolated hosts of each outage. The first two have the episode.
+const OUTAGES: [&[HostIndex]; 3] = [&[3, 4], &[0, 1], &[0, 1, 3, 4]];
+
+/// Lowers a site-local threshold at the console, whose clock the publisher shares and which is `offset_ms`
+/// ahead. `isolated` miss that pack for 3 days, and have an episode just after it. Returns the healed fleet.
+fn run_outage(isolated: &[HostIndex], offset_ms: i64, has_console_peers: bool) -> Fleet {
+    let format_local = |threshold| {
+        format_count("local", "login", threshold)
+            .replace("type:", "site-local: {user.name: root}, type:")
+    };
+    let mut fleet = start_fleet(&[LOGIN, &format_local(50)]);
+    let console = fleet.console;
+    fleet.network.isolated = isolated.iter().copied().collect();
+    if !has_console_peers {
+        fleet.network.cut_groups = [[console].into(), (0..console).collect()];
+    }
+    fleet.hosts[console].clock_offset_ms = offset_ms;
+    fleet.restart_host(console);
+    fleet.run_for(REPAIR_MS);
+    // `rules publish` subtracts the error that the server has measured.
+    let error_ms = fleet.get_mesh(console).poll_control_status().clock_error_ms;
+    let date_ms = fleet.now.unix_ms + offset_ms - error_ms;
+    let pack = fleet.build_pack(console, &[LOGIN, &format_local(3)], date_ms);
+    (fleet.submit_command(console, ControlCommand::PublishRules(pack.sources))).unwrap();
+    fleet.hosts[console].clock_offset_ms = 0;
+    fleet.network.cut_groups = Default::default();
+    fleet.run_for(TIMELY_MS);
+    fleet.submit_logins(&[isolated[0], isolated[1], isolated[0]], "root");
+    fleet.run_for(TIMELY_MS);
+    restart_fleet_after(&mut fleet, 3 * DAY_MS);
+    fleet.network.isolated.clear();
+    fleet.run_for(REPAIR_MS);
+    fleet
+}
+
+#[test]
+fn a_cut_off_site_lists_its_episode_as_live_if_the_publishing_server_has_peers() {
+    for isolated in OUTAGES {
+        for offset_ms in [0, 2 * DAY_MS, 30 * DAY_MS] {
+            let fleet = run_outage(isolated, offset_ms, true);
+            assert_eq!(fleet.collect_alerts().len(), 1, "{isolated:?} {offset_ms}");
+            for host in [isolated[0], isolated[1], fleet.console] {
+                assert!(!fleet.is_first_alert_retroactive(host));
+            }
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "a pack that is dated ahead hides the episode of an outage")]
+fn a_cut_off_site_lists_its_episode_if_the_publishing_server_has_no_peers() {
+    let count_alerts = |isolated, offset_ms| {
+        let fleet = run_outage(isolated, offset_ms, false);
+        fleet.collect_alerts().len()
+    };
+    assert_eq!(OUTAGES.map(|isolated| count_alerts(isolated, 0)), [1; 3]);
+    for offset_ms in [2 * DAY_MS, 30 * DAY_MS] {
+        assert_eq!(
+            OUTAGES.map(|isolated| count_alerts(isolated, offset_ms)),
+            [1; 3],
+            "a pack that is dated ahead hides the episode of an outage"
+        );
+    }
+}
