@@ -118,6 +118,8 @@ pub struct CopyAnswer {
     pub deletions: Vec<(NodeId, i64)>,
     /// Whether a flooded node that seems connected has not answered.
     pub is_partial: bool,
+    /// Whether this only extends the timeout, because the next hop is slow. The answer follows.
+    pub is_pending: bool,
 }
 
 /// What the copies of its events mean for a witness.

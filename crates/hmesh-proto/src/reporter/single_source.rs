@@ -230,6 +230,9 @@ impl Reporter {
         request: (RequestId, ConnectionId),
         answer: Option<LookupAnswer>,
     ) {
+        if matches!(&answer, Some(LookupAnswer::Copies(answer)) if answer.is_pending) {
+            return;
+        }
         let checks = &mut self.source_checks;
         let mut running = checks.running.iter_mut();
         let Some(check) = running.find(|check| check.requests.contains_key(&request)) else {

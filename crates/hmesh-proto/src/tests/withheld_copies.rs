@@ -1,11 +1,11 @@
 //! A decider asks flooded nodes and other sites whether a second source has only copies.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use super::*;
 use crate::timing::COPY_WAIT_MS;
-use crate::{Lookup, LookupAnswer};
+use crate::{CopyScope, Lookup, LookupAnswer};
 
 const SITES: [(&str, usize); 4] = [
     ("port-a", 3),
@@ -153,6 +153,70 @@ fn a_lost_request_is_repeated() {
     fleet.expect_no_alert(&key, COPY_WAIT_MS / 2);
     is_dropping.set(false);
     fleet.expect_no_alert(&key, REPAIR_MS);
+}
+
+/// Returns a fleet in which a shore node has had four events of each returned key for a while.
+fn start_fleet_with_originals() -> (Fleet, Vec<Key>) {
+    let mut fleet = Fleet::start(&SITES);
+    let keys = Vec::from_iter((0..8).map(|index| build_key(SMALL_RULE, &index.to_string())));
+    for (index, key) in keys.iter().enumerate() {
+        fleet.submit_events(index % 5, key, 0..4);
+    }
+    fleet.run_for(REPAIR_MS);
+    (fleet, keys)
+}
+
+/// Gives two nodes of a vessel half of the four events of each of `keys`.
+fn submit_split_copies(fleet: &mut Fleet, keys: &[Key]) {
+    for key in keys {
+        fleet.submit_events(5, key, 0..2);
+        fleet.submit_events(6, key, 2..4);
+    }
+}
+
+#[test]
+fn a_vessel_waits_for_copies_that_are_delayed_on_a_working_uplink() {
+    let (mut fleet, keys) = start_fleet_with_originals();
+    let delayed = Rc::new(RefCell::new(Some(Vec::new())));
+    for sender in 0..5 {
+        let delayed = delayed.clone();
+        fleet.add_filter(sender, move |recipient, payload| {
+            let is_answer = matches!(payload, Payload::Message(Message::LookupAnswer(..)));
+            (delayed.borrow_mut().as_mut())
+                .filter(|_| is_answer && (5..8).contains(&recipient))
+                .map(|delayed| delayed.push((sender, recipient, payload.clone())))
+                .is_none()
+        });
+    }
+    submit_split_copies(&mut fleet, &keys);
+    fleet.run_for(TIMELY_MS);
+    let answers = delayed.take().expect("the filters only append");
+    assert!(!answers.is_empty());
+    for (sender, recipient, payload) in answers {
+        fleet.inject_payload(sender, recipient, payload);
+    }
+    fleet.run_for(COPY_WAIT_MS + REPAIR_MS);
+    keys.iter().for_each(|key| fleet.expect_no_alert(key, 0));
+}
+
+#[test]
+fn an_owner_that_knows_of_the_originals_requires_the_answer_of_their_site() {
+    let (mut fleet, keys) = start_fleet_with_originals();
+    let dropped_count = Rc::new(Cell::new(Some(0)));
+    for sender in 0..5 {
+        let dropped_count = dropped_count.clone();
+        fleet.add_filter(sender, move |_, payload| {
+            let is_for_site = matches!(payload, Payload::Message(Message::RequestLookup { lookup, .. })
+                if matches!(&**lookup, Lookup::Copies(query) if matches!(query.scope, CopyScope::Site(_))));
+            dropped_count.update(|count| Some(count? + usize::from(is_for_site)));
+            !is_for_site || dropped_count.get().is_none()
+        });
+    }
+    submit_split_copies(&mut fleet, &keys);
+    fleet.run_for(2 * TIMELY_MS);
+    assert!(dropped_count.take() > Some(0));
+    fleet.run_for(COPY_WAIT_MS + REPAIR_MS);
+    keys.iter().for_each(|key| fleet.expect_no_alert(key, 0));
 }
 
 #[test]

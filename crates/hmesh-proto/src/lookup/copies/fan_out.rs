@@ -77,6 +77,8 @@ impl FanOut<'_, '_> {
         if self.is_rule_new && !task.rule.is_site_local_key(&task.query.key) {
             required.extend(context.directory.list_sites().into_iter().filter(is_other));
         }
+        let holders = facts.list_full_holders(&task.query.events).into_iter();
+        required.extend((holders.map(|(site, _)| site)).filter(|site| sites.contains(site)));
         sites.extend(&required);
         for site in sites {
             let link = self.parts.ring.get_feed_link(site);
@@ -176,6 +178,7 @@ impl FanOut<'_, '_> {
             Step {
                 connection: None,
                 is_required,
+                is_toward_owner: false,
             },
         );
         self.searches.push_back(Search {

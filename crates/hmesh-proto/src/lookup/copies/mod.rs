@@ -22,7 +22,7 @@ use self::fan_out::FanOut;
 use self::suspects::{WindowFacts, get_site_node};
 use self::task::{MAX_ASKED_NODES, MAX_OTHER_EVENTS, MAX_WITNESS_EVENTS, Step, Task};
 use super::Requester;
-use crate::api::{CopyCheck, CopyQuery, CopyScope, LookupAnswer, RequestId};
+use crate::api::{CopyAnswer, CopyCheck, CopyQuery, CopyScope, LookupAnswer, RequestId};
 use crate::context::{Context, Signal};
 use crate::log::{Position, Stream};
 use crate::origin::{Origin, WithheldSearch};
@@ -65,6 +65,26 @@ enum Client {
         /// The nodes that the decider knows to be flooded with the key.
         flooded_nodes: Vec<NodeId>,
     },
+}
+
+impl Client {
+    /// Extends the deadline of `task`, and that of the peer which waits for it.
+    fn extend_deadline(&self, context: &mut Context, task: &mut Task) {
+        if task.extend_deadline(context.clock_ms)
+            && let Client::Peer(requester) = self
+        {
+            let answer = CopyAnswer {
+                is_pending: true,
+                ..CopyAnswer::default()
+            };
+            send_answer(context, *requester, answer);
+        }
+    }
+}
+
+fn send_answer(context: &mut Context, (connection, request): Requester, answer: CopyAnswer) {
+    let answer = Some(Box::new(LookupAnswer::Copies(answer)));
+    (context.links).send(connection, Message::LookupAnswer(request, answer));
 }
 
 /// It outlasts its task, so that a repeated request finds the copies published.
@@ -250,16 +270,28 @@ impl CopyFinder {
         answer: Option<LookupAnswer>,
     ) {
         let step = (self.task_ids.get(&request)).map(|id| self.tasks[id].1.open_steps[&request]);
-        if step.is_some_and(|step| step.connection == Some(connection)) {
+        if step.is_none_or(|step| step.connection != Some(connection)) {
+            return;
+        }
+        if !matches!(&answer, Some(LookupAnswer::Copies(answer)) if answer.is_pending) {
             self.finish_step(parts, request, |_, task, step| match answer {
                 Some(LookupAnswer::Copies(answer)) => task.merge_answer(answer),
                 _ => task.answer.is_partial |= step.is_required,
             });
+        } else if step.is_some_and(|step| step.is_toward_owner)
+            && let Some((client, task)) = self.tasks.get_mut(&self.task_ids[&request])
+        {
+            client.extend_deadline(parts.context, task);
         }
     }
 
     /// Answers the tasks whose time is up or whose remaining links have closed.
     pub fn expire_tasks(&mut self, parts: &mut CopyParts<'_>) {
+        for (client, task) in self.tasks.values_mut() {
+            if task.is_owner_slow(parts.context) {
+                client.extend_deadline(parts.context, task);
+            }
+        }
         let context = &*parts.context;
         let is_closed =
             |step: &Step| (step.connection).is_some_and(|id| context.links.get(id).is_none());
@@ -298,10 +330,7 @@ impl CopyFinder {
             return;
         }
         match client {
-            Client::Peer((connection, request)) => {
-                let answer = Some(Box::new(LookupAnswer::Copies(task.answer)));
-                (parts.context.links).send(connection, Message::LookupAnswer(request, answer));
-            }
+            Client::Peer(requester) => send_answer(parts.context, requester, task.answer),
             Client::Decider {
                 request,
                 site,

@@ -9,7 +9,7 @@ use crate::api::{ConnectionId, CopyAnswer, CopyQuery, CopyScope, Lookup, Request
 use crate::context::Context;
 use crate::link::LinkKind;
 use crate::log::Position;
-use crate::timing::SATELLITE_ROUND_TRIP_MS;
+use crate::timing::{COPY_WAIT_MS, SATELLITE_ROUND_TRIP_MS};
 use crate::wire::Message;
 
 pub const MAX_WITNESS_EVENTS: usize = 8192;
@@ -25,6 +25,12 @@ const HOP_TIMEOUT_MS: i64 = 100;
 const TIMEOUT_LIMITS_MS: std::ops::Range<i64> = -2000..10_000;
 /// For this long after its start, a node takes a missing link for one that is still being established.
 const STARTUP_MS: i64 = 7000;
+/// A deadline is extended this long before it, so that the requester learns of it before its own.
+const EXTENSION_LEAD_MS: i64 = 500;
+/// The time from an extension to the new deadline.
+const EXTENSION_MS: i64 = 1500;
+/// No deadline is extended after this time, so that a decider gets an answer within [`COPY_WAIT_MS`].
+const MAX_EXTENDED_AGE_MS: i64 = COPY_WAIT_MS - 2 * EXTENSION_MS;
 
 /// A request to a peer, or a search of this node's withheld logs.
 #[derive(Clone, Copy)]
@@ -33,12 +39,15 @@ pub struct Step {
     pub connection: Option<ConnectionId>,
     /// Whether the task's answer is partial without it.
     pub is_required: bool,
+    /// Whether it leads to the key's owner. Every hop on that path answers unless it has failed.
+    pub is_toward_owner: bool,
 }
 
 pub struct Task {
     pub id: RequestId,
     pub rule: Arc<Rule>,
     pub query: CopyQuery,
+    started_ms: i64,
     pub deadline_ms: i64,
     pub open_steps: BTreeMap<RequestId, Step>,
     pub answer: CopyAnswer,
@@ -57,6 +66,7 @@ impl Task {
         Some(Task {
             rule: rule.filter(|_| is_valid)?,
             id: RequestId(context.allocate_id()),
+            started_ms: context.clock_ms,
             deadline_ms: context.clock_ms + query.timeout_ms,
             query,
             open_steps: BTreeMap::new(),
@@ -98,8 +108,31 @@ impl Task {
         let step = Step {
             connection,
             is_required,
+            is_toward_owner: matches!(scope, CopyScope::Fleet(_)),
         };
         self.open_steps.insert(request, step);
+    }
+
+    /// Whether the deadline is near, and the hop toward the key's owner is slow but has not failed: since
+    /// the request, its link has delivered messages for longer than it has then been silent.
+    pub fn is_owner_slow(&self, context: &Context) -> bool {
+        let steps = self.open_steps.values().filter(|step| step.is_toward_owner);
+        let mut links = steps.filter_map(|step| context.links.get(step.connection?));
+        self.deadline_ms - context.clock_ms <= EXTENSION_LEAD_MS
+            && links.any(|link| {
+                context.clock_ms - link.last_received_ms < link.last_received_ms - self.started_ms
+            })
+    }
+
+    /// Extends the deadline and returns `true`, or after too long makes the open steps required.
+    pub fn extend_deadline(&mut self, clock_ms: i64) -> bool {
+        let is_extended = clock_ms - self.started_ms < MAX_EXTENDED_AGE_MS;
+        if is_extended {
+            self.deadline_ms = self.deadline_ms.max(clock_ms + EXTENSION_MS);
+        } else {
+            (self.open_steps.values_mut()).for_each(|step| step.is_required = true);
+        }
+        is_extended
     }
 
     pub fn add_proof(&mut self, context: &mut Context, positions: Vec<Position>) {
