@@ -35,7 +35,7 @@ impl Decider {
             witness: proving.witness.clone(),
             timeout_ms,
         });
-        // The answer comes by the timeout.
+        // The answer comes by the timeout, which a slow link extends to just below this.
         let due_ms = context.clock_ms + COPY_WAIT_MS;
         schedule_state(
             State::AwaitingCopies(proving, request, context.clock_ms),
@@ -51,6 +51,9 @@ impl Decider {
             let mut due_ms = context.clock_ms;
             if let State::AwaitingCopies(proving, _, requested_ms) = &mut state {
                 proving.copy_check = check;
+                if !check.is_complete && !check.is_refuted {
+                    (candidate.get_attempts().timers).start_gap_wait(*requested_ms);
+                }
                 // A link that fails or returns ends the waits of all ranks at once.
                 if !check.is_refuted && context.clock_ms - *requested_ms > RANK_WAIT_MS {
                     due_ms += proving.rank_wait_ms / 2;

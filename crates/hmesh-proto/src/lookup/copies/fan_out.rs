@@ -178,7 +178,7 @@ impl FanOut<'_, '_> {
             Step {
                 connection: None,
                 is_required,
-                is_toward_owner: false,
+                is_extensible: false,
             },
         );
         self.searches.push_back(Search {

@@ -62,6 +62,7 @@ enum Client {
         /// The site that the decider evaluates, or `None` for the ring.
         site: Option<SiteId>,
         witness: Witness,
+        has_two_hosts: bool,
         /// The nodes that the decider knows to be flooded with the key.
         flooded_nodes: Vec<NodeId>,
     },
@@ -70,7 +71,16 @@ enum Client {
 impl Client {
     /// Extends the deadline of `task`, and that of the peer which waits for it.
     fn extend_deadline(&self, context: &mut Context, task: &mut Task) {
-        if task.extend_deadline(context.clock_ms)
+        // Two hosts are decided at the first deadline.
+        let has_two_hosts = matches!(
+            self,
+            Client::Decider {
+                has_two_hosts: true,
+                ..
+            }
+        );
+        if !has_two_hosts
+            && task.extend_deadline(context.clock_ms)
             && let Client::Peer(requester) = self
         {
             let answer = CopyAnswer {
@@ -197,6 +207,7 @@ impl CopyFinder {
             request,
             site,
             witness,
+            has_two_hosts,
             flooded_nodes: flooded.into_iter().map(|(_, node)| node).collect(),
         };
         self.put_task(parts, client, task);
@@ -278,9 +289,7 @@ impl CopyFinder {
                 Some(LookupAnswer::Copies(answer)) => task.merge_answer(answer),
                 _ => task.answer.is_partial |= step.is_required,
             });
-        } else if step.is_some_and(|step| step.is_toward_owner)
-            && let Some((client, task)) = self.tasks.get_mut(&self.task_ids[&request])
-        {
+        } else if let Some((client, task)) = self.tasks.get_mut(&self.task_ids[&request]) {
             client.extend_deadline(parts.context, task);
         }
     }
@@ -288,7 +297,7 @@ impl CopyFinder {
     /// Answers the tasks whose time is up or whose remaining links have closed.
     pub fn expire_tasks(&mut self, parts: &mut CopyParts<'_>) {
         for (client, task) in self.tasks.values_mut() {
-            if task.is_owner_slow(parts.context) {
+            if task.has_slow_step(parts.context) {
                 client.extend_deadline(parts.context, task);
             }
         }
@@ -336,6 +345,7 @@ impl CopyFinder {
                 site,
                 witness,
                 flooded_nodes,
+                ..
             } => {
                 // The deleted flood of another key hides only the episodes that precede their rule.
                 if !task.precedes_rule_change() {

@@ -39,8 +39,8 @@ pub struct Step {
     pub connection: Option<ConnectionId>,
     /// Whether the task's answer is partial without it.
     pub is_required: bool,
-    /// Whether it leads to the key's owner. Every hop on that path answers unless it has failed.
-    pub is_toward_owner: bool,
+    /// Whether it outlasts the deadline while its link works. A repeat would only add to that link's queue.
+    pub is_extensible: bool,
 }
 
 pub struct Task {
@@ -108,15 +108,15 @@ impl Task {
         let step = Step {
             connection,
             is_required,
-            is_toward_owner: matches!(scope, CopyScope::Fleet(_)),
+            is_extensible: matches!(scope, CopyScope::Fleet(_)) || is_required && transit_ms > 0,
         };
         self.open_steps.insert(request, step);
     }
 
-    /// Whether the deadline is near, and the hop toward the key's owner is slow but has not failed: since
+    /// Whether the deadline is near, and the peer of an extensible step is slow but has not failed: since
     /// the request, its link has delivered messages for longer than it has then been silent.
-    pub fn is_owner_slow(&self, context: &Context) -> bool {
-        let steps = self.open_steps.values().filter(|step| step.is_toward_owner);
+    pub fn has_slow_step(&self, context: &Context) -> bool {
+        let steps = self.open_steps.values().filter(|step| step.is_extensible);
         let mut links = steps.filter_map(|step| context.links.get(step.connection?));
         self.deadline_ms - context.clock_ms <= EXTENSION_LEAD_MS
             && links.any(|link| {
