@@ -52,6 +52,14 @@ fn build_login(user: &str, address: &str, event_id: u32) -> Observation {
     observation
 }
 
+/// Submits `logins` as matched by the pack of `host`. A decider would wait for any other pack.
+fn submit_logins(fleet: &mut Fleet, host: HostIndex, logins: &[Observation]) {
+    let pack_id = fleet.get_mesh(host).get_rules().pack_id();
+    let mut logins = logins.to_vec();
+    logins.iter_mut().for_each(|login| login.pack_id = pack_id);
+    fleet.submit_observations(host, &logins);
+}
+
 /// Returns a fleet whose host 0 has acknowledged the returned events of one address: for each of
 /// `runs`, that many of its user. Only the rule by address is in the pack.
 fn start_flooded_fleet(site: &str, runs: &[(&str, usize)]) -> (Fleet, Vec<Observation>) {
@@ -62,7 +70,7 @@ fn start_flooded_fleet(site: &str, runs: &[(&str, usize)]) -> (Fleet, Vec<Observ
     let flood = Vec::from_iter(
         (users.zip(0..)).map(|(user, event_id)| build_login(user, "198.18.0.1", event_id)),
     );
-    fleet.submit_observations(0, &flood);
+    submit_logins(&mut fleet, 0, &flood);
     fleet.run_for(REPAIR_MS);
     assert!(fleet.get_mesh(0).context.counters.withheld_contributions > 0);
     (fleet, flood)
@@ -87,7 +95,7 @@ fn has_false_alert(site: &str, leading_count: usize, slice_interval_ms: i64) -> 
         ("other", 100),
     ];
     let (mut fleet, flood) = start_flooded_fleet(site, &runs);
-    fleet.submit_observations(1, &flood[flood.len() - 101..][..1]);
+    submit_logins(&mut fleet, 1, &flood[flood.len() - 101..][..1]);
     fleet.run_for(REPAIR_MS);
     fleet.get_mesh(0).set_min_backlog_pause(slice_interval_ms);
     publish_pack(&mut fleet, true);
@@ -124,7 +132,11 @@ fn has_alert_by_node(leading_count: usize, timeout_ms: i64) -> bool {
     publish_pack(&mut fleet, true);
     fleet.run_for(TIMELY_MS);
     let event_id = (fleet.now.unix_ms - START_MS) as u32;
-    fleet.submit_observations(1, &[build_login("target", "198.18.0.2", event_id)]);
+    submit_logins(
+        &mut fleet,
+        1,
+        &[build_login("target", "198.18.0.2", event_id)],
+    );
     fleet.run_for(timeout_ms);
     has_target_alert(&fleet)
 }
@@ -141,7 +153,11 @@ fn events_after_the_publication_do_not_wait_for_a_pass() {
     fleet.run_for(TIMELY_MS);
     let first_id = (fleet.now.unix_ms - START_MS) as u32;
     for (host, event_id) in [0, 0, 1].into_iter().zip(first_id..) {
-        fleet.submit_observations(host, &[build_login("target", "198.18.0.2", event_id)]);
+        submit_logins(
+            &mut fleet,
+            host,
+            &[build_login("target", "198.18.0.2", event_id)],
+        );
     }
     fleet.run_until(TIMELY_MS, |fleet| has_target_alert(fleet));
 }
@@ -164,7 +180,7 @@ fn has_false_retroactive_alert(has_room: bool) -> bool {
         let mesh = fleet.get_mesh(0);
         mesh.set_external_bytes(mesh.context.config.get_disk_budget_bytes() / 100 * 76);
     }
-    fleet.submit_observations(1, &flood[202..203]);
+    submit_logins(&mut fleet, 1, &flood[202..203]);
     fleet.run_for(HOUR_MS + HOUR_MS / 2);
     publish_pack(&mut fleet, true);
     fleet.run_for(REPAIR_MS);
@@ -187,7 +203,7 @@ fn a_copy_of_a_deleted_withheld_event_is_no_second_source_of_a_new_rule() {
 #[test]
 fn a_second_host_ends_the_wait_for_a_pass_on_a_cut_off_vessel() {
     let (mut fleet, _) = start_flooded_fleet("vessel", &[("target", 2), ("other", 200)]);
-    fleet.submit_observations(1, &[build_login("target", "198.18.0.2", 1000)]);
+    submit_logins(&mut fleet, 1, &[build_login("target", "198.18.0.2", 1000)]);
     fleet.run_for(REPAIR_MS);
     fleet.network.isolated = (0..3).collect();
     publish_pack_at(&mut fleet, 0, true);
@@ -195,7 +211,7 @@ fn a_second_host_ends_the_wait_for_a_pass_on_a_cut_off_vessel() {
     let event_id = (fleet.now.unix_ms - START_MS) as u32;
     let mut login = build_login("target", "198.18.0.2", event_id);
     login.host = Some(build_value("crane-8"));
-    fleet.submit_observations(2, &[login]);
+    submit_logins(&mut fleet, 2, &[login]);
     fleet.run_for(TIMELY_MS);
     let is_timely = has_target_alert(&fleet);
     fleet.run_until(COPY_WAIT_MS, |fleet| has_target_alert(fleet));
