@@ -71,6 +71,7 @@ Each `bug-*.md` file records one [bug](#bugs). The other files record design dec
 |  | [shared-disk](shared-disk.md) | acknowledgements of 1,000 nodes on one disk |
 |  | [assumptions-storage-transport](assumptions-storage-transport.md) | storage, transport and outputs against their sources |
 | Tests and measurements | [verification](verification.md) | each release's checks, the cost of its fixes, and unconfirmed leads |
+|  | [replaced-tests](replaced-tests.md) | a review of the tests that 0.3 replaced |
 |  | [widened-simulator](widened-simulator.md) | a simulator that reaches the known kinds of bugs |
 |  | [simulation](simulation.md) | deterministic simulation |
 |  | [simulated-faults](simulated-faults.md) | what the extended scenario found |
@@ -88,9 +89,9 @@ Each `bug-*.md` file records one [bug](#bugs). The other files record design dec
 
 | entries | fixed | limit | partly fixed | open | total |
 | --- | --- | --- | --- | --- | --- |
-| all | 392 | 41 | 16 | 8 | 457 |
-| open or partly fixed in release 0.2.3 | 45 | 40 | 14 | 1 | 100 |
-| added since | 23 | 0 | 2 | 7 | 32 |
+| all | 395 | 42 | 14 | 8 | 459 |
+| open or partly fixed in release 0.2.3 | 46 | 41 | 12 | 1 | 100 |
+| added since | 25 | 1 | 1 | 7 | 34 |
 
 The [known issues](../docs/known-issues.md) say what a user still sees of the open and partly fixed ones.
 
@@ -259,7 +260,7 @@ The [known issues](../docs/known-issues.md) say what a user still sees of the op
 | [T294](bug-T294-client-chosen-address.md) | a Host header or an NTLM workstation name becomes the client's address | S | limit | `a_virtual_host_with_a_comma_is_not_the_client` | none |
 | [T295](bug-T295-zeek-log-name.md) | Zeek records are given to the wrong log, or to none | W | fixed | `a_shipper_may_interleave_the_headers_of_two_zeek_logs` | a rule for one Zeek log can match a JSON record of another log that has no `_path` and the same field |
 | [T296](bug-T296-syslog-ng-json-time-ignored.md) | syslog-ng's JSON envelope gets the time of receipt, so its copies count twice | W | fixed | `a_syslog_ng_envelope_has_the_time_of_its_line` | none known |
-| [T300](bug-T300-future-dated-pack-suppresses-alerts.md) | a pack from a clock that is ahead suppresses alerts after the clock is corrected | L | limit | `a_server_whose_clock_is_ahead_accepts_the_date_of_its_peers_clocks` | a publisher whose clock is over 60 s from the server's cannot publish |
+| [T300](bug-T300-future-dated-pack-suppresses-alerts.md) | a pack from a clock that is ahead suppresses alerts after the clock is corrected | L | partly fixed | `a_server_whose_clock_is_ahead_accepts_the_date_of_its_peers_clocks`; fails: `a_cut_off_site_lists_its_episode_if_the_publishing_server_has_no_peers` | a publisher whose clock is over 60 s from the server's cannot publish |
 | [T301](bug-T301-revocation-after-restart-voids-history.md) | revoking a cut-off vessel's gateway voids its history if the remaining node has restarted | L | limit | `a_restarted_node_retains_the_history_of_its_revoked_gateway` | none |
 | [T302](bug-T302-upgrade-leaves-superseded-pack-unknown.md) | after the upgrade, alerts under a pack that 0.1 had superseded stay unverified | W | fixed | `the_first_start_after_an_upgrade_learns_the_rules_of_superseded_packs` | the first start after an upgrade from 0.1 or 0.2.0 compiles every stored pack |
 | [T303](bug-T303-repeated-self-revocation-undoes-commands.md) | repeating an operator's self-revocation on a cut-off vessel undoes its commands | S, L | limit | `a_self_revocation_that_is_repeated_with_a_shorter_list_keeps_only_that` | at a cut-off server, the first self-revocation or `--void-history` of an operator from a machine needs `--force` |
@@ -499,12 +500,12 @@ The [known issues](../docs/known-issues.md) say what a user still sees of the op
 | [J1](bug-J1-trusted-after-a-day.md) | a node trusts its own wrong clock after 24 hours | L | fixed | `a_cut_off_vessel_whose_clocks_are_a_month_ahead_keeps_its_evidence` | as T25 |
 | [J2](bug-J2-alert-store-repair.md) | a damaged alert store loses triage, and outputs send everything again | L | limit | `damage_in_both_copies_of_the_outputs_progress_repeats_no_delivery` | an annotation for each batch of deliveries |
 | [J3](bug-J3-lost-udp-alert.md) | a lost `syslog+udp` alert is recorded as delivered | L | limit | `an_alert_that_syslog_may_have_lost_counts_as_unacknowledged_and_never_as_delivered` | after each UDP batch the next alerts wait 4 s |
-| [J3](bug-J3-oversized-relp-message.md) | an oversized RELP message is answered OK | L | partly fixed | `a_beats_event_with_a_long_value_counts_once`; fails: `a_beats_event_is_acknowledged_only_if_it_counts` | rules do not see the middle of a long string or array of such an event |
+| [J3](bug-J3-oversized-relp-message.md) | an oversized RELP message is answered OK | L | fixed | `a_beats_event_with_many_members_counts_once` | rules do not see the middle of a long string or array of such an event, nor the largest members of a large object |
 | [J4](bug-J4-last-batch.md) | damage in the last acknowledged batch passes for a torn write | L | limit | `damage_in_a_batch_without_a_sync_marker_is_told_from_a_torn_write` | none known |
 | [J5](bug-J5-false-records.md) | one compromised shore node records a false delivery or a false settlement | S | partly fixed | `a_shore_node_cannot_record_a_delivery_without_a_receipt`; fails: `a_false_settlement_of_one_shore_node_hides_no_late_episode` | as T15 |
 | [J6](bug-J6-compromised-feed-server.md) | a compromised feed server or gateway withholds or invents evidence | S | limit | `a_huge_alert_from_invented_facts_stays_unverified` | none |
 | [J9](bug-J9-low-score-after-heal.md) | `/v1/score` serves a low score while a backlog arrives | W | fixed | `no_score_is_served_while_an_announced_backlog_arrives` | `/v1/score` is unavailable while a backlog of the node's site arrives |
-| [J10](bug-J10-equal-lines-and-caps.md) | equal lines count once, and caps undercount silently | W | partly fixed | `undeclared_equal_lines_count_once_because_they_may_be_copies`; fails: `a_repeat_summary_counts_in_full` | none in this release |
+| [J10](bug-J10-equal-lines-and-caps.md) | equal lines count once, and caps undercount silently | W | limit | `undeclared_equal_lines_count_once_because_they_may_be_copies` | one line can demand 10,000 signed entries for each rule that it matches, and a summary of more gives no evidence, where it gave 1,000 events |
 | [J11](bug-J11-repeated-hour.md) | times in autumn's repeated hour are an hour off | W | limit | `a_late_line_of_the_repeated_hour_gets_the_earlier_time_and_is_marked_as_ambiguous` | none known |
 | [J12](bug-J12-half-written-line.md) | a half-written last line counts after a delay | W | fixed | `a_partial_line_blames_nobody_and_counts_once_when_it_is_complete` | the last line of a saved file does not count if it has no newline ([T49](bug-T49-partial-lines.md)) |
 | [J13](bug-J13-resumed-feed-marks-evidence-late.md) | a resumed feed marks punctual evidence as late, and three mistakes in rules | W | fixed | `a_contribution_that_a_resumed_feed_repeats_is_not_late` | a contribution that is really late has an unknown delay if a scan brings it and the feed had newer events before it resumed |
@@ -529,6 +530,7 @@ The [known issues](../docs/known-issues.md) say what a user still sees of the op
 | [N7](bug-N7-stated-zone.md) | a zone or time that a shipper states loses to the input's zone | L | fixed | `a_stated_zone_or_time_wins_over_the_zone_of_the_input` | a shipper that states a wrong zone now overrides a right `time_zone`. If an OTLP sender dates lines by reading, those that are a whole number of quarter hours old, within 2 s and 12 h, get the time of reading |
 | [N8](bug-N8-replication-without-backpressure.md) | an origin acknowledges faster than its peers replicate | L | fixed | `acknowledged_events_survive_two_disks_although_the_peers_are_much_slower` | a site ingests no faster than two peers replicate. A busy node polls three peers twice a second, and pauses for up to 2 s when it is cut off at over 2,000 matching events a second. Syslog over UDP is dropped when its queue fills meanwhile |
 | [N9](bug-N9-retry-collapse.md) | clients that time out and resend get no acknowledgement | H | fixed | `large_requests_start_in_order_and_the_rest_is_refused` | a request that cannot start within 3 s gets 429. A body over 128 KiB is hashed once |
+| [N10](bug-N10-alert-storm.md) | an alert storm takes up to 1.4 GB, and slows the decider | H | fixed | `the_standbys_of_a_storm_search_for_few_witnesses` | in a storm, each rank waits up to 5 s, so a dead first decider delays that rule's alerts |
 | [N11](bug-N11-late-alerts-after-a-long-split.md) | after a long split of a small port, late alerts miss their deadline | P | open | none. It needs real processes and 600,000 events; the simulator's computation takes no time | none |
 | [N12](bug-N12-disk-sizes.md) | the documented disk sizes are 4 to 18 times too low | W | fixed | `only_steady_growth_of_a_sufficient_duration_predicts_a_full_archive` | none |
 | [N13](bug-N13-rolling-restart.md) | a rolling restart of the shore delays alerts that need old evidence | P | open | none. It needs real processes and over a million events; the simulator's computation takes no time | none |
@@ -543,6 +545,7 @@ The [known issues](../docs/known-issues.md) say what a user still sees of the op
 | [N22](bug-N22-slow-role-holders.md) | slow role holders keep their roles | P | open | none. `hmesh bench slow` injects the fault. The simulator's `SlowProcessor` is left out of the random seeds, because they would break P2 | none |
 | [N23](bug-N23-acknowledgements-in-a-burst.md) | acknowledgements exceed 250 ms with 1,000 nodes, faults and a burst | P | open | none. It needs 1,000 nodes on an otherwise idle machine, which CI does not have | none |
 | [N24](bug-N24-single-source-that-lacks-withheld-events.md) | a node that lacks only withheld events passes for the single source | L | open | fails: `two_flooded_collectors_that_each_lack_events_are_two_sources`, `a_collector_that_takes_over_the_end_of_a_flood_is_a_second_source_in_the_next_window`, `two_floods_are_two_sources_if_each_has_an_event_that_the_other_lacks` | none |
+| [N25](bug-N25-beats-timeouts-under-backpressure.md) | under backpressure, queued Beats clients time out and send their windows again | P | fixed | `a_window_gets_keepalives_during_one_long_step_or_many_short_ones` | six bytes every 5 s to each waiting client |
 | [S1](bug-S1-new-key-retains-revoked-entries.md) | a new key on the same disk makes valid what the former key signed after its revocation | W | fixed | `a_new_key_on_the_same_disk_retains_nothing_that_the_former_signed_after_its_revocation` | entries from before the revocation that no peer had received stay void |
 | [S3](bug-S3-undeclared-copies-start-thinning.md) | a declared line and its undeclared copy count as two toward a flood | W | fixed | `a_line_and_its_undeclared_copy_are_one_of_the_64_events` | none known |
 | [S4](bug-S4-unknown-pack-is-live.md) | an episode from before a new rule is not retroactive if its events' pack is still in transit | W | fixed | `a_decider_awaits_the_pack_of_old_events_and_takes_them_for_new_if_it_never_arrives` | such a verdict waits up to 15 s for the pack |
@@ -560,4 +563,4 @@ The [known issues](../docs/known-issues.md) say what a user still sees of the op
 | [Lead](bug-lead-second-upgrade.md) | a console that goes back to 0.1 and is upgraded again revives old states | W | partly fixed | `a_second_upgrade_keeps_the_state_that_was_set_after_going_back`; fails: `a_second_upgrade_keeps_an_incident_open` | the history dates a state from 0.1 at that store's last alert |
 | [Lead](bug-lead-sigbus-on-full-disk.md) | a start on a full disk with 1 KiB blocks dies without a log line | H | fixed | `a_mapping_without_disk_blocks_is_refused` | none known; it needs Linux 5.14 |
 | [Lead](bug-lead-stale-wal-blocks.md) | blocks of an older WAL pass the checksums | L | fixed | `blocks_of_an_older_wal_are_not_replayed` | format: a WAL's header checksums include its number; older files are still read |
-| [Lead](bug-lead-syslog-ng-escapes.md) | syslog-ng's JSON doubles a line that is not UTF-8 | W | partly fixed | `the_json_of_syslog_ng_keeps_the_identity_of_a_line_that_is_not_utf_8`; no failing test | none known |
+| [Lead](bug-lead-syslog-ng-escapes.md) | syslog-ng's JSON doubles a line that is not UTF-8 | W | limit | `the_json_of_syslog_ng_keeps_the_identity_of_a_line_that_is_not_utf_8` | none known |

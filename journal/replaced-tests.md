@@ -20,7 +20,7 @@ It compared every Rust test by name and by body, and read the diffs of the proto
 | `two_verdict_entries_at_one_position_cancel_nothing` | one conflict became "not zero" | Exactly two. The gateway repeats the refused entry at 0.5, 1.2 and 2.8 s, and then about every 1.7 s. The alert now follows the first repeat |
 | `a_cursor_notices_a_rollback_under_the_same_store_id` | the server's outage between the pages | passes |
 | `tests/operations/upgrade` | the pack that the former release publishes before the upgrade | passes |
-| the simulator's check of a site's own alerts | it skipped every episode of [N24](bug-N24-single-source-that-lacks-withheld-events.md), which the contract requires | It reports them, like the check of P6 |
+| the simulator's check of a site's own alerts | it skipped every episode of [N24](bug-N24-single-source-that-lacks-withheld-events.md), which P6 requires | It reports them, like the check of P6 |
 
 ## Weaker, and accepted
 
@@ -39,8 +39,8 @@ It compared every Rust test by name and by body, and read the diffs of the proto
 
 ## The oracle and the checks
 
-The oracle is stricter than in 0.2.3, and its one exception for floods is the contract's. The default seeds omit one new feature, `copied-floods`, whose own test ignores only N24.
-The check of P4 excuses a 429 after 4,096 events in 2 s, or after 64 in 30 s while a peer is disconnected. The contract sets no such numbers, and the second is generous.
+The oracle is stricter than in 0.2.3, and its one exception for floods is that of P6. The default seeds omit one new feature, `copied-floods`, whose own test ignores only N24.
+The check of P4 excuses a 429 after 4,096 events in 2 s, or after 64 in 30 s while a peer is disconnected. The guarantees set no such numbers, and the second is generous.
 
 ## Three external reproductions
 

@@ -20,7 +20,7 @@ The observations are from release 0.2.3 or earlier. None was traced.
 | after a restart, a lowered threshold missed episodes that began before its look-back | fixed: [the ring started a timespan too late](rule-scope.md#what-the-first-design-missed) |
 | 250 brute-forcing addresses were not thinned | fixed: [N3](bug-N3-many-floods-not-thinned.md) |
 | logs were doubled under `nocreate` with `compress`, and under rsync (two leads) | [the cause is removed](bug-lead-doubled-logs.md) |
-| syslog-ng's JSON doubled a line with invalid UTF-8 | [partly fixed](bug-lead-syslog-ng-escapes.md) |
+| syslog-ng's JSON doubled a line with invalid UTF-8 | [fixed, with a limit](bug-lead-syslog-ng-escapes.md) |
 | the second search of T602's guard may hide an episode | fixed by the [gaps](gaps.md), in `a_survivor_that_is_newer_than_all_expired_originals_is_a_source` |
 | the backup of a flood with old dates may not pass a floor; retiring a site may lose its unreleased events (two leads) | [neither holds](flood-backups.md#two-leads-that-did-not-hold) |
 | a small node's floor may drop a flood's marker | never reproduced. Such a node now asks an archive, in `a_node_that_keeps_no_history_asks_an_archive_which_nodes_were_flooded` |
