@@ -25,6 +25,35 @@ The simulator had found 3 of the journal's 425 bugs. The others came from tester
 On the new designs the seeds found [N24](bug-N24-single-source-that-lacks-withheld-events.md) (about 1 seed in 150, marked `needs_flood_comparison`), [S3](bug-S3-undeclared-copies-start-thinning.md) and [S4](bug-S4-unknown-pack-is-live.md).
 [S5](bug-S5-proven-copies-outlive-a-revocation.md) came from a failed mutation: undoing T38 broke no seed, because the oracle let void copies make their node the single source.
 
+## Undoing old fixes
+
+One build had each fix behind an environment variable. Seeds ran from 0 until the first failure, and that seed passes without the change. Most old fixes have been rewritten, so each row undoes what does their job today.
+
+| kind | what was undone | features | first failing seed |
+| --- | --- | --- | --- |
+| rule change | K6: a renamed rule keeps its identity | all | 0 (P4) |
+| rule change | an earlier episode alerts if a former version has it too | all | 2 (P6) |
+| rule change | T499: a rollback evaluates evidence from before the last timespan | all | 97 (a restart raised the alert) |
+| revocation | T38: a site evaluates its facts again without the void ones | all | 0 (P6); none of 120 before the oracle ignored void copies |
+| revocation | a site retains the history that the operator's server lacked | all | 31 (P4) |
+| expiry | T25: only a time that two sites confirm expires data | `site-clocks` | 14 (P6); none of 100 with all features |
+| expiry | evidence outlasts the retention period by the longest timespan and a margin | `short-retention` | 133 (P1) |
+| refill | T74: a mirror refills a vessel | all | 28 (P4) |
+
+These broke no seed. The runs were short, and a seed needs several rare things at once for each.
+
+| what was undone | features | seeds |
+| --- | --- | --- |
+| T69: evaluation starts at the first missed change; T103: all is evaluated again after a losing pack | all | 120 each |
+| a rule that returns within three days gets the episodes of its absence | all | 100 |
+| T48: the gap of expired evidence | `short-retention` | 600, of which a tenth use it |
+| T365: the gap of an interrupted refill; T366: a log whose last chunk is old | `site-disks` | 300 each |
+
+## Unconfirmed leads
+
+No seed reached leads 1, 4 or 6 of [verification.md](verification.md). `site_alerts.rs` was written for the first, a vessel that does not list an episode of its own, and the check of P3 covers the second.
+The third needs a saturated host, and simulated computation takes no time.
+
 ## Decisions
 
 - **A pack is a set of eight changes,** each of which toggles. So a rule has at most two versions, the oracle keeps two indexes for it, and any pack is a rollback of some other.
