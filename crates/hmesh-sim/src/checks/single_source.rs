@@ -1,7 +1,6 @@
 //! An alert whose second source was a copy is marked `single_source` once the original is known, and
 //! no alert with two sources is.
 
-use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 use hmesh_alerts::StoredAlert;
@@ -9,7 +8,7 @@ use hmesh_oracle::{Delivery, Episode, Violation};
 
 use super::connectivity::find_healthy_end_ms;
 use super::{Run, TIMELY_MS, build_surviving_oracle};
-use crate::workload::{EPOCH_MS, Entity, describe_episode, parse_versioned_episode};
+use crate::workload::{EPOCH_MS, Entity, describe_episode, get_rule_kind, parse_versioned_episode};
 
 pub fn find_violations(run: &Run) -> Vec<String> {
     let (history, console) = (run.history, run.topology.get_console());
@@ -17,10 +16,21 @@ pub fn find_violations(run: &Run) -> Vec<String> {
     let required = oracle.find_required_episodes().into_iter();
     let completions_ms =
         BTreeMap::from_iter(required.map(|required| (required.episode, required.completed_ms)));
-    // A copy that need not survive may still do so.
-    let acknowledged = LazyCell::new(|| run.oracle.find_required_episodes());
-    let may_exist =
-        |episode: &Episode<Entity>| acknowledged.iter().any(|other| other.episode == *episode);
+    // Another time of the window may have two sources, even if no alert is required for it.
+    let may_exist = |episode: &Episode<Entity>| {
+        let key = (get_rule_kind(episode.rule), episode.entity.0);
+        let events =
+            (run.iter_submissions(key)).flat_map(|index| &history.submissions[index].events);
+        events.filter(|event| event.get_key() == key).any(|event| {
+            let claims = hmesh_oracle::Alert {
+                episode: *episode,
+                event_time_ms: EPOCH_MS + event.time_ms,
+                score: 0.0,
+                detected_ms: i64::MAX,
+            };
+            run.oracle.check_alert(&claims, |_| true).is_ok()
+        })
+    };
     let find_converged_ms = |start_ms| {
         find_healthy_end_ms(run.topology, history, console, start_ms, run.convergence_ms)
     };

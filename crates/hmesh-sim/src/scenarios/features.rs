@@ -11,7 +11,9 @@ use super::commands::{
     add_reenrolment, add_retirement, add_revocation,
 };
 use super::sites::{add_short_retention, add_site_clock_step, add_site_disk_loss};
-use super::streams::{add_attack_with_shared_id, add_copied_stream, add_equal_lines};
+use super::streams::{
+    add_attack_with_shared_id, add_copied_burst, add_copied_stream, add_equal_lines,
+};
 use super::traffic::{add_attack, add_attacks, add_distinct_entities, add_flood};
 use super::{DAY_MS, HOUR_MS, choose_one};
 use crate::workload::{STEP_COUNT, STEPS};
@@ -86,6 +88,8 @@ pub enum Feature {
     ShortRetention,
     /// After the deadline, all nodes restart and some lose their disks
     LateRestarts,
+    /// Another site gets copies of the events of many entities at once
+    CopiedBursts,
 }
 
 impl Feature {
@@ -99,9 +103,10 @@ impl Feature {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         rng.set_stream(1 + self as u64);
         let probability = match self {
-            Feature::Backlog | Feature::ShortRetention | Feature::LateRestarts => {
-                SLOW_FEATURE_PROBABILITY
-            }
+            Feature::Backlog
+            | Feature::ShortRetention
+            | Feature::LateRestarts
+            | Feature::CopiedBursts => SLOW_FEATURE_PROBABILITY,
             _ => FEATURE_PROBABILITY,
         };
         (features.contains(&self) && rng.random_bool(probability)).then_some(rng)
@@ -155,6 +160,7 @@ pub fn add_features(scenario: &mut Scenario, features: &[Feature], end_ms: i64) 
             Feature::SiteClocks => add_site_clock_step(scenario, rng, end_ms),
             Feature::ShortRetention => add_short_retention(scenario, rng, end_ms),
             Feature::LateRestarts => add_late_restarts(scenario, rng),
+            Feature::CopiedBursts => add_copied_burst(scenario, rng, end_ms),
             Feature::OldEvents => add_old_attacks(scenario, rng, end_ms),
             Feature::DiskBudgets => add_disk_budgets(scenario, rng, end_ms),
             Feature::Backlog => add_backlog(scenario, rng, end_ms),

@@ -145,3 +145,32 @@ pub fn add_equal_lines(
         }
     }
 }
+
+/// Gives one node all events of many entities at once. Two nodes of the last site, which is a vessel
+/// if there is one, later get half of them each. No entity has an episode.
+pub fn add_copied_burst(scenario: &mut Scenario, rng: &mut impl Rng, end_ms: i64) {
+    let nodes = scenario.topology.get_nodes();
+    let peers = scenario.topology.get_peers(nodes.end - 1);
+    let first_entity = (scenario.actions.len() as u32 + 1) * 100_000;
+    let entities = first_entity..first_entity + choose_one(rng, &[20, 60, 150]);
+    let (time_ms, host) = (rng.random_range(0..end_ms / 2), draw_host(rng));
+    let copied_ms = rng.random_range(time_ms + 6 * SECOND_MS..end_ms);
+    for (sent_ms, node, ids) in [
+        (time_ms, rng.random_range(nodes), 0..8),
+        (copied_ms, peers.start, 0..4),
+        (copied_ms, peers.end - 1, 4..8),
+    ] {
+        for id in ids {
+            let events = entities.clone().map(|entity| Event {
+                rule: RuleKind::EventCount,
+                entity,
+                time_ms,
+                id,
+                step: 0,
+                value: 0,
+                host,
+            });
+            (scenario.actions).push((sent_ms, Action::Send(node, events.collect())));
+        }
+    }
+}
