@@ -11,7 +11,7 @@ use hmesh_sim::{
 use rayon::prelude::*;
 
 /// The triggers of open bugs. Each has a test below that is expected to fail.
-const FAILING_FEATURES: &[Feature] = &[Feature::CopiedFloods];
+const FAILING_FEATURES: &[Feature] = &[Feature::CopiedFloods, Feature::CopiedBursts];
 
 fn list_passing_features() -> Vec<Feature> {
     let features = Feature::list_all().iter().copied();
@@ -112,6 +112,12 @@ fn copies_of_floods_break_no_other_promise() {
         violations.retain(|violation| !violation.message.contains("needs_flood_comparison: true"));
         assert_eq!(violations, [], "seed {}", scenario.seed);
     });
+}
+
+#[test]
+#[should_panic(expected = "is the source of all the evidence")]
+fn copies_of_many_entities_at_once_break_no_promise() {
+    assert_promises_with(Feature::CopiedBursts, 16);
 }
 
 #[test]
@@ -302,6 +308,26 @@ fn an_episode_that_a_vessel_s_copies_had_hidden_meets_the_deadline_once_they_are
     };
     scenario.add_command(60_000, 0, revocation);
     assert_eq!(run_without_violations(&scenario).episode_count, 1);
+}
+
+#[test]
+fn a_refill_ends_although_a_revocation_on_board_voids_what_the_mirror_has_offered() {
+    let mut scenario = Scenario::new(0, Topology::new(&[1], &[3]));
+    add_episode(&mut scenario, [1, 1, 2, 3, 3].map(|node| (12_000, node)));
+    for (node, duration_ms) in [(1, 1000), (2, 1000), (3, 20_000)] {
+        let wipe = HostFault::Crash(Crash::Kill, Some(DiskReplacement::Empty));
+        scenario.add_fault(30_000, duration_ms, Fault::Host(Target::Host(node), wipe));
+    }
+    let revocation = Command::Revoke {
+        key: RevokedKey::RemovedHost(3),
+        is_history_void: true,
+    };
+    // The command must fall between the gateway's request and the arrival of the entries.
+    (0..40).into_par_iter().for_each(|index| {
+        let mut scenario = scenario.clone();
+        scenario.add_command(33_000 + 300 * index, 1, revocation);
+        run_without_violations(&scenario);
+    });
 }
 
 #[test]

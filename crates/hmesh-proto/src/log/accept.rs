@@ -3,7 +3,7 @@
 use hmesh_identity::Role;
 
 use super::{
-    Appended, Chunk, ChunkId, LogStore, MAX_CONTROL_BYTES, MAX_ENTRY_BYTES, Piece, Stream,
+    Appended, Chunk, ChunkId, Coverage, LogStore, MAX_CONTROL_BYTES, MAX_ENTRY_BYTES, Piece, Stream,
 };
 use crate::trust::may_write_log;
 
@@ -81,6 +81,16 @@ impl LogStore {
         get_time: impl Fn(Stream, &[u8]) -> i64,
     ) -> Result<Appended, Refusal> {
         self.admit_piece(piece, false, get_time)
+    }
+
+    /// Returns those of `positions` whose chunks have been refused as revoked.
+    pub fn select_refused(&self, positions: &Coverage) -> Coverage {
+        let chunks = self.refused_chunks.iter();
+        positions.select_common(
+            &chunks
+                .map(|chunk| (chunk.log, chunk.get_range_from(0)))
+                .collect(),
+        )
     }
 
     /// Adds a control record although its position is revoked, within the limits of a node's records.

@@ -238,8 +238,23 @@ impl Replicator {
                 .all(|inbound| inbound.purpose != Purpose::Tree || inbound.is_caught_up())
     }
 
+    /// On a gateway, makes the site stop awaiting what it has refused as revoked. No member gets the
+    /// certificate of such a log, so none could tell that by itself.
+    fn withdraw_refused_positions(&mut self, context: &mut Context) {
+        let mut subscriptions = self.inbound.range(get_site_keys(context.identity.site));
+        if !self.refill_positions.is_empty()
+            && let Some((&key, _)) = subscriptions.find(|(_, inbound)| inbound.refill.is_some())
+        {
+            let refused = context.logs.select_refused(&self.refill_positions);
+            if !refused.is_empty() {
+                self.handle_expired_positions(context, key, &refused);
+            }
+        }
+    }
+
     /// On a gateway, requests what the mirror has named and the vessel lacks, and withdraws what the tree has supplied since.
     pub fn reconcile_refill(&mut self, context: &mut Context) {
+        self.withdraw_refused_positions(context);
         let site = context.identity.site;
         let mut subscriptions = self.inbound.range_mut(get_site_keys(site));
         if let Some((key, is_outdated, awaited)) = subscriptions.find_map(|(key, inbound)| {

@@ -1,0 +1,12 @@
+# S7: some alerts with one source are not marked in time
+- Class: P
+- State: open
+- Found by: the simulator, in about 1 of 300 seeds
+- Test: none. `hmesh-sim`'s check `single_source.rs` reports it
+- Remaining: the alert is listed without `single_source`
+
+The logs of three seeds show these circumstances. The causes are from reading.
+
+- The console restarts within seconds of the alert. Its list of alerts to check is stored only every 15 s, and a committed verdict is not reported again.
+- A pack removes the alert's rule before the first check, so the holders can no longer look its key up.
+- The stream goes on during the first check, when one collector is ahead of the other. No node returns, so the next check comes 60 s later.
