@@ -7,7 +7,7 @@
 - Remaining: a copy that is over 1 s late, or names no host, can follow the alert. The console then marks the alert
 
 A has events 1 and 2, and B gets event 3. In one history A gets event 3 some time later, and in the other never. Until then every node has the same inputs, and the second needs its alert within 5 s.
-So hmesh alerts. The console asks for copies 8 s and 68 s after the alert, and sets `single_source` if one node has them all.
+So hmesh alerts. The console asks for copies 8, 23, 83 and 683 s after the alert, and sets `single_source` if one node has them all.
 
 ## Until 0.2.3
 

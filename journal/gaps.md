@@ -44,9 +44,11 @@ A decider asks only in its turn, so a site of hundreds normally sends one reques
 
 ## Marking an alert
 
-An unreachable node cannot be asked. The console repeats the request 8 s and 68 s after an alert without two hosts, and in four rounds after a site's report shows a return, for the alerts since that site was last complete.
+An unreachable node cannot be asked. The console repeats the request 8, 23, 83 and 683 s after an alert without two hosts, and in four rounds after a site's report shows a return, for the alerts since that site was last complete.
 
 Copies of the verdict's events alone would also mark episodes that have a second source in another event. So the console then fetches the episode's facts from every site, asks the suspect for what it seems to lack, and marks only if no episode is left.
+
+Nothing clears the mark. A tester sent events of two other hosts into the same window afterwards, and the episode's only alert still said `single_source`. Clearing it needs another annotation, and was not built.
 
 Polling the holders' tables of changed keys was not built: it cannot see copies that arrived before a late verdict.
 

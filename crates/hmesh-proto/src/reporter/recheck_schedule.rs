@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hmesh_identity::SiteId;
 
 use crate::context::{Context, get_received_site_status, is_site_status_fresh};
-use crate::log::Position;
+use crate::log::{Coverage, Position, Stream};
 
 const STATE_NAME: &str = "alerts-by-node";
 const STORE_INTERVAL_MS: i64 = 15_000;
@@ -48,6 +48,8 @@ pub struct RecheckSchedule {
     alerts: BTreeSet<AlertKey>,
     /// The positions in `alerts`.
     positions: BTreeSet<Position>,
+    /// The verdicts that have been examined. A crash can lose the record of the last ones.
+    examined: Coverage,
     /// The due time and the round of the checks in the whole fleet.
     fleet_checks: BTreeSet<(i64, AlertKey, usize)>,
     sites: BTreeMap<SiteId, SiteState>,
@@ -57,6 +59,11 @@ pub struct RecheckSchedule {
 }
 
 impl RecheckSchedule {
+    pub fn record_examined(&mut self, position: Position) {
+        self.examined.insert_position(position);
+        self.is_changed = true;
+    }
+
     pub fn add_alert(&mut self, position: Position, clock_ms: i64) {
         if self.positions.insert(position) {
             let alert = (clock_ms, position);
@@ -85,13 +92,25 @@ impl RecheckSchedule {
     pub fn reconcile_schedule(&mut self, context: &mut Context) {
         let clock_ms = context.clock_ms;
         if !std::mem::replace(&mut self.is_loaded, true) {
-            for position in context.load_state::<BTreeSet<Position>>(STATE_NAME) {
+            let (positions, examined): (BTreeSet<Position>, Coverage) =
+                context.load_state(STATE_NAME);
+            self.examined.extend(examined.iter());
+            let held = context.logs.held.iter();
+            let mut unexamined: Coverage = held
+                .filter(|(log, _)| log.stream == Stream::Verdict)
+                .collect();
+            unexamined.subtract(&self.examined);
+            self.examined.extend(unexamined.iter());
+            let room = MAX_ALERTS.saturating_sub(positions.len());
+            let unexamined = std::iter::from_fn(|| unexamined.pop_position()).take(room);
+            for position in positions.into_iter().chain(unexamined) {
                 self.add_alert(position, clock_ms);
             }
         }
         if self.is_changed && clock_ms >= self.next_store_ms {
             (self.is_changed, self.next_store_ms) = (false, clock_ms + STORE_INTERVAL_MS);
-            context.store_state(STATE_NAME, &self.positions);
+            self.examined = self.examined.select_common(&context.logs.held);
+            context.store_state(STATE_NAME, &(&self.positions, &self.examined));
         }
         for site in context.directory.list_sites() {
             let Some((status, time_ms)) = get_received_site_status(context, site) else {
@@ -148,9 +167,8 @@ impl RecheckSchedule {
         {
             self.fleet_checks.pop_first();
             if self.alerts.contains(&alert) {
-                // The return of a site has its own rounds.
-                if round == 0 {
-                    (self.fleet_checks).insert((clock_ms + ROUND_DELAYS_MS[2], alert, 1));
+                if let Some(delay_ms) = ROUND_DELAYS_MS.get(round + 1) {
+                    (self.fleet_checks).insert((clock_ms + delay_ms, alert, round + 1));
                 }
                 return Some((alert, None));
             }

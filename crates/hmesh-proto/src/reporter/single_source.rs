@@ -163,6 +163,12 @@ impl Check {
     }
 }
 
+fn may_have_single_source(verdict: &CheckedVerdict) -> bool {
+    let body = &verdict.body;
+    let facts = Vec::from_iter(verdict.facts.iter().map(|proven| proven.fact.clone()));
+    !verdict.has_rule_summary && !body.rule.has_two_hosts(&body.key, body.time_ms, &facts)
+}
+
 #[derive(Default)]
 pub struct SourceChecks {
     schedule: RecheckSchedule,
@@ -172,9 +178,8 @@ pub struct SourceChecks {
 impl SourceChecks {
     /// Schedules the checks of `verdict`, unless it shows two hosts.
     pub fn add_verdict(&mut self, verdict: &CheckedVerdict, position: Position, clock_ms: i64) {
-        let body = &verdict.body;
-        let facts = Vec::from_iter(verdict.facts.iter().map(|proven| proven.fact.clone()));
-        if !verdict.has_rule_summary && !body.rule.has_two_hosts(&body.key, body.time_ms, &facts) {
+        self.schedule.record_examined(position);
+        if may_have_single_source(verdict) {
             (self.schedule).add_alert(position, clock_ms);
         }
     }
@@ -182,7 +187,11 @@ impl SourceChecks {
     fn start_check(&mut self, context: &mut Context, replicator: &Replicator) -> Option<()> {
         let (alert, site) = self.schedule.pop_due_check(context.clock_ms)?;
         let bytes = context.logs.read_entry(alert.1).unwrap_or_default();
-        let Ok(verdict) = context.check_verdict(&bytes) else {
+        let Some(verdict) = context
+            .check_verdict(&bytes)
+            .ok()
+            .filter(may_have_single_source)
+        else {
             self.schedule.remove_alert(&alert);
             return Some(());
         };
