@@ -122,3 +122,18 @@ fn an_alert_is_marked_although_the_clock_of_its_decider_is_slow() {
     fleet.network.isolated.clear();
     expect_single_source(&mut fleet, 2);
 }
+
+#[test]
+#[should_panic(expected = "an episode of three hosts is marked")]
+fn a_mark_ends_when_later_events_give_its_episode_two_hosts() {
+    let (mut fleet, absent) = raise_alert_during_cut(TOPOLOGIES[1], 100..103);
+    fleet.network.isolated.clear();
+    expect_single_source(&mut fleet, absent);
+    submit_host_events(&mut fleet, 0, Some("web-1"), 110..113);
+    submit_host_events(&mut fleet, 1, Some("web-2"), 113..116);
+    fleet.run_for(REPAIR_MS);
+    assert!(
+        list_single_sources(&fleet).is_empty(),
+        "an episode of three hosts is marked"
+    );
+}
