@@ -1,7 +1,7 @@
 # S6: a refill awaits void entries, and the vessel serves no scores
 - Class: P
 - State: fixed
-- Found by: the simulator, in 1 of about 3,000 seeds
+- Found by: the simulator, in 1 of 2,000 seeds
 - Test: `crates/hmesh-sim/tests/promises.rs`: `a_refill_ends_although_a_revocation_on_board_voids_what_the_mirror_has_offered`
 - Cost: none known
 

@@ -23,7 +23,7 @@ The simulator had found 3 of the journal's 425 bugs. The others came from tester
 | short retention, sites' disks and clocks, the real alert store | no failure in 240 seeds |
 
 On the new designs the seeds found [N24](bug-N24-single-source-that-lacks-withheld-events.md) (about 1 seed in 150, marked `needs_flood_comparison`), [S3](bug-S3-undeclared-copies-start-thinning.md) and [S4](bug-S4-unknown-pack-is-live.md).
-[S6](bug-S6-refill-awaits-void-entries.md) and [S7](bug-S7-missed-single-source-marks.md) took over a thousand seeds. [S5](bug-S5-proven-copies-outlive-a-revocation.md) came from a failed mutation: undoing T38 broke no seed, because the oracle let void copies make their node the single source.
+[S6](bug-S6-refill-awaits-void-entries.md) and [S7](bug-S7-missed-single-source-marks.md) took over a thousand seeds. `copied-bursts` was added after a tester had found false alerts under many requests for copies, and showed [S8](bug-S8-uplink-change-ends-request-for-copies.md) in the fix. [S5](bug-S5-proven-copies-outlive-a-revocation.md) came from a failed mutation: undoing T38 broke no seed, because the oracle let void copies make their node the single source.
 
 ## Undoing old fixes
 

@@ -8,7 +8,9 @@ use hmesh_oracle::{Delivery, Episode, Violation};
 
 use super::connectivity::find_healthy_end_ms;
 use super::{Run, TIMELY_MS, build_surviving_oracle};
-use crate::workload::{EPOCH_MS, Entity, describe_episode, get_rule_kind, parse_versioned_episode};
+use crate::workload::{
+    EPOCH_MS, Entity, describe_episode, get_host, get_rule_kind, parse_versioned_episode,
+};
 
 pub fn find_violations(run: &Run) -> Vec<String> {
     let (history, console) = (run.history, run.topology.get_console());
@@ -59,7 +61,9 @@ pub fn find_violations(run: &Run) -> Vec<String> {
             detected_ms: decided_ms + TIMELY_MS,
         };
         let result = oracle.check_alert(&claims, |_: &Delivery| true);
-        let is_due = matches!(result, Err(Violation::SingleSource(_)))
+        // The mark is due when that node returns, which a revoked or retired one never does.
+        let is_enrolled = |node| history.find_exclusion_ms(get_host(node)) == i64::MAX;
+        let is_due = matches!(result, Err(Violation::SingleSource(node)) if is_enrolled(node))
             && alert.verified
             && !alert.revoked
             && listed_ms + run.convergence_ms < history.end_ms
