@@ -89,14 +89,14 @@ Each `bug-*.md` file records one [bug](#bugs). The other files record design dec
 
 | entries | fixed | limit | partly fixed | open | total |
 | --- | --- | --- | --- | --- | --- |
-| all | 395 | 42 | 14 | 8 | 459 |
-| open or partly fixed in release 0.2.3 | 46 | 41 | 12 | 1 | 100 |
-| added since | 25 | 1 | 1 | 7 | 34 |
+| all | 396 | 42 | 15 | 10 | 463 |
+| open or partly fixed in release 0.2.3 | 47 | 41 | 11 | 1 | 100 |
+| added since | 25 | 1 | 3 | 9 | 38 |
 
 The [known issues](../docs/known-issues.md) say what a user still sees of the open and partly fixed ones.
 
 - **Ids:** T was found by a tester, K was known in release 0.1, J and P were admitted in the journal or the documents, and U concerns
-  the first attempt at release 0.2. N was found in release 0.2.3, and S by the simulator. A lead came from reading the code. All testers were models.
+  the first attempt at release 0.2. N was found in release 0.2.3 or during the work on 0.3, and S by the simulator. A lead came from reading the code. All testers were models.
 - **Classes:** L loses confirmed data or an alert, W is a wrong answer, S is security, H is a crash or hang, and P is another broken promise.
 - **States:** an entry is a *limit* if, for all that remains of it, two histories with equal inputs need different results. Many of those are fixed
   in their other cases, or for an input that declares its host or format. The [guarantees](../docs/guarantees.md#limits-without-a-fix) list them.
@@ -210,7 +210,7 @@ The [known issues](../docs/known-issues.md) say what a user still sees of the op
 | [T110](bug-T110-readable-data-files.md) | two files of the data directory are readable by everyone | S | fixed | `a_replaced_file_is_private_to_its_owner` | none known |
 | [T111](bug-T111-urgent-copy-behind-lost-packet.md) | one lost datagram can delay several of a vessel's alerts by a second | P | fixed | `the_p99_of_attacks_that_involve_a_vessel_is_below_one_round_trip` | urgent fragments cross an uncongested uplink three times instead of twice. With all fixes, a vessel under four attacks a second sends 124 kbit/s instead of 98 ([verification](verification.md)) |
 | [T112](bug-T112-closed-minority-keeps-site-live.md) | a minority that nobody can dial keeps its site live | L | fixed | `a_minority_without_an_open_node_is_served_by_its_mirrors` | none known |
-| [T120](bug-T120-late-alerts-after-faults-at-heal.md) | late alerts miss the promise check's deadline when a vessel's uplink fails during its backlog | P | partly fixed | `a_gateway_that_resumes_does_not_repeat_the_upload_of_its_successor`; fails: `late_alerts_take_at_most_30_s_although_the_gateway_pauses` | none known |
+| [T120](bug-T120-late-alerts-after-faults-at-heal.md) | late alerts miss the promise check's deadline when a vessel's uplink fails during its backlog | P | fixed | `a_gateway_that_resumes_does_not_repeat_the_upload_of_its_successor` | none known |
 | [T140](bug-T140-unsigned-entry-blocks-settlement.md) | a departed vessel's unsigned entry stops all settlement | P | fixed | `an_unsigned_entry_of_a_departed_vessel_holds_up_no_settlement` | none known |
 | [T150](bug-T150-retargeted-link.md) | a symbolic link that moves twice loses the middle file | L | fixed | `a_symbolic_link_that_moves_twice_between_polls_loses_no_file` | one optional field in the file of offsets |
 | [T151](bug-T151-nginx-access-lines.md) | access lines after an nginx error entry give no evidence | W | limit | `a_declared_source_counts_its_own_format_after_any_entry` | an undeclared file with both of nginx's logs gives no evidence, and is reported as `nginx_error_log` |
@@ -513,13 +513,13 @@ The [known issues](../docs/known-issues.md) say what a user still sees of the op
 | [J15](bug-J15-unserved-alert.md) | with the decider's disk full and the console down, nobody serves the alert | P | partly fixed | `the_sites_of_an_episode_serve_it_if_its_decider_cannot_sync`; fails: `alerts_stay_timely_when_any_mirror_sends_but_receives_nothing` | as T33 |
 | [J16](bug-J16-slow-alerts-on-the-uplink.md) | alerts are late during a restore, after all mirrors fail, and at 64 kbit/s | P | partly fixed | `a_site_detects_new_events_in_time_while_a_mirror_restores_it`; no failing test | as [T552](bug-T552-refill-delays-alerts-on-board.md) |
 | [J17](bug-J17-slow-acknowledgements-and-unthinned-floods.md) | acknowledgements are slow on a shared disk, and some floods are not thinned | P | partly fixed | `a_flood_with_long_gaps_is_thinned`; no failing test | none |
-| [J18](bug-J18-loosened-checks.md) | checks were loosened after failures | P | partly fixed | `each_promise_check_fails_on_a_record_that_violates_it`; fails: `an_alert_on_the_events_of_one_node_fails_the_check` | a load's record file has version 6, so `hmesh load check` reads no record of 0.2.0 |
+| [J18](bug-J18-loosened-checks.md) | checks were loosened after failures | P | partly fixed | `each_promise_check_fails_on_a_record_that_violates_it`; no failing test | a load's record file has version 6, so `hmesh load check` reads no record of 0.2.0 |
 | [U1](bug-U1-site-splits-after-new-addresses.md) | a site splits when its nodes change their addresses | L | fixed | `every_member_learns_a_new_address_before_the_next_node_moves` | a probe's answer is 7 bytes longer (19 over IPv6). While a member is silent, each node lists it to one peer every 2 s |
 | [U2](bug-U2-late-alerts-after-a-large-heal.md) | after a cut of 6,000 nodes, late alerts take up to 168 s | P | open | none. It needs 6,000 nodes on 72 machines, which CI cannot run. The simulator cannot show it either: the hosts were saturated, and its computation takes no time | none |
 | [U3](bug-U3-limit-on-proof-requests.md) | the limit on a storm's open proof requests had run only in the simulator | P | fixed | `a_storm_of_alerts_ashore_delays_no_alert_of_another_rule` | none known |
 | [U4](bug-U4-refused-commit.md) | faults of an earlier refused commit | W | fixed | `a_wrapped_line_keeps_its_own_time_host_and_identity` | none known |
 | [U5](bug-U5-equal-messages-of-different-hosts.md) | equal messages of different hosts are merged | W | limit | `a_request_declares_its_host_and_format` | see T50 |
-| [U5](bug-U5b-copy-as-second-source.md) | a copy can pass for a second source | W | limit | `a_side_of_a_cut_alerts_and_the_alert_is_marked_if_the_absent_node_had_every_event` | the console sends two lookups for each alert without two hosts, and up to four more for each return of a node that was absent at its decision |
+| [U5](bug-U5b-copy-as-second-source.md) | a copy can pass for a second source | W | limit | `a_side_of_a_cut_alerts_and_the_alert_is_marked_if_the_absent_node_had_every_event` | the console sends four lookups for each alert without two hosts, and up to four more for each return of a node that was absent at its decision |
 | [P4](bug-P4-acknowledged-into-damaged-chunk.md) | a node acknowledges events into a damaged chunk | L | fixed | `a_node_without_peers_acknowledges_no_event_into_a_damaged_chunk` | each sync writes the node's whole open chunks of events, up to about 4 kB each. A sync with repeats reads each of their chunks once, and writes those that no segment holds intact. A repeat still sends nothing. The repeat filter grows by 130 kB. Not measured |
 | [N1](bug-N1-hostless-flood-replayed.md) | a flood without host names alerts when it is replayed to a second node | W | fixed | `copies_of_withheld_events_are_no_second_source` | one round trip to the flooded node before the verdict |
 | [N2](bug-N2-one-id-with-different-values.md) | events with one id and different counted values are one source | L | fixed | `events_with_one_id_and_different_counted_values_are_two_sources` | one comparison for each further entry of an event |
@@ -530,7 +530,7 @@ The [known issues](../docs/known-issues.md) say what a user still sees of the op
 | [N7](bug-N7-stated-zone.md) | a zone or time that a shipper states loses to the input's zone | L | fixed | `a_stated_zone_or_time_wins_over_the_zone_of_the_input` | a shipper that states a wrong zone now overrides a right `time_zone`. If an OTLP sender dates lines by reading, those that are a whole number of quarter hours old, within 2 s and 12 h, get the time of reading |
 | [N8](bug-N8-replication-without-backpressure.md) | an origin acknowledges faster than its peers replicate | L | fixed | `acknowledged_events_survive_two_disks_although_the_peers_are_much_slower` | a site ingests no faster than two peers replicate. A busy node polls three peers twice a second, and pauses for up to 2 s when it is cut off at over 2,000 matching events a second. Syslog over UDP is dropped when its queue fills meanwhile |
 | [N9](bug-N9-retry-collapse.md) | clients that time out and resend get no acknowledgement | H | fixed | `large_requests_start_in_order_and_the_rest_is_refused` | a request that cannot start within 3 s gets 429. A body over 128 KiB is hashed once |
-| [N10](bug-N10-alert-storm.md) | an alert storm takes up to 1.4 GB, and slows the decider | H | fixed | `the_standbys_of_a_storm_search_for_few_witnesses` | in a storm, each rank waits up to 5 s, so a dead first decider delays that rule's alerts |
+| [N10](bug-N10-alert-storm.md) | an alert storm takes up to 1.4 GB, and slows the decider | H | partly fixed | `the_standbys_of_a_storm_search_for_few_witnesses`; no failing test | in a storm, each rank waits up to 5 s, so a dead first decider delays that rule's alerts |
 | [N11](bug-N11-late-alerts-after-a-long-split.md) | after a long split of a small port, late alerts miss their deadline | P | open | none. It needs real processes and 600,000 events; the simulator's computation takes no time | none |
 | [N12](bug-N12-disk-sizes.md) | the documented disk sizes are 4 to 18 times too low | W | fixed | `only_steady_growth_of_a_sufficient_duration_predicts_a_full_archive` | none |
 | [N13](bug-N13-rolling-restart.md) | a rolling restart of the shore delays alerts that need old evidence | P | open | none. It needs real processes and over a million events; the simulator's computation takes no time | none |
@@ -546,10 +546,14 @@ The [known issues](../docs/known-issues.md) say what a user still sees of the op
 | [N23](bug-N23-acknowledgements-in-a-burst.md) | acknowledgements exceed 250 ms with 1,000 nodes, faults and a burst | P | open | none. It needs 1,000 nodes on an otherwise idle machine, which CI does not have | none |
 | [N24](bug-N24-single-source-that-lacks-withheld-events.md) | a node that lacks only withheld events passes for the single source | L | open | fails: `two_flooded_collectors_that_each_lack_events_are_two_sources`, `a_collector_that_takes_over_the_end_of_a_flood_is_a_second_source_in_the_next_window`, `two_floods_are_two_sources_if_each_has_an_event_that_the_other_lacks` | none |
 | [N25](bug-N25-beats-timeouts-under-backpressure.md) | under backpressure, queued Beats clients time out and send their windows again | P | fixed | `a_window_gets_keepalives_during_one_long_step_or_many_short_ones` | six bytes every 5 s to each waiting client |
+| [N33](bug-N33-stale-single-source-mark.md) | an alert stays marked as single-source after its episode has gained two sources | W | open | fails: `a_mark_ends_when_later_events_give_its_episode_two_hosts` | none |
 | [S1](bug-S1-new-key-retains-revoked-entries.md) | a new key on the same disk makes valid what the former key signed after its revocation | W | fixed | `a_new_key_on_the_same_disk_retains_nothing_that_the_former_signed_after_its_revocation` | entries from before the revocation that no peer had received stay void |
 | [S3](bug-S3-undeclared-copies-start-thinning.md) | a declared line and its undeclared copy count as two toward a flood | W | fixed | `a_line_and_its_undeclared_copy_are_one_of_the_64_events` | none known |
 | [S4](bug-S4-unknown-pack-is-live.md) | an episode from before a new rule is not retroactive if its events' pack is still in transit | W | fixed | `a_decider_awaits_the_pack_of_old_events_and_takes_them_for_new_if_it_never_arrives` | such a verdict waits up to 15 s for the pack |
 | [S5](bug-S5-proven-copies-outlive-a-revocation.md) | a voided node's copies go on hiding a cross-site episode | L | fixed | `an_episode_that_a_vessel_s_copies_had_hidden_meets_the_deadline_once_they_are_void` | after each revocation, ring owners prove the copies of hidden episodes once more. The alert follows the revocation by about 21 s |
+| [S6](bug-S6-refill-awaits-void-entries.md) | a refill awaits void entries, and the vessel serves no scores | P | fixed | `a_refill_ends_although_a_revocation_on_board_voids_what_the_mirror_has_offered` | none known |
+| [S7](bug-S7-missed-single-source-marks.md) | some alerts with one source are not marked in time | P | partly fixed | none. `hmesh-sim`'s check `single_source.rs` reports it | none |
+| [S8](bug-S8-uplink-change-ends-request-for-copies.md) | a vessel takes copies for a second source if its uplink changes while it asks for the originals | W | open | fails: `copies_of_many_entities_at_once_break_no_promise` | none |
 | [Leads](bug-lead-doubled-logs.md) | logs were doubled under `nocreate` with `compress`, and under rsync, with changes of the zone | W | fixed | `each_line_counts_once_under_logrotate` | see [file-input.md](file-input.md) |
 | [Lead](bug-lead-file-read-errors.md) | a read error drops an archive, and zeros after half a line join two lines | L | fixed | `a_read_error_at_any_step_drops_no_rotation` | an archive is tried again 30 s after a read error |
 | [Lead](bug-lead-handoff-confirmation.md) | a backlog toward any neighbour delays a handoff | P | fixed | `a_backlog_toward_another_node_does_not_delay_a_handoff` | during a handoff, a node sends the archive its unconfirmed ranges once a second |

@@ -1,10 +1,10 @@
 # N10: an alert storm takes up to 1.4 GB, and slows the decider
 - Class: H
-- State: fixed
+- State: partly fixed
 - Found by: a tester of overload, a model
 - Test: `crates/hmesh-proto/src/tests/storms.rs`: `the_standbys_of_a_storm_search_for_few_witnesses`, `a_storm_is_decided_although_the_first_decider_of_its_episodes_has_just_died`; `crates/hmesh-proto/src/decider/candidate.rs`: `started_candidates_go_first_and_limit_only_the_starts_of_their_rule`. No test covers the two changes of the alert store
 - Cost: in a storm, each rank waits up to 5 s, so a dead first decider delays that rule's alerts
-- Remaining: a waiting candidate takes a few hundred bytes, and the minute's checkpoint lists them all
+- Remaining: a waiting candidate takes a few hundred bytes, and the minute's checkpoint lists them all. The console still checks every verdict of a known episode, and writes incidents one at a time
 
 Every node searched for every candidate's witness and then held it while it waited for its turn, behind all the candidates that had yet to start.
 
