@@ -4,10 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hmesh_correlate::{Fact, Key, Observation, Rule, Source, Witness};
-use hmesh_identity::Certificate;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-use crate::verdict::Verdict;
 
 /// Unix milliseconds, written as RFC 3339 UTC with milliseconds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -326,11 +323,6 @@ impl Alert {
         }
         self
     }
-}
-
-/// Returns the certificate of the decider of the verdict at the start of `proof`, unchecked.
-pub fn find_decider_certificate(mut proof: &[u8]) -> Option<Certificate> {
-    Some(Verdict::take(&mut proof).ok()?.certificate)
 }
 
 /// The result of checking a verdict.

@@ -107,4 +107,6 @@ pub use log::{CHUNK_ENTRIES, Coverage, Entries, FLEET_SCOPE, LogId, Position, St
 pub use mesh::Mesh;
 pub use storage::*;
 pub use trust::Trust;
-pub use verdict::{MAX_EXPORTED_BYTES, UNKNOWN_RULE_REASON, VerdictError, verify_proof};
+pub use verdict::{
+    MAX_EXPORTED_BYTES, UNKNOWN_RULE_REASON, VerdictError, find_decider_certificate, verify_proof,
+};

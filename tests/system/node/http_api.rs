@@ -277,7 +277,13 @@ fn a_score_query_is_canonicalized_and_validated() {
     let reply = get_score(&format!(
         "rule=ten_failures&value=::ffff:{ADDRESS}&at={now}"
     ));
-    assert_eq!(reply, (200, json!({"score": 1.0, "sources": [NODE]})));
+    assert_eq!(
+        reply,
+        (
+            200,
+            json!({"score": 1.0, "sources": [NODE], "complete": true})
+        )
+    );
     assert_eq!(get_score("rule=unknown&value=a").0, 404);
     for query in [
         "value=a",

@@ -100,6 +100,11 @@ pub fn has_later_version(verdict: &[u8]) -> bool {
     is_later && VerdictHeader::decode(verdict).is_some()
 }
 
+/// Returns the certificate of the decider of the verdict at the start of `proof`, unchecked.
+pub fn find_decider_certificate(mut proof: &[u8]) -> Option<Certificate> {
+    Some(Verdict::take(&mut proof).ok()?.certificate)
+}
+
 /// Returns the digest of the rule of the verdict at the start of `proof`.
 pub fn read_rule_digest(mut proof: &[u8]) -> Option<RuleDigest> {
     Some(Verdict::take(&mut proof).ok()?.rule_digest)
@@ -237,7 +242,7 @@ pub struct Verdict {
     /// See [`DecodedRule::undated_digest`].
     pub(super) undated_rule_digest: Option<RuleDigest>,
     pub(super) signed_message: Vec<u8>,
-    pub(crate) certificate: Certificate,
+    pub(super) certificate: Certificate,
     pub(super) signature: Signature,
 }
 

@@ -9,7 +9,8 @@ mod signed_rule;
 #[cfg(any(test, feature = "fuzzing"))]
 pub use self::encoding::append_signature;
 pub use self::encoding::{
-    Verdict, VerdictBody, VerdictHeader, encode_level, has_later_version, read_rule_digest,
+    Verdict, VerdictBody, VerdictHeader, encode_level, find_decider_certificate, has_later_version,
+    read_rule_digest,
 };
 pub use self::export::{attach_pack, take_pack};
 pub use self::format::{CheckedVerdict, UNKNOWN_RULE_REASON, VerdictError, verify_proof};
