@@ -47,6 +47,7 @@ mod tree;
 mod uplink;
 mod verdicts;
 mod version_1;
+mod version_3;
 mod vessels;
 mod withheld;
 mod withheld_copies;
