@@ -2,10 +2,10 @@
 - Class: L
 - State: partly fixed
 - Found by: an operator tester, a model
-- Test: `crates/hmesh-proto/src/tests/rule_changes/dates.rs`: `a_server_whose_clock_is_ahead_accepts_the_date_of_its_peers_clocks`, `a_pack_that_is_dated_over_a_minute_from_its_server_s_clock_is_refused`; `crates/hmesh-proto/src/tests/rule_changes/wrong_clocks.rs`: `a_cut_off_site_lists_its_episode_as_live_if_the_publishing_server_has_peers`; expected to fail: `a_cut_off_site_lists_its_episode_if_the_publishing_server_has_no_peers`
+- Test: `crates/hmesh-proto/src/tests/rule_changes/dates.rs`: `a_server_whose_clock_is_ahead_accepts_the_date_of_its_peers_clocks`, `a_pack_that_is_dated_over_a_minute_from_its_server_s_clock_is_refused`; `crates/hmesh-proto/src/tests/rule_changes/wrong_clocks.rs`: `a_cut_off_site_lists_its_episode_as_live_if_the_publishing_server_has_peers`, `a_cut_off_site_lists_its_episode_if_the_publishing_server_has_no_peers`
 - Rerun: `future_change_time` failed for the tester and passes now
-- Cost: a publisher whose clock is over 60 s from the server's cannot publish
-- Remaining: a regression since 0.2.3. If the publisher and its server share a clock that is ahead, and the server has no peers or most of them share it too, a cut-off site's episodes until the pack's date are missed under the changed rules. Check the clock, and publish at a connected server
+- Cost: a publisher whose clock is over 60 s from the server's cannot publish. A publication at a cut-off server raises retroactive alerts for as far back as that server was down during its outage, and for all retained episodes if it has never reached another site
+- Remaining: a regression since 0.2.3, without a test. If the publisher, its server and a second site share a clock that is ahead, and the server's median does not correct it, a cut-off site's episodes until the pack's date are missed under the changed rules. So are those of a cut-off part of a fleet of one site whose clocks are ahead. Check the clocks
 - Upgrade: an older node skips the message, and counts one `message_unknown` for each pack. A pack that comes from an older node is treated as in 0.2.1
 
 Every node took the publisher's date for the time of the change. So live alerts were `retroactive` and went to no output, and a new rule was neither derived nor evaluated for the present.
@@ -19,5 +19,15 @@ If the sender reports no time, a delegate goes back to the last time at which it
 [T430](bug-T430-slow-peers-outvote-the-console.md) says which alerts are `retroactive`. [T327](bug-T327-revocation-under-future-dated-pack.md) is the same mistake after a revocation.
 
 Release 0.3 deleted this fix and its tests. No node corrects a date any more; a server refuses a pack that is dated over 60 s from its clock ([the scope of a rule change](rule-scope.md#the-flag-and-the-dates)).
-If the publisher, its server and most of that server's peers share a clock that is ahead, they have the inputs of a fleet whose other sites are slow. A cut-off site's episodes until the pack's date are then missed under the changed rules, which 0.2.3 corrected afterwards.
-A server without peers cannot measure its error either. This is a bug and no limit: an alert is permitted in both histories, because an episode before a publication is optional ([the review](replaced-tests.md)).
+That was a regression if the publisher and its server shared a clock that was ahead, and the server had no peers with right clocks: a cut-off site's episodes until the pack's date were missed.
+It is no limit, because an episode before a publication is optional, so an alert is permitted in both histories ([the review](replaced-tests.md)).
+
+The scope needs only a lower bound of the true time, and expiry already keeps one: the confirmed time of `retention/peer_clocks.rs`. It is stored, needs the clocks of two sites, and otherwise advances with the running time.
+The server reports it, and the publisher signs it as the scope's `since_ms` if it is earlier than the usual start. The filter and the pack's format are unchanged, so restarts still change nothing.
+The episodes between that time and the date are `retroactive`; 0.2.3 listed them as live. The tests also hold an episode from a day before the publication, which raises no alert.
+
+| option that was not built | reason |
+| --- | --- |
+| sign the newest event time of each site | a console holds no events, and a sender's clock can be ahead too |
+| sign the last contact with each site | it would cover the remaining case only if the contact were dated by that site's clock. That needs new stored state, and a scope for each site in the filter |
+| put all episodes in scope at every cut-off server | each publication at sea would raise the old alerts of [T711](bug-T711-empty-disk-evaluates-history.md). It is done only where there is no confirmed time |

@@ -14,7 +14,7 @@ It compared every Rust test by name and by body, and read the diffs of the proto
 
 | test | what it had lost | result |
 | --- | --- | --- |
-| 8 passing tests of packs that are dated ahead | They were deleted because "the server refuses such a pack". It does not if it shares the publisher's clock | **A regression.** With that clock all 8 fail, 7 of them on a required episode. `rules publish` corrects the date only if the server has peers with right clocks. `rule_changes/wrong_clocks.rs` has a passing test with peers, and an expected failure without ([T300](bug-T300-future-dated-pack-suppresses-alerts.md)) |
+| 8 passing tests of packs that are dated ahead | They were deleted because "the server refuses such a pack". It does not if it shares the publisher's clock | **A regression.** With that clock all 8 fail, 7 of them on a required episode. `rules publish` corrects the date only if the server has peers with right clocks. `rule_changes/wrong_clocks.rs` has a test with peers and one without, which passes since the scope starts at the server's confirmed time ([T300](bug-T300-future-dated-pack-suppresses-alerts.md)) |
 | 21 tests of the file input | empty numbered logs, rotations without their log, hard links, recursive patterns and the last descriptor had no scripted successor | All pass, as `input/file/tests/edge_cases.rs`. Three follow the new design: one sorts its lines, one writes distinct lines, and one does not expect a known line again |
 | two tests in the protocol's `failover.rs` | their events got two host names, which avoids the request for copies | One passes with its former events. The other counts the chunks at a fixed time, which that request shifts. A new test has its former events and faults: the current alert takes 3.0 s, against 2.1 s with host names |
 | `two_verdict_entries_at_one_position_cancel_nothing` | one conflict became "not zero" | Exactly two. The gateway repeats the refused entry at 0.5, 1.2 and 2.8 s, and then about every 1.7 s. The alert now follows the first repeat |

@@ -41,6 +41,7 @@ The decider signs `retroactive` in verdict version 3. It writes version 2 whenev
 
 No clock enters the filter, so a date in the future would hide a cut-off site's episodes until then. The server refuses a date that is over 60 s from its clock. Refusing one that is ahead of its peers' clocks was rejected, because
 slow peers could then block every publication. The command dates the pack by the peers' median if the server is over five minutes ahead of it.
+The scope starts no later than the server's confirmed time, which one site's clock cannot advance ([T300](bug-T300-future-dated-pack-suppresses-alerts.md)).
 
 ## Cost
 

@@ -21,7 +21,7 @@ mod version1;
 
 pub use continuation::{
     ChangeReport, Continuation, FormerVersion, PackHeader, RuleHistory, Scope, continue_pack,
-    inherit_by_definition, inherit_renames, stamp_sources,
+    continue_pack_since, inherit_by_definition, inherit_renames, stamp_sources,
 };
 pub use correlation::*;
 pub use error::RuleError;

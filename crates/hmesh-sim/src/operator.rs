@@ -173,7 +173,12 @@ impl World<'_> {
                     command_index: Some(self.history.commands.len()),
                     is_accepted: false,
                 });
-                let continuation = hmesh_rules::continue_pack(rules.sources(), &sources, issued_ms);
+                let continuation = hmesh_rules::continue_pack_since(
+                    rules.sources(),
+                    &sources,
+                    issued_ms,
+                    mesh.get_confirmed_ms(),
+                );
                 ControlCommand::PublishRules(continuation.expect("every pack is valid").sources)
             }
             Command::Revoke {

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use hmesh_console::ApiClient;
 use hmesh_proto::ControlCommand;
-use hmesh_rules::{Continuation, RuleSource, compute_pack_version, continue_pack};
+use hmesh_rules::{Continuation, RuleSource, compute_pack_version, continue_pack_since};
 use reqwest::Method;
 
 use super::{check_pack_size, compile_rules, read_sources};
@@ -17,6 +17,8 @@ use crate::commands::server::ServerArguments;
 
 /// If the server's clock is further ahead of its peers' clocks, the pack is dated by those.
 const MAX_CLOCK_ERROR_MS: i64 = 300_000;
+/// The command warns if the pack's date is further ahead of the server's confirmed time.
+const MAX_UNCONFIRMED_MS: i64 = 3_600_000;
 
 /// The arguments of `hmesh rules publish`.
 #[derive(clap::Args)]
@@ -109,7 +111,14 @@ async fn continue_fleet_pack(
         );
         published_ms = published_ms.saturating_sub(status.clock_error_ms);
     }
-    let pack = continue_pack(&previous, sources, published_ms)?;
+    let min_time_ms = status.get_min_time_ms();
+    if min_time_ms.is_some_and(|time_ms| published_ms.saturating_sub(time_ms) > MAX_UNCONFIRMED_MS)
+    {
+        println!(
+            "warning: no other site has confirmed the server's clock, so older episodes of the changed rules can raise retroactive alerts"
+        );
+    }
+    let pack = continue_pack_since(&previous, sources, published_ms, min_time_ms)?;
     println!("{}", pack.report.to_string().trim_end());
     check_pack_size(&pack.sources)?;
     if let Some(name) = pack.unstamped_names.first() {

@@ -17,6 +17,16 @@ pub struct ControlStatus {
     pub synchronized_peer_count: usize,
     /// How far the server's clock is ahead of the median of its own and its peers' clocks.
     pub clock_error_ms: i64,
+    /// A time that the clocks of two sites have reached, plus the server's running time since then.
+    pub confirmed_ms: Option<i64>,
+}
+
+impl ControlStatus {
+    /// Returns a lower bound of the true time that does not depend on the server's clock. It is `None`
+    /// for a connected server without `confirmed_ms`, as in a fleet of one site.
+    pub fn get_min_time_ms(&self) -> Option<i64> {
+        self.confirmed_ms.or(self.is_cut_off.then_some(i64::MIN))
+    }
 }
 
 impl Control {
@@ -37,6 +47,7 @@ impl Control {
             },
             synchronized_peer_count: peers.len(),
             clock_error_ms: context.clock_error_ms,
+            confirmed_ms: context.logs.history.confirmed_ms,
         }
     }
 }

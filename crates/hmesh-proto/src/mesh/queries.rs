@@ -61,6 +61,11 @@ impl Mesh {
         self.control.get_status(&self.context, reaches_other_sites)
     }
 
+    /// Returns [`crate::ControlStatus::confirmed_ms`], without starting a route check.
+    pub fn get_confirmed_ms(&self) -> Option<i64> {
+        self.context.logs.history.confirmed_ms
+    }
+
     /// Returns the `proof` of an alert with a signed pack that has its rule, for [`crate::import_pack`].
     pub fn export_proof(&mut self, proof: Vec<u8>) -> Vec<u8> {
         self.control.export_proof(&mut self.context, proof)

@@ -64,6 +64,7 @@ pub(super) fn build_histories(
     pairing: &Pairing,
     lineage: &Lineage,
     published_ms: i64,
+    min_time_ms: Option<i64>,
 ) -> BTreeMap<String, RuleHistory> {
     let mut histories = pairing.old.lineage.histories.clone();
     // An earlier publisher's clock may have been far ahead. Such a scope would hide episodes.
@@ -111,9 +112,10 @@ pub(super) fn build_histories(
                 (0..=MAX_ROLLBACK_DELAY_MS).contains(&published_ms.saturating_sub(*ended_ms))
             })
             .unwrap_or(published_ms);
+        let since_ms = first_pack_ms.min(published_ms.saturating_sub(timespan_ms));
         history.scope = Some(Scope {
             changed_ms: published_ms,
-            since_ms: first_pack_ms.min(published_ms.saturating_sub(timespan_ms)),
+            since_ms: since_ms.min(min_time_ms.unwrap_or(i64::MAX)),
             first_pack_ms,
         });
     }

@@ -88,6 +88,17 @@ pub fn continue_pack(
     sources: &[RuleSource],
     published_ms: i64,
 ) -> Result<Continuation, RuleError> {
+    continue_pack_since(previous, sources, published_ms, None)
+}
+
+/// Like [`continue_pack`], if `published_ms` may be ahead of the true time, which is at least
+/// `min_time_ms`. The episodes of the changed rules are in scope from `min_time_ms` on.
+pub fn continue_pack_since(
+    previous: &[RuleSource],
+    sources: &[RuleSource],
+    published_ms: i64,
+    min_time_ms: Option<i64>,
+) -> Result<Continuation, RuleError> {
     let mut sources = sources.to_vec();
     sources.retain(|source| source.path != LINEAGE_PATH);
     let (old, new) = (
@@ -103,7 +114,7 @@ pub fn continue_pack(
     let published_ms = next_ms
         .filter(|time_ms| time_ms.saturating_sub(published_ms) <= MAX_DATE_ADVANCE_MS)
         .map_or(published_ms, |time_ms| time_ms.max(published_ms));
-    let mut lineage = build_lineage(&pairing, published_ms);
+    let mut lineage = build_lineage(&pairing, published_ms, min_time_ms);
     let stamp_pack = |sources, pack: &RulePack, lineage: &Lineage| {
         let names = pack.identities.iter().map(|rule| rule.name.as_str());
         let names = names.map(|name| (name, lineage.get_original_name(name)));
@@ -153,7 +164,7 @@ fn record_previous_pack(lineage: &mut Lineage, sources: &[RuleSource], pack: &Ru
     }
 }
 
-fn build_lineage(pairing: &Pairing, published_ms: i64) -> Lineage {
+fn build_lineage(pairing: &Pairing, published_ms: i64, min_time_ms: Option<i64>) -> Lineage {
     let Pairing { old, new, .. } = pairing;
     let mut lineage = Lineage {
         original_names: old.lineage.original_names.clone(),
@@ -197,7 +208,7 @@ fn build_lineage(pairing: &Pairing, published_ms: i64) -> Lineage {
             change_times_ms: rule.change_times_ms.clone(),
         });
     }
-    lineage.histories = history::build_histories(pairing, &lineage, published_ms);
+    lineage.histories = history::build_histories(pairing, &lineage, published_ms, min_time_ms);
     if lineage != old.lineage {
         lineage.publications_ms.push(published_ms);
     }

@@ -49,7 +49,10 @@ impl Fleet {
             path: "rules.yml".into(),
             text: documents.join("\n---\n"),
         };
-        hmesh_rules::continue_pack(self.get_pack(server).sources(), &[source], date_ms).unwrap()
+        let min_time_ms = self.get_mesh(server).get_confirmed_ms();
+        let previous = self.get_pack(server);
+        hmesh_rules::continue_pack_since(previous.sources(), &[source], date_ms, min_time_ms)
+            .unwrap()
     }
 
     /// Like [`Self::publish_documents_at`], with the lineage that release 0.2 writes.

@@ -14,6 +14,11 @@ fn run_outage(isolated: &[HostIndex], offset_ms: i64, has_console_peers: bool) -
     };
     let mut fleet = start_fleet(&[LOGIN, &format_local(50)]);
     let console = fleet.console;
+    // This episode is older than one timespan at the publication, so it is out of scope.
+    fleet.submit_logins(&[0, 1, 0], "root");
+    fleet.run_for(TIMELY_MS);
+    restart_fleet_after(&mut fleet, DAY_MS);
+    fleet.run_for(REPAIR_MS);
     fleet.network.isolated = isolated.iter().copied().collect();
     if !has_console_peers {
         fleet.network.cut_groups = [[console].into(), (0..console).collect()];
@@ -51,7 +56,6 @@ fn a_cut_off_site_lists_its_episode_as_live_if_the_publishing_server_has_peers()
 }
 
 #[test]
-#[should_panic(expected = "a pack that is dated ahead hides the episode of an outage")]
 fn a_cut_off_site_lists_its_episode_if_the_publishing_server_has_no_peers() {
     let count_alerts = |isolated, offset_ms| {
         let fleet = run_outage(isolated, offset_ms, false);
@@ -65,4 +69,19 @@ fn a_cut_off_site_lists_its_episode_if_the_publishing_server_has_no_peers() {
             "a pack that is dated ahead hides the episode of an outage"
         );
     }
+}
+
+#[test]
+fn only_a_cut_off_server_without_a_confirmed_time_puts_all_episodes_in_scope() {
+    let get_min_time_ms = |is_cut_off, confirmed_ms| {
+        let status = crate::ControlStatus {
+            is_cut_off,
+            confirmed_ms,
+            ..Default::default()
+        };
+        status.get_min_time_ms()
+    };
+    assert_eq!(get_min_time_ms(true, None), Some(i64::MIN));
+    assert_eq!(get_min_time_ms(true, Some(5)), Some(5));
+    assert_eq!(get_min_time_ms(false, None), None);
 }
