@@ -20,3 +20,9 @@ No fix was built. These were considered:
 | The two nodes compare a digest of each second, and bisect | exact. Someone must drive it until the window ends and across sites, and each round reads the whole flood on both nodes |
 
 The last is the fix, if these alerts are wanted: each is about a single host.
+
+## An attempt that was not merged
+
+The first decider compared digests of slices of time every 6 s, divided those that differed, and had the oldest and newest difference of each window published.
+All three expected failures passed, and so did 300 seeds with floods, copies, shared ids and declared hosts. Default seed 42 then raised a false alert, 12 s after a vessel's link stopped flapping.
+Its request for copies ended after 1 ms, so the vessel was not asked. That suggests an existing fault which the new timing exposed, but it was not traced.
