@@ -85,3 +85,11 @@ Each of these failed seeds, and the fault was the check's.
 - Two names of one event's copies are aliases (T80). No workload has them.
 - A site that has lost all its disks learns of a revocation anew, and retains what the revoked node gave it meanwhile (1 seed in 1,100). Its nodes have the inputs of a site that was cut off all the time, and that must keep its history.
 - With a short retention, one wrong clock may expire data once the run is longer than the period.
+
+## Runs
+
+| build | seeds | failed |
+| --- | --- | --- |
+| 52944f2, less its journal | 0 to 499 | 2: N24, and a missed mark under wrong clocks, which was fixed |
+| b5f1aae | 500 to 1999 | 15: 8 with N24, S6, 5 missed marks (S7), and a false alert 2 s after a port's only open node was emptied, which no longer occurs in that seed |
+| 1942c13, with `copied-bursts` | 0 to 499 | 6: N24, and 5 with false alerts in a burst (S8) |
