@@ -260,7 +260,7 @@ The [known issues](../docs/known-issues.md) say what a user still sees of the op
 | [T294](bug-T294-client-chosen-address.md) | a Host header or an NTLM workstation name becomes the client's address | S | limit | `a_virtual_host_with_a_comma_is_not_the_client` | none |
 | [T295](bug-T295-zeek-log-name.md) | Zeek records are given to the wrong log, or to none | W | fixed | `a_shipper_may_interleave_the_headers_of_two_zeek_logs` | a rule for one Zeek log can match a JSON record of another log that has no `_path` and the same field |
 | [T296](bug-T296-syslog-ng-json-time-ignored.md) | syslog-ng's JSON envelope gets the time of receipt, so its copies count twice | W | fixed | `a_syslog_ng_envelope_has_the_time_of_its_line` | none known |
-| [T300](bug-T300-future-dated-pack-suppresses-alerts.md) | a pack from a clock that is ahead suppresses alerts after the clock is corrected | L | partly fixed | `a_server_whose_clock_is_ahead_accepts_the_date_of_its_peers_clocks`; fails: `a_cut_off_site_lists_its_episode_if_the_publishing_server_has_no_peers` | a publisher whose clock is over 60 s from the server's cannot publish |
+| [T300](bug-T300-future-dated-pack-suppresses-alerts.md) | a pack from a clock that is ahead suppresses alerts after the clock is corrected | L | partly fixed | `a_server_whose_clock_is_ahead_accepts_the_date_of_its_peers_clocks`; no failing test | a publisher whose clock is over 60 s from the server's cannot publish. A publication at a cut-off server raises retroactive alerts for as far back as that server was down during its outage, and for all retained episodes if it has never reached another site |
 | [T301](bug-T301-revocation-after-restart-voids-history.md) | revoking a cut-off vessel's gateway voids its history if the remaining node has restarted | L | limit | `a_restarted_node_retains_the_history_of_its_revoked_gateway` | none |
 | [T302](bug-T302-upgrade-leaves-superseded-pack-unknown.md) | after the upgrade, alerts under a pack that 0.1 had superseded stay unverified | W | fixed | `the_first_start_after_an_upgrade_learns_the_rules_of_superseded_packs` | the first start after an upgrade from 0.1 or 0.2.0 compiles every stored pack |
 | [T303](bug-T303-repeated-self-revocation-undoes-commands.md) | repeating an operator's self-revocation on a cut-off vessel undoes its commands | S, L | limit | `a_self_revocation_that_is_repeated_with_a_shorter_list_keeps_only_that` | at a cut-off server, the first self-revocation or `--void-history` of an operator from a machine needs `--force` |

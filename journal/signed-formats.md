@@ -39,5 +39,5 @@ A field's tag is otherwise a hash of its name, and nothing keeps that out of the
 ## Cost
 
 - An old vessel lists no retroactive alert of the shore, and cannot verify a verdict that needs several declared hosts' equal lines. The console does both.
-- It answers no [request for copies](asking-for-copies.md), so a by-node alert that involves its flood waits 30 s.
-- These statements about 0.2.3 come from reading its code. The upgrade test runs it beside 0.3 under load, but without declared hosts, or a request for copies of its flood.
+- It answers no [request for copies](asking-for-copies.md), so a by-node alert that involves its flood took 32 to 40 s in one run on real processes, and a replay of its withheld events alerted falsely.
+- The other statements about 0.2.3 come from reading its code. The upgrade test runs it beside 0.3 under load, but without declared hosts, or a request for copies of its flood.

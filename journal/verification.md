@@ -2,8 +2,10 @@
 
 ## Unconfirmed leads
 
-The observations are from release 0.2.3 or earlier. None was traced.
+None was traced. The first two were seen during the work on release 0.3, and the other observations in 0.2.
 
+- After a console's refill, `retroactive` changed from true to false in 2 of 32 alerts, both of a vessel that had been cut off during the rule changes. That run was not repeated on the release.
+- In one random run before the last fixes, 10 verdicts counted copies without an excuse that the tester's oracle knew, and 12 alerts were not marked. Some of those 12 were that oracle's error.
 - Twice, a vessel never listed an episode of its own that the shore had decided while one of its two nodes was down. Four runs and 180 seeds did not repeat it. The simulator now checks that every node lists its site's episodes.
 - With 30-day clock steps and a retention of 150 s, 2 episodes were missed and 3 were late. They fit expiry, and [T861](bug-T861-clock-step-refetches-copies.md) may have been the cause. The simulator now draws both.
 - Once, a verdict counted a vessel's node 46 s after it was cut off.
