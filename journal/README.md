@@ -77,6 +77,8 @@ Each `bug-*.md` file records one [bug](#bugs). The other files record design dec
 |  | [simulated-faults](simulated-faults.md) | what the extended scenario found |
 |  | [load-and-oracle](load-and-oracle.md) | the load generator and the oracle |
 |  | [promise-check](promise-check.md) | a check of the promises on real processes |
+|  | [benchmarks-of-age](benchmarks-of-age.md) | benchmarks of age, window boundaries and slow nodes |
+|  | [parallel-ci](parallel-ci.md) | a parallel CI |
 |  | [power-loss](power-loss.md) | real power loss |
 |  | [soak](soak.md) | what grows in two hours |
 |  | [production-at-scale](production-at-scale.md) | the production load at scale |
@@ -89,9 +91,9 @@ Each `bug-*.md` file records one [bug](#bugs). The other files record design dec
 
 | entries | fixed | limit | partly fixed | open | total |
 | --- | --- | --- | --- | --- | --- |
-| all | 396 | 42 | 15 | 10 | 463 |
+| all | 396 | 42 | 16 | 12 | 466 |
 | open or partly fixed in release 0.2.3 | 47 | 41 | 11 | 1 | 100 |
-| added since | 25 | 1 | 3 | 9 | 38 |
+| added since | 25 | 1 | 4 | 11 | 41 |
 
 The [known issues](../docs/known-issues.md) say what a user still sees of the open and partly fixed ones.
 
@@ -547,11 +549,14 @@ The [known issues](../docs/known-issues.md) say what a user still sees of the op
 | [N24](bug-N24-single-source-that-lacks-withheld-events.md) | a node that lacks only withheld events passes for the single source | L | open | fails: `two_flooded_collectors_that_each_lack_events_are_two_sources`, `a_collector_that_takes_over_the_end_of_a_flood_is_a_second_source_in_the_next_window`, `two_floods_are_two_sources_if_each_has_an_event_that_the_other_lacks` | none |
 | [N25](bug-N25-beats-timeouts-under-backpressure.md) | under backpressure, queued Beats clients time out and send their windows again | P | fixed | `a_window_gets_keepalives_during_one_long_step_or_many_short_ones` | six bytes every 5 s to each waiting client |
 | [N33](bug-N33-stale-single-source-mark.md) | an alert stays marked as single-source after its episode has gained two sources | W | open | fails: `a_mark_ends_when_later_events_give_its_episode_two_hosts` | none |
+| [N40](bug-N40-slow-answer-passes-for-no-copies.md) | a slow answer passes for "no copies" | W | fixed | `a_vessel_waits_for_copies_that_are_delayed_on_a_working_uplink` | on a congested uplink, an alert by node waits for its answer |
+| [N41](bug-N41-large-answer-for-copies.md) | after a pack raises a threshold, a replay of a vessel's flood alerts | W | open | none | none |
+| [N42](bug-N42-replay-of-a-flood-after-the-loss-of-its-disk.md) | a replay alerts after the flooded node has lost its disk | W | open | none | none |
 | [S1](bug-S1-new-key-retains-revoked-entries.md) | a new key on the same disk makes valid what the former key signed after its revocation | W | fixed | `a_new_key_on_the_same_disk_retains_nothing_that_the_former_signed_after_its_revocation` | entries from before the revocation that no peer had received stay void |
 | [S3](bug-S3-undeclared-copies-start-thinning.md) | a declared line and its undeclared copy count as two toward a flood | W | fixed | `a_line_and_its_undeclared_copy_are_one_of_the_64_events` | none known |
 | [S4](bug-S4-unknown-pack-is-live.md) | an episode from before a new rule is not retroactive if its events' pack is still in transit | W | fixed | `a_decider_awaits_the_pack_of_old_events_and_takes_them_for_new_if_it_never_arrives` | such a verdict waits up to 15 s for the pack |
 | [S5](bug-S5-proven-copies-outlive-a-revocation.md) | a voided node's copies go on hiding a cross-site episode | L | fixed | `an_episode_that_a_vessel_s_copies_had_hidden_meets_the_deadline_once_they_are_void` | after each revocation, ring owners prove the copies of hidden episodes once more. The alert follows the revocation by about 21 s |
-| [S6](bug-S6-refill-awaits-void-entries.md) | a refill awaits void entries, and the vessel serves no scores | P | fixed | `a_refill_ends_although_a_revocation_on_board_voids_what_the_mirror_has_offered` | none known |
+| [S6](bug-S6-refill-awaits-void-entries.md) | a refill awaits void entries, and the vessel serves no scores | P | partly fixed | `a_refill_ends_although_a_revocation_on_board_voids_what_the_mirror_has_offered`; no failing test | none known |
 | [S7](bug-S7-missed-single-source-marks.md) | some alerts with one source are not marked in time | P | partly fixed | none. `hmesh-sim`'s check `single_source.rs` reports it | none |
 | [S8](bug-S8-uplink-change-ends-request-for-copies.md) | a vessel takes copies for a second source if its uplink changes while it asks for the originals | W | open | fails: `copies_of_many_entities_at_once_break_no_promise` | none |
 | [Leads](bug-lead-doubled-logs.md) | logs were doubled under `nocreate` with `compress`, and under rsync, with changes of the zone | W | fixed | `each_line_counts_once_under_logrotate` | see [file-input.md](file-input.md) |
