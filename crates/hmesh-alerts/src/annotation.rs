@@ -78,6 +78,8 @@ pub enum Action {
         detected_by: String,
         detected_at: Timestamp,
     },
+    /// The alert's episode has two sources. It overrides every `MarkSingleSource`, earlier or later.
+    ClearSingleSource,
     /// An action of a later release. It is stored, and has no effect.
     #[serde(other)]
     Unknown,

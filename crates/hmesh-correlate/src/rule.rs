@@ -192,12 +192,29 @@ impl Rule {
 
     /// Returns whether `facts` alone prove `episode` at any time of its window.
     pub fn has_episode(&self, episode: &Episode, facts: &[Fact]) -> bool {
+        self.search_window(episode, facts, |_| true)
+    }
+
+    /// Like [`Self::has_episode`], but only with the test by host, which no missing copy can refute.
+    pub fn has_episode_by_host(&self, episode: &Episode, facts: &[Fact]) -> bool {
+        self.search_window(episode, facts, |evaluator| {
+            evaluator.find_host_pair(&self.plan).is_some()
+        })
+    }
+
+    fn search_window(
+        &self,
+        episode: &Episode,
+        facts: &[Fact],
+        is_accepted: impl Fn(&Evaluator) -> bool,
+    ) -> bool {
         let mut entries = self.collect_entries(&episode.key, facts);
         entries.dedup();
         let mut evaluator = Evaluator::new(&self.plan, Precision::Condition);
         split_by_time(&entries).any(|entries| {
             evaluator.add_entries(&self.plan, entries)
                 && episode.get_time_range().contains(&entries[0].time_ms)
+                && is_accepted(&evaluator)
         })
     }
 

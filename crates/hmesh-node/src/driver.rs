@@ -394,6 +394,14 @@ impl Driver {
                     }
                 });
             }
+            Output::SingleSourceCleared { alert_id } => {
+                let alerts = self.alerts.clone();
+                tokio::spawn(async move {
+                    if let Err(error) = alerts.clear_single_source(alert_id.clone()).await {
+                        tracing::error!(alert_id, %error, "cannot clear a single-source mark");
+                    }
+                });
+            }
             // The ingest path reads the mesh's rules for each batch.
             Output::RulesChanged(rules) => {
                 let version = format!("{:016x}", rules.version());

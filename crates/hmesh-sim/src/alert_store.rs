@@ -72,6 +72,12 @@ impl ConsoleStore {
         .expect("cannot write to the alert store");
     }
 
+    pub fn clear_single_source(&mut self, alert_id: String) {
+        let store = self.open_store().clone();
+        (self.runtime.block_on(store.clear_single_source(alert_id)))
+            .expect("cannot write to the alert store");
+    }
+
     pub fn back_up_store(&mut self) {
         self.backup_directory = copy_directory(self.directory.path());
     }

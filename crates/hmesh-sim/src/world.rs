@@ -462,6 +462,10 @@ impl<'a> World<'a> {
                     (history.single_source_marks_ms.entry(alert_id.clone())).or_insert(self.now_ms);
                     self.console_store.mark_single_source(alert_id, node)
                 }
+                Output::SingleSourceCleared { alert_id } => {
+                    history.single_source_marks_ms.remove(&alert_id);
+                    self.console_store.clear_single_source(alert_id)
+                }
                 Output::RulesChanged(_)
                 | Output::LinesRequested { .. }
                 | Output::LookupAnswered { .. } => {}

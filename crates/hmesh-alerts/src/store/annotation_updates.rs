@@ -58,7 +58,7 @@ pub fn insert_annotation(connection: &Connection, payload: &[u8], is_logged: boo
         } => {
             verdicts::restore_withdrawn_alert(connection, *position)?;
         }
-        Action::MarkSingleSource { .. } => {
+        Action::MarkSingleSource { .. } | Action::ClearSingleSource => {
             verdicts::update_single_source(connection, &annotation.alert_id)?;
         }
         _ => {}
@@ -106,7 +106,7 @@ pub fn delete_annotations(
         match &annotation.action {
             Action::Mute { entity, .. } => requeue::apply_mutes(connection, entity)?,
             Action::Deliver { keys, .. } => requeue::requeue_messages(connection, keys)?,
-            Action::MarkSingleSource { .. } => {
+            Action::MarkSingleSource { .. } | Action::ClearSingleSource => {
                 verdicts::update_single_source(connection, &annotation.alert_id)?;
             }
             _ => {}

@@ -1,10 +1,10 @@
 //! Reads the `annotations` table.
 
-use hmesh_proto::{Alert, Timestamp};
+use hmesh_proto::Timestamp;
 use rusqlite::{Connection, Result};
 
-use super::closed_alerts;
 use super::columns::{Json, decompress_bytes, get_document};
+use super::{StoredAlert, closed_alerts};
 use crate::annotation::{Action, Annotation};
 use crate::incident::Entity;
 
@@ -13,25 +13,31 @@ pub fn compute_id(payload: &[u8]) -> [u8; 16] {
     xxhash_rust::xxh3::xxh3_128(payload).to_be_bytes()
 }
 
-/// Whether an annotation says that one node had all the events of the verdict of `alert`.
-pub fn is_marked_single_source(connection: &Connection, alert: &Alert) -> Result<bool> {
+/// Sets `single_source` and `single_source_cleared` of `stored` from its annotations. Returns whether
+/// either has changed.
+pub fn load_source_marks(connection: &Connection, stored: &mut StoredAlert) -> Result<bool> {
     let mut select = connection.prepare_cached(
         "SELECT document FROM annotations WHERE alert_id = ?1 AND incident IS NULL UNION ALL
          SELECT document FROM annotations
          WHERE alert_id = ?1 AND incident = (SELECT incident FROM alerts WHERE id = ?1)",
     )?;
+    let (alert, mut is_marked, mut is_cleared) = (&stored.alert, false, false);
     for annotation in select.query_map([&alert.id], get_document::<Annotation>)? {
-        if let Action::MarkSingleSource {
-            detected_by,
-            detected_at,
-            ..
-        } = annotation?.action
-            && (&detected_by, detected_at) == (&alert.detected_by, alert.detected_at)
-        {
-            return Ok(true);
+        match annotation?.action {
+            Action::MarkSingleSource {
+                detected_by,
+                detected_at,
+                ..
+            } => {
+                is_marked |= (&detected_by, detected_at) == (&alert.detected_by, alert.detected_at)
+            }
+            Action::ClearSingleSource => is_cleared = true,
+            _ => {}
         }
     }
-    Ok(false)
+    let former = (stored.single_source, stored.single_source_cleared);
+    (stored.single_source, stored.single_source_cleared) = (is_marked && !is_cleared, is_cleared);
+    Ok(former != (stored.single_source, stored.single_source_cleared))
 }
 
 /// Forgets which annotations are logged: a crash may have lost the end of the log.

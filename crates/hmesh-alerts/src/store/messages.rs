@@ -83,8 +83,10 @@ impl Receiver {
         }
         // A refill passes through the earlier states of an alert again.
         let is_current = has_delivered(&stored.format_message_key())?
-            || has_delivered(&stored.format_single_source_key())?
-            || !stored.single_source && has_delivered(&stored.alert.id)?
+            || has_delivered(&stored.format_cleared_key())?
+            || !stored.single_source_cleared
+                && (has_delivered(&stored.format_single_source_key())?
+                    || !stored.single_source && has_delivered(&stored.alert.id)?)
             || stored.alert.retroactive && self.has_earlier_alert(connection, sequence)?;
         if !is_current {
             return Ok(Some(stored));

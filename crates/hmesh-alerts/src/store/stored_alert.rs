@@ -22,6 +22,9 @@ pub struct StoredAlert {
     /// Whether one node has turned out to have acknowledged all of the evidence.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub single_source: bool,
+    /// Whether further evidence has cleared `single_source`.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub single_source_cleared: bool,
     /// Set only in an output's message that the alert's incident is open again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reopened: Option<Reopening>,
@@ -45,6 +48,7 @@ impl StoredAlert {
             received_at,
             withdrawn: false,
             single_source: false,
+            single_source_cleared: false,
             reopened: None,
         }
     }
@@ -63,6 +67,7 @@ impl StoredAlert {
         match &self.reopened {
             Some(reopening) => format!("{id}-reopened-{}", reopening.closed_at.0),
             None if self.withdrawn => format!("{id}-withdrawn-{detected_at_ms}"),
+            None if self.single_source_cleared => self.format_cleared_key(),
             None if self.single_source => self.format_single_source_key(),
             None if self.alert.verified => id.clone(),
             None => self.format_unverified_key(),
@@ -71,6 +76,10 @@ impl StoredAlert {
 
     pub(super) fn format_unverified_key(&self) -> String {
         format!("{}-unverified-{}", self.alert.id, self.alert.detected_at.0)
+    }
+
+    pub(super) fn format_cleared_key(&self) -> String {
+        format!("{}-single-source-cleared", self.alert.id)
     }
 
     pub(super) fn format_single_source_key(&self) -> String {

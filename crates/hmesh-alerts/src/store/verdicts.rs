@@ -4,7 +4,7 @@ use hmesh_proto::{Alert, Coverage, Position, Timestamp, VerdictOutcome};
 use rusqlite::{Connection, OptionalExtension, Result, params};
 
 use super::alerts::{ProofLocation, find_alert};
-use super::annotations::{is_marked_single_source, list_entity_mutes};
+use super::annotations::{list_entity_mutes, load_source_marks};
 use super::columns::{Document, Postcard, get_document};
 use super::deliveries::find_attempted_alert;
 use super::incident_updates::{choose_incident_id, merge_incident, update_incident};
@@ -113,7 +113,7 @@ fn store_alert(
         None => (get_last_sequence(transaction)? + 1, verdict.received_at),
     };
     let mut stored = StoredAlert::new(sequence, clamp_values(alert.clone()), received_at);
-    stored.single_source = is_marked_single_source(transaction, &stored.alert)?;
+    load_source_marks(transaction, &mut stored)?;
     if existing.is_none() {
         let unverified_position = (!alert.verified).then_some(verdict.position);
         return insert_alert(
@@ -150,20 +150,19 @@ fn remove_flag(transaction: &Connection, stored: &StoredAlert, flag: AlertFlag) 
     Ok(())
 }
 
-/// Sets `single_source` of the alert `id` from its annotations, and tells the outputs of a new mark.
+/// Sets `single_source` of the alert `id` from its annotations, and tells the outputs of a change.
 pub fn update_single_source(transaction: &Connection, id: &str) -> Result<()> {
     let Some(mut stored) = find_alert(transaction, id)? else {
         return Ok(());
     };
-    let is_marked = is_marked_single_source(transaction, &stored.alert)?;
-    if std::mem::replace(&mut stored.single_source, is_marked) == is_marked {
+    if !load_source_marks(transaction, &mut stored)? {
         return Ok(());
     }
     update_document(transaction, &stored)?;
-    match is_marked {
-        true => requeue::requeue_alert(transaction, stored.sequence),
-        false => remove_flag(transaction, &stored, AlertFlag::SingleSource),
+    if !stored.single_source {
+        remove_flag(transaction, &stored, AlertFlag::SingleSource)?;
     }
+    requeue::requeue_alert(transaction, stored.sequence)
 }
 
 /// Records that the decider or a source of the listed alert `stored` has been revoked since.

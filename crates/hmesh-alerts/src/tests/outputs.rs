@@ -184,6 +184,43 @@ async fn a_single_source_mark_reaches_every_console_and_each_output_once() {
 }
 
 #[tokio::test]
+async fn a_cleared_mark_stays_cleared_on_every_console_and_reaches_each_output_once() {
+    let alert = build_alert("a", 1);
+    let [(_first_directory, first), (_second_directory, second)] = [
+        TestServer::start_console().await,
+        TestServer::start_console().await,
+    ];
+    for (server, node) in [(&first, "port-01-001"), (&second, "port-01-002")] {
+        submit_alert(&server.store, 0, alert.clone());
+        assert_eq!(deliver_kinds(server).await, ["a alert"]);
+        // Without a mark, this has no effect.
+        (server.store.clear_single_source(alert.id.clone()).await).unwrap();
+        let mark = (server.store).mark_single_source(alert.id.clone(), node.into());
+        mark.await.unwrap();
+        assert_eq!(deliver_kinds(server).await, ["a single"]);
+    }
+    for expected in [vec![format!("{}-single-source-cleared", alert.id)], vec![]] {
+        (first.store.clear_single_source(alert.id.clone()).await).unwrap();
+        let messages = deliver_messages(&build_outbox(&first, "a")).await;
+        let keys = Vec::from_iter(messages.iter().map(StoredAlert::format_message_key));
+        assert_eq!(keys, expected);
+    }
+    copy_annotations(&second.store, &first.store).await;
+    copy_annotations(&first.store, &second.store).await;
+    let (_directory, refilled) = TestServer::start_console().await;
+    copy_annotations(&first.store, &refilled.store).await;
+    submit_alert(&refilled.store, 0, alert);
+    for server in [&first, &second, &refilled] {
+        assert!(deliver_kinds(server).await.is_empty());
+        let cleared = server.list_field("alerts", "", "single_source_cleared");
+        assert_eq!(cleared.await, [true]);
+        let incident = &server.get_incident(1).await["incident"];
+        assert!(!incident["flags"].to_string().contains("single_source"));
+        assert_eq!(incident["state"], "open");
+    }
+}
+
+#[tokio::test]
 async fn an_output_learns_once_of_each_reopening() {
     let (_directory, server) = TestServer::start_console().await;
     submit_alert(&server.store, 0, build_alert("a", 1));

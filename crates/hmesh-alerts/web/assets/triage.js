@@ -33,6 +33,7 @@ function describeAction({ action, state, reason, assignee, text, rule, until, no
       set_state: `Set the state to ${state}${reason ? `: ${reason}` : ""}`,
       assign: `Assigned it to ${assignee ?? "nobody"}`,
       mark_single_source: `Found that ${node} had all the events of an alert`,
+      clear_single_source: "Cleared the single-source mark of an alert after further events",
       add_note: `Note: ${text}`,
       mute: until ? `Muted ${rule} until ${formatTime(until)}` : `Unmuted ${rule}`,
     }[action] ?? "An action that needs a later release"

@@ -121,6 +121,9 @@ fn describe_update(stored: &StoredAlert) -> Option<(&'static str, &'static str)>
     match stored.reopened {
         Some(_) => Some(("reopened", "Reopened: ")),
         None if stored.withdrawn => Some(("withdrawn", "Withdrawn: ")),
+        None if stored.single_source_cleared => {
+            Some(("single_source_cleared", "No longer single source: "))
+        }
         None if stored.single_source => Some(("single_source", "Single source: ")),
         None => None,
     }

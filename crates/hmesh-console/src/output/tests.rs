@@ -362,7 +362,8 @@ async fn an_alert_that_syslog_may_have_lost_counts_as_unacknowledged_and_never_a
 #[test]
 fn each_message_of_an_alert_has_its_own_external_id_of_at_most_40_characters() {
     let verified = StoredAlert::new(1, build_alert("a", 1), hmesh_proto::Timestamp(0));
-    let mut messages = [(); 5].map(|()| verified.clone());
+    let mut messages = [(); 6].map(|()| verified.clone());
+    messages[5].single_source_cleared = true;
     (messages[1].withdrawn, messages[2].single_source) = (true, true);
     (messages[3].alert.verified, messages[4].alert.verified) = (false, false);
     messages[4].alert.detected_at.0 += 1;

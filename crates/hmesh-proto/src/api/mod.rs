@@ -167,6 +167,12 @@ pub enum Output {
         /// The name of that node.
         node: String,
     },
+    /// On a console: the episode of an alert has two sources, so a [`Output::SingleSource`] of any console
+    /// no longer holds. It may be reported more than once, and for an alert without a mark.
+    SingleSourceCleared {
+        /// The alert.
+        alert_id: String,
+    },
     /// A published rule pack replaces the rules in use.
     RulesChanged(Arc<RuleSet>),
     /// A peer asks for log lines of this node; reply with `answer_lines`.

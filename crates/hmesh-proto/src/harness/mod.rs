@@ -207,6 +207,9 @@ impl Fleet {
                 Output::SingleSource { alert_id, node } => {
                     self.hosts[host].single_sources.insert(alert_id, node);
                 }
+                Output::SingleSourceCleared { alert_id } => {
+                    self.hosts[host].single_sources.remove(&alert_id);
+                }
                 Output::RulesChanged(_) => {}
             }
         }

@@ -1,5 +1,6 @@
 //! When a console asks again for the copies of an alert that has two sources only by node: soon after
-//! it arrives, and whenever a site regains something that it lacked at the decision.
+//! it arrives, and whenever a site regains something that it lacked at the decision. The checks of
+//! a marked alert continue until its mark is cleared.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,6 +16,12 @@ const MAX_ALERTS: usize = 8192;
 /// The delays of the rounds that follow an alert or a return, each from the previous one. The later
 /// ones cover a lost request, and the backlog inside a site, which no report shows.
 const ROUND_DELAYS_MS: [i64; 4] = [8000, 15_000, 60_000, 600_000];
+/// The delay between the checks of a marked alert is its age divided by this.
+const MARK_AGE_DIVISOR: i64 = 8;
+/// Limits that delay until the alert's window has ended.
+const MAX_OPEN_WINDOW_DELAY_MS: i64 = 30_000;
+/// The round of a check that no further round follows.
+const EXTRA_ROUND: usize = ROUND_DELAYS_MS.len();
 /// Covers the time until a site reports a failure.
 const DEGRADATION_MARGIN_MS: i64 = 120_000;
 
@@ -48,6 +55,8 @@ pub struct RecheckSchedule {
     alerts: BTreeSet<AlertKey>,
     /// The positions in `alerts`.
     positions: BTreeSet<Position>,
+    /// The `positions` that are marked as single-source, each with the due time of its next check.
+    marks: BTreeMap<Position, i64>,
     /// The verdicts that have been examined. A crash can lose the record of the last ones.
     examined: Coverage,
     /// The due time and the round of the checks in the whole fleet.
@@ -85,15 +94,42 @@ impl RecheckSchedule {
 
     pub fn remove_alert(&mut self, alert: &AlertKey) {
         self.positions.remove(&alert.1);
+        self.marks.remove(&alert.1);
         self.is_changed |= self.alerts.remove(alert);
+    }
+
+    pub fn is_marked(&self, alert: &AlertKey) -> bool {
+        self.marks.contains_key(&alert.1)
+    }
+
+    /// Records that `alert` is marked, and replaces its next check.
+    pub fn schedule_mark_check(&mut self, alert: AlertKey, clock_ms: i64, is_window_open: bool) {
+        if !self.alerts.contains(&alert) {
+            return;
+        }
+        let mut delay_ms = ((clock_ms - alert.0) / MARK_AGE_DIVISOR).max(ROUND_DELAYS_MS[0]);
+        if is_window_open {
+            delay_ms = delay_ms.min(MAX_OPEN_WINDOW_DELAY_MS);
+        }
+        match self.marks.insert(alert.1, clock_ms + delay_ms) {
+            Some(due_ms) => _ = self.fleet_checks.remove(&(due_ms, alert, EXTRA_ROUND)),
+            None => self.is_changed = true,
+        }
+        (self.fleet_checks).insert((clock_ms + delay_ms, alert, EXTRA_ROUND));
+    }
+
+    /// Keeps `alert` scheduled, so that a later check repeats a report that a crash has lost.
+    pub fn remove_mark(&mut self, alert: &AlertKey) {
+        self.is_changed |= self.marks.remove(&alert.1).is_some();
     }
 
     /// Keeps the alerts across restarts, and starts a sweep of each site that has regained something.
     pub fn reconcile_schedule(&mut self, context: &mut Context) {
         let clock_ms = context.clock_ms;
         if !std::mem::replace(&mut self.is_loaded, true) {
-            let (positions, examined): (BTreeSet<Position>, Coverage) =
+            let (positions, examined, marks): (BTreeSet<Position>, Coverage, _) =
                 context.load_state(STATE_NAME);
+            self.marks = marks;
             self.examined.extend(examined.iter());
             let held = context.logs.held.iter();
             let mut unexamined: Coverage = held
@@ -110,7 +146,7 @@ impl RecheckSchedule {
         if self.is_changed && clock_ms >= self.next_store_ms {
             (self.is_changed, self.next_store_ms) = (false, clock_ms + STORE_INTERVAL_MS);
             self.examined = self.examined.select_common(&context.logs.held);
-            context.store_state(STATE_NAME, &(&self.positions, &self.examined));
+            context.store_state(STATE_NAME, &(&self.positions, &self.examined, &self.marks));
         }
         for site in context.directory.list_sites() {
             let Some((status, time_ms)) = get_received_site_status(context, site) else {

@@ -3,6 +3,8 @@
 //!
 //! A check first asks for the copies of the verdict's events. Only if one node has signed all of them
 //! does it fetch the rest of the episode's evidence, which may still have two sources.
+//!
+//! Later events can give a marked episode two sources, so its checks continue and may clear the mark.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,8 +26,10 @@ use crate::wire::{Message, Purpose};
 const MAX_CHECKS: usize = 16;
 const STARTS_PER_PASS: usize = 8;
 const TIMEOUT_MS: i64 = 5000;
-/// An episode with more facts in one site is not marked.
+/// An episode with more facts in one site is not marked, and loses its mark.
 const MAX_SITE_FACTS: usize = 8192;
+/// A newer event clears a mark only by host, because its copy may still be in transit to the suspect.
+const COPY_DELAY_MS: i64 = 30_000;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
@@ -41,6 +45,9 @@ struct Check {
     alert: AlertKey,
     verdict: CheckedVerdict,
     stage: Stage,
+    is_marked: bool,
+    /// Whether a request has failed, so that `facts` may lack copies.
+    is_partial: bool,
     /// The open requests, each with its link and the site that it asks about.
     requests: BTreeMap<(RequestId, ConnectionId), SiteId>,
     deadline_ms: i64,
@@ -126,22 +133,67 @@ impl Check {
         }
     }
 
+    /// Adds the `answer` to a request. Returns whether the episode has one source, once that is known.
+    fn add_answer(
+        &mut self,
+        context: &mut Context,
+        replicator: &Replicator,
+        answer: Option<LookupAnswer>,
+    ) -> Option<bool> {
+        match answer {
+            Some(LookupAnswer::Copies(answer)) => self.add_copies(context, &answer),
+            Some(LookupAnswer::Evidence(evidence)) if evidence.facts.len() < MAX_SITE_FACTS => {
+                let has_facts = !evidence.facts.is_empty();
+                self.facts.extend(evidence.facts);
+                let body = &self.verdict.body;
+                if self.is_marked
+                    && has_facts
+                    && body
+                        .rule
+                        .has_episode_by_host(&body.get_episode(), &self.facts)
+                {
+                    return Some(false);
+                }
+            }
+            Some(LookupAnswer::Evidence(_)) => return Some(false),
+            _ if self.is_marked => self.is_partial = true,
+            // A later round tries again.
+            _ => {
+                self.requests.clear();
+                return None;
+            }
+        }
+        if !self.requests.is_empty() {
+            return None;
+        }
+        self.advance_stage(context, replicator)
+    }
+
     /// Starts the next stage. Returns whether the episode has one source, once that is known.
     fn advance_stage(&mut self, context: &mut Context, replicator: &Replicator) -> Option<bool> {
-        let source = self.suspect.as_ref()?.fact.source;
         let body = &self.verdict.body;
-        if self.stage == Stage::Copies {
+        if self.stage == Stage::Copies && (self.suspect.is_some() || self.is_marked) {
             self.stage = Stage::Evidence;
             let mut unasked = body.sites.clone();
             self.request_evidence(context, replicator);
             unasked.retain(|site| self.requests.values().all(|asked| asked != site));
             // A sample says nothing about the rest of those sites' evidence.
-            if !unasked.is_empty() && !self.verdict.is_complete {
+            if !unasked.is_empty() && !self.verdict.is_complete && !self.is_marked {
                 self.requests.clear();
             }
             return None;
         }
+        let source = self
+            .suspect
+            .as_ref()
+            .filter(|_| !self.is_partial)?
+            .fact
+            .source;
         (self.facts).extend(self.verdict.facts.iter().map(|proven| proven.fact.clone()));
+        if self.is_marked {
+            let recent = context.unix_ms - COPY_DELAY_MS..context.unix_ms + COPY_DELAY_MS;
+            (self.facts).retain(|fact| !recent.contains(&fact.contribution.time_ms));
+        }
         let has_episode = body.rule.has_episode(&body.get_episode(), &self.facts);
         if !has_episode || self.stage == Stage::Withheld {
             return Some(!has_episode);
@@ -161,6 +213,10 @@ impl Check {
         self.send_lookup(context, replicator, site, lookup);
         None
     }
+}
+
+fn is_window_open(context: &Context, verdict: &CheckedVerdict) -> bool {
+    context.unix_ms - 2 * COPY_DELAY_MS < verdict.body.get_episode().get_time_range().end
 }
 
 fn may_have_single_source(verdict: &CheckedVerdict) -> bool {
@@ -195,10 +251,19 @@ impl SourceChecks {
             self.schedule.remove_alert(&alert);
             return Some(());
         };
+        let is_marked = self.schedule.is_marked(&alert);
+        if is_marked {
+            let is_open = is_window_open(context, &verdict);
+            (self.schedule).schedule_mark_check(alert, context.clock_ms, is_open);
+        }
+        // The suspect of a marked alert may be in any site.
+        let site = site.filter(|_| !is_marked);
         let mut check = Check {
             alert,
             verdict,
             stage: Stage::Copies,
+            is_marked,
+            is_partial: false,
             requests: BTreeMap::new(),
             deadline_ms: 0,
             suspect: None,
@@ -209,6 +274,9 @@ impl SourceChecks {
         // Any holder passes a request on to the key's owner.
         let site = site.unwrap_or(alert.1.log.site);
         check.send_lookup(context, replicator, site, lookup);
+        if check.requests.is_empty() {
+            check.add_answer(context, replicator, None);
+        }
         self.running.push(check);
         Some(())
     }
@@ -248,23 +316,19 @@ impl Reporter {
             return;
         };
         check.requests.remove(&request);
-        match answer {
-            Some(LookupAnswer::Copies(answer)) => check.add_copies(context, &answer),
-            Some(LookupAnswer::Evidence(evidence)) if evidence.facts.len() < MAX_SITE_FACTS => {
-                check.facts.extend(evidence.facts)
-            }
-            // A later round tries again.
-            _ => return check.requests.clear(),
-        }
-        if check.requests.is_empty()
-            && check.advance_stage(context, replicator) == Some(true)
-            && let Some(suspect) = &check.suspect
-        {
-            checks.schedule.remove_alert(&check.alert);
-            context.outputs.push_back(Output::SingleSource {
-                alert_id: hex::encode(check.verdict.body.get_episode().get_id()),
-                node: suspect.origin.name.clone(),
-            });
+        let Some(has_one_source) = check.add_answer(context, replicator, answer) else {
+            return;
+        };
+        check.requests.clear();
+        let alert_id = hex::encode(check.verdict.body.get_episode().get_id());
+        if !has_one_source {
+            checks.schedule.remove_mark(&check.alert);
+            (context.outputs).push_back(Output::SingleSourceCleared { alert_id });
+        } else if let Some(suspect) = check.suspect.as_ref().filter(|_| !check.is_marked) {
+            let is_open = is_window_open(context, &check.verdict);
+            (checks.schedule).schedule_mark_check(check.alert, context.clock_ms, is_open);
+            let node = suspect.origin.name.clone();
+            (context.outputs).push_back(Output::SingleSource { alert_id, node });
         }
     }
 }

@@ -123,17 +123,60 @@ fn an_alert_is_marked_although_the_clock_of_its_decider_is_slow() {
     expect_single_source(&mut fleet, 2);
 }
 
-#[test]
-#[should_panic(expected = "an episode of three hosts is marked")]
-fn a_mark_ends_when_later_events_give_its_episode_two_hosts() {
-    let (mut fleet, absent) = raise_alert_during_cut(TOPOLOGIES[1], 100..103);
+/// Returns a fleet whose only alert is marked, and the node that has all of its events.
+fn start_with_marked_alert(sites: &[(&str, usize)], event_ids: Range<u32>) -> (Fleet, HostIndex) {
+    let (mut fleet, absent) = raise_alert_during_cut(sites, event_ids);
     fleet.network.isolated.clear();
     expect_single_source(&mut fleet, absent);
-    submit_host_events(&mut fleet, 0, Some("web-1"), 110..113);
-    submit_host_events(&mut fleet, 1, Some("web-2"), 113..116);
-    fleet.run_for(REPAIR_MS);
-    assert!(
-        list_single_sources(&fleet).is_empty(),
-        "an episode of three hosts is marked"
-    );
+    (fleet, absent)
+}
+
+#[track_caller]
+fn expect_no_mark(fleet: &mut Fleet, timeout_ms: i64) {
+    fleet.run_until(timeout_ms, |fleet| list_single_sources(fleet).is_empty());
+    fleet.run_for(MARK_DEADLINE_MS);
+    assert_eq!(list_single_sources(fleet), [""; 0]);
+}
+
+fn submit_two_host_events(fleet: &mut Fleet) {
+    submit_host_events(fleet, 0, Some("web-1"), 110..113);
+    submit_host_events(fleet, 1, Some("web-2"), 113..116);
+}
+
+#[test]
+fn a_mark_ends_when_later_events_give_its_episode_two_hosts() {
+    for sites in TOPOLOGIES {
+        let (mut fleet, _) = start_with_marked_alert(sites, 100..103);
+        submit_two_host_events(&mut fleet);
+        expect_no_mark(&mut fleet, MARK_DEADLINE_MS);
+    }
+}
+
+#[test]
+fn a_mark_ends_when_its_node_lacks_a_later_event() {
+    let (mut fleet, _) = start_with_marked_alert(TOPOLOGIES[1], 100..103);
+    submit_host_events(&mut fleet, 1, ONE_HOST, 103..104);
+    expect_no_mark(&mut fleet, 2 * MARK_DEADLINE_MS);
+}
+
+#[test]
+fn a_mark_outlasts_a_second_cut_and_ends_during_it_after_a_console_restart() {
+    for event_ids in [100..103, 0..300] {
+        for sites in TOPOLOGIES {
+            let (mut fleet, absent) = start_with_marked_alert(sites, event_ids.clone());
+            for isolated in [vec![], vec![absent]] {
+                fleet.network.isolated = isolated.into_iter().collect();
+                for _ in 0..60 {
+                    fleet.run_for(1000);
+                    assert_eq!(list_single_sources(&fleet).len(), 1, "{sites:?}");
+                }
+            }
+            let marks = fleet.hosts[fleet.console].single_sources.clone();
+            fleet.stop_host(fleet.console);
+            fleet.restart_host(fleet.console);
+            fleet.hosts[fleet.console].single_sources = marks;
+            submit_two_host_events(&mut fleet);
+            expect_no_mark(&mut fleet, MARK_DEADLINE_MS);
+        }
+    }
 }
