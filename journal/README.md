@@ -91,9 +91,9 @@ Each `bug-*.md` file records one [bug](#bugs). The other files record design dec
 
 | entries | fixed | limit | partly fixed | open | total |
 | --- | --- | --- | --- | --- | --- |
-| all | 396 | 42 | 16 | 12 | 466 |
+| all | 397 | 42 | 16 | 11 | 466 |
 | open or partly fixed in release 0.2.3 | 47 | 41 | 11 | 1 | 100 |
-| added since | 25 | 1 | 4 | 11 | 41 |
+| added since | 26 | 1 | 4 | 10 | 41 |
 
 The [known issues](../docs/known-issues.md) say what a user still sees of the open and partly fixed ones.
 
@@ -548,7 +548,7 @@ The [known issues](../docs/known-issues.md) say what a user still sees of the op
 | [N23](bug-N23-acknowledgements-in-a-burst.md) | acknowledgements exceed 250 ms with 1,000 nodes, faults and a burst | P | open | none. It needs 1,000 nodes on an otherwise idle machine, which CI does not have | none |
 | [N24](bug-N24-single-source-that-lacks-withheld-events.md) | a node that lacks only withheld events passes for the single source | L | open | fails: `two_flooded_collectors_that_each_lack_events_are_two_sources`, `a_collector_that_takes_over_the_end_of_a_flood_is_a_second_source_in_the_next_window`, `two_floods_are_two_sources_if_each_has_an_event_that_the_other_lacks` | none |
 | [N25](bug-N25-beats-timeouts-under-backpressure.md) | under backpressure, queued Beats clients time out and send their windows again | P | fixed | `a_window_gets_keepalives_during_one_long_step_or_many_short_ones` | six bytes every 5 s to each waiting client |
-| [N33](bug-N33-stale-single-source-mark.md) | an alert stays marked as single-source after its episode has gained two sources | W | open | fails: `a_mark_ends_when_later_events_give_its_episode_two_hosts` | none |
+| [N33](bug-N33-stale-single-source-mark.md) | an alert stays marked as single-source after its episode has gained two sources | W | fixed | `a_mark_ends_when_later_events_give_its_episode_two_hosts` | each check of a marked alert asks every site for the episode's facts; not measured. A mark is cleared up to 30 s late while its window is open |
 | [N40](bug-N40-slow-answer-passes-for-no-copies.md) | a slow answer passes for "no copies" | W | fixed | `a_vessel_waits_for_copies_that_are_delayed_on_a_working_uplink` | on a congested uplink, an alert by node waits for its answer |
 | [N41](bug-N41-large-answer-for-copies.md) | after a pack raises a threshold, a replay of a vessel's flood alerts | W | open | none | none |
 | [N42](bug-N42-replay-of-a-flood-after-the-loss-of-its-disk.md) | a replay alerts after the flooded node has lost its disk | W | open | none | none |
