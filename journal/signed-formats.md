@@ -18,7 +18,7 @@ A site is upgraded as a whole, so messages inside one were free to change.
 | [`retroactive`](rule-scope.md) | verdict version 3: version 2 with a length-prefixed block of attributes | stores and relays it, and lists nothing | version 3 for every verdict: an old vessel would list no alert of the shore. So a verdict that needs no attribute is still version 2 |
 | a [rule's identity](rule-identity.md) | the key `hmesh-id`, whose value is the former original name | accepts the key. No hash changes | new ids, which would repeat every alert |
 | a publication's history | new keys of `lineage.json`, inside the signed pack | ignores them, and loads the pack | a new control command, which an old vessel would relay without applying |
-| [deliveries](console-state.md) and [`single_source`](gaps.md) | the annotation actions `deliver`, `attempt` and `mark_single_source` | stores them without effect | a stream of their own |
+| [deliveries](console-state.md) and [`single_source`](gaps.md) | the annotation actions `deliver`, `attempt`, `mark_single_source` and `clear_single_source` | stores them without effect | a stream of their own |
 | a proof's pack | a prefix of the exported file, after a zero byte, which no verdict starts with | cannot verify the file | the pack in each verdict, which crosses the uplink |
 
 The rejected options were ruled out by the constraints, and none was built. The wire version stays 2: new messages are appended variants, and a deleted one keeps its index.
