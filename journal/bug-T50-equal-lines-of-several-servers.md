@@ -30,7 +30,7 @@ for shipped files and journals as well as for a node's own files. Each other sig
 
 **No fix exists.** In each row, both executions give every node the same bytes, through the same inputs, at the same times. Every node
 therefore answers alike in both, whatever its fingerprints and its evaluator are. One execution needs two events and two sources, and the
-other one of each. The brief puts "never inflate" first.
+other one of each. P1 puts "never inflate" first.
 
 **First attempt.** Numbering the equal lines of one connection by host name and millisecond counted relays' copies twice, and was undone (T156).
 
