@@ -1,5 +1,11 @@
 //! The last step before a verdict: asking for the copies that no index of this node would ever get. A
-//! flooded node withholds them, and a site's index has none of another site.
+//! flooded node withholds them, and a site's index has none of another site. The request also finds the
+//! copies that replication has delivered later than their successors.
+
+use std::collections::BTreeSet;
+
+use hmesh_correlate::Witness;
+use hmesh_identity::NodeId;
 
 use super::candidate::{Candidate, CandidateKey, Decider, State, Tier};
 use super::prover::Proving;
@@ -21,6 +27,17 @@ const ONE_HOST_TIMEOUT_MS: i64 = 1750;
 /// While another site's copies refute an episode, a decider asks about new events after this many times
 /// its wait by rank, plus [`COPY_SKEW_MS`]. So a site of 250 asks about 12 times a second, and not 250.
 const REFUTATION_BACKOFF_FACTOR: i64 = 16;
+
+/// Whether a responsive member has a part of `witness`, and its log here may lack another part.
+fn has_lagging_node(context: &mut Context, witness: &Witness) -> bool {
+    let times_ms = witness.facts.iter().map(|fact| fact.contribution.time_ms);
+    let (site, oldest_ms) = (context.identity.site, times_ms.min().unwrap_or(0));
+    let nodes = BTreeSet::from_iter(witness.facts.iter().map(|fact| NodeId(fact.source.node)));
+    nodes.into_iter().any(|node| {
+        context.membership.view.order.contains(&node)
+            && context.logs.lacks_entries_since(site, node, oldest_ms)
+    })
+}
 
 impl Decider {
     pub(super) fn request_copies(context: &mut Context, tier: Tier, proving: Box<Proving>) -> Next {
@@ -91,7 +108,11 @@ impl Decider {
             }
             let timers = &mut candidate.get_attempts().timers;
             timers.start_gap_wait(clock_ms);
-            if !timers.has_gap_timed_out(clock_ms) {
+            // The overload that delays a node's backlog also delays its answer, so this wait is separate.
+            let awaits_lagging_node = *tier == Tier::Site
+                && has_lagging_node(parts.context, witness)
+                && !timers.poll_lag_timeout(clock_ms);
+            if awaits_lagging_node || !timers.has_gap_timed_out(clock_ms) {
                 return schedule_state(waiting, clock_ms + COPY_RETRY_MS);
             }
         }

@@ -2,9 +2,13 @@
 
 use std::ops::Range;
 
-use hmesh_identity::SiteId;
+use hmesh_identity::{NodeId, SiteId};
 
-use super::{Coverage, LogId, LogStore};
+use super::{Coverage, LogId, LogStore, Position, Stream};
+use crate::timing::RECENT_EVENT_MS;
+
+/// The most missing ranges of one origin whose times are estimated.
+const MAX_DATED_RANGES: usize = 64;
 
 impl LogStore {
     /// Returns the held positions of the selected logs of `site`, unsigned ones included.
@@ -70,6 +74,31 @@ impl LogStore {
         self.select_signed(site, |log| {
             is_selected(log) && self.log_versions.get(&log).copied().unwrap_or(0) >= since
         })
+    }
+
+    /// Whether an evidence log of `origin` lacks unexpired entries that precede held ones, and that may
+    /// have been acknowledged after `time_ms`, judging by the event times of the chunk that follows them.
+    pub fn lacks_entries_since(&mut self, site: SiteId, origin: NodeId, time_ms: i64) -> bool {
+        let stream = Stream::Evidence;
+        let first_log = LogId {
+            site,
+            stream,
+            origin,
+            epoch: 0,
+        };
+        let following_chunks: Vec<_> = (self.held.iter_from(first_log))
+            .take_while(|(log, _)| (log.site, log.stream, log.origin) == (site, stream, origin))
+            .filter_map(|(log, range)| {
+                let sequence = range.start.checked_sub(1)?;
+                let is_expired = self.expired.contains(Position { log, sequence });
+                let sequence = range.start;
+                (!is_expired).then(|| Position { log, sequence }.get_chunk())
+            })
+            .collect();
+        let oldest_ms = time_ms.saturating_sub(RECENT_EVENT_MS);
+        following_chunks.len() > MAX_DATED_RANGES
+            || (following_chunks.into_iter())
+                .any(|id| self.read_chunk(id, |chunk| chunk.times.newest_ms >= oldest_ms))
     }
 
     /// Returns the number of positions of `coverage` that are not held.

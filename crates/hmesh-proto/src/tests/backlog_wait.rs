@@ -1,6 +1,8 @@
 //! A decider waits up to 30 s for an announced backlog, which may hold the originals of its witness.
 
+use std::cell::Cell;
 use std::ops::Range;
+use std::rc::Rc;
 
 use super::slow_backlog::*;
 use super::*;
@@ -322,4 +324,96 @@ fn a_site_detects_new_events_in_time_while_a_mirror_restores_it() {
     // The restore brings the oldest events last, after about 80 s.
     backlog.run_for(&mut fleet, REPAIR_MS + MAX_WAIT_MS);
     assert!(fleet.has_verified_alert(fleet.console, &old_key));
+}
+
+/// Returns a fleet whose other hosts have events 1 and 2 of `ORIGIN` but not its oldest chunk, which has
+/// event 0 if `is_copy`, and a key for each of the deciders 0, 1 and 2. Event 0 then reaches host 1.
+fn start_with_missing_chunk(is_copy: bool, is_announced: bool) -> (Fleet, [Key; 3]) {
+    let (mut fleet, keys) = acknowledge_during_cut(4, 3..4, 0..u32::from(is_copy));
+    for key in &keys {
+        fleet.submit_events(ORIGIN, key, 1..3);
+    }
+    fleet.add_filter(ORIGIN, move |_, payload| match payload {
+        Payload::Pieces(_, pieces) => {
+            pieces.retain(|piece| !piece.chunk.log.stream.is_evidence() || piece.chunk.index > 0);
+            true
+        }
+        Payload::Message(Message::Sync(_, SyncMessage::EvidenceFollows(..))) => is_announced,
+        Payload::Message(Message::Sync(_, SyncMessage::CaughtUp { .. })) => !is_announced,
+        _ => true,
+    });
+    fleet.network.isolated.clear();
+    fleet.run_for(REPAIR_MS);
+    (fleet, keys)
+}
+
+fn submit_first_events(fleet: &mut Fleet, keys: &[Key]) {
+    keys.iter()
+        .for_each(|key| fleet.submit_events(1, key, 0..1));
+}
+
+/// Drops the answers of `ORIGIN` to requests for copies until the returned flag is cleared.
+fn drop_lookup_answers(fleet: &mut Fleet) -> Rc<Cell<bool>> {
+    let is_dropping = Rc::new(Cell::new(true));
+    let flag = is_dropping.clone();
+    fleet.add_filter(ORIGIN, move |_, payload| {
+        !(flag.get() && matches!(payload, Payload::Message(Message::LookupAnswer(..))))
+    });
+    is_dropping
+}
+
+#[test]
+fn a_connected_node_is_asked_for_the_originals_that_replication_has_not_delivered() {
+    for (is_copy, is_announced) in [(true, true), (true, false), (false, true), (false, false)] {
+        let (mut fleet, keys) = start_with_missing_chunk(is_copy, is_announced);
+        submit_first_events(&mut fleet, &keys);
+        fleet.run_for(match (is_copy, is_announced) {
+            (true, _) => 2 * REPAIR_MS,
+            (false, true) => MAX_WAIT_MS + TIMELY_MS,
+            (false, false) => TIMELY_MS,
+        });
+        for key in &keys {
+            let has_alert = fleet.has_verified_alert(0, key);
+            assert_eq!(has_alert, !is_copy, "is_announced: {is_announced}");
+        }
+    }
+}
+
+/// Known bug N30: the site's deciders wait, but a ring owner takes the request for complete.
+#[test]
+#[should_panic(expected = "alerts on host")]
+fn a_slow_answer_is_awaited_after_the_timeout_of_the_backlog() {
+    let (mut fleet, keys) = start_with_missing_chunk(true, true);
+    let is_dropping = drop_lookup_answers(&mut fleet);
+    submit_first_events(&mut fleet, &keys);
+    fleet.run_for(MAX_WAIT_MS + 20_000);
+    is_dropping.set(false);
+    (keys.iter()).for_each(|key| fleet.expect_no_alert(key, REPAIR_MS));
+}
+
+#[test]
+fn a_node_with_missing_entries_that_never_answers_delays_a_decision_by_at_most_two_waits() {
+    let (mut fleet, keys) = start_with_missing_chunk(false, true);
+    drop_lookup_answers(&mut fleet);
+    submit_first_events(&mut fleet, &keys);
+    fleet.expect_alert(&keys[0], 2 * MAX_WAIT_MS + TIMELY_MS);
+}
+
+#[test]
+fn a_dead_node_with_missing_entries_is_not_awaited() {
+    let (mut fleet, keys) = start_with_missing_chunk(false, false);
+    fleet.stop_host(ORIGIN);
+    fleet.run_for(10_000);
+    submit_first_events(&mut fleet, &keys);
+    fleet.expect_alert(&keys[0], TIMELY_MS);
+}
+
+#[test]
+fn a_witness_by_host_does_not_await_a_node_with_missing_entries() {
+    let (mut fleet, _) = start_with_missing_chunk(false, true);
+    drop_lookup_answers(&mut fleet);
+    let key = build_key(SMALL_RULE, "target");
+    fleet.submit_observations(ORIGIN, &build_named_events(&key, Some("web"), 1..3));
+    fleet.submit_observations(1, &build_named_events(&key, Some("mail"), 0..1));
+    fleet.expect_alert(&key, TIMELY_MS);
 }

@@ -96,9 +96,14 @@ impl FanOut<'_, '_> {
         let facts = self.load_facts(Some(site));
         let (context, task) = (&mut *self.parts.context, &mut *self.task);
         let copies = facts.list_refuting_copies(&task.rule, &task.query.events);
-        // An uplink defers heads, and without one only the origin can prove an entry.
+        // Only the origin can prove an entry whose head an uplink has deferred, or one that the index has
+        // from an earlier answer and the logs do not hold yet.
+        let logs = &context.logs;
         let unsigned: Vec<_> = (copies.iter())
-            .filter(|fact| context.logs.is_unsigned(fact.source.into()))
+            .filter(|fact| {
+                let position = fact.source.into();
+                logs.is_unsigned(position) || !logs.held.contains(position)
+            })
             .map(|fact| get_site_node(fact))
             .collect();
         let positions = Vec::from_iter(copies.iter().map(|fact| fact.source.into()));
@@ -144,6 +149,7 @@ impl FanOut<'_, '_> {
         let mut asked = BTreeMap::new();
         for (nodes, is_required) in [
             (facts.list_flooded_nodes(), true),
+            (self.list_lagging_nodes(site), true),
             (suspects, is_index_partial),
             (others, false),
             (unrelated, true),
@@ -157,6 +163,19 @@ impl FanOut<'_, '_> {
         for (node, is_required) in asked {
             self.ask_origin(node, is_required);
         }
+    }
+
+    /// Returns the witness's nodes in this node's own `site` whose later entries have overtaken earlier ones.
+    fn list_lagging_nodes(&mut self, site: SiteId) -> Vec<SiteNode> {
+        let (context, query) = (&mut *self.parts.context, &self.task.query);
+        let oldest_ms = query.events.first().map_or(0, |event| event.time_ms);
+        (query.suspects.iter())
+            .filter(|node| {
+                context.is_own_site(site)
+                    && context.logs.lacks_entries_since(site, **node, oldest_ms)
+            })
+            .map(|node| (site, *node))
+            .collect()
     }
 
     /// Passes the query toward `node`, or as that node searches the withheld logs.
