@@ -19,8 +19,18 @@ impl Engine {
         self.copied_episodes.pop_first()
     }
 
+    /// Returns an episode whose condition held on facts of several nodes, one of which had every event.
+    pub fn poll_single_source_episode(&mut self) -> Option<Episode> {
+        self.single_source_episodes.pop_first()
+    }
+
     /// Queues `episode` for [`Self::poll_copied_episode`] if the last search of `partials` says so.
     pub(super) fn enqueue_if_copied(&mut self, episode: &Episode, partials: &mut Partials) {
+        if std::mem::take(&mut partials.unmasked.has_single_source)
+            && self.single_source_episodes.len() < MAX_COPIED_EPISODES
+        {
+            self.single_source_episodes.insert(episode.clone());
+        }
         let mut is_copied = partials.unmasked.take_copied_flag();
         if let Some(masked) = &mut partials.masked {
             is_copied |= masked.partial.take_copied_flag();

@@ -89,6 +89,7 @@ impl Engine {
             pass_counts: BTreeMap::new(),
             searches: Default::default(),
             copied_episodes: Default::default(),
+            single_source_episodes: Default::default(),
             backfills: BTreeMap::new(),
             unevaluated: BTreeMap::new(),
             task_index: 0,
@@ -326,6 +327,7 @@ impl Engine {
         self.range_passes.clear();
         self.searches.clear();
         self.copied_episodes.clear();
+        self.single_source_episodes.clear();
         self.backfills.clear();
         self.unevaluated.clear();
     }

@@ -123,6 +123,7 @@ pub struct Engine {
     pass_counts: BTreeMap<Key, i64>,
     searches: VecDeque<Episode>,
     copied_episodes: BTreeSet<Episode>,
+    single_source_episodes: BTreeSet<Episode>,
     backfills: BTreeMap<RuleId, Backfill>,
     /// The times of the facts that bypassed the filters. Checkpoints omit them.
     unevaluated: BTreeMap<RuleId, crate::Extent>,

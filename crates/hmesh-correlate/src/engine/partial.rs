@@ -156,6 +156,8 @@ pub(super) struct Partial {
     lookback_shift: Option<u32>,
     /// Whether the condition has held on facts of several sites that had a sole source.
     is_copied: bool,
+    /// The same for facts of several nodes.
+    pub has_single_source: bool,
 }
 
 impl Partial {
@@ -287,6 +289,8 @@ impl Partial {
             }
             self.is_copied |=
                 is_refuted_across_sites(plan, &sweep.evaluator, &sweep.sites, time_ms);
+            self.has_single_source |=
+                is_refuted_across_sites(plan, &sweep.evaluator, &sweep.nodes, time_ms);
             sweep.profile.record_score(&sweep.evaluator);
             if !has_full_lookback {
                 break;

@@ -107,6 +107,34 @@ pub struct CopyQuery {
     pub scope: CopyScope,
     /// The time after which the receiver answers with what it has.
     pub timeout_ms: i64,
+    /// Asks the node in `scope` for a summary of its events instead.
+    pub summary: Option<SummaryQuery>,
+}
+
+/// Asks a node for an [`EventSummary`] of one key.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SummaryQuery {
+    /// The event times to summarize.
+    pub times: Range<i64>,
+    /// The length of a slice. Slices start at its multiples.
+    pub slice_ms: i64,
+    /// Later events are only counted, because their copies may be in transit.
+    pub settled_ms: Option<i64>,
+    /// Whether to list the events, if they are few.
+    pub is_listed: bool,
+}
+
+/// The events that a node has acknowledged, whether published or withheld.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct EventSummary {
+    /// Their number.
+    pub event_count: u64,
+    /// The time of the newest.
+    pub newest_ms: Option<i64>,
+    /// The sum of the hashes of the settled ones, by the index of their slice.
+    pub digests: BTreeMap<i64, u64>,
+    /// The settled ones, if they are listed.
+    pub events: Option<BTreeSet<EventId>>,
 }
 
 /// The copies that a [`CopyQuery`] has found.
@@ -120,6 +148,8 @@ pub struct CopyAnswer {
     pub is_partial: bool,
     /// Whether this only extends the timeout, because the next hop is slow. The answer follows.
     pub is_pending: bool,
+    /// The answer to [`CopyQuery::summary`].
+    pub summary: Option<EventSummary>,
 }
 
 /// What the copies of its events mean for a witness.

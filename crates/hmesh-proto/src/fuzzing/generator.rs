@@ -561,6 +561,14 @@ impl<'a> Generator<'a> {
             suspects: self.generate_list(Self::generate_node),
             scope: self.choose_value(&scopes),
             timeout_ms: self.choose_value(&[2000, 0, i64::MIN, i64::MAX]),
+            summary: self
+                .choose_value(&[false, true])
+                .then(|| crate::SummaryQuery {
+                    times: self.generate_time()..self.generate_time(),
+                    slice_ms: self.choose_value(&[0, 1, 1 << 20, i64::MAX]),
+                    settled_ms: Some(self.generate_time()),
+                    is_listed: true,
+                }),
         }
     }
 

@@ -492,6 +492,7 @@ impl Mesh {
         self.lookups.expire_requests(&mut self.context);
         let (finder, mut parts) = self.split_copy_finder();
         finder.expire_tasks(&mut parts);
+        finder.reconcile_comparisons(&mut parts);
         self.flush_links();
         self.send_heartbeats();
     }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hmesh_correlate::{EventId, Key};
 
+use super::SummaryBuilder;
 use crate::context::Context;
 use crate::log::{ChunkId, Coverage, LogId, Position, Stream, derive_facts, get_event_time};
 use crate::storage::TimeRange;
@@ -43,28 +44,44 @@ pub struct WithheldSearch {
     events: BTreeSet<EventId>,
     unread: Coverage,
     found_entries: BTreeSet<Vec<u8>>,
+    /// Gets every event of the key in its times.
+    pub summary: Option<SummaryBuilder>,
 }
 
 impl WithheldSearch {
-    pub fn new(context: &Context, key: Key, events: BTreeSet<EventId>) -> Self {
+    pub fn new(
+        context: &Context,
+        key: Key,
+        events: BTreeSet<EventId>,
+        summary: Option<SummaryBuilder>,
+    ) -> Self {
         let mut unread = Coverage::default();
-        if let Some((first, last)) = events.first().zip(events.last()) {
+        let times = match &summary {
+            Some(summary) => Some(summary.query.times.clone()),
+            None => (events.first().zip(events.last()))
+                .map(|(first, last)| first.time_ms..last.time_ms.saturating_add(1)),
+        };
+        if let Some(times) = times {
             let storage = &context.logs.storage;
             unread = context.logs.select_held(context.identity.site, |log| {
                 log.stream == Stream::Withheld && log.origin == context.identity.node
             });
-            unread.subtract(&storage.select_older(first.time_ms));
-            unread.subtract(&storage.select_newer(last.time_ms.saturating_add(1)));
+            unread.subtract(&storage.select_older(times.start));
+            unread.subtract(&storage.select_newer(times.end));
         }
         Self {
             key,
             events,
             unread,
             found_entries: BTreeSet::new(),
+            summary,
         }
     }
 
     fn has_event_in(&self, times: TimeRange) -> bool {
+        if let Some(SummaryBuilder { query, .. }) = &self.summary {
+            return times.oldest_ms < query.times.end && query.times.start <= times.newest_ms;
+        }
         let first = EventId {
             time_ms: times.oldest_ms,
             fingerprint: 0,
@@ -122,10 +139,13 @@ impl WithheldSearch {
                         |observation, origin, facts| rule.derive_facts(observation, origin, facts),
                         &mut facts,
                     );
-                    if facts.iter().any(|fact| {
-                        fact.contribution.key == self.key
-                            && self.events.contains(&fact.contribution.get_event_id())
-                    }) {
+                    facts.retain(|fact| fact.contribution.key == self.key);
+                    let mut events = facts.iter().map(|fact| fact.contribution.get_event_id());
+                    if let Some(summary) = &mut self.summary {
+                        BTreeSet::from_iter(events)
+                            .into_iter()
+                            .for_each(|event| summary.add_event(event));
+                    } else if events.any(|event| self.events.contains(&event)) {
                         self.found_entries.insert(entry.to_vec());
                     }
                 });

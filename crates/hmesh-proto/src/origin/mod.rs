@@ -2,6 +2,7 @@
 
 mod copies;
 mod repeat_filter;
+mod summary;
 mod withheld;
 
 use hmesh_correlate::{Admission, Observation, ObservationThinner, UnreleasedHandle};
@@ -12,6 +13,7 @@ use rustc_hash::FxHashSet;
 pub use self::copies::WithheldSearch;
 use self::copies::WithheldTimes;
 use self::repeat_filter::RepeatFilter;
+pub use self::summary::SummaryBuilder;
 use self::withheld::WithheldLogs;
 use crate::api::{Output, Problem, SubmissionId, SubmitError};
 use crate::context::Context;

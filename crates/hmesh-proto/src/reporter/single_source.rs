@@ -92,6 +92,7 @@ impl Check {
             suspects: Vec::new(),
             scope,
             timeout_ms: TIMEOUT_MS,
+            summary: None,
         })
     }
 

@@ -297,9 +297,6 @@ fn a_flooded_vessel_that_never_answers_delays_an_alert_across_sites_but_does_not
 }
 
 #[test]
-#[should_panic(
-    expected = "the collector that lacks only withheld events passes for the single source"
-)]
 fn two_flooded_collectors_that_each_lack_events_are_two_sources() {
     // Host 0 lacks a published event, and host 1 lacks `missing_id`.
     let has_alert = |missing_id: u32| {
@@ -319,7 +316,6 @@ fn two_flooded_collectors_that_each_lack_events_are_two_sources() {
 }
 
 #[test]
-#[should_panic(expected = "the collector with the newest set passes for the single source")]
 fn a_collector_that_takes_over_the_end_of_a_flood_is_a_second_source_in_the_next_window() {
     // Host 1 has the flood's events from `first_id` on, and one a timespan after its middle.
     let has_alert = |first_id: u32| {
@@ -335,4 +331,58 @@ fn a_collector_that_takes_over_the_end_of_a_flood_is_a_second_source_in_the_next
         has_alert(1180),
         "the collector with the newest set passes for the single source"
     );
+}
+
+#[test]
+fn collectors_in_any_two_sites_are_two_sources_only_if_each_lacks_an_event() {
+    for (origin, other) in HOST_PAIRS {
+        let mut fleet = Fleet::start(&SITES);
+        for (missing_ids, is_episode) in [
+            ([10, 1500], true),
+            ([1400, 1500], true),
+            ([10, 10], false),
+            ([3000, 1500], false),
+        ] {
+            let key = build_key(SMALL_RULE, &format!("{missing_ids:?}"));
+            for (host, missing_id) in [origin, other].into_iter().zip(missing_ids) {
+                let event_ids = (0..3000).filter(|event_id| *event_id != missing_id);
+                fleet.submit_observations(host, &build_named_events(&key, Some("fw"), event_ids));
+            }
+            match is_episode {
+                true => fleet.expect_alert(&key, COPY_WAIT_MS + TIMELY_MS),
+                false => fleet.expect_no_alert(&key, 2 * COPY_WAIT_MS),
+            }
+        }
+    }
+}
+
+#[test]
+fn equal_floods_are_compared_by_one_digest_request_each_until_they_end() {
+    let (mut fleet, key) = (Fleet::start(&SITES), build_key(SMALL_RULE, "target"));
+    let request_count = Rc::new(Cell::new(0));
+    for host in 0..fleet.console {
+        let request_count = request_count.clone();
+        fleet.add_filter(host, move |recipient, payload| {
+            if let Payload::Message(Message::RequestLookup { lookup, .. }) = payload
+                && let Lookup::Copies(query) = &**lookup
+                && let Some(summary) = &query.summary
+            {
+                assert!(!summary.is_listed);
+                request_count.update(|count| count + usize::from(recipient == 6));
+            }
+            true
+        });
+    }
+    for second in 0..60 {
+        let events = build_named_events(&key, Some("fw"), second * 100..(second + 1) * 100);
+        for host in [0, 6] {
+            fleet.submit_observations(host, &events);
+            fleet.run_for(500);
+        }
+    }
+    fleet.expect_no_alert(&key, 2 * COPY_WAIT_MS);
+    let count = request_count.take();
+    assert!((10..=20).contains(&count), "{count} requests");
+    fleet.run_for(COPY_WAIT_MS);
+    assert_eq!(request_count.get(), 0);
 }

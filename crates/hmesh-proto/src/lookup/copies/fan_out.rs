@@ -12,7 +12,7 @@ use super::task::{MAX_ASKED_NODES, Step, Task};
 use super::{CopyParts, Search};
 use crate::api::{CopyScope, RequestId};
 use crate::log::Stream;
-use crate::origin::WithheldSearch;
+use crate::origin::{SummaryBuilder, WithheldSearch};
 use crate::routing::list_other_archives;
 
 const MAX_SEARCHES: usize = 256;
@@ -190,7 +190,13 @@ impl FanOut<'_, '_> {
         }
         let mut query = task.query.clone();
         query.events.append(&mut query.other_events);
-        let withheld = WithheldSearch::new(context, query.key.clone(), query.events.clone());
+        let summary = query.summary.clone().map(|summary| {
+            let facts = (self.parts.replicas.get_engine(&context.identity.site))
+                .map(|engine| WindowFacts::load_times(engine, &query.key, [summary.times.clone()]));
+            SummaryBuilder::new(summary, facts.unwrap_or_default().list_events_of(node))
+        });
+        let withheld =
+            WithheldSearch::new(context, query.key.clone(), query.events.clone(), summary);
         let step = RequestId(context.allocate_id());
         task.open_steps.insert(
             step,
@@ -200,10 +206,18 @@ impl FanOut<'_, '_> {
                 is_extensible: false,
             },
         );
-        self.searches.push_back(Search {
-            step,
-            query,
-            withheld,
-        });
+        // A summary reads a whole flood, and no verdict waits for it.
+        let index = match query.summary {
+            Some(_) => self.searches.len(),
+            None => (self.searches).partition_point(|search| search.query.summary.is_none()),
+        };
+        self.searches.insert(
+            index,
+            Search {
+                step,
+                query,
+                withheld,
+            },
+        );
     }
 }

@@ -7,6 +7,8 @@
 //! Answers are signed proofs, so a relay can omit a copy but not invent one.
 
 mod check;
+mod comparer;
+mod comparison;
 mod fan_out;
 mod route;
 mod suspects;
@@ -18,8 +20,10 @@ use hmesh_correlate::{Engine, Witness};
 use hmesh_identity::{NodeId, SiteId};
 
 use self::check::evaluate_answer;
+use self::comparer::ComparisonKey;
+use self::comparison::Comparison;
 use self::fan_out::FanOut;
-use self::suspects::{WindowFacts, get_site_node};
+use self::suspects::{SiteNode, WindowFacts, get_site_node};
 use self::task::{MAX_ASKED_NODES, MAX_OTHER_EVENTS, MAX_WITNESS_EVENTS, Step, Task};
 use super::Requester;
 use crate::api::{CopyAnswer, CopyCheck, CopyQuery, CopyScope, LookupAnswer, RequestId};
@@ -57,6 +61,9 @@ impl CopyParts<'_> {
 
 enum Client {
     Peer(Requester),
+    Comparison(ComparisonKey, SiteNode),
+    /// It needs no answer, because the flood log brings the events.
+    Publication,
     Decider {
         request: RequestId,
         /// The site that the decider evaluates, or `None` for the ring.
@@ -110,6 +117,7 @@ pub struct CopyFinder {
     /// The task of each open step.
     task_ids: BTreeMap<RequestId, RequestId>,
     searches: VecDeque<Search>,
+    comparisons: BTreeMap<ComparisonKey, Comparison>,
     /// The hashes of the keys whose witnesses were last refuted. Their other events are likely copies too.
     refuted_keys: VecDeque<u64>,
     /// The publication of the pack in use.
@@ -174,6 +182,7 @@ impl CopyFinder {
             suspects: Vec::from_iter(nodes.iter().map(|(_, node)| *node).take(MAX_ASKED_NODES)),
             scope: CopyScope::Site(own_site),
             timeout_ms,
+            summary: None,
         };
         let Some(mut task) = Task::new(parts.context, query) else {
             let check = CopyCheck::default();
@@ -242,11 +251,17 @@ impl CopyFinder {
         let Some(Search {
             step,
             query,
-            withheld,
+            mut withheld,
         }) = finished
         else {
             return !self.searches.is_empty();
         };
+        if let Some(builder) = withheld.summary.take() {
+            self.finish_step(parts, step, |_, task, _| {
+                task.answer.summary = Some(builder.summary)
+            });
+            return true;
+        }
         let (site, node) = (parts.context.identity.site, parts.context.identity.node);
         let rule = parts.context.rules.get_rule(query.key.rule);
         let facts = (parts.replicas.get_engine(&site).zip(rule))
@@ -340,6 +355,10 @@ impl CopyFinder {
         }
         match client {
             Client::Peer(requester) => send_answer(parts.context, requester, task.answer),
+            Client::Comparison(key, node) => {
+                self.handle_summary(parts, &key, node, task.answer.summary)
+            }
+            Client::Publication => {}
             Client::Decider {
                 request,
                 site,

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use hmesh_correlate::{Engine, EventId, FLOOD_EVENT_COUNT, Fact, Key, Rule};
 use hmesh_identity::{NodeId, SiteId};
@@ -32,13 +33,25 @@ pub fn get_window_start_ms(rule: &Rule, key: &Key, events: &BTreeSet<EventId>) -
 
 impl WindowFacts {
     pub fn load(engine: &mut Engine, rule: &Rule, key: &Key, events: &BTreeSet<EventId>) -> Self {
-        let mut loaded = Self::default();
         let Some(newest) = events.last() else {
-            return loaded;
+            return Self::default();
         };
         let start_ms = get_window_start_ms(rule, key, events);
         let end_ms = rule.get_episode(key, newest.time_ms).get_time_range().end;
-        for times in [start_ms..newest.time_ms + 1, newest.time_ms + 1..end_ms] {
+        Self::load_times(
+            engine,
+            key,
+            [start_ms..newest.time_ms + 1, newest.time_ms + 1..end_ms],
+        )
+    }
+
+    pub fn load_times(
+        engine: &mut Engine,
+        key: &Key,
+        ranges: impl IntoIterator<Item = Range<i64>>,
+    ) -> Self {
+        let mut loaded = Self::default();
+        for times in ranges {
             let mut facts = engine.load_facts(key, times, MAX_READ_FACTS);
             loaded.is_truncated |= facts.len() >= MAX_READ_FACTS;
             loaded.facts.append(&mut facts);
@@ -103,6 +116,26 @@ impl WindowFacts {
             }
             nodes.sort_by_key(|node| Reverse(shared_counts.get(node).copied()));
         }
+        nodes
+    }
+
+    pub fn list_events_of(&self, node: NodeId) -> BTreeSet<EventId> {
+        let facts = self.facts.iter().filter(|fact| fact.source.node == node.0);
+        facts.map(|fact| fact.contribution.get_event_id()).collect()
+    }
+
+    /// Returns up to `limit` nodes: those that share an event with a flooded node, most first, and so those too.
+    pub fn list_compared_nodes(&self, limit: usize) -> Vec<SiteNode> {
+        let flooded = BTreeSet::from_iter(self.list_flooded_nodes());
+        let mut shared_counts = BTreeMap::<SiteNode, usize>::new();
+        for holders in self.group_by_event().into_values() {
+            if holders.len() > 1 && !holders.is_disjoint(&flooded) {
+                (holders.into_iter()).for_each(|node| *shared_counts.entry(node).or_default() += 1);
+            }
+        }
+        let mut nodes = Vec::from_iter(shared_counts.keys().copied());
+        nodes.sort_by_key(|node| Reverse(shared_counts[node]));
+        nodes.truncate(limit);
         nodes
     }
 

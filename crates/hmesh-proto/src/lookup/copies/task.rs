@@ -1,6 +1,7 @@
 //! One request for copies that this node has yet to answer, and its open steps.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use hmesh_correlate::{Rule, VALID_TIMES_MS};
@@ -14,6 +15,7 @@ use crate::wire::Message;
 
 pub const MAX_WITNESS_EVENTS: usize = 8192;
 pub const MAX_OTHER_EVENTS: usize = 512;
+const MAX_SLICES: i64 = 64;
 /// The most flooded nodes that one step asks. A scanner floods every node.
 pub const MAX_ASKED_NODES: usize = 16;
 /// The most proofs, and deletions, that one peer's answer adds.
@@ -57,7 +59,19 @@ impl Task {
     /// Returns `None` if `query` exceeds a limit, or its rule is not in this node's pack.
     pub fn new(context: &mut Context, query: CopyQuery) -> Option<Task> {
         let mut events = query.events.iter().chain(&query.other_events);
-        let is_valid = (1..=MAX_WITNESS_EVENTS).contains(&query.events.len())
+        let is_valid = query.events.len() <= MAX_WITNESS_EVENTS
+            && query
+                .summary
+                .as_ref()
+                .map_or(!query.events.is_empty(), |summary| {
+                    let Range { start, end } = summary.times;
+                    matches!(query.scope, CopyScope::Node(..))
+                        && summary.slice_ms > 0
+                        && start < end
+                        && end
+                            .checked_sub(start)
+                            .is_some_and(|length_ms| length_ms / summary.slice_ms <= MAX_SLICES)
+                })
             && query.other_events.len() <= MAX_OTHER_EVENTS
             && query.suspects.len() <= MAX_ASKED_NODES
             && TIMEOUT_LIMITS_MS.contains(&query.timeout_ms)
@@ -108,7 +122,8 @@ impl Task {
         let step = Step {
             connection,
             is_required,
-            is_extensible: matches!(scope, CopyScope::Fleet(_)) || is_required && transit_ms > 0,
+            is_extensible: matches!(scope, CopyScope::Fleet(_))
+                || is_required && transit_ms > 0 && self.query.summary.is_none(),
         };
         self.open_steps.insert(request, step);
     }
@@ -143,6 +158,7 @@ impl Task {
 
     pub fn merge_answer(&mut self, answer: CopyAnswer) {
         self.answer.is_partial |= answer.is_partial;
+        self.answer.summary = answer.summary;
         (self.answer.proofs).extend(answer.proofs.into_iter().take(MAX_ANSWER_ITEMS));
         (self.answer.deletions).extend(answer.deletions.into_iter().take(MAX_ANSWER_ITEMS));
     }
