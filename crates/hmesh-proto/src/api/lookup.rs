@@ -8,7 +8,7 @@ use hmesh_identity::{NodeId, SiteId};
 use serde::{Deserialize, Serialize};
 
 use crate::api::LineKey;
-use crate::log::{Position, Proof};
+use crate::log::{Coverage, Position, Proof};
 
 /// A question about one site.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -101,6 +101,8 @@ pub struct CopyQuery {
     pub events: BTreeSet<EventId>,
     /// Further events of the key, about which only flooded nodes are asked.
     pub other_events: BTreeSet<EventId>,
+    /// The witness's entries, which an answer leaves out.
+    pub known: Coverage,
     /// The witness's nodes, which are asked if they have a flood of any key.
     pub suspects: Vec<NodeId>,
     /// Where to look.

@@ -558,6 +558,7 @@ impl<'a> Generator<'a> {
             key: self.generate_key(),
             events,
             other_events,
+            known: self.generate_coverage(),
             suspects: self.generate_list(Self::generate_node),
             scope: self.choose_value(&scopes),
             timeout_ms: self.choose_value(&[2000, 0, i64::MIN, i64::MAX]),

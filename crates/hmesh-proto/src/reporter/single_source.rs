@@ -89,6 +89,7 @@ impl Check {
             key: self.verdict.body.key.clone(),
             events,
             other_events: BTreeSet::new(),
+            known: Default::default(),
             suspects: Vec::new(),
             scope,
             timeout_ms: TIMEOUT_MS,

@@ -126,6 +126,26 @@ fn an_origin_publishes_only_the_requested_copies_and_each_once() {
 }
 
 #[test]
+fn an_answer_proves_no_entry_of_the_witness() {
+    let (mut fleet, key) = (Fleet::start(&SITES), build_key(SMALL_RULE, "target"));
+    submit_flood(&mut fleet, 6, &key, None);
+    let proven = Rc::new(RefCell::new(std::collections::BTreeSet::new()));
+    let filter_proven = proven.clone();
+    fleet.add_filter(6, move |_, payload| {
+        if let Payload::Message(Message::LookupAnswer(_, Some(answer))) = payload
+            && let LookupAnswer::Copies(answer) = &**answer
+        {
+            let entries = answer.proofs.iter().flat_map(|proof| proof.iter_entries());
+            (filter_proven.borrow_mut()).extend(entries.map(|(position, _)| position));
+        }
+        true
+    });
+    fleet.submit_observations(0, &build_named_events(&key, None, [600]));
+    fleet.expect_no_alert(&key, TIMELY_MS);
+    assert_eq!(proven.borrow().len(), 1);
+}
+
+#[test]
 fn a_flooded_node_that_is_down_delays_no_alert() {
     let (mut fleet, key) = (Fleet::start(&SITES), build_key(SMALL_RULE, "target"));
     submit_flood(&mut fleet, 1, &key, Some("fw"));

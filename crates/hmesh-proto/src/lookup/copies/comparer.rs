@@ -119,6 +119,7 @@ impl CopyFinder {
             key: key.1.key.clone(),
             events,
             other_events: BTreeSet::new(),
+            known: Default::default(),
             suspects: Vec::new(),
             scope: CopyScope::Node(site, node),
             timeout_ms: TIMEOUT_MS,

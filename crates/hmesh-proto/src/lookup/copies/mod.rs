@@ -28,7 +28,7 @@ use self::task::{MAX_ASKED_NODES, MAX_OTHER_EVENTS, MAX_WITNESS_EVENTS, Step, Ta
 use super::Requester;
 use crate::api::{CopyAnswer, CopyCheck, CopyQuery, CopyScope, LookupAnswer, RequestId};
 use crate::context::{Context, Signal};
-use crate::log::{Position, Stream};
+use crate::log::{Coverage, Position, Stream};
 use crate::origin::{Origin, WithheldSearch};
 use crate::replicas::Replicas;
 use crate::ring::RingOwner;
@@ -175,10 +175,14 @@ impl CopyFinder {
         );
         let events = (witness.facts.iter()).map(|fact| fact.contribution.get_event_id());
         let nodes = BTreeSet::from_iter(witness.facts.iter().map(get_site_node));
+        let mut known = Coverage::default();
+        (witness.facts.iter().take(MAX_WITNESS_EVENTS))
+            .for_each(|fact| known.insert_position(fact.source.into()));
         let query = CopyQuery {
             key: key.clone(),
             events: events.take(MAX_WITNESS_EVENTS).collect(),
             other_events: BTreeSet::new(),
+            known,
             suspects: Vec::from_iter(nodes.iter().map(|(_, node)| *node).take(MAX_ASKED_NODES)),
             scope: CopyScope::Site(own_site),
             timeout_ms,

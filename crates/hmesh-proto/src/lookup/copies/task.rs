@@ -150,7 +150,8 @@ impl Task {
         is_extended
     }
 
-    pub fn add_proof(&mut self, context: &mut Context, positions: Vec<Position>) {
+    pub fn add_proof(&mut self, context: &mut Context, mut positions: Vec<Position>) {
+        positions.retain(|position| !self.query.known.contains(*position));
         if !positions.is_empty() {
             self.answer.proofs.push(context.logs.build_proof(positions));
         }
