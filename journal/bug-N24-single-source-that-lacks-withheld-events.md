@@ -1,28 +1,28 @@
 # N24: a node that lacks only withheld events passes for the single source
 - Class: L
-- State: open
+- State: fixed
 - Found by: the simulator, in 2 or 3 of 300 seeds with copied floods
-- Test: expected to fail: `crates/hmesh-proto/src/tests/withheld_copies.rs`: `two_flooded_collectors_that_each_lack_events_are_two_sources`, `a_collector_that_takes_over_the_end_of_a_flood_is_a_second_source_in_the_next_window`; `crates/hmesh-sim/tests/promises.rs`: `two_floods_are_two_sources_if_each_has_an_event_that_the_other_lacks`
+- Test: `crates/hmesh-proto/src/tests/withheld_copies.rs`: `two_flooded_collectors_that_each_lack_events_are_two_sources`, `a_collector_that_takes_over_the_end_of_a_flood_is_a_second_source_in_the_next_window`, `collectors_in_any_two_sites_are_two_sources_only_if_each_lacks_an_event`, `equal_floods_are_compared_by_one_digest_request_each_until_they_end`
 - Rerun: none; it has no check
-- Cost: none
-- Remaining: one host's flood goes to two collectors, and each misses some of it. If one of them has every event that the other has published, there is no alert, although no node has all the evidence. An attack on two named hosts is not affected
+- Cost: while a flood reaches two collectors, one request and answer for each every 6 s, and a read of its withheld events. Where the streams differ, their event ids cross the network
+- Remaining: by reading, the episode is still missed if a collector runs release 0.2, is unreachable for the 45 s after the flood, or is not among the four that share the most events; if the decider restarts before the comparison ends; or if the difference is among over 8,192 events of one millisecond
 
-A [request for copies](asking-for-copies.md) finds the events that a node has. Nothing looks for a withheld event that another node lacks, because the published facts then show no witness to ask about.
-Release 0.2.3 missed these episodes too. The guarantee exempts two floods that differ only in withheld events; here they also differ in a published one, or the second node is not flooded.
-
-No fix was built. These were considered:
+One host's flood goes to two collectors, and each misses some of it. If one had every event that the other had published, there was no alert, although no node had all the evidence.
+A [request for copies](asking-for-copies.md) finds the events that a node has. Nothing looked for a withheld event that another node lacks, because the published facts then show no witness to ask about.
+Release 0.2.3 missed these episodes too.
 
 | option | objection |
 | --- | --- |
 | The flooded node publishes a sample of its withheld events | finds a gap of 10% with 64 events almost always, and one of 1% half the time. It would pass the simulator and leave the bug |
 | It stops thinning a window once it lacks a peer's event | every redundant collector that restarts or loses a datagram in a flood then breaks P9 |
 | It publishes its newest 65 events | fixes only the second test, and makes each release of a small set up to 20 times larger |
-| The two nodes compare a digest of each second, and bisect | exact. Someone must drive it until the window ends and across sites, and each round reads the whole flood on both nodes |
+| Search when a witness is refuted | in the first two tests no witness exists |
+| The decider compares digests of slices of time, and divides those that differ | chosen |
 
-The last is the fix, if these alerts are wanted: each is about a single host.
+The index reports an episode whose condition holds on several nodes, one of which has every event. If a flooded node shares events with another, the first decider starts a comparison (`lookup/copies/comparison.rs`).
 
-## An attempt that was not merged
-
-The first decider compared digests of slices of time every 6 s, divided those that differed, and had the oldest and newest difference of each window published.
-All three expected failures passed, and so did 300 seeds with floods, copies, shared ids and declared hosts. Default seed 42 then raised a false alert, 12 s after a vessel's link stopped flapping.
-Its request for copies ended after 1 ms, so the vessel was not asked. That suggests an existing fault which the new timing exposed, but it was not traced.
+- A round compares only the events up to the newest of the former round, so a copy in transit is no difference.
+- A node publishes an event only if it lacks one itself. A replay of a part of a flood therefore publishes nothing more.
+- Only the oldest and the newest difference of a window can matter, since a timespan covers an end of each window that it touches.
+- A round has at most 24 ranges, and skips the slices whose lists it has compared. The next waits 6 s, and 1 s more for each 50,000 events.
+- Summaries are not signed. A false one can hide this episode, or have authentic events published. The verdict still rests on proofs and on the request for copies.

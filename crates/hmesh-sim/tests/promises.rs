@@ -10,12 +10,12 @@ use hmesh_sim::{
 };
 use rayon::prelude::*;
 
-/// The triggers of open bugs. Each has a test below that is expected to fail.
-const FAILING_FEATURES: &[Feature] = &[Feature::CopiedFloods, Feature::CopiedBursts];
+/// These are drawn only by their own tests below.
+const SEPARATE_FEATURES: &[Feature] = &[Feature::CopiedFloods, Feature::CopiedBursts];
 
-fn list_passing_features() -> Vec<Feature> {
+fn list_default_features() -> Vec<Feature> {
     let features = Feature::list_all().iter().copied();
-    (features.filter(|feature| !FAILING_FEATURES.contains(feature))).collect()
+    (features.filter(|feature| !SEPARATE_FEATURES.contains(feature))).collect()
 }
 
 fn run_without_violations(scenario: &Scenario) -> Report {
@@ -55,7 +55,7 @@ fn publish_new_rule(scenario: &mut Scenario, time_ms: i64) {
 fn random_faults_break_no_promise() {
     let reports = (0..60)
         .into_par_iter()
-        .map(|seed| run_without_violations(&generate_random(seed, &list_passing_features())));
+        .map(|seed| run_without_violations(&generate_random(seed, &list_default_features())));
     let samples: Vec<_> = reports.flat_map(|report| report.latencies).collect();
     let summaries = summarize_latencies(&samples);
     let usual_classes = summaries.range(..LatencyClass::Withheld);
@@ -83,7 +83,6 @@ fn assert_promises_with(feature: Feature, seed_count: usize) {
 /// Both nodes are flooded. Node 1 lacks events that node 0 has published, and node 0 lacks only one
 /// that node 1 has withheld.
 #[test]
-#[should_panic(expected = "needs_flood_comparison: true")]
 fn two_floods_are_two_sources_if_each_has_an_event_that_the_other_lacks() {
     let mut scenario = Scenario::new(0, Topology::new(&[2], &[]));
     for (node, lost_ids) in [(0, 150..151), (1, 10..20)] {
@@ -105,17 +104,25 @@ fn two_floods_are_two_sources_if_each_has_an_event_that_the_other_lacks() {
 }
 
 #[test]
-fn copies_of_floods_break_no_other_promise() {
-    let scenarios = draw_scenarios(Feature::CopiedFloods, 30);
-    scenarios.par_iter().for_each(|scenario| {
-        let mut violations = run_scenario(scenario).violations;
-        violations.retain(|violation| !violation.message.contains("needs_flood_comparison: true"));
-        assert_eq!(violations, [], "seed {}", scenario.seed);
-    });
+fn copies_of_floods_break_no_promise() {
+    assert_promises_with(Feature::CopiedFloods, 30);
+}
+
+/// The mirror of a flooded vessel crashes while it relays a request for copies.
+#[test]
+fn a_failover_during_a_request_for_copies_raises_no_alert() {
+    use Feature::{CopiedFloods, CopiedStreams, DeclaredHosts, Floods, SharedIds};
+    let features = [
+        CopiedFloods,
+        Floods,
+        CopiedStreams,
+        SharedIds,
+        DeclaredHosts,
+    ];
+    run_without_violations(&generate_random(200, &features));
 }
 
 #[test]
-#[should_panic(expected = "is the source of all the evidence")]
 fn copies_of_many_entities_at_once_break_no_promise() {
     assert_promises_with(Feature::CopiedBursts, 16);
 }
@@ -139,8 +146,8 @@ fn equal_lines_of_declared_hosts_break_no_promise() {
 fn a_seed_replays_every_message() {
     for seed in 0..4 {
         assert_eq!(
-            run_scenario(&generate_random(seed, &list_passing_features())),
-            run_scenario(&generate_random(seed, &list_passing_features()))
+            run_scenario(&generate_random(seed, &list_default_features())),
+            run_scenario(&generate_random(seed, &list_default_features()))
         );
     }
 }
@@ -272,7 +279,7 @@ fn interrupted_backlogs_leave_no_gap() {
     (0..24).into_par_iter().for_each(|seed| {
         drop(run_without_violations(&generate_loaded(
             seed,
-            &list_passing_features(),
+            &list_default_features(),
         )))
     });
 }

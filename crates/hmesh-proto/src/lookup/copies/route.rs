@@ -3,7 +3,7 @@
 use hmesh_correlate::Key;
 use hmesh_identity::{NodeId, SiteId};
 
-use crate::api::ConnectionId;
+use crate::api::{ConnectionId, CopyScope};
 use crate::context::{
     Context, get_received_site_status, get_uplink_site_status, is_site_status_fresh,
 };
@@ -46,6 +46,16 @@ pub fn find_site_link(context: &Context, site: SiteId) -> Option<ConnectionId> {
     let (_, time_ms, connection) = context.directory.sites.get(&site)?.site_status.as_ref()?;
     (is_site_status_fresh(context, *time_ms) && context.links.get(*connection).is_some())
         .then_some(*connection)
+}
+
+/// Whether `scope` is in another site that has reported recently, so that a failover may explain a missing link.
+pub fn may_reconnect(context: &Context, scope: CopyScope) -> bool {
+    let (CopyScope::Site(site) | CopyScope::Node(site, _)) = scope else {
+        return false;
+    };
+    !context.is_own_site(site)
+        && get_received_site_status(context, site)
+            .is_some_and(|(_, time_ms)| is_site_status_fresh(context, time_ms))
 }
 
 /// Returns the next hop toward an owner of `key`, from a node that is none.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use hmesh_correlate::{Rule, VALID_TIMES_MS};
 
+use super::route::may_reconnect;
 use crate::api::{ConnectionId, CopyAnswer, CopyQuery, CopyScope, Lookup, RequestId};
 use crate::context::Context;
 use crate::link::LinkKind;
@@ -102,7 +103,8 @@ impl Task {
         is_required: bool,
     ) {
         let Some((id, link)) = connection.and_then(|id| Some((id, context.links.get(id)?))) else {
-            self.answer.is_partial |= context.clock_ms < STARTUP_MS;
+            self.answer.is_partial |=
+                context.clock_ms < STARTUP_MS || is_required && may_reconnect(context, scope);
             return;
         };
         let transit_ms = i64::from(link.kind == LinkKind::Satellite) * SATELLITE_ROUND_TRIP_MS;
