@@ -2,10 +2,10 @@
 - Class: W
 - State: fixed
 - Found by: an independent test on real processes
-- Test: `crates/hmesh-proto/src/tests/withheld_copies.rs`: `a_vessel_waits_for_copies_that_are_delayed_on_a_working_uplink`, `an_owner_that_knows_of_the_originals_requires_the_answer_of_their_site`; `crates/hmesh-sim/tests/promises.rs`: `copies_of_many_entities_at_once_break_no_promise`
+- Test: `crates/hmesh-proto/src/tests/withheld_copies.rs`: `a_vessel_waits_for_copies_that_are_delayed_on_a_working_uplink`, `an_owner_that_knows_of_the_originals_requires_the_answer_of_their_site`
 - Rerun: none; it has no check
 - Cost: on a congested uplink, an alert by node waits for its answer
-- Remaining: none
+- Remaining: S8, if the uplink fails while requests are open
 
 A port node had all events of 60 keys, and two nodes of a vessel then got half of the copies each. The answers to the [requests for copies](asking-for-copies.md) queued on the uplink, and a request to the key's owner
 that timed out counted as answered. Without any fault, 14 keys alerted in one run, and all 60 in another on a loaded machine.
