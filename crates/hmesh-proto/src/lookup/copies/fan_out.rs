@@ -24,6 +24,8 @@ pub struct FanOut<'a, 'b> {
     pub searches: &'a mut VecDeque<Search>,
     /// Whether a node may have withheld an event under another rule, and so have no flood entry of the key.
     pub is_rule_new: bool,
+    /// Whether an answer is partial without that of the key's owner.
+    pub is_interrupted: bool,
 }
 
 impl FanOut<'_, '_> {
@@ -46,7 +48,8 @@ impl FanOut<'_, '_> {
         if self.parts.ring.get_ring_rank(&key).is_none() {
             let link = find_owner_link(self.parts.context, self.parts.gateway, &key);
             let scope = CopyScope::Fleet(asking_site);
-            return (self.task).send_request(self.parts.context, link, scope, false);
+            self.task.answer.is_partial |= self.is_interrupted && link.is_none();
+            return (self.task).send_request(self.parts.context, link, scope, self.is_interrupted);
         }
         let (facts, events) = (self.load_facts(None), &self.task.query.events);
         let copies = facts.list_refuting_copies(&self.task.rule, events);

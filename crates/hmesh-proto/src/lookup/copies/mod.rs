@@ -24,7 +24,7 @@ use self::comparer::ComparisonKey;
 use self::comparison::Comparison;
 use self::fan_out::FanOut;
 use self::suspects::{SiteNode, WindowFacts, get_site_node};
-use self::task::{MAX_ASKED_NODES, MAX_OTHER_EVENTS, MAX_WITNESS_EVENTS, Step, Task};
+use self::task::{MAX_ASKED_NODES, MAX_OTHER_EVENTS, MAX_WITNESS_EVENTS, STARTUP_MS, Step, Task};
 use super::Requester;
 use crate::api::{CopyAnswer, CopyCheck, CopyQuery, CopyScope, LookupAnswer, RequestId};
 use crate::context::{Context, Signal};
@@ -120,6 +120,9 @@ pub struct CopyFinder {
     comparisons: BTreeMap<ComparisonKey, Comparison>,
     /// The hashes of the keys whose witnesses were last refuted. Their other events are likely copies too.
     refuted_keys: VecDeque<u64>,
+    /// Until this time, the key's owner counts as connected even without a link or an answer, because
+    /// a link has just failed under a request that it was serving.
+    interrupted_until_ms: i64,
     /// The publication of the pack in use.
     published_ms: Option<i64>,
     /// When this process last replaced its pack, and the publication of the one that origins have
@@ -153,6 +156,7 @@ impl CopyFinder {
             || (self.find_thinned_pack_ms(parts.context))
                 .is_some_and(|thinned_ms| thinned_ms < task.rule.definition().changed_ms);
         FanOut {
+            is_interrupted: parts.context.clock_ms < self.interrupted_until_ms,
             parts,
             task,
             searches: &mut self.searches,
@@ -323,9 +327,19 @@ impl CopyFinder {
         let context = &*parts.context;
         let is_closed =
             |step: &Step| (step.connection).is_some_and(|id| context.links.get(id).is_none());
-        let expired = Vec::from_iter(self.tasks.extract_if(.., |_, (_, task)| {
+        let mut expired = Vec::from_iter(self.tasks.extract_if(.., |_, (_, task)| {
             task.deadline_ms <= context.clock_ms || task.open_steps.values().all(is_closed)
         }));
+        let is_interrupted = |task: &Task| {
+            task.is_extended && task.open_steps.values().any(|step| step.is_extensible)
+        };
+        if expired.iter().any(|(_, (_, task))| is_interrupted(task)) {
+            self.interrupted_until_ms = context.clock_ms + STARTUP_MS;
+            let tasks = self.tasks.values_mut().chain(expired.iter_mut().map(|(_, pair)| pair));
+            for step in tasks.flat_map(|(_, task)| task.open_steps.values_mut()) {
+                step.is_required |= step.is_extensible;
+            }
+        }
         for (_, (client, mut task)) in expired {
             for (request, step) in std::mem::take(&mut task.open_steps) {
                 self.task_ids.remove(&request);

@@ -26,8 +26,9 @@ const HOP_TIMEOUT_MS: i64 = 100;
 /// A request whose answer will be late still goes on, so that the next one finds the copies published.
 /// The lower limit ends loops.
 const TIMEOUT_LIMITS_MS: std::ops::Range<i64> = -2000..10_000;
-/// For this long after its start, a node takes a missing link for one that is still being established.
-const STARTUP_MS: i64 = 7000;
+/// For this long after its start or an interrupted request, a node takes a missing link for one that is
+/// still being established.
+pub const STARTUP_MS: i64 = 7000;
 /// A deadline is extended this long before it, so that the requester learns of it before its own.
 const EXTENSION_LEAD_MS: i64 = 500;
 /// The time from an extension to the new deadline.
@@ -52,6 +53,8 @@ pub struct Task {
     pub query: CopyQuery,
     started_ms: i64,
     pub deadline_ms: i64,
+    /// Whether a peer on a working link has needed more than the first deadline.
+    pub is_extended: bool,
     pub open_steps: BTreeMap<RequestId, Step>,
     pub answer: CopyAnswer,
 }
@@ -83,6 +86,7 @@ impl Task {
             id: RequestId(context.allocate_id()),
             started_ms: context.clock_ms,
             deadline_ms: context.clock_ms + query.timeout_ms,
+            is_extended: false,
             query,
             open_steps: BTreeMap::new(),
             answer: CopyAnswer::default(),
@@ -144,6 +148,7 @@ impl Task {
     /// Extends the deadline and returns `true`, or after too long makes the open steps required.
     pub fn extend_deadline(&mut self, clock_ms: i64) -> bool {
         let is_extended = clock_ms - self.started_ms < MAX_EXTENDED_AGE_MS;
+        self.is_extended = true;
         if is_extended {
             self.deadline_ms = self.deadline_ms.max(clock_ms + EXTENSION_MS);
         } else {
