@@ -91,9 +91,9 @@ Each `bug-*.md` file records one [bug](#bugs). The other files record design dec
 
 | entries | fixed | limit | partly fixed | open | total |
 | --- | --- | --- | --- | --- | --- |
-| all | 397 | 42 | 16 | 11 | 466 |
+| all | 398 | 42 | 19 | 8 | 467 |
 | open or partly fixed in release 0.2.3 | 47 | 41 | 11 | 1 | 100 |
-| added since | 26 | 1 | 4 | 10 | 41 |
+| added since | 27 | 1 | 7 | 7 | 42 |
 
 The [known issues](../docs/known-issues.md) say what a user still sees of the open and partly fixed ones.
 
@@ -546,11 +546,12 @@ The [known issues](../docs/known-issues.md) say what a user still sees of the op
 | [N21](bug-N21-small-sides.md) | nodes on a small side of a cut list their side's alerts late | P | open | none. It was seen on real processes, and has no reproduction in the harness | none |
 | [N22](bug-N22-slow-role-holders.md) | slow role holders keep their roles | P | open | none. `hmesh bench slow` injects the fault. The simulator's `SlowProcessor` is left out of the random seeds, because they would break P2 | none |
 | [N23](bug-N23-acknowledgements-in-a-burst.md) | acknowledgements exceed 250 ms with 1,000 nodes, faults and a burst | P | open | none. It needs 1,000 nodes on an otherwise idle machine, which CI does not have | none |
-| [N24](bug-N24-single-source-that-lacks-withheld-events.md) | a node that lacks only withheld events passes for the single source | L | open | fails: `two_flooded_collectors_that_each_lack_events_are_two_sources`, `a_collector_that_takes_over_the_end_of_a_flood_is_a_second_source_in_the_next_window`, `two_floods_are_two_sources_if_each_has_an_event_that_the_other_lacks` | none |
+| [N24](bug-N24-single-source-that-lacks-withheld-events.md) | a node that lacks only withheld events passes for the single source | L | partly fixed | `two_flooded_collectors_that_each_lack_events_are_two_sources`; no failing test | while a flood reaches two collectors, one request and answer for each every 6 s, and a read of its withheld events. Where the streams differ, their event ids cross the network |
 | [N25](bug-N25-beats-timeouts-under-backpressure.md) | under backpressure, queued Beats clients time out and send their windows again | P | fixed | `a_window_gets_keepalives_during_one_long_step_or_many_short_ones` | six bytes every 5 s to each waiting client |
+| [N30](bug-N30-copy-during-replication-lag.md) | a copy is a second source while replication lags | W | partly fixed | `a_connected_node_is_asked_for_the_originals_that_replication_has_not_delivered`; fails: `a_slow_answer_is_awaited_after_the_timeout_of_the_backlog` | one request inside the site for each node of a witness by node whose log lacks recent entries. A compromised node that has a part of such a witness can delay it by 30 s more |
 | [N33](bug-N33-stale-single-source-mark.md) | an alert stays marked as single-source after its episode has gained two sources | W | fixed | `a_mark_ends_when_later_events_give_its_episode_two_hosts` | each check of a marked alert asks every site for the episode's facts; not measured. A mark is cleared up to 30 s late while its window is open |
 | [N40](bug-N40-slow-answer-passes-for-no-copies.md) | a slow answer passes for "no copies" | W | fixed | `a_vessel_waits_for_copies_that_are_delayed_on_a_working_uplink` | on a congested uplink, an alert by node waits for its answer |
-| [N41](bug-N41-large-answer-for-copies.md) | after a pack raises a threshold, a replay of a vessel's flood alerts | W | open | none | none |
+| [N41](bug-N41-missing-link-passes-for-no-copies.md) | an uplink's failover passes for "no copies" | W | fixed | `an_answer_proves_no_entry_of_the_witness` | an alert by node waits for a flooded site that has just been cut off until its last report is stale, which takes under 20 s |
 | [N42](bug-N42-replay-of-a-flood-after-the-loss-of-its-disk.md) | a replay alerts after the flooded node has lost its disk | W | open | none | none |
 | [S1](bug-S1-new-key-retains-revoked-entries.md) | a new key on the same disk makes valid what the former key signed after its revocation | W | fixed | `a_new_key_on_the_same_disk_retains_nothing_that_the_former_signed_after_its_revocation` | entries from before the revocation that no peer had received stay void |
 | [S3](bug-S3-undeclared-copies-start-thinning.md) | a declared line and its undeclared copy count as two toward a flood | W | fixed | `a_line_and_its_undeclared_copy_are_one_of_the_64_events` | none known |
@@ -558,7 +559,7 @@ The [known issues](../docs/known-issues.md) say what a user still sees of the op
 | [S5](bug-S5-proven-copies-outlive-a-revocation.md) | a voided node's copies go on hiding a cross-site episode | L | fixed | `an_episode_that_a_vessel_s_copies_had_hidden_meets_the_deadline_once_they_are_void` | after each revocation, ring owners prove the copies of hidden episodes once more. The alert follows the revocation by about 21 s |
 | [S6](bug-S6-refill-awaits-void-entries.md) | a refill awaits void entries, and the vessel serves no scores | P | partly fixed | `a_refill_ends_although_a_revocation_on_board_voids_what_the_mirror_has_offered`; no failing test | none known |
 | [S7](bug-S7-missed-single-source-marks.md) | some alerts with one source are not marked in time | P | partly fixed | none. `hmesh-sim`'s check `single_source.rs` reports it | none |
-| [S8](bug-S8-uplink-change-ends-request-for-copies.md) | a vessel takes copies for a second source if its uplink changes while it asks for the originals | W | open | fails: `copies_of_many_entities_at_once_break_no_promise` | none |
+| [S8](bug-S8-uplink-change-ends-request-for-copies.md) | a vessel takes copies for a second source if its uplink changes while it asks for the originals | W | partly fixed | fails: `copies_of_many_entities_at_once_break_no_promise` | after a link has failed under a slow request, alerts by node wait 7 s for its successor |
 | [Leads](bug-lead-doubled-logs.md) | logs were doubled under `nocreate` with `compress`, and under rsync, with changes of the zone | W | fixed | `each_line_counts_once_under_logrotate` | see [file-input.md](file-input.md) |
 | [Lead](bug-lead-file-read-errors.md) | a read error drops an archive, and zeros after half a line join two lines | L | fixed | `a_read_error_at_any_step_drops_no_rotation` | an archive is tried again 30 s after a read error |
 | [Lead](bug-lead-handoff-confirmation.md) | a backlog toward any neighbour delays a handoff | P | fixed | `a_backlog_toward_another_node_does_not_delay_a_handoff` | during a handoff, a node sends the archive its unconfirmed ranges once a second |

@@ -39,7 +39,7 @@ It compared every Rust test by name and by body, and read the diffs of the proto
 
 ## The oracle and the checks
 
-The oracle is stricter than in 0.2.3, and its one exception for floods is that of P6. The default seeds omit one new feature, `copied-floods`, whose own test ignores only N24.
+The oracle is stricter than in 0.2.3, and its one exception for floods is that of P6. The default seeds omit two new features, `copied-floods` and `copied-bursts`, which have their own tests.
 The check of P4 excuses a 429 after 4,096 events in 2 s, or after 64 in 30 s while a peer is disconnected. The guarantees set no such numbers, and the second is generous.
 
 ## Three external reproductions

@@ -2,8 +2,10 @@
 
 ## Unconfirmed leads
 
-None was traced. The first two were seen during the work on release 0.3, and the other observations in 0.2.
+None was traced. The first three were seen during the work on release 0.3, and the other observations in 0.2.
 
+- On one build with the fix of N24 and without that of N30, default seed 42 raised a false alert by node in the ring, 12 s after the vessel's mirror had recovered from a full disk, and apparently as a pack arrived.
+  The mirror answered the request for copies from its own index. The release passes that seed, possibly only through other timing.
 - After a console's refill, `retroactive` changed from true to false in 2 of 32 alerts, both of a vessel that had been cut off during the rule changes. That run was not repeated on the release.
 - In one random run before the last fixes, 10 verdicts counted copies without an excuse that the tester's oracle knew, and 12 alerts were not marked. Some of those 12 were that oracle's error.
 - Twice, a vessel never listed an episode of its own that the shore had decided while one of its two nodes was down. Four runs and 180 seeds did not repeat it. The simulator now checks that every node lists its site's episodes.
