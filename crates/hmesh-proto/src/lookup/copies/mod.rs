@@ -335,7 +335,10 @@ impl CopyFinder {
         };
         if expired.iter().any(|(_, (_, task))| is_interrupted(task)) {
             self.interrupted_until_ms = context.clock_ms + STARTUP_MS;
-            let tasks = self.tasks.values_mut().chain(expired.iter_mut().map(|(_, pair)| pair));
+            let tasks = self
+                .tasks
+                .values_mut()
+                .chain(expired.iter_mut().map(|(_, pair)| pair));
             for step in tasks.flat_map(|(_, task)| task.open_steps.values_mut()) {
                 step.is_required |= step.is_extensible;
             }
