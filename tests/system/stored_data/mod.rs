@@ -232,6 +232,11 @@ fn data_directories_of_release_0_2_3_open_without_loss() {
     check_fixture(&Path::new(DIRECTORY).join("v2-0.2.3"), false);
 }
 
+#[test]
+fn data_directories_of_release_0_3_0_open_without_loss() {
+    check_fixture(&Path::new(DIRECTORY).join("v3"), false);
+}
+
 /// Publishes a copy of the fixtures' rules, because the command writes to their files.
 fn publish_rules(fleet: &Fleet) {
     let directory = tempfile::tempdir().unwrap();

@@ -127,6 +127,13 @@ fn record_fixture() {
         format!("{event_time} crane-7 sshd[812]: {message}")
     }));
     fleet.get_client(NODE).post_events(&lines).unwrap();
+    // A declared host is a further field of the observation.
+    let line =
+        format!("{event_time} sshd[813]: Failed password for ops from 192.0.2.7 port 4023 ssh2");
+    let client = fleet.get_client(NODE);
+    let request = client.build_request(reqwest::Method::POST, "/v1/events?host=crane-8");
+    let reply: Value = request.body(line).send().unwrap().json().unwrap();
+    assert_eq!(reply["accepted"], 1);
     let request = fleet
         .get_client("console")
         .build_request(reqwest::Method::PUT, "/v1/incidents/1/state");
