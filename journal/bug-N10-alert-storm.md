@@ -4,7 +4,7 @@
 - Found by: a tester of overload, a model
 - Test: `crates/hmesh-proto/src/tests/storms.rs`: `the_standbys_of_a_storm_search_for_few_witnesses`, `a_storm_is_decided_although_the_first_decider_of_its_episodes_has_just_died`; `crates/hmesh-proto/src/decider/candidate.rs`: `started_candidates_go_first_and_limit_only_the_starts_of_their_rule`. No test covers the two changes of the alert store
 - Cost: in a storm, each rank waits up to 5 s, so a dead first decider delays that rule's alerts
-- Remaining: a waiting candidate takes a few hundred bytes, and the minute's checkpoint lists them all. The console still checks every verdict of a known episode, and writes incidents one at a time
+- Remaining: another rule's alert can wait for a checkpoint on a busy disk, or behind the storm's facts; a waiting candidate takes a few hundred bytes, and the minute's checkpoint lists them all. The console still checks every verdict of a known episode, and writes incidents one at a time
 
 Every node searched for every candidate's witness and then held it while it waited for its turn, behind all the candidates that had yet to start.
 
@@ -28,3 +28,13 @@ every two commits. The first guess was a slow client. A request for a single ale
 A queue by rule in the reporter was built and removed. Its test passed without it, because a storm's verdicts are already reported after live ones.
 
 The 1.4 GB and 6 alerts a second were not reproduced at this rate.
+
+## Checkpoints, and the feed
+
+The system test of a storm then failed twice on a loaded host, with other alerts up to 11 s late. Metrics and stack traces of copies of it showed two causes (one run each, builds with assertions).
+
+1. At 64 MB of WAL a commit runs a checkpoint itself, and that synced the pages of all earlier ones: SQLite syncs the database only after a checkpoint that no commit has overtaken.
+   Background checkpoints now run every 250 ms in a storm, and sync the file. More frequent checkpoints without that sync changed nothing. With six storms on one disk, commits still stalled for 4 to 5 s,
+   with or without the change, so its gain is not shown; with two, no variant stalled. The remaining fix is to pause only the storm's verdicts while the WAL is near its limit.
+2. With two storms on an idle host, the first cross-site alerts of the other rule took up to 9 s, and those in one site under 0.5 s. Another run took 3.6 s until the verdict. The likely cause is the
+   storm's own facts, ahead in the feed. A release build of 0.2.3 took 0.7 s.
