@@ -31,10 +31,11 @@ The 1.4 GB and 6 alerts a second were not reproduced at this rate.
 
 ## Checkpoints, and the feed
 
-The system test of a storm then failed twice on a loaded host, with other alerts up to 11 s late. Metrics and stack traces of copies of it showed two causes (one run each, builds with assertions).
+The system test of a storm then failed three times on a loaded host, with other alerts up to 11 s late. Metrics and stack traces of copies of it showed two causes (one run each, builds with assertions).
 
-1. At 64 MB of WAL a commit runs a checkpoint itself, and that synced the pages of all earlier ones: SQLite syncs the database only after a checkpoint that no commit has overtaken.
-   Background checkpoints now run every 250 ms in a storm, and sync the file. More frequent checkpoints without that sync changed nothing. With six storms on one disk, commits still stalled for 4 to 5 s,
-   with or without the change, so its gain is not shown; with two, no variant stalled. The remaining fix is to pause only the storm's verdicts while the WAL is near its limit.
+1. At 64 MB of WAL a commit ran a checkpoint itself, and its sync took seconds. Commits without a pause never let the WAL start again, and the faster decider reached that size several times in a storm.
+   With six storms on one disk, other alerts waited 3 to 5 s. Background checkpoints every 250 ms changed nothing. Nor did syncing the database after each of them, which SQLite omits if a commit has
+   overtaken the checkpoint (d082f00, removed in the next commit); the test failed again with it. The limit is now 1 GiB, and the slowest of 72 alerts took 1.9 s. The WAL had about 300 MB near the 30,000th alert,
+   so a storm of about 100,000 still meets one such stall. The remaining fix is to pause only the storm's verdicts while the WAL is near its limit.
 2. With two storms on an idle host, the first cross-site alerts of the other rule took up to 9 s, and those in one site under 0.5 s. Another run took 3.6 s until the verdict. The likely cause is the
    storm's own facts, ahead in the feed. A release build of 0.2.3 took 0.7 s.

@@ -61,6 +61,8 @@ impl Database {
     fn connect(path: &Path, options: AlertStoreOptions) -> Result<Self, StoreError> {
         let mut writer = open_connection(path, options.cache_kib)?;
         writer.pragma_update(None, "wal_autocheckpoint", options.checkpoint_page_count)?;
+        // The file that a storm has grown shrinks to this when the WAL starts again.
+        writer.pragma_update(None, "journal_size_limit", 64 << 20)?;
         // SQLite recovers a commit that a killed process wrote but did not sync. A checkpoint syncs
         // the WAL first, so it has that effect even if it then fails on a full disk.
         if let Err(error) = writer.pragma_update(None, "wal_checkpoint", "PASSIVE") {

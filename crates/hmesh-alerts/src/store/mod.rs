@@ -130,8 +130,9 @@ impl AlertStoreOptions {
         Self {
             commit_delay: Duration::ZERO,
             cache_kib: 32 * 1024,
-            // Reached only if no background checkpoint ends between two commits.
-            checkpoint_page_count: 16_384,
+            // Reached only if no background checkpoint ends between two commits, as in a storm. Such a
+            // checkpoint stalls the commits for seconds, so the WAL may grow to 1 GiB first.
+            checkpoint_page_count: 262_144,
             max_idle_readers: 4,
             limits: None,
             stores_proofs: true,
