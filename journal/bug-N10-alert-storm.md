@@ -40,5 +40,6 @@ The system test of a storm then failed three times on a loaded host, with other 
 2. With two storms on an idle host, the first cross-site alerts of the other rule took up to 9 s, and those in one site under 0.5 s. Another run took 3.6 s until the verdict. The likely cause is the
    storm's own facts, ahead in the feed. A release build of 0.2.3 took 0.7 s.
 
-With the larger WAL the test still failed in CI, beside 31 other system tests, the browser and the fleets in namespaces: one alert took 18 s. That was not traced. It passed alone, and beside five more
-storms. Until 0.2.3 CI ran it beside at most seven tests; it now runs it alone, with the same limits. So **P2 in a storm is shown only for a host that is not otherwise saturated.**
+With the larger WAL the test still failed in CI, with 18 s. The next guess was the load of CI's parallel steps, but it also failed alone, with 12 s, and had passed on a saturated host. So faster deciders
+make it worse. The likely cause is that other rules' verdicts then reach the console as backlog, and wait behind the storm while the store pauses the mesh. **The pause is therefore at 50,000 pending
+verdicts again**, which gives up the memory gain in the table above. The lower limit needs the queue by rule in the reporter.
