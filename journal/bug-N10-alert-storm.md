@@ -40,6 +40,13 @@ The system test of a storm then failed three times on a loaded host, with other 
 2. With two storms on an idle host, the first cross-site alerts of the other rule took up to 9 s, and those in one site under 0.5 s. Another run took 3.6 s until the verdict. The likely cause is the
    storm's own facts, ahead in the feed. A release build of 0.2.3 took 0.7 s.
 
-With the larger WAL the test still failed in CI, with 18 s. The next guess was the load of CI's parallel steps, but it also failed alone, with 12 s, and had passed on a saturated host. So faster deciders
-make it worse. The likely cause is that other rules' verdicts then reach the console as backlog, and wait behind the storm while the store pauses the mesh. **The pause is therefore at 50,000 pending
-verdicts again**, which gives up the memory gain in the table above. The lower limit needs the queue by rule in the reporter.
+## Open: the system test fails, and CI does not run it
+
+`a_storm_of_alerts_ashore_delays_no_alert_of_another_rule` passed in 0.2.3's CI. It failed in five of six CI runs of 0.3: the first six to ten attacks alert within about 2 s, and the later ones, in one site and across sites, take up to
+10 to 18 s. **The cause is not known**, and it may be a regression. The larger WAL did not cure it. Nor did running it alone (4d15950), or pausing the mesh at 50,000 verdicts again (27b473a); both are undone.
+
+It passed in the one CI run on a saturated host, and four times outside CI, with incremental builds. CI's build is not incremental, so its deciders may be faster, and its disk has just taken the builds' output. Start with those two differences:
+
+```sh
+CARGO_INCREMENTAL=0 cargo test --test system -- --ignored --nocapture a_storm_of_alerts_ashore
+```

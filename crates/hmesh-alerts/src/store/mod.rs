@@ -78,8 +78,8 @@ pub use self::stored_alert::{Reopening, StoredAlert};
 const FILE_NAME: &str = "alerts.sqlite";
 /// This many pending verdicts are committed without further delay.
 const COMMIT_THRESHOLD: usize = 32;
-/// Further verdicts wait in the mesh's logs, where the rules do not take turns as they do here.
-const CONGESTION_THRESHOLD: usize = MAX_PENDING_VERDICTS / 2;
+/// Further verdicts wait in the mesh's logs, where they take no memory and delay no other rule.
+const CONGESTION_THRESHOLD: usize = 2048;
 /// The most verdicts held in memory while the disk refuses commits.
 const MAX_PENDING_VERDICTS: usize = 100_000;
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
