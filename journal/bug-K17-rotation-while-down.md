@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: a tester of release 0.1, a model
-- Test: `crates/hmesh-node/src/input/file/tests/rotations.rs`: `a_restart_reads_every_rotation_since_the_first_start_and_no_older_one`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
+- Test: `crates/hmesh-ingest/src/input/file/tests/rotations.rs`: `a_restart_reads_every_rotation_since_the_first_start_and_no_older_one`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
 - Rerun: `file_rotation` passes on release 0.2 and now
 - Cost: none known
 

@@ -2,7 +2,7 @@
 - Class: H
 - State: partly fixed
 - Found by: a tester of overload, a model
-- Test: `crates/hmesh-proto/src/tests/storms.rs`: `the_standbys_of_a_storm_search_for_few_witnesses`, `a_storm_is_decided_although_the_first_decider_of_its_episodes_has_just_died`; `crates/hmesh-proto/src/decider/candidate.rs`: `started_candidates_go_first_and_limit_only_the_starts_of_their_rule`. No test covers the two changes of the alert store
+- Test: `crates/hmesh-proto/src/tests/storms.rs`: `the_standbys_of_a_storm_search_for_few_witnesses`, `a_storm_is_decided_although_the_first_decider_of_its_episodes_has_just_died`; `crates/hmesh-proto/src/detect/decider/candidate.rs`: `started_candidates_go_first_and_limit_only_the_starts_of_their_rule`. No test covers the two changes of the alert store
 - Cost: in a storm, each rank waits up to 5 s, so a dead first decider delays that rule's alerts
 - Remaining: another rule's alert can wait for a checkpoint on a busy disk, or behind the storm's facts; a waiting candidate takes a few hundred bytes, and the minute's checkpoint lists them all. The console still checks every verdict of a known episode, and writes incidents one at a time
 

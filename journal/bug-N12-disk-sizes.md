@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: a model, while measuring an aged fleet
-- Test: none; `docs/operations.md` has the measurement. `crates/hmesh-proto/src/retention/budget.rs`: `only_steady_growth_of_a_sufficient_duration_predicts_a_full_archive` covers the warning
+- Test: none; `docs/operations.md` has the measurement. `crates/hmesh-proto/src/site/retention/budget.rs`: `only_steady_growth_of_a_sufficient_duration_predicts_a_full_archive` covers the warning
 - Cost: none
 
 The table assumed about 30 bytes for each matching event, and a timespan of hours. The built-in pack has rules of 7 days, and derives 4.4 facts from an event.

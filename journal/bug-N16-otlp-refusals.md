@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-node/src/http/otlp/tests.rs`: `a_byte_that_is_not_utf_8_is_replaced_in_any_string`; `crates/hmesh-node/src/http/otlp/tests.rs`: `json_may_have_nulls_unknown_fields_and_every_form_of_a_number`; `crates/hmesh-node/src/http/otlp/tests.rs`: `an_invalid_or_oversized_resource_loses_no_other`; `crates/hmesh-node/src/http/otlp/tests.rs`: `an_error_is_a_status_in_the_encoding_of_the_request_and_a_timeout_is_retried`; `tests/system/node/inputs.rs`: `otlp_takes_20_mib_and_counts_what_it_refuses`
+- Test: `crates/hmesh-ingest/src/http/otlp/tests.rs`: `a_byte_that_is_not_utf_8_is_replaced_in_any_string`; `crates/hmesh-ingest/src/http/otlp/tests.rs`: `json_may_have_nulls_unknown_fields_and_every_form_of_a_number`; `crates/hmesh-ingest/src/http/otlp/tests.rs`: `an_invalid_or_oversized_resource_loses_no_other`; `crates/hmesh-ingest/src/http/otlp/tests.rs`: `an_error_is_a_status_in_the_encoding_of_the_request_and_a_timeout_is_retried`; `tests/system/node/inputs.rs`: `otlp_takes_20_mib_and_counts_what_it_refuses`
 - Cost: the node declares the six messages that it reads. A JSON body that is not UTF-8 is copied, at up to three times its size
 - Upgrade: an error of `/v1/logs` in JSON has `message` in place of `error`
 

@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: a tester of operations, a model
-- Test: `crates/hmesh-node/src/problems.rs`: `a_site_that_is_not_heard_has_no_live_members`, and those in the table
+- Test: `crates/hmesh-ingest/src/problems.rs`: `a_site_that_is_not_heard_has_no_live_members`, and those in the table
 - Cost: a node writes `hosts-v1.json` once a minute, and broadcasts its silent hosts in its site every 5 minutes
 - Remaining: a host that moves to another *site* is silent at its former collector for 7 days. A node with fewer than two peers cannot tell that its own clock is the wrong one
 

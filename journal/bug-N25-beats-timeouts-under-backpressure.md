@@ -2,7 +2,7 @@
 - Class: P
 - State: fixed
 - Found by: an overload of real processes, a model
-- Test: `crates/hmesh-node/src/input/beats.rs`: `a_window_gets_keepalives_during_one_long_step_or_many_short_ones`
+- Test: `crates/hmesh-ingest/src/input/beats.rs`: `a_window_gets_keepalives_during_one_long_step_or_many_short_ones`
 - Cost: six bytes every 5 s to each waiting client
 
 An input decodes for 64 clients at a time. The others waited for a permit without keepalives, so after 30 s they reconnected and queued again, while their old sessions still did their work.

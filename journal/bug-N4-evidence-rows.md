@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-proto/src/alert.rs`: `an_event_that_several_inner_rules_count_is_listed_once` and the four after it; `crates/hmesh-alerts/src/tests/migration.rs`: `schema_version_2_keeps_ids_and_output_progress_and_lists_each_event_once`
+- Test: `crates/hmesh-verdict/src/alert.rs`: `an_event_that_several_inner_rules_count_is_listed_once` and the four after it; `crates/hmesh-alerts/src/tests/migration.rs`: `schema_version_2_keeps_ids_and_output_progress_and_lists_each_event_once`
 - Rerun: `evidence_rows` gives 11 for the count, the rows and the lines
 - Cost: the upgrade reads every stored alert once
 - Remaining: a verdict that carries only a sample states its number of facts, not of events, so `evidence_count` is extrapolated until the proof is complete

@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: the console tester, a model
-- Test: `crates/hmesh-proto/src/tests/vessels.rs`: `lines_cross_an_uplink_behind_live_traffic_and_may_take_long`; `crates/hmesh-node/src/ingest/lines.rs`: `lines_come_in_pages_and_an_overloaded_store_denies_none`
+- Test: `crates/hmesh-proto/src/tests/vessels.rs`: `lines_cross_an_uplink_behind_live_traffic_and_may_take_long`; `crates/hmesh-runtime/src/line_store.rs`: `lines_come_in_pages_and_an_overloaded_store_denies_none`
 - Rerun: `line_fetch_blocks_uplink` failed before (536 of 600 lines unreachable). It passes now, as do its variants `many_alerts` and `slow_link`; unrelated alerts took at most 1.6 s
 - Cost: a large request takes as long as the link needs. An origin scans its lines once for each page of 16 KiB
 

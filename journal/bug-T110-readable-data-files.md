@@ -2,7 +2,7 @@
 - Class: S
 - State: fixed
 - Found by: the check `authenticity`, which 0.1 passed
-- Test: `crates/hmesh-node/src/data_directory.rs`: `a_replaced_file_is_private_to_its_owner`; `crates/hmesh-alerts/src/tests/alerts.rs`: `the_database_and_its_wal_are_private_to_their_owner`
+- Test: `crates/hmesh-runtime/src/data_directory.rs`: `a_replaced_file_is_private_to_its_owner`; `crates/hmesh-alerts/src/tests/alerts.rs`: `the_database_and_its_wal_are_private_to_their_owner`
 - Rerun: `authenticity` failed before. It passes now
 - Cost: none known
 

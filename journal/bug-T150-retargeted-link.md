@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: the tester of the input fixes, a model
-- Test: `crates/hmesh-node/src/input/file/tests/`: `a_symbolic_link_that_moves_twice_between_polls_loses_no_file`
+- Test: `crates/hmesh-ingest/src/input/file/tests/`: `a_symbolic_link_that_moves_twice_between_polls_loses_no_file`
 - Rerun: `retargeted_link` failed for the tester and passes now. `symlink_rotation` and `stalled_rotation` still pass
 - Cost: one optional field in the file of offsets
 

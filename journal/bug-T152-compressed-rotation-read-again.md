@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: the tester of the input fixes, a model
-- Test: `crates/hmesh-node/src/input/file/tests/`: `the_compressed_copy_of_an_open_file_is_not_read_again`
+- Test: `crates/hmesh-ingest/src/input/file/tests/`: `the_compressed_copy_of_an_open_file_is_not_read_again`
 - Rerun: `compressed_rotation_reread` failed for the tester and passes now. `stalled_rotation` still passes
 - Cost: a new rotation is decompressed once or twice for each open rotation of its log; not measured
 

@@ -2,7 +2,7 @@
 - Class: H
 - State: fixed
 - Found by: the tester of the input fixes, a model
-- Test: `crates/hmesh-node/src/input/buffer.rs`: `stalled_clients_do_not_block_a_long_message`
+- Test: `crates/hmesh-ingest/src/input/buffer.rs`: `stalled_clients_do_not_block_a_long_message`
 - Rerun: `stalled_long_messages` failed for the tester and passes now. `connection_memory` still passes
 - Cost: up to 64 MiB more for each input; beyond that, a stalled client is disconnected
 

@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: the tester of the last fixes, a model
-- Test: `crates/hmesh-node/src/input/file/tests/copies.rs`: `a_copy_is_not_read_again_at_any_step_of_copytruncate`; `crates/hmesh-node/src/input/file/tests/logrotate.rs`: `every_line_is_read_with_one_zone_whenever_the_follower_polls_or_restarts`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
+- Test: `crates/hmesh-ingest/src/input/file/tests/copies.rs`: `a_copy_is_not_read_again_at_any_step_of_copytruncate`; `crates/hmesh-ingest/src/input/file/tests/logrotate.rs`: `every_line_is_read_with_one_zone_whenever_the_follower_polls_or_restarts`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
 - Rerun: `rotation_reread` failed before and passes now
 - Cost: the offsets file also lists finished rotations, usually two for each log, with the new field `is_finished`
 

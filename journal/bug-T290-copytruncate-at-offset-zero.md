@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: the formats tester, a model
-- Test: `crates/hmesh-node/src/input/file/tests/copies.rs`: `lines_that_pass_through_an_empty_file_between_two_polls_are_read_from_its_rotation`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
+- Test: `crates/hmesh-ingest/src/input/file/tests/copies.rs`: `lines_that_pass_through_an_empty_file_between_two_polls_are_read_from_its_rotation`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
 - Rerun: `copytruncate_at_offset_zero` and its `full_disk` variant failed for the tester and pass now
 - Cost: one listing of the directory when an empty file gets its first line
 

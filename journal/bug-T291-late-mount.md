@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: the formats tester, a model
-- Test: `crates/hmesh-node/src/input/file/tests/`: `a_checkpoint_waits_for_a_directory_that_appears_after_the_start`
+- Test: `crates/hmesh-ingest/src/input/file/tests/`: `a_checkpoint_waits_for_a_directory_that_appears_after_the_start`
 - Rerun: `late_log_mount` failed for the tester and passes now
 - Cost: the offsets file keeps the checkpoint of a log that is gone for 7 days, with the new field `missing_since_ms`. `rotated_file_missing` still counts it once
 

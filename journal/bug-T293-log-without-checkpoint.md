@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: the formats tester, a model
-- Test: `crates/hmesh-node/src/input/file/tests/rotations.rs`: `a_rotation_is_read_although_its_directory_was_unmounted_for_a_whole_run`; `crates/hmesh-node/src/input/file/tests/rotations.rs`: `a_log_directory_that_moves_to_another_disk_is_not_read_again`
+- Test: `crates/hmesh-ingest/src/input/file/tests/rotations.rs`: `a_rotation_is_read_although_its_directory_was_unmounted_for_a_whole_run`; `crates/hmesh-ingest/src/input/file/tests/rotations.rs`: `a_log_directory_that_moves_to_another_disk_is_not_read_again`
 - Cost: see [file-input.md](file-input.md)
 
 Every rotation since the input's first start is a candidate at each poll, and that time never advances ([file-input.md](file-input.md)). A moved directory is recognised by its content.

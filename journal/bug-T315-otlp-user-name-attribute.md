@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: a tester's lead, reproduced by a developer; both models
-- Test: `crates/hmesh-node/src/http/otlp/tests.rs`: `a_user_name_attribute_leaves_the_body_a_log_line`
+- Test: `crates/hmesh-ingest/src/http/otlp/tests.rs`: `a_user_name_attribute_leaves_the_body_a_log_line`
 - Rerun: `otlp_user_attribute` failed before and passes now
 - Cost: the stored line of such a record has the extra field `otlp.has_user_attribute`
 - Upgrade: such a record now has the identity of its line. If a rule matched it unparsed, by a keyword or an attribute, a copy at a 0.2.0 node counts once more.

@@ -2,7 +2,7 @@
 - Class: P
 - State: fixed
 - Found by: a tester's lead, reproduced by a developer; both models
-- Test: `crates/hmesh-node/src/input/file/tests/copies.rs`: `a_copy_is_not_read_again_at_any_step_of_copytruncate`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
+- Test: `crates/hmesh-ingest/src/input/file/tests/copies.rs`: `a_copy_is_not_read_again_at_any_step_of_copytruncate`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
 - Rerun: `copytruncate_warning` failed before and passes now
 - Cost: none known
 

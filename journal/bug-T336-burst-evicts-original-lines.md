@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: a tester of the input and counting fixes, a model
-- Test: `crates/hmesh-node/src/ingest/lines.rs`: `lines_that_await_compression_evict_no_others`, `a_burst_that_enforces_the_budget_stays_within_it_and_evicts_no_line`
+- Test: `crates/hmesh-runtime/src/line_store.rs`: `lines_that_await_compression_evict_no_others`, `a_burst_that_enforces_the_budget_stays_within_it_and_evicts_no_line`
 - Rerun: `lines_evicted_early` and its variants `4-1-2000` and `16-8-7000` failed for the tester and pass now. The two-minute form of `early_expiry` passes
 - Cost: above the budget, an ingest worker compresses and syncs before its next step. Until then the store exceeds the budget by the lines of the steps in progress
 

@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: a tester of the input and counting fixes, a model
-- Test: `crates/hmesh-node/src/input/file/tests/logrotate.rs`: `every_line_is_read_with_one_zone_whenever_the_follower_polls_or_restarts`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
+- Test: `crates/hmesh-ingest/src/input/file/tests/logrotate.rs`: `every_line_is_read_with_one_zone_whenever_the_follower_polls_or_restarts`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
 - Rerun: `rotation_of_missing_log` and its variant `full_disk` failed for the tester and pass now
 - Cost: with `nocreate`, a compressor that gives a finished rotation a new modification time has it read again
 

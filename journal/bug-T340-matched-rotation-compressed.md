@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: a tester of the input and counting fixes, a model
-- Test: `crates/hmesh-node/src/input/file/tests/logrotate.rs`: `every_line_is_read_with_one_zone_whenever_the_follower_polls_or_restarts`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
+- Test: `crates/hmesh-ingest/src/input/file/tests/logrotate.rs`: `every_line_is_read_with_one_zone_whenever_the_follower_polls_or_restarts`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
 - Rerun: `compressed_rotation_reread` failed for the tester and passes now. `rotation_fuzz:zone-1` and `:zone-3` showed five double counts for the tester, and none in one run of each now. One of the five had an exact path, and its cause is unknown
 - Cost: none known
 

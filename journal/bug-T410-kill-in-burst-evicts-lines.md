@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: a tester of the latest input fixes, a model
-- Test: `crates/hmesh-node/src/ingest/lines.rs`: `lines_that_await_compression_evict_no_others_at_a_restart`
+- Test: `crates/hmesh-runtime/src/line_store.rs`: `lines_that_await_compression_evict_no_others_at_a_restart`
 - Rerun: `lines_evicted_at_restart` failed for the tester and passes now
 - Cost: a start reads the first bytes of each segment of lines. Above the budget, it compresses segments before it serves
 

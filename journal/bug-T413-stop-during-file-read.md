@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: a tester of the latest input fixes, a model
-- Test: `crates/hmesh-node/src/input/file/tests/`: `a_shutdown_lets_the_block_in_progress_finish_and_starts_no_other`
+- Test: `crates/hmesh-ingest/src/input/file/tests/`: `a_shutdown_lets_the_block_in_progress_finish_and_starts_no_other`
 - Rerun: `stop_during_file_read` failed for the tester, also on 0.2.0, and passes now
 - Cost: a stop can take 2 s longer. A block that needs more is abandoned and read again, as after a kill
 

@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: a tester of the latest input fixes, a model
-- Test: `crates/hmesh-node/src/input/file/tests/rotations.rs`: `rotations_between_two_polls_lose_no_file`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
+- Test: `crates/hmesh-ingest/src/input/file/tests/rotations.rs`: `rotations_between_two_polls_lose_no_file`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
 - Rerun: `empty_numbered_log` failed for the tester and passes now
 - Cost: none known
 

@@ -2,7 +2,7 @@
 - Class: L, W
 - State: fixed
 - Found by: the tester of the final input fixes, a model
-- Test: `crates/hmesh-node/src/input/file/tests/rotations.rs`: `rotations_between_two_polls_lose_no_file`; `crates/hmesh-node/src/input/file/tests/rotations.rs`: `a_deleted_log_is_read_while_its_writer_appends_to_it`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
+- Test: `crates/hmesh-ingest/src/input/file/tests/rotations.rs`: `rotations_between_two_polls_lose_no_file`; `crates/hmesh-ingest/src/input/file/tests/rotations.rs`: `a_deleted_log_is_read_while_its_writer_appends_to_it`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
 - Rerun: `unopened_log_rename`, `copytruncate_partial_gzip`, `empty_logs_slow_input` and `numbered_log_reread` failed for the tester and pass now
 - Cost: a possible copy holds a descriptor. No format change
 

@@ -2,7 +2,7 @@
 - Class: P
 - State: fixed
 - Found by: the storage tester, a model
-- Test: `crates/hmesh-node/src/ingest/deferred.rs`: `deferred_lines_stay_within_their_share_of_the_disk_budget`
+- Test: `crates/hmesh-ingest/src/pipeline/deferred.rs`: `deferred_lines_stay_within_their_share_of_the_disk_budget`
 - Rerun: `deferred_lines_exceed_budget` failed for the tester and passes now
 - Cost: a node with a budget below 1 GiB keeps fewer deferred lines
 

@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-event/tests/parsing/envelope.rs`: `a_shipped_json_line_has_the_fields_and_the_identity_of_the_bare_line`, `a_shipped_json_line_without_a_time_keeps_the_identity_of_its_envelope`, `equal_json_lines_at_two_offsets_count_as_in_their_file`; `crates/hmesh-node/src/http/otlp/tests.rs`: `attributes_and_the_observed_time_leave_the_identity_of_a_body_unchanged`
+- Test: `crates/hmesh-event/tests/parsing/envelope.rs`: `a_shipped_json_line_has_the_fields_and_the_identity_of_the_bare_line`, `a_shipped_json_line_without_a_time_keeps_the_identity_of_its_envelope`, `equal_json_lines_at_two_offsets_count_as_in_their_file`; `crates/hmesh-ingest/src/http/otlp/tests.rs`: `attributes_and_the_observed_time_leave_the_identity_of_a_body_unchanged`
 - Rerun: `shipped_line_fields:json` failed for the tester and passes now
 - Cost: the stored line of such an OTLP record has the extra field `otlp.has_json_body`
 - Upgrade: a shipped JSON line now has its own fields, time and identity. If its time has no zone, set the input's. If a rule matched it unparsed, by a keyword or an envelope's field, upgrade that sender's collectors together, with its queue empty. Otherwise a copy or a resent line can count twice

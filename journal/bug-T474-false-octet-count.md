@@ -2,7 +2,7 @@
 - Class: S, L
 - State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-node/src/input/framing/syslog.rs`: `a_line_that_imitates_an_octet_count_hides_no_later_message`
+- Test: `crates/hmesh-ingest/src/input/framing/syslog.rs`: `a_line_that_imitates_an_octet_count_hides_no_later_message`
 - Rerun: `false_octet_count` failed for the tester and passes now
 - Cost: in a connection whose first message ends at a newline, a later octet-counted message cannot contain one
 

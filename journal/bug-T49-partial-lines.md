@@ -2,7 +2,7 @@
 - Class: W
 - State: limit
 - Found by: the inputs tester, a model
-- Test: `tests/system/node/inputs.rs`: `a_partial_line_blames_nobody_and_counts_once_when_it_is_complete`; `crates/hmesh-node/src/input/file/tests/delimiters.rs`: `a_line_without_its_newline_is_reported_and_counts_once_it_has_it`; `crates/hmesh-event/tests/parsing/identity.rs`: `the_spellings_of_a_json_number_are_one_value`
+- Test: `tests/system/node/inputs.rs`: `a_partial_line_blames_nobody_and_counts_once_when_it_is_complete`; `crates/hmesh-ingest/src/input/file/tests/delimiters.rs`: `a_line_without_its_newline_is_reported_and_counts_once_it_has_it`; `crates/hmesh-event/tests/parsing/identity.rs`: `the_spellings_of_a_json_number_are_one_value`
 - Cost: a sender that omits the delimiter of its only or last message gets no event for it
 - Remaining: a whole line without its delimiter does not count. `hmesh_file_unterminated_bytes` and `partial_line` show it, and the node logs it
 - Upgrade: end every line of a file, and every message over TCP, with its delimiter

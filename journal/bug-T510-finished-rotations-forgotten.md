@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: testers' leads, reproduced by a developer; all models
-- Test: `crates/hmesh-node/src/input/file/tests/logrotate.rs`: `every_line_is_read_with_one_zone_whenever_the_follower_polls_or_restarts`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
+- Test: `crates/hmesh-ingest/src/input/file/tests/logrotate.rs`: `every_line_is_read_with_one_zone_whenever_the_follower_polls_or_restarts`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
 - Rerun: `numbered_rotation_fuzz:zone-2` doubled lines in 17 of 36 logs on 0.2.1. It passes now, as do `:zone-1` and `:zone-3`
 - Cost: the offsets file keeps the newest finished rotation even if its log is gone
 

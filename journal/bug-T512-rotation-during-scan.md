@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: a developer's run of `rotation_fuzz`, a model
-- Test: `crates/hmesh-node/src/input/file/tests/archives.rs`: `archives_that_are_renamed_while_one_is_read_are_not_delayed`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
+- Test: `crates/hmesh-ingest/src/input/file/tests/archives.rs`: `archives_that_are_renamed_while_one_is_read_are_not_delayed`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
 - Rerun: `rotation_fuzz:zone-3` passed its next run, but it had failed only one of two
 - Cost: a scan that searches for rotations lists the directory at least twice
 

@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: a developer's run of `rotation_fuzz`, a model
-- Test: `crates/hmesh-node/src/input/file/tests/logrotate.rs`: `every_line_is_read_with_one_zone_whenever_the_follower_polls_or_restarts`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
+- Test: `crates/hmesh-ingest/src/input/file/tests/logrotate.rs`: `every_line_is_read_with_one_zone_whenever_the_follower_polls_or_restarts`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
 - Rerun: `rotation_fuzz:zone-2` passed its next run, but it had failed only one of three
 - Cost: such a compressed rotation is opened for one more poll
 

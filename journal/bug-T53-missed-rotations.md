@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: the inputs tester, a model
-- Test: `crates/hmesh-node/src/input/file/tests/rotations.rs`: `rotations_between_two_polls_lose_no_file`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
+- Test: `crates/hmesh-ingest/src/input/file/tests/rotations.rs`: `rotations_between_two_polls_lose_no_file`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
 - Rerun: `symlink_rotation` failed before and passes now. `stalled_rotation` passes now; it was not run before the fix
 - Cost: none known
 

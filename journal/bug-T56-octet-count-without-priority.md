@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: the inputs tester, a model
-- Test: `crates/hmesh-node/src/input/framing/syslog.rs`: `an_octet_count_may_precede_a_timestamp`
+- Test: `crates/hmesh-ingest/src/input/framing/syslog.rs`: `an_octet_count_may_precede_a_timestamp`
 - Rerun: `input_edge_cases:octet_count` failed before and passes now
 - Cost: none known
 

@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-node/src/input/file/tests/archives.rs`: `a_log_that_is_created_and_compressed_between_two_polls_is_read_once`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
+- Test: `crates/hmesh-ingest/src/input/file/tests/archives.rs`: `a_log_that_is_created_and_compressed_between_two_polls_is_read_once`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
 - Rerun: `dated_log_compressed:kill` and `:pause` failed for the tester and pass now
 - Cost: none known
 - Upgrade: a compressed file that is written after the node's first start is read if `path` matches its name without the suffix, as its uncompressed copy would be

@@ -2,7 +2,7 @@
 - Class: H
 - State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-node/src/input/file/tests/copies.rs`: `logs_with_one_header_or_one_first_line_do_not_share_their_zones`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
+- Test: `crates/hmesh-ingest/src/input/file/tests/copies.rs`: `logs_with_one_header_or_one_first_line_do_not_share_their_zones`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
 - Rerun: `address_named_logs:address-1000` took 70 s for the tester, and takes 0.5 s now
 - Cost: none known
 

@@ -2,7 +2,7 @@
 - Class: H
 - State: fixed
 - Found by: the stress tester, a model
-- Test: `crates/hmesh-node/src/input/buffer.rs`: `the_buffers_of_many_busy_clients_have_a_bounded_total`, `a_long_message_waits_until_another_one_is_complete`
+- Test: `crates/hmesh-ingest/src/input/buffer.rs`: `the_buffers_of_many_busy_clients_have_a_bounded_total`, `a_long_message_waits_until_another_one_is_complete`
 - Rerun: `connection_memory` failed before and passes now
 - Cost: beyond 64 busy connections of one input, the others read 4 KiB at a time
 

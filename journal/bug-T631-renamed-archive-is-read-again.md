@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-node/src/input/file/tests/rotations.rs`: `a_restart_resumes_in_a_file_that_was_rotated_meanwhile`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
+- Test: `crates/hmesh-ingest/src/input/file/tests/rotations.rs`: `a_restart_resumes_in_a_file_that_was_rotated_meanwhile`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
 - Rerun: `renamed_archive` failed for the tester and passes now; `dated_log_compressed:kill` and `address_named_logs:address-1000` pass. `archive_of_other_log` counted 20 events for 15 lines on 0.2.2, and passes now
 - Cost: such an archive is compared with every checkpoint of its directory, in one more decompression
 

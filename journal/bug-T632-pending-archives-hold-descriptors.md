@@ -2,7 +2,7 @@
 - Class: H
 - State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-node/src/input/file/tests/archives.rs`: `damaged_archives_keep_no_descriptor_and_are_reported_once`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
+- Test: `crates/hmesh-ingest/src/input/file/tests/archives.rs`: `damaged_archives_keep_no_descriptor_and_are_reported_once`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
 - Rerun: `descriptor_deadlock:compress-520-330` failed for the tester and passes now, with at most 789 descriptors in its samples. `descriptor_deadlock:compress-600-330`, `renamed_archive`, `dated_log_compressed:kill`, `compressed_rotation_reread`, `copytruncate_partial_gzip` and `rotation_reread` pass
 - Cost: none known
 

@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: the console tester, a model
-- Test: `crates/hmesh-node/src/ingest/lines.rs`: `lines_come_in_pages_and_an_overloaded_store_denies_none`; `crates/hmesh-proto/src/tests/vessels.rs`: `a_vessel_fetches_lines_from_a_vessel_that_it_does_not_list`
+- Test: `crates/hmesh-runtime/src/line_store.rs`: `lines_come_in_pages_and_an_overloaded_store_denies_none`; `crates/hmesh-proto/src/tests/vessels.rs`: `a_vessel_fetches_lines_from_a_vessel_that_it_does_not_list`
 - Rerun: `concurrent_line_requests` and `lines_of_other_vessel` failed before. Both pass now
 - Cost: none known
 - Upgrade: `/v1/alerts/{id}/lines` can answer 503 when an origin is overloaded; retry it

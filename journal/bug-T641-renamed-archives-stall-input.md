@@ -2,7 +2,7 @@
 - Class: P
 - State: fixed
 - Found by: a tester of the fixes, a model
-- Test: `crates/hmesh-node/src/input/file/tests/archives.rs`: `an_archive_of_known_lines_is_decompressed_once`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
+- Test: `crates/hmesh-ingest/src/input/file/tests/archives.rs`: `an_archive_of_known_lines_is_decompressed_once`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
 - Rerun: `many_renamed_archives` failed for the tester, with a delay of 20.7 s, and passes now. `renamed_archive` still passes
 - Cost: none known
 

@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: the console tester, a model
-- Test: `crates/hmesh-node/src/ingest/statistics.rs`: `accepted_events_are_exported_before_the_first_one`
+- Test: `crates/hmesh-ingest/src/pipeline/statistics.rs`: `accepted_events_are_exported_before_the_first_one`
 - Rerun: `no_events_rule` failed before. It passes now
 - Cost: none known
 

@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-node/src/input/file/tests/`: `an_old_uncompressed_rotation_hides_no_archive_of_its_name`
+- Test: `crates/hmesh-ingest/src/input/file/tests/`: `an_old_uncompressed_rotation_hides_no_archive_of_its_name`
 - Rerun: `stale_uncompressed_rotation:kill` and `:pause` failed for the tester and pass now
 - Cost: a search decompresses 64 KiB of each archive that has an uncompressed namesake
 

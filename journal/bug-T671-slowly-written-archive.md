@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-node/src/input/file/tests/archives.rs`: `an_archive_is_read_although_its_writer_pauses_for_over_5_minutes`; `crates/hmesh-node/src/input/file/tests/archives.rs`: `damaged_archives_keep_no_descriptor_and_are_reported_once`
+- Test: `crates/hmesh-ingest/src/input/file/tests/archives.rs`: `an_archive_is_read_although_its_writer_pauses_for_over_5_minutes`; `crates/hmesh-ingest/src/input/file/tests/archives.rs`: `damaged_archives_keep_no_descriptor_and_are_reported_once`
 - Cost: an incomplete archive is decompressed from its start whenever it has grown and then been idle for a second
 
 An archive is closed at its end, complete or not, and is finished only for its present length and modification time. Growth makes it a candidate again, and no timer is involved ([file-input.md](file-input.md)).

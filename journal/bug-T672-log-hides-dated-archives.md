@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-node/src/input/file/tests/archives.rs`: `an_idle_log_hides_no_archive_of_a_log_that_appends_a_date_to_its_name`; `crates/hmesh-node/src/input/file/tests/archives.rs`: `a_log_that_is_created_and_compressed_between_two_polls_is_read_once`
+- Test: `crates/hmesh-ingest/src/input/file/tests/archives.rs`: `an_idle_log_hides_no_archive_of_a_log_that_appends_a_date_to_its_name`; `crates/hmesh-ingest/src/input/file/tests/archives.rs`: `a_log_that_is_created_and_compressed_between_two_polls_is_read_once`
 - Cost: one `stat` a second for each archive: 1% of a core for 3,650, in a test build
 
 No event starts a search any more. Each archive with a matching name is a candidate, on a thread that blocks no other file ([file-input.md](file-input.md)).

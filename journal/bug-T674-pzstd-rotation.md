@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-node/src/input/file/tests/`: `a_zstd_rotation_may_start_with_a_skippable_frame`
+- Test: `crates/hmesh-ingest/src/input/file/tests/`: `a_zstd_rotation_may_start_with_a_skippable_frame`
 - Rerun: `pzstd_rotation` failed for the tester and passes now
 - Cost: none known
 

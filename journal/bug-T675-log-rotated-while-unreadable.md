@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-node/src/input/file/tests/rotations.rs`: `a_log_that_was_rotated_while_it_could_not_be_opened_is_read`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
+- Test: `crates/hmesh-ingest/src/input/file/tests/rotations.rs`: `a_log_that_was_rotated_while_it_could_not_be_opened_is_read`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
 - Rerun: `unreadable_log_rotated` failed for the tester and passes now. `waiting_log_rotated` counted 10 of 40 lines on 0.2.2, and passes now
 - Cost: the offsets file has an entry with `is_waiting` for each such log. Earlier releases ignore that field
 

@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-node/src/input/file/tests/copies.rs`: `a_rotation_that_arrives_over_5_minutes_after_its_new_log_is_read`
+- Test: `crates/hmesh-ingest/src/input/file/tests/copies.rs`: `a_rotation_that_arrives_over_5_minutes_after_its_new_log_is_read`
 - Cost: see [file-input.md](file-input.md)
 
 A rotation is a candidate whenever it arrives, and its content gives its checkpoint ([file-input.md](file-input.md)).

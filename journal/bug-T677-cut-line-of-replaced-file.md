@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-node/src/input/file/tests/delimiters.rs`: `a_cut_line_of_the_first_copy_of_a_log_gives_the_evidence_of_its_rest`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
+- Test: `crates/hmesh-ingest/src/input/file/tests/delimiters.rs`: `a_cut_line_of_the_first_copy_of_a_log_gives_the_evidence_of_its_rest`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
 - Rerun: `mirrored_logs` failed for the tester and passes now
 - Cost: see [T802](bug-T802-cut-line-loses-its-rest.md)
 

@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-node/src/input/file/tests/copies.rs`: `a_log_that_has_lost_its_last_line_is_not_read_again`; `crates/hmesh-node/src/input/file/tests/copies.rs`: `a_line_that_is_read_again_keeps_its_zone_and_a_new_line_gets_the_new_one`; `crates/hmesh-node/src/input/file/tests/copies.rs`: `a_new_pattern_continues_in_the_files_that_another_has_read`
+- Test: `crates/hmesh-ingest/src/input/file/tests/copies.rs`: `a_log_that_has_lost_its_last_line_is_not_read_again`; `crates/hmesh-ingest/src/input/file/tests/copies.rs`: `a_line_that_is_read_again_keeps_its_zone_and_a_new_line_gets_the_new_one`; `crates/hmesh-ingest/src/input/file/tests/copies.rs`: `a_new_pattern_continues_in_the_files_that_another_has_read`
 - Cost: if a log loses its end and the zone changes at the same time, the new lines that replace the lost bytes get the former zone
 
 A line that is read again gets the settings of its first reading, and so is the same event ([file-input.md](file-input.md)).

@@ -2,7 +2,7 @@
 - Class: H
 - State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-node/src/input/file/tests/archives.rs`: `damaged_archives_keep_no_descriptor_and_are_reported_once`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
+- Test: `crates/hmesh-ingest/src/input/file/tests/archives.rs`: `damaged_archives_keep_no_descriptor_and_are_reported_once`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
 - Rerun: `archive_backlog_memory` peaked at 1,386 MiB for the tester, and at 46 MiB now
 - Cost: none known
 

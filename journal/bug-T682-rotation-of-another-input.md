@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-node/src/input/file/tests/rotations.rs`: `a_log_that_is_named_by_address_has_no_rotation_of_an_absent_log`; `crates/hmesh-node/src/input/file/tests/rotations.rs`: `the_log_of_another_input_and_its_rotations_are_no_rotations_of_this_one`
+- Test: `crates/hmesh-ingest/src/input/file/tests/rotations.rs`: `a_log_that_is_named_by_address_has_no_rotation_of_an_absent_log`; `crates/hmesh-ingest/src/input/file/tests/rotations.rs`: `the_log_of_another_input_and_its_rotations_are_no_rotations_of_this_one`
 - Cost: `w.3.1` is no longer a rotation of `w.1`. Such a file is read only if it continues the one that the node had open
 
 A number is no longer taken for an extension. A name also belongs to the input with the most specific pattern for it, so `a.log` does not read `a_100234.1.log` beside an input for `a_100234.log`.

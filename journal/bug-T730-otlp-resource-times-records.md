@@ -2,7 +2,7 @@
 - Class: P
 - State: fixed
 - Found by: a tester's lead, reproduced by a developer; both models
-- Test: `crates/hmesh-node/src/http/otlp/tests.rs`: `a_resource_that_its_records_repeat_past_the_limit_loses_no_other`, `each_value_of_a_resource_counts_as_64_bytes`
+- Test: `crates/hmesh-ingest/src/http/otlp/tests.rs`: `a_resource_that_its_records_repeat_past_the_limit_loses_no_other`, `each_value_of_a_resource_counts_as_64_bytes`
 - Rerun: `request_amplification` took 8.3 s for a resource of 500 KB, and 32 s for one of 15,000 attributes, with 8,192 records each. Both are now rejected in under 0.1 s
 - Cost: a request may be scanned once more, to count its records
 - Upgrade: an OTLP resource's records are rejected if they repeat over 512 MiB of attributes in one request

@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: a tester's lead, reproduced by a developer; both models
-- Test: `crates/hmesh-node/src/input/file/tests/archives.rs`: `a_compressed_copy_of_the_start_of_its_log_gives_no_line_another_zone`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
+- Test: `crates/hmesh-ingest/src/input/file/tests/archives.rs`: `a_compressed_copy_of_the_start_of_its_log_gives_no_line_another_zone`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
 - Rerun: `copy_rotation_fuzz:zone-1` doubled lines in all 8 logs with `delaycompress` on 0.2.2. It passes now, as does `:zone-2`
 - Cost: a new archive is compared with its open log, up to the first block of 64 KiB that differs
 

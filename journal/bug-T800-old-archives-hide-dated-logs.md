@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-node/src/input/file/tests/archives.rs`: `thousands_of_old_archives_hide_no_new_one`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
+- Test: `crates/hmesh-ingest/src/input/file/tests/archives.rs`: `thousands_of_old_archives_hide_no_new_one`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
 - Rerun: `many_dated_archives` failed for the tester and passes now
 - Cost: none known
 

@@ -2,7 +2,7 @@
 - Class: P
 - State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-node/src/input/file/tests/rotations.rs`: `a_log_that_was_rotated_while_it_could_not_be_opened_is_read`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
+- Test: `crates/hmesh-ingest/src/input/file/tests/rotations.rs`: `a_log_that_was_rotated_while_it_could_not_be_opened_is_read`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
 - Rerun: `many_unreadable_logs` failed for the tester and passes now
 - Cost: none known
 

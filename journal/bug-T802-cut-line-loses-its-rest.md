@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-node/src/input/file/tests/delimiters.rs`: `a_cut_line_of_the_first_copy_of_a_log_gives_the_evidence_of_its_rest`
+- Test: `crates/hmesh-ingest/src/input/file/tests/delimiters.rs`: `a_cut_line_of_the_first_copy_of_a_log_gives_the_evidence_of_its_rest`
 - Cost: as for [T49](bug-T49-partial-lines.md)
 
 A line counts only with its newline, so the first part is never read alone.

@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-node/src/input/file/tests/copies.rs`: `a_log_that_is_replaced_with_a_longer_copy_is_not_read_again`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
+- Test: `crates/hmesh-ingest/src/input/file/tests/copies.rs`: `a_log_that_is_replaced_with_a_longer_copy_is_not_read_again`. Release 0.3 replaced the code that this entry describes, and its tests ([file-input.md](file-input.md))
 - Rerun: `replaced_log_restart` failed for the tester and passes now
 - Cost: none known
 

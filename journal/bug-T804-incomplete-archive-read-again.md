@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-node/src/input/file/tests/archives.rs`: `an_archive_whose_writer_pauses_for_over_10_s_repeats_no_line_of_its_log`; `crates/hmesh-node/src/input/file/tests/histories.rs`: `no_history_loses_doubles_or_cuts_a_line`
+- Test: `crates/hmesh-ingest/src/input/file/tests/archives.rs`: `an_archive_whose_writer_pauses_for_over_10_s_repeats_no_line_of_its_log`; `crates/hmesh-ingest/src/input/file/tests/histories.rs`: `no_history_loses_doubles_or_cuts_a_line`
 - Cost: see [file-input.md](file-input.md)
 
 An incomplete archive resumes at the greatest checkpoint that it has, and the known lines after that keep their zone ([file-input.md](file-input.md)).

@@ -2,7 +2,7 @@
 - Class: L
 - State: limit
 - Found by: a tester, a model
-- Test: `crates/hmesh-node/src/input/file/tests/delimiters.rs`: `the_unterminated_last_line_of_a_closed_file_is_counted_as_a_drop`
+- Test: `crates/hmesh-ingest/src/input/file/tests/delimiters.rs`: `the_unterminated_last_line_of_a_closed_file_is_counted_as_a_drop`
 - Cost: as for [T49](bug-T49-partial-lines.md)
 - Remaining: the last line of a file counts only with its newline; `partial_line` counts one that never gets it
 - Upgrade: end each such file with a newline

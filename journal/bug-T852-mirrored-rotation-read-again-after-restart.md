@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-node/src/input/file/tests/copies.rs`: `a_mirrored_rotation_is_not_read_again_after_a_restart`; `tests/system/node/files.rs`: `each_line_counts_once_in_a_mirror_that_rsync_updates`
+- Test: `crates/hmesh-ingest/src/input/file/tests/copies.rs`: `a_mirrored_rotation_is_not_read_again_after_a_restart`; `tests/system/node/files.rs`: `each_line_counts_once_in_a_mirror_that_rsync_updates`
 - Cost: see [file-input.md](file-input.md)
 
 All copies of a content share one list of checkpoints, of which a file takes the greatest that it has ([file-input.md](file-input.md)).

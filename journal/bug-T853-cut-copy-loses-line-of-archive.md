@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-node/src/input/file/tests/delimiters.rs`: `the_line_in_which_the_last_copy_ends_is_read_from_the_compressed_rotation`
+- Test: `crates/hmesh-ingest/src/input/file/tests/delimiters.rs`: `the_line_in_which_the_last_copy_ends_is_read_from_the_compressed_rotation`
 - Cost: see [file-input.md](file-input.md)
 
 A checkpoint is now always at the end of a line that was ingested.

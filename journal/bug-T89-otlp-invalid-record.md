@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: the clients tester, a model
-- Test: `crates/hmesh-node/src/http/otlp/tests.rs`: `an_invalid_record_loses_no_other`
+- Test: `crates/hmesh-ingest/src/http/otlp/tests.rs`: `an_invalid_record_loses_no_other`
 - Rerun: `otlp_records:invalid_utf8` passes now
 - Cost: none known
 

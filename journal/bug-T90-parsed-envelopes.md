@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: the clients tester, a model
-- Test: `crates/hmesh-event/tests/parsing/envelope.rs`: `a_line_whose_header_a_shipper_has_parsed_equals_the_raw_line`; `crates/hmesh-node/src/http/otlp/tests.rs`: `attributes_and_the_observed_time_leave_the_identity_of_a_body_unchanged`
+- Test: `crates/hmesh-event/tests/parsing/envelope.rs`: `a_line_whose_header_a_shipper_has_parsed_equals_the_raw_line`; `crates/hmesh-ingest/src/http/otlp/tests.rs`: `attributes_and_the_observed_time_leave_the_identity_of_a_body_unchanged`
 - Rerun: `parser_leads:parsed_envelope`, `otlp_records:observed_time` and `:process_id` pass now
 - Cost: none known
 

@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: the clients tester, a model
-- Test: `crates/hmesh-node/src/http/otlp/tests.rs`: `attributes_and_the_observed_time_leave_the_identity_of_a_body_unchanged`
+- Test: `crates/hmesh-ingest/src/http/otlp/tests.rs`: `attributes_and_the_observed_time_leave_the_identity_of_a_body_unchanged`
 - Rerun: `otlp_records:attributes` passes now
 - Cost: none known
 

@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: reading the code, a model
-- Test: `crates/hmesh-node/src/input/file/tests/archives.rs`: `a_read_error_at_any_step_drops_no_rotation`; `crates/hmesh-node/src/input/file/tests/delimiters.rs`: `a_hole_after_half_a_line_joins_no_lines`
+- Test: `crates/hmesh-ingest/src/input/file/tests/archives.rs`: `a_read_error_at_any_step_drops_no_rotation`; `crates/hmesh-ingest/src/input/file/tests/delimiters.rs`: `a_hole_after_half_a_line_joins_no_lines`
 - Cost: an archive is tried again 30 s after a read error
 - Remaining: a run of one to three zeros stays inside its line, because UTF-16 has such runs
 

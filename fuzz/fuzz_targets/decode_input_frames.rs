@@ -1,7 +1,7 @@
 //! The RELP, Lumberjack and syslog decoders never panic, and their result does not depend on read boundaries.
 #![no_main]
 
-use hmesh_node::framing::{LumberjackDecoder, SyslogDecoder, SyslogFrame, decode_relp_frame};
+use hmesh_ingest::framing::{LumberjackDecoder, SyslogDecoder, SyslogFrame, decode_relp_frame};
 
 /// Decodes `input` as if it arrived in reads of `read_size` bytes.
 fn split_syslog(input: &[u8], read_size: usize) -> Vec<&[u8]> {

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Instant;
 
-use hmesh_cluster::load::{
+use hmesh_bench::load::{
     LoadOptions, Plan, age_cluster, check_late_episodes, run_load, send_history,
 };
 use hmesh_cluster::{ScopedCluster, Topology};

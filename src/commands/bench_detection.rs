@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Context, ensure};
-use hmesh_detection_bench::{Detection, Report, generate_dataset};
+use hmesh_bench::detection::{Detection, Report, generate_dataset};
 use hmesh_rules::RuleSource;
 
 /// The arguments of `hmesh bench-detection`.

@@ -14,5 +14,5 @@ pub struct Arguments {
 
 /// Runs until SIGTERM or SIGINT.
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    hmesh_node::run_process(run_console(arguments.config))
+    hmesh_runtime::run_process(run_console(arguments.config))
 }

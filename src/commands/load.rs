@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use hmesh_cluster::load::{LoadOptions, Plan, Record, Workload, check_records, run_load};
+use hmesh_bench::load::{LoadOptions, Plan, Record, Workload, check_records, run_load};
 use hmesh_cluster::{Cluster, get_unix_ms, write_rules};
 
 /// The time to plan a load that has no agreed start time.

@@ -59,11 +59,11 @@ pub enum Command {
     /// Measure a rule pack's recall and false alerts on a generated, labelled week of logs
     BenchDetection(bench_detection::Arguments),
     /// Measure the CPU cost and latency of ingest on one node
-    BenchIngest(hmesh_cluster::IngestOptions),
+    BenchIngest(hmesh_bench::ingest::IngestOptions),
     /// Measure the traffic and latency of one vessel's satellite link
-    BenchUplink(hmesh_cluster::load::UplinkOptions),
+    BenchUplink(hmesh_bench::load::UplinkOptions),
     /// Measure the late alerts of vessels that return from a long outage
-    BenchOutage(hmesh_cluster::load::OutageOptions),
+    BenchOutage(hmesh_bench::load::OutageOptions),
     /// Print each event of a log file as one line of JSON with ECS fields
     Parse(parse::Arguments),
     /// Check, test, publish and export Sigma rules
@@ -91,9 +91,9 @@ impl Command {
             Self::Node(arguments) => node::run(arguments),
             Self::Send(arguments) => send::run(arguments),
             Self::BenchDetection(arguments) => arguments.run(),
-            Self::BenchIngest(options) => hmesh_cluster::run_ingest_benchmark(&options),
-            Self::BenchUplink(options) => hmesh_cluster::load::run_uplink_benchmark(&options),
-            Self::BenchOutage(options) => hmesh_cluster::load::run_outage_benchmark(&options),
+            Self::BenchIngest(options) => hmesh_bench::ingest::run_ingest_benchmark(&options),
+            Self::BenchUplink(options) => hmesh_bench::load::run_uplink_benchmark(&options),
+            Self::BenchOutage(options) => hmesh_bench::load::run_outage_benchmark(&options),
             Self::Parse(arguments) => parse::run(arguments),
             Self::Rules(command) => command.run(),
         }

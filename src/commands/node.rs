@@ -12,5 +12,5 @@ pub struct Arguments {
 
 /// Runs the node until SIGTERM or SIGINT.
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    hmesh_node::run_process(hmesh_node::run_node(arguments.config))
+    hmesh_runtime::run_process(hmesh_node::run_node(arguments.config))
 }

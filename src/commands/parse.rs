@@ -1,9 +1,7 @@
 //! `hmesh parse`: shows the events that a node would see in a log file.
 
-use std::{
-    io::{self, BufWriter, Write},
-    path::PathBuf,
-};
+use std::io::{self, BufWriter, Write};
+use std::path::PathBuf;
 
 use anyhow::Context;
 use hmesh_event::{DeclaredHost, Parser, ParserOptions, TimeZone, UnrecognisedCounts};

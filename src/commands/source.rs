@@ -1,6 +1,7 @@
 //! The options by which `parse` and `rules test` declare what an input's settings do.
 
-use std::{path::Path, sync::Arc};
+use std::path::Path;
+use std::sync::Arc;
 
 use hmesh_event::{DeclaredHost, Format, FormatTable, SourceSettings};
 

@@ -2,7 +2,8 @@
 
 use hmesh_cluster::get_unix_ms;
 use hmesh_proto::Timestamp;
-use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 

@@ -4,7 +4,7 @@ use std::net::Ipv6Addr;
 use std::time::Duration;
 
 use hmesh_cluster::{get_unix_ms, sum_metric, wait_until};
-use hmesh_node::measure_directory;
+use hmesh_runtime::disk_budget::measure_directory;
 use serde_json::json;
 
 use crate::harness::{

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::process::{Child, Command, Output};
 use std::time::Duration;
 
-use hmesh_cluster::load::RECONNECT_MS;
+use hmesh_bench::load::RECONNECT_MS;
 use hmesh_cluster::{Alert, Client, ScopedCluster, Topology, get_unix_ms, sleep_until, wait_until};
 use hmesh_rules::RuleSource;
 use jiff::Timestamp;

@@ -5,7 +5,7 @@ use std::ffi::OsString;
 use std::process::Command;
 use std::time::Duration;
 
-use hmesh_cluster::load::RECONNECT_MS;
+use hmesh_bench::load::RECONNECT_MS;
 use hmesh_cluster::{Alert, Cluster, get_unix_ms, sum_metric, wait_until};
 use jiff::Timestamp;
 use serde_json::{Value, json};

@@ -5,7 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use hmesh_proto::{Alert, Position, Timestamp};
+use hmesh_log::Position;
+use hmesh_verdict::alert::{Alert, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::incident::{Entity, IncidentState};
@@ -49,7 +50,7 @@ pub enum Action {
     Mute {
         entity: Entity,
         rule: String,
-        /// See [`hmesh_proto::Alert::original_rule`].
+        /// See [`hmesh_verdict::alert::Alert::original_rule`].
         #[serde(default, skip_serializing_if = "Option::is_none")]
         original_rule: Option<String>,
         /// The server's clock, if the annotation's `time` is ahead of it. It then replaces `time` as the start.

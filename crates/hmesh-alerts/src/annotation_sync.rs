@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hmesh_identity::{Certificate, PublicKey};
-use hmesh_proto::{Coverage, VerdictOutcome};
+use hmesh_log::Coverage;
+use hmesh_verdict::alert::VerdictOutcome;
 use rusqlite::Connection;
 use tokio::time::Instant;
 

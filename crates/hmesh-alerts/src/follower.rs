@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
+use hmesh_api::{EvidenceLookup, Lookup, LookupAnswer};
 use hmesh_correlate::RuleSet;
-use hmesh_proto::{EvidenceLookup, Lookup, LookupAnswer};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 

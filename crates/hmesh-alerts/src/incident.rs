@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use hmesh_api::SiteEvidence;
 use hmesh_correlate::Correlation;
-use hmesh_proto::{SiteEvidence, Timestamp, Window};
+use hmesh_verdict::alert::{Timestamp, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::StoredAlert;

@@ -4,12 +4,11 @@ use std::collections::BTreeSet;
 use std::pin::Pin;
 use std::sync::Arc;
 
+use hmesh_api::{EvidenceLookup, LineKey, Lookup, LookupAnswer, SiteEvidence, SiteReport, Status};
 use hmesh_correlate::{Key, KeyScore, Rule, RuleSet};
 use hmesh_identity::{Certificate, NodeId, PublicKey};
-use hmesh_proto::{
-    Coverage, EvidenceLookup, LineKey, Lookup, LookupAnswer, Position, SiteEvidence, SiteReport,
-    Status, Timestamp,
-};
+use hmesh_log::{Coverage, Position};
+use hmesh_verdict::alert::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::incident::Entity;

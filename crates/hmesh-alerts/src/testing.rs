@@ -3,12 +3,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use hmesh_api::{LineKey, Lookup, LookupAnswer, SiteReport, Status};
 use hmesh_correlate::RuleSet;
 use hmesh_identity::{Certificate, NodeId, PublicKey, SiteId};
-use hmesh_proto::{
-    Alert, AlertEvidence, Coverage, LineKey, LogId, Lookup, LookupAnswer, Position, SiteReport,
-    Status, Stream, Timestamp, VerdictOutcome, Window,
-};
+use hmesh_log::{Coverage, LogId, Position, Stream};
+use hmesh_verdict::alert::{Alert, AlertEvidence, Timestamp, VerdictOutcome, Window};
 
 use crate::store::{annotation_updates, annotations};
 use crate::{AlertStore, LineIntegrity, MeshFuture, MeshView, OriginalLine};

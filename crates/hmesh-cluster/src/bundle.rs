@@ -14,7 +14,8 @@ use crate::parallel::map_parallel;
 use crate::topology::Topology;
 
 pub(crate) const BUNDLE_FILE: &str = "bundle.json";
-pub(crate) const KEYS_DIRECTORY: &str = "keys";
+/// The subdirectory of a bundle that has the members' credentials.
+pub const KEYS_DIRECTORY: &str = "keys";
 const OPERATOR_NAME: &str = "operator";
 
 /// What all machines of a cluster have in common.

@@ -70,13 +70,14 @@ pub struct NodeStatus {
 
 /// The reply to `POST /v1/events`.
 #[derive(Debug, Deserialize)]
-pub(crate) struct Acknowledgement {
+pub struct Acknowledgement {
     accepted: usize,
     rejected: Vec<serde_json::Value>,
 }
 
 impl Acknowledgement {
-    pub(crate) fn ensure_accepted(&self, line_count: usize) -> anyhow::Result<()> {
+    /// Fails unless the node accepted `line_count` lines.
+    pub fn ensure_accepted(&self, line_count: usize) -> anyhow::Result<()> {
         let first_rejection = self.rejected.first().cloned().unwrap_or_default();
         ensure!(
             self.accepted == line_count,
@@ -91,7 +92,8 @@ impl Acknowledgement {
 pub struct Client<'a> {
     pub(crate) http: &'a reqwest::blocking::Client,
     pub(crate) token: &'a str,
-    pub(crate) url: String,
+    /// The base URL of the member.
+    pub url: String,
     pub(crate) timeout: Duration,
 }
 

@@ -161,6 +161,16 @@ impl Cluster {
         )
     }
 
+    /// Returns the index of this machine in the layout.
+    pub fn get_machine(&self) -> usize {
+        self.share.machine
+    }
+
+    /// Returns the directory of the bundle that the cluster was created from.
+    pub fn get_bundle_directory(&self) -> &Path {
+        &self.share.bundle_directory
+    }
+
     pub(crate) fn get_emulation_path(&self) -> PathBuf {
         self.directory.join("run/links")
     }
@@ -231,7 +241,7 @@ impl Cluster {
     }
 
     /// Returns the process of `member`, or an error with the end of its log.
-    pub(crate) fn require_process(&self, member: usize) -> anyhow::Result<Process> {
+    pub fn require_process(&self, member: usize) -> anyhow::Result<Process> {
         self.get_process(member).ok_or_else(|| {
             let log_path = self.get_log_path(member);
             let log = fs::read_to_string(&log_path).unwrap_or_default();
@@ -250,7 +260,8 @@ impl Cluster {
         self.wait_until_ready()
     }
 
-    pub(crate) fn wait_until_ready(&self) -> anyhow::Result<()> {
+    /// Waits until every local member is ready.
+    pub fn wait_until_ready(&self) -> anyhow::Result<()> {
         let members = self.get_local_members();
         let layout = self.get_layout();
         let progress = indicatif::ProgressBar::new(members.len() as u64);

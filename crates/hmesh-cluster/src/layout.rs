@@ -198,12 +198,12 @@ impl Layout {
 }
 
 #[cfg(test)]
-pub(crate) mod tests {
+mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
 
-    pub(crate) fn build_layout(preset: &str, machine_count: u8) -> Layout {
+    fn build_layout(preset: &str, machine_count: u8) -> Layout {
         let topology = Topology::resolve(preset.as_ref()).unwrap();
         let machines = (1..=machine_count)
             .map(|host| [127, 0, 0, host].into())

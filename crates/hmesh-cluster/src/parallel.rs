@@ -4,10 +4,7 @@
 const THREAD_COUNT: usize = 16;
 
 /// Applies `function` to each of `members` on several threads, and keeps the order.
-pub(crate) fn map_parallel<T: Send>(
-    members: &[usize],
-    function: impl Fn(usize) -> T + Sync,
-) -> Vec<T> {
+pub fn map_parallel<T: Send>(members: &[usize], function: impl Fn(usize) -> T + Sync) -> Vec<T> {
     let chunk_length = members.len().div_ceil(THREAD_COUNT).max(1);
     map_chunks_parallel(members, chunk_length, |chunk| {
         chunk.iter().copied().map(&function).collect()
@@ -15,7 +12,7 @@ pub(crate) fn map_parallel<T: Send>(
 }
 
 /// Applies `function` to each chunk of `members` on its own thread, and concatenates the results.
-pub(crate) fn map_chunks_parallel<T: Send>(
+pub fn map_chunks_parallel<T: Send>(
     members: &[usize],
     chunk_length: usize,
     function: impl Fn(&[usize]) -> Vec<T> + Sync,
@@ -30,7 +27,7 @@ pub(crate) fn map_chunks_parallel<T: Send>(
 }
 
 /// Returns the result of `thread`, and propagates its panic.
-pub(crate) fn join_thread<T>(thread: std::thread::ScopedJoinHandle<'_, T>) -> T {
+pub fn join_thread<T>(thread: std::thread::ScopedJoinHandle<'_, T>) -> T {
     thread
         .join()
         .unwrap_or_else(|panic| std::panic::resume_unwind(panic))

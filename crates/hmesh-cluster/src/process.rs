@@ -27,7 +27,8 @@ pub struct Usage {
 }
 
 impl Process {
-    pub(crate) fn get_current() -> Self {
+    /// Returns this process.
+    pub fn get_current() -> Self {
         Self::from_id(std::process::id())
     }
 
@@ -100,14 +101,15 @@ impl Process {
     }
 
     /// Returns how long the present threads have waited for a core, or `None` if the process is gone.
-    pub(crate) fn sum_run_queue_ms(&self) -> Option<u64> {
+    pub fn sum_run_queue_ms(&self) -> Option<u64> {
         let tasks = procfs::process::Process::new(self.pid).ok()?.tasks().ok()?;
         let delays_ns = tasks.filter_map(|task| Some(task.ok()?.schedstat().ok()?.run_delay));
         Some(delays_ns.sum::<u64>() / 1_000_000)
     }
 
     /// Returns the number of open file descriptors, or `None` if the process is gone.
-    pub(crate) fn count_descriptors(&self) -> Option<usize> {
+    /// Returns the number of open descriptors.
+    pub fn count_descriptors(&self) -> Option<usize> {
         procfs::process::Process::new(self.pid)
             .ok()?
             .fd_count()

@@ -6,9 +6,10 @@ use std::path::{Path, absolute};
 
 use anyhow::{Context, ensure};
 use hmesh_net::{EmulatedSite, LinkEmulation, LinkProfile, NetworkConfig};
-use hmesh_node::config::{HttpConfig, NodeConfig};
+use hmesh_node::config::NodeConfig;
 use hmesh_proto::{MeshConfig, PeerConfig, SiteConfig};
 use hmesh_rules::RulePack;
+use hmesh_runtime::config::HttpConfig;
 use serde_json::json;
 
 use crate::bundle::{BUNDLE_FILE, Bundle, KEYS_DIRECTORY};

@@ -8,7 +8,7 @@ pub fn get_unix_ms() -> i64 {
 }
 
 /// Returns the time until `unix_ms`, or zero if it has passed.
-pub(crate) fn get_remaining_time(unix_ms: i64) -> Duration {
+pub fn get_remaining_time(unix_ms: i64) -> Duration {
     Duration::from_millis((unix_ms - get_unix_ms()).try_into().unwrap_or(0))
 }
 

@@ -87,7 +87,7 @@ struct SiteGroup {
 impl Topology {
     /// Reads a topology file.
     pub fn read(path: &Path) -> anyhow::Result<Self> {
-        let file: TopologyFile = hmesh_node::config::read_toml(path)?;
+        let file: TopologyFile = hmesh_runtime::config::read_toml(path)?;
         Self::expand_groups(&file.site).with_context(|| path.display().to_string())
     }
 

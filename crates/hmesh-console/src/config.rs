@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use hmesh_net::NetworkConfig;
-use hmesh_node::config::{HttpConfig, read_toml, resolve_paths};
 use hmesh_proto::MeshConfig;
+use hmesh_runtime::config::{HttpConfig, read_toml, resolve_paths};
 use serde::{Deserialize, Serialize};
 
 use crate::output::OutputConfig;

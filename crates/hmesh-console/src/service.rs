@@ -1,17 +1,16 @@
 //! A console: a mesh [`Service`] with outputs.
 
 use std::path::PathBuf;
-
 use std::sync::Arc;
 
 use hmesh_alerts::{AlertStoreOptions, run_annotation_sync};
 use hmesh_identity::Role;
-use hmesh_node::{Service, ServiceConfig, write_site_metrics};
+use hmesh_runtime::{Service, ServiceConfig, write_site_metrics};
 
 use crate::ConsoleConfig;
 use crate::output::{AlertOutput, collect_metrics};
 
-/// Runs a console until SIGTERM or SIGINT. Call it inside [`hmesh_node::run_process`].
+/// Runs a console until SIGTERM or SIGINT. Call it inside [`hmesh_runtime::run_process`].
 pub async fn run_console(config_path: PathBuf) -> anyhow::Result<()> {
     let config = ConsoleConfig::load(&config_path)?;
     let mut service = Service::start(ServiceConfig {

@@ -8,7 +8,7 @@ use rustls::{ClientConfig, RootCertStore};
 pub fn build_client_config(ca_file: Option<&Path>) -> anyhow::Result<ClientConfig> {
     let mut roots = RootCertStore::empty();
     roots.add_parsable_certificates(match ca_file {
-        Some(path) => hmesh_node::read_certificates(path)?,
+        Some(path) => hmesh_runtime::read_certificates(path)?,
         None => rustls_native_certs::load_native_certs().certs,
     });
     #[expect(deprecated, reason = "ring is the workspace's only TLS provider")]

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use hmesh_rules::{Correlation, CorrelationKind, CorrelationV1};
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::counter::Precision;
 use crate::decimal::convert_units_to_f64;

@@ -7,8 +7,7 @@ use rustc_hash::FxHashMap;
 
 use crate::counter::Counter;
 use crate::derivation::SiteLocalResults;
-use crate::plan::Leaf;
-use crate::plan::PlanError;
+use crate::plan::{Leaf, PlanError};
 use crate::versions::derive_version_1_fact;
 use crate::{Fact, Observation, ObservationOrigin, Rule, RuleId, RuleVersions};
 

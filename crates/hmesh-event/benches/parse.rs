@@ -2,11 +2,13 @@
 //!
 //! Field values, field sets and line lengths vary, so that the branch predictor cannot learn a line.
 
-use std::{hint::black_box, time::Instant};
+use std::hint::black_box;
+use std::time::Instant;
 
 use hmesh_event::Parser;
 use jiff::Timestamp;
-use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 const LINE_COUNT: i64 = 20_000;

@@ -4,7 +4,8 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use bumpalo::collections::Vec as ArenaVec;
 
-use crate::{Event, Field, event::find_values, parse_ip_address};
+use crate::event::find_values;
+use crate::{Event, Field, parse_ip_address};
 
 /// The names of the derived fields. The parser discards a sender's values for them.
 pub const DERIVED_FIELD_NAMES: [&str; 4] = [

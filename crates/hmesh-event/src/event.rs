@@ -6,14 +6,13 @@ use bumpalo::Bump;
 use serde_json::{Map, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{
-    CanonicalValue, Collector, MAX_FUTURE_MS, TimeError,
-    entity::{canonicalize_host, is_entity, normalize_number},
-    fingerprint::{Content, Occurrence, OccurrenceCounter, combine_hash, compute_fingerprint},
-    is_derived_field,
-    repeats::{LogPosition, MatchedLine, RecentLines, RepeatSummary},
-    time::is_clock_right,
+use crate::entity::{canonicalize_host, is_entity, normalize_number};
+use crate::fingerprint::{
+    Content, Occurrence, OccurrenceCounter, combine_hash, compute_fingerprint,
 };
+use crate::repeats::{LogPosition, MatchedLine, RecentLines, RepeatSummary};
+use crate::time::is_clock_right;
+use crate::{CanonicalValue, Collector, MAX_FUTURE_MS, TimeError, is_derived_field};
 
 /// The JSON type of a field's value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

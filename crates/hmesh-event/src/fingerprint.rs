@@ -2,11 +2,15 @@
 //!
 //! Fingerprints are stored in signed logs and compared across releases, so these hashes are frozen.
 
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{Field, ValueKind, event::find_values, history::hash_key, syslog::skip_uptime};
+use crate::event::find_values;
+use crate::history::hash_key;
+use crate::syslog::skip_uptime;
+use crate::{Field, ValueKind};
 
 /// Relays truncate long messages at different lengths, so only this many bytes are compared.
 const MAX_COMPARED_BYTES: usize = 512;

@@ -1,12 +1,15 @@
 //! What other lines say about a line that is ambiguous by itself.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::{cell::RefCell, collections::BTreeSet, sync::Arc};
 
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::formats::{dns::RecentLookups, zeek};
+use crate::formats::dns::RecentLookups;
+use crate::formats::zeek;
 use crate::repeats::RecentLines;
 
 /// A [`KeySet`] is cleared when it reaches this size.

@@ -4,7 +4,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Event, fingerprint::combine_hash, text::take_before};
+use crate::Event;
+use crate::fingerprint::combine_hash;
+use crate::text::take_before;
 
 /// Events with one slot replace each other, and the earlier one's name is then unknown.
 const SLOT_COUNT: usize = 1 << 16;

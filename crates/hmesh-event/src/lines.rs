@@ -2,7 +2,8 @@
 
 use std::io::{self, BufRead, Read};
 
-use crate::{MAX_LINE_BYTES, Parser, compression::describe_binary_format};
+use crate::compression::describe_binary_format;
+use crate::{MAX_LINE_BYTES, Parser};
 
 /// Splits a stream at line feeds.
 pub struct LineReader<R> {

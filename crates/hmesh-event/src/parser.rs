@@ -5,22 +5,19 @@ use std::sync::Arc;
 
 use bumpalo::Bump;
 
+use crate::entity::canonicalize_host;
+use crate::fingerprint::{Content, OccurrenceCounter};
+use crate::formats::error_log::{Source, block_line};
+use crate::formats::{self, web, zeek};
+use crate::history::{History, SharedHistory};
+use crate::json::LayoutCache;
+use crate::record::Record;
+use crate::settings::FormatSelection;
+use crate::text::skip_prefix;
+use crate::time::{TimeParser, floor_to_second};
 use crate::{
     CanonicalValue, DeclaredHost, Event, Format, MAX_JSON_DEPTH, MAX_LINE_BYTES, MAX_REPEAT_COUNT,
     ParseError, RepeatSummaries, SourceSettings, TimeZone,
-    entity::canonicalize_host,
-    fingerprint::{Content, OccurrenceCounter},
-    formats::{
-        self,
-        error_log::{Source, block_line},
-        web, zeek,
-    },
-    history::{History, SharedHistory},
-    json::LayoutCache,
-    record::Record,
-    settings::FormatSelection,
-    text::skip_prefix,
-    time::{TimeParser, floor_to_second},
 };
 
 /// An arena that one unusual line has grown past this size is freed.

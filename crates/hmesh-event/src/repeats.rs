@@ -1,6 +1,7 @@
 //! What a stream's earlier lines say about the repeats of a message.
 
-use std::{cell::RefCell, collections::BTreeMap};
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 
 use crate::fingerprint::compute_fingerprint;
 

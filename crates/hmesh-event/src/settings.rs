@@ -1,10 +1,14 @@
 //! What an operator declares about the lines of an input: their host and their format.
 
-use std::{collections::BTreeMap, fmt, str::FromStr};
+use std::collections::BTreeMap;
+use std::fmt;
+use std::str::FromStr;
 
-use serde::{Deserialize, Serialize, de::IntoDeserializer};
+use serde::de::IntoDeserializer;
+use serde::{Deserialize, Serialize};
 
-use crate::{CanonicalValue, SettingError, entity::canonicalize_host};
+use crate::entity::canonicalize_host;
+use crate::{CanonicalValue, SettingError};
 
 /// The longest DNS name.
 const MAX_HOST_BYTES: usize = 253;

@@ -1,15 +1,12 @@
 //! Syslog headers: RFC 5424, and RFC 3164 with the variations that real senders write.
 
-use crate::{
-    formats::web::starts_with_client,
-    record::Record,
-    text::strip_any_prefix,
-    text::{
-        skip_prefix, split_before_any, split_digits, split_first, split_quoted, split_while,
-        split_word,
-    },
-    time::split_unix_time,
+use crate::formats::web::starts_with_client;
+use crate::record::Record;
+use crate::text::{
+    skip_prefix, split_before_any, split_digits, split_first, split_quoted, split_while,
+    split_word, strip_any_prefix,
 };
+use crate::time::split_unix_time;
 
 /// The parts of a line. A part that is absent is empty.
 #[derive(Clone, Copy, Default)]

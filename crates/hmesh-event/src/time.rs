@@ -1,12 +1,11 @@
 //! The timestamp formats of logs, and the year and zone that many of them omit.
 
-use std::{cell::Cell, ops::RangeInclusive};
+use std::cell::Cell;
+use std::ops::RangeInclusive;
 
-use jiff::{
-    Timestamp,
-    civil::DateTime,
-    tz::{AmbiguousOffset, Offset, TimeZone},
-};
+use jiff::Timestamp;
+use jiff::civil::DateTime;
+use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 
 use crate::syslog::split_tag;
 use crate::text::{skip_prefix, split_digits, split_while, split_word};

@@ -1,6 +1,8 @@
 //! Counts the lines that no format recognised.
 
-use std::{cmp::Reverse, collections::BTreeMap, fmt};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::fmt;
 
 use crate::Event;
 

@@ -7,9 +7,9 @@ use std::net::SocketAddr;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
+use hmesh_api::{Channel, ConnectionId, NetworkCommand, Scope};
 use hmesh_identity::{Authority, NEVER_EXPIRES_MS, Role, Uplink};
 use hmesh_net::{NetworkConfig, Transport, TransportEvent};
-use hmesh_proto::{Channel, ConnectionId, NetworkCommand, Scope};
 use rand::seq::IndexedRandom;
 use rustix::time::{ClockId, clock_gettime};
 

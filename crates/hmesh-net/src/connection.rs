@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use hmesh_api::{Channel, ConnectionId, MAX_MESSAGE_BYTES, Scope};
 use hmesh_identity::TrustRoot;
-use hmesh_proto::{Channel, ConnectionId, MAX_MESSAGE_BYTES, Scope};
 use quinn_proto::{ConnectionError, Dir, Event, StreamEvent, StreamId};
 
 use crate::framing::{MessageDecoder, SendQueue};

@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
+use hmesh_api::{ConnectionId, NetworkCommand, Scope};
 use hmesh_identity::{Credentials, Identity, Uplink};
-use hmesh_proto::{ConnectionId, NetworkCommand, Scope};
 use quinn_proto::{
     ClientConfig, ConnectionHandle, DatagramEvent, EndpointEvent, Incoming, ServerConfig, Transmit,
 };

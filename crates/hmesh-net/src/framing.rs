@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes};
-use hmesh_proto::MAX_MESSAGE_BYTES;
+use hmesh_api::MAX_MESSAGE_BYTES;
 
 /// Above the size of a usual batch of entries.
 const MAX_PREALLOCATED_BYTES: usize = 20 << 10;

@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Instant;
 
 use bytes::BytesMut;
-use hmesh_proto::Scope;
+use hmesh_api::Scope;
 
 use crate::emulation::Shaper;
 use crate::{NetworkConfig, TransportError, TransportMetrics};

@@ -7,8 +7,8 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
+use hmesh_api::NetworkCommand;
 use hmesh_identity::Credentials;
-use hmesh_proto::NetworkCommand;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use rustix::io::Errno;
 use socket2::{Domain, Socket, Type};

@@ -7,18 +7,20 @@ use std::time::Duration;
 use anyhow::Context;
 use hmesh_alerts::AlertStoreOptions;
 use hmesh_identity::Role;
+use hmesh_ingest::{
+    EventsApi, Ingestor, open_file_inputs, persist_hosts, report_problems, start_input,
+};
+use hmesh_runtime::disk_budget::{
+    SHARE_DIVISOR, compute_default_budget_mib, report_external_bytes,
+};
+use hmesh_runtime::service::{Service, ServiceConfig};
 
 use crate::config::NodeConfig;
-use crate::disk_budget::{SHARE_DIVISOR, compute_default_budget_mib, report_external_bytes};
-use crate::ingest::Ingestor;
-use crate::input::{open_file_inputs, start_input};
-use crate::problems::{persist_hosts, report_problems};
-use crate::service::{Service, ServiceConfig};
 use crate::shared_host::{adjust_priority, restrict_affinity};
 
 const PACK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Runs a node until SIGTERM or SIGINT. Call it inside [`crate::run_process`].
+/// Runs a node until SIGTERM or SIGINT. Call it inside [`hmesh_runtime::run_process`].
 pub async fn run_node(config_path: PathBuf) -> anyhow::Result<()> {
     let mut config = NodeConfig::load(&config_path)?;
     if config.shared_host {
@@ -81,7 +83,7 @@ pub async fn run_node(config_path: PathBuf) -> anyhow::Result<()> {
         service.mesh.clone(),
     ));
     tokio::spawn(report_problems(ingestor.clone(), service.mesh.clone()));
-    service.ingestor = Some(ingestor.clone());
+    service.ingest_api = Some(Arc::new(EventsApi::new(ingestor.clone())));
     service.add_metrics(move |writer| ingestor.write_metrics(writer));
     service.serve_until_stopped().await
 }

@@ -2,11 +2,10 @@
 
 use std::time::Duration;
 
+use hmesh_runtime::driver::MeshHandle;
 use rand::seq::IteratorRandom;
 use rustix::process::{getpriority_process, setpriority_process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-
-use crate::driver::MeshHandle;
 
 const CPU_COUNT: usize = 4;
 const CORE_NICE_INCREMENT: i32 = 5;

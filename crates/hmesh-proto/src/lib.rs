@@ -3,29 +3,26 @@
 //!
 //! # Modules
 //!
-//! Each uses only those in its own or an earlier row; `src/tests/parts/layers.rs` has the exact order.
+//! Each uses only those below it in the order of `src/tests/parts/layers.rs`. `hmesh-api` has the types
+//! that the driver sees, and `hmesh-verdict` the checks of proofs and verdicts.
 //!
 //! | module | job |
 //! | --- | --- |
 //! | `timing`, `timer`, `address`, `config`, `placement` | durations, settings, and pure functions from a view to roles |
-//! | `alert`, `trust`, `log`, `verdict` | the held logs, and the checks of entries, proofs and verdicts |
-//! | `api`, `wire` | the types that the driver sees, and those that peers see |
-//! | `membership`, `link`, `directory` | the site's members, the connections, and the known sites |
+//! | `log`, `wire`, `link` | the held logs, the messages, and the connections |
 //! | `context`, `routing` | `Context`, which owns the state above and the group commit; this node's roles |
-//! | `replicas` | the index of each held site |
-//! | `origin` | appending and thinning this node's observations |
-//! | `replication` | subscriptions, which move log entries |
-//! | `tree` | the subscriptions inside a site |
-//! | `backpressure` | holds inputs back while the site's peers lack this node's recent evidence |
-//! | `flood_backup` | copies of unreleased observations at two members |
-//! | `control`, `annotations` | operators' commands, and analysts' actions |
-//! | `route_check`, `uplink` | whether other sites answer; a vessel's gateway |
-//! | `ring` | owners, feeds and settlement |
-//! | `fleet`, `site_status` | links to shore sites, the subscriptions of mirrors and consoles, and sites' reports |
-//! | `outline` | the order of a vessel's long backlog |
-//! | `proof_server`, `decider`, `reporter` | from a candidate to a verdict, and from a verdict to an alert |
-//! | `retention` | expiry, floors and the disk budget |
-//! | `lookup`, `diagnosis`, `health`, `host_search` | analysts' questions, deciders' requests for copies, and problems for operators |
+//! | `site::membership` | the site's members |
+//! | `site::origin`, `site::flood_backup` | appending and thinning this node's observations; copies of the unreleased ones |
+//! | `site::replication`, `site::tree` | subscriptions, which move log entries; those inside a site |
+//! | `site::backpressure` | holds inputs back while the site's peers lack this node's recent evidence |
+//! | `site::retention` | expiry, floors and the disk budget |
+//! | `fleet`, `fleet::directory`, `fleet::site_status` | links to shore sites, and the subscriptions of mirrors and consoles; the known sites and their reports |
+//! | `fleet::route_check`, `fleet::uplink`, `fleet::outline` | whether other sites answer; a vessel's gateway; the order of its long backlog |
+//! | `fleet::ring` | owners, feeds and settlement |
+//! | `detect::replicas` | the index of each held site |
+//! | `detect::proof_server`, `detect::decider`, `detect::reporter` | from a candidate to a verdict, and from a verdict to an alert |
+//! | `control` | operators' commands, and analysts' actions |
+//! | `query` | analysts' questions, deciders' requests for copies, and problems for operators |
 //! | `mesh` | [`Mesh`], which routes between all of them |
 //!
 //! A *part* is a field of [`Mesh`], such as `Replicator`. Its methods take the `Context` and the lower
@@ -47,66 +44,43 @@
 //! in `src/tests/parts/`, and a scenario of several nodes in `src/tests/`.
 
 mod address;
-mod alert;
-mod annotations;
-mod api;
-mod backpressure;
 mod config;
 mod context;
 mod control;
-mod decider;
-mod diagnosis;
-mod directory;
+mod detect;
 mod fleet;
-mod flood_backup;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
 #[cfg(any(test, feature = "fuzzing"))]
 #[cfg_attr(not(test), expect(dead_code, reason = "fuzzing uses only a part"))]
 mod harness;
-mod health;
-mod host_search;
 mod link;
 mod log;
-mod lookup;
-mod membership;
 mod mesh;
-mod origin;
-mod outline;
 mod placement;
-mod proof_server;
-mod replicas;
-mod replication;
-mod reporter;
-mod retention;
-mod ring;
-mod route_check;
+mod query;
 mod routing;
-mod site_status;
+mod site;
 #[cfg(test)]
 mod tests;
 mod timer;
 mod timing;
-mod tree;
-mod trust;
-mod uplink;
-mod verdict;
 mod wire;
 
 pub use address::Address;
-pub use alert::*;
-pub use api::*;
 pub use config::*;
 pub use control::{
     ControlCommand, ControlError, ControlStatus, SignedPack, import_pack, import_revocations,
     sign_control,
 };
+pub use hmesh_api::*;
 pub use hmesh_log::encoding;
 use hmesh_log::storage;
+pub use hmesh_verdict::alert::*;
+pub use hmesh_verdict::trust::Trust;
+pub use hmesh_verdict::{
+    MAX_EXPORTED_BYTES, UNKNOWN_RULE_REASON, VerdictError, find_decider_certificate, verify_proof,
+};
 pub use log::{CHUNK_ENTRIES, Coverage, Entries, FLEET_SCOPE, LogId, Position, Stream};
 pub use mesh::Mesh;
 pub use storage::*;
-pub use trust::Trust;
-pub use verdict::{
-    MAX_EXPORTED_BYTES, UNKNOWN_RULE_REASON, VerdictError, find_decider_certificate, verify_proof,
-};

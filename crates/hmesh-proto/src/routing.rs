@@ -6,11 +6,11 @@
 
 use std::net::SocketAddr;
 
+use hmesh_api::ConnectionId;
 use hmesh_identity::{NodeId, SiteId};
 
-use crate::api::ConnectionId;
 use crate::context::Context;
-use crate::directory::is_shore_node;
+use crate::fleet::directory::is_shore_node;
 use crate::link::{LOOPBACK, LinkKind};
 use crate::placement::{
     REPLICA_COUNT, compute_rank_key, get_mirror_subject, rank_nodes, rank_replicas,

@@ -9,7 +9,8 @@
 
 use std::cell::Cell;
 
-use serde::{Deserialize, Deserializer, Serialize, de::Error as _};
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::SiteLocal;
 

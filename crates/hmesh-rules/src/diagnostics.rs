@@ -2,12 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use crate::{
-    Correlation,
-    expression::Expression,
-    sigma::document::{Catalog, Document},
-    site_local::SITE_FIELDS,
-};
+use crate::Correlation;
+use crate::expression::Expression;
+use crate::sigma::document::{Catalog, Document};
+use crate::site_local::SITE_FIELDS;
 
 /// The top-level field sets of ECS, and that of Winlogbeat.
 const ECS_ROOTS: &str = "agent client cloud container data_stream destination device dll dns \

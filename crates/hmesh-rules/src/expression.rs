@@ -1,14 +1,13 @@
 //! Boolean expressions over the fields of an event: what a detection rule is parsed into.
 
-use std::{
-    cmp::Ordering,
-    hash::{Hash, Hasher},
-    sync::Arc,
-};
+use std::cmp::Ordering;
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
 
 use ipnet::IpNet;
 
-use crate::{FieldName, pattern::Pattern};
+use crate::FieldName;
+use crate::pattern::Pattern;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Expression {

@@ -4,24 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hmesh_event::Event;
 
-use crate::{
-    Correlation, MatchState, RuleError, RuleSource,
-    continuation::{
-        Definition, RuleHistory, RuleIdentity,
-        lineage::{LINEAGE_PATH, Lineage},
-        stamps::{apply_stamps, read_stamps},
-    },
-    diagnostics,
-    expression::Expression,
-    matcher::Matcher,
-    sigma::{
-        correlation::{check_layout, load_correlations},
-        document::{Catalog, Document, DocumentKind},
-        filter::{Detections, load_detections},
-        lists::get_list_name,
-        yaml::{Node, parse_documents},
-    },
-};
+use crate::continuation::lineage::{LINEAGE_PATH, Lineage};
+use crate::continuation::stamps::{apply_stamps, read_stamps};
+use crate::continuation::{Definition, RuleHistory, RuleIdentity};
+use crate::expression::Expression;
+use crate::matcher::Matcher;
+use crate::sigma::correlation::{check_layout, load_correlations};
+use crate::sigma::document::{Catalog, Document, DocumentKind};
+use crate::sigma::filter::{Detections, load_detections};
+use crate::sigma::lists::get_list_name;
+use crate::sigma::yaml::{Node, parse_documents};
+use crate::{Correlation, MatchState, RuleError, RuleSource, diagnostics};
 
 /// Detection rules, filters and correlations, compiled together.
 #[derive(Debug, Default)]

@@ -6,7 +6,8 @@ use include_dir::{Dir, DirEntry, include_dir};
 use serde::{Deserialize, Serialize};
 use walkdir::WalkDir;
 
-use crate::{RuleError, sigma::lists::get_list_name};
+use crate::RuleError;
+use crate::sigma::lists::get_list_name;
 
 /// The text of one rule file.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

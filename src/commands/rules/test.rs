@@ -1,11 +1,9 @@
 //! `hmesh rules test`: runs log files through a node's extractor and engine, without a mesh.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    io,
-    path::PathBuf,
-    sync::Arc,
-};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::Context;
 use hmesh_cluster::Topology;

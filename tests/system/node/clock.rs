@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use hmesh_cluster::{sleep_until, wait_until};
-use hmesh_node::config::InputKind;
+use hmesh_ingest::config::InputKind;
 use jiff::Timestamp;
 use serde_json::Value;
 

@@ -4,7 +4,8 @@ use std::io::Write;
 use std::net::{TcpStream, UdpSocket};
 
 use hmesh_cluster::{get_unix_ms, sleep_until, sum_metric, wait_until};
-use hmesh_node::config::{InputKind, NodeConfig};
+use hmesh_ingest::config::InputKind;
+use hmesh_node::config::NodeConfig;
 use hmesh_rules::get_builtin_sources;
 use jiff::Timestamp;
 

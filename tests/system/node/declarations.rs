@@ -4,7 +4,8 @@ use std::fs;
 use std::process::Command;
 
 use hmesh_cluster::wait_until;
-use hmesh_node::config::{InputConfig, NodeConfig};
+use hmesh_ingest::config::InputConfig;
+use hmesh_node::config::NodeConfig;
 use jiff::Timestamp;
 use serde_json::Value;
 

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::process::Command;
 
 use hmesh_cluster::wait_until;
-use hmesh_node::config::{InputConfig, TimeZoneName};
+use hmesh_ingest::config::{InputConfig, TimeZoneName};
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 

@@ -6,7 +6,7 @@ use std::net::{TcpStream, UdpSocket};
 
 use hmesh_cluster::wait_until;
 use hmesh_event::MAX_LINE_BYTES;
-use hmesh_node::config::InputKind;
+use hmesh_ingest::config::InputKind;
 use jiff::Timestamp;
 
 use super::{

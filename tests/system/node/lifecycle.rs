@@ -6,7 +6,9 @@ use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 
 use hmesh_cluster::wait_until;
-use hmesh_node::config::{InputKind, NodeConfig, TlsConfig};
+use hmesh_ingest::config::InputKind;
+use hmesh_node::config::NodeConfig;
+use hmesh_runtime::config::TlsConfig;
 use rustix::process::{Pid, Resource, Rlimit, Signal};
 
 use super::{ChildGuard, NODE, build_listener, format_failure, send_request, start_single_node};

@@ -19,7 +19,8 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use hmesh_cluster::{sum_metric, wait_until};
-use hmesh_node::config::{InputConfig, InputKind, NodeConfig};
+use hmesh_ingest::config::{InputConfig, InputKind};
+use hmesh_node::config::NodeConfig;
 use jiff::Timestamp;
 use reqwest::Method;
 use reqwest::blocking::RequestBuilder;

@@ -6,7 +6,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 
 use hmesh_cluster::wait_until;
-use hmesh_node::config::InputKind;
+use hmesh_ingest::config::InputKind;
 use rustix::process::{Pid, Resource, Signal, getrlimit, kill_process, setrlimit};
 
 use super::{build_file_input, build_listener, format_failure, send_request, start_single_node};

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::process::Command;
 
 use hmesh_cluster::wait_until;
-use hmesh_node::config::InputKind;
+use hmesh_ingest::config::InputKind;
 
 use super::{
     ChildGuard, NODE, build_listener, format_failure, format_failure_at, send_request,

@@ -5,7 +5,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use hmesh_cluster::wait_until;
-use hmesh_node::config::{InputConfig, InputKind, NodeConfig};
+use hmesh_ingest::config::{InputConfig, InputKind};
+use hmesh_node::config::NodeConfig;
 use jiff::Timestamp;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};

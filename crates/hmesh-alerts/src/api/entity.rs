@@ -7,11 +7,13 @@ use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use futures_util::future::join_all;
-use hmesh_correlate::{Fact, Key, RuleSet, Source};
-use hmesh_proto::{
+use hmesh_api::{
     DescribedEvent, EvidenceLookup, LineKey, Lookup, LookupAnswer, ScanLookup, SiteEvidence,
-    SiteReport, SiteScan, Stream, Timestamp,
+    SiteReport, SiteScan,
 };
+use hmesh_correlate::{Fact, Key, RuleSet, Source};
+use hmesh_log::Stream;
+use hmesh_verdict::alert::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::timeline::{Timeline, find_thinned_periods};

@@ -2,8 +2,9 @@
 
 use axum::Json;
 use axum::extract::State;
+use hmesh_api::Health;
 use hmesh_identity::Uplink;
-use hmesh_proto::{Health, Timestamp};
+use hmesh_verdict::alert::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::ApiState;
@@ -21,7 +22,7 @@ pub struct FleetReport {
     pub retired_sites: Vec<String>,
 }
 
-/// A [`hmesh_proto::SiteReport`] with its time in the API's format.
+/// A [`hmesh_api::SiteReport`] with its time in the API's format.
 #[derive(Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "`SiteReport` documents the fields")]
 pub struct FleetSite {

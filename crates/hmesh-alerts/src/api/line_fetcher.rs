@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hmesh_proto::LineKey;
+use hmesh_api::LineKey;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 

@@ -2,7 +2,8 @@
 
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use hmesh_proto::{Lookup, LookupAnswer, Position};
+use hmesh_api::{Lookup, LookupAnswer};
+use hmesh_log::Position;
 use serde::Deserialize;
 
 use super::{ApiError, ApiState};
@@ -22,7 +23,7 @@ fn parse_cursor(text: &str) -> Result<Position, ApiError> {
     position.ok_or_else(|| ApiError::bad_request(format!("cursor {text:?} is no log position")))
 }
 
-/// Returns an [`hmesh_proto::ObservationPage`] in postcard.
+/// Returns an [`hmesh_api::ObservationPage`] in postcard.
 pub(super) async fn get_observations(
     State(ApiState { mesh, .. }): State<ApiState>,
     parameters: Result<Query<ObservationParameters>, QueryRejection>,

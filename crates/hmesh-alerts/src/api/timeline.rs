@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use hmesh_correlate::Fact;
-use hmesh_proto::{Position, Stream, Timestamp};
+use hmesh_log::{Position, Stream};
+use hmesh_verdict::alert::Timestamp;
 use serde::{Deserialize, Serialize};
 
 const BUCKET_COUNT: i64 = 60;

@@ -1,6 +1,6 @@
 //! Reads the `alerts` table.
 
-use hmesh_proto::Position;
+use hmesh_log::Position;
 use rusqlite::{Connection, OptionalExtension, Result, params};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;

@@ -1,6 +1,6 @@
 //! Adds and deletes annotations, with their effects on alerts, incidents and outputs.
 
-use hmesh_proto::Timestamp;
+use hmesh_verdict::alert::Timestamp;
 use rusqlite::{Connection, OptionalExtension, Result, params};
 
 use super::annotations::{compute_id, list_annotations, list_entity_mutes};

@@ -1,6 +1,6 @@
 //! Reads the `annotations` table.
 
-use hmesh_proto::Timestamp;
+use hmesh_verdict::alert::Timestamp;
 use rusqlite::{Connection, Result};
 
 use super::columns::{Json, decompress_bytes, get_document};

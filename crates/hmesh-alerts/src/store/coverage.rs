@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hmesh_proto::{Coverage, LogId, Position};
+use hmesh_log::{Coverage, LogId, Position};
 use rusqlite::{Connection, OptionalExtension, Result, params};
 
 use super::columns::{Postcard, get_postcard};

@@ -3,7 +3,8 @@
 //! A *destination* is a hash that names an output and its receiver on every console. A *message key*
 //! is a [`StoredAlert::format_message_key`](super::StoredAlert::format_message_key).
 
-use hmesh_proto::{Alert, Position, Timestamp};
+use hmesh_log::Position;
+use hmesh_verdict::alert::{Alert, Timestamp};
 use rusqlite::{Connection, OptionalExtension, Result, params};
 
 use super::columns::{Postcard, get_document};

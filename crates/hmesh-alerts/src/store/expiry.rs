@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use hmesh_proto::Timestamp;
+use hmesh_verdict::alert::Timestamp;
 use rusqlite::{Connection, OptionalExtension, Result};
 
 use super::columns::get_document;

@@ -5,7 +5,9 @@
 
 use std::sync::Arc;
 
-use hmesh_proto::{Alert, Position, find_decider_certificate};
+use hmesh_log::Position;
+use hmesh_verdict::alert::Alert;
+use hmesh_verdict::find_decider_certificate;
 use rusqlite::{Connection, OptionalExtension, Result};
 
 use super::alerts::{ProofLocation, find_proof};

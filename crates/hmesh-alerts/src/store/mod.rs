@@ -58,22 +58,23 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI64};
 use std::time::{Duration, Instant};
 
-use hmesh_proto::{Coverage, Metric, Metrics, Position, Timestamp, VerdictOutcome};
+use hmesh_api::{Metric, Metrics};
+use hmesh_log::{Coverage, Position};
+use hmesh_verdict::alert::{Timestamp, VerdictOutcome};
 use parking_lot::{Mutex, RwLock};
 use rusqlite::Connection;
 use tokio::sync::{Notify, watch};
 
 use self::connection::{build_corruption_error, run_transaction};
 use self::database::Database;
+pub use self::error::StoreError;
 use self::expiry::ExpiryLimits;
 use self::outbox::OutputHold;
+pub use self::outbox::{Outbox, OutboxEntry};
 use self::queue::{MAX_BATCH_VERDICTS, Queue};
 use self::rollback::{ClockStepDetector, RUNTIME_DIRECTORY};
-use self::verdicts::PendingVerdict;
-
-pub use self::error::StoreError;
-pub use self::outbox::{Outbox, OutboxEntry};
 pub use self::stored_alert::{Reopening, StoredAlert};
+use self::verdicts::PendingVerdict;
 
 const FILE_NAME: &str = "alerts.sqlite";
 /// This many pending verdicts are committed without further delay.

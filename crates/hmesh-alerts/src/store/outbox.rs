@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use hmesh_proto::Alert;
+use hmesh_verdict::alert::Alert;
 use rusqlite::{Connection, OptionalExtension, params};
 
 use super::messages::Receiver;

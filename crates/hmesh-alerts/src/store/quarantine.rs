@@ -3,7 +3,8 @@
 //! Each release checks them once, because an earlier one may have refused a true verdict. An entry's key `release` names the last
 //! one that did. If the verdict passed, the entry gets `is_accepted`. It stays, because the highest id is a counter.
 
-use hmesh_proto::{Coverage, Position, Timestamp};
+use hmesh_log::{Coverage, Position};
+use hmesh_verdict::alert::Timestamp;
 use rusqlite::{Connection, OptionalExtension, Result, params};
 use serde_json::value::RawValue;
 

@@ -3,7 +3,7 @@
 
 use std::collections::HashMap;
 
-use hmesh_proto::VerdictOutcome;
+use hmesh_verdict::alert::VerdictOutcome;
 
 use super::verdicts::PendingVerdict;
 

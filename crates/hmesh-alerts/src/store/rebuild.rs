@@ -9,7 +9,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use hmesh_proto::Timestamp;
+use hmesh_verdict::alert::Timestamp;
 use rusqlite::types::{Value, ValueRef};
 use rusqlite::{Connection, Result, Row, ffi, params_from_iter};
 use serde::Deserialize;

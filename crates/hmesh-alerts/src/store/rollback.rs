@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 use std::time::Instant;
 
-use hmesh_proto::Timestamp;
+use hmesh_verdict::alert::Timestamp;
 use rustix::fs::{major, minor};
 
 use super::StoreError;

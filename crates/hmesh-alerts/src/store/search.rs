@@ -9,7 +9,7 @@
 
 use std::collections::BTreeMap;
 
-use hmesh_proto::Timestamp;
+use hmesh_verdict::alert::Timestamp;
 use rusqlite::{Connection, Result, params};
 use serde::Deserialize;
 

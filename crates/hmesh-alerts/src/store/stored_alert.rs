@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Not;
 
-use hmesh_proto::{Alert, Timestamp};
+use hmesh_verdict::alert::{Alert, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// An alert as the API serves it, and as outputs send it.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hmesh_proto::{Alert, Timestamp};
+use hmesh_verdict::alert::{Alert, Timestamp};
 use rusqlite::{Connection, Result};
 
 use super::StoredAlert;

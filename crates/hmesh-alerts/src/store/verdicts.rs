@@ -1,6 +1,7 @@
 //! Turns checked verdicts into alerts.
 
-use hmesh_proto::{Alert, Coverage, Position, Timestamp, VerdictOutcome};
+use hmesh_log::{Coverage, Position};
+use hmesh_verdict::alert::{Alert, Timestamp, VerdictOutcome};
 use rusqlite::{Connection, OptionalExtension, Result, params};
 
 use super::alerts::{ProofLocation, find_alert};

@@ -1,6 +1,6 @@
 //! Which scores an incident keeps off the watchlist.
 
-use hmesh_proto::Timestamp;
+use hmesh_verdict::alert::Timestamp;
 use rusqlite::{Connection, Result};
 
 use super::annotations::{list_annotations, list_entity_mutes};

@@ -1,7 +1,7 @@
 use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
-use hmesh_proto::{Alert, AlertEvidence, Timestamp, VerdictOutcome};
+use hmesh_verdict::alert::{Alert, AlertEvidence, Timestamp, VerdictOutcome};
 use serde_json::json;
 
 use super::{DAY_MS, TestServer};

@@ -1,6 +1,6 @@
 //! The `cursor` of `/v1/alerts`, and numeric incident ids.
 
-use hmesh_proto::Alert;
+use hmesh_verdict::alert::Alert;
 use serde_json::Value;
 
 use super::TestServer;

@@ -2,9 +2,10 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
 
-use hmesh_proto::Timestamp;
+use hmesh_verdict::alert::Timestamp;
 use rand::{Rng, SeedableRng};
 use serde_json::Value;
 

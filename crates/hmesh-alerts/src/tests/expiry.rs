@@ -1,7 +1,7 @@
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use hmesh_proto::{Alert, Timestamp};
+use hmesh_verdict::alert::{Alert, Timestamp};
 
 use super::alerts::{build_unverified_alert, submit_quarantined};
 use super::{DAY_MS, TestServer};

@@ -1,6 +1,7 @@
 use std::collections::BTreeSet;
 
-use hmesh_proto::{Alert, AlertEvidence, SiteEvidence};
+use hmesh_api::SiteEvidence;
+use hmesh_verdict::alert::{Alert, AlertEvidence};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use serde_json::json;

@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use hmesh_api::{LineKey, Lookup, LookupAnswer, SiteEvidence, SiteReport, Status};
 use hmesh_correlate::{RuleSet, RuleSource};
 use hmesh_identity::{Authority, Certificate, NEVER_EXPIRES_MS, NodeId, PublicKey, Role, Uplink};
-use hmesh_proto::{
-    Coverage, LineKey, Lookup, LookupAnswer, Position, SiteEvidence, SiteReport, Status, Timestamp,
-};
+use hmesh_log::{Coverage, Position};
+use hmesh_verdict::alert::Timestamp;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 

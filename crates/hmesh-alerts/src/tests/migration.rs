@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use hmesh_proto::Timestamp;
+use hmesh_verdict::alert::Timestamp;
 use serde_json::{Value, json};
 
 use super::TestServer;

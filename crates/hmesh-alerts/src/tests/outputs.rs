@@ -1,6 +1,7 @@
 //! Which messages outputs send, on one console and on those that share its annotations.
 
-use hmesh_proto::{Alert, SiteEvidence};
+use hmesh_api::SiteEvidence;
+use hmesh_verdict::alert::Alert;
 
 use super::TestServer;
 use super::alerts::{build_unverified_alert, submit_quarantined};

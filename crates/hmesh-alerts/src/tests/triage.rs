@@ -1,4 +1,5 @@
-use hmesh_proto::{Alert, SiteEvidence, Timestamp};
+use hmesh_api::SiteEvidence;
+use hmesh_verdict::alert::{Alert, Timestamp};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use serde_json::{Value, json};

@@ -24,7 +24,7 @@ impl LevelFilter {
         })?;
         let mut filtered_rules = None;
         if config.min_level.is_none() && config.format.is_none() {
-            let built_in = hmesh_node::load_rules(None)?;
+            let built_in = hmesh_runtime::load_rules(None)?;
             let rules = built_in.rules().iter();
             filtered_rules = Some(
                 rules

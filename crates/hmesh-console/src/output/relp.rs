@@ -1,7 +1,7 @@
 //! The client's side of RELP, whose receiver answers each message.
 
 use anyhow::{Context, anyhow, ensure};
-use hmesh_node::framing::decode_relp_frame;
+use hmesh_ingest::framing::decode_relp_frame;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use super::syslog::run_with_timeout;

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::process::{Child, Command};
 
 use hmesh_alerts::testing::{build_alert, submit_alert};
-use hmesh_node::framing::decode_relp_frame;
+use hmesh_ingest::framing::decode_relp_frame;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 

@@ -9,7 +9,8 @@
 use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -24,9 +25,10 @@ use tokio_rustls::TlsConnector;
 use url::{Host, Url};
 
 use super::cef::format_cef;
-use super::relp;
 use super::udp::send_datagrams;
-use super::{CONNECT_TIMEOUT, DeliveryFailure, FailureKind, OutputConfig, Protocol, SEND_TIMEOUT};
+use super::{
+    CONNECT_TIMEOUT, DeliveryFailure, FailureKind, OutputConfig, Protocol, SEND_TIMEOUT, relp,
+};
 use crate::tls::build_client_config;
 
 /// "Security/authorization messages" in RFC 5424.
@@ -251,7 +253,7 @@ fn build_tls_config(config: &OutputConfig) -> anyhow::Result<rustls::ClientConfi
     let key_path = key_file.display();
     let key = PrivateKeyDer::from_pem_file(key_file)
         .with_context(|| format!("cannot read a private key from {key_path}"))?;
-    let certificates = hmesh_node::read_certificates(certificate_file)?;
+    let certificates = hmesh_runtime::read_certificates(certificate_file)?;
     let identity = CertifiedKey::from_der(certificates, key, tls_config.crypto_provider())
         .with_context(|| format!("cannot use {key_path} with {}", certificate_file.display()))?;
     tls_config.client_auth_cert_resolver = Arc::new(SingleCertAndKey::from(identity));

@@ -133,7 +133,7 @@ async fn an_alert_is_sent_once_if_its_proof_is_prompt_and_otherwise_again_when_v
 
 #[tokio::test]
 async fn the_default_minimum_level_spares_a_users_rules_in_an_output_of_release_0_1() {
-    let built_in = hmesh_node::load_rules(None).unwrap();
+    let built_in = hmesh_runtime::load_rules(None).unwrap();
     let rule = &built_in.rules()[0];
     let mut alerts = ["built-in", "own", "medium"].map(|name| Alert {
         level: "low".into(),

@@ -7,17 +7,17 @@ mod ordered;
 mod sum;
 mod windows;
 
-use hmesh_rules::CorrelationKind as Kind;
-
-use crate::decimal::convert_units_to_f64;
-use crate::plan::Stage;
 use composite::CompositeCounter;
 use distinct::DistinctCounter;
 use episodes::EpisodeCounter;
+use hmesh_rules::CorrelationKind as Kind;
 use ordered::OrderedCounter;
 use smallvec::SmallVec;
 use sum::SumCounter;
 use windows::WindowCounter;
+
+use crate::decimal::convert_units_to_f64;
+use crate::plan::Stage;
 
 /// One match of a listed rule. Counters take them sorted and without duplicates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use super::scope::{FactClassifier, FactUse};
 use crate::encoding::serialize_value;
@@ -10,7 +11,6 @@ use crate::plan::Plan;
 use crate::{
     Direction, EvidenceIndex, Extent, Fact, IndexedRule, Key, RuleId, RuleSet, Selection, Source,
 };
-use std::sync::Arc;
 
 /// Names one fact by its time, its position in its log, and a hash of its content.
 type FactId = (i64, Source, [u8; 32]);

@@ -5,11 +5,10 @@
 
 use std::collections::BTreeMap;
 
+use hmesh_rules::CorrelationKind;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
-
-use hmesh_rules::CorrelationKind;
 
 use super::{Engine, ScanCursor, ScanQuery};
 use crate::{CompactBytes, Contribution, Fact, Key, PARTITION_COUNT, Rule, RuleId};

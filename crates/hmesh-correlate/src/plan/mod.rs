@@ -6,8 +6,7 @@ mod parts;
 use hmesh_rules::{CorrelationKind as Kind, FieldName};
 
 pub use self::compile::PlanError;
-pub(crate) use self::compile::compute_sufficient_units;
-pub(crate) use self::compile::hash_semantics;
+pub(crate) use self::compile::{compute_sufficient_units, hash_semantics};
 use crate::Contribution;
 use crate::decay::HalfLife;
 use crate::decimal::Decimal;

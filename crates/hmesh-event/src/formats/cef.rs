@@ -2,11 +2,9 @@
 
 use bumpalo::collections::String as ArenaString;
 
-use crate::{
-    record::{FirewallAction, Record},
-    syslog::Header,
-    text::{skip_prefix, split_last, strip_any_prefix},
-};
+use crate::record::{FirewallAction, Record};
+use crate::syslog::Header;
+use crate::text::{skip_prefix, split_last, strip_any_prefix};
 
 const HEADER_FIELDS: [&str; 6] = [
     "observer.vendor",

@@ -3,12 +3,10 @@
 use super::{
     cef, cisco, dns, dropbear, find_program_parser, fortigate, packet_filter, pam, sshd, web, zeek,
 };
-use crate::{
-    Format,
-    record::Record,
-    syslog::{self, Header},
-    text::split_word,
-};
+use crate::Format;
+use crate::record::Record;
+use crate::syslog::{self, Header};
+use crate::text::split_word;
 
 /// Parses the message of `header` if it has the format that `record` has selected, whatever its tag.
 pub(super) fn parse_message<'a>(header: &mut Header<'a>, record: &mut Record<'a>) -> Option<()> {

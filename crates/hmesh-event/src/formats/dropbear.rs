@@ -1,9 +1,7 @@
 //! Dropbear's login messages.
 
-use crate::{
-    record::{Record, SOURCE},
-    text::{split_last, take_before},
-};
+use crate::record::{Record, SOURCE};
+use crate::text::{split_last, take_before};
 
 /// The start of a message, whether the login succeeded, and whether the user exists.
 const LOGIN_MESSAGES: &[(&str, bool, bool)] = &[

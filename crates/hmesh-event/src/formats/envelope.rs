@@ -9,13 +9,13 @@ use super::shipper_fields::{
 use super::shipper_time::{apply_shipper_times, find_timestamp, is_shipper_time_field};
 use super::syslog_ng::decode_message;
 use super::{MessageKind, cef, parse_syslog_message, suricata, web, windows, zeek};
+use crate::fingerprint::Content;
+use crate::record::Record;
+use crate::syslog::{self, Header};
+use crate::text::skip_prefix;
 use crate::{
     BODY_FIELD, Format, JSON_BODY_FIELD, ParseError, USER_ATTRIBUTE_FIELD, ValueKind,
-    fingerprint::Content,
     is_derived_field, json,
-    record::Record,
-    syslog::{self, Header},
-    text::skip_prefix,
 };
 
 /// Parses a line that starts with `{`.

@@ -4,12 +4,10 @@
 //! one from real ones. So a source gives no evidence after its first entry about a connection,
 //! unless the operator has declared its format.
 
-use crate::{
-    Format,
-    record::Record,
-    syslog::Header,
-    text::{split_first, take_before},
-};
+use crate::Format;
+use crate::record::Record;
+use crate::syslog::Header;
+use crate::text::{split_first, take_before};
 
 /// nginx's levels, by syslog severity.
 const LEVELS: [&str; 8] = [

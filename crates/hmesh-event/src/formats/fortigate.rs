@@ -1,10 +1,8 @@
 //! FortiGate's `key=value` logs.
 
-use crate::{
-    record::{DESTINATION, FirewallAction, Record, SOURCE},
-    syslog::Header,
-    text::{split_first, split_quoted, split_while, strip_any_prefix},
-};
+use crate::record::{DESTINATION, FirewallAction, Record, SOURCE};
+use crate::syslog::Header;
+use crate::text::{split_first, split_quoted, split_while, strip_any_prefix};
 
 /// Parses the pairs, keeps them under their own names, and maps them.
 #[inline]

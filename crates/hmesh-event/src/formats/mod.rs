@@ -26,13 +26,11 @@ pub(crate) mod zeek;
 pub(crate) use envelope::parse_json_line;
 
 use self::error_log::{Source, block_line};
-use crate::{
-    Format, ValueKind,
-    fingerprint::Content,
-    record::Record,
-    syslog::{self, Header},
-    text::{skip_prefix, split_before_any, split_last, take_after, take_before},
-};
+use crate::fingerprint::Content;
+use crate::record::Record;
+use crate::syslog::{self, Header};
+use crate::text::{skip_prefix, split_before_any, split_last, take_after, take_before};
+use crate::{Format, ValueKind};
 
 /// The most headers and envelopes that are removed from one line.
 const MAX_WRAPPER_COUNT: u8 = 6;

@@ -1,12 +1,10 @@
 //! Packet logs: Linux netfilter (iptables, nftables, UFW) and pfSense or OPNsense filterlog.
 
-use crate::{
-    record::{FirewallAction, Record},
-    syslog::{Header, skip_uptime},
-    text::{
-        split_before_any, split_digits, split_first, split_word, strip_any_prefix, take_after,
-        take_before,
-    },
+use crate::record::{FirewallAction, Record};
+use crate::syslog::{Header, skip_uptime};
+use crate::text::{
+    split_before_any, split_digits, split_first, split_word, strip_any_prefix, take_after,
+    take_before,
 };
 
 /// The most words of a prefix without brackets in a line that has no tag, as in `iptables denied:`.

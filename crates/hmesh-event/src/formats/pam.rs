@@ -1,8 +1,8 @@
 //! PAM, sudo and su messages.
 
-use crate::{
-    record::{Record, SOURCE},
-    text::{split_digits, split_first, split_word, strip_any_prefix, take_after, take_before},
+use crate::record::{Record, SOURCE};
+use crate::text::{
+    split_digits, split_first, split_word, strip_any_prefix, take_after, take_before,
 };
 
 /// Parses a PAM message of any program other than sshd and sudo.

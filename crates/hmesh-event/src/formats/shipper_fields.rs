@@ -1,14 +1,12 @@
 //! The fields in which shippers state the host, tag, file and position of a line.
 
 use super::shipper_time::{TIME_FIELDS, apply_parsed_time};
-use crate::{
-    OBSERVED_TIME_FIELD,
-    entity::canonicalize_host,
-    history::hash_key,
-    record::Record,
-    repeats::LogPosition,
-    syslog::{Header, split_tag},
-};
+use crate::OBSERVED_TIME_FIELD;
+use crate::entity::canonicalize_host;
+use crate::history::hash_key;
+use crate::record::Record;
+use crate::repeats::LogPosition;
+use crate::syslog::{Header, split_tag};
 
 const HOST_FIELDS: &[&str] = &[
     "_HOSTNAME",

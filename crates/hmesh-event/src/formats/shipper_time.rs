@@ -4,7 +4,9 @@
 //! record only if that has no time of its own, and is then no part of its identity either.
 
 use super::shipper_fields::is_nxlog_record;
-use crate::{OBSERVED_TIME_FIELD, ValueKind, record::Record, text::take_before};
+use crate::record::Record;
+use crate::text::take_before;
+use crate::{OBSERVED_TIME_FIELD, ValueKind};
 
 /// Where shippers put the time when there is no `@timestamp`.
 pub(super) const TIME_FIELDS: &[&str] = &[

@@ -5,13 +5,11 @@
 //! checks. The other lines get entities and an action, but no outcome.
 
 use super::pam;
-use crate::{
-    entity::is_ip_address,
-    record::{DESTINATION, Escape, Record, SOURCE},
-    text::{
-        skip_prefix, split_digits, split_first, split_last, split_word, strip_any_prefix,
-        take_after, take_before,
-    },
+use crate::entity::is_ip_address;
+use crate::record::{DESTINATION, Escape, Record, SOURCE};
+use crate::text::{
+    skip_prefix, split_digits, split_first, split_last, split_word, strip_any_prefix, take_after,
+    take_before,
 };
 
 /// sshd truncates a message at 500 characters. It quotes at most 200 bytes of a user name, which may

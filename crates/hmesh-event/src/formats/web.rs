@@ -2,14 +2,12 @@
 
 use std::net::IpAddr;
 
-use crate::{
-    Format, parse_ip_address,
-    record::{Escape, Record, SOURCE},
-    text::{
-        skip_prefix, split_digits, split_first, split_last, split_quoted, split_word, take_after,
-        take_before,
-    },
+use crate::record::{Escape, Record, SOURCE};
+use crate::text::{
+    skip_prefix, split_digits, split_first, split_last, split_quoted, split_word, take_after,
+    take_before,
 };
+use crate::{Format, parse_ip_address};
 
 /// nginx truncates an error entry at 2,048 bytes, which include its timestamp.
 const MIN_TRUNCATED_ERROR_BYTES: usize = 2000;

@@ -9,11 +9,9 @@ use bumpalo::collections::String as ArenaString;
 pub(crate) use layout::LayoutCache;
 use layout::Link;
 
-use crate::{
-    Field, MAX_FIELD_NAME_BYTES, MAX_JSON_DEPTH, ParseError, ValueKind,
-    record::Record,
-    text::{find_string_delimiter, has_prefix},
-};
+use crate::record::Record;
+use crate::text::{find_string_delimiter, has_prefix};
+use crate::{Field, MAX_FIELD_NAME_BYTES, MAX_JSON_DEPTH, ParseError, ValueKind};
 
 /// Fills the empty `record` with the fields of the JSON object `text`, which starts with `{`.
 pub(crate) fn flatten_object<'a>(text: &'a str, record: &mut Record<'a>) -> Result<(), ParseError> {

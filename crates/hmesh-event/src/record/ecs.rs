@@ -1,11 +1,9 @@
 //! The ECS conventions that all formats share.
 
 use super::{Escape, Record};
-use crate::{
-    entity::{is_ipv4_address, is_placeholder},
-    parse_ip_address,
-    text::{split_first, split_last, take_before},
-};
+use crate::entity::{is_ipv4_address, is_placeholder};
+use crate::parse_ip_address;
+use crate::text::{split_first, split_last, take_before};
 
 /// The field names of one end of a connection.
 pub(crate) struct Endpoint {

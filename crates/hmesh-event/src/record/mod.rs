@@ -5,25 +5,20 @@ mod escapes;
 
 use std::cell::Cell;
 
-use bumpalo::{
-    Bump,
-    collections::{String as ArenaString, Vec as ArenaVec},
-};
+use bumpalo::Bump;
+use bumpalo::collections::{String as ArenaString, Vec as ArenaVec};
 
 pub(crate) use self::ecs::{DESTINATION, FirewallAction, SOURCE};
 pub(crate) use self::escapes::Escape;
-use crate::{
-    Field, ValueKind,
-    entity::is_placeholder,
-    fingerprint::Content,
-    history::History,
-    is_derived_field,
-    json::LayoutCache,
-    repeats::LogPosition,
-    settings::FormatSelection,
-    text::split_digits,
-    time::{StatedZone, TimeParser},
-};
+use crate::entity::is_placeholder;
+use crate::fingerprint::Content;
+use crate::history::History;
+use crate::json::LayoutCache;
+use crate::repeats::LogPosition;
+use crate::settings::FormatSelection;
+use crate::text::split_digits;
+use crate::time::{StatedZone, TimeParser};
+use crate::{Field, ValueKind, is_derived_field};
 
 pub(crate) struct Record<'a> {
     pub arena: &'a Bump,

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use hmesh_event::{Parser, ParserOptions};
-use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 

@@ -1,10 +1,8 @@
 //! Compares the parser with the values that other projects assert for their own sample logs.
 
-use std::{
-    collections::BTreeMap,
-    fs,
-    path::{Path, PathBuf},
-};
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
 
 use hmesh_event::{Parser, canonicalize_value};
 use serde_json::{Map, Value};

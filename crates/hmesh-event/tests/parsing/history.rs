@@ -1,7 +1,6 @@
 //! Lines whose meaning depends on other lines of their stream.
 
 use std::collections::BTreeSet;
-
 use std::sync::Arc;
 
 use hmesh_event::{LineReader, Parser, ParserOptions, SharedHistory, UnrecognisedCounts};

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hmesh_event::{Collector, DERIVED_FIELD_NAMES, Parser, ParserOptions, canonicalize_value};
-
 use serde_json::{Value, json};
 
 use crate::{assert_fields, get_fingerprints, parse_event};

@@ -3,7 +3,8 @@
 use std::cell::RefCell;
 
 use hmesh_event::{MAX_JSON_DEPTH, ParseError, Parser};
-use proptest::{prelude::*, test_runner::TestRunner};
+use proptest::prelude::*;
+use proptest::test_runner::TestRunner;
 use serde_json::Value;
 
 use crate::{NOW_MS, parse_event};

@@ -1,12 +1,10 @@
 //! Real syslog daemons, with each stock template, give one identity for one event.
 
-use std::{
-    fs,
-    os::unix::net::UnixDatagram,
-    path::Path,
-    process::{Child, Command},
-    time::{Duration, Instant},
-};
+use std::fs;
+use std::os::unix::net::UnixDatagram;
+use std::path::Path;
+use std::process::{Child, Command};
+use std::time::{Duration, Instant};
 
 use hmesh_event::Parser;
 

@@ -1,6 +1,6 @@
+use hmesh_api::{Channel, ConnectionId, MAX_MESSAGE_BYTES, NetworkCommand, Scope};
 use hmesh_identity::{Authority, NEVER_EXPIRES_MS, PrivateKey, Role, Uplink};
 use hmesh_net::{Datagram, LinkProfile, NetworkConfig, TransportEvent};
-use hmesh_proto::{Channel, ConnectionId, MAX_MESSAGE_BYTES, NetworkCommand, Scope};
 use rand::{Rng, SeedableRng};
 
 use crate::virtual_network::{DIALLED, PORT, VESSEL, VirtualNetwork, issue_credentials};

@@ -1,7 +1,7 @@
 use std::num::NonZeroU32;
 
+use hmesh_api::{Channel, NetworkCommand};
 use hmesh_net::NetworkConfig;
-use hmesh_proto::{Channel, NetworkCommand};
 
 use crate::connections::{ACCEPTED, LOSSLESS_LINK};
 use crate::uplink_scenario::UplinkScenario;

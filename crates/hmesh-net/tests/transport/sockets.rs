@@ -1,7 +1,7 @@
 use std::time::Duration;
 
+use hmesh_api::{Channel, NetworkCommand, Scope};
 use hmesh_net::{NetworkConfig, Transport, TransportEvent};
-use hmesh_proto::{Channel, NetworkCommand, Scope};
 
 use crate::connections::ACCEPTED;
 use crate::virtual_network::{DIALLED, PORT, issue_credentials};

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use hmesh_api::Channel;
 use hmesh_net::{CongestionControl, LinkProfile, NetworkConfig, TransportEvent};
-use hmesh_proto::Channel;
 
 use crate::virtual_network::{DIALLED, PORT, VESSEL, VirtualNetwork, issue_credentials};
 

@@ -4,11 +4,11 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
+use hmesh_api::{Channel, ConnectionId, NetworkCommand, Scope};
 use hmesh_identity::{Authority, Credentials, NEVER_EXPIRES_MS, Role, Uplink};
 use hmesh_net::{
     Datagram, EmulatedSite, Endpoint, LinkEmulation, LinkProfile, NetworkConfig, TransportEvent,
 };
-use hmesh_proto::{Channel, ConnectionId, NetworkCommand, Scope};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 

@@ -1,6 +1,7 @@
 //! Appending to this node's own logs.
 
 use hmesh_identity::SiteId;
+use hmesh_verdict::VerdictHeader;
 use rand::Rng;
 
 use super::{Context, Signal};
@@ -8,7 +9,6 @@ use crate::log::{
     Coverage, LogId, Position, Settlement, SettlementKind, Stream, get_event_time,
     get_settlement_margin_ms,
 };
-use crate::verdict::VerdictHeader;
 
 /// Returns the time from which an entry's retention period runs.
 pub fn get_retention_time(stream: Stream, entry: &[u8], unix_ms: i64) -> i64 {

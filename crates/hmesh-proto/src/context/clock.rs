@@ -3,7 +3,7 @@
 //! A node that was paused or starved has not been listening, so that time says nothing about its
 //! peers. Leaving it out of every timeout keeps such a node from suspecting all of them.
 
-use crate::api::Now;
+use hmesh_api::Now;
 
 /// Lateness up to this is ordinary scheduling delay.
 const STALL_TOLERANCE_MS: i64 = 150;

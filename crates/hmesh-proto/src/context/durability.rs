@@ -3,11 +3,11 @@
 
 use std::collections::BTreeMap;
 
+use hmesh_api::{Output, SubmissionId, SubmitError};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::Context;
-use crate::api::{Output, SubmissionId, SubmitError};
 use crate::encoding::{decode_versioned, encode_versioned};
 use crate::log::{Coverage, Position};
 use crate::storage::SyncToken;

@@ -4,13 +4,13 @@
 use std::sync::Arc;
 
 use hmesh_correlate::{Rule, RuleSet};
-use serde_bytes::ByteBuf;
-
-use super::Context;
-use crate::verdict::{
+use hmesh_verdict::{
     CheckedVerdict, RuleDigest, Verdict, VerdictError, decode_large_rule, decode_rule,
     encode_large_rule, is_large_rule_with_digest,
 };
+use serde_bytes::ByteBuf;
+
+use super::Context;
 
 const MAX_CACHED_RULES: usize = 16;
 

@@ -14,8 +14,11 @@ mod site_status;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use hmesh_api::{ConnectionId, NetworkCommand, Now, Output};
 use hmesh_correlate::{Episode, Rule, RuleSet};
 use hmesh_identity::{Credentials, Identity, Role, SiteId};
+use hmesh_verdict::trust::Trust;
+use hmesh_verdict::{RuleDigest, is_former_builtin_rule};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -29,15 +32,12 @@ pub use self::site_status::{
     get_received_site_status, get_uplink_site_status, is_served_by_mirrors, is_site_status_fresh,
     record_site_retention,
 };
-use crate::api::{ConnectionId, NetworkCommand, Now, Output};
 use crate::config::MeshConfig;
-use crate::directory::Directory;
+use crate::fleet::directory::Directory;
 use crate::link::{Link, Links};
 use crate::log::{Appended, Coverage, LogStore, Position, Stream};
-use crate::membership::Membership;
+use crate::site::membership::Membership;
 use crate::storage::Storage;
-use crate::trust::Trust;
-use crate::verdict::{RuleDigest, is_former_builtin_rule};
 use crate::wire::{Message, SiteMessage};
 
 /// Something that higher parts must learn.
@@ -64,14 +64,14 @@ pub enum Signal {
     },
     /// A decider needs the copies of the events of `witness`. [`Signal::CopiesChecked`] follows.
     CopiesRequested {
-        request: crate::api::RequestId,
+        request: hmesh_api::RequestId,
         /// Whether it evaluates the ring's index, and not its site's.
         is_ring: bool,
         witness: hmesh_correlate::Witness,
         /// The time after which missing answers are given up.
         timeout_ms: i64,
     },
-    CopiesChecked(crate::api::RequestId, crate::api::CopyCheck),
+    CopiesChecked(hmesh_api::RequestId, hmesh_api::CopyCheck),
 }
 
 pub struct Context {

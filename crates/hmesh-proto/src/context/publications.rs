@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use hmesh_correlate::{Observation, RuleSet};
+use hmesh_verdict::CheckedVerdict;
 
 use super::Context;
-use crate::verdict::CheckedVerdict;
 
 /// How far a pack's date may be from the clock of the server that accepts it.
 pub const MAX_CLOCK_SKEW_MS: i64 = 60_000;

@@ -3,7 +3,7 @@
 use hmesh_identity::SiteId;
 
 use crate::context::Context;
-use crate::directory::is_shore_node;
+use crate::fleet::directory::is_shore_node;
 use crate::link::TRANSIT_MS;
 use crate::timing::STATUS_INTERVAL_MS;
 use crate::wire::SiteStatus;

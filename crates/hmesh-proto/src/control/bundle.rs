@@ -3,12 +3,12 @@
 
 use std::cmp::Reverse;
 
+use hmesh_api::MAX_MESSAGE_BYTES;
 use serde_bytes::ByteBuf;
 use zstd::zstd_safe::{CCtx, CParameter, DCtx, compress_bound, get_frame_content_size};
 
 use super::record::{decode_piece, export_record};
 use super::{ControlCommand, Records};
-use crate::api::MAX_MESSAGE_BYTES;
 use crate::context::Context;
 use crate::encoding::{compute_hash, decode, encode};
 use crate::log::{Coverage, FLEET_SCOPE, LogId, MAX_CONTROL_BYTES, Piece, Position};

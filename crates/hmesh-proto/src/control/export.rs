@@ -4,18 +4,18 @@ use std::collections::BTreeSet;
 
 use hmesh_correlate::RuleSet;
 use hmesh_identity::{Identity, PublicKey, Role, TrustRoot};
+use hmesh_verdict::alert::Timestamp;
+use hmesh_verdict::take_pack;
+use hmesh_verdict::trust::{Trust, may_write_log};
 use serde_bytes::{ByteBuf, Bytes};
 
 use super::precedence::select_revocations;
 use super::record::{decode_record, export_record};
 use super::revocation::{is_signed_under, update_revocations, voids_history};
 use super::{Control, ControlCommand, ControlError, HeldRecord, Records};
-use crate::alert::Timestamp;
 use crate::context::Context;
 use crate::encoding::{decode_versioned, encode_versioned};
 use crate::log::{LogId, Position, compute_root, hash_leaf};
-use crate::trust::{Trust, may_write_log};
-use crate::verdict::take_pack;
 
 const EXPORT_VERSION: u8 = 1;
 

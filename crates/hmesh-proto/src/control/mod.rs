@@ -5,6 +5,7 @@
 //! their order of arrival. So revoking an operator undoes the commands of that key, except
 //! those that the revocation retains.
 
+pub mod annotations;
 mod bundle;
 mod export;
 mod packs;
@@ -18,9 +19,11 @@ mod transfer;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use hmesh_api::{ConnectionId, SubmissionId};
 use hmesh_correlate::RuleSet;
 use hmesh_identity::{Identity, Role};
 use hmesh_rules::PackHeader;
+use hmesh_verdict::list_rule_digests;
 
 pub use self::export::{SignedPack, import_pack, import_revocations};
 use self::packs::{Packs, RulePacks, list_missed_packs, load_rule_packs};
@@ -31,12 +34,10 @@ pub(crate) use self::record::{ControlEntry, decode_record};
 use self::revocation::{iter_valid_records, update_revocations};
 pub use self::status::ControlStatus;
 use self::transfer::Transfers;
-use crate::api::{ConnectionId, SubmissionId};
 use crate::context::{Context, Signal};
 use crate::encoding::compute_hash;
-use crate::flood_backup::BackupHolder;
 use crate::log::{FLEET_SCOPE, LogId, Piece, Position, Refusal, Stream};
-use crate::verdict::list_rule_digests;
+use crate::site::flood_backup::BackupHolder;
 use crate::wire::ControlMessage;
 
 const KNOWN_RULES_STATE: &str = "known-rules";

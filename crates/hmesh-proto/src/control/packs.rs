@@ -6,13 +6,13 @@ use std::sync::Arc;
 use hmesh_correlate::{RuleSet, RuleSource};
 use hmesh_identity::NodeId;
 use hmesh_rules::{PackHeader, RulePack, inherit_by_definition, inherit_renames};
+use hmesh_verdict::alert::Timestamp;
+use hmesh_verdict::{RuleDigest, attach_pack, list_rule_digests, read_rule_digest};
 
 use super::record::export_record;
 use super::{Control, ControlCommand, ControlError, Records, read_entry, record_rule_digests};
-use crate::alert::Timestamp;
 use crate::context::{Context, MAX_CLOCK_SKEW_MS};
 use crate::log::{LogId, Position};
-use crate::verdict::{RuleDigest, attach_pack, list_rule_digests, read_rule_digest};
 
 const RULE_PACKS_STATE: &str = "rule-packs";
 

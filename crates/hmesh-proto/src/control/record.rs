@@ -100,17 +100,20 @@ pub enum ControlError {
     InvalidRules(String),
     /// A pack with a later issue time is in use.
     #[error("the rule pack in use was issued later, at {0}; check the operator's clock")]
-    Superseded(crate::alert::Timestamp),
+    Superseded(hmesh_verdict::alert::Timestamp),
     /// The pack's issue time is ahead of the server's clock, which has this time.
     #[error(
         "the rule pack is dated ahead of the server's clock, which shows {0}; check both clocks"
     )]
-    IssuedInFuture(crate::alert::Timestamp),
+    IssuedInFuture(hmesh_verdict::alert::Timestamp),
     /// The date in the pack's lineage is too far from the server's clock, which has the second time.
     #[error(
         "the rule pack is dated {0}, but the server's clock shows {1}; they may differ by 60 s, so check both clocks"
     )]
-    WrongDate(crate::alert::Timestamp, crate::alert::Timestamp),
+    WrongDate(
+        hmesh_verdict::alert::Timestamp,
+        hmesh_verdict::alert::Timestamp,
+    ),
     /// No peer would accept the record from this server.
     #[error(
         "this server is excluded from the fleet (see `hmesh status`); pass another one with --url"

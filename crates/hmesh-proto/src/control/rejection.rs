@@ -5,15 +5,15 @@
 
 use std::sync::Arc;
 
+use hmesh_api::ConnectionId;
 use hmesh_identity::{Identity, PublicKey};
 
 use super::revocation::{is_known_ashore, is_signed_under, read_revocations};
 use super::{Control, ControlCommand, decode_record};
-use crate::api::ConnectionId;
 use crate::context::Context;
-use crate::directory::{is_shore_node, is_vessel_node};
-use crate::flood_backup::BackupHolder;
+use crate::fleet::directory::{is_shore_node, is_vessel_node};
 use crate::link::is_dialled;
+use crate::site::flood_backup::BackupHolder;
 use crate::wire::Message;
 
 /// How long a revoked peer may take to answer, on VSAT.

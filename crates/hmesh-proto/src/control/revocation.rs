@@ -7,15 +7,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hmesh_identity::{Identity, PublicKey, Role, SiteId, Uplink};
+use hmesh_verdict::trust::Trust;
 
 use super::precedence::{Revocation, collect_retained, select_revocations};
 use super::record::{ControlCommand, export_record, sign_control};
 use super::{HeldRecord, Records};
 use crate::context::Context;
-use crate::directory::is_shore_node;
 use crate::encoding::compute_hash;
+use crate::fleet::directory::is_shore_node;
 use crate::log::{Coverage, LogId, Position, Stream};
-use crate::trust::Trust;
 
 /// This many positions fit the size limit of a node's record.
 const POSITIONS_PER_RECORD: usize = 256;

@@ -6,9 +6,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use hmesh_api::{ConnectionId, MAX_MESSAGE_BYTES};
+
 use super::bundle::{Bundle, BundleContents};
 use super::{Records, store_piece};
-use crate::api::{ConnectionId, MAX_MESSAGE_BYTES};
 use crate::context::Context;
 use crate::link::{LinkKind, Urgency, is_dialled};
 use crate::log::FLEET_SCOPE;

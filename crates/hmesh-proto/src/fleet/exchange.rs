@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
+use hmesh_api::ConnectionId;
 use hmesh_identity::{Role, SiteId};
 use rand::seq::IndexedRandom;
 
-use crate::api::ConnectionId;
 use crate::context::Context;
-use crate::directory::{MAX_CONTACTS, is_shore_node, is_vessel_node};
 use crate::encoding::compute_hash;
+use crate::fleet::directory::{MAX_CONTACTS, is_shore_node, is_vessel_node};
 use crate::link::{LOOPBACK, LinkKind, is_dialled};
 use crate::routing::get_own_servers;
 use crate::wire::{Message, Reach, ServerList, SiteRecord};

@@ -6,8 +6,8 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use crate::context::Context;
+use crate::detect::replicas::Replicas;
 use crate::link::LinkKind;
-use crate::replicas::Replicas;
 use crate::routing::{choose_link, is_delegate, is_dial_out, rank_servers};
 
 /// A site is no longer live this long after a link to it failed, unless something is heard.

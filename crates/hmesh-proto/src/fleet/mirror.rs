@@ -1,19 +1,19 @@
 //! Which other sites' logs a mirror or a console subscribes to, and at which holders.
 
+use hmesh_api::ConnectionId;
 use hmesh_identity::SiteId;
 
 use super::exchange::finish_refill;
-use crate::api::ConnectionId;
 use crate::context::Context;
+use crate::detect::replicas::Replicas;
 use crate::encoding::compute_hash;
+use crate::fleet::ring::FeedServer;
 use crate::link::{get_site_keys, is_dialled};
-use crate::replicas::Replicas;
-use crate::replication::{Inbound, Replicator};
-use crate::ring::FeedServer;
 use crate::routing::{
     choose_link, find_mirrors, get_role_index, is_delegate, rank_holders, require_holder,
     require_peer_link,
 };
+use crate::site::replication::{Inbound, Replicator};
 use crate::wire::{Priority, Purpose};
 
 /// With two holders, neither can withhold a verdict from a console.

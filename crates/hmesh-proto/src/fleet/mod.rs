@@ -1,9 +1,15 @@
 //! Between sites: spreading the directory, finding the live shore sites, and mirroring their logs.
 
+pub mod directory;
 mod exchange;
 mod liveness;
 mod mirror;
 mod names;
+pub mod outline;
+pub mod ring;
+pub mod route_check;
+pub mod site_status;
+pub mod uplink;
 
 pub use self::exchange::{
     announce_changes, handle_dialled, handle_hashes, handle_servers, handle_sites,

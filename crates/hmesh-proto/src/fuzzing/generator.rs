@@ -532,7 +532,7 @@ impl<'a> Generator<'a> {
         let limit = self.generate_number() as usize;
         match RULES.get_rule(key.rule).filter(|_| self.generate_value()) {
             Some(rule) => ProofQuery::FormerKey {
-                rule: crate::verdict::encode_rule(rule).into(),
+                rule: hmesh_verdict::encode_rule(rule).into(),
                 key,
                 times_ms,
                 end_source,

@@ -6,12 +6,12 @@ use std::sync::LazyLock;
 
 use arbitrary::Unstructured;
 use hmesh_identity::{Credentials, Role};
+use hmesh_verdict::{VerdictBody, append_signature};
 
 use self::generator::Generator;
 use crate::control::{decode_record, sign_entry};
 use crate::harness::*;
-use crate::membership::probe::Probe;
-use crate::verdict::{VerdictBody, append_signature};
+use crate::site::membership::probe::Probe;
 use crate::wire::{Decoder, Encoder, Message};
 use crate::{ControlCommand, Coverage, Mesh, MeshConfig, Now, Stream, sign_control, verify_proof};
 

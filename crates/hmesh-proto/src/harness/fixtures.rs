@@ -7,11 +7,11 @@ use hmesh_correlate::{
     hash_name,
 };
 use hmesh_identity::{Authority, Credentials, NEVER_EXPIRES_MS, Role, Uplink};
+use hmesh_verdict::VerdictBody;
 
 use crate::log::{
     Chunk, ChunkId, Entries, Head, LogId, Piece, Proof, Stream, encode_observation, hash_leaf,
 };
-use crate::verdict::VerdictBody;
 
 /// The wall time at which a fleet starts: 20 minutes into a window of the rules.
 pub const START_MS: i64 = 1_799_403_600_000;

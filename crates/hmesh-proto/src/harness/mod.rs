@@ -18,8 +18,8 @@ pub use self::fixtures::*;
 use self::network::{Filter, Network};
 pub use self::network::{Interface, Payload, get_address};
 pub use self::storage::MemoryStorage;
-use crate::directory::is_shore_node;
 use crate::encoding::encode;
+use crate::fleet::directory::is_shore_node;
 use crate::placement::compute_role_key;
 use crate::{
     Coverage, Mesh, MeshConfig, Now, Output, PeerConfig, Position, RequestId, SiteConfig,

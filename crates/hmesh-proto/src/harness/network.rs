@@ -4,11 +4,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 
+use hmesh_api::{ConnectionId, NetworkCommand, Now};
 use hmesh_correlate::Fact;
 
 use super::{Fleet, HostIndex};
-use crate::api::{ConnectionId, NetworkCommand, Now};
-use crate::directory::is_vessel_node;
+use crate::fleet::directory::is_vessel_node;
 use crate::link::UrgentFlow;
 use crate::log::Piece;
 use crate::mesh::Mesh;

@@ -1,8 +1,9 @@
 //! Received backlog messages that wait for the mesh's next bulk slice. They are acknowledged only
 //! when handled, so the sender's window bounds the queue.
 
+use hmesh_api::{ConnectionId, MAX_MESSAGE_BYTES};
+
 use super::Links;
-use crate::api::{ConnectionId, MAX_MESSAGE_BYTES};
 use crate::wire::{Message, Priority};
 
 /// Only a peer that ignores the window reaches this.

@@ -3,12 +3,12 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use hmesh_api::{ConnectionId, NetworkCommand, Scope};
 use hmesh_correlate::Rate;
 use hmesh_identity::Identity;
 
 use super::delivery_window::DeliveryWindow;
 use super::{Link, LinkKind, Links, MAX_LINKS, is_dialled};
-use crate::api::{ConnectionId, NetworkCommand, Scope};
 use crate::timing::{SATELLITE_HANDSHAKE_MS, SATELLITE_ROUND_TRIP_MS};
 
 /// A handshake costs as much CPU as a hundred messages. The burst covers a new delegate's links.

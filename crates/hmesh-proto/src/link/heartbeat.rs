@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use hmesh_api::ConnectionId;
+
 use super::delivery_window::DeliverySample;
 use super::time_scale::MAX_TIME_SCALE;
 use super::{LOOPBACK, Link, LinkKind, Links, Urgency, is_dialled};
-use crate::api::ConnectionId;
-use crate::membership::MAX_SLACK_MS;
+use crate::site::membership::MAX_SLACK_MS;
 use crate::wire::{Message, Priority};
 
 const UNUSED_TIMEOUT_MS: i64 = 4000;

@@ -19,6 +19,7 @@ use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use hmesh_api::{ConnectionId, MAX_MESSAGE_BYTES, NetworkCommand};
 use hmesh_correlate::TokenBucket;
 use hmesh_identity::{Identity, SiteId};
 
@@ -29,7 +30,6 @@ pub use self::state::{Link, LinkKind, Urgency};
 use self::time_scale::TimeScale;
 #[cfg(any(test, feature = "fuzzing"))]
 pub use self::urgent::UrgentFlow;
-use crate::api::{ConnectionId, MAX_MESSAGE_BYTES, NetworkCommand};
 use crate::wire::{Message, Priority};
 
 /// Several times the links of a delegate in a fleet of 55 sites.

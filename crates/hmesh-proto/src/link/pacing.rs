@@ -1,7 +1,8 @@
 //! Flush deadlines, which bound each link's message rate under any load, and an uplink's first rate.
 
+use hmesh_api::{ConnectionId, NetworkCommand};
+
 use super::{LinkKind, Links, Urgency};
-use crate::api::{ConnectionId, NetworkCommand};
 
 impl Links {
     pub fn schedule_flush(&mut self, connection: ConnectionId, urgency: Urgency) {

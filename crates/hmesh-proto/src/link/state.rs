@@ -4,12 +4,12 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use hmesh_api::ConnectionId;
 use hmesh_identity::{Identity, NodeId, SiteId};
 
 use super::delivery_window::DeliveryWindow;
 use super::is_dialled;
 use super::urgent::UrgentFlow;
-use crate::api::ConnectionId;
 use crate::timing::SATELLITE_ROUND_TRIP_MS;
 use crate::wire::{Decoder, Encoder, Message, Priority, Reach, Sketch};
 

@@ -7,8 +7,9 @@
 
 use std::collections::BTreeMap;
 
+use hmesh_api::{ConnectionId, MAX_MESSAGE_BYTES};
+
 use super::{LinkKind, Links};
-use crate::api::{ConnectionId, MAX_MESSAGE_BYTES};
 use crate::log::Piece;
 use crate::wire::{Decoder, Encoder, Fragment, Message};
 

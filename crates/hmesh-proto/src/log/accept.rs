@@ -1,11 +1,11 @@
 //! Admission of pieces from peers into the log store.
 
 use hmesh_identity::Role;
+use hmesh_verdict::trust::may_write_log;
 
 use super::{
     Appended, Chunk, ChunkId, Coverage, LogStore, MAX_CONTROL_BYTES, MAX_ENTRY_BYTES, Piece, Stream,
 };
-use crate::trust::may_write_log;
 
 /// Checking the heads of this many sealed chunks takes about 10 ms. At this number, the logs of the
 /// oldest are checked.

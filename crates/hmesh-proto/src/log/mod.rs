@@ -3,16 +3,16 @@
 mod accept;
 mod history;
 mod persistence;
-mod proof;
 mod read_retry;
 mod selection;
 mod settlement;
 mod store;
 mod verification;
 
-pub use self::history::{MAX_EXPIRED_READS, PartialExpiry};
-pub use self::settlement::*;
 pub use accept::Refusal;
 pub use hmesh_log::*;
-pub use proof::{Proof, ProvenFact};
+pub use hmesh_verdict::proof::{Proof, ProvenFact};
 pub use store::{Appended, LogStore};
+
+pub use self::history::{MAX_EXPIRED_READS, PartialExpiry};
+pub use self::settlement::*;

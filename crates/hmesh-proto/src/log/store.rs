@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use hmesh_correlate::{Fact, Observation, ObservationOrigin, RuleSet};
 use hmesh_identity::{Certificate, Credentials, Identity, NodeId, SiteId};
+use hmesh_verdict::trust::Trust;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::history::RetainedHistory;
@@ -14,7 +15,6 @@ use super::merkle::Head;
 use super::read_retry::UnreadableChunks;
 use super::{Chunk, ChunkId, Coverage, LogId, Position, Stream, derive_facts, is_unknown_kind};
 use crate::storage::Storage;
-use crate::trust::Trust;
 
 /// A change to one chunk.
 pub struct Appended {

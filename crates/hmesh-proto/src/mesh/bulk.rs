@@ -8,8 +8,8 @@ use hmesh_identity::Role;
 
 use super::Mesh;
 use crate::log::Stream;
-use crate::membership::SLACK_PER_DELAY;
-use crate::replication::BacklogBackoff;
+use crate::site::membership::SLACK_PER_DELAY;
+use crate::site::replication::BacklogBackoff;
 use crate::wire::{Message, Priority};
 
 /// A slice on an idle core takes less than this.

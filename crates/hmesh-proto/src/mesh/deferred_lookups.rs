@@ -1,10 +1,11 @@
 //! Lookups that an archive answers for a member, once it holds that member's last entries. The member
 //! may have just acknowledged them, and they travel along the tree while its request comes directly.
 
+use hmesh_api::{ConnectionId, Lookup, RequestId};
+
 use super::Mesh;
-use crate::api::{ConnectionId, Lookup, RequestId};
 use crate::log::Coverage;
-use crate::lookup::REQUEST_TIMEOUT_MS;
+use crate::query::lookup::REQUEST_TIMEOUT_MS;
 use crate::wire::Message;
 
 /// Leaves a quarter of the requester's timeout for the lookup itself.

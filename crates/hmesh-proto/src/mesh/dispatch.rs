@@ -1,28 +1,27 @@
 //! Decoding a peer's messages, authorizing them and routing them to their handlers.
 
+use hmesh_api::{ConnectionId, Lookup, Now};
+use hmesh_correlate::VALID_TIMES_MS;
 use hmesh_identity::Role;
 
 use super::Mesh;
-use crate::api::{ConnectionId, Lookup, Now};
-use crate::backpressure::handle_held_request;
-use crate::directory::is_shore_node;
+use crate::fleet::directory::is_shore_node;
+use crate::fleet::site_status::handle_site_status;
+use crate::fleet::uplink::{handle_reached_sites, handle_silent_mirror};
 use crate::fleet::{
     handle_dialled, handle_hashes, handle_servers, handle_sites, handle_sites_request,
 };
 use crate::link::{Link, LinkKind, SubscriptionKey, get_site_keys, is_dialled};
 use crate::log::{Coverage, Entries, PartialExpiry};
-use crate::replication::handle_page_request;
-use crate::replication::send_partial_expiry;
-use crate::retention::{handle_receipt_request, handle_site_retentions};
-use crate::site_status::handle_site_status;
-use crate::tree::{
+use crate::site::backpressure::handle_held_request;
+use crate::site::replication::{handle_page_request, send_partial_expiry};
+use crate::site::retention::{handle_receipt_request, handle_site_retentions};
+use crate::site::tree::{
     broadcast_suspicion, handle_addresses_request, handle_members_request, handle_summary_request,
 };
-use crate::uplink::{handle_reached_sites, handle_silent_mirror};
 use crate::wire::{
     Decoder, FeedReply, Fragment, Message, OutlineMessage, Priority, SiteMessage, SyncMessage,
 };
-use hmesh_correlate::VALID_TIMES_MS;
 
 /// With more than this waiting for the disk, peers' entries are refused.
 const MAX_BUFFERED_BYTES: u64 = 96 << 20;

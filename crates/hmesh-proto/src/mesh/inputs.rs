@@ -4,25 +4,24 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use hmesh_api::{
+    ConnectionId, HostHash, LineKey, Lookup, LookupAnswer, Now, RequestId, SilentHosts,
+    SubmissionId, SubmitError,
+};
 use hmesh_correlate::{BusyKeys, Observation, ObservationOrigin, RepeatSummary};
 use hmesh_identity::{Identity, NodeId, Role, SiteId};
 use rand::Rng;
 
 use super::Mesh;
-use crate::api::{
-    ConnectionId, HostHash, LineKey, Lookup, LookupAnswer, Now, RequestId, SilentHosts,
-    SubmissionId, SubmitError,
-};
-use crate::context::Context;
-use crate::context::ReportQueue;
+use crate::context::{Context, ReportQueue};
 use crate::control::ControlError;
-use crate::directory::{is_shore_node, is_vessel_node};
+use crate::fleet::directory::{is_shore_node, is_vessel_node};
 use crate::fleet::{handle_resolved_name, list_names_to_resolve, send_initial_messages};
 use crate::link::{LinkKind, is_dialled};
 use crate::log::{ANNOTATION_SCOPE, Stream};
-use crate::lookup::LINES_HOP_LIMIT;
+use crate::query::lookup::LINES_HOP_LIMIT;
+use crate::site::tree::is_index_current;
 use crate::storage::SyncToken;
-use crate::tree::is_index_current;
 
 /// The time after a pause in which closed links are noticed and replaced.
 const RECONNECTION_MS: i64 = 3000;

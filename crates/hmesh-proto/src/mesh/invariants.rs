@@ -3,7 +3,7 @@
 use hmesh_identity::Role;
 
 use super::Mesh;
-use crate::directory::is_vessel_node;
+use crate::fleet::directory::is_vessel_node;
 use crate::log::{Coverage, Stream};
 
 /// The description of the first invariant that does not hold.

@@ -11,47 +11,46 @@ mod signals;
 
 use std::sync::Arc;
 
+use hmesh_api::{NetworkCommand, Now, Output, Scope};
 use hmesh_correlate::RuleSet;
 use hmesh_identity::{Credentials, Identity, Role};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use self::bulk::BulkWork;
-use crate::annotations::reconcile_annotations;
-use crate::api::{NetworkCommand, Now, Output, Scope};
-use crate::backpressure::Backpressure;
 use crate::config::MeshConfig;
-use crate::context::Context;
-use crate::context::ReportQueue;
+use crate::context::{Context, ReportQueue};
 use crate::control::Control;
-use crate::decider::{Decider, Tier, get_engine};
-use crate::diagnosis::Diagnosis;
-use crate::directory::is_vessel_node;
+use crate::control::annotations::reconcile_annotations;
+use crate::detect::decider::{Decider, Tier, get_engine};
+use crate::detect::proof_server::ProofServer;
+use crate::detect::replicas::Replicas;
+use crate::detect::reporter::{Reporter, get_revocation_marker, reports_site};
+use crate::fleet::directory::is_vessel_node;
+use crate::fleet::outline::{OutlineRelay, Outliner, WindowRequester};
+use crate::fleet::ring::{FeedServer, Notifier, Proposer, RingOwner};
+use crate::fleet::route_check::RouteCheck;
+use crate::fleet::site_status::{send_site_status, send_uplink_site_status};
+use crate::fleet::uplink::{Gateway, ShoreContact, announce_reached_sites};
 use crate::fleet::{
     announce_changes, load_directory, reconcile_console, reconcile_replicas, reconcile_shore_links,
     store_directory,
 };
-use crate::flood_backup::{BackupHolder, BackupWriter};
-use crate::health::HealthReports;
-use crate::host_search::HostSearch;
 use crate::link::LOOPBACK;
 use crate::log::Coverage;
-use crate::lookup::{CopyFinder, CopyParts, Lookups};
-use crate::membership::probe::Demotion;
-use crate::origin::Origin;
-use crate::outline::{OutlineRelay, Outliner, WindowRequester};
-use crate::proof_server::ProofServer;
-use crate::replicas::Replicas;
-use crate::replication::Replicator;
-use crate::reporter::{Reporter, get_revocation_marker, reports_site};
-use crate::retention::Retention;
-use crate::ring::{FeedServer, Notifier, Proposer, RingOwner};
-use crate::route_check::RouteCheck;
-use crate::site_status::{send_site_status, send_uplink_site_status};
+use crate::query::diagnosis::Diagnosis;
+use crate::query::health::HealthReports;
+use crate::query::host_search::HostSearch;
+use crate::query::lookup::{CopyFinder, CopyParts, Lookups};
+use crate::site::backpressure::Backpressure;
+use crate::site::flood_backup::{BackupHolder, BackupWriter};
+use crate::site::membership::probe::Demotion;
+use crate::site::origin::Origin;
+use crate::site::replication::Replicator;
+use crate::site::retention::Retention;
+use crate::site::tree::{Tree, broadcast_suspicion};
 use crate::storage::Storage;
 use crate::timer::{Timer, TimerTable};
-use crate::tree::{Tree, broadcast_suspicion};
-use crate::uplink::{Gateway, ShoreContact, announce_reached_sites};
 use crate::wire::Priority;
 
 /// Roles are reconciled at any wake-up this long after the last pass, and at the latest after

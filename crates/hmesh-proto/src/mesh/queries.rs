@@ -3,19 +3,19 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use hmesh_api::{Metric, Metrics, Owners, Roles, SiteReport, Status};
 use hmesh_correlate::{Key, RuleSet};
 use hmesh_identity::{NodeId, PublicKey, Role, SiteId};
+use hmesh_verdict::Verdict;
 
 use super::Mesh;
-use crate::api::{Metric, Metrics, Owners, Roles, SiteReport, Status};
 use crate::context::is_site_status_fresh;
-use crate::directory::is_vessel_node;
+use crate::detect::reporter::reports_site;
+use crate::fleet::directory::is_vessel_node;
+use crate::fleet::site_status::get_contact;
 use crate::log::{Coverage, Position};
 use crate::placement::REPLICA_COUNT;
-use crate::reporter::reports_site;
 use crate::routing::{find_owners, get_role_index, is_delegate};
-use crate::site_status::get_contact;
-use crate::verdict::Verdict;
 use crate::wire::Purpose;
 
 fn format_version(version: u64) -> String {
@@ -89,7 +89,7 @@ impl Mesh {
 
     /// Returns how far the wall clock is ahead of most peers' clocks, or 0 if it is not known to be wrong.
     pub fn get_clock_error_ms(&self) -> i64 {
-        crate::diagnosis::find_clock_error_ms(&self.context).unwrap_or(0)
+        crate::query::diagnosis::find_clock_error_ms(&self.context).unwrap_or(0)
     }
 
     /// Whether this node is an archive that still lacks history which its disk budget would hold.
@@ -109,18 +109,18 @@ impl Mesh {
 
     /// Whether a peer has sent this console all the annotations that it had.
     pub fn has_annotations(&self) -> bool {
-        crate::annotations::has_annotations(&self.replicator)
+        crate::control::annotations::has_annotations(&self.replicator)
     }
 
     /// Returns some stored annotations that are not in `read`, and adds their positions to it.
     /// Each comes with the keys of its signer and of that signer's site authority.
     pub fn read_annotations(&mut self, read: &mut Coverage) -> Vec<(Vec<u8>, Vec<PublicKey>)> {
-        crate::annotations::read_annotations(&mut self.context, read)
+        crate::control::annotations::read_annotations(&mut self.context, read)
     }
 
     /// Like [`Self::read_annotations`], for the entries whose signer's history is void.
     pub fn read_voided_annotations(&mut self, read: &mut Coverage) -> Vec<Vec<u8>> {
-        crate::annotations::read_voided_annotations(
+        crate::control::annotations::read_voided_annotations(
             &mut self.context,
             |context, origin| self.control.is_history_void(context, origin),
             read,
@@ -159,7 +159,7 @@ impl Mesh {
 
     /// Returns the archive to which this node would forward `lookup` about its own site.
     pub fn find_archive(&self, lookup: &crate::Lookup) -> Option<NodeId> {
-        crate::lookup::find_archive(
+        crate::query::lookup::find_archive(
             &self.context,
             &self.replicator,
             self.context.identity.site,

@@ -2,14 +2,14 @@
 
 use std::task::Poll;
 
+use hmesh_api::{ConnectionId, LookupAnswer, RequestId, SiteScore};
 use hmesh_correlate::{Key, ScoreQuery};
 use hmesh_identity::NodeId;
 
 use super::Mesh;
-use crate::api::{ConnectionId, LookupAnswer, RequestId, SiteScore};
-use crate::decider::{Tier, evaluate_visible};
-use crate::directory::is_vessel_node;
-use crate::lookup::{MAX_JOBS, REQUEST_TIMEOUT_MS};
+use crate::detect::decider::{Tier, evaluate_visible};
+use crate::fleet::directory::is_vessel_node;
+use crate::query::lookup::{MAX_JOBS, REQUEST_TIMEOUT_MS};
 use crate::wire::Message;
 
 /// A peer's [`crate::Lookup::Score`] that needs more than one slice.

@@ -1,20 +1,19 @@
 //! Routing signals and new log entries, local or received, to the parts that use them.
 
+use hmesh_api::{ConnectionId, Output};
 use hmesh_identity::Role;
+use hmesh_verdict::VerdictHeader;
 
 use super::Mesh;
-use crate::api::{ConnectionId, Output};
-use crate::context::ReportQueue;
-use crate::context::{REPLICA_SYNC_MS, Signal};
-use crate::decider::Tier;
-use crate::directory::{is_shore_node, is_vessel_node};
+use crate::context::{REPLICA_SYNC_MS, ReportQueue, Signal};
+use crate::detect::decider::Tier;
+use crate::fleet::directory::{is_shore_node, is_vessel_node};
 use crate::fleet::restore_servers;
+use crate::fleet::ring::Proposer;
+use crate::fleet::uplink::report_silent_mirror;
 use crate::link::{Link, LinkKind, Urgency, is_dialled};
 use crate::log::{Appended, Coverage, LogId, Position, Stream};
-use crate::replication::ChangeClass;
-use crate::ring::Proposer;
-use crate::uplink::report_silent_mirror;
-use crate::verdict::VerdictHeader;
+use crate::site::replication::ChangeClass;
 use crate::wire::{Priority, Purpose};
 
 /// The engine is faster with many facts of each rule. This many take 50 KB.

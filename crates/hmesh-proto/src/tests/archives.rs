@@ -585,7 +585,9 @@ fn a_backlog_toward_another_node_does_not_delay_a_handoff() {
     let Identity { site, node, .. } = *fleet.get_identity(holder);
     for _ in 0..5 * REPAIR_MS / 500 {
         fleet.apply_input(stalled, |mesh, _| {
-            if let Some(connection) = crate::tree::require_member_link(&mut mesh.context, node) {
+            if let Some(connection) =
+                crate::site::tree::require_member_link(&mut mesh.context, node)
+            {
                 let purpose = crate::wire::Purpose::Tree;
                 (mesh.replicator).require_subscription(
                     &mut mesh.context,

@@ -206,7 +206,8 @@ fn a_demoted_gateway_uploads_without_reporting_until_its_successor_has_an_uplink
     fleet.run_for(8000);
     assert_eq!(find_uplink_host(&mut fleet, standby), Some(0));
     let mesh = fleet.get_mesh(standby);
-    let (_, report_ms) = crate::site_status::get_contact(&mesh.context, &mesh.replicator, site);
+    let (_, report_ms) =
+        crate::fleet::site_status::get_contact(&mesh.context, &mesh.replicator, site);
     assert!(report_ms.unwrap() <= demoted_ms);
 }
 

@@ -1,9 +1,9 @@
 //! Foreign keys, revoked keys, and keys used under another name.
 
 use hmesh_identity::{Authority, Role};
+use hmesh_verdict::Verdict;
 
 use super::*;
-use crate::verdict::Verdict;
 
 const FORGER: HostIndex = 2;
 

@@ -3,7 +3,7 @@
 use hmesh_identity::{Authority, Role};
 
 use super::*;
-use crate::membership::probe::{Probe, ProbeKind};
+use crate::site::membership::probe::{Probe, ProbeKind};
 use crate::wire::SiteMessage;
 
 const OBSERVER: HostIndex = 0;

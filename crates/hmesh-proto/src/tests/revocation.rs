@@ -765,7 +765,7 @@ fn alerts_from_a_backup_are_marked_for_a_later_revocation() {
         Vec::from_iter((fleet.list_alerts(console, &key).iter()).map(|alert| alert.revoked))
     };
     assert!(restore_alerts(&mut fleet, &reported).contains(&true));
-    let marker = crate::reporter::get_revocation_marker(&fleet.get_mesh(console).context);
+    let marker = crate::detect::reporter::get_revocation_marker(&fleet.get_mesh(console).context);
     reported.insert_position(marker);
     assert!(restore_alerts(&mut fleet, &reported).is_empty());
 }
@@ -825,7 +825,7 @@ fn a_start_reopens_the_episodes_of_voided_evidence_whatever_has_been_reported() 
     let context = &fleet.get_mesh(0).context;
     let (mut reported, evaluation_count) =
         (context.logs.held.clone(), context.counters.evaluations);
-    reported.insert_position(crate::reporter::get_revocation_marker(context));
+    reported.insert_position(crate::detect::reporter::get_revocation_marker(context));
     fleet.apply_input(0, |mesh, _| mesh.report_stored(&reported));
     fleet.run_for(TIMELY_MS);
     assert!(fleet.get_mesh(0).context.counters.evaluations > evaluation_count);
@@ -842,7 +842,7 @@ fn a_start_does_not_report_the_deleted_alerts_of_a_revoked_source_again() {
         revoke_at_console(&mut fleet, 2, keeps_history);
         let context = &fleet.get_mesh(0).context;
         let mut reported = context.logs.held.clone();
-        reported.insert_position(crate::reporter::get_revocation_marker(context));
+        reported.insert_position(crate::detect::reporter::get_revocation_marker(context));
         fleet.hosts[0].outcomes.clear();
         fleet.apply_input(0, |mesh, _| mesh.report_stored(&reported));
         fleet.run_for(TIMELY_MS);

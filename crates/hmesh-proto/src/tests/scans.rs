@@ -7,7 +7,7 @@ use hmesh_event::canonicalize_value;
 
 use super::*;
 use crate::log::CHUNK_ENTRIES;
-use crate::lookup::{REQUEST_TIMEOUT_MS, ScanJob};
+use crate::query::lookup::{REQUEST_TIMEOUT_MS, ScanJob};
 use crate::{LookupAnswer, ScanLookup, SiteScan};
 
 /// Scans for the host `crane` before `end_ms`, on a holder that has time for about 12 slices.

@@ -183,7 +183,7 @@ fn a_new_mirror_gets_the_history_from_the_shore_or_else_from_the_vessel() {
         for mirror in [old_mirror, new_mirror] {
             let node = fleet.get_identity(mirror).node;
             fleet.apply_input(VESSEL.start, |mesh, _| {
-                crate::uplink::handle_silent_mirror(&mut mesh.context, node)
+                crate::fleet::uplink::handle_silent_mirror(&mut mesh.context, node)
             });
         }
         fleet.run_until(TIMELY_MS, |fleet| {
@@ -277,7 +277,7 @@ fn a_backlog_has_one_verdict_of_every_episode_before_any_duplicate() {
     fleet.add_filter(VESSEL.start, move |recipient, payload| {
         if let (Payload::Pieces(_, pieces), 0) = (payload, recipient) {
             let entries = pieces.iter().flat_map(|piece| piece.entries.iter());
-            let verdicts = entries.filter_map(crate::verdict::VerdictHeader::decode);
+            let verdicts = entries.filter_map(hmesh_verdict::VerdictHeader::decode);
             recorded
                 .lock()
                 .unwrap()

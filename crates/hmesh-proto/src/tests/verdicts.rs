@@ -2,9 +2,9 @@
 
 use hmesh_correlate::{Observation, ObservedField, RuleSet, RuleSource};
 use hmesh_rules::MAX_LISTED_RULES;
+use hmesh_verdict::VerdictBody;
 
 use super::*;
-use crate::verdict::VerdictBody;
 use crate::{VerdictError, verify_proof};
 
 const FORGER: HostIndex = 0;

@@ -6,14 +6,13 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
 
+use hmesh_api::{Channel, Health, HostHash, Lookup, LookupAnswer, RequestId, SilentHosts};
 use hmesh_correlate::{Key, Outline, RuleId, WindowRequest};
 use hmesh_identity::{Certificate, NodeId, Signature, SiteId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::FactBatch;
-use super::Sketch;
-use crate::api::{Channel, Health, HostHash, Lookup, LookupAnswer, RequestId, SilentHosts};
+use super::{FactBatch, Sketch};
 use crate::encoding::encode;
 use crate::log::{ChunkId, Coverage, LogId, PartialExpiry, Position, Proof};
 

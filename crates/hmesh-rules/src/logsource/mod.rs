@@ -10,13 +10,11 @@
 mod routes;
 mod windows;
 
-use crate::{
-    FieldName,
-    error::LineError,
-    expression::{Atom, Expression, Position, Predicate},
-    pattern::Pattern,
-    sigma::yaml::Node,
-};
+use crate::FieldName;
+use crate::error::LineError;
+use crate::expression::{Atom, Expression, Position, Predicate};
+use crate::pattern::Pattern;
+use crate::sigma::yaml::Node;
 
 /// The `product`, `category` and `service` in lower case, each empty if absent.
 #[derive(Default)]

@@ -1,6 +1,7 @@
 //! The known log sources: how to recognize their events, and their field names.
 
-use super::{FieldTable, Route, match_field, require_field, windows::build_windows_route};
+use super::windows::build_windows_route;
+use super::{FieldTable, Route, match_field, require_field};
 use crate::expression::Expression;
 
 /// The values of `event.dataset` that the built-in parsers write.

@@ -1,15 +1,12 @@
 //! Builds a [`Matcher`]: merges equal atoms, orders operands and chooses triggers.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use super::{
-    CompiledAtom, CompiledField, HashMap, LiteralIndex, Matcher, get_name_bit,
-    program::{ACCEPT, Operation, REJECT, append_steps},
-};
-use crate::{
-    FieldName,
-    expression::{Atom, Expression, Literal, Position, Predicate},
-};
+use super::program::{ACCEPT, Operation, REJECT, append_steps};
+use super::{CompiledAtom, CompiledField, HashMap, LiteralIndex, Matcher, get_name_bit};
+use crate::FieldName;
+use crate::expression::{Atom, Expression, Literal, Position, Predicate};
 
 // Estimated costs, in units of one hash lookup.
 const LOOKUP_COST: usize = 1;

@@ -1,16 +1,11 @@
 //! Runs a [`Matcher`] on one event.
 
-use super::{
-    CompiledAtom, CompiledField, Matcher,
-    field_source::FieldSource,
-    get_name_bit,
-    program::ACCEPT,
-    time_part::{extract_event_time_part, extract_time_part},
-};
-use crate::{
-    expression::{Position, Predicate, parse_number},
-    pattern::fold_text,
-};
+use super::field_source::FieldSource;
+use super::program::ACCEPT;
+use super::time_part::{extract_event_time_part, extract_time_part};
+use super::{CompiledAtom, CompiledField, Matcher, get_name_bit};
+use crate::expression::{Position, Predicate, parse_number};
+use crate::pattern::fold_text;
 
 /// Ends a list in `ValueLists::next_values`.
 const END_OF_LIST: usize = usize::MAX;

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use aho_corasick::{AhoCorasick, AhoCorasickKind};
 use hmesh_event::parse_ip_address;
 
-use super::{HashMap, TextTable, gram_filter::GramFilter, network_table::NetworkTable};
-use crate::{
-    expression::{Literal, Position, get_number_bits, parse_number},
-    pattern::fold_text,
-};
+use super::gram_filter::GramFilter;
+use super::network_table::NetworkTable;
+use super::{HashMap, TextTable};
+use crate::expression::{Literal, Position, get_number_bits, parse_number};
+use crate::pattern::fold_text;
 
 /// A DFA takes about 256 bytes for each pattern byte. Larger sets get the slower, compact NFA.
 const MAX_DFA_PATTERN_BYTES: usize = 16 << 10;

@@ -20,9 +20,8 @@ mod time_part;
 
 use std::sync::Arc;
 
-use foldhash::fast::FixedState;
-
 pub use evaluate::MatchState;
+use foldhash::fast::FixedState;
 use literal_index::LiteralIndex;
 use text_table::TextTable;
 

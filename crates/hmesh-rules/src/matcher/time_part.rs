@@ -1,7 +1,10 @@
 //! The parts of a timestamp that the modifiers `minute` to `year` compare.
 
 use hmesh_event::{WrittenTime, parse_written_time};
-use jiff::{Timestamp, civil::DateTime, fmt::temporal::Pieces, tz::Offset};
+use jiff::Timestamp;
+use jiff::civil::DateTime;
+use jiff::fmt::temporal::Pieces;
+use jiff::tz::Offset;
 
 use crate::expression::TimePart;
 

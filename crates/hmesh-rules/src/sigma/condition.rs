@@ -1,8 +1,11 @@
 //! The `condition` of a detection rule or filter. Precedence rises from `or` to `and` to `not`.
 
-use std::{collections::BTreeMap, iter::Peekable, str::SplitWhitespace};
+use std::collections::BTreeMap;
+use std::iter::Peekable;
+use std::str::SplitWhitespace;
 
-use crate::{expression::Expression, pattern::Pattern};
+use crate::expression::Expression;
+use crate::pattern::Pattern;
 
 const MAX_DEPTH: usize = 64;
 /// The most comparisons in one rule. A list of plain values is one comparison.

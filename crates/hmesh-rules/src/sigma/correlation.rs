@@ -2,14 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{
-    document::{Catalog, Document, DocumentKind},
-    temporal::parse_alternatives,
-    yaml::{Node, Value},
-};
+use super::document::{Catalog, Document, DocumentKind};
+use super::temporal::parse_alternatives;
+use super::yaml::{Node, Value};
+use crate::error::LineError;
 use crate::{
     Condition, Correlation, CorrelationKind, FieldName, ListedRule, MAX_GROUP_BY_FIELDS,
-    MAX_LISTED_RULES, MAX_NESTING_DEPTH, MAX_TIMESPAN_MS, RuleError, SiteLocal, error::LineError,
+    MAX_LISTED_RULES, MAX_NESTING_DEPTH, MAX_TIMESPAN_MS, RuleError, SiteLocal,
 };
 
 const KEYS: [&str; 11] = [

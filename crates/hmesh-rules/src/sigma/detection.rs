@@ -2,14 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use super::{
-    condition::parse_condition,
-    document::{Document, DocumentKind},
-    lists::Lists,
-    modifiers::parse_entry,
-    yaml::{Node, Value},
-};
-use crate::{error::LineError, expression::Expression};
+use super::condition::parse_condition;
+use super::document::{Document, DocumentKind};
+use super::lists::Lists;
+use super::modifiers::parse_entry;
+use super::yaml::{Node, Value};
+use crate::error::LineError;
+use crate::expression::Expression;
 
 /// Returns the document's condition, with its selections substituted.
 pub(crate) fn parse_detection(document: &Document, lists: &Lists) -> Result<Expression, LineError> {

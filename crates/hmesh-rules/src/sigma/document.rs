@@ -2,13 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use super::{lists::Lists, yaml::Node};
-use crate::{
-    RuleError,
-    continuation::lineage::Lineage,
-    error::LineError,
-    logsource::{LogSource, Route},
-};
+use super::lists::Lists;
+use super::yaml::Node;
+use crate::RuleError;
+use crate::continuation::lineage::Lineage;
+use crate::error::LineError;
+use crate::logsource::{LogSource, Route};
 
 /// Names travel in verdicts and label metrics.
 pub(crate) const MAX_NAME_BYTES: usize = 256;

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use super::{
-    detection::parse_detection,
-    document::{Catalog, Document, DocumentKind},
-};
-use crate::{RuleError, diagnostics, error::LineError, expression::Expression};
+use super::detection::parse_detection;
+use super::document::{Catalog, Document, DocumentKind};
+use crate::error::LineError;
+use crate::expression::Expression;
+use crate::{RuleError, diagnostics};
 
 /// The most comparisons in a pack, with a filter counted once for each rule that it applies to.
 const MAX_PACK_ATOMS: usize = 2_000_000;

@@ -1,6 +1,8 @@
 //! The files `lists/NAME.txt` of a pack, and Sigma's `expand` modifier, which substitutes them.
 
-use std::{borrow::Cow, cell::Cell, collections::BTreeMap};
+use std::borrow::Cow;
+use std::cell::Cell;
+use std::collections::BTreeMap;
 
 use super::yaml::{Node, Value};
 use crate::error::LineError;

@@ -1,23 +1,21 @@
 //! Turns one `field|modifier|…: values` entry into an expression.
 
-use std::{cmp::Ordering, net::IpAddr};
+use std::cmp::Ordering;
+use std::net::IpAddr;
 
-use base64::{Engine, engine::general_purpose::STANDARD as BASE64};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
 use ipnet::IpNet;
 
-use super::{
-    pcre::translate_pattern,
-    yaml::{Node, Value},
+use super::pcre::translate_pattern;
+use super::yaml::{Node, Value};
+use crate::error::LineError;
+use crate::expression::{
+    ComparableRegex, Expression, Literal, Position, Predicate, TimePart, get_number_bits,
+    parse_number,
 };
-use crate::{
-    error::LineError,
-    expression::{
-        ComparableRegex, Expression, Literal, Position, Predicate, TimePart, get_number_bits,
-        parse_number,
-    },
-    pattern::Pattern,
-    required_literals::find_required_literals,
-};
+use crate::pattern::Pattern;
+use crate::required_literals::find_required_literals;
 
 /// From here on, different integers share an `f64`, so they are compared as text.
 const MAX_EXACT_NUMBER: f64 = (1u64 << 53) as f64;

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{condition::parse_condition, correlation::NOT_MONOTONE, document::Catalog};
+use super::condition::parse_condition;
+use super::correlation::NOT_MONOTONE;
+use super::document::Catalog;
 use crate::MAX_ALTERNATIVES;
 use crate::expression::{Expression, Predicate};
 

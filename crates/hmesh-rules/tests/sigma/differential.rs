@@ -2,10 +2,13 @@
 //!
 //! Texts come from a tiny alphabet, so that rules share literals and often match.
 
-use std::{collections::BTreeSet, process::Command};
+use std::collections::BTreeSet;
+use std::process::Command;
 
-use base64::{Engine, engine::general_purpose::STANDARD as BASE64};
-use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use regex::Regex;
 use serde_json::{Value, json};

@@ -33,18 +33,18 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use codec::Codec;
 use hmesh_correlate::{
     Direction, EvidenceIndex, Extent, Fact, IndexUsage, IndexedRule, RuleId, Selection,
 };
 use hmesh_log::IndexName;
-
-use crate::{FileSystem, SyncHandle};
-use codec::Codec;
 use manifest::Commit;
 use memtable::FactMemtable;
 use merge::{Merge, MergeError, MergePolicy};
 use run::{IndexRun, RunWriter};
 use spill::SpillFiles;
+
+use crate::{FileSystem, SyncHandle};
 
 /// The start of the name of every index file.
 pub(crate) const INDEX_PREFIX: &str = "index-";

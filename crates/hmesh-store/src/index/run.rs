@@ -6,7 +6,6 @@ use std::io;
 use std::ops::Range;
 
 use hmesh_correlate::{Direction, Extent, IndexPosition, IndexedRule, RuleId, Selection};
-
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -3,13 +3,11 @@
 //! The message id gives the meaning. The hundreds of layouts share one notation for endpoints and
 //! name the source first, so one scanner reads them all.
 
-use crate::{
-    entity::is_ip_address,
-    record::{FirewallAction, Record, SOURCE},
-    text::{
-        skip_prefix, split_before_any, split_digits, split_first, split_last, split_word,
-        take_after, take_before,
-    },
+use crate::entity::is_ip_address;
+use crate::record::{FirewallAction, Record, SOURCE};
+use crate::text::{
+    skip_prefix, split_before_any, split_digits, split_first, split_last, split_word, take_after,
+    take_before,
 };
 
 pub(super) fn map_message<'a>(message_id: u32, text: &'a str, record: &mut Record<'a>) {

@@ -1,9 +1,7 @@
 //! Firepower Threat Defense's security events, which are lists of `Name: value`.
 
-use crate::{
-    record::{FirewallAction, Record},
-    text::split_first,
-};
+use crate::record::{FirewallAction, Record};
+use crate::text::split_first;
 
 pub(super) fn map_message<'a>(message_id: u32, mut text: &'a str, record: &mut Record<'a>) {
     while !text.is_empty() {

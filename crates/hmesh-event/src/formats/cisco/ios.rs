@@ -1,10 +1,8 @@
 //! Cisco IOS logins and access lists.
 
 use super::asa::add_endpoints;
-use crate::{
-    record::{FirewallAction, Record, SOURCE},
-    text::{split_last, split_word, take_after, take_before},
-};
+use crate::record::{FirewallAction, Record, SOURCE};
+use crate::text::{split_last, split_word, take_after, take_before};
 
 pub(super) const FACILITIES: &[&str] = &["SEC_LOGIN", "SEC", "FMANFP", "IPV6_ACL"];
 

@@ -4,14 +4,12 @@ mod asa;
 mod firepower;
 mod ios;
 
-use crate::{
-    record::Record,
-    syslog::{Header, is_host_name, unwrap_repeated_message},
-    text::{
-        skip_prefix, split_digits, split_first, split_last, split_while, split_word, take_before,
-    },
-    time::is_clock_right,
+use crate::record::Record;
+use crate::syslog::{Header, is_host_name, unwrap_repeated_message};
+use crate::text::{
+    skip_prefix, split_digits, split_first, split_last, split_while, split_word, take_before,
 };
+use crate::time::is_clock_right;
 
 /// Parses `[SEQUENCE: ][TIME ][DEVICE ]: %FACILITY-[CLASS-]SEVERITY-CODE: TEXT`.
 pub(super) fn parse_message<'a>(header: &mut Header<'a>, record: &mut Record<'a>) -> Option<()> {

@@ -2,9 +2,11 @@
 //!
 //! Each line keeps its own fields. So a rule counts the lookup once, whichever lines it matches.
 
-use std::{cell::RefCell, collections::VecDeque};
+use std::cell::RefCell;
+use std::collections::VecDeque;
 
-use crate::{history::hash_key, record::Record};
+use crate::history::hash_key;
+use crate::record::Record;
 
 /// A line is compared with this many earlier lookups.
 const MAX_LOOKUP_COUNT: usize = 256;

@@ -4,13 +4,11 @@ mod lookups;
 
 pub(crate) use self::lookups::RecentLookups;
 use self::lookups::Stage;
-use crate::{
-    parse_ip_address,
-    record::{DESTINATION, Record, SOURCE},
-    text::{
-        skip_prefix, split_digits, split_first, split_last, split_while, split_word,
-        strip_any_prefix, take_after, take_before,
-    },
+use crate::parse_ip_address;
+use crate::record::{DESTINATION, Record, SOURCE};
+use crate::text::{
+    skip_prefix, split_digits, split_first, split_last, split_while, split_word, strip_any_prefix,
+    take_after, take_before,
 };
 
 /// Parses `[TIME ][CATEGORY: ][SEVERITY: ]client [@0x… ]ADDRESS#PORT[ (NAME)]: [view VIEW: ]TEXT`.

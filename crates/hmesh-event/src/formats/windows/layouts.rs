@@ -2,7 +2,9 @@
 
 use bumpalo::collections::Vec as ArenaVec;
 
-use crate::{Field, record::Record, text::strip_any_prefix};
+use crate::Field;
+use crate::record::Record;
+use crate::text::strip_any_prefix;
 
 /// Winlogbeat's name for each system field, and those of Winlogbeat 6, NXLog, Fluent Bit, Vector and
 /// the OpenTelemetry Collector.

@@ -3,14 +3,13 @@
 
 mod layouts;
 
-use super::{shipper_time::set_vendor_time, sshd};
-use crate::{
-    entity::canonicalize_host,
-    fingerprint::Content,
-    parse_ip_address,
-    record::{FirewallAction, Record, SOURCE},
-    text::{skip_prefix, split_last, take_after, take_before},
-};
+use super::shipper_time::set_vendor_time;
+use super::sshd;
+use crate::entity::canonicalize_host;
+use crate::fingerprint::Content;
+use crate::parse_ip_address;
+use crate::record::{FirewallAction, Record, SOURCE};
+use crate::text::{skip_prefix, split_last, take_after, take_before};
 
 const SYSMON_CHANNEL: &str = "microsoft-windows-sysmon/operational";
 

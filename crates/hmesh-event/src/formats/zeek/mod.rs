@@ -6,10 +6,8 @@ pub(crate) use tsv::{
     Schema, SharedHeaders, apply_header, is_row, parse_forwarded_line, parse_row,
 };
 
-use crate::{
-    record::{Escape, Record},
-    text::{skip_prefix, split_last, take_before},
-};
+use crate::record::{Escape, Record};
+use crate::text::{skip_prefix, split_last, take_before};
 
 /// Maps a JSON record if it is Zeek's. The Kafka plugin wraps it in an object named after the log.
 pub(super) fn map_json_record(record: &mut Record<'_>) -> Option<()> {

@@ -3,11 +3,9 @@
 use std::cell::RefCell;
 
 use super::map_record;
-use crate::{
-    ValueKind, is_derived_field,
-    record::Record,
-    text::{split_digits, split_first},
-};
+use crate::record::Record;
+use crate::text::{split_digits, split_first};
+use crate::{ValueKind, is_derived_field};
 
 /// One connection can carry all of a sensor's logs. Beyond this count, the oldest header is dropped.
 const MAX_HEADER_COUNT: usize = 64;

@@ -1,7 +1,7 @@
 //! Membership, links, durability and the origin.
 
 use super::*;
-use crate::origin::Origin;
+use crate::site::origin::Origin;
 use crate::wire::Priority;
 use crate::{Output, Stream, SubmissionId, SubmitError};
 

@@ -2,10 +2,10 @@
 
 use super::*;
 use crate::control::Control;
-use crate::decider::Decider;
-use crate::proof_server::{HEAD_WAIT_MS, ProofServer};
-use crate::reporter::Reporter;
-use crate::ring::RingOwner;
+use crate::detect::decider::Decider;
+use crate::detect::proof_server::{HEAD_WAIT_MS, ProofServer};
+use crate::detect::reporter::Reporter;
+use crate::fleet::ring::RingOwner;
 use crate::wire::{Priority, ProofQuery, SyncMessage};
 use crate::{Output, Stream, VerdictOutcome};
 

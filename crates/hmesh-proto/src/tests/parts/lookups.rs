@@ -1,8 +1,8 @@
 //! Lookups.
 
 use super::*;
-use crate::lookup::Lookups;
-use crate::uplink::Gateway;
+use crate::fleet::uplink::Gateway;
+use crate::query::lookup::Lookups;
 use crate::{Lookup, LookupAnswer, Output};
 
 #[test]

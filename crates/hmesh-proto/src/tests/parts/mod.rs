@@ -18,12 +18,12 @@ use hmesh_identity::{Credentials, Role, SiteId};
 use rand::SeedableRng;
 
 use crate::context::Context;
-use crate::directory::is_vessel_node;
+use crate::detect::replicas::Replicas;
+use crate::fleet::directory::is_vessel_node;
 use crate::harness::*;
 use crate::link::{LinkKind, SubscriptionKey};
 use crate::log::{Appended, get_event_time};
-use crate::replicas::Replicas;
-use crate::replication::Replicator;
+use crate::site::replication::Replicator;
 use crate::wire::{Message, Purpose, SyncMessage};
 use crate::{ConnectionId, Coverage, MeshConfig, NetworkCommand, Now};
 

@@ -4,9 +4,9 @@ use hmesh_correlate::{Fact, KeyPrefix, Outline, OutlineBuilder};
 
 use super::ring::RingNode;
 use super::*;
+use crate::fleet::outline::{OutlineRelay, Outliner, WindowRequester};
+use crate::fleet::ring::FeedServer;
 use crate::link::LOOPBACK;
-use crate::outline::{OutlineRelay, Outliner, WindowRequester};
-use crate::ring::FeedServer;
 use crate::wire::OutlineMessage;
 
 /// Returns the outline of one event of `key`.

@@ -1,8 +1,8 @@
 //! Replicas, the replicator, the tree, and the health reports that follow subscriptions.
 
 use super::*;
-use crate::health::HealthReports;
-use crate::tree::Tree;
+use crate::query::health::HealthReports;
+use crate::site::tree::Tree;
 use crate::wire::{Decoder, Priority};
 
 #[test]

@@ -1,7 +1,7 @@
 //! Expiry and the disk budget.
 
 use super::*;
-use crate::retention::Retention;
+use crate::site::retention::Retention;
 use crate::timing::DAY_MS;
 use crate::{Stream, SubmitError};
 

@@ -1,8 +1,8 @@
 //! The ring owner, the feed server and the proposer of settlements.
 
 use super::*;
+use crate::fleet::ring::{FeedServer, Proposer, RingOwner};
 use crate::link::{LOOPBACK, Urgency};
-use crate::ring::{FeedServer, Proposer, RingOwner};
 use crate::wire::Priority;
 
 /// The only node of the only site, which owns every partition and serves its own feed.

@@ -3,10 +3,10 @@
 use hmesh_identity::NodeId;
 
 use super::*;
-use crate::diagnosis::Diagnosis;
-use crate::membership::probe::ProbeKind;
-use crate::route_check::RouteCheck;
-use crate::uplink::{Gateway, ShoreContact};
+use crate::fleet::route_check::RouteCheck;
+use crate::fleet::uplink::{Gateway, ShoreContact};
+use crate::query::diagnosis::Diagnosis;
+use crate::site::membership::probe::ProbeKind;
 
 #[test]
 fn a_gateway_dials_once_it_is_ready_and_uploads_until_the_link_closes() {

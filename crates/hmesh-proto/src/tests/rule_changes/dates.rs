@@ -253,7 +253,7 @@ fn only_a_verdict_that_needs_a_signed_flag_has_version_3() {
             (is_earlier, 2 + u8::from(is_earlier))
         );
         // Release 0.2 signs the same verdict without the flag.
-        let mut body = crate::verdict::Verdict::decode(&proof).unwrap().body;
+        let mut body = hmesh_verdict::Verdict::decode(&proof).unwrap().body;
         body.is_retroactive = None;
         let unflagged = body.sign(&fleet.get_credentials(0));
         let context = &mut fleet.get_mesh(fleet.console).context;
@@ -264,7 +264,7 @@ fn only_a_verdict_that_needs_a_signed_flag_has_version_3() {
 
 #[test]
 fn an_unknown_kind_is_a_later_version_and_an_unknown_attribute_is_ignored() {
-    use crate::verdict::{Verdict, VerdictError, append_signature, has_later_version};
+    use hmesh_verdict::{Verdict, VerdictError, append_signature, has_later_version};
     let fleet = decide_earlier_episode_with_slow_clocks(PORT_AND_VESSEL);
     let Some(VerdictOutcome::Accepted { proof, .. }) = fleet.hosts[1].outcomes.values().next()
     else {

@@ -2,9 +2,9 @@
 
 use hmesh_correlate::{RuleSet, RuleSource};
 use hmesh_rules::CorrelationV1;
+use hmesh_verdict::{VerdictBody, append_signature};
 
 use super::*;
-use crate::verdict::{VerdictBody, append_signature};
 use crate::{Storage, VerdictError, verify_proof};
 
 /// The fleet in which the files were recorded.

@@ -1,7 +1,8 @@
 //! Release 0.3.0 wrote the files in this directory, with the harness's keys. Never rewrite them.
 
+use hmesh_verdict::Verdict;
+
 use super::AUTHORITY;
-use crate::verdict::Verdict;
 use crate::{Trust, verify_proof};
 
 #[test]

@@ -1,0 +1,103 @@
+//! Inputs other than HTTP.
+
+mod beats;
+mod buffer;
+mod file;
+pub mod framing;
+mod relp;
+mod syslog;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::{Context, bail};
+use hmesh_event::{SourceSettings, TimeZone};
+use hmesh_runtime::descriptors::DescriptorUse;
+use hmesh_runtime::listener::{Connection, Listener};
+use hmesh_runtime::service::Service;
+use tokio_util::sync::CancellationToken;
+
+use self::buffer::{BufferPool, BufferedConnection};
+use self::file::FileInputs;
+pub use self::file::open_file_inputs;
+use crate::config::{InputConfig, InputKind};
+use crate::pipeline::{DropReason, EventStream, Ingestor, Protocol};
+
+/// What the connections or files of one input share.
+#[derive(Clone)]
+struct Input {
+    ingestor: Arc<Ingestor>,
+    time_zone: Option<TimeZone>,
+    settings: Arc<SourceSettings>,
+    shutdown: CancellationToken,
+    buffers: BufferPool,
+}
+
+impl Input {
+    fn open_stream(&self, protocol: Protocol) -> EventStream {
+        let mut stream = self.ingestor.open_stream(protocol, self.time_zone.clone());
+        stream.settings = self.settings.clone();
+        stream
+    }
+}
+
+/// Binds the input's port or starts following its files, as a task of `service`.
+pub fn start_input(
+    service: &mut Service,
+    ingestor: &Arc<Ingestor>,
+    config: &InputConfig,
+    file_inputs: &Arc<FileInputs>,
+) -> anyhow::Result<()> {
+    let input = Input {
+        ingestor: ingestor.clone(),
+        time_zone: config.time_zone.clone().map(|name| name.0),
+        settings: Arc::new(config.get_source_settings()),
+        shutdown: service.shutdown.clone(),
+        buffers: BufferPool::default(),
+    };
+    let kind = config.kind;
+    match (kind, config.listen, &config.path, &config.tls) {
+        (InputKind::File, None, Some(pattern), None) => {
+            service.spawn_task(file::follow_files(input, pattern, file_inputs.clone())?);
+        }
+        (InputKind::File, ..) => {
+            bail!("a file input needs `path`, and takes neither `listen` nor `tls`")
+        }
+        (InputKind::SyslogUdp, Some(address), None, None) => {
+            let socket = syslog::bind_udp(address)
+                .with_context(|| format!("cannot listen on UDP {address}"))?;
+            tracing::info!(?kind, address = %socket.local_addr()?, "listening");
+            service.spawn_task(syslog::serve_datagrams(input, socket));
+        }
+        (InputKind::SyslogUdp, ..) => {
+            bail!("a syslog_udp input needs `listen`, and takes neither `path` nor `tls`")
+        }
+        (_, Some(address), None, tls) => {
+            let listener = Listener::bind(address, tls.as_ref(), DescriptorUse::Input)?;
+            service.add_reloadable_listener(address, &listener);
+            tracing::info!(?kind, address = %listener.get_address()?, "listening");
+            service.spawn_task(async move {
+                let shutdown = input.shutdown.clone();
+                let handler =
+                    move |connection, peer| serve_connection(input, kind, connection, peer);
+                listener.serve_connections(shutdown, handler).await;
+                Ok(())
+            });
+        }
+        _ => bail!("a relp, beats or syslog_tcp input needs `listen`, and takes no `path`"),
+    }
+    Ok(())
+}
+
+async fn serve_connection(input: Input, kind: InputKind, connection: Connection, peer: SocketAddr) {
+    let connection = BufferedConnection::new(connection, input.buffers.clone());
+    let result = match kind {
+        InputKind::Relp => relp::serve_session(&input, connection).await,
+        InputKind::Beats => beats::serve_session(&input, connection).await,
+        _ => syslog::serve_stream(&input, connection).await,
+    };
+    if let Err(error) = result {
+        input.ingestor.count_drop(DropReason::ConnectionError);
+        tracing::warn!(?kind, %peer, %error, "closed a connection");
+    }
+}

@@ -1,0 +1,153 @@
+//! Which verdicts of other nodes make a decision unnecessary.
+
+use std::collections::BTreeMap;
+use std::task::Poll;
+
+use hmesh_correlate::{Engine, Episode, Key, Score, ScoreQuery};
+use hmesh_verdict::CheckedVerdict;
+
+use super::candidate::{Decider, Tier};
+use super::get_engine;
+use crate::context::Context;
+use crate::detect::replicas::Replicas;
+use crate::fleet::ring::RingOwner;
+use crate::link::SubscriptionKey;
+use crate::log::Position;
+
+/// Whether a console will accept `verdict`, given proof of its score.
+fn is_verdict_acceptable(context: &Context, verdict: &CheckedVerdict) -> bool {
+    !verdict.has_revoked_evidence
+        && !verdict.has_rule_summary
+        && context.is_rule_known(&verdict.rule_digest)
+}
+
+/// This node's scores at the times of an episode's sampled verdicts, during one [`poll_decided`].
+#[derive(Default)]
+pub struct SampleCheck {
+    scores: BTreeMap<i64, Score>,
+    running: Option<ScoreQuery>,
+}
+
+impl SampleCheck {
+    /// Returns `None` until a later call has read the rest of the evidence.
+    fn continue_score(&mut self, engine: &mut Engine, key: &Key, at_ms: i64) -> Option<&Score> {
+        if !self.scores.contains_key(&at_ms) {
+            // Verdicts that arrive meanwhile do not restart the running query.
+            let query = (self.running).get_or_insert_with(|| ScoreQuery::new(key.clone(), at_ms));
+            let score = engine.continue_score(query, &|_| true)?;
+            self.scores.insert(query.at_ms, score);
+            self.running = None;
+        }
+        self.scores.get(&at_ms)
+    }
+}
+
+/// Whether a known verdict makes deciding `episode` unnecessary. A verdict that carries only a
+/// sample must agree with this node's own evidence, so a false one cancels nothing. If that evidence
+/// takes several slices to read, the next call with the same `check` continues.
+pub(super) fn poll_decided(
+    context: &mut Context,
+    replicas: &mut Replicas,
+    ring: &mut RingOwner,
+    (tier, episode): (Tier, &Episode),
+    check: &mut SampleCheck,
+) -> Poll<bool> {
+    let mut positions = replicas.verdicts.find_logged(episode);
+    positions.retain(|position| tier == Tier::Ring || position.log.site == context.identity.site);
+    let from_feeds = if tier == Tier::Ring {
+        replicas.verdicts.find_from_feeds(episode)
+    } else {
+        Vec::new()
+    };
+    let logged = positions.into_iter().map(|position| (None, Some(position)));
+    for (bytes, position) in logged.chain(from_feeds.into_iter().map(|bytes| (Some(bytes), None))) {
+        if let Some(bytes) = bytes.or_else(|| context.logs.read_entry(position?))
+            && let Some(verdict) = check_cancelling_verdict(context, &bytes, position)
+        {
+            let body = &verdict.body;
+            if verdict.is_complete {
+                return Poll::Ready(true);
+            }
+            let rule = context.rules.get_rule(body.key.rule);
+            if rule.is_some_and(|rule| *rule == body.rule)
+                && let Some(engine) = get_engine(context, replicas, ring, tier)
+            {
+                let Some(score) = check.continue_score(engine, &body.key, body.time_ms) else {
+                    return Poll::Pending;
+                };
+                if score.is_episode && score.score >= body.score {
+                    return Poll::Ready(true);
+                }
+            }
+        }
+    }
+    *check = SampleCheck::default();
+    Poll::Ready(false)
+}
+
+/// Returns the verdict in `bytes` if a console will accept it, given proof of its score.
+fn check_cancelling_verdict(
+    context: &mut Context,
+    bytes: &[u8],
+    position: Option<Position>,
+) -> Option<CheckedVerdict> {
+    let verdict = context.check_verdict(bytes).ok()?;
+    let is_decider_revoked = match position {
+        Some(position) => context.logs.trust.is_revoked_at(&verdict.decider, position),
+        None => context.logs.trust.is_revoked(&verdict.decider),
+    };
+    (!is_decider_revoked && is_verdict_acceptable(context, &verdict)).then_some(verdict)
+}
+
+impl Decider {
+    pub fn handle_feed_verdict(
+        &mut self,
+        context: &mut Context,
+        replicas: &mut Replicas,
+        ring: &mut RingOwner,
+        (site, connection): SubscriptionKey,
+        bytes: Vec<u8>,
+    ) {
+        let server = context
+            .links
+            .get_peer(connection)
+            .map(|peer| peer.node)
+            .filter(|node| *node != context.identity.node);
+        // A server could sign a verdict and never log it. That must not cancel an episode of
+        // other sites, whose evidence it cannot withhold.
+        let is_uncorroborated = |verdict: &CheckedVerdict| {
+            let is_local = verdict
+                .facts
+                .iter()
+                .all(|proven| proven.origin.site == site);
+            Some(verdict.decider.node) == server && !is_local
+        };
+        match context.check_verdict(&bytes) {
+            Err(_) => context.count_drop("verdict_false"),
+            Ok(verdict) if is_uncorroborated(&verdict) => {}
+            Ok(verdict) if verdict.is_complete => {
+                self.finish_proven_candidate(context, replicas, ring, Tier::Ring, &verdict)
+            }
+            Ok(verdict) => replicas
+                .verdicts
+                .insert_from_feed(&verdict.body.get_episode(), bytes),
+        }
+    }
+
+    /// Stops evaluating the episode of `verdict` if the verdict proves it.
+    pub fn finish_proven_candidate(
+        &mut self,
+        context: &Context,
+        replicas: &mut Replicas,
+        ring: &mut RingOwner,
+        tier: Tier,
+        verdict: &CheckedVerdict,
+    ) {
+        if verdict.is_complete
+            && is_verdict_acceptable(context, verdict)
+            && !context.logs.trust.is_revoked(&verdict.decider)
+        {
+            self.finish_candidate(context, replicas, ring, tier, &verdict.body.get_episode());
+        }
+    }
+}

@@ -1,0 +1,334 @@
+//! The undecided episodes of a node, queued by the time of their next step.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use hmesh_api::RequestId;
+use hmesh_correlate::{Episode, Fact, RuleId, Source, Witness};
+use hmesh_identity::SiteId;
+
+use super::arrivals::LateArrivals;
+use super::audit::Audits;
+use super::cancellation::SampleCheck;
+use super::prover::Proving;
+use super::rule_changes::PackRequests;
+use super::search::GapSearch;
+use super::waits::{WaitReason, WaitTimers};
+use crate::encoding::compute_hash;
+use crate::wire::Priority;
+
+/// The most candidates of one rule that hold a witness or a search, of about 10 KB each. Their proofs
+/// share a link's live window with the facts of all rules.
+pub(super) const MAX_STARTED_CANDIDATES: usize = 256;
+
+/// Which evidence a decision uses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Tier {
+    Site,
+    Ring,
+}
+
+pub type CandidateKey = (Tier, Episode);
+
+/// What a candidate waits for. Only the *started* states hold more than a few bytes.
+#[derive(Default)]
+pub(super) enum State {
+    /// Its first search, or the next after a change.
+    #[default]
+    Queued,
+    /// A change of the view: the episode exists only with evidence that does not count now.
+    Masked,
+    Waiting(WaitReason),
+    /// New facts: another site has copies of the whole witness, so the ring decides.
+    LeftToRing,
+    /// Started: the next slice of a search.
+    Searching(Box<GapSearch>),
+    /// Started: the proofs of its witness, and its turn.
+    Proving(Box<Proving>),
+    /// Started: the answer to the request for the copies of its witness, sent at this time.
+    AwaitingCopies(Box<Proving>, RequestId, i64),
+}
+
+impl State {
+    fn is_started(&self) -> bool {
+        matches!(
+            self,
+            Self::Searching(_) | Self::Proving(_) | Self::AwaitingCopies(..)
+        )
+    }
+
+    fn list_request_ids(&self) -> Vec<u64> {
+        match self {
+            Self::Proving(proving) => proving.iter_request_ids().collect(),
+            Self::AwaitingCopies(_, request, _) => vec![request.0],
+            _ => Vec::new(),
+        }
+    }
+}
+
+impl fmt::Display for State {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Queued => "queued",
+            Self::Masked => "masked",
+            Self::Waiting(reason) => return write!(formatter, "waiting:{reason:?}"),
+            Self::LeftToRing => "left_to_ring",
+            Self::Searching(_) => "searching",
+            Self::Proving(proving) if proving.has_sent_requests() => "awaiting_proofs",
+            Self::Proving(_) => "awaiting_turn",
+            Self::AwaitingCopies(..) => "awaiting_copies",
+        })
+    }
+}
+
+/// What the earlier steps of a candidate have found out. Most candidates need none of it.
+#[derive(Default)]
+pub(super) struct Attempts {
+    pub timers: WaitTimers,
+    pub sample_check: SampleCheck,
+    /// Evidence whose proof could not be had in this round.
+    pub unproven_sources: BTreeSet<Source>,
+    pub unproven_sites: BTreeSet<SiteId>,
+    /// The sites whose unproven copies are ignored, because they failed an audit.
+    pub suspect_sites: BTreeSet<SiteId>,
+    /// When the last attempt to prove a witness began, if it failed.
+    pub attempted_ms: i64,
+    /// The hashes of the witnesses that the last requests for copies have refuted, the newest first.
+    pub refuted_hashes: Vec<u64>,
+}
+
+#[derive(Default)]
+pub(super) struct Candidate {
+    pub state: State,
+    pub attempts: Option<Box<Attempts>>,
+    pub created_ms: i64,
+    /// The part of the wait by rank that has preceded the search.
+    pub served_wait_ms: i64,
+    /// Whether the episode has got facts since the last search began.
+    pub has_new_facts: bool,
+    /// `None` in [`State::Masked`].
+    pub due_ms: Option<i64>,
+}
+
+impl Candidate {
+    pub fn get_attempts(&mut self) -> &mut Attempts {
+        self.attempts.get_or_insert_default()
+    }
+
+    pub fn get_timers(&self) -> WaitTimers {
+        (self.attempts.as_ref()).map_or_else(Default::default, |attempts| attempts.timers)
+    }
+
+    /// Whether no proof of `source` has failed in this round.
+    pub fn is_provable(&self, source: &Source) -> bool {
+        self.attempts.as_ref().is_none_or(|attempts| {
+            !attempts.unproven_sources.contains(source)
+                && !attempts.unproven_sites.contains(&SiteId(source.site))
+        })
+    }
+
+    pub fn is_refuted(&self, witness: &Witness) -> bool {
+        (self
+            .attempts
+            .iter()
+            .flat_map(|attempts| &attempts.refuted_hashes))
+        .any(|hash| *hash == compute_hash(witness))
+    }
+
+    pub fn is_started(&self) -> bool {
+        self.state.is_started()
+    }
+}
+
+/// The candidates of one rule, by the time of their next step.
+#[derive(Default)]
+struct RuleQueue {
+    started: BTreeSet<(i64, CandidateKey)>,
+    unstarted: BTreeSet<(i64, CandidateKey)>,
+}
+
+impl RuleQueue {
+    fn get_set(&mut self, candidate: &Candidate) -> &mut BTreeSet<(i64, CandidateKey)> {
+        match candidate.is_started() {
+            true => &mut self.started,
+            false => &mut self.unstarted,
+        }
+    }
+
+    fn count_candidates(&self) -> usize {
+        self.started.len() + self.unstarted.len()
+    }
+
+    /// Iterates over the first started candidate, and the first other one if it may start.
+    fn iter_next(&self) -> impl Iterator<Item = &(i64, CandidateKey)> {
+        let has_room = self.started.len() < MAX_STARTED_CANDIDATES;
+        (self.started.first().into_iter()).chain(self.unstarted.first().filter(|_| has_room))
+    }
+}
+
+#[derive(Default)]
+pub struct Decider {
+    pub(super) candidates: BTreeMap<CandidateKey, Candidate>,
+    /// The rules take turns, so that a storm of one delays no other.
+    queues: BTreeMap<RuleId, RuleQueue>,
+    last_rule: RuleId,
+    pub(super) masked: BTreeSet<CandidateKey>,
+    /// The candidates that wait for a proof or for copies, by request id.
+    pub(super) requests: BTreeMap<u64, CandidateKey>,
+    /// The earliest time of the next search of each episode whose last one read much and found nothing.
+    pub(super) search_delays_ms: BTreeMap<CandidateKey, i64>,
+    pub(super) mask_hash: u64,
+    pub(super) late_arrivals: LateArrivals,
+    pub(super) audits: Audits,
+    pub(super) pack_requests: PackRequests,
+}
+
+impl Decider {
+    pub fn poll_timeout(&self) -> Option<i64> {
+        let next = self.queues.values().flat_map(RuleQueue::iter_next);
+        next.map(|(due_ms, _)| *due_ms).min()
+    }
+
+    pub fn record_arrival(&mut self, fact: &Fact, priority: Priority, unix_ms: i64) {
+        self.late_arrivals.record_arrival(fact, priority, unix_ms);
+    }
+
+    /// Returns the ring partitions whose candidates of `time_ms` are undecided, or `None` while an
+    /// audit of that time may yet add one.
+    pub fn find_undecided_partitions(&self, time_ms: i64) -> Option<BTreeSet<u16>> {
+        let episodes = self.iter_candidates(Tier::Ring, time_ms);
+        (self.audits.is_finished_until(time_ms)).then(|| {
+            episodes
+                .map(|episode| episode.key.get_partition())
+                .collect()
+        })
+    }
+
+    /// Like [`Self::count_candidates`], without the masked ones.
+    pub fn count_queued_candidates(&self) -> usize {
+        self.candidates.len() - self.masked.len()
+    }
+
+    pub(super) fn count_rule_candidates(&self, rule: RuleId) -> usize {
+        (self.queues.get(&rule)).map_or(0, RuleQueue::count_candidates)
+    }
+
+    pub fn count_candidates(&self) -> usize {
+        self.candidates.len()
+    }
+
+    /// Iterates over the undecided candidates that existed at `time_ms`.
+    pub fn iter_candidates(&self, tier: Tier, time_ms: i64) -> impl Iterator<Item = &Episode> {
+        let candidates = self.candidates.iter();
+        candidates
+            .filter(move |(key, candidate)| key.0 == tier && candidate.created_ms <= time_ms)
+            .map(|(key, _)| &key.1)
+    }
+
+    pub(super) fn take_candidate(&mut self, key: &CandidateKey) -> Option<Candidate> {
+        let (key, candidate) = self.candidates.remove_entry(key)?;
+        for id in candidate.state.list_request_ids() {
+            self.requests.remove(&id);
+        }
+        self.masked.remove(&key);
+        let rule = key.1.key.rule;
+        if let Some((due_ms, queue)) = candidate.due_ms.zip(self.queues.get_mut(&rule)) {
+            queue.get_set(&candidate).remove(&(due_ms, key));
+            if queue.count_candidates() == 0 {
+                self.queues.remove(&rule);
+            }
+        }
+        Some(candidate)
+    }
+
+    pub(super) fn take_due_candidate(
+        &mut self,
+        clock_ms: i64,
+    ) -> Option<(CandidateKey, Candidate)> {
+        let next = self.queues.values().flat_map(RuleQueue::iter_next);
+        let key = (next.filter(|(due_ms, _)| *due_ms <= clock_ms))
+            .map(|(_, key)| key)
+            .min_by_key(|key| key.1.key.rule <= self.last_rule)?
+            .clone();
+        self.last_rule = key.1.key.rule;
+        let candidate = self.take_candidate(&key)?;
+        Some((key, candidate))
+    }
+
+    pub(super) fn put_candidate(
+        &mut self,
+        key: CandidateKey,
+        mut candidate: Candidate,
+        (state, due_ms): (State, Option<i64>),
+    ) {
+        (candidate.state, candidate.due_ms) = (state, due_ms);
+        match due_ms {
+            Some(due_ms) => {
+                let queue = self.queues.entry(key.1.key.rule).or_default();
+                queue.get_set(&candidate).insert((due_ms, key.clone()))
+            }
+            None => self.masked.insert(key.clone()),
+        };
+        let request_ids = candidate.state.list_request_ids().into_iter();
+        (self.requests).extend(request_ids.map(|id| (id, key.clone())));
+        self.candidates.insert(key, candidate);
+    }
+
+    /// Returns the candidates whose proof gathering satisfies `predicate`.
+    pub(super) fn find_proving(&self, predicate: impl Fn(&Proving) -> bool) -> Vec<CandidateKey> {
+        let started = self.queues.values().flat_map(|queue| &queue.started);
+        (started.map(|(_, key)| key))
+            .filter(|key| matches!(&self.candidates[*key].state, State::Proving(proving) if predicate(proving)))
+            .cloned()
+            .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hmesh_correlate::Key;
+
+    use super::*;
+
+    fn put_candidate(decider: &mut Decider, rule: u32, state: State, due_ms: i64) {
+        let episode = Episode {
+            key: Key {
+                rule: RuleId(rule),
+                ..Default::default()
+            },
+            window: due_ms,
+            timespan_ms: 1,
+        };
+        let next = (state, Some(due_ms));
+        decider.put_candidate((Tier::Site, episode), Candidate::default(), next);
+    }
+
+    #[test]
+    fn a_due_candidate_overtakes_the_earlier_ones_of_another_rule() {
+        let mut decider = Decider::default();
+        for due_ms in 0..=1001 {
+            let rule = 1 + u32::from(due_ms >= 1000);
+            put_candidate(&mut decider, rule, State::Queued, due_ms);
+        }
+        let due_times_ms = [(); 4].map(|()| decider.take_due_candidate(1000).unwrap().1.due_ms);
+        assert_eq!(due_times_ms, [0, 1000, 1, 2].map(Some));
+    }
+
+    #[test]
+    fn started_candidates_go_first_and_limit_only_the_starts_of_their_rule() {
+        let mut decider = Decider::default();
+        put_candidate(&mut decider, 1, State::Queued, 0);
+        for index in 0..MAX_STARTED_CANDIDATES as i64 {
+            let state = State::Searching(Box::default());
+            put_candidate(&mut decider, 1, state, 100 + index);
+        }
+        assert_eq!(decider.poll_timeout(), Some(100));
+        put_candidate(&mut decider, 2, State::Queued, 50);
+        let due_times_ms =
+            [99, 99, 101, 101, 101].map(|clock_ms| decider.take_due_candidate(clock_ms)?.1.due_ms);
+        assert_eq!(
+            due_times_ms,
+            [Some(50), None, Some(100), Some(101), Some(0)]
+        );
+    }
+}

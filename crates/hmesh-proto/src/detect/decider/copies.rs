@@ -1,0 +1,134 @@
+//! The last step before a verdict: asking for the copies that no index of this node would ever get. A
+//! flooded node withholds them, and a site's index has none of another site. The request also finds the
+//! copies that replication has delivered later than their successors.
+
+use std::collections::BTreeSet;
+
+use hmesh_api::{CopyCheck, RequestId};
+use hmesh_correlate::Witness;
+use hmesh_identity::NodeId;
+
+use super::candidate::{Candidate, CandidateKey, Decider, State, Tier};
+use super::prover::Proving;
+use super::search::classify_sources;
+use super::steps::{Next, Parts, schedule_state};
+use super::waits::{
+    COPY_RETRY_MS, COPY_SKEW_MS, RANK_WAIT_MS, Sources, WaitReason, compute_rank_wait_ms,
+    find_single_site,
+};
+use crate::context::{Context, Signal};
+use crate::encoding::compute_hash;
+use crate::timing::COPY_WAIT_MS;
+
+/// The longest wait for copies. The lookup notices it up to 250 ms late, which leaves half of an alert's 5 s.
+const COPY_TIMEOUT_MS: i64 = 2250;
+/// A witness of one host has waited [`COPY_SKEW_MS`] already. This still allows two satellite round trips.
+const ONE_HOST_TIMEOUT_MS: i64 = 1750;
+/// While another site's copies refute an episode, a decider asks about new events after this many times
+/// its wait by rank, plus [`COPY_SKEW_MS`]. So a site of 250 asks about 12 times a second, and not 250.
+const REFUTATION_BACKOFF_FACTOR: i64 = 16;
+
+/// Whether a responsive member has a part of `witness`, and its log here may lack another part.
+fn has_lagging_node(context: &mut Context, witness: &Witness) -> bool {
+    let times_ms = witness.facts.iter().map(|fact| fact.contribution.time_ms);
+    let (site, oldest_ms) = (context.identity.site, times_ms.min().unwrap_or(0));
+    let nodes = BTreeSet::from_iter(witness.facts.iter().map(|fact| NodeId(fact.source.node)));
+    nodes.into_iter().any(|node| {
+        context.membership.view.order.contains(&node)
+            && context.logs.lacks_entries_since(site, node, oldest_ms)
+    })
+}
+
+impl Decider {
+    pub(super) fn request_copies(context: &mut Context, tier: Tier, proving: Box<Proving>) -> Next {
+        let timeout_ms = match classify_sources(&proving.rule, &proving.witness) {
+            Sources::OneHost { .. } => ONE_HOST_TIMEOUT_MS,
+            _ => COPY_TIMEOUT_MS,
+        };
+        let request = RequestId(context.allocate_id());
+        context.signals.push_back(Signal::CopiesRequested {
+            request,
+            is_ring: tier == Tier::Ring,
+            witness: proving.witness.clone(),
+            timeout_ms,
+        });
+        // The answer comes by the timeout, which a slow link extends to just below this.
+        let due_ms = context.clock_ms + COPY_WAIT_MS;
+        schedule_state(
+            State::AwaitingCopies(proving, request, context.clock_ms),
+            due_ms,
+        )
+    }
+
+    pub fn handle_copies(&mut self, context: &Context, request: RequestId, check: CopyCheck) {
+        if let Some(key) = self.requests.get(&request.0).cloned()
+            && let Some(mut candidate) = self.take_candidate(&key)
+        {
+            let mut state = std::mem::take(&mut candidate.state);
+            let mut due_ms = context.clock_ms;
+            if let State::AwaitingCopies(proving, _, requested_ms) = &mut state {
+                proving.copy_check = check;
+                if !check.is_complete && !check.is_refuted {
+                    (candidate.get_attempts().timers).start_gap_wait(*requested_ms);
+                }
+                // A link that fails or returns ends the waits of all ranks at once.
+                if !check.is_refuted && context.clock_ms - *requested_ms > RANK_WAIT_MS {
+                    due_ms += proving.rank_wait_ms / 2;
+                }
+            }
+            self.put_candidate(key, candidate, (state, Some(due_ms)));
+        }
+    }
+
+    /// Writes the verdict, unless the copies have refuted the witness or may yet do so.
+    pub(super) fn conclude_copy_request(
+        &mut self,
+        parts: &mut Parts<'_>,
+        key @ (tier, _): &CandidateKey,
+        candidate: &mut Candidate,
+        proving: Proving,
+    ) -> Next {
+        let (clock_ms, witness) = (parts.context.clock_ms, &proving.witness);
+        let check = proving.copy_check;
+        if check.is_refuted {
+            // The earliest witness, and the earliest by host.
+            let hashes = &mut candidate.get_attempts().refuted_hashes;
+            hashes.truncate(1);
+            hashes.insert(0, compute_hash(witness));
+        }
+        if check.is_refuted || !proving.is_visible(parts.context, *tier) {
+            return schedule_state(State::Queued, clock_ms);
+        }
+        if !check.is_complete && classify_sources(&proving.rule, witness) != Sources::ByHost {
+            let waiting = State::Waiting(WaitReason::UnansweredCopies);
+            // That site decides itself. One of release 0.2 never answers.
+            if *tier == Tier::Ring && find_single_site(&witness.facts).is_some() {
+                candidate.created_ms = clock_ms + COPY_WAIT_MS;
+                return schedule_state(waiting, clock_ms + COPY_WAIT_MS);
+            }
+            let timers = &mut candidate.get_attempts().timers;
+            timers.start_gap_wait(clock_ms);
+            // The overload that delays a node's backlog also delays its answer, so this wait is separate.
+            let awaits_lagging_node = *tier == Tier::Site
+                && has_lagging_node(parts.context, witness)
+                && !timers.poll_lag_timeout(clock_ms);
+            if awaits_lagging_node || !timers.has_gap_timed_out(clock_ms) {
+                return schedule_state(waiting, clock_ms + COPY_RETRY_MS);
+            }
+        }
+        self.write_verdict(parts.context, parts.replicas, parts.ring, key, proving);
+        None
+    }
+
+    /// Delays the next request about an episode whose copies the index still lacks.
+    pub(super) fn leave_to_ring(
+        parts: &Parts<'_>,
+        (tier, episode): &CandidateKey,
+        candidate: &mut Candidate,
+    ) -> Next {
+        candidate.get_attempts().refuted_hashes.clear();
+        let wait_ms = compute_rank_wait_ms(parts.context, parts.ring, *tier, episode);
+        let due_ms = parts.context.clock_ms + COPY_SKEW_MS + REFUTATION_BACKOFF_FACTOR * wait_ms;
+        schedule_state(State::LeftToRing, due_ms)
+    }
+}

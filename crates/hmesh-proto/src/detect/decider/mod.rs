@@ -1,0 +1,302 @@
+//! From a candidate episode to a verdict.
+//!
+//! Every node that evaluates a key may decide it. The first in rank does so at once; the others
+//! wait by rank, and stop when a verdict arrives that they have checked. A dead decider therefore
+//! costs one rank's wait, and a second decider only a duplicate verdict. Except in a storm, every node
+//! finds its witness before it waits, so that a later copy of the evidence cannot cancel the crossing.
+//!
+//! A candidate passes these steps, which `steps` connects:
+//!
+//! 1. `cancellation`: a checked verdict of another node ends it.
+//! 2. `search`: the earliest witness, or another if copies of that one may lie in `gaps`.
+//! 3. `waits`, `rule_changes`: whether to decide now, and this node's turn.
+//! 4. `prover`: the proofs of the witness.
+//! 5. `copies`: the copies that flooded nodes and other sites hold.
+//! 6. `writer`: the verdict.
+//!
+//! Each change of a candidate's state is logged at debug level, with the id that its alert will have.
+
+mod arrivals;
+mod audit;
+mod cancellation;
+mod candidate;
+mod copies;
+mod gaps;
+mod mask;
+mod prover;
+mod rule_changes;
+mod search;
+mod steps;
+mod waits;
+mod writer;
+
+use std::collections::BTreeSet;
+
+use hmesh_correlate::{Engine, Episode, Source};
+use hmesh_identity::SiteId;
+
+use self::candidate::{Candidate, CandidateKey, State};
+pub use self::candidate::{Decider, Tier};
+use self::mask::build_mask;
+use self::steps::Parts;
+use self::waits::{FEED_DELAY_MS, RANK_WAIT_MS, WaitReason};
+use crate::context::Context;
+use crate::detect::replicas::Replicas;
+use crate::encoding::compute_hash;
+use crate::fleet::ring::RingOwner;
+use crate::site::replication::Replicator;
+use crate::site::tree::get_batch_delay_ms;
+
+/// A verdict takes four steps.
+const STEPS_PER_SLICE: usize = 64;
+/// A slice also ends when its searches have read this many facts.
+const READS_PER_SLICE: u64 = 1 << 16;
+/// A search that reads this many facts and finds nothing delays the next one of its episode.
+const MIN_FUTILE_READS: u64 = 1 << 14;
+/// The facts for each millisecond of that delay: about a tenth of what a search reads in that time.
+const FUTILE_READS_PER_MS: u64 = 80;
+const MAX_FUTILE_DELAY_MS: i64 = 2000;
+
+pub fn get_engine<'a>(
+    context: &Context,
+    replicas: &'a mut Replicas,
+    ring: &'a mut RingOwner,
+    tier: Tier,
+) -> Option<&'a mut Engine> {
+    match tier {
+        Tier::Site => replicas.get_engine(&context.identity.site),
+        Tier::Ring => ring.get_engine(),
+    }
+}
+
+/// Calls `evaluate` with the engine of `tier` and the test of which evidence counts.
+pub fn evaluate_visible<T>(
+    context: &Context,
+    replicas: &mut Replicas,
+    ring: &mut RingOwner,
+    tier: Tier,
+    evaluate: impl FnOnce(&mut Engine, &dyn Fn(&Source) -> bool) -> T,
+) -> Option<T> {
+    let mask = build_mask(context, tier);
+    let engine = get_engine(context, replicas, ring, tier)?;
+    Some(evaluate(engine, &|source| {
+        mask.is_visible(source) && !context.logs.is_invalid_or_revoked((*source).into())
+    }))
+}
+
+/// Returns the wait before a new candidate's first evaluation.
+fn get_first_wait_ms(context: &Context, tier: Tier) -> i64 {
+    // Outside the core, the verdict nearly always arrives before an evaluation is needed.
+    let is_peripheral = tier == Tier::Site && !context.membership.is_in_core();
+    i64::from(is_peripheral) * (RANK_WAIT_MS + context.links.slack_ms)
+}
+
+fn count_reads(context: &Context, replicas: &mut Replicas, ring: &mut RingOwner) -> u64 {
+    let get_count = |tier| Some(get_engine(context, replicas, ring, tier)?.get_read_count());
+    [Tier::Site, Tier::Ring]
+        .into_iter()
+        .filter_map(get_count)
+        .sum()
+}
+
+impl Decider {
+    pub fn collect_candidates(
+        &mut self,
+        context: &Context,
+        replicas: &mut Replicas,
+        ring: &mut RingOwner,
+    ) {
+        for tier in [Tier::Site, Tier::Ring] {
+            while let Some(engine) = get_engine(context, replicas, ring, tier)
+                && let Some(episode) = engine.poll_candidate()
+            {
+                let key = (tier, episode);
+                let delay_ms =
+                    (self.search_delays_ms.get(&key)).map_or(0, |end_ms| end_ms - context.clock_ms);
+                let wait_ms = get_first_wait_ms(context, tier).max(delay_ms);
+                self.schedule_candidate(context, tier, key.1, wait_ms);
+            }
+        }
+    }
+
+    /// Keeps a busy key from repeating at once a costly search that has found nothing. Returns the
+    /// earliest time of the next one.
+    fn delay_next_search(&mut self, parts: &mut Parts<'_>, key: &CandidateKey) -> i64 {
+        let clock_ms = parts.context.clock_ms;
+        let read_count = get_engine(parts.context, parts.replicas, parts.ring, key.0)
+            .map_or(0, |engine| engine.get_futile_read_count(&key.1));
+        if read_count < MIN_FUTILE_READS {
+            return clock_ms;
+        }
+        let end_ms = clock_ms + MAX_FUTILE_DELAY_MS.min((read_count / FUTILE_READS_PER_MS) as i64);
+        self.search_delays_ms.retain(|_, end_ms| *end_ms > clock_ms);
+        self.search_delays_ms.insert(key.clone(), end_ms);
+        end_ms
+    }
+
+    /// Collects the ring's candidates after old facts have arrived. Most of those episodes are
+    /// decided, and their verdicts are on the way from other sites.
+    pub fn collect_backlog_candidates(
+        &mut self,
+        context: &Context,
+        replicas: &mut Replicas,
+        ring: &mut RingOwner,
+    ) {
+        while let Some(episode) =
+            get_engine(context, replicas, ring, Tier::Ring).and_then(Engine::poll_candidate)
+        {
+            self.schedule_candidate(
+                context,
+                Tier::Ring,
+                episode,
+                FEED_DELAY_MS + context.links.slack_ms,
+            );
+        }
+    }
+
+    pub fn add_candidate(&mut self, context: &Context, tier: Tier, episode: Episode) {
+        self.schedule_candidate(context, tier, episode, get_first_wait_ms(context, tier));
+    }
+
+    /// Makes `episode` a candidate of this node's site, even if it was decided.
+    pub fn reopen_site_episode(
+        &mut self,
+        context: &Context,
+        replicas: &mut Replicas,
+        episode: Episode,
+    ) {
+        if let Some(engine) = replicas.get_engine(&context.identity.site) {
+            engine.reopen_episode(&episode);
+            self.add_candidate(context, Tier::Site, episode);
+        }
+    }
+
+    fn schedule_candidate(
+        &mut self,
+        context: &Context,
+        tier: Tier,
+        episode: Episode,
+        wait_ms: i64,
+    ) {
+        let due_ms = context.clock_ms + wait_ms;
+        let key = (tier, episode);
+        if let Some(candidate) = self.candidates.get_mut(&key) {
+            candidate.has_new_facts = true;
+            // New facts can give the ring a witness that needs no wait, such as one with two hosts.
+            let is_advanced = match candidate.state {
+                State::Masked => true,
+                State::Waiting(WaitReason::Storm) => false,
+                State::Queued | State::Waiting(_) => {
+                    tier == Tier::Ring && candidate.due_ms > Some(due_ms)
+                }
+                _ => false,
+            };
+            if !is_advanced {
+                return;
+            }
+        }
+        let mut candidate = self.take_candidate(&key).unwrap_or(Candidate {
+            created_ms: context.clock_ms,
+            ..Default::default()
+        });
+        // The next batch may hold the original of a copy.
+        let batch_wait_ms = match tier {
+            Tier::Site => (get_batch_delay_ms(context) - RANK_WAIT_MS).max(0),
+            Tier::Ring => 0,
+        };
+        candidate.served_wait_ms = candidate.served_wait_ms.max(batch_wait_ms);
+        self.put_candidate(
+            key,
+            candidate,
+            (State::Queued, Some(due_ms + batch_wait_ms)),
+        );
+    }
+
+    /// Evaluates `episode` without the unproven copies from `suspect_sites`. For settlement, the
+    /// candidate is as old as the audit that began at `started_ms`.
+    fn add_audited_candidate(
+        &mut self,
+        context: &Context,
+        episode: Episode,
+        suspect_sites: BTreeSet<SiteId>,
+        started_ms: i64,
+    ) {
+        self.add_candidate(context, Tier::Ring, episode.clone());
+        if let Some(candidate) = self.candidates.get_mut(&(Tier::Ring, episode)) {
+            candidate.get_attempts().suspect_sites = suspect_sites;
+            candidate.created_ms = candidate.created_ms.min(started_ms);
+        }
+    }
+
+    fn finish_candidate(
+        &mut self,
+        context: &Context,
+        replicas: &mut Replicas,
+        ring: &mut RingOwner,
+        tier: Tier,
+        episode: &Episode,
+    ) {
+        if let Some(candidate) = self.take_candidate(&(tier, episode.clone())) {
+            tracing::debug!(
+                alert_id = hex::encode(episode.get_id()),
+                ?tier,
+                age_ms = context.clock_ms - candidate.created_ms,
+                state = %candidate.state,
+                "another node has decided the candidate"
+            );
+        }
+        if let Some(engine) = get_engine(context, replicas, ring, tier) {
+            engine.mark_decided(episode);
+        }
+    }
+
+    /// Evaluates the masked candidates again if the view has changed.
+    pub fn retry_masked_candidates(&mut self, context: &Context, ring: &RingOwner) {
+        let ring_mask = ring.get_owner().map(|_| build_mask(context, Tier::Ring));
+        let owned = ring.get_owner().map(|owner| {
+            (
+                owner.list_connected_sites(),
+                owner.iter_partitions().count(),
+            )
+        });
+        let hash = compute_hash(&(
+            build_mask(context, Tier::Site),
+            ring_mask,
+            owned,
+            &context.logs.revoked,
+        ));
+        if std::mem::replace(&mut self.mask_hash, hash) == hash {
+            return;
+        }
+        for (tier, episode) in self.masked.clone() {
+            self.add_candidate(context, tier, episode);
+        }
+    }
+
+    pub fn run_due_decisions(
+        &mut self,
+        context: &mut Context,
+        replicas: &mut Replicas,
+        replicator: &Replicator,
+        ring: &mut RingOwner,
+    ) {
+        let mut read_limit = None;
+        for _ in 0..STEPS_PER_SLICE {
+            let Some((key, candidate)) = self.take_due_candidate(context.clock_ms) else {
+                return;
+            };
+            let read_limit = *read_limit
+                .get_or_insert_with(|| count_reads(context, replicas, ring) + READS_PER_SLICE);
+            let parts = &mut Parts {
+                context,
+                replicas,
+                replicator,
+                ring,
+            };
+            self.advance_candidate(parts, key, candidate);
+            if count_reads(context, replicas, ring) >= read_limit {
+                return;
+            }
+        }
+    }
+}

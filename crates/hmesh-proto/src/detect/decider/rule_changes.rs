@@ -1,0 +1,276 @@
+//! Gathers what [`hmesh_correlate::RuleVersions::classify_episode`] needs for an episode from before its
+//! rule's last change: the key's facts, and the packs that matched their entries.
+//!
+//! A fact does not name its pack, so the ring asks for the entries. It checks no signature of them,
+//! because they enter no verdict, and their holder could as well omit the facts.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::task::Poll;
+
+use hmesh_api::ConnectionId;
+use hmesh_correlate::{EpisodeEvidence, Fact, Source, Timing};
+use hmesh_identity::SiteId;
+use hmesh_verdict::MAX_PROVEN_FACTS;
+
+use super::candidate::{CandidateKey, Tier};
+use super::get_engine;
+use super::prover::PROOF_TIMEOUT_MS;
+use crate::context::{Context, get_pack_id};
+use crate::detect::replicas::Replicas;
+use crate::fleet::ring::RingOwner;
+use crate::log::{Position, Proof, decode_observation};
+use crate::wire::{Message, ProofQuery};
+
+/// The interval at which a candidate looks whether its requests are answered.
+pub(super) const PACK_POLL_MS: i64 = 100;
+const MAX_READ_FACTS: usize = 1 << 16;
+/// The answers share a link's live window with the facts of all rules.
+const MAX_OPEN_REQUESTS: usize = 128;
+/// An episode is ruled out without a site's answer only after this many requests to it.
+const MAX_ATTEMPT_COUNT: usize = 10;
+/// Evidence can overtake the pack that matched it. Each unknown pack is awaited once, for this long.
+const PACK_WAIT_MS: i64 = 15_000;
+const MAX_AWAITED_PACKS: usize = 1024;
+
+/// The [`get_pack_id`] of each entry.
+type PackIds = BTreeMap<Source, Option<u32>>;
+
+struct Request {
+    candidate: CandidateKey,
+    connection: ConnectionId,
+    sources: BTreeSet<Source>,
+    deadline_ms: i64,
+}
+
+#[derive(Default)]
+struct Answers {
+    pack_ids: PackIds,
+    /// The entries that were requested, and are not in a request that has timed out.
+    requested: BTreeSet<Source>,
+    open_request_count: usize,
+    timeout_count: usize,
+    polled_ms: i64,
+}
+
+/// The ring's requests for the packs of entries.
+#[derive(Default)]
+pub(super) struct PackRequests {
+    requests: BTreeMap<u64, Request>,
+    answers: BTreeMap<CandidateKey, Answers>,
+    pruned_ms: i64,
+    awaited_packs: AwaitedPacks,
+}
+
+/// When the wait for each unknown pack ends, by id.
+#[derive(Default)]
+struct AwaitedPacks(BTreeMap<u32, i64>);
+
+impl AwaitedPacks {
+    /// Whether one of `pack_ids` is unknown, and may arrive soon.
+    fn must_wait(&mut self, context: &Context, pack_ids: &PackIds) -> bool {
+        let mut must_wait = false;
+        for &pack_id in pack_ids.values().flatten() {
+            if !context.publications.has_pack(pack_id) && self.0.len() < MAX_AWAITED_PACKS {
+                let deadline_ms = self
+                    .0
+                    .entry(pack_id)
+                    .or_insert(context.clock_ms + PACK_WAIT_MS);
+                must_wait |= context.clock_ms < *deadline_ms;
+            }
+        }
+        must_wait
+    }
+}
+
+/// Returns the entries of whole events, up to the size of one proof. Those that each log got last come
+/// first, because a later pack is likeliest to have matched them.
+fn select_sources(facts: &[Fact]) -> BTreeSet<Source> {
+    let get_event = |fact: &Fact| (fact.contribution.time_ms, fact.contribution.fingerprint);
+    let mut copies = BTreeMap::<_, BTreeSet<Source>>::new();
+    for fact in facts {
+        (copies.entry(get_event(fact)).or_default()).insert(fact.source);
+    }
+    let mut by_log = Vec::from_iter(facts);
+    by_log.sort_unstable_by_key(|fact| std::cmp::Reverse(fact.source));
+    let get_log = |fact: &Fact| (fact.source.node, fact.source.log);
+    let logs = by_log.chunk_by(|left, right| get_log(left) == get_log(right));
+    let mut ranked = Vec::from_iter(logs.flat_map(|facts| facts.iter().enumerate()));
+    ranked.sort_by_key(|(rank, _)| *rank);
+    let mut sources = BTreeSet::new();
+    for event in (ranked.iter()).filter_map(|(_, fact)| copies.remove(&get_event(fact))) {
+        if sources.len() + event.len() <= MAX_PROVEN_FACTS {
+            sources.extend(event);
+        }
+    }
+    sources
+}
+
+fn decode_pack_id(entry: &[u8]) -> Option<u32> {
+    get_pack_id(decode_observation(entry).as_ref())
+}
+
+/// Returns the flag that a verdict with `timing` signs. It has none if a reader infers from `proof` that
+/// it is live, because release 0.2 can read only such verdicts.
+pub(super) fn select_signed_flag(
+    context: &Context,
+    timing: Timing,
+    earlier_than_ms: Option<i64>,
+    proof: &Proof,
+) -> Option<bool> {
+    let is_evidently_live = earlier_than_ms.is_none_or(|changed_ms| {
+        (proof.iter_entries()).any(|(_, entry)| {
+            context.publications.get_pack_date_ms(decode_pack_id(entry)) >= changed_ms
+        })
+    });
+    (timing != Timing::Live || !is_evidently_live).then_some(timing != Timing::Live)
+}
+
+impl PackRequests {
+    /// Classifies the episode of `candidate`, whose witness has `time_ms`.
+    pub fn poll_timing(
+        &mut self,
+        context: &mut Context,
+        replicas: &mut Replicas,
+        ring: &mut RingOwner,
+        candidate @ (tier, episode): &CandidateKey,
+        time_ms: i64,
+    ) -> Poll<Timing> {
+        self.expire_requests(context.clock_ms);
+        let (rules, key) = (context.rules.clone(), &episode.key);
+        let Some((versions, times)) = (rules.get_versions(key.rule))
+            .and_then(|versions| Some((versions, versions.get_evidence_times(key, time_ms)?)))
+        else {
+            return Poll::Ready(Timing::Live);
+        };
+        if *tier == Tier::Ring && self.must_wait(candidate, context.clock_ms) {
+            return Poll::Pending;
+        }
+        let engine = get_engine(context, replicas, ring, *tier);
+        let mut facts = engine.map_or(Vec::new(), |engine| {
+            engine.load_facts(key, times, MAX_READ_FACTS)
+        });
+        let is_truncated = facts.len() >= MAX_READ_FACTS;
+        // Masked facts stay: they enter no score, and nothing would repeat the decision after a heal.
+        facts.retain(|fact| !context.logs.is_invalid_or_revoked(fact.source.into()));
+        let classify = |context: &Context, pack_ids: &PackIds| {
+            let dates_ms = (pack_ids.iter())
+                .map(|(source, id)| (*source, context.publications.get_pack_date_ms(*id)));
+            let evidence = EpisodeEvidence {
+                facts: &facts,
+                is_truncated,
+                pack_dates_ms: &dates_ms.collect(),
+            };
+            versions.classify_episode(key, time_ms, &evidence)
+        };
+        let mut sources = select_sources(&facts);
+        if *tier == Tier::Site {
+            let pack_ids = PackIds::from_iter(sources.into_iter().filter_map(|source| {
+                Some((
+                    source,
+                    decode_pack_id(&context.logs.read_entry(source.into())?),
+                ))
+            }));
+            return match self.awaited_packs.must_wait(context, &pack_ids) {
+                true => Poll::Pending,
+                false => Poll::Ready(classify(context, &pack_ids)),
+            };
+        }
+        let answers = self.answers.entry(candidate.clone()).or_default();
+        answers.polled_ms = context.clock_ms;
+        if self.awaited_packs.must_wait(context, &answers.pack_ids) {
+            return Poll::Pending;
+        }
+        sources.retain(|source| !answers.requested.contains(source));
+        let timing = classify(context, &answers.pack_ids);
+        // A verdict waits for one timeout at most. Ruling one out takes more.
+        let attempt_count = match timing {
+            Timing::OutOfScope => MAX_ATTEMPT_COUNT,
+            _ => 1,
+        };
+        let is_exhausted =
+            answers.timeout_count >= attempt_count || answers.requested.len() > MAX_PROVEN_FACTS;
+        if !is_exhausted && self.send_requests(context, ring, candidate, sources) {
+            return Poll::Pending;
+        }
+        self.answers.remove(candidate);
+        Poll::Ready(timing)
+    }
+
+    fn must_wait(&mut self, candidate: &CandidateKey, clock_ms: i64) -> bool {
+        match self.answers.get_mut(candidate) {
+            Some(answers) => {
+                answers.polled_ms = clock_ms;
+                answers.open_request_count > 0
+            }
+            None => self.requests.len() >= MAX_OPEN_REQUESTS,
+        }
+    }
+
+    /// Requests `sources` from the sites that have a feed. Returns whether there were any.
+    fn send_requests(
+        &mut self,
+        context: &mut Context,
+        ring: &RingOwner,
+        candidate: &CandidateKey,
+        sources: BTreeSet<Source>,
+    ) -> bool {
+        let answers = self.answers.entry(candidate.clone()).or_default();
+        for sources in Vec::from_iter(sources).chunk_by(|left, right| left.site == right.site) {
+            let site = SiteId(sources[0].site);
+            let Some(connection) = ring.get_feed_link(site) else {
+                continue;
+            };
+            let id = context.allocate_id();
+            let query =
+                ProofQuery::Positions(sources.iter().copied().map(Position::from).collect());
+            (context.links).send(connection, Message::RequestProof { id, site, query });
+            answers.requested.extend(sources);
+            answers.open_request_count += 1;
+            let request = Request {
+                candidate: candidate.clone(),
+                connection,
+                sources: sources.iter().copied().collect(),
+                deadline_ms: context.clock_ms + PROOF_TIMEOUT_MS,
+            };
+            self.requests.insert(id, request);
+        }
+        answers.open_request_count > 0
+    }
+
+    /// Ends the requests that have timed out, and drops the answers of candidates that have gone.
+    fn expire_requests(&mut self, clock_ms: i64) {
+        while let Some(entry) = self.requests.first_entry()
+            && entry.get().deadline_ms <= clock_ms
+        {
+            let request = entry.remove();
+            if let Some(answers) = self.answers.get_mut(&request.candidate) {
+                answers.requested = &answers.requested - &request.sources;
+                answers.open_request_count -= 1;
+                answers.timeout_count += 1;
+            }
+        }
+        if clock_ms - self.pruned_ms >= PROOF_TIMEOUT_MS {
+            self.pruned_ms = clock_ms;
+            self.answers.retain(|_, answers| {
+                answers.open_request_count > 0
+                    || clock_ms - answers.polled_ms < MAX_ATTEMPT_COUNT as i64 * PROOF_TIMEOUT_MS
+            });
+        }
+    }
+
+    /// Returns whether `proof` answers one of these requests.
+    pub fn handle_proof(&mut self, connection: ConnectionId, id: u64, proof: &Proof) -> bool {
+        let is_sender = |_: &u64, request: &mut Request| request.connection == connection;
+        let Some((_, request)) = self.requests.extract_if(id..=id, is_sender).next() else {
+            return false;
+        };
+        if let Some(answers) = self.answers.get_mut(&request.candidate) {
+            let pack_ids = (proof.iter_entries())
+                .map(|(position, entry)| (position.into(), decode_pack_id(entry)));
+            (answers.pack_ids)
+                .extend(pack_ids.filter(|(source, _)| request.sources.contains(source)));
+            answers.open_request_count -= 1;
+        }
+        true
+    }
+}

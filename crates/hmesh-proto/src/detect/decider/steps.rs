@@ -1,0 +1,345 @@
+//! The transitions between the states of a candidate.
+
+use std::sync::Arc;
+use std::task::Poll;
+
+use hmesh_correlate::{Rule, Timing, Witness};
+use hmesh_identity::SiteId;
+
+use super::cancellation::{SampleCheck, poll_decided};
+use super::candidate::{Candidate, CandidateKey, Decider, MAX_STARTED_CANDIDATES, State, Tier};
+use super::gaps::GapCause;
+use super::prover::{Proving, request_proofs};
+use super::rule_changes::PACK_POLL_MS;
+use super::search::{SearchResult, classify_sources, collect_gaps, continue_search, start_search};
+use super::waits::{
+    COPY_RETRY_MS, Decision, RANK_WAIT_MS, Sources, WaitReason, compute_rank_wait_ms,
+    compute_single_site_wait_ms, decide_or_wait, find_single_site,
+};
+use crate::context::Context;
+use crate::detect::replicas::Replicas;
+use crate::fleet::ring::RingOwner;
+use crate::site::replication::{BACKOFF_DURATION_MS, Replicator};
+use crate::timing::{BACKLOG_PAUSE_MS, BATCH_INTERVAL_MS};
+
+/// The interval between the starts of attempts to prove the same evidence.
+const UNPROVEN_RETRY_MS: i64 = 2000;
+/// In a storm, a rank waits a millisecond for each candidate of the rule, up to this long.
+const MAX_STORM_RANK_WAIT_MS: i64 = 5000;
+
+/// The parts that a decision reads and changes.
+pub(super) struct Parts<'a> {
+    pub context: &'a mut Context,
+    pub replicas: &'a mut Replicas,
+    pub replicator: &'a Replicator,
+    pub ring: &'a mut RingOwner,
+}
+
+/// The next state of a candidate and when it is due, or `None` if the candidate ends.
+pub(super) type Next = Option<(State, Option<i64>)>;
+
+pub(super) fn schedule_state(state: State, due_ms: i64) -> Next {
+    Some((state, Some(due_ms)))
+}
+
+/// Sends the missing proof requests of `proving`, and schedules its next step.
+fn continue_proving(parts: &mut Parts<'_>, tier: Tier, mut proving: Box<Proving>) -> Next {
+    let Parts {
+        context,
+        replicas,
+        ring,
+        ..
+    } = parts;
+    request_proofs(context, replicas, ring, tier, &mut proving);
+    let due_ms = proving.get_due_ms(context.clock_ms);
+    schedule_state(State::Proving(proving), due_ms)
+}
+
+/// Schedules a candidate whose episode needs masked or unproven evidence.
+fn schedule_masked(parts: &Parts<'_>, candidate: &mut Candidate) -> Next {
+    let (ring, clock_ms) = (&parts.ring, parts.context.clock_ms);
+    let Some(attempts) = &mut candidate.attempts else {
+        return Some((State::Masked, None));
+    };
+    let sources = std::mem::take(&mut attempts.unproven_sources);
+    let sites = std::mem::take(&mut attempts.unproven_sites);
+    // A site without a feed is tried again when the feed returns.
+    if sources.is_empty() && (sites.iter()).all(|site| ring.get_feed_link(*site).is_none()) {
+        return Some((State::Masked, None));
+    }
+    // An entry that its holder has no head for is unsettled, and is evaluated when that arrives.
+    if sites.is_empty() && (sources.iter()).all(|source| ring.is_uncovered((*source).into())) {
+        candidate.created_ms = clock_ms;
+    }
+    let due_ms = clock_ms.max(attempts.attempted_ms + UNPROVEN_RETRY_MS);
+    schedule_state(State::Waiting(WaitReason::ProofRetry), due_ms)
+}
+
+impl Decider {
+    /// Takes the next step with a candidate, and puts it back unless it has ended.
+    pub(super) fn advance_candidate(
+        &mut self,
+        parts: &mut Parts<'_>,
+        key: CandidateKey,
+        mut candidate: Candidate,
+    ) {
+        let state = std::mem::take(&mut candidate.state);
+        let former_state = tracing::enabled!(tracing::Level::DEBUG).then(|| state.to_string());
+        let age_ms = parts.context.clock_ms - candidate.created_ms;
+        let next = self.take_step(parts, &key, &mut candidate, state);
+        if let Some(former_state) = former_state {
+            let state = (next.as_ref()).map_or("ended".to_owned(), |next| next.0.to_string());
+            if state != former_state {
+                let alert_id = hex::encode(key.1.get_id());
+                tracing::debug!(alert_id, tier = ?key.0, age_ms, former_state, state, "candidate changed its state");
+            }
+        }
+        if let Some(next) = next {
+            self.put_candidate(key, candidate, next);
+        }
+    }
+
+    fn take_step(
+        &mut self,
+        parts: &mut Parts<'_>,
+        key @ (tier, episode): &CandidateKey,
+        candidate: &mut Candidate,
+        state: State,
+    ) -> Next {
+        let context = &mut *parts.context;
+        let clock_ms = context.clock_ms;
+        let rule = (context.rules.get_rule(episode.key.rule))
+            .filter(|rule| rule.timespan_ms() == episode.timespan_ms)
+            .filter(|_| *tier == Tier::Site || parts.ring.get_ring_rank(&episode.key).is_some())?
+            .clone();
+        // A node replaces the core only by joining it.
+        if *tier == Tier::Site
+            && !context.membership.is_in_core()
+            && parts.replicator.is_any_evidence_in_transit()
+            && clock_ms - candidate.created_ms < BACKOFF_DURATION_MS
+        {
+            candidate.get_attempts().timers.start_gap_wait(clock_ms);
+            // Aligned, so that one wake-up serves all candidates.
+            let due_ms = (clock_ms / BATCH_INTERVAL_MS + 1) * BATCH_INTERVAL_MS;
+            return schedule_state(State::Waiting(WaitReason::CoreBacklog), due_ms);
+        }
+        let mut check: SampleCheck = (candidate.attempts.as_mut())
+            .map(|attempts| std::mem::take(&mut attempts.sample_check))
+            .unwrap_or_default();
+        match poll_decided(
+            context,
+            parts.replicas,
+            parts.ring,
+            (*tier, episode),
+            &mut check,
+        ) {
+            Poll::Ready(true) => {
+                self.finish_candidate(context, parts.replicas, parts.ring, *tier, episode);
+                return None;
+            }
+            Poll::Pending => {
+                candidate.get_attempts().sample_check = check;
+                return schedule_state(state, clock_ms);
+            }
+            Poll::Ready(false) => {}
+        }
+        let result = match state {
+            State::Searching(search) => {
+                continue_search(parts, &self.audits, key, candidate, &rule, search)
+            }
+            State::Proving(proving) => return self.advance_proving(parts, key, candidate, proving),
+            State::AwaitingCopies(proving, ..) => {
+                return self.conclude_copy_request(parts, key, candidate, *proving);
+            }
+            State::LeftToRing if !candidate.has_new_facts => return None,
+            State::Queued | State::Masked | State::Waiting(_) | State::LeftToRing => {
+                let get_wait_ms = || compute_rank_wait_ms(context, parts.ring, *tier, episode);
+                if let Some(due_ms) = self.find_storm_turn_ms(key, candidate, clock_ms, get_wait_ms)
+                {
+                    return schedule_state(State::Waiting(WaitReason::Storm), due_ms);
+                }
+                candidate.has_new_facts = false;
+                start_search(parts, &self.audits, key, candidate, &rule)
+            }
+        };
+        self.apply_search_result(parts, key, candidate, rule, result)
+    }
+
+    /// If the rule of `key` has a storm, returns the end of the half of the candidate's wait by rank that
+    /// then precedes its search. The higher ranks have as long a queue, so it is stretched by this one.
+    /// The other half keeps the ranks apart when their queues advance together.
+    fn find_storm_turn_ms(
+        &self,
+        key: &CandidateKey,
+        candidate: &mut Candidate,
+        clock_ms: i64,
+        get_wait_ms: impl FnOnce() -> i64,
+    ) -> Option<i64> {
+        let count = self.count_rule_candidates(key.1.key.rule);
+        let wait_ms = (count >= MAX_STARTED_CANDIDATES).then(get_wait_ms)? / 2;
+        let remaining_ms = Some(wait_ms - candidate.served_wait_ms).filter(|ms| *ms > 0)?;
+        candidate.served_wait_ms = wait_ms;
+        let rank_wait_ms = (count as i64).clamp(RANK_WAIT_MS, MAX_STORM_RANK_WAIT_MS);
+        Some(clock_ms + 2 * remaining_ms * rank_wait_ms / RANK_WAIT_MS)
+    }
+
+    fn apply_search_result(
+        &mut self,
+        parts: &mut Parts<'_>,
+        key: &CandidateKey,
+        candidate: &mut Candidate,
+        rule: Arc<Rule>,
+        result: SearchResult,
+    ) -> Next {
+        let clock_ms = parts.context.clock_ms;
+        let (sources, found) = match result {
+            SearchResult::Suspended(search) => {
+                return schedule_state(State::Searching(search), clock_ms);
+            }
+            SearchResult::Found {
+                witness,
+                has_avoided_gaps,
+            } => (
+                classify_sources(&rule, &witness),
+                Some((witness, has_avoided_gaps)),
+            ),
+            SearchResult::InGaps(causes) => (Sources::InGaps(causes), None),
+            // A search in several slices may have missed the facts that arrived meanwhile.
+            _ if candidate.has_new_facts => return schedule_state(State::Queued, clock_ms),
+            SearchResult::Masked => return schedule_masked(parts, candidate),
+            SearchResult::Absent => {
+                self.delay_next_search(parts, key);
+                return None;
+            }
+        };
+        let mut timers = candidate.get_timers();
+        let decision = decide_or_wait(&sources, &mut timers, clock_ms);
+        if timers != candidate.get_timers() {
+            candidate.get_attempts().timers = timers;
+        }
+        match (decision, found) {
+            (Decision::Decide, Some((witness, has_avoided_gaps))) => {
+                self.start_proving(parts, key, candidate, (rule, witness), has_avoided_gaps)
+            }
+            (Decision::Abandon(GapCause::UnindexedCopies), _) => {
+                Self::leave_to_ring(parts, key, candidate)
+            }
+            (_, None) if candidate.has_new_facts => schedule_state(State::Queued, clock_ms),
+            (Decision::WaitUntil(due_ms, reason), _) => {
+                // This may last for days, so the candidate stays too young to hold up a settlement.
+                if reason == WaitReason::Gap(GapCause::Upload) {
+                    candidate.created_ms = clock_ms;
+                }
+                let due_ms = due_ms.max(self.delay_next_search(parts, key));
+                self.schedule_retry(key, reason, clock_ms, due_ms)
+            }
+            (decision, _) => {
+                let alert_id = hex::encode(key.1.get_id());
+                tracing::debug!(alert_id, ?decision, "the episode cannot be decided here");
+                self.delay_next_search(parts, key);
+                None
+            }
+        }
+    }
+
+    /// Schedules another search at `due_ms`, or later, so that the waiting candidates of a rule cause
+    /// at most one a millisecond.
+    fn schedule_retry(
+        &self,
+        key: &CandidateKey,
+        reason: WaitReason,
+        clock_ms: i64,
+        due_ms: i64,
+    ) -> Next {
+        let spacing_ms = match reason {
+            // These end within a few searches.
+            WaitReason::CopyInTransit | WaitReason::PackDates => 0,
+            _ => self.count_rule_candidates(key.1.key.rule) as i64,
+        };
+        schedule_state(State::Waiting(reason), due_ms.max(clock_ms + spacing_ms))
+    }
+
+    fn start_proving(
+        &mut self,
+        parts: &mut Parts<'_>,
+        key @ (tier, episode): &CandidateKey,
+        candidate: &mut Candidate,
+        (rule, witness): (Arc<Rule>, Witness),
+        has_avoided_gaps: bool,
+    ) -> Next {
+        let (context, clock_ms) = (&*parts.context, parts.context.clock_ms);
+        let single_site = find_single_site(&witness.facts).filter(|_| *tier == Tier::Ring);
+        let is_catching_up = |site: SiteId| {
+            !context.is_own_site(site)
+                && (parts.ring).is_feed_catching_up(context, site, BACKLOG_PAUSE_MS)
+        };
+        if single_site.is_some_and(is_catching_up) {
+            let due_ms = clock_ms + COPY_RETRY_MS;
+            return self.schedule_retry(key, WaitReason::SiteFeed, clock_ms, due_ms);
+        }
+        let wait_ms = compute_rank_wait_ms(context, parts.ring, *tier, episode)
+            + single_site.map_or(0, |site| {
+                compute_single_site_wait_ms(context, site, &classify_sources(&rule, &witness))
+            });
+        if let Some(due_ms) = self.find_storm_turn_ms(key, candidate, clock_ms, || wait_ms) {
+            return schedule_state(State::Waiting(WaitReason::Storm), due_ms);
+        }
+        let timing = match (self.pack_requests).poll_timing(
+            parts.context,
+            parts.replicas,
+            parts.ring,
+            key,
+            witness.time_ms,
+        ) {
+            Poll::Pending => {
+                let due_ms = clock_ms + PACK_POLL_MS;
+                return self.schedule_retry(key, WaitReason::PackDates, clock_ms, due_ms);
+            }
+            Poll::Ready(Timing::OutOfScope) => return None,
+            Poll::Ready(timing) => timing,
+        };
+        let remaining_ms = (wait_ms - candidate.served_wait_ms).max(0);
+        let mut proving = Box::new(Proving::new(rule, witness, timing, parts.context));
+        (proving.has_avoided_gaps, proving.rank_wait_ms) = (has_avoided_gaps, wait_ms);
+        match tier {
+            // A site has hundreds of standbys, so each keeps its witness and proves it only in turn.
+            Tier::Site => schedule_state(State::Proving(proving), clock_ms + remaining_ms),
+            // Ring owners all fetch their proofs at once, and wait by rank afterwards.
+            Tier::Ring => {
+                proving.turn_delay_ms = remaining_ms;
+                continue_proving(parts, *tier, proving)
+            }
+        }
+    }
+
+    fn advance_proving(
+        &mut self,
+        parts: &mut Parts<'_>,
+        key @ (tier, _): &CandidateKey,
+        candidate: &mut Candidate,
+        mut proving: Box<Proving>,
+    ) -> Next {
+        let clock_ms = parts.context.clock_ms;
+        if !proving.is_visible(parts.context, *tier) {
+            return schedule_state(State::Queued, clock_ms);
+        }
+        if proving.is_finished() {
+            let witness = &proving.witness;
+            let is_in_new_gap = !proving.has_avoided_gaps && {
+                let gaps = collect_gaps(parts, key, candidate, &proving.rule, witness);
+                witness.facts.iter().any(|fact| gaps.contains(fact))
+            };
+            return match is_in_new_gap {
+                true => schedule_state(State::Queued, clock_ms),
+                false => Self::request_copies(parts.context, *tier, proving),
+            };
+        }
+        if proving.awaits_backlog(parts.context, parts.ring) {
+            proving.reset_requests(clock_ms);
+        } else if *tier == Tier::Ring || !proving.has_open_requests() {
+            proving.record_failure(candidate.get_attempts());
+            return schedule_state(State::Queued, clock_ms);
+        }
+        continue_proving(parts, *tier, proving)
+    }
+}

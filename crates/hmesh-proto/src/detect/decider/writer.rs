@@ -1,0 +1,123 @@
+//! Signing a proven witness as a verdict, logging it, and notifying the vessels that it involves.
+
+use std::collections::BTreeSet;
+
+use hmesh_identity::SiteId;
+use hmesh_verdict::VerdictBody;
+use hmesh_verdict::trust::Trust;
+
+use super::candidate::{CandidateKey, Decider};
+use super::prover::Proving;
+use super::rule_changes::select_signed_flag;
+use crate::context::Context;
+use crate::detect::replicas::Replicas;
+use crate::encoding::encode;
+use crate::fleet::ring::RingOwner;
+use crate::log::{Proof, Stream};
+use crate::wire::Message;
+
+/// A larger proof is replaced by a sample; this one takes 1.5 s of a 64 kbit/s link.
+const MAX_PROOF_BYTES: usize = 12 << 10;
+
+/// Returns `proof` if it is small; otherwise the smallest chunk proofs of two nodes, or one entry of
+/// each. Two entries, a key and a rule or its summary are far below [`crate::log::MAX_ENTRY_BYTES`].
+fn limit_proof_size(mut proof: Proof, trust: &mut Trust) -> Proof {
+    if encode(&proof).len() <= MAX_PROOF_BYTES {
+        return proof;
+    }
+    proof
+        .chunks
+        .sort_by_key(|chunk| chunk.entries.as_bytes().len());
+    let mut nodes = BTreeSet::new();
+    proof.chunks.retain(|chunk| {
+        let origin = trust.verify_certificate(&proof.certificates[chunk.certificate_index]);
+        nodes.len() < 2
+            && origin.is_some_and(|origin| nodes.insert((origin.node, origin.public_key)))
+    });
+    // Merging drops the certificates that are no longer used.
+    let mut sample = Proof::default();
+    sample.merge(proof);
+    if encode(&sample).len() > MAX_PROOF_BYTES {
+        for chunk in &mut sample.chunks {
+            chunk.retain_first_entry();
+        }
+    }
+    sample
+}
+
+impl Decider {
+    pub(super) fn write_verdict(
+        &mut self,
+        context: &mut Context,
+        replicas: &mut Replicas,
+        ring: &mut RingOwner,
+        (tier, episode): &CandidateKey,
+        proving: Proving,
+    ) {
+        let Proving {
+            rule,
+            witness,
+            timing,
+            proof,
+            ..
+        } = proving;
+        let sites: BTreeSet<SiteId> = witness
+            .facts
+            .iter()
+            .map(|fact| SiteId(fact.source.site))
+            .collect();
+        let proof = limit_proof_size(proof, &mut context.logs.trust);
+        let changed_ms =
+            (rule.definition().changed_ms).filter(|time_ms| witness.time_ms < *time_ms);
+        let verdict = VerdictBody {
+            is_retroactive: select_signed_flag(context, timing, changed_ms, &proof),
+            rule: rule.clone(),
+            key: episode.key.clone(),
+            time_ms: witness.time_ms,
+            score: witness.score,
+            detected_ms: context.unix_ms,
+            fact_count: witness.facts.len() as u64,
+            oldest_ms: witness
+                .facts
+                .iter()
+                .map(|fact| fact.contribution.time_ms)
+                .min()
+                .unwrap_or(witness.time_ms),
+            sites: sites.clone(),
+            delays_seconds: self.list_delays(
+                context,
+                ring,
+                *tier,
+                episode.key.get_partition(),
+                &proof,
+            ),
+            proof,
+        }
+        .sign(&context.credentials);
+        // A vessel decides its own episodes too. In a storm, their notices would fill its downlink
+        // and delay the acknowledgements of its uplink.
+        let is_cross_site = sites.len() > 1;
+        for site in sites
+            .into_iter()
+            .filter(|site| is_cross_site && context.directory.is_vessel(*site))
+        {
+            if let Some(connection) = ring.get_feed_link(site) {
+                context.links.send(
+                    connection,
+                    Message::Notice {
+                        site,
+                        verdict: verdict.clone().into(),
+                    },
+                );
+            }
+        }
+        context.counters.verdicts += 1;
+        tracing::debug!(
+            alert_id = hex::encode(episode.get_id()),
+            ?tier,
+            "decided an episode"
+        );
+        context.append_entries(context.identity.site, Stream::Verdict, [verdict]);
+        self.finish_candidate(context, replicas, ring, *tier, episode);
+    }
+}

@@ -1,0 +1,6 @@
+//! From held evidence to a verdict, and from a verdict to an alert.
+
+pub mod decider;
+pub mod proof_server;
+pub mod replicas;
+pub mod reporter;

@@ -1,0 +1,106 @@
+//! What other parts may read and change of the replicas.
+
+use hmesh_api::ConnectionId;
+use hmesh_correlate::Engine;
+use hmesh_identity::SiteId;
+
+use super::{Replica, Replicas};
+use crate::context::Context;
+use crate::log::Appended;
+use crate::wire::Priority;
+
+/// How long a former mirror keeps its index after its successors have everything.
+const HANDOFF_MS: i64 = 120_000;
+const SETTLEMENT_WAIT_MS: i64 = 10_000;
+
+impl Replicas {
+    pub fn get_replica(&self, site: &SiteId) -> Option<&Replica> {
+        self.sites.get(site)
+    }
+
+    pub fn get_engine(&mut self, site: &SiteId) -> Option<&mut Engine> {
+        Some(&mut self.sites.get_mut(site)?.engine)
+    }
+
+    pub fn iter_replicas(&self) -> impl Iterator<Item = (&SiteId, &Replica)> + Clone {
+        self.sites.iter()
+    }
+
+    /// Whether this node holds any site but its own.
+    pub fn holds_other_sites(&self) -> bool {
+        self.sites.len() > 1
+    }
+
+    pub fn get_newest_peer_event_ms(&self) -> Option<i64> {
+        self.newest_peer_event_ms
+    }
+
+    pub fn record_backlog(&mut self, site: SiteId, clock_ms: i64) {
+        self.sites
+            .entry(site)
+            .and_modify(|replica| replica.backlog_active_ms = clock_ms);
+    }
+
+    /// Records the link and the channel on which `change` has arrived.
+    pub fn record_change(
+        &mut self,
+        context: &Context,
+        change: &Appended,
+        source: Option<ConnectionId>,
+        priority: Priority,
+    ) {
+        let log = change.chunk.log;
+        match (self.sites.get_mut(&log.site), priority) {
+            (Some(replica), Priority::Backlog) => replica.backlog_active_ms = context.clock_ms,
+            (Some(replica), Priority::Live) if log.stream.is_evidence() => {
+                replica.upstream = source;
+                // Mirrors announce no backlog, but relay the last chunk of each log ahead of it.
+                if log.site != context.identity.site && context.logs.follows_gap(change) {
+                    replica.backlog_active_ms = context.clock_ms;
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn set_outlined_times(&mut self, get_oldest_ms: impl Fn(&SiteId) -> Option<i64>) {
+        for (site, replica) in &mut self.sites {
+            replica.outlined_oldest_ms = get_oldest_ms(site);
+        }
+    }
+
+    pub fn mark_needed(&mut self, site: SiteId, clock_ms: i64) {
+        self.sites
+            .entry(site)
+            .and_modify(|replica| replica.needed_ms = clock_ms);
+    }
+
+    /// Sets [`Replica::is_synchronized`] and [`Replica::is_first_holder`].
+    pub fn update_holder_state(
+        &mut self,
+        context: &Context,
+        site: SiteId,
+        is_synchronized: bool,
+        is_first_holder: bool,
+    ) {
+        if let Some(replica) = self.sites.get_mut(&site) {
+            (replica.is_synchronized, replica.is_first_holder) = (is_synchronized, is_first_holder);
+            let has_waited = context.clock_ms - replica.opened_ms > SETTLEMENT_WAIT_MS;
+            replica.has_settlements |= is_synchronized || has_waited && !context.is_own_site(site);
+        }
+    }
+
+    /// Closes the replica of `site` once `is_handed_off` has held for [`HANDOFF_MS`], and then returns
+    /// true. The logs stay until they expire, and are offered again after a restart.
+    pub fn advance_handoff(&mut self, site: SiteId, is_handed_off: bool, clock_ms: i64) -> bool {
+        match self.sites.get_mut(&site) {
+            Some(replica) if !is_handed_off => replica.handing_off_ms = clock_ms,
+            Some(replica) if clock_ms - replica.handing_off_ms > HANDOFF_MS => {
+                replica.engine.clear();
+                return self.sites.remove(&site).is_some();
+            }
+            _ => {}
+        }
+        false
+    }
+}

@@ -1,0 +1,461 @@
+//! The sites whose logs a node holds and indexes: its own, and those that it mirrors.
+
+mod access;
+mod derivation;
+mod settlement_ledger;
+mod settlement_state;
+mod verdict_table;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hmesh_api::ConnectionId;
+use hmesh_correlate::{Engine, Episode, Fact, RuleId};
+use hmesh_identity::SiteId;
+use hmesh_verdict::trust::NodeKeys;
+use serde::{Deserialize, Serialize};
+
+use self::derivation::{Derivation, IndexedRules};
+use self::settlement_state::SettlementState;
+use self::verdict_table::VerdictTable;
+use crate::context::{Context, Signal};
+use crate::encoding::{decode_versioned, encode_versioned};
+use crate::fleet::directory::is_shore_node;
+use crate::log::{Coverage, LogId, Position, derive_facts};
+use crate::storage::IndexName;
+use crate::timing::{BACKLOG_PAUSE_MS, CLOCK_MARGIN_MS};
+
+/// A mirror that nobody has needed for this long only offers what it holds.
+const IDLE_MS: i64 = 3000;
+/// A first mirror dials no other, so it seems synchronized until they have dialled it.
+const DISCOVERY_MS: i64 = 30_000;
+/// An index whose checkpoint has an unknown version is rebuilt.
+const CHECKPOINT_VERSION: u8 = 3;
+/// Release 0.2.3 appended the positions that preceded the removal of rules.
+const REMOVALS_CHECKPOINT_VERSION: u8 = 4;
+const INDEXED_CHUNKS_PER_SLICE: usize = 64;
+/// About 14 MB. With more, old facts are evaluated in one pass after their backlog. A node that copies
+/// the history onto an empty disk evaluates no candidate until it is ready.
+const MAX_BACKLOG_CANDIDATES: usize = 16_384;
+/// A fact is old when no episode of the last hour can use it.
+const MIN_DEFERRED_AGE_MS: i64 = 3_600_000;
+
+/// What an index has absorbed, committed atomically with it.
+#[derive(Default, Serialize, Deserialize)]
+struct IndexCheckpoint {
+    indexed: Coverage,
+    rules: IndexedRules,
+    /// The candidates that were neither decided nor ruled out.
+    undecided: Vec<Episode>,
+    floor_ms: Option<i64>,
+}
+
+/// A field of a checkpoint that only release 0.2 filled.
+type RemovalTimes = BTreeMap<RuleId, i64>;
+
+/// Returns a checkpoint, and the retention period under which its index dropped facts. Version 2 has no period.
+fn decode_checkpoint(bytes: &[u8]) -> Option<(IndexCheckpoint, Option<i64>)> {
+    type Fields = (IndexCheckpoint, Option<i64>, RemovalTimes);
+    type Removals = Vec<(BTreeSet<RuleId>, Coverage)>;
+    let fields = decode_versioned::<Fields>(CHECKPOINT_VERSION, bytes).or_else(|| {
+        Some(decode_versioned::<(Fields, Removals)>(REMOVALS_CHECKPOINT_VERSION, bytes)?.0)
+    });
+    match fields {
+        Some((checkpoint, retention_ms, _)) => Some((checkpoint, retention_ms)),
+        None => Some((decode_versioned(2, bytes)?, None)),
+    }
+}
+
+pub struct Replica {
+    /// Evaluates for the node's own site; only indexes for a mirrored one.
+    engine: Engine,
+    pub derivation: Derivation,
+    /// Created when a role first needs it.
+    pub settlement_state: Option<SettlementState>,
+    /// Whether the node has what the site's other holders had when it connected to them.
+    pub is_synchronized: bool,
+    /// Whether the node has been synchronized once, or has waited long enough for the settlement
+    /// logs, which precede the evidence in a backlog.
+    pub has_settlements: bool,
+    /// Whether the last inventory of this node still describes it.
+    has_inventory: bool,
+    /// Identifies the holders that this node follows.
+    peers_hash: u64,
+    /// Whether this node proposes the site's settlements.
+    pub is_first_holder: bool,
+    /// When a backlog was last announced or added an entry.
+    pub backlog_active_ms: i64,
+    /// The link that brought the latest live evidence.
+    pub upstream: Option<ConnectionId>,
+    /// The oldest event time in the outlined backlog of a mirrored vessel.
+    pub outlined_oldest_ms: Option<i64>,
+    /// When the evaluation of a fact was last deferred.
+    deferred_ms: i64,
+    unindexed: Coverage,
+    /// The revoked evidence, which `engine` excludes.
+    excluded: Coverage,
+    node_keys: NodeKeys,
+    /// The evidence logs whose keys `node_keys` has seen.
+    keyed_logs: BTreeSet<LogId>,
+    /// For each log of `unindexed`, the event time down to which it has been indexed.
+    indexed_times_ms: BTreeMap<LogId, i64>,
+    /// The index may have dropped facts below this time, although their entries are held.
+    floor_ms: i64,
+    opened_ms: i64,
+    needed_ms: i64,
+    handing_off_ms: i64,
+}
+
+impl Replica {
+    /// Indexes some chunks, if any is left. All logs go back in time together, so that each run of the
+    /// index spans a short time, and a scan or an expiry can skip the others.
+    fn index_slice(&mut self, context: &mut Context) -> Option<()> {
+        let get_time_ms = |log: &LogId| *self.indexed_times_ms.get(log).unwrap_or(&i64::MAX);
+        let log = self.unindexed.iter_logs().max_by_key(get_time_ms)?;
+        let chunks = std::iter::from_fn(|| self.unindexed.pop_chunk_of(log));
+        let mut facts = Vec::new();
+        for (chunk, offsets) in chunks.take(INDEXED_CHUNKS_PER_SLICE) {
+            facts.clear();
+            (context.logs).read_facts(&context.rules, chunk, offsets, &mut facts);
+            self.engine.insert_or_restore(&facts);
+        }
+        let newest_ms = facts.iter().map(|fact| fact.contribution.time_ms).max();
+        if self.unindexed.get_last_range(log).is_none() {
+            self.indexed_times_ms.remove(&log);
+        } else if let Some(newest_ms) = newest_ms {
+            self.indexed_times_ms.insert(log, newest_ms);
+        }
+        Some(())
+    }
+
+    /// Whether the other holders have had the time to find this one, if there are any.
+    pub fn is_established(&self, clock_ms: i64) -> bool {
+        clock_ms - self.opened_ms >= DISCOVERY_MS
+    }
+
+    /// Makes the engine ignore the evidence of `site` in `revoked`. If that has changed, returns
+    /// the positions that were not ignored before.
+    fn exclude_revoked(&mut self, site: SiteId, revoked: &Coverage) -> Option<Coverage> {
+        let excluded: Coverage = (revoked.iter_site(site))
+            .filter(|(log, _)| log.stream.is_evidence())
+            .collect();
+        if excluded == self.excluded {
+            return None;
+        }
+        let mut added = excluded.clone();
+        added.subtract(&std::mem::replace(&mut self.excluded, excluded.clone()));
+        (self.engine).set_exclusion(move |source| excluded.contains((*source).into()));
+        Some(added)
+    }
+
+    /// Notes that the index may lack facts that a retention period shorter by `growth_ms` excluded.
+    fn record_retention_growth(&mut self, context: &Context, growth_ms: i64) {
+        if growth_ms > 0 {
+            let former_start_ms =
+                context.logs.get_retention_start_ms() + growth_ms + CLOCK_MARGIN_MS.min(growth_ms);
+            self.floor_ms = self.floor_ms.max(former_start_ms);
+        }
+    }
+
+    pub fn is_idle(&self, clock_ms: i64) -> bool {
+        clock_ms - self.needed_ms > IDLE_MS
+    }
+}
+
+#[derive(Default)]
+pub struct Replicas {
+    sites: BTreeMap<SiteId, Replica>,
+    pub verdicts: VerdictTable,
+    /// The highest event time received from another origin since the start.
+    newest_peer_event_ms: Option<i64>,
+    /// The length of the decider's queue.
+    pub queued_candidate_count: usize,
+    /// See [`crate::log::LogStore::is_awaiting_reads`].
+    is_awaiting_reads: bool,
+}
+
+fn overlaps(left: &Coverage, right: &Coverage) -> bool {
+    (left.iter()).any(|(log, range)| right.intersect(log, range).next().is_some())
+}
+
+pub fn may_hold_site(context: &Context, site: SiteId) -> bool {
+    context.is_own_site(site)
+        || (is_shore_node(&context.identity) && context.directory.sites.contains_key(&site))
+}
+
+impl Replicas {
+    pub fn open_replica(&mut self, context: &mut Context, site: SiteId) {
+        if self.sites.contains_key(&site) {
+            return;
+        }
+        let index = context.logs.storage.open_index(IndexName::Site(site));
+        let mut engine = if context.is_own_site(site) {
+            Engine::new(context.rules.clone(), index)
+        } else {
+            Engine::new_index_only(context.rules.clone(), index)
+        };
+        let (checkpoint, retention_ms) = (engine.get_checkpoint())
+            .and_then(|bytes| decode_checkpoint(&bytes))
+            .unzip();
+        let has_checkpoint = checkpoint.is_some();
+        let checkpoint = checkpoint.unwrap_or_else(|| {
+            engine.clear();
+            IndexCheckpoint::default()
+        });
+        let mut unindexed = context
+            .logs
+            .select_held(site, |log| log.stream.is_evidence());
+        unindexed.subtract(&checkpoint.indexed);
+        let indexed_rules = has_checkpoint.then_some(&checkpoint.rules);
+        let derivation = Derivation::start(context, site, indexed_rules);
+        let mut replica = Replica {
+            engine,
+            derivation,
+            settlement_state: None,
+            is_synchronized: false,
+            has_settlements: false,
+            has_inventory: false,
+            peers_hash: 0,
+            is_first_holder: false,
+            opened_ms: context.clock_ms,
+            backlog_active_ms: i64::MIN / 2,
+            upstream: None,
+            outlined_oldest_ms: None,
+            deferred_ms: 0,
+            unindexed,
+            excluded: Coverage::default(),
+            node_keys: NodeKeys::default(),
+            keyed_logs: BTreeSet::new(),
+            indexed_times_ms: BTreeMap::new(),
+            floor_ms: checkpoint.floor_ms.unwrap_or(i64::MIN),
+            needed_ms: i64::MIN / 2,
+            handing_off_ms: context.clock_ms,
+        };
+        if let Some(former_ms) = retention_ms.flatten() {
+            replica.record_retention_growth(context, context.logs.history.retention_ms - former_ms);
+        }
+        // A checkpoint leaves out what was revoked then, and is written only after the evaluation.
+        if (replica.exclude_revoked(site, &context.logs.revoked))
+            .is_some_and(|added| overlaps(&added, &checkpoint.indexed))
+        {
+            replica.engine.reevaluate_facts();
+        }
+        self.sites.insert(site, replica);
+        let evidence = (context.logs).select_held(site, |log| log.stream.is_evidence());
+        for log in evidence.iter_logs() {
+            self.record_signing_key(context, log);
+        }
+        self.restore_expired_facts(context);
+        self.verdicts.unlisted.extend(
+            context
+                .logs
+                .select_held(site, |log| log.stream.is_verdict())
+                .iter(),
+        );
+        for episode in checkpoint.undecided {
+            context
+                .signals
+                .push_back(Signal::CandidateRecovered(episode));
+        }
+    }
+
+    /// Makes the evidence log `log` of this node's site another source than the logs that have its
+    /// node id and another key. It must be called before the log's facts are indexed.
+    pub fn record_signing_key(&mut self, context: &mut Context, log: LogId) {
+        if context.is_own_site(log.site)
+            && let Some(replica) = self.sites.get_mut(&log.site)
+            && !replica.keyed_logs.contains(&log)
+            && let Some(origin) = context.logs.get_origin(log)
+        {
+            replica.keyed_logs.insert(log);
+            if let Some(alias) = replica.node_keys.assign_alias(&origin) {
+                let source = Position { log, sequence: 0 }.into();
+                replica.engine.set_node_alias(&source, alias);
+            }
+        }
+    }
+
+    /// Drops the facts below `expiry_ms` or `floor_ms` from the indexes.
+    pub fn expire_facts(&mut self, expiry_ms: i64, floor_ms: i64) {
+        for replica in self.sites.values_mut() {
+            replica.floor_ms = floor_ms;
+            replica.engine.expire(expiry_ms.max(floor_ms));
+        }
+    }
+
+    /// Indexes the held entries again that a retention period shorter by `growth_ms` excluded.
+    pub fn extend_indexes(&mut self, context: &Context, growth_ms: i64) {
+        for replica in self.sites.values_mut() {
+            replica.record_retention_growth(context, growth_ms);
+        }
+        self.restore_expired_facts(context);
+    }
+
+    /// Indexes the held entries again that were below a former floor.
+    pub fn restore_expired_facts(&mut self, context: &Context) {
+        let logs = &context.logs;
+        for (site, replica) in &mut self.sites {
+            if replica.floor_ms > logs.history.floor_ms {
+                let mut older = logs.select_held(*site, |log| log.stream.is_evidence());
+                older.subtract(&logs.storage.select_newer(replica.floor_ms));
+                replica.unindexed.extend(older.iter());
+                replica.floor_ms = logs.history.floor_ms;
+                replica
+                    .engine
+                    .expire(logs.get_retention_start_ms().max(replica.floor_ms));
+            }
+        }
+    }
+
+    /// Retracts discarded provisional facts, which makes every window that they affect a candidate.
+    /// Masking them is not enough: a masked copy still takes part in the two-source test.
+    pub fn retract_discarded_facts(&mut self, context: &mut Context) {
+        for (position, entry) in std::mem::take(&mut context.logs.discarded_entries) {
+            if let Some(replica) = self.sites.get_mut(&position.log.site)
+                && let Some(origin) = context.logs.get_origin(position.log)
+            {
+                let mut facts = Vec::new();
+                derive_facts(
+                    &entry,
+                    position,
+                    &origin,
+                    |observation, origin, facts| {
+                        context.rules.derive_facts(observation, origin, facts)
+                    },
+                    &mut facts,
+                );
+                facts
+                    .iter()
+                    .for_each(|fact| replica.engine.retract_fact(fact));
+            }
+        }
+    }
+
+    /// Evaluates a site again if its revoked evidence has changed. A revoked copy may have hidden a
+    /// second source.
+    pub fn exclude_revoked_evidence(&mut self, context: &Context) {
+        for (site, replica) in &mut self.sites {
+            if (replica.exclude_revoked(*site, &context.logs.revoked)).is_some() {
+                replica.engine.reevaluate_facts();
+            }
+        }
+    }
+
+    /// Applies the current rules to every index, and starts deriving those that are new or changed.
+    pub fn handle_new_rules(&mut self, context: &mut Context) {
+        for (site, replica) in &mut self.sites {
+            replica.engine.set_rules(context.rules.clone());
+            let indexed_rules = Some(&replica.derivation.rules);
+            replica.derivation = Derivation::start(context, *site, indexed_rules);
+        }
+        self.reload_settlements(context);
+    }
+
+    /// Indexes `facts`, which are new entries of `log` or, if that is a peer's, of its site's peers.
+    pub fn index_facts(&mut self, context: &mut Context, log: LogId, facts: &[Fact]) {
+        context.counters.merged_contributions += facts.len() as u64;
+        if log.origin != context.identity.node {
+            let newest_ms = facts.iter().map(|fact| fact.contribution.time_ms).max();
+            self.newest_peer_event_ms = self.newest_peer_event_ms.max(newest_ms);
+        }
+        if let Some(replica) = self.sites.get_mut(&log.site) {
+            if let Some(settlement_state) = &mut replica.settlement_state {
+                for fact in facts {
+                    settlement_state.record_entry(fact.source.into(), fact.contribution.time_ms);
+                }
+            }
+            let candidate_count =
+                self.queued_candidate_count + replica.engine.count_waiting_candidates();
+            if candidate_count <= MAX_BACKLOG_CANDIDATES {
+                return replica.engine.insert_or_restore(facts);
+            }
+            replica.engine.cancel_retractions(facts);
+            if (replica.engine)
+                .insert_deferring(&mut facts.to_vec(), context.unix_ms - MIN_DEFERRED_AGE_MS)
+            {
+                replica.deferred_ms = context.clock_ms;
+            }
+        }
+    }
+
+    /// Whether the index and the verdict table of `site` reflect its stored logs.
+    pub fn is_indexed(&self, site: SiteId) -> bool {
+        self.sites
+            .get(&site)
+            .is_some_and(|replica| replica.unindexed.is_empty() && !replica.engine.is_damaged())
+            && self.verdicts.unlisted.iter_site(site).next().is_none()
+            && !self.is_awaiting_reads
+    }
+
+    /// Does one slice of each engine's deferred work. Returns whether more remains.
+    pub fn run_index_work(&mut self, context: &mut Context) -> bool {
+        self.retract_discarded_facts(context);
+        self.is_awaiting_reads = context.logs.is_awaiting_reads();
+        let mut has_work = false;
+        for (site, replica) in &mut self.sites {
+            // While the disk refuses writes, a rebuilt index would only overflow again.
+            if replica.engine.is_damaged() && context.durability.failure.is_none() {
+                tracing::warn!("an evidence index is damaged; rebuilding it from the logs");
+                replica.engine.clear();
+                replica.unindexed = context
+                    .logs
+                    .select_held(*site, |log| log.stream.is_evidence());
+                replica.derivation = Derivation::start(context, *site, None);
+            }
+            if replica.engine.has_unevaluated_facts()
+                && context.clock_ms - replica.deferred_ms >= BACKLOG_PAUSE_MS
+            {
+                replica.engine.start_evaluation();
+            }
+            if replica.engine.has_work() {
+                replica.engine.run_work();
+            }
+            has_work |= replica.engine.has_work();
+        }
+        has_work
+    }
+
+    /// Reads some stored chunks into an index or a settlement state. Returns whether there were any.
+    pub fn run_rebuild_work(&mut self, context: &mut Context) -> bool {
+        // The node is not ready before its own site is indexed.
+        let mut replicas: Vec<_> = self.sites.iter_mut().collect();
+        replicas.sort_by_key(|(site, _)| **site != context.identity.site);
+        let has_work = replicas.into_iter().any(|(_, replica)| {
+            replica.index_slice(context).is_some()
+                || replica.derivation.run_slice(context, &mut replica.engine)
+                || (replica.settlement_state.as_mut()).is_some_and(|settlement_state| {
+                    settlement_state.measure_slice(&mut context.logs)
+                })
+        });
+        self.is_awaiting_reads = context.logs.is_awaiting_reads();
+        has_work
+    }
+
+    /// Commits each index with the positions that it has absorbed, and that of this node's site also
+    /// with the `undecided` episodes.
+    pub fn commit_indexes(&mut self, context: &Context, mut undecided: Vec<Episode>) {
+        for (site, replica) in self.sites.iter_mut().filter(|(_, replica)| {
+            !replica.engine.has_work() && !replica.engine.has_unevaluated_facts()
+        }) {
+            let mut indexed = context
+                .logs
+                .select_signed(*site, |log| log.stream.is_evidence());
+            indexed.subtract(&replica.unindexed);
+            indexed.subtract(&context.logs.unknown_entries);
+            let is_own = *site == context.identity.site;
+            let undecided = if is_own {
+                std::mem::take(&mut undecided)
+            } else {
+                Vec::new()
+            };
+            let checkpoint = IndexCheckpoint {
+                indexed,
+                rules: replica.derivation.rules.clone(),
+                undecided,
+                floor_ms: Some(replica.floor_ms),
+            };
+            let retention_ms = Some(context.logs.history.retention_ms);
+            let fields = (checkpoint, retention_ms, RemovalTimes::new());
+            (replica.engine).commit(encode_versioned(CHECKPOINT_VERSION, &fields));
+        }
+    }
+}

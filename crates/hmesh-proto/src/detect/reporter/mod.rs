@@ -1,0 +1,178 @@
+//! Checking stored verdicts, and reporting them to the driver as alerts.
+
+mod completion;
+mod recheck_schedule;
+mod single_source;
+
+use hmesh_api::Output;
+use hmesh_identity::{NodeId, Role, SiteId};
+use hmesh_verdict::alert::VerdictOutcome;
+use hmesh_verdict::{CheckedVerdict, Verdict, has_later_version};
+
+use self::completion::Completions;
+use self::single_source::SourceChecks;
+use crate::context::{Context, ReportQueue};
+use crate::detect::decider::{Decider, Tier};
+use crate::detect::replicas::Replicas;
+use crate::encoding::compute_hash;
+use crate::fleet::ring::RingOwner;
+use crate::log::{LogId, Position, Stream};
+
+/// Checking this many takes about 3 ms.
+const REPORTED_PER_SLICE: usize = 6;
+
+#[derive(Default)]
+pub struct Reporter {
+    completions: Completions,
+    source_checks: SourceChecks,
+}
+
+/// Whether this process lists the alerts in the logs of `site`.
+pub fn reports_site(context: &Context, site: SiteId) -> bool {
+    context.identity.role == Role::Console || site == context.identity.site
+}
+
+/// Returns the position of the [`VerdictOutcome::RevocationsApplied`] of the current revocations. It
+/// sorts after every verdict, and no log has it.
+pub fn get_revocation_marker(context: &Context) -> Position {
+    let log = LogId {
+        site: SiteId(u32::MAX),
+        stream: Stream::Control,
+        origin: NodeId(u64::MAX),
+        epoch: compute_hash(&context.logs.trust.revocations),
+    };
+    Position { log, sequence: 0 }
+}
+
+/// Checks no signature of the verdict. A console's alert also has the sources that a sample omits.
+fn may_cite_revoked_key(context: &mut Context, bytes: &[u8]) -> bool {
+    context.identity.role == Role::Console
+        || Verdict::decode(bytes)
+            .is_ok_and(|verdict| verdict.cites_revoked_key(&mut context.logs.trust))
+}
+
+fn emit_alert(
+    context: &mut Context,
+    replicas: &mut Replicas,
+    position: Position,
+    verdict: &CheckedVerdict,
+    proof: Vec<u8>,
+) {
+    let is_rule_known = context.is_rule_known(&verdict.rule_digest);
+    let mut alert = verdict.build_alert(is_rule_known);
+    alert.retroactive = context.is_retroactive(verdict);
+    if !is_rule_known {
+        replicas.verdicts.await_rule(position);
+    }
+    let origins = verdict.facts.iter().map(|proven| &proven.origin);
+    alert.revoked =
+        (origins.chain([&verdict.decider])).any(|signer| context.logs.trust.is_revoked(signer));
+    let outcome = VerdictOutcome::Accepted { alert, proof };
+    context.outputs.push_back(Output::Verdict {
+        position,
+        outcome: Box::new(outcome),
+    });
+}
+
+impl Reporter {
+    /// Checks and reports one slice of verdicts. Returns whether there were any.
+    pub fn report_verdicts(
+        &mut self,
+        context: &mut Context,
+        replicas: &mut Replicas,
+        ring: &mut RingOwner,
+        decider: &mut Decider,
+    ) -> bool {
+        let positions: Vec<_> = std::iter::from_fn(|| replicas.verdicts.pop_unreported())
+            .take(REPORTED_PER_SLICE)
+            .collect();
+        for (queue, position) in &positions {
+            if position.log.stream == Stream::Control {
+                context.outputs.push_back(Output::Verdict {
+                    position: *position,
+                    outcome: Box::new(VerdictOutcome::RevocationsApplied),
+                });
+            } else if let Some(entry) = context.logs.read_entry(*position)
+                && (matches!(queue, ReportQueue::Live | ReportQueue::Backlog)
+                    || may_cite_revoked_key(context, &entry))
+            {
+                if *queue != ReportQueue::Reopening {
+                    self.report_verdict(context, replicas, ring, decider, *position, entry);
+                } else if let Ok(verdict) = context.check_verdict(&entry)
+                    && verdict.has_revoked_evidence
+                    && !context.logs.is_invalid_or_revoked(*position)
+                {
+                    decider.reopen_site_episode(context, replicas, verdict.body.get_episode());
+                }
+            }
+        }
+        !positions.is_empty()
+    }
+
+    fn report_verdict(
+        &mut self,
+        context: &mut Context,
+        replicas: &mut Replicas,
+        ring: &mut RingOwner,
+        decider: &mut Decider,
+        position: Position,
+        bytes: Vec<u8>,
+    ) {
+        if context.identity.role == Role::Console && !has_later_version(&bytes) {
+            replicas.verdicts.record_submission(position);
+        }
+        // A console receives a verdict again as a notice from every vessel that it involves.
+        if context.identity.role == Role::Console
+            && !replicas.verdicts.record_report(&bytes)
+            && position.log.stream == Stream::Notice
+        {
+            return;
+        }
+        if has_later_version(&bytes) {
+            // It gets no outcome, so it is checked again at the next start.
+            return context.count_drop("verdict_of_later_release");
+        }
+        let mut voided_alert_id = None;
+        let result = match context.check_verdict(&bytes) {
+            Ok(verdict) if context.logs.is_invalid_or_revoked(position) => {
+                voided_alert_id = (context.logs.revoked.contains(position))
+                    .then(|| hex::encode(verdict.body.get_episode().get_id()));
+                Err("the origin's key is revoked".to_owned())
+            }
+            result => result.map_err(|error| error.to_string()),
+        };
+        match result {
+            Ok(verdict) => {
+                decider.finish_proven_candidate(context, replicas, ring, Tier::Site, &verdict);
+                if verdict.has_revoked_evidence && context.identity.role == Role::Node {
+                    decider.reopen_site_episode(context, replicas, verdict.body.get_episode());
+                }
+                let is_sample = !verdict.is_complete && !verdict.has_rule_summary;
+                if is_sample && context.identity.role == Role::Console {
+                    self.completions
+                        .add_verdict(&verdict, position, context.clock_ms);
+                }
+                if context.identity.role == Role::Console {
+                    (self.source_checks).add_verdict(&verdict, position, context.clock_ms);
+                }
+                emit_alert(context, replicas, position, &verdict, bytes);
+            }
+            Err(reason) => {
+                context.count_drop("verdict_false");
+                let origin = context
+                    .logs
+                    .get_origin(position.log)
+                    .map(|origin| origin.name.clone())
+                    .unwrap_or_default();
+                context.outputs.push_back(Output::Verdict {
+                    position,
+                    outcome: Box::new(VerdictOutcome::Quarantined {
+                        origin,
+                        reason,
+                        voided_alert_id,
+                    }),
+                });
+            }
+        }
+    }
+}

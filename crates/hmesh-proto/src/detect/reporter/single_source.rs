@@ -1,0 +1,336 @@
+//! A console's search for the node that had every event of an alert, and was unreachable or late when
+//! that was decided. The alert is then marked. It is never withdrawn, or signed copies could cancel any.
+//!
+//! A check first asks for the copies of the verdict's events. Only if one node has signed all of them
+//! does it fetch the rest of the episode's evidence, which may still have two sources.
+//!
+//! Later events can give a marked episode two sources, so its checks continue and may clear the mark.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hmesh_api::{
+    ConnectionId, CopyAnswer, CopyQuery, CopyScope, EvidenceLookup, Lookup, LookupAnswer, Output,
+    RequestId,
+};
+use hmesh_correlate::{EventId, Fact};
+use hmesh_identity::{NodeId, SiteId};
+use hmesh_verdict::CheckedVerdict;
+
+use super::Reporter;
+use super::recheck_schedule::{AlertKey, RecheckSchedule};
+use crate::context::Context;
+use crate::log::{Position, ProvenFact};
+use crate::site::replication::Replicator;
+use crate::wire::{Message, Purpose};
+
+const MAX_CHECKS: usize = 16;
+const STARTS_PER_PASS: usize = 8;
+const TIMEOUT_MS: i64 = 5000;
+/// An episode with more facts in one site is not marked, and loses its mark.
+const MAX_SITE_FACTS: usize = 8192;
+/// A newer event clears a mark only by host, because its copy may still be in transit to the suspect.
+const COPY_DELAY_MS: i64 = 30_000;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    /// Asking for the copies of the verdict's events.
+    Copies,
+    /// Fetching the episode's facts from every site.
+    Evidence,
+    /// Asking the suspect whether it has withheld the events that it seems to lack.
+    Withheld,
+}
+
+struct Check {
+    alert: AlertKey,
+    verdict: CheckedVerdict,
+    stage: Stage,
+    is_marked: bool,
+    /// Whether a request has failed, so that `facts` may lack copies.
+    is_partial: bool,
+    /// The open requests, each with its link and the site that it asks about.
+    requests: BTreeMap<(RequestId, ConnectionId), SiteId>,
+    deadline_ms: i64,
+    /// A copy of the node that has all of the verdict's events.
+    suspect: Option<ProvenFact>,
+    facts: Vec<Fact>,
+}
+
+impl Check {
+    fn iter_events(&self) -> impl Iterator<Item = EventId> {
+        (self.verdict.facts.iter()).map(|proven| proven.fact.contribution.get_event_id())
+    }
+
+    fn send_lookup(
+        &mut self,
+        context: &mut Context,
+        replicator: &Replicator,
+        site: SiteId,
+        lookup: Lookup,
+    ) {
+        let holders = replicator.find_inbound(site, Purpose::Verdicts).into_iter();
+        let get_heard_ms = |link: &ConnectionId| Some(context.links.get(*link)?.last_received_ms);
+        if let Some(connection) = holders.max_by_key(get_heard_ms) {
+            let request = RequestId(context.allocate_id());
+            let message = Message::RequestLookup {
+                request,
+                site,
+                node: None,
+                lookup: Box::new(lookup),
+            };
+            context.links.send(connection, message);
+            self.requests.insert((request, connection), site);
+            self.deadline_ms = context.clock_ms + 2 * TIMEOUT_MS;
+        }
+    }
+
+    fn build_copies_lookup(&self, events: BTreeSet<EventId>, scope: CopyScope) -> Lookup {
+        Lookup::Copies(CopyQuery {
+            key: self.verdict.body.key.clone(),
+            events,
+            other_events: BTreeSet::new(),
+            known: Default::default(),
+            suspects: Vec::new(),
+            scope,
+            timeout_ms: TIMEOUT_MS,
+            summary: None,
+        })
+    }
+
+    /// Adds the authentic copies of `answer`, and notes a node that has all of the verdict's events.
+    fn add_copies(&mut self, context: &mut Context, answer: &CopyAnswer) {
+        let (body, trust) = (&self.verdict.body, &mut context.logs.trust);
+        let events = BTreeSet::from_iter(self.iter_events());
+        let mut held_events = BTreeMap::<_, BTreeSet<EventId>>::new();
+        let proofs = answer.proofs.iter();
+        for copy in proofs
+            .filter_map(|proof| proof.verify(trust, &body.rule))
+            .flatten()
+        {
+            if copy.is_revoked || copy.fact.contribution.key != body.key {
+                continue;
+            }
+            let held = held_events.entry(copy.origin.public_key).or_default();
+            held.insert(copy.fact.contribution.get_event_id());
+            self.facts.push(copy.fact.clone());
+            if held.len() >= events.len() && held.is_superset(&events) {
+                self.suspect.get_or_insert(copy);
+            }
+        }
+    }
+
+    fn request_evidence(&mut self, context: &mut Context, replicator: &Replicator) {
+        let body = &self.verdict.body;
+        let window = body.get_episode().get_time_range();
+        let lookup = Lookup::Evidence(EvidenceLookup {
+            keys: vec![body.key.clone()],
+            times: window.start - body.rule.horizon_ms()..window.end,
+            max_facts: MAX_SITE_FACTS,
+            returns_facts: true,
+            before: None,
+            max_events: 0,
+        });
+        for site in context.directory.list_sites() {
+            self.send_lookup(context, replicator, site, lookup.clone());
+        }
+    }
+
+    /// Adds the `answer` to a request. Returns whether the episode has one source, once that is known.
+    fn add_answer(
+        &mut self,
+        context: &mut Context,
+        replicator: &Replicator,
+        answer: Option<LookupAnswer>,
+    ) -> Option<bool> {
+        match answer {
+            Some(LookupAnswer::Copies(answer)) => self.add_copies(context, &answer),
+            Some(LookupAnswer::Evidence(evidence)) if evidence.facts.len() < MAX_SITE_FACTS => {
+                let has_facts = !evidence.facts.is_empty();
+                self.facts.extend(evidence.facts);
+                let body = &self.verdict.body;
+                if self.is_marked
+                    && has_facts
+                    && body
+                        .rule
+                        .has_episode_by_host(&body.get_episode(), &self.facts)
+                {
+                    return Some(false);
+                }
+            }
+            Some(LookupAnswer::Evidence(_)) => return Some(false),
+            _ if self.is_marked => self.is_partial = true,
+            // A later round tries again.
+            _ => {
+                self.requests.clear();
+                return None;
+            }
+        }
+        if !self.requests.is_empty() {
+            return None;
+        }
+        self.advance_stage(context, replicator)
+    }
+
+    /// Starts the next stage. Returns whether the episode has one source, once that is known.
+    fn advance_stage(&mut self, context: &mut Context, replicator: &Replicator) -> Option<bool> {
+        let body = &self.verdict.body;
+        if self.stage == Stage::Copies && (self.suspect.is_some() || self.is_marked) {
+            self.stage = Stage::Evidence;
+            let mut unasked = body.sites.clone();
+            self.request_evidence(context, replicator);
+            unasked.retain(|site| self.requests.values().all(|asked| asked != site));
+            // A sample says nothing about the rest of those sites' evidence.
+            if !unasked.is_empty() && !self.verdict.is_complete && !self.is_marked {
+                self.requests.clear();
+            }
+            return None;
+        }
+        let source = self
+            .suspect
+            .as_ref()
+            .filter(|_| !self.is_partial)?
+            .fact
+            .source;
+        (self.facts).extend(self.verdict.facts.iter().map(|proven| proven.fact.clone()));
+        if self.is_marked {
+            let recent = context.unix_ms - COPY_DELAY_MS..context.unix_ms + COPY_DELAY_MS;
+            (self.facts).retain(|fact| !recent.contains(&fact.contribution.time_ms));
+        }
+        let has_episode = body.rule.has_episode(&body.get_episode(), &self.facts);
+        if !has_episode || self.stage == Stage::Withheld {
+            return Some(!has_episode);
+        }
+        let get_event = |fact: &Fact| fact.contribution.get_event_id();
+        let mut lacking = BTreeSet::from_iter(self.facts.iter().map(get_event));
+        for fact in self
+            .facts
+            .iter()
+            .filter(|fact| fact.source.node == source.node)
+        {
+            lacking.remove(&get_event(fact));
+        }
+        self.stage = Stage::Withheld;
+        let site = SiteId(source.site);
+        let lookup = self.build_copies_lookup(lacking, CopyScope::Node(site, NodeId(source.node)));
+        self.send_lookup(context, replicator, site, lookup);
+        None
+    }
+}
+
+fn is_window_open(context: &Context, verdict: &CheckedVerdict) -> bool {
+    context.unix_ms - 2 * COPY_DELAY_MS < verdict.body.get_episode().get_time_range().end
+}
+
+fn may_have_single_source(verdict: &CheckedVerdict) -> bool {
+    let body = &verdict.body;
+    let facts = Vec::from_iter(verdict.facts.iter().map(|proven| proven.fact.clone()));
+    !verdict.has_rule_summary && !body.rule.has_two_hosts(&body.key, body.time_ms, &facts)
+}
+
+#[derive(Default)]
+pub struct SourceChecks {
+    schedule: RecheckSchedule,
+    running: Vec<Check>,
+}
+
+impl SourceChecks {
+    /// Schedules the checks of `verdict`, unless it shows two hosts.
+    pub fn add_verdict(&mut self, verdict: &CheckedVerdict, position: Position, clock_ms: i64) {
+        self.schedule.record_examined(position);
+        if may_have_single_source(verdict) {
+            (self.schedule).add_alert(position, clock_ms);
+        }
+    }
+
+    fn start_check(&mut self, context: &mut Context, replicator: &Replicator) -> Option<()> {
+        let (alert, site) = self.schedule.pop_due_check(context.clock_ms)?;
+        let bytes = context.logs.read_entry(alert.1).unwrap_or_default();
+        let Some(verdict) = context
+            .check_verdict(&bytes)
+            .ok()
+            .filter(may_have_single_source)
+        else {
+            self.schedule.remove_alert(&alert);
+            return Some(());
+        };
+        let is_marked = self.schedule.is_marked(&alert);
+        if is_marked {
+            let is_open = is_window_open(context, &verdict);
+            (self.schedule).schedule_mark_check(alert, context.clock_ms, is_open);
+        }
+        // The suspect of a marked alert may be in any site.
+        let site = site.filter(|_| !is_marked);
+        let mut check = Check {
+            alert,
+            verdict,
+            stage: Stage::Copies,
+            is_marked,
+            is_partial: false,
+            requests: BTreeMap::new(),
+            deadline_ms: 0,
+            suspect: None,
+            facts: Vec::new(),
+        };
+        let scope = site.map_or(CopyScope::Fleet(context.identity.site), CopyScope::Site);
+        let lookup = check.build_copies_lookup(check.iter_events().collect(), scope);
+        // Any holder passes a request on to the key's owner.
+        let site = site.unwrap_or(alert.1.log.site);
+        check.send_lookup(context, replicator, site, lookup);
+        if check.requests.is_empty() {
+            check.add_answer(context, replicator, None);
+        }
+        self.running.push(check);
+        Some(())
+    }
+}
+
+impl Reporter {
+    pub fn reconcile_source_checks(&mut self, context: &mut Context, replicator: &Replicator) {
+        let checks = &mut self.source_checks;
+        checks.schedule.reconcile_schedule(context);
+        (checks.running)
+            .retain(|check| !check.requests.is_empty() && check.deadline_ms > context.clock_ms);
+        for _ in 0..STARTS_PER_PASS.min(MAX_CHECKS - checks.running.len()) {
+            if checks.start_check(context, replicator).is_none() {
+                break;
+            }
+        }
+    }
+
+    pub fn has_request(&self, request: RequestId, connection: ConnectionId) -> bool {
+        (self.source_checks.running.iter())
+            .any(|check| check.requests.contains_key(&(request, connection)))
+    }
+
+    pub fn handle_lookup_answer(
+        &mut self,
+        context: &mut Context,
+        replicator: &Replicator,
+        request: (RequestId, ConnectionId),
+        answer: Option<LookupAnswer>,
+    ) {
+        if matches!(&answer, Some(LookupAnswer::Copies(answer)) if answer.is_pending) {
+            return;
+        }
+        let checks = &mut self.source_checks;
+        let mut running = checks.running.iter_mut();
+        let Some(check) = running.find(|check| check.requests.contains_key(&request)) else {
+            return;
+        };
+        check.requests.remove(&request);
+        let Some(has_one_source) = check.add_answer(context, replicator, answer) else {
+            return;
+        };
+        check.requests.clear();
+        let alert_id = hex::encode(check.verdict.body.get_episode().get_id());
+        if !has_one_source {
+            checks.schedule.remove_mark(&check.alert);
+            (context.outputs).push_back(Output::SingleSourceCleared { alert_id });
+        } else if let Some(suspect) = check.suspect.as_ref().filter(|_| !check.is_marked) {
+            let is_open = is_window_open(context, &check.verdict);
+            (checks.schedule).schedule_mark_check(check.alert, context.clock_ms, is_open);
+            let node = suspect.origin.name.clone();
+            (context.outputs).push_back(Output::SingleSource { alert_id, node });
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! What the answer to a request for copies means for the witness.
+
+use std::collections::BTreeSet;
+
+use hmesh_api::{CopyAnswer, CopyCheck, CopyQuery};
+use hmesh_correlate::{Fact, Rule, Witness};
+use hmesh_identity::{NodeId, SiteId};
+use hmesh_verdict::trust::NodeKeys;
+
+use super::task::Task;
+use crate::context::Context;
+use crate::log::{Position, ProvenFact};
+
+/// Returns what a task's answer means for `witness`, and the copies in it. `site` is the one that the decider
+/// evaluates, in whose index two keys with one name are two nodes.
+pub fn evaluate_answer(
+    context: &mut Context,
+    Task {
+        rule,
+        query,
+        answer,
+        ..
+    }: &Task,
+    site: Option<SiteId>,
+    mut witness: Witness,
+) -> (CopyCheck, Vec<Fact>) {
+    let copies = verify_copies(context, rule, query, answer);
+    let mut check = CopyCheck {
+        is_refuted: false,
+        is_complete: !answer.is_partial,
+    };
+    if copies.is_empty() && answer.deletions.is_empty() {
+        return (check, Vec::new());
+    }
+    let mut keys = NodeKeys::default();
+    for fact in witness.facts.iter_mut().filter(|_| site.is_some()) {
+        let origin = context.logs.get_origin(Position::from(fact.source).log);
+        fact.source.node =
+            (origin.and_then(|origin| keys.assign_alias(&origin))).unwrap_or(fact.source.node);
+    }
+    let aliased = Vec::from_iter(copies.iter().map(|copy| {
+        let mut fact = copy.fact.clone();
+        fact.source.node =
+            (site.and_then(|_| keys.assign_alias(&copy.origin))).unwrap_or(fact.source.node);
+        fact
+    }));
+    check.is_refuted = is_refuted(rule, query, &witness, &aliased, &answer.deletions);
+    (check, copies.into_iter().map(|copy| copy.fact).collect())
+}
+
+/// Returns the facts of `answer` that are authentic, not revoked, and asked for by `query`.
+fn verify_copies(
+    context: &mut Context,
+    rule: &Rule,
+    query: &CopyQuery,
+    answer: &CopyAnswer,
+) -> Vec<ProvenFact> {
+    let mut copies = Vec::new();
+    for proof in &answer.proofs {
+        match proof.verify(&mut context.logs.trust, rule) {
+            Some(mut facts) => copies.append(&mut facts),
+            None => context.count_drop("proof_false"),
+        }
+    }
+    copies.retain(|copy| {
+        let event = copy.fact.contribution.get_event_id();
+        !copy.is_revoked
+            && copy.fact.contribution.key == query.key
+            && (query.events.contains(&event) || query.other_events.contains(&event))
+    });
+    copies
+}
+
+/// Whether `witness` has lost its two sources, or its two hosts, to `copies`. A witness by node also
+/// loses them to one of its nodes that has deleted the time of every event that it lacks.
+fn is_refuted(
+    rule: &Rule,
+    query: &CopyQuery,
+    witness: &Witness,
+    copies: &[Fact],
+    deletions: &[(NodeId, i64)],
+) -> bool {
+    let get_event = |fact: &Fact| fact.contribution.get_event_id();
+    let mut facts = witness.facts.clone();
+    facts.extend(
+        (copies
+            .iter()
+            .filter(|copy| query.events.contains(&get_event(copy))))
+        .cloned(),
+    );
+    let (key, time_ms) = (&query.key, witness.time_ms);
+    if rule.has_two_hosts(key, time_ms, &witness.facts) {
+        return !rule.has_two_hosts(key, time_ms, &facts);
+    }
+    let may_have_held_all = |&(node, deleted_until_ms): &(NodeId, i64)| {
+        let held = facts.iter().filter(|fact| fact.source.node == node.0);
+        let held = BTreeSet::from_iter(held.map(get_event));
+        !held.is_empty()
+            && (query.events.difference(&held)).all(|event| event.time_ms <= deleted_until_ms)
+    };
+    rule.evaluate_at(key, time_ms, &facts).is_none() || deletions.iter().any(may_have_held_all)
+}

@@ -1,0 +1,147 @@
+//! Starting [`Comparison`]s for the episodes that have a single source, and sending their requests.
+
+use std::collections::BTreeSet;
+
+use hmesh_api::{CopyQuery, CopyScope, EventSummary};
+use hmesh_correlate::{Episode, EventId};
+use hmesh_identity::SiteId;
+
+use super::comparison::{Comparison, Requests};
+use super::suspects::{SiteNode, WindowFacts};
+use super::task::Task;
+use super::{Client, CopyFinder, CopyParts};
+
+const MAX_COMPARISONS: usize = 4096;
+/// The most rounds that run together. Each can fill a few kB of a satellite link's queue.
+const MAX_RUNNING_ROUNDS: usize = 4;
+/// Bounds the reads of the index in one call.
+const MAX_STARTS: usize = 16;
+const MAX_COMPARED_NODES: usize = 4;
+const TIMEOUT_MS: i64 = 9000;
+
+/// An episode in the index of a site, or with `None` in that of the ring.
+pub type ComparisonKey = (Option<SiteId>, Episode);
+
+fn is_first_decider(parts: &CopyParts<'_>, (site, episode): &ComparisonKey) -> bool {
+    let (context, key) = (&*parts.context, &episode.key);
+    match site {
+        Some(_) => {
+            let deciders = context.membership.view.rank_deciders(key.get_hash());
+            deciders.first() == Some(&context.identity.node)
+        }
+        None => parts.ring.get_ring_rank(key) == Some(0),
+    }
+}
+
+impl CopyFinder {
+    /// Starts the rounds that are due.
+    pub fn reconcile_comparisons(&mut self, parts: &mut CopyParts<'_>) {
+        let clock_ms = parts.context.clock_ms;
+        for site in [Some(parts.context.identity.site), None] {
+            while self.comparisons.len() < MAX_COMPARISONS
+                && let Some(episode) =
+                    (parts.get_engine(site)).and_then(|engine| engine.poll_single_source_episode())
+            {
+                let entry = self.comparisons.entry((site, episode));
+                entry
+                    .or_insert_with(|| Comparison::new(clock_ms))
+                    .changed_ms = clock_ms;
+            }
+        }
+        let mut due = Vec::from_iter((self.comparisons.iter()).filter_map(|(key, comparison)| {
+            Some((
+                comparison.due_ms.filter(|due_ms| *due_ms <= clock_ms)?,
+                key.clone(),
+            ))
+        }));
+        due.sort();
+        for (_, key) in due.into_iter().take(MAX_STARTS) {
+            let running = self
+                .comparisons
+                .values()
+                .filter(|comparison| comparison.due_ms.is_none());
+            if running.count() < MAX_RUNNING_ROUNDS && self.start_round(parts, &key).is_none() {
+                self.comparisons.remove(&key);
+            }
+        }
+    }
+
+    /// Returns `None` if the episode of `key` needs no further round.
+    fn start_round(
+        &mut self,
+        parts: &mut CopyParts<'_>,
+        key @ (site, episode): &ComparisonKey,
+    ) -> Option<()> {
+        let (clock_ms, is_first) = (parts.context.clock_ms, is_first_decider(parts, key));
+        let rule = parts.context.rules.get_rule(episode.key.rule)?.clone();
+        let (comparison, engine) = (self.comparisons.get_mut(key)?, parts.get_engine(*site)?);
+        if comparison.is_idle(clock_ms) || engine.is_marked_decided(episode) {
+            return None;
+        }
+        // A standby keeps the comparison for a while, in case the first decider fails.
+        if !is_first {
+            comparison.due_ms = Some(clock_ms + TIMEOUT_MS);
+            return Some(());
+        }
+        let window = episode.get_time_range();
+        let times = window.start - rule.horizon_ms()..window.end;
+        let facts =
+            WindowFacts::load_times(engine, &episode.key, [times.start..window.start, window]);
+        let nodes = facts.list_compared_nodes(MAX_COMPARED_NODES);
+        // The ring leaves the nodes of one site to that site.
+        let first = *nodes.first()?;
+        (nodes.iter()).find(|node| node.0 != first.0 || site.is_some() && **node != first)?;
+        let requests = comparison.start_round(nodes, times);
+        self.send_requests(parts, key, requests);
+        Some(())
+    }
+
+    pub(super) fn handle_summary(
+        &mut self,
+        parts: &mut CopyParts<'_>,
+        key: &ComparisonKey,
+        node: SiteNode,
+        summary: Option<EventSummary>,
+    ) {
+        if let Some(comparison) = self.comparisons.get_mut(key) {
+            let requests = comparison.handle_summary(&key.1, node, summary, parts.context.clock_ms);
+            self.send_requests(parts, key, requests);
+        }
+    }
+
+    fn send_requests(
+        &mut self,
+        parts: &mut CopyParts<'_>,
+        key: &ComparisonKey,
+        requests: Requests,
+    ) {
+        let build_query = |(site, node): SiteNode, events: BTreeSet<EventId>, summary| CopyQuery {
+            key: key.1.key.clone(),
+            events,
+            other_events: BTreeSet::new(),
+            known: Default::default(),
+            suspects: Vec::new(),
+            scope: CopyScope::Node(site, node),
+            timeout_ms: TIMEOUT_MS,
+            summary,
+        };
+        let mut queries =
+            Vec::from_iter((requests.publications.into_iter()).map(|(node, events)| {
+                (node, Client::Publication, build_query(node, events, None))
+            }));
+        if let Some(summary) = requests.summary {
+            queries.extend(self.comparisons[key].nodes.iter().map(|node| {
+                let query = build_query(*node, BTreeSet::new(), Some(summary.clone()));
+                (*node, Client::Comparison(key.clone(), *node), query)
+            }));
+        }
+        for (node, client, query) in queries {
+            let Some(mut task) = Task::new(parts.context, query) else {
+                self.comparisons.remove(key);
+                return;
+            };
+            self.start_fan_out(parts, &mut task).ask_origin(node, false);
+            self.put_task(parts, client, task);
+        }
+    }
+}

@@ -1,0 +1,6 @@
+//! Analysts' questions, deciders' requests for copies, and problems for operators.
+
+pub mod diagnosis;
+pub mod health;
+pub mod host_search;
+pub mod lookup;

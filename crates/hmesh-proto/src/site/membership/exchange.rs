@@ -1,0 +1,229 @@
+//! Sending probes, and authenticating and answering the received ones.
+
+use std::net::SocketAddr;
+
+use hmesh_correlate::Rate;
+use hmesh_identity::{NodeId, Role};
+use hmesh_verdict::trust::Trust;
+
+use super::detector::PING_INTERVAL_MS;
+use super::member::Member;
+use super::probe::{Probe, ProbeKind};
+use super::{FANOUT, Membership};
+
+/// A later answer comes from a member that was paused, and does not show that it is reachable now.
+const MAX_ROUND_TRIP_MS: i64 = super::MAX_SLACK_MS + 5000;
+/// Every member's answer to the announcement of a new address reports that address again.
+const MOVE_ANNOUNCEMENT_INTERVAL_MS: i64 = 3000;
+/// A `Hello` is twelve times as large as a ping, whose source address may be forged. The burst is
+/// the largest site.
+const HELLO_ANSWER_RATE: Rate = Rate {
+    interval_ms: 100,
+    burst: 512,
+};
+
+impl Membership {
+    /// Handles a datagram. Returns a probe about routes with its sender, or the reason for a drop.
+    pub fn handle_probe(
+        &mut self,
+        address: SocketAddr,
+        datagram: &[u8],
+        trust: &mut Trust,
+    ) -> Result<Option<(NodeId, ProbeKind)>, &'static str> {
+        let Probe {
+            sender,
+            certificate,
+            kind,
+        } = Probe::decode(datagram).ok_or("probe_malformed")?;
+        if matches!(
+            kind,
+            ProbeKind::RouteTest { .. } | ProbeKind::RouteAck { .. }
+        ) {
+            // Two sites may use the same private addresses.
+            return Ok((!self.members.contains_key(&sender)).then_some((sender, kind)));
+        }
+        if self.credentials.identity().role != Role::Node {
+            return Err("probe_unauthorized");
+        }
+        let known = self
+            .members
+            .get(&sender)
+            .and_then(|member| member.authentication.clone());
+        let has_certificate = certificate.is_some();
+        let offered = certificate.filter(|certificate| {
+            known
+                .as_ref()
+                .is_none_or(|(identity, _)| identity.certificate != *certificate)
+        });
+        let authentication = match &offered {
+            None => known,
+            Some(certificate) => {
+                let identity = self
+                    .verify_member(certificate, trust)
+                    .filter(|identity| identity.node == sender);
+                let identity = identity.ok_or("probe_unauthorized")?;
+                self.credentials
+                    .derive_shared_key(&identity.public_key)
+                    .map(|key| (identity, key))
+            }
+        };
+        let is_hello = kind == ProbeKind::Hello;
+        let Some((identity, key)) =
+            authentication.filter(|(_, key)| is_hello || Probe::is_authentic(datagram, key))
+        else {
+            if matches!(kind, ProbeKind::Ping { .. })
+                && (self.hello_answers).take_token(HELLO_ANSWER_RATE, self.clock_ms)
+            {
+                self.send_hello(address);
+            }
+            return Err("probe_unauthenticated");
+        };
+        if identity.expires_ms < self.unix_ms {
+            // The sender may have a renewed certificate for the same key.
+            if !has_certificate {
+                self.send_hello(address);
+            }
+            return Err("probe_expired");
+        }
+        // Anybody can replay a `Hello`, so it never replaces the key of a responsive member.
+        if offered.is_some()
+            && !(is_hello && self.members.get(&sender).is_some_and(Member::is_responsive))
+        {
+            self.enrol_member(identity, key, address);
+        }
+        let member = &self.members[&sender];
+        let ping = self.build_ping(sender);
+        match kind {
+            ProbeKind::Hello => self.send_probe(address, &key, true, ping),
+            ProbeKind::Ping {
+                nonce,
+                sent_ms,
+                status,
+            } => {
+                let is_state_stale = !member.is_responsive()
+                    || member.status != status
+                    || member.address != Some(address);
+                let ack = ProbeKind::Ack {
+                    nonce,
+                    sent_ms,
+                    status: self.status,
+                    advertised: self.advertised,
+                    instance: self.instance,
+                    observed: address,
+                };
+                self.send_probe(address, &key, false, ack);
+                // The interval ends the exchange if only pings get through. Other pings do not
+                // count, since they may have gone to a former address.
+                if let Some(member) = self.members.get_mut(&sender)
+                    && is_state_stale
+                    && (self.clock_ms - member.last_return_ping_ms >= PING_INTERVAL_MS
+                        || member.last_ack_ms >= member.last_return_ping_ms)
+                {
+                    member.last_ping_ms = self.clock_ms + 1;
+                    member.last_return_ping_ms = member.last_ping_ms;
+                    self.send_probe(address, &key, false, ping);
+                }
+            }
+            ProbeKind::Ack {
+                nonce,
+                sent_ms,
+                status,
+                advertised,
+                instance,
+                observed,
+            } if nonce == member.nonce
+                && self.clock_ms.saturating_sub(sent_ms) <= MAX_ROUND_TRIP_MS =>
+            {
+                self.awareness
+                    .record_delay(self.clock_ms.saturating_sub(sent_ms).max(0));
+                let former_address = self.record_instance(sender, address, instance);
+                self.handle_ack(sender, address, status, advertised);
+                self.record_own_address(sender, observed);
+                if let Some(former_address) = former_address {
+                    self.send_probe(former_address, &key, false, self.build_ping(sender));
+                }
+            }
+            ProbeKind::Ack { .. } | ProbeKind::RouteTest { .. } | ProbeKind::RouteAck { .. } => {}
+            ProbeKind::RequestRoute | ProbeKind::RouteFound(_) => return Ok(Some((sender, kind))),
+            ProbeKind::IndirectPing { nonce, target } => {
+                if let Some(member) = self.members.get_mut(&target) {
+                    member.relay_requests.truncate(FANOUT);
+                    member.relay_requests.insert(0, (sender, nonce));
+                    self.ping_member(target);
+                }
+            }
+            ProbeKind::IndirectAck { nonce, target } => self.handle_indirect_ack(target, nonce),
+        }
+        Ok(None)
+    }
+
+    /// Pings every member if `observer` sees this node at a new address. The periodic probes would
+    /// take a whole round, and miss each member that moves meanwhile.
+    fn record_own_address(&mut self, observer: NodeId, observed: SocketAddr) {
+        let has_moved = (self.members.get_mut(&observer))
+            .and_then(|member| member.observed.replace(observed))
+            .is_some_and(|former| former != observed);
+        if has_moved && self.clock_ms >= self.next_move_announcement_ms {
+            tracing::info!(address = %observed, "this node has a new address");
+            self.next_move_announcement_ms = self.clock_ms + MOVE_ANNOUNCEMENT_INTERVAL_MS;
+            self.ping_all();
+        }
+    }
+
+    fn send_probe(
+        &mut self,
+        address: SocketAddr,
+        key: &[u8; 32],
+        with_certificate: bool,
+        kind: ProbeKind,
+    ) {
+        let identity = self.credentials.identity();
+        let certificate = with_certificate.then(|| identity.certificate.clone());
+        self.datagrams.push((
+            address,
+            Probe {
+                sender: identity.node,
+                certificate,
+                kind,
+            }
+            .encode(key),
+        ));
+    }
+
+    /// A `Hello` is sent when no shared key is known, so its tag uses the zero key.
+    fn send_hello(&mut self, address: SocketAddr) {
+        self.send_probe(address, &[0; 32], true, ProbeKind::Hello);
+    }
+
+    pub fn send_to_member(&mut self, node: NodeId, kind: ProbeKind) {
+        let Some(member) = self.members.get(&node) else {
+            return;
+        };
+        let key = member.authentication.as_ref().map(|(_, key)| *key);
+        // A renewal keeps the key, so only this tells the member of it.
+        let with_certificate = !member.is_responsive();
+        let alternatives = (member.candidates.iter().copied())
+            .filter(|address| !member.is_responsive() && Some(*address) != member.address);
+        for address in Vec::from_iter(member.address.into_iter().chain(alternatives)) {
+            match key {
+                Some(key) => self.send_probe(address, &key, with_certificate, kind.clone()),
+                None => self.send_hello(address),
+            }
+        }
+    }
+
+    pub(super) fn ping_member(&mut self, node: NodeId) {
+        if let Some(member) = self.members.get_mut(&node) {
+            member.last_ping_ms = self.clock_ms;
+            self.send_to_member(node, self.build_ping(node));
+        }
+    }
+
+    fn build_ping(&self, member: NodeId) -> ProbeKind {
+        ProbeKind::Ping {
+            nonce: self.members[&member].nonce,
+            sent_ms: self.clock_ms,
+            status: self.status,
+        }
+    }
+}

@@ -1,0 +1,469 @@
+//! The membership of one site: SWIM with Lifeguard's local health and dynamic suspicion.
+//!
+//! Departures from the papers:
+//!
+//! - A node believes only what it has checked. A gossiped suspicion makes it ping the suspect, and
+//!   the suspect refutes by answering. So there are no incarnation numbers, and neither a healed
+//!   minority nor a compromised node can declare others dead.
+//! - A member loses its roles as soon as it is suspect. Death only affects counts and masking.
+//! - Each member that goes silent, or returns, triggers pings to [`FANOUT`] others in the same
+//!   former state. A network partition or a heal is therefore mapped in two or three rounds.
+//! - The dead are pinged for ever.
+
+mod archives;
+mod awareness;
+mod clones;
+mod detector;
+mod exchange;
+mod member;
+pub mod probe;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use hmesh_identity::{Certificate, Credentials, Identity, NodeId, Role};
+use hmesh_verdict::trust::Trust;
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+pub use self::awareness::{MAX_SLACK_MS, SLACK_PER_DELAY};
+use self::member::{Liveness, Member};
+use self::probe::{Demotion, MemberStatus};
+use crate::config::MeshConfig;
+use crate::placement::{REPLICA_COUNT, TREE_FANOUT, compute_role_key, count_delegates, rank_nodes};
+
+/// Four times the largest supported site.
+const MAX_MEMBERS: usize = 2000;
+const FANOUT: usize = 16;
+/// A failure changes the view at once, but arrivals are collected for this long. Otherwise a start
+/// or a heal would pass through many views, each with its own tree and delegates.
+const JOIN_DELAY_MS: i64 = 700;
+
+/// The membership as the roles use it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct View {
+    /// The responsive members and this node, in role order: ready, then demoted, then starting, and in
+    /// each group the larger disk budget first.
+    pub order: Vec<NodeId>,
+    pub ready_count: usize,
+    /// Whether a silent member that is not dead would precede `order`. Other nodes may still reach it.
+    pub is_first_suspected: bool,
+    /// The ready members that other sites can dial and that are not exhausted, in role order. Those whose
+    /// budget is too small for the history count only if there are no others.
+    pub open: Vec<NodeId>,
+    /// The number of ready members that are demoted no further than the first.
+    pub capable_count: usize,
+    pub unrouted: Vec<NodeId>,
+    /// The members that are not dead and this node, sorted.
+    pub alive: Vec<NodeId>,
+    /// The number of members that are not retired, and how many of those are in `alive`.
+    pub enrolled_count: usize,
+    pub alive_count: usize,
+    /// Whether more than half of them are in `order`, which follows a failure at once.
+    pub has_responsive_majority: bool,
+    /// The enrolled members that keep the whole retention period, whether or not they are alive.
+    pub archives: Vec<NodeId>,
+    /// The third largest budget. Archives and servers of at least this size never delete anything early.
+    pub archive_budget_mib: u32,
+    /// Whether more than half of those archives are alive and full, or all of `open`.
+    pub are_archives_full: bool,
+}
+
+impl View {
+    pub fn get_ready(&self) -> &[NodeId] {
+        &self.order[..self.ready_count]
+    }
+
+    pub fn get_delegates(&self) -> &[NodeId] {
+        // The enrolled count keeps the number steady under churn; a fragment needs fewer.
+        let count = count_delegates(self.enrolled_count.min(2 * self.order.len()));
+        &self.order[..count.min(self.capable_count)]
+    }
+
+    /// Returns the members that other sites should dial: the open delegates that are archives, or
+    /// at least three open members.
+    pub fn get_servers(&self) -> &[NodeId] {
+        let delegates = self.get_delegates();
+        let delegate_count = self
+            .open
+            .partition_point(|node| delegates.contains(node) && self.archives.contains(node));
+        &self.open[..delegate_count.max(REPLICA_COUNT).min(self.open.len())]
+    }
+
+    /// Returns the top of the tree, which includes the delegates. These nodes receive every head
+    /// at once, and rank first among the site's deciders.
+    pub fn get_core(&self) -> &[NodeId] {
+        &self.order[..count_delegates(self.enrolled_count)
+            .max(1 + TREE_FANOUT)
+            .min(self.order.len())]
+    }
+
+    /// Returns the ready members in their rank order for the key that has `key_hash`.
+    pub fn rank_deciders(&self, key_hash: u64) -> Vec<NodeId> {
+        let (core, others) = self
+            .get_ready()
+            .split_at(self.get_core().len().min(self.ready_count));
+        [core, others]
+            .map(|nodes| rank_nodes(key_hash, nodes.iter().copied()))
+            .concat()
+    }
+
+    /// Returns the live members if they are not more than half of the enrolled ones.
+    pub fn get_minority(&self) -> Option<&[NodeId]> {
+        (self.alive_count * 2 <= self.enrolled_count).then_some(&self.alive)
+    }
+}
+
+pub struct Membership {
+    pub view: View,
+    pub awareness: awareness::Awareness,
+    /// Datagrams to send.
+    pub datagrams: Vec<(SocketAddr, Vec<u8>)>,
+    /// Members whose silence this node must announce.
+    pub accusations: Vec<NodeId>,
+    /// Whether the result of [`Membership::list_members`] has changed.
+    pub is_member_list_changed: bool,
+    pub suspicion_count: u64,
+    credentials: Credentials,
+    advertised: Option<SocketAddr>,
+    members: BTreeMap<NodeId, Member>,
+    retired: BTreeSet<NodeId>,
+    /// The members that have a check in progress.
+    pending_checks: BTreeSet<NodeId>,
+    next_check_ms: Option<i64>,
+    /// The rest of the current round of probes, in random order.
+    probe_queue: Vec<NodeId>,
+    next_probe_ms: i64,
+    next_move_announcement_ms: i64,
+    /// Limits the answers to pings that cannot be authenticated.
+    hello_answers: hmesh_correlate::TokenBucket,
+    status: MemberStatus,
+    /// When `view` must next be recomputed.
+    view_due_ms: i64,
+    instance: u32,
+    clock_ms: i64,
+    unix_ms: i64,
+    random: ChaCha8Rng,
+}
+
+impl Membership {
+    pub fn new(config: &MeshConfig, credentials: Credentials, mut random: ChaCha8Rng) -> Self {
+        let identity = credentials.identity();
+        let members = config
+            .peers
+            .iter()
+            .filter(|peer| peer.name != identity.name && identity.role == Role::Node)
+            .map(|peer| {
+                let member = Member::new(
+                    peer.name.clone(),
+                    peer.address.get_socket_address(),
+                    random.random(),
+                );
+                (NodeId::from_names(&identity.site_name, &peer.name), member)
+            })
+            .collect();
+        Membership {
+            view: View::default(),
+            datagrams: Vec::new(),
+            accusations: Vec::new(),
+            is_member_list_changed: false,
+            suspicion_count: 0,
+            advertised: config
+                .advertise
+                .filter(|address| !address.ip().is_unspecified()),
+            credentials,
+            members,
+            retired: BTreeSet::new(),
+            pending_checks: BTreeSet::new(),
+            next_check_ms: None,
+            probe_queue: Vec::new(),
+            next_probe_ms: 0,
+            next_move_announcement_ms: 0,
+            hello_answers: Default::default(),
+            awareness: Default::default(),
+            status: MemberStatus {
+                budget_mib: config.disk_budget_mib.unwrap_or(u32::MAX),
+                ..MemberStatus::default()
+            },
+            view_due_ms: 0,
+            instance: random.random(),
+            clock_ms: 0,
+            unix_ms: 0,
+            random,
+        }
+    }
+
+    pub fn set_clock(&mut self, clock_ms: i64, unix_ms: i64) {
+        (self.clock_ms, self.unix_ms) = (clock_ms, unix_ms);
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.status.is_ready
+    }
+
+    /// Whether this node is in [`View::get_core`].
+    pub fn is_in_core(&self) -> bool {
+        self.view
+            .get_core()
+            .contains(&self.credentials.identity().node)
+    }
+
+    /// Makes this node eligible for roles, and tells every member.
+    pub fn announce_ready(&mut self) {
+        self.announce_status(MemberStatus {
+            is_ready: true,
+            ..self.status
+        });
+    }
+
+    pub fn announce_demotion(&mut self, demotion: Option<Demotion>) {
+        self.announce_status(MemberStatus {
+            demotion,
+            ..self.status
+        });
+    }
+
+    /// Records that a process outside the site has reached this node at `address`.
+    pub fn announce_open(&mut self, address: SocketAddr) {
+        self.advertised.get_or_insert(address);
+        self.announce_status(MemberStatus {
+            is_open: true,
+            ..self.status
+        });
+    }
+
+    fn announce_status(&mut self, status: MemberStatus) {
+        if std::mem::replace(&mut self.status, status) != status {
+            self.invalidate_view_lazily();
+            self.ping_all();
+        }
+    }
+
+    pub fn get_address(&self, node: NodeId) -> Option<SocketAddr> {
+        self.members.get(&node)?.address
+    }
+
+    /// Whether `node` is an enrolled member that does not answer.
+    pub fn is_silent(&self, node: NodeId) -> bool {
+        (self.members.get(&node)).is_some_and(|member| !member.is_responsive())
+    }
+
+    pub fn list_silent_members(&self) -> Vec<NodeId> {
+        self.select_members(|member| !member.is_responsive())
+    }
+
+    /// Replaces the configured addresses of `node`.
+    pub fn set_candidates(&mut self, node: NodeId, candidates: Vec<SocketAddr>) {
+        if let Some(member) = self.members.get_mut(&node) {
+            member.candidates = candidates;
+            self.ping_member(node);
+        }
+    }
+
+    /// Returns the address at which other sites reach `node`, which may be this node.
+    pub fn get_public_address(&self, node: NodeId) -> Option<SocketAddr> {
+        match self.members.get(&node) {
+            Some(member) => member.advertised.or(member.address),
+            None => self.advertised,
+        }
+    }
+
+    pub fn get_name(&self, node: NodeId) -> Option<&str> {
+        let identity = self.credentials.identity();
+        let own_name = (node == identity.node).then_some(&identity.name);
+        own_name
+            .or(self.members.get(&node).map(|member| &member.name))
+            .map(String::as_str)
+    }
+
+    /// Iterates over the members whose certificate is known, for the full-state exchange.
+    pub fn list_members(&self) -> impl Iterator<Item = (NodeId, (Certificate, SocketAddr))> {
+        self.members.iter().filter_map(|(node, member)| {
+            let (identity, _) = member.authentication.as_ref()?;
+            Some((*node, (identity.certificate.clone(), member.address?)))
+        })
+    }
+
+    /// Iterates over the names of the dead members, each with whether its certificate has expired.
+    pub fn list_dead_names(&self) -> impl Iterator<Item = (&str, bool)> {
+        (self.members.iter())
+            .filter(|(node, _)| self.view.alive.binary_search(node).is_err())
+            .map(|(_, member)| {
+                let is_expired = (member.authentication.as_ref())
+                    .is_some_and(|(identity, _)| identity.expires_ms < self.unix_ms);
+                (member.name.as_str(), is_expired)
+            })
+    }
+
+    /// Enrols the unknown members of a stored or received list, takes the addresses of silent ones
+    /// from it, and pings both.
+    pub fn merge_members(&mut self, members: Vec<(Certificate, SocketAddr)>, trust: &mut Trust) {
+        for (certificate, address) in members.into_iter().take(MAX_MEMBERS) {
+            let Some(identity) = self.verify_member(&certificate, trust) else {
+                continue;
+            };
+            let node = identity.node;
+            // Only its own probes show that a retired node still runs.
+            if self.retired.contains(&node) && !self.members.contains_key(&node) {
+                continue;
+            }
+            if self
+                .members
+                .get(&node)
+                .is_none_or(|member| member.authentication.is_none())
+                && let Some(key) = self.credentials.derive_shared_key(&identity.public_key)
+            {
+                self.enrol_member(identity, key, address);
+            }
+            if let Some(member) = self.members.get_mut(&node)
+                && !member.is_responsive()
+            {
+                self.is_member_list_changed |= member.address.replace(address) != Some(address);
+                self.ping_member(node);
+            }
+        }
+    }
+
+    fn verify_member(&self, certificate: &Certificate, trust: &mut Trust) -> Option<Arc<Identity>> {
+        let own = self.credentials.identity();
+        trust.verify_certificate(certificate).filter(|identity| {
+            identity.role == Role::Node
+                && identity.site == own.site
+                && identity.node != own.node
+                && !trust.is_revoked(identity)
+                && (self.members.len() < MAX_MEMBERS || self.members.contains_key(&identity.node))
+        })
+    }
+
+    fn enrol_member(&mut self, identity: Arc<Identity>, key: [u8; 32], address: SocketAddr) {
+        let member = self.members.entry(identity.node).or_insert_with(|| {
+            Member::new(identity.name.clone(), Some(address), self.random.random())
+        });
+        member.address.get_or_insert(address);
+        member.authentication = Some((identity, key));
+        self.is_member_list_changed = true;
+        self.invalidate_view_lazily();
+    }
+
+    /// Excludes `nodes` from the majority. Each stays a member only while it answers, because the
+    /// events that it acknowledges must still reach the site.
+    pub fn set_retired(&mut self, nodes: BTreeSet<NodeId>) {
+        if self.retired != nodes {
+            self.retired = nodes;
+            self.remove_dead_retired_members();
+            self.invalidate_view(0);
+        }
+    }
+
+    fn remove_dead_retired_members(&mut self) {
+        let mut dead = self.retired.clone();
+        dead.retain(|node| {
+            (self.members.get(node)).is_some_and(|member| member.liveness == Liveness::Dead)
+        });
+        if !dead.is_empty() {
+            self.remove_members(|node, _| dead.contains(&node));
+        }
+    }
+
+    /// Removes the members whose key is revoked, and `owner` of a revoked key unless another key
+    /// of it is known. They may return with a new key.
+    pub fn remove_revoked(&mut self, owner: NodeId, trust: &Trust) {
+        self.remove_members(|node, member| {
+            member
+                .authentication
+                .as_ref()
+                .map_or(node == owner, |(identity, _)| trust.is_revoked(identity))
+        });
+    }
+
+    fn remove_members(&mut self, predicate: impl Fn(NodeId, &Member) -> bool) {
+        self.members
+            .retain(|node, member| !predicate(*node, member));
+        self.pending_checks
+            .retain(|node| self.members.contains_key(node));
+        self.is_member_list_changed = true;
+        self.invalidate_view(0);
+    }
+
+    fn invalidate_view(&mut self, delay_ms: i64) {
+        self.view_due_ms = self.view_due_ms.min(self.clock_ms + delay_ms);
+    }
+
+    fn invalidate_view_lazily(&mut self) {
+        self.invalidate_view(JOIN_DELAY_MS + self.awareness.get_slack_ms() / 2);
+    }
+
+    pub fn is_view_stale(&self) -> bool {
+        self.view_due_ms <= self.clock_ms
+    }
+
+    /// Recomputes `view` if a member's state has changed.
+    pub fn refresh_view(&mut self) {
+        if !self.is_view_stale() {
+            return;
+        }
+        self.view_due_ms = i64::MAX;
+        let own_node = self.credentials.identity().node;
+        let responsive = self
+            .members
+            .iter()
+            .filter(|(_, member)| member.is_responsive());
+        let mut order: Vec<(NodeId, MemberStatus)> = responsive
+            .map(|(node, member)| (*node, member.status))
+            .collect();
+        order.push((own_node, self.status));
+        let compute_order_key = |&(node, status): &(NodeId, MemberStatus)| {
+            (
+                !status.is_ready,
+                status.demotion,
+                // Such a node drops the evidence that it would have to relay.
+                status.is_exhausted(),
+                std::cmp::Reverse(status.budget_mib),
+                compute_role_key(node),
+            )
+        };
+        order.sort_by_cached_key(compute_order_key);
+        let not_dead = self
+            .members
+            .iter()
+            .filter(|(_, member)| member.liveness != Liveness::Dead && !member.is_unconfirmed);
+        let is_first_suspected = not_dead.clone().any(|(node, member)| {
+            compute_order_key(&(*node, member.status)) < compute_order_key(&order[0])
+        });
+        let mut alive: Vec<NodeId> = not_dead.map(|(node, _)| *node).chain([own_node]).collect();
+        alive.sort();
+        let select_nodes = |predicate: fn(&MemberStatus) -> bool| {
+            order
+                .iter()
+                .filter(|(_, status)| predicate(status))
+                .map(|(node, _)| *node)
+                .collect()
+        };
+        let mut open: Vec<NodeId> = select_nodes(|status| status.can_serve() && !status.is_limited);
+        if open.is_empty() {
+            open = select_nodes(MemberStatus::can_serve);
+        }
+        let count_enrolled = |nodes: &mut dyn Iterator<Item = NodeId>| {
+            nodes.filter(|node| !self.retired.contains(node)).count()
+        };
+        let enrolled_count = count_enrolled(&mut self.members.keys().copied().chain([own_node]));
+        let responsive_count = count_enrolled(&mut order.iter().map(|(node, _)| *node));
+        self.view = View {
+            alive_count: count_enrolled(&mut alive.iter().copied()),
+            has_responsive_majority: responsive_count * 2 > enrolled_count,
+            ready_count: order.partition_point(|(_, status)| status.is_ready),
+            open,
+            capable_count: order.partition_point(|(_, status)| {
+                status.is_ready && status.demotion == order[0].1.demotion
+            }),
+            unrouted: select_nodes(|status| status.demotion == Some(Demotion::Route)),
+            order: order.into_iter().map(|(node, _)| node).collect(),
+            is_first_suspected,
+            alive,
+            enrolled_count,
+            ..View::default()
+        };
+        self.refresh_archives();
+    }
+}

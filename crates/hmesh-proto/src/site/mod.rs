@@ -1,0 +1,9 @@
+//! What the nodes of one site do together: membership, logging, replication and retention.
+
+pub mod backpressure;
+pub mod flood_backup;
+pub mod membership;
+pub mod origin;
+pub mod replication;
+pub mod retention;
+pub mod tree;

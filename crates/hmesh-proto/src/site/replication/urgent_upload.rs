@@ -1,0 +1,224 @@
+//! What a gateway sends in its uplink's urgent sequence: new verdicts, and urgent facts together
+//! with everything that an owner needs to prove them.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use hmesh_api::ConnectionId;
+use hmesh_correlate::{Contribution, Engine, Fact, Rate, TokenBucket};
+use hmesh_identity::SiteId;
+use rustc_hash::FxHashMap;
+
+use super::urgency::Relevance;
+use super::{ChangeClass, Outbound, Replicator};
+use crate::context::Context;
+use crate::detect::replicas::Replicas;
+use crate::link::{Link, Urgency, get_site_keys};
+use crate::log::{ChunkId, Coverage, Piece, Position};
+use crate::wire::Priority;
+
+/// For evidence and for verdicts: 32 kbit/s for each copy, in bursts of 32 kB.
+const BYTE_RATE: Rate = Rate {
+    interval_ms: 4,
+    burst: 2000,
+};
+const BYTES_PER_TOKEN: usize = 16;
+/// Verdicts may exceed the live window by this much: 1 s of a 64 kbit/s link.
+const VERDICT_RESERVE_BYTES: u64 = 8 << 10;
+/// The heads of this many of a key's newest facts accompany an urgent one.
+const MAX_EARLIER_FACTS: usize = 16;
+/// An earlier fact in the backlog costs its whole chunk. Those from this long before the upload began
+/// are left to the outlines, or they would take most of a slow link.
+const MAX_OUTAGE_AGE_MS: i64 = 60_000;
+/// In one batch.
+const MAX_URGENT_PIECES: usize = 32;
+const MAX_TRACKED_HEADS: usize = 2048;
+
+#[derive(Default)]
+pub struct UrgentUpload {
+    /// Queued on the subscription too, which sends them if the budget does not suffice.
+    pub(super) chunks: BTreeSet<ChunkId>,
+    contributions: Vec<Contribution>,
+    /// The Unix time at which the upload began.
+    started_ms: Option<i64>,
+    /// The pieces that a lost packet may still hold up, by [`Priority`]: the stream's position before
+    /// each, its chunk and its offset.
+    unacknowledged: [VecDeque<(u64, ChunkId, u8)>; 2],
+    /// The entries that the last head sent of each recent chunk covers.
+    signed_counts: FxHashMap<ChunkId, u8>,
+    /// For evidence and for verdicts.
+    budgets: [TokenBucket; 2],
+}
+
+impl UrgentUpload {
+    /// Records a piece of the next message of `priority` on `link`.
+    pub(super) fn record_piece(&mut self, link: &Link, priority: Priority, piece: &Piece) {
+        self.remove_acknowledged(link);
+        if priority == Priority::Live {
+            self.record_head(piece);
+        }
+        let sent_bytes = link.flows[priority as usize].get_sent_bytes();
+        self.unacknowledged[priority as usize].push_back((sent_bytes, piece.chunk, piece.offset));
+    }
+
+    fn record_head(&mut self, piece: &Piece) {
+        if self.signed_counts.len() >= MAX_TRACKED_HEADS {
+            self.signed_counts.clear();
+        }
+        self.signed_counts
+            .extend(piece.head.map(|head| (piece.chunk, head.entry_count)));
+    }
+
+    /// Adds the chunks with the newest facts of the urgent keys, unless their heads have been sent.
+    fn add_earlier_chunks(&mut self, context: &Context, engine: &mut Engine, backlog: &Coverage) {
+        let oldest_ms = *self.started_ms.get_or_insert(context.unix_ms) - MAX_OUTAGE_AGE_MS;
+        for Contribution { key, time_ms, .. } in self.contributions.drain(..) {
+            let horizon_ms = context
+                .rules
+                .get_rule(key.rule)
+                .map_or(1, |rule| rule.horizon_ms());
+            let times_ms = time_ms - horizon_ms..time_ms + horizon_ms;
+            for fact in engine.load_facts(&key, times_ms, MAX_EARLIER_FACTS) {
+                let position = Position::from(fact.source);
+                let is_from_outage =
+                    fact.contribution.time_ms < oldest_ms && backlog.contains(position);
+                if !is_from_outage
+                    && self.signed_counts.get(&position.get_chunk()) <= Some(&position.get_offset())
+                {
+                    self.chunks.insert(position.get_chunk());
+                }
+            }
+        }
+    }
+
+    fn remove_acknowledged(&mut self, link: &Link) {
+        for (pieces, flow) in self.unacknowledged.iter_mut().zip(&link.flows) {
+            while pieces
+                .pop_front_if(|(start, ..)| *start < flow.get_acknowledged_bytes())
+                .is_some()
+            {}
+        }
+    }
+
+    fn find_unacknowledged_offset(&self, chunk: ChunkId) -> Option<u8> {
+        let pieces = self.unacknowledged.iter().flatten();
+        pieces
+            .filter(|piece| piece.1 == chunk)
+            .map(|piece| piece.2)
+            .min()
+    }
+
+    pub(super) fn has_budget(&self, link: &Link, is_verdict: bool, clock_ms: i64) -> bool {
+        link.has_window_with_reserve(
+            Priority::Live,
+            u64::from(is_verdict) * VERDICT_RESERVE_BYTES,
+        ) && self.budgets[usize::from(is_verdict)].has_tokens(BYTE_RATE, clock_ms)
+    }
+}
+
+/// Sends `chunks`, which are all verdicts or all evidence, in one batch as far as the budget allows.
+fn send_batch(
+    context: &mut Context,
+    connection: ConnectionId,
+    outbound: &mut Outbound,
+    chunks: &[ChunkId],
+) {
+    let Some(link) = context.links.get(connection) else {
+        return;
+    };
+    let is_verdict = chunks[0].log.stream.is_verdict();
+    outbound.urgent_upload.remove_acknowledged(link);
+    // An urgent piece of a storm's log repeats up to a whole chunk, twice.
+    let is_too_costly = !is_verdict && outbound.has_storm() && link.is_live_congested();
+    let has_budget = !is_too_costly
+        && outbound
+            .urgent_upload
+            .has_budget(link, is_verdict, context.clock_ms);
+    let mut pieces = Vec::new();
+    for &chunk in chunks {
+        if has_budget && pieces.len() < MAX_URGENT_PIECES {
+            let offset = outbound.urgent_upload.find_unacknowledged_offset(chunk);
+            pieces.extend(outbound.take_urgent_piece(chunk, offset, &mut context.logs));
+        } else {
+            outbound.expedite_chunk(chunk);
+            context.links.schedule_flush(connection, Urgency::Immediate);
+        }
+    }
+    let token_count = context
+        .links
+        .send_urgent_pieces(connection, &pieces)
+        .div_ceil(BYTES_PER_TOKEN);
+    let upload = &mut outbound.urgent_upload;
+    upload.budgets[usize::from(is_verdict)].overdraw_tokens(
+        BYTE_RATE,
+        token_count,
+        context.clock_ms,
+    );
+    for piece in &pieces {
+        upload.record_head(piece);
+        for unacknowledged in &mut upload.unacknowledged {
+            unacknowledged.retain(|(_, chunk, _)| *chunk != piece.chunk);
+        }
+    }
+}
+
+impl Replicator {
+    /// Raises the urgencies in `class` if the live `fact` is urgent. Returns its urgency for other sites.
+    pub fn classify_fact(
+        &mut self,
+        context: &Context,
+        fact: &Fact,
+        class: &mut ChangeClass,
+    ) -> Urgency {
+        let key = &fact.contribution.key;
+        let is_from_vessel = context.directory.is_vessel(SiteId(fact.source.site));
+        let Some(rule) = context.rules.get_rule(key.rule) else {
+            return Urgency::Routine;
+        };
+        let relevance =
+            (self.urgency_filter).rank_fact(rule, fact, is_from_vessel, context.clock_ms);
+        if relevance == Relevance::Low {
+            return Urgency::Routine;
+        }
+        let is_site_local = rule.is_site_local_key(key);
+        class.has_ranked_fact |= !is_site_local;
+        if relevance == Relevance::Ranked {
+            return Urgency::Routine;
+        }
+        class.site_urgency = Urgency::Urgent;
+        if is_site_local {
+            return Urgency::Routine;
+        }
+        class.fleet_urgency = Urgency::Urgent;
+        for (_, outbound) in self
+            .outbound
+            .range_mut(get_site_keys(SiteId(fact.source.site)))
+        {
+            if outbound.is_satellite_upload() {
+                outbound
+                    .urgent_upload
+                    .contributions
+                    .push(fact.contribution.clone());
+            }
+        }
+        Urgency::Urgent
+    }
+
+    /// Sends what has become urgent since the last call.
+    pub fn send_urgent_uploads(&mut self, context: &mut Context, replicas: &mut Replicas) {
+        for ((site, connection), outbound) in self
+            .outbound
+            .range_mut(get_site_keys(context.identity.site))
+        {
+            let upload = &mut outbound.urgent_upload;
+            if let Some(engine) = replicas.get_engine(site) {
+                upload.add_earlier_chunks(context, engine, &outbound.backlog);
+            }
+            let chunks = Vec::from_iter(std::mem::take(&mut upload.chunks));
+            for batch in chunks.chunk_by(|left, right| {
+                left.log.stream.is_verdict() == right.log.stream.is_verdict()
+            }) {
+                send_batch(context, *connection, outbound, batch);
+            }
+        }
+    }
+}

@@ -1,0 +1,203 @@
+//! Broadcast inside a site: Plumtree's eager push and lazy repair, on a computed tree.
+//!
+//! Every node subscribes, in both directions, to the parent that its view gives it. Those links
+//! are reliable streams that begin with an exchange of coverage, so a changed tree repairs itself.
+//! The `repair` module covers the remaining losses.
+
+mod members;
+mod repair;
+
+use hmesh_api::ConnectionId;
+use hmesh_identity::NodeId;
+
+pub use self::members::{broadcast_suspicion, handle_addresses_request, handle_members_request};
+use self::repair::LazyPeer;
+pub use self::repair::handle_summary_request;
+use crate::context::Context;
+use crate::detect::replicas::Replicas;
+use crate::link::{LinkKind, get_site_keys, is_dialled};
+use crate::placement::{TREE_FANOUT, find_parent, rank_nodes};
+use crate::routing::get_role_index;
+use crate::site::replication::{Inbound, Replicator};
+use crate::timing::BATCH_INTERVAL_MS;
+use crate::wire::Purpose;
+
+const HEAD_DEFERRAL_MS: i64 = 4 * BATCH_INTERVAL_MS;
+/// A parent that does not complete a handshake in this time is checked by probes.
+const SLOW_DIAL_MS: i64 = 100;
+/// A starting node that finds no ready peer in this time continues with the peers that it has.
+const DISCOVERY_TIMEOUT_MS: i64 = 2500;
+/// Replaces [`DISCOVERY_TIMEOUT_MS`] for a node that has a parent, so that the root becomes ready
+/// first.
+const CHILD_DISCOVERY_TIMEOUT_MS: i64 = 3 * DISCOVERY_TIMEOUT_MS;
+/// A cold start completes only after no backlog has arrived for this long.
+const BACKLOG_IDLE_TIMEOUT_MS: i64 = 500;
+
+#[derive(Default)]
+pub struct Tree {
+    /// The parent, and when the link to it was last established or first needed.
+    parent: Option<(NodeId, i64)>,
+    lazy_peer: Option<LazyPeer>,
+    /// Since when grafts have waited for an announced backlog.
+    graft_deferred_ms: Option<i64>,
+    /// Whether this run has ever caught up with a ready peer. A node that started alone has not.
+    has_synchronized: bool,
+    /// When a backlog last arrived.
+    backlog_received_ms: i64,
+}
+
+pub fn require_member_link(context: &mut Context, node: NodeId) -> Option<ConnectionId> {
+    let connection = context
+        .links
+        .require_link(context.membership.get_address(node)?, LinkKind::Site)?;
+    (context.links.get_peer(connection)?.node == node).then_some(connection)
+}
+
+/// Returns how long routine evidence may wait for a batch on its way to this node.
+pub fn get_batch_delay_ms(context: &Context) -> i64 {
+    i64::from(!context.membership.is_in_core()) * BATCH_INTERVAL_MS
+}
+
+/// Slows the links toward children outside the core, which decide only if all of the core
+/// fails to. Heads and routine evidence are deferred once, on the hop that leaves the core.
+fn pace_children(context: &mut Context, replicator: &mut Replicator) {
+    let view = &context.membership.view;
+    // Other sites get the site's evidence from its servers, wherever those rank.
+    let is_prompt =
+        |node: &NodeId| view.get_core().contains(node) || view.get_servers().contains(node);
+    let is_in_core = is_prompt(&context.identity.node);
+    let subscriptions = replicator.iter_outbound(get_site_keys(context.identity.site));
+    let children = subscriptions.filter(|(_, outbound)| outbound.purpose == Purpose::Tree);
+    for key in Vec::from_iter(children.map(|(key, _)| *key)) {
+        if !is_dialled(key.1)
+            && let Some(link) = context.links.get_mut(key.1)
+        {
+            link.is_peripheral = link
+                .peer
+                .as_ref()
+                .is_some_and(|peer| !is_prompt(&peer.node));
+            let (head_ms, batch_ms) = if is_in_core && link.is_peripheral {
+                (HEAD_DEFERRAL_MS, BATCH_INTERVAL_MS)
+            } else {
+                (0, 0)
+            };
+            replicator.set_delays(key, head_ms, batch_ms);
+        }
+    }
+}
+
+/// A server outside the core takes a parent in it, so that its evidence waits for no batch.
+pub fn select_parent(context: &Context) -> Option<NodeId> {
+    let (view, node) = (&context.membership.view, context.identity.node);
+    if !context.membership.is_in_core() && view.get_servers().contains(&node) {
+        return rank_nodes(node.0, view.get_core().iter().copied())
+            .first()
+            .copied();
+    }
+    find_parent(&view.order, get_role_index(context))
+}
+
+/// On a root, returns the first of its children in its own view that does not subscribe to it.
+fn find_absent_child(context: &Context, replicator: &Replicator) -> Option<NodeId> {
+    let subscriptions = replicator.iter_outbound(get_site_keys(context.identity.site));
+    let subscribers: Vec<NodeId> = subscriptions
+        .filter(|(key, outbound)| outbound.purpose == Purpose::Tree && !is_dialled(key.1))
+        .filter_map(|(key, _)| Some(context.links.get_peer(key.1)?.node))
+        .collect();
+    let mut children = context
+        .membership
+        .view
+        .order
+        .iter()
+        .skip(1)
+        .take(TREE_FANOUT);
+    children.find(|node| !subscribers.contains(node)).copied()
+}
+
+fn iter_tree_subscriptions<'a>(
+    context: &Context,
+    replicator: &'a Replicator,
+) -> impl Iterator<Item = &'a Inbound> {
+    replicator
+        .iter_inbound(get_site_keys(context.identity.site))
+        .map(|(_, inbound)| inbound)
+        .filter(|inbound| inbound.purpose == Purpose::Tree)
+}
+
+fn has_caught_up_with_ready_peer(context: &Context, replicator: &Replicator) -> bool {
+    iter_tree_subscriptions(context, replicator)
+        .any(|inbound| inbound.is_server_ready && inbound.is_caught_up())
+}
+
+/// Whether the site's index has all that the present tree subscriptions offered.
+pub fn is_index_current(context: &Context, replicas: &Replicas, replicator: &Replicator) -> bool {
+    replicas.is_indexed(context.identity.site)
+        && iter_tree_subscriptions(context, replicator).all(Inbound::is_caught_up)
+}
+
+impl Tree {
+    pub fn has_synchronized(&self) -> bool {
+        self.has_synchronized
+    }
+
+    pub fn record_backlog(&mut self, clock_ms: i64) {
+        self.backlog_received_ms = clock_ms;
+    }
+
+    pub fn reconcile_tree(
+        &mut self,
+        context: &mut Context,
+        replicas: &Replicas,
+        replicator: &mut Replicator,
+    ) {
+        let site = context.identity.site;
+        let parent = select_parent(context);
+        let unchanged = self.parent.filter(|(former, _)| Some(*former) == parent);
+        self.parent = unchanged.or(parent.map(|parent| (parent, context.clock_ms)));
+        if let Some((parent, linked_ms)) = self.parent {
+            if let Some(connection) = require_member_link(context, parent) {
+                self.parent = Some((parent, context.clock_ms));
+                replicator.require_subscription(context, (site, connection), Purpose::Tree);
+                let is_leaf = replicator.iter_outbound(..).count() == 1;
+                if let Some(link) = context.links.get_mut(connection) {
+                    link.is_peripheral = is_leaf;
+                }
+            } else if context.clock_ms - linked_ms >= SLOW_DIAL_MS {
+                context.membership.check_member(parent, true);
+            }
+        }
+        // If the others still follow the suspected root, they do not take this node as their parent.
+        if parent.is_none()
+            && context.membership.view.is_first_suspected
+            && let Some(successor) = find_absent_child(context, replicator)
+            && let Some(connection) = require_member_link(context, successor)
+        {
+            replicator.require_subscription(context, (site, connection), Purpose::Tree);
+        }
+        pace_children(context, replicator);
+        self.reconcile_lazy_peer(context, replicator);
+        self.has_synchronized |= has_caught_up_with_ready_peer(context, replicator);
+        if !context.membership.is_ready() && self.has_caught_up(context, replicas, replicator) {
+            tracing::info!("caught up with the site");
+            context.membership.announce_ready();
+            // Subscribers that caught up earlier wait for a `CaughtUp` from a ready server.
+            replicator.repeat_caught_up(context);
+        }
+    }
+
+    fn has_caught_up(
+        &self,
+        context: &Context,
+        replicas: &Replicas,
+        replicator: &Replicator,
+    ) -> bool {
+        let is_cold_start = context.membership.view.ready_count == 0
+            && context.clock_ms >= DISCOVERY_TIMEOUT_MS
+            && context.clock_ms - self.backlog_received_ms >= BACKLOG_IDLE_TIMEOUT_MS
+            && (self.parent.is_none() || context.clock_ms >= CHILD_DISCOVERY_TIMEOUT_MS);
+        // A peer's backlog can arrive before the view lists the peer, whose evidence is masked until then.
+        let has_joined = context.membership.view.ready_count > 0
+            && has_caught_up_with_ready_peer(context, replicator);
+        is_index_current(context, replicas, replicator) && (is_cold_start || has_joined)
+    }
+}

@@ -1,0 +1,150 @@
+//! The sections of the configuration that a node and a console share.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, anyhow};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// The shortest bearer token that the configuration accepts.
+const MIN_TOKEN_LENGTH: usize = 16;
+
+/// The `[http]` section of a node or a console.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct HttpConfig {
+    /// The TCP address. An address other than loopback needs `tls`.
+    pub listen: SocketAddr,
+    /// Permits `POST /v1/events` and `POST /v1/logs` only.
+    pub ingest_token: Option<Token>,
+    /// Permits reading alerts, scores, status and metrics.
+    pub read_token: Option<Token>,
+    /// Permits everything. Without it, one is generated in `admin.token` in the data directory.
+    pub admin_token: Option<Token>,
+    /// People with their own tokens. An incident's history names them.
+    #[serde(rename = "user", skip_serializing_if = "Vec::is_empty")]
+    pub users: Vec<UserConfig>,
+    /// Serves HTTPS.
+    pub tls: Option<TlsConfig>,
+}
+
+impl Default for HttpConfig {
+    fn default() -> Self {
+        Self {
+            listen: (Ipv4Addr::LOCALHOST, 7480).into(),
+            ingest_token: None,
+            read_token: None,
+            admin_token: None,
+            users: Vec::new(),
+            tls: None,
+        }
+    }
+}
+
+impl HttpConfig {
+    /// Makes this section's relative paths start at the directory of `config_path`.
+    pub fn resolve_paths(&mut self, config_path: &Path) {
+        let paths = self.tls.iter_mut().flat_map(TlsConfig::get_paths_mut);
+        resolve_paths(config_path, paths);
+    }
+}
+
+/// An `[[http.user]]` section.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct UserConfig {
+    /// Unique among the users.
+    pub name: String,
+    /// Unique among all tokens.
+    pub token: Token,
+    /// What the token permits.
+    #[serde(default)]
+    pub role: UserRole,
+}
+
+/// What a token permits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum UserRole {
+    /// Sending events.
+    Ingest,
+    /// Reading.
+    Read,
+    /// Reading, and annotating incidents.
+    #[default]
+    Analyst,
+    /// Everything.
+    Admin,
+}
+
+/// A bearer token. Its `Debug` output hides the value.
+#[derive(Clone, Deserialize, Serialize)]
+#[serde(try_from = "String")]
+pub struct Token(String);
+
+impl Token {
+    /// Returns the secret value.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl TryFrom<String> for Token {
+    type Error = anyhow::Error;
+
+    fn try_from(value: String) -> anyhow::Result<Self> {
+        anyhow::ensure!(
+            value.len() >= MIN_TOKEN_LENGTH && value.bytes().all(|byte| byte.is_ascii_graphic()),
+            "a token needs at least {MIN_TOKEN_LENGTH} ASCII characters, without spaces"
+        );
+        Ok(Self(value))
+    }
+}
+
+impl std::fmt::Debug for Token {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("Token(..)")
+    }
+}
+
+/// The PEM files of a TLS listener.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsConfig {
+    /// The server's certificate chain.
+    pub certificate_file: PathBuf,
+    /// The server's private key.
+    pub key_file: PathBuf,
+    /// If set, clients need a certificate that one of these authorities issued.
+    pub client_ca_file: Option<PathBuf>,
+}
+
+impl TlsConfig {
+    /// Returns the paths that [`resolve_paths`] resolves.
+    pub fn get_paths_mut(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        [&mut self.certificate_file, &mut self.key_file]
+            .into_iter()
+            .chain(&mut self.client_ca_file)
+    }
+}
+
+/// Reads a TOML file. An error has the form `FILE:LINE: cause`, and never quotes the line, which
+/// may hold a token.
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
+    let text =
+        std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    toml::from_str(&text).map_err(|error| {
+        let offset = error.span().map_or(0, |span| span.start);
+        let line_number = 1 + text.bytes().take(offset).filter(|b| *b == b'\n').count();
+        anyhow!("{}:{line_number}: {}", path.display(), error.message())
+    })
+}
+
+/// Makes each relative path in `paths` start at the directory of `config_path`.
+pub fn resolve_paths<'a>(config_path: &Path, paths: impl IntoIterator<Item = &'a mut PathBuf>) {
+    let base_directory = config_path.parent().unwrap_or(Path::new(""));
+    for path in paths {
+        *path = base_directory.join(&*path);
+    }
+}

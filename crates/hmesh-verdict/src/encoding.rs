@@ -1,0 +1,314 @@
+//! The bytes of a verdict, in every version.
+//!
+//! From version 2 on, a verdict starts with its version and a [`VerdictHeader`], so that a release
+//! can store, order and expire verdicts that it cannot read. Version 3 is version 2 with a
+//! length-prefixed block of [`Attributes`] before the certificate. A verdict that needs none has
+//! version 2, which release 0.2 can read.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use hmesh_correlate::{Episode, Key, Rule};
+use hmesh_identity::{Certificate, Credentials, Signature, SiteId};
+use hmesh_log::encoding::{encode, encode_into, take_value};
+use hmesh_log::is_valid_time;
+use hmesh_rules::CorrelationV1;
+use serde::{Deserialize, Serialize};
+use serde_bytes::Bytes;
+
+use super::VerdictError;
+use super::signed_rule::{
+    DecodedRule, RuleDigest, compute_version_1_digest, decode_rule, encode_rule,
+};
+use crate::proof::Proof;
+
+/// The newest version that this release reads.
+const VERSION: u8 = 3;
+/// Kind 1 is reserved for findings.
+const ALERT_KIND: u8 = 0;
+/// Sigma's levels, in the order of [`VerdictHeader::level`].
+const LEVELS: [&str; 5] = ["informational", "low", "medium", "high", "critical"];
+
+/// Returns the [`VerdictHeader::level`] of a Sigma level.
+pub fn encode_level(level: &str) -> u8 {
+    let index = LEVELS.iter().position(|known| *known == level);
+    index.unwrap_or(LEVELS.len() / 2) as u8
+}
+
+/// What every release can read of a verdict.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VerdictHeader {
+    /// The event time at which the condition held.
+    #[serde(with = "postcard::fixint::le")]
+    pub time_ms: i64,
+    /// From 0 for `informational` to 4 for `critical`.
+    pub level: u8,
+    /// The rule and entity.
+    pub key: Key,
+    /// The rule's timespan.
+    pub timespan_ms: i64,
+}
+
+impl VerdictHeader {
+    /// Decodes the header of a verdict of any version, without checking the verdict.
+    pub fn decode(verdict: &[u8]) -> Option<Self> {
+        match verdict.split_first()? {
+            (1, _) => Verdict::decode(verdict)
+                .ok()
+                .map(|verdict| verdict.body.build_header()),
+            (_, mut input) => Self::take(&mut input),
+        }
+    }
+
+    fn take(input: &mut &[u8]) -> Option<Self> {
+        take_value(input)
+            .filter(|header: &Self| is_valid_time(header.time_ms) && header.timespan_ms > 0)
+    }
+
+    /// Returns the episode that the verdict claims.
+    pub fn into_episode(self) -> Episode {
+        Episode {
+            key: self.key,
+            window: self.time_ms.div_euclid(self.timespan_ms),
+            timespan_ms: self.timespan_ms,
+        }
+    }
+}
+
+/// A later release may append fields, which this one ignores.
+#[derive(Serialize, Deserialize)]
+struct Attributes {
+    kind: u8,
+    is_retroactive: bool,
+}
+
+/// The fields from `score` on, which are the same in every version.
+type Remainder = (
+    (f64, i64, u64, i64),
+    (BTreeSet<SiteId>, Proof, Vec<Option<u32>>),
+);
+
+/// Returns the kind of a verdict of version 3, without decoding its rule.
+fn read_kind(mut input: &[u8]) -> Option<u8> {
+    let (_, _, _, _, attributes): (u8, VerdictHeader, &[u8], Remainder, &[u8]) =
+        take_value(&mut input)?;
+    attributes.first().copied()
+}
+
+/// Whether only a later release can read `verdict`.
+pub fn has_later_version(verdict: &[u8]) -> bool {
+    let is_later = match verdict.first() {
+        Some(&VERSION) => read_kind(verdict).is_some_and(|kind| kind != ALERT_KIND),
+        version => version > Some(&VERSION),
+    };
+    is_later && VerdictHeader::decode(verdict).is_some()
+}
+
+/// Returns the certificate of the decider of the verdict at the start of `proof`, unchecked.
+pub fn find_decider_certificate(mut proof: &[u8]) -> Option<Certificate> {
+    Some(Verdict::take(&mut proof).ok()?.certificate)
+}
+
+/// Returns the digest of the rule of the verdict at the start of `proof`.
+pub fn read_rule_digest(mut proof: &[u8]) -> Option<RuleDigest> {
+    Some(Verdict::take(&mut proof).ok()?.rule_digest)
+}
+
+/// What a decider signs.
+#[derive(Clone)]
+pub struct VerdictBody {
+    /// The rule that the witness meets.
+    pub rule: Arc<Rule>,
+    /// The rule and entity.
+    pub key: Key,
+    /// The event time at which the condition holds.
+    pub time_ms: i64,
+    /// The witness's score at `time_ms`.
+    pub score: f64,
+    /// The decider's wall clock at the decision.
+    pub detected_ms: i64,
+    /// The size of the witness. If it exceeds the facts in `proof`, those are a sample, and the
+    /// rest can be fetched from `sites`, between `oldest_ms` and `time_ms`.
+    pub fact_count: u64,
+    /// The time of the witness's oldest event.
+    pub oldest_ms: i64,
+    /// The sites of the witness's events.
+    pub sites: BTreeSet<SiteId>,
+    /// Proves the witness's entries, or a sample of them.
+    pub proof: Proof,
+    /// The decider's [`crate::alert::AlertEvidence::late_by_seconds`] of each entry in `proof`.
+    pub delays_seconds: Vec<Option<u32>>,
+    /// The decider's [`crate::alert::Alert::retroactive`]. Without it, a reader infers that from `proof`.
+    pub is_retroactive: Option<bool>,
+}
+
+impl VerdictBody {
+    /// Returns the fields that are read without a check.
+    pub fn build_header(&self) -> VerdictHeader {
+        VerdictHeader {
+            time_ms: self.time_ms,
+            level: encode_level(self.rule.level()),
+            key: self.key.clone(),
+            timespan_ms: self.rule.timespan_ms(),
+        }
+    }
+
+    /// Returns the encoded, signed verdict.
+    pub fn sign(self, credentials: &Credentials) -> Vec<u8> {
+        append_signature(self.encode_unsigned(), credentials)
+    }
+
+    /// Returns the encoding without the decider's certificate and signature.
+    pub fn encode_unsigned(&self) -> Vec<u8> {
+        let mut bytes = encode(&(
+            (
+                if self.is_retroactive.is_some() {
+                    VERSION
+                } else {
+                    2
+                },
+                self.build_header(),
+                Bytes::new(&encode_rule(&self.rule)),
+            ),
+            (
+                self.score,
+                self.detected_ms,
+                self.fact_count,
+                self.oldest_ms,
+            ),
+            (&self.sites, &self.proof, &self.delays_seconds),
+        ));
+        if let Some(is_retroactive) = self.is_retroactive {
+            let kind = ALERT_KIND;
+            let attributes = encode(&Attributes {
+                kind,
+                is_retroactive,
+            });
+            encode_into(&Bytes::new(&attributes), &mut bytes);
+        }
+        bytes
+    }
+
+    fn take_remainder(rule: Arc<Rule>, key: Key, time_ms: i64, input: &mut &[u8]) -> Option<Self> {
+        let ((score, detected_ms, fact_count, oldest_ms), (sites, proof, delays_seconds)): Remainder =
+            take_value(input)?;
+        Some(VerdictBody {
+            rule,
+            key,
+            time_ms,
+            score,
+            detected_ms,
+            fact_count,
+            oldest_ms,
+            sites,
+            proof,
+            delays_seconds,
+            is_retroactive: None,
+        })
+    }
+
+    fn take_version_1(input: &mut &[u8]) -> Option<(Self, DecodedRule)> {
+        let (definition, key, time_ms): (CorrelationV1, _, _) = take_value(input)?;
+        let decoded = DecodedRule {
+            digest: compute_version_1_digest(&definition),
+            undated_digest: None,
+            rule: Rule::from_version_1(definition).ok()?.into(),
+        };
+        let body = Self::take_remainder(decoded.rule.clone(), key, time_ms, input)?;
+        is_valid_time(time_ms).then_some((body, decoded))
+    }
+
+    fn take_version_2(input: &mut &[u8]) -> Option<(Self, DecodedRule)> {
+        let header = VerdictHeader::take(input)?;
+        let decoded = decode_rule(take_value(input)?)?;
+        let rule = decoded.rule.clone();
+        let body = Self::take_remainder(rule, header.key.clone(), header.time_ms, input)?;
+        (body.build_header() == header).then_some((body, decoded))
+    }
+
+    fn take_version_3(input: &mut &[u8]) -> Option<(Self, DecodedRule)> {
+        let (mut body, decoded) = Self::take_version_2(input)?;
+        let mut block: &[u8] = take_value(input)?;
+        body.is_retroactive = Some(take_value::<Attributes>(&mut block)?.is_retroactive);
+        Some((body, decoded))
+    }
+}
+
+/// Returns the message that a decider signs, given the verdict's bytes up to the certificate.
+fn build_signed_message(unsigned: &[u8]) -> Vec<u8> {
+    let (version, content) = unsigned.split_first().unwrap_or((&0, &[]));
+    [&encode(&format!("hmesh verdict {version}")), content].concat()
+}
+
+/// Completes the result of [`VerdictBody::encode_unsigned`].
+pub fn append_signature(mut unsigned: Vec<u8>, credentials: &Credentials) -> Vec<u8> {
+    let signature = credentials.sign(&build_signed_message(&unsigned));
+    encode_into(
+        &(&credentials.identity().certificate, signature),
+        &mut unsigned,
+    );
+    unsigned
+}
+
+/// A decoded verdict, not yet checked.
+pub struct Verdict {
+    /// The signed content.
+    pub body: VerdictBody,
+    /// Identifies the encoding of the rule.
+    pub rule_digest: RuleDigest,
+    /// See [`DecodedRule::undated_digest`].
+    pub(super) undated_rule_digest: Option<RuleDigest>,
+    pub(super) signed_message: Vec<u8>,
+    pub(super) certificate: Certificate,
+    pub(super) signature: Signature,
+}
+
+impl Verdict {
+    /// Parses `bytes`, and checks no signature.
+    pub fn decode(mut bytes: &[u8]) -> Result<Verdict, VerdictError> {
+        let verdict = Self::take(&mut bytes)?;
+        bytes
+            .is_empty()
+            .then_some(verdict)
+            .ok_or(VerdictError::Malformed)
+    }
+
+    /// Whether `body.rule` is only the summary of a large rule.
+    pub fn has_rule_summary(&self) -> bool {
+        self.undated_rule_digest.is_some()
+    }
+
+    /// Replaces the summary with `rule`, which the caller has found by one of its digests.
+    pub fn replace_rule_summary(&mut self, rule: Arc<Rule>) -> Result<(), VerdictError> {
+        let header = self.body.build_header();
+        (self.body.rule, self.undated_rule_digest) = (rule, None);
+        (self.body.build_header() == header)
+            .then_some(())
+            .ok_or(VerdictError::Malformed)
+    }
+
+    /// Decodes the verdict at the start of `input`, and advances `input`.
+    pub fn take(input: &mut &[u8]) -> Result<Verdict, VerdictError> {
+        if has_later_version(input) {
+            return Err(VerdictError::LaterVersion);
+        }
+        let start = *input;
+        let body = match input.split_off_first() {
+            Some(1) => VerdictBody::take_version_1(input),
+            Some(2) => VerdictBody::take_version_2(input),
+            Some(3) => VerdictBody::take_version_3(input),
+            _ => None,
+        };
+        let (body, rule) = body.ok_or(VerdictError::Malformed)?;
+        let signed_message = build_signed_message(&start[..start.len() - input.len()]);
+        let (certificate, signature) = take_value(input).ok_or(VerdictError::Malformed)?;
+        Ok(Verdict {
+            body,
+            rule_digest: rule.digest,
+            undated_rule_digest: rule.undated_digest,
+            signed_message,
+            certificate,
+            signature,
+        })
+    }
+}

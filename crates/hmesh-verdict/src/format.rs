@@ -1,0 +1,311 @@
+//! The signed verdict, which any holder of the fleet's CA certificate can check by itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use hmesh_correlate::{
+    Contribution, Episode, Fact, Observation, ObservationOrigin, RuleSet, Source, Witness,
+};
+use hmesh_identity::{Identity, Role, SignedMessage};
+use hmesh_log::encoding::decode;
+
+use super::signed_rule::{
+    RuleDigest, compute_directory_digest, compute_renamed_digest, compute_undated_digest,
+    is_former_builtin_rule, list_rule_digests, restore_original_name,
+};
+use super::{Verdict, VerdictBody, take_pack};
+use crate::alert::{Alert, Timestamp};
+use crate::proof::{Proof, ProvenFact};
+use crate::trust::{NodeKeys, Trust};
+
+/// The [`Alert::unverified_reason`] of a verdict whose rule is unknown.
+pub const UNKNOWN_RULE_REASON: &str = "the rule is in no rule pack known here";
+
+/// Why a verdict was not accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum VerdictError {
+    /// The bytes are no verdict.
+    #[error("malformed verdict")]
+    Malformed,
+    /// The verdict may be true, but only a later release can check it.
+    #[error("the verdict has the format of a later release")]
+    LaterVersion,
+    /// The decider is no node of this fleet, or did not sign these bytes.
+    #[error("the decider's certificate or signature is invalid")]
+    InvalidSignature,
+    /// An entry is not in the signed log that it cites.
+    #[error("the proof of a contribution is invalid")]
+    InvalidProof,
+    /// The proven contributions do not make the claimed episode and score.
+    #[error("the proven contributions do not support the verdict")]
+    Unsupported,
+}
+
+impl VerdictBody {
+    /// Returns the decided episode.
+    pub fn get_episode(&self) -> Episode {
+        self.rule.get_episode(&self.key, self.time_ms)
+    }
+
+    /// Returns a fact that stands for `observation` while the rule's listed rules are unknown.
+    fn build_placeholder_fact(
+        &self,
+        observation: &Observation,
+        origin: &ObservationOrigin,
+    ) -> Fact {
+        let contribution = Contribution {
+            key: self.key.clone(),
+            matched_rule: observation.detections.first().copied().unwrap_or(0),
+            time_ms: observation.time_ms,
+            fingerprint: observation.fingerprint,
+            ..Contribution::default()
+        };
+        Fact {
+            contribution,
+            source: origin.source,
+        }
+    }
+
+    /// Whether `facts` prove the episode and the score.
+    fn is_supported_by(&self, facts: &[ProvenFact]) -> bool {
+        let mut keys = NodeKeys::default();
+        let facts = Vec::from_iter(facts.iter().map(|proven| {
+            let mut fact = proven.fact.clone();
+            fact.source.node = (keys.assign_alias(&proven.origin)).unwrap_or(fact.source.node);
+            fact
+        }));
+        self.rule
+            .supports_score(&self.key, self.time_ms, &facts, self.score)
+    }
+}
+
+/// A verdict whose signatures are valid.
+pub struct CheckedVerdict {
+    /// The signed content.
+    pub body: VerdictBody,
+    /// Identifies the encoding of the rule.
+    pub rule_digest: RuleDigest,
+    /// Whether `body.rule` is only the summary of a large rule, so that `facts` prove no score.
+    pub has_rule_summary: bool,
+    /// The node that signed the verdict.
+    pub decider: Arc<Identity>,
+    /// The proven facts of the verdict's key.
+    pub facts: Vec<ProvenFact>,
+    /// Whether signed facts prove the whole score.
+    pub is_complete: bool,
+    /// Whether a proven entry is void.
+    pub has_revoked_evidence: bool,
+    /// Whether the key of the decider or of a source has been revoked, even if its entries stay valid.
+    has_revoked_key: bool,
+}
+
+impl Verdict {
+    /// Decodes and verifies `bytes`.
+    pub fn check(bytes: &[u8], trust: &mut Trust) -> Result<CheckedVerdict, VerdictError> {
+        Verdict::decode(bytes)?.verify(trust)
+    }
+
+    /// Whether the decider or an origin in the proof has been revoked.
+    pub fn cites_revoked_key(&self, trust: &mut Trust) -> bool {
+        let mut certificates = self
+            .body
+            .proof
+            .certificates
+            .iter()
+            .chain([&self.certificate]);
+        certificates.any(|certificate| {
+            (trust.verify_certificate(certificate)).is_some_and(|signer| trust.is_revoked(&signer))
+        })
+    }
+
+    /// Checks the signatures, the proof and the witness.
+    pub fn verify(self, trust: &mut Trust) -> Result<CheckedVerdict, VerdictError> {
+        let has_rule_summary = self.has_rule_summary();
+        let Verdict {
+            body,
+            rule_digest,
+            undated_rule_digest: _,
+            signed_message,
+            certificate,
+            signature,
+        } = self;
+        let decider = trust
+            .verify_certificate(&certificate)
+            .filter(|decider| decider.role == Role::Node)
+            .ok_or(VerdictError::InvalidSignature)?;
+        let build_message = || SignedMessage {
+            key: decider.public_key,
+            message: signed_message.clone(),
+            signature,
+        };
+        let derive = |observation: &Observation, origin: &ObservationOrigin, facts: &mut Vec<_>| {
+            match has_rule_summary {
+                true => facts.push(body.build_placeholder_fact(observation, origin)),
+                false => body.rule.derive_facts(observation, origin, facts),
+            }
+        };
+        let Some(mut facts) = (body.proof).verify_in_batch(trust, derive, vec![build_message()])
+        else {
+            return Err(if build_message().verify() {
+                VerdictError::InvalidProof
+            } else {
+                VerdictError::InvalidSignature
+            });
+        };
+        facts.retain(|proven| proven.fact.contribution.key == body.key);
+        let is_complete = !has_rule_summary && body.is_supported_by(&facts);
+        let times_ms = body
+            .time_ms
+            .saturating_sub(body.rule.horizon_ms())
+            .max(body.oldest_ms)..=body.time_ms;
+        let is_sample = body.fact_count > facts.len() as u64
+            && (facts.iter()).all(|proven| times_ms.contains(&proven.fact.contribution.time_ms));
+        let get_signer = |proven: &ProvenFact| (proven.origin.node, proven.origin.public_key);
+        let is_plausible = body.score.is_finite()
+            && body.score >= body.rule.threshold()
+            && (facts.iter()).any(|proven| get_signer(proven) != get_signer(&facts[0]));
+        let fits_rule = body.key.rule == body.rule.id() && (is_complete || is_sample);
+        if !(is_plausible && (fits_rule || has_rule_summary)) {
+            return Err(VerdictError::Unsupported);
+        }
+        let has_revoked_evidence = facts.iter().any(|proven| proven.is_revoked);
+        let has_revoked_key = (facts.iter().map(|proven| &proven.origin).chain([&decider]))
+            .any(|identity| trust.is_revoked(identity));
+        Ok(CheckedVerdict {
+            body,
+            rule_digest,
+            has_rule_summary,
+            has_revoked_key,
+            decider,
+            facts,
+            is_complete,
+            has_revoked_evidence,
+        })
+    }
+}
+
+impl CheckedVerdict {
+    /// Extends a sample. Copies that the decider had not received must not undo the test by node,
+    /// so one copy of each event is tried first. The test by host may need the others.
+    pub fn add_facts(&mut self, facts: Vec<ProvenFact>) {
+        let body = &self.body;
+        let times_ms = body.time_ms.saturating_sub(body.rule.horizon_ms()) + 1..=body.time_ms;
+        self.facts.extend(facts);
+        self.facts.retain(|ProvenFact { fact, .. }| {
+            fact.contribution.key == body.key && times_ms.contains(&fact.contribution.time_ms)
+        });
+        let mut events = BTreeSet::new();
+        let is_copy = |proven: &mut ProvenFact| {
+            !events.insert(Contribution {
+                provenance: Default::default(),
+                ..proven.fact.contribution.clone()
+            })
+        };
+        let copies: Vec<_> = self.facts.extract_if(.., is_copy).collect();
+        self.is_complete = body.is_supported_by(&self.facts) || {
+            self.facts.extend(copies);
+            body.is_supported_by(&self.facts)
+        };
+    }
+
+    /// Returns the alert as users see it.
+    pub fn build_alert(&self, is_rule_known: bool) -> Alert {
+        let body = &self.body;
+        let mut facts: Vec<&ProvenFact> = self.facts.iter().collect();
+        // This is the order of `Alert::evidence`.
+        facts.sort_by_key(|proven| proven.fact.contribution.time_ms);
+        let witness = Witness {
+            time_ms: body.time_ms,
+            score: body.score,
+            facts: facts.iter().map(|proven| proven.fact.clone()).collect(),
+        };
+        let origins: BTreeMap<u64, &Identity> = (self.facts.iter())
+            .map(|proven| (proven.fact.source.node, &*proven.origin))
+            .collect();
+        let get_names = |source: &Source| {
+            let origin = origins[&source.node];
+            (origin.name.clone(), origin.site_name.clone())
+        };
+        let unverified_reason = [
+            (!is_rule_known || self.has_rule_summary, UNKNOWN_RULE_REASON),
+            (
+                self.has_revoked_evidence,
+                "some evidence comes from a revoked key",
+            ),
+            (
+                !self.is_complete,
+                "the verdict proves only a sample of its evidence",
+            ),
+        ]
+        .into_iter()
+        .find_map(|(applies, reason)| applies.then(|| reason.to_owned()));
+        let signers = (facts.iter()).map(|proven| (&proven.origin.name, proven.origin.public_key));
+        let mut alert = Alert {
+            sources: (BTreeSet::from_iter(signers).into_iter())
+                .map(|(name, _)| name.clone())
+                .collect(),
+            detected_at: Timestamp(body.detected_ms),
+            detected_by: self.decider.name.clone(),
+            detected_in: self.decider.site_name.clone(),
+            evidence_count: body.fact_count.max(witness.facts.len() as u64),
+            revoked: self.has_revoked_key,
+            verified: unverified_reason.is_none(),
+            unverified_reason,
+            ..Alert::from_witness(&body.rule, &body.key, &witness, &get_names)
+        };
+        alert.retroactive = body.is_retroactive.unwrap_or(alert.retroactive);
+        let positions = body.proof.iter_event_times().map(|(position, _)| position);
+        let delays: BTreeMap<_, _> = positions.zip(&body.delays_seconds).collect();
+        for (item, proven) in alert.evidence.iter_mut().zip(facts) {
+            if let Some(observation) = &proven.observation {
+                item.describe_observation(&body.rule, observation);
+            }
+            item.verified = !proven.is_revoked;
+            item.late_by_seconds = delays
+                .get(&proven.fact.source.into())
+                .and_then(|delay| **delay);
+        }
+        alert.group_evidence()
+    }
+}
+
+/// Checks an exported proof offline and returns its alert. The proof is a verdict, followed by the
+/// proof of the remaining evidence if the verdict carries a sample. With `rules`, the alert is verified
+/// only if its rule is one of them; without, the rule inside the proof is taken as given.
+pub fn verify_proof(
+    mut trust: Trust,
+    mut proof: &[u8],
+    rules: Option<&RuleSet>,
+) -> Result<Alert, VerdictError> {
+    take_pack(&mut proof)?;
+    let mut verdict = Verdict::take(&mut proof)?;
+    let undated_digest =
+        (verdict.undated_rule_digest).unwrap_or_else(|| compute_undated_digest(&verdict.body.rule));
+    let directory_digest = (rules.filter(|_| !verdict.has_rule_summary()))
+        .map(|rules| compute_directory_digest(&verdict.body.rule, rules));
+    let renamed_digest = (rules.filter(|_| !verdict.has_rule_summary()))
+        .map(|rules| compute_renamed_digest(&verdict.body.rule, rules));
+    let renamed_rule = (rules.filter(|_| verdict.has_rule_summary()))
+        .and_then(|rules| restore_original_name(&verdict.body.rule, rules));
+    let mut candidates = (rules.iter().flat_map(|rules| rules.rules())).chain(&renamed_rule);
+    let listed_rule = candidates.find(|rule| {
+        [Some(undated_digest), directory_digest, renamed_digest]
+            .contains(&Some(compute_undated_digest(rule)))
+            || list_rule_digests(rule).any(|digest| digest == verdict.rule_digest)
+    });
+    if let Some(rule) = listed_rule.filter(|_| verdict.has_rule_summary()) {
+        verdict.replace_rule_summary(rule.clone())?;
+    }
+    let mut verdict = verdict.verify(&mut trust)?;
+    if !proof.is_empty() && !verdict.has_rule_summary {
+        let pages: Proof = decode(proof).ok_or(VerdictError::Malformed)?;
+        let mut facts =
+            (pages.verify(&mut trust, &verdict.body.rule)).ok_or(VerdictError::InvalidProof)?;
+        facts.retain(|proven| !proven.is_revoked);
+        verdict.has_revoked_key |= facts.iter().any(|proven| trust.is_revoked(&proven.origin));
+        verdict.add_facts(facts);
+    }
+    let is_rule_known = listed_rule.is_some()
+        || rules.is_none_or(|rules| rules.pack().has_initial_digest(verdict.rule_digest));
+    Ok(verdict.build_alert(is_rule_known || is_former_builtin_rule(&verdict.rule_digest)))
+}
