@@ -4,11 +4,11 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The number of ring partitions that keys hash to.
 pub const PARTITION_COUNT: u16 = 1 << PARTITION_BITS;
-/// A key's partition is this many leading bits of its hash.
+/// A key's partition is this many leading bits of its entity's hash.
 pub const PARTITION_BITS: u32 = 10;
 /// The maximum length of [`Key::entity`].
 pub const MAX_ENTITY_BYTES: usize = 2048;
@@ -41,19 +41,25 @@ pub struct Key {
 impl Key {
     /// Returns a hash that is equal on every node and in every version.
     pub fn get_hash(&self) -> u64 {
-        hash_key(self.rule, &self.entity)
+        xxh3_64_with_seed(&self.entity, u64::from(self.rule.0))
+    }
+
+    /// Returns [`hash_entity`] of the entity, which the keys of other rules may share.
+    #[inline]
+    pub fn get_entity_hash(&self) -> u64 {
+        hash_entity(&self.entity)
     }
 
     /// Returns the ring partition, which is below [`PARTITION_COUNT`].
     pub fn get_partition(&self) -> u16 {
-        (self.get_hash() >> (64 - PARTITION_BITS)) as u16
+        (self.get_entity_hash() >> (64 - PARTITION_BITS)) as u16
     }
 }
 
-/// Returns [`Key::get_hash`] for a key that is not materialized.
+/// Returns the hash of a [`Key::entity`] by which indexes are sorted and the ring is partitioned.
 #[inline]
-pub fn hash_key(rule: RuleId, entity: &[u8]) -> u64 {
-    xxh3_64_with_seed(entity, u64::from(rule.0))
+pub fn hash_entity(entity: &[u8]) -> u64 {
+    xxh3_64(entity)
 }
 
 /// What one event adds to one key.
@@ -131,6 +137,26 @@ pub struct Fact {
     pub contribution: Contribution,
     /// Where the copy is logged.
     pub source: Source,
+}
+
+/// Splits `facts` into postings, each after its entity's hash. A posting is a sequence of adjacent
+/// facts that one log entry gives to one entity, under any rules.
+#[inline]
+pub fn split_postings(facts: &[Fact]) -> impl Iterator<Item = (u64, &[Fact])> {
+    let get_event = |Fact { contribution, .. }: &Fact| {
+        (
+            contribution.time_ms,
+            contribution.fingerprint,
+            contribution.provenance,
+        )
+    };
+    let is_same_posting = move |left: &Fact, right: &Fact| {
+        left.source == right.source
+            && get_event(left) == get_event(right)
+            && left.contribution.key.entity == right.contribution.key.entity
+    };
+    (facts.chunk_by(is_same_posting))
+        .map(|facts| (facts[0].contribution.key.get_entity_hash(), facts))
 }
 
 /// A key and one of its rule's windows.

@@ -13,7 +13,7 @@ pub const MAX_SPILLED_VALUES: usize = 8192;
 /// The sort key of a fact within its rule: the key's hash, then the event time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct IndexPosition {
-    /// The value of [`crate::Key::get_hash`].
+    /// The value of [`crate::Key::get_entity_hash`].
     pub key_hash: u64,
     /// The event time.
     pub time_ms: i64,

@@ -8,11 +8,16 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::counter::Precision;
 use crate::decimal::convert_units_to_f64;
+use crate::derivation::ProjectionId;
 use crate::encoding::{decode_entity, describe_token, get_token, serialize_value};
 use crate::evaluator::{Evaluator, KeyFact, evaluate_entries, find_host_pair, split_by_time};
 use crate::extractor::canonicalize_field;
 use crate::plan::{Plan, PlanError, hash_semantics};
 use crate::{Contribution, Episode, Fact, Key, RuleId};
+
+/// Part of [`Rule::derivation_id`], so that a node refuses the feeds and outlines of a release that
+/// assigns keys to other partitions.
+const DERIVATION_VERSION: u8 = 1;
 
 /// The number of values does not match the rule's `group-by`.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -29,6 +34,8 @@ pub struct Rule {
     derivation_id: u32,
     /// A hash of `site-local` and `group-by`, unless the latter lists the site.
     pub(crate) site_local_id: Option<u64>,
+    /// One for each leaf of the plan.
+    pub(crate) projections: Arc<[ProjectionId]>,
     definition: Arc<Correlation>,
     pub(crate) plan: Arc<Plan>,
 }
@@ -56,8 +63,11 @@ impl Rule {
                 .iter()
                 .map(|leaf| (leaf.id, &leaf.fields, &leaf.entity, &leaf.tokens)),
         );
-        let derivation = serialize_value(&(leaves, &definition.site_local));
+        let derivation = serialize_value(&(DERIVATION_VERSION, leaves, &definition.site_local));
         Self {
+            projections: (plan.leaves.iter())
+                .map(|leaf| ProjectionId::new(&definition, &plan, leaf))
+                .collect(),
             id: RuleId(semantics as u32),
             derivation_id: xxhash_rust::xxh3::xxh3_64_with_seed(&derivation, semantics) as u32,
             site_local_id: (definition.site_local.as_ref())

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use hmesh_rules::{RuleError, RulePack, RuleSource, compute_pack_version};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use crate::counter::Counter;
-use crate::derivation::SiteLocalResults;
+use crate::derivation::derive_leaves;
 use crate::plan::{Leaf, PlanError};
 use crate::versions::derive_version_1_fact;
 use crate::{Fact, Observation, ObservationOrigin, Rule, RuleId, RuleVersions};
@@ -23,8 +24,10 @@ pub struct RuleSet {
     rules_by_id: FxHashMap<RuleId, Arc<Rule>>,
     versions_by_id: FxHashMap<RuleId, RuleVersions>,
     version: u64,
-    /// For each detection id, the indexes of the rules and leaves that list it.
-    leaves_by_detection: FxHashMap<u32, Vec<(usize, usize)>>,
+    /// The index of each rule with that of each of its leaves, sorted by their projections.
+    leaves: Vec<(usize, usize)>,
+    /// For each detection id, the indexes into `leaves` of those that list it.
+    leaves_by_detection: FxHashMap<u32, Vec<u32>>,
 }
 
 impl RuleSet {
@@ -47,7 +50,8 @@ impl RuleSet {
     fn from_pack(pack: RulePack, sources: &[RuleSource]) -> Result<Self, RuleSetError> {
         let mut rules = Vec::new();
         let mut rules_by_id = FxHashMap::default();
-        let mut leaves_by_detection = FxHashMap::<_, Vec<_>>::default();
+        let mut leaves = Vec::new();
+        let mut detection_names = FxHashMap::default();
         for correlation in pack
             .correlations()
             .iter()
@@ -66,14 +70,23 @@ impl RuleSet {
             }
             rules.push(rule.clone());
             for (leaf_index, leaf) in rule.plan.leaves.iter().enumerate() {
-                let leaves = leaves_by_detection.entry(leaf.detection_id).or_default();
                 leaves.push((rules.len() - 1, leaf_index));
-                if rules[leaves[0].0].plan.leaves[leaves[0].1].detection_name != leaf.detection_name
-                {
+                let known_name = (detection_names.entry(leaf.detection_id))
+                    .or_insert_with(|| leaf.detection_name.clone());
+                if *known_name != leaf.detection_name {
                     let error = PlanError::HashCollision(leaf.detection_name.clone());
                     return Err(pack.build_correlation_error(name, error.to_string()));
                 }
             }
+        }
+        leaves.sort_by_key(|&(rule, leaf)| rules[rule].projections[leaf]);
+        let mut leaves_by_detection = FxHashMap::<_, Vec<_>>::default();
+        for (&(rule, leaf), index) in leaves.iter().zip(0..) {
+            let detection_id = rules[rule].plan.leaves[leaf].detection_id;
+            leaves_by_detection
+                .entry(detection_id)
+                .or_default()
+                .push(index);
         }
         let compile_versions = |rule: &Arc<Rule>| (rule.id(), RuleVersions::compile(&pack, rule));
         Ok(Self {
@@ -82,6 +95,7 @@ impl RuleSet {
             sources: sources.to_vec(),
             rules,
             rules_by_id,
+            leaves,
             leaves_by_detection,
             version: compute_pack_version(sources),
         })
@@ -140,10 +154,17 @@ impl RuleSet {
             .get(&detection_id)
             .into_iter()
             .flatten();
-        indexes.map(|&(rule, leaf)| (&*self.rules[rule], &self.rules[rule].plan.leaves[leaf]))
+        (indexes.map(|&index| self.get_leaf(index)))
+            .map(|(rule, leaf)| (rule, &rule.plan.leaves[leaf]))
     }
 
-    /// Appends the facts that `observation` gives to any rule.
+    #[inline]
+    fn get_leaf(&self, index: u32) -> (&Rule, usize) {
+        let (rule, leaf) = self.leaves[index as usize];
+        (&self.rules[rule], leaf)
+    }
+
+    /// Appends the facts that `observation` gives to any rule. Those of one entity are adjacent.
     pub fn derive_facts(
         &self,
         observation: &Observation,
@@ -154,12 +175,17 @@ impl RuleSet {
             let rule = self.get_rule(contribution.key.rule).map(Arc::as_ref);
             return output.push(derive_version_1_fact(rule, contribution, origin));
         }
-        let mut results = SiteLocalResults::new();
-        for &detection_id in &observation.detections {
-            for (rule, leaf) in self.iter_leaves(detection_id) {
-                rule.derive_leaf_facts(leaf, observation, origin, &mut results, output);
-            }
+        let mut indexes = SmallVec::<[u32; 32]>::new();
+        for detection_id in &observation.detections {
+            indexes.extend_from_slice(
+                self.leaves_by_detection
+                    .get(detection_id)
+                    .map_or(&[], Vec::as_slice),
+            );
         }
+        indexes.sort_unstable();
+        let leaves = indexes.iter().map(|&index| self.get_leaf(index));
+        derive_leaves(leaves, observation, origin, output);
     }
 
     /// Returns the name and the value of each field of `observation` that any rule reads.

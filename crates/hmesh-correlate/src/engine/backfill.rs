@@ -102,7 +102,7 @@ impl Backfill {
             }
         }
         self.evaluators
-            .retain(|key, _| key.get_hash() == self.unread.positions.start.key_hash);
+            .retain(|key, _| key.get_entity_hash() == self.unread.positions.start.key_hash);
         episodes
     }
 }

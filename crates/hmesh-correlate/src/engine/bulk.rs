@@ -49,7 +49,7 @@ impl Engine {
                 continue;
             }
             self.statistics.inserted_facts += 1;
-            let (rule, key_hash) = (contribution.key.rule, contribution.key.get_hash());
+            let (rule, key_hash) = (contribution.key.rule, contribution.key.get_entity_hash());
             if let Some(bounds) = self.bounds.get_mut(&rule)
                 && let Some(insert) = bounds.prepare_insert(key_hash, fact)
             {
@@ -59,7 +59,9 @@ impl Engine {
                 }
                 self.invalidate_searches(&insert);
             }
-            self.store.insert(key_hash, fact);
+        }
+        for (entity_hash, posting) in crate::split_postings(facts) {
+            self.store.insert_posting(entity_hash, posting);
         }
     }
 

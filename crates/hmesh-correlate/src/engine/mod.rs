@@ -159,11 +159,11 @@ impl Engine {
             .iter()
             .filter(|fact| fact.contribution.is_within_limits());
         let mut hashed = Vec::with_capacity(facts.len());
-        hashed.extend(valid.map(|fact| (fact.contribution.key.get_hash(), fact)));
+        hashed.extend(valid.map(|fact| (fact.contribution.key.get_entity_hash(), fact)));
         self.statistics.inserted_facts += hashed.len() as u64;
         self.statistics.rejected_facts += (facts.len() - hashed.len()) as u64;
         // The facts of one rule share their lookups in the filters, and take the same branches.
-        let mut by_rule = hashed.clone();
+        let mut by_rule = hashed;
         let get_rule = |(_, fact): &(u64, &Fact)| fact.contribution.key.rule;
         by_rule.sort_by_key(get_rule);
         let mut is_eviction_due = false;
@@ -173,8 +173,8 @@ impl Engine {
             }
         }
         // Consecutive facts of one log share their lookups in the index.
-        for (key_hash, fact) in hashed {
-            self.store.insert(key_hash, fact);
+        for (entity_hash, posting) in crate::split_postings(facts) {
+            self.store.insert_posting(entity_hash, posting);
         }
         if is_eviction_due {
             self.evict_bounds();
@@ -308,7 +308,7 @@ impl Engine {
                 continue;
             };
             let assessment =
-                bounds.assess_window(episode.key.get_hash(), &episode.get_time_range());
+                bounds.assess_window(episode.key.get_entity_hash(), &episode.get_time_range());
             let can_wait = self.waiting_candidates.len() < MAX_WAITING_CANDIDATES;
             let watch = self.get_watch(&episode);
             match assessment {

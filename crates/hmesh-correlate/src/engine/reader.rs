@@ -88,9 +88,20 @@ impl FactStore {
     }
 
     #[inline]
-    pub fn insert(&mut self, key_hash: u64, fact: &Fact) {
+    fn insert(&mut self, key_hash: u64, fact: &Fact) {
         let stored_id = self.get_stored_id(fact.contribution.key.rule);
         self.index.insert(stored_id, key_hash, fact);
+    }
+
+    /// Stores one result of [`crate::split_postings`], without the facts that exceed their limits.
+    #[inline]
+    pub fn insert_posting(&mut self, entity_hash: u64, facts: &[Fact]) {
+        for fact in facts
+            .iter()
+            .filter(|fact| fact.contribution.is_within_limits())
+        {
+            self.insert(entity_hash, fact);
+        }
     }
 
     pub fn get_extent(&self, rule: RuleId, times: &Range<i64>) -> Extent {
@@ -161,7 +172,7 @@ pub(super) struct KeyReader<'a> {
 }
 
 pub(super) fn select_key(key: &Key, times: Range<i64>) -> Selection {
-    let key_hash = key.get_hash();
+    let key_hash = key.get_entity_hash();
     Selection::new(key.rule, key_hash..=key_hash, times)
 }
 

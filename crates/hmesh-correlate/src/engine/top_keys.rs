@@ -159,7 +159,7 @@ impl Engine {
                 for Fact { contribution, .. } in &facts {
                     restoration.table.add_contribution(
                         rule,
-                        contribution.key.get_hash(),
+                        contribution.key.get_entity_hash(),
                         contribution,
                     );
                 }

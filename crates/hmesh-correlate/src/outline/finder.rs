@@ -296,7 +296,7 @@ impl WindowFinder {
             .drain(..)
             .filter(|(episode, _)| !is_decided(episode))
         {
-            let key = KeyPrefix::new(episode.key.get_hash());
+            let key = KeyPrefix::new(episode.key.get_entity_hash());
             let build_request = |peaks| WindowRequest {
                 key,
                 first_window: episode.window,

@@ -24,7 +24,7 @@ pub use self::sampler::Sampler;
 use self::shared_values::SharedValues;
 use crate::{PARTITION_BITS, Rule, RuleId};
 
-/// The leading bits of [`crate::Key::get_hash`]. Keys that share them count as one.
+/// The leading bits of [`crate::Key::get_entity_hash`]. Keys that share them count as one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct KeyPrefix(pub u32);
 

@@ -65,7 +65,7 @@ fn every_episode_that_a_backlog_completes_is_requested_and_nearly_all_are_in_the
         }
         for episode in &late {
             let is_covered = |(_, request): &(usize, WindowRequest)| {
-                request.key == KeyPrefix::new(episode.key.get_hash())
+                request.key == KeyPrefix::new(episode.key.get_entity_hash())
                     && (0..request.window_count.into())
                         .contains(&(episode.window - request.first_window))
             };
@@ -95,7 +95,7 @@ fn values_that_most_keys_share_count_once_over_all_sites() {
     );
     let rule = &rules.rules()[0];
     let mut addresses = Vec::from_iter(1..=200);
-    addresses.sort_by_key(|address| build_key(&rules, *address).get_hash());
+    addresses.sort_by_key(|address| build_key(&rules, *address).get_entity_hash());
     let attacker = addresses[100];
     // Each site sees three common users of every address, and one more of `attacker`.
     let list_facts = |node: u64| {
@@ -134,7 +134,7 @@ fn values_that_most_keys_share_count_once_over_all_sites() {
     assert_eq!(
         BTreeSet::from_iter(requests.iter().map(|(_, request)| request.key)),
         expected
-            .map(|address| KeyPrefix::new(build_key(&rules, *address).get_hash()))
+            .map(|address| KeyPrefix::new(build_key(&rules, *address).get_entity_hash()))
             .collect()
     );
 }
@@ -153,10 +153,10 @@ fn the_defaults_of_many_vessels_do_not_make_every_key_a_request() {
         ..Contribution::default()
     };
     let mut backlog = Vec::from_iter((0..10_000).map(|index| build_contribution(index, 0)));
-    backlog.sort_by_key(|contribution| contribution.key.get_hash());
+    backlog.sort_by_key(|contribution| contribution.key.get_entity_hash());
     let mut builder = OutlineBuilder::new(rule.clone());
     for contribution in &backlog {
-        builder.add_contribution(contribution.key.get_hash(), contribution);
+        builder.add_contribution(contribution.key.get_entity_hash(), contribution);
     }
     let outline = Arc::new(builder.finish().unwrap());
     for (vessel_count, own_count, is_requested) in
@@ -164,7 +164,7 @@ fn the_defaults_of_many_vessels_do_not_make_every_key_a_request() {
     {
         let mut finder = WindowFinder::new(rule.clone(), vec![outline.clone(); vessel_count]);
         for contribution in (0..own_count).map(|fingerprint| build_contribution(0, fingerprint)) {
-            finder.add_contribution(contribution.key.get_hash(), &contribution);
+            finder.add_contribution(contribution.key.get_entity_hash(), &contribution);
         }
         finder.finish_key();
         assert_eq!(

@@ -608,7 +608,7 @@ impl<'a> Generator<'a> {
         let rule = self.choose_value(&Vec::from_iter(RULES.rules()));
         let mut builder = hmesh_correlate::OutlineBuilder::new(rule.clone());
         for contribution in build_contributions(&build_key(rule.name(), "target"), 0..2) {
-            builder.add_contribution(contribution.key.get_hash(), &contribution);
+            builder.add_contribution(contribution.key.get_entity_hash(), &contribution);
         }
         let mut outline = builder.finish().expect("it has two facts");
         outline.times_ms = self.generate_time()..self.generate_time();

@@ -4,7 +4,7 @@
 //! block's, the time span, and the facts as one byte string, so that a reader can skip them. A fact
 //! is its distance from the previous time, and its body. All of this is postcard.
 
-use hmesh_correlate::{IndexPosition, IndexedRule, hash_key};
+use hmesh_correlate::{IndexPosition, IndexedRule, hash_entity};
 use hmesh_log::encoding::{
     put_bytes, put_signed_varint, put_varint, take_bytes, take_signed_varint, take_varint,
 };
@@ -116,7 +116,7 @@ pub(super) struct KeyGroup<'a> {
 
 /// Iterates over a block whose checksum has been verified.
 pub(super) fn iterate_groups(
-    (rule, block_start): SortKey,
+    (_, block_start): SortKey,
     mut block: &[u8],
 ) -> impl Iterator<Item = KeyGroup<'_>> {
     std::iter::from_fn(move || {
@@ -125,7 +125,7 @@ pub(super) fn iterate_groups(
         let span_ms = take_signed_varint(&mut block)?;
         let facts = take_bytes(&mut block)?;
         let first = IndexPosition {
-            key_hash: hash_key(rule.id, entity),
+            key_hash: hash_entity(entity),
             time_ms: block_start.time_ms.wrapping_add(offset_ms),
         };
         Some(KeyGroup {

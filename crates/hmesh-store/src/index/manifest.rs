@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{DiskIndex, build_corruption_error};
 
 /// The version of the manifest and of its runs.
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 const MANIFEST_SUFFIX: &str = "manifest";
 const TEMPORARY_SUFFIX: &str = "manifest.new";
 

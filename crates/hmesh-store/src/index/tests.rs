@@ -323,7 +323,7 @@ fn merges_keep_the_extent_of_groups_that_they_copy_whole() {
         fact.contribution.time_ms = time_ms;
         index.insert(
             fact.contribution.key.rule.into(),
-            fact.contribution.key.get_hash(),
+            fact.contribution.key.get_entity_hash(),
             &fact,
         );
         expected.add_fact(time_ms);

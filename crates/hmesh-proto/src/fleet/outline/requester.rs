@@ -95,8 +95,13 @@ impl RuleState {
                 let is_decided =
                     window_ms.contains(changed_ms.end()) && engine.is_marked_decided(&episode);
                 let times = times.start.max(window_ms.start - rule.horizon_ms())..times.end;
-                (!is_decided)
-                    .then(|| Selection::new(rule.id(), key.get_hash()..=key.get_hash(), times))
+                (!is_decided).then(|| {
+                    Selection::new(
+                        rule.id(),
+                        key.get_entity_hash()..=key.get_entity_hash(),
+                        times,
+                    )
+                })
             };
             changed_keys.into_iter().filter_map(select_key).collect()
         };
@@ -171,7 +176,7 @@ impl WindowRequester {
                 .filter(|fact| fact.contribution.key.rule == *rule)
             {
                 let (key, time_ms) = (&contribution.key, contribution.time_ms);
-                let prefix = KeyPrefix::new(key.get_hash());
+                let prefix = KeyPrefix::new(key.get_entity_hash());
                 // A site's own outline already accounts for its backlog.
                 let mut others = state.outlines.iter().filter(|(site, outline)| {
                     site.0 != source.site || time_ms >= outline.times_ms.end

@@ -12,7 +12,7 @@ use crate::wire::OutlineMessage;
 /// Returns the outline of one event of `key`.
 fn build_outline(key: &Key) -> Outline {
     let mut builder = OutlineBuilder::new(get_rule(key).clone().into());
-    builder.add_contribution(key.get_hash(), &build_contributions(key, [2])[0]);
+    builder.add_contribution(key.get_entity_hash(), &build_contributions(key, [2])[0]);
     builder.finish().unwrap()
 }
 
@@ -119,7 +119,10 @@ fn an_owner_requests_only_a_window_that_the_backlog_can_complete() {
             });
         let mut keys = Vec::from_iter(requests.map(|request| request.key));
         keys.dedup();
-        assert_eq!(keys, vec![KeyPrefix::new(key.get_hash()); expected_count]);
+        assert_eq!(
+            keys,
+            vec![KeyPrefix::new(key.get_entity_hash()); expected_count]
+        );
     }
 }
 
