@@ -2,13 +2,15 @@
 
 use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::Context;
-use hmesh_event::{DeclaredHost, Parser, ParserOptions, TimeZone, UnrecognisedCounts};
+use hmesh_event::{DeclaredHost, Parser, ParserOptions, ParserSet, TimeZone, UnrecognisedCounts};
 use indicatif::ProgressBar;
 
 use super::alerts::format_json;
 use super::log_file::open_lines;
+use super::rules::{compile_rules, read_sources};
 use super::source::FormatArguments;
 
 /// The arguments of `hmesh parse`.
@@ -22,13 +24,21 @@ pub struct Arguments {
     /// The machine that wrote the lines, or * if each line names it
     #[arg(long)]
     host: Option<DeclaredHost>,
+    /// Also use the parsers of this rule directory
+    #[arg(long, value_name = "DIR")]
+    rules: Option<PathBuf>,
     #[command(flatten)]
     formats: FormatArguments,
 }
 
 /// Prints each event to standard output, and each rejected line's reason to standard error.
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    match print_events(&arguments) {
+    let parsers = match &arguments.rules {
+        Some(directory) => (compile_rules(&read_sources(directory)?)?.pack()).get_parsers(),
+        None => hmesh_rules::get_builtin_parsers(),
+    };
+    arguments.formats.check_parser_names(&parsers)?;
+    match print_events(&arguments, parsers) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
         result => result.with_context(|| format!("cannot parse {}", arguments.file.display())),
     }
@@ -40,7 +50,9 @@ fn print_events(
         time_zone,
         host,
         formats,
+        ..
     }: &Arguments,
+    parsers: Arc<ParserSet>,
 ) -> io::Result<()> {
     let mut lines = open_lines(file, &ProgressBar::hidden())?;
     let mut output = BufWriter::new(io::stdout().lock());
@@ -49,6 +61,7 @@ fn print_events(
         ..ParserOptions::default()
     });
     parser.set_settings(formats.build_settings(file, host.clone()));
+    parser.set_pack_parsers(parsers);
     let now_ms = jiff::Timestamp::now().as_millisecond();
     let (mut has_events, mut has_errors) = (false, false);
     let mut unrecognised_counts = UnrecognisedCounts::default();

@@ -168,6 +168,7 @@ fn find_time_range(
             time_zone: time_zone.clone(),
             ..ParserOptions::default()
         });
+        parser.set_pack_parsers(hmesh_rules::get_builtin_parsers());
         parser.set_settings(Arc::new(SourceSettings {
             format,
             ..SourceSettings::default()

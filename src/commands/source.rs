@@ -3,12 +3,12 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use hmesh_event::{DeclaredHost, Format, FormatTable, SourceSettings};
+use hmesh_event::{DeclaredHost, Format, FormatTable, ParserSet, SourceSettings};
 
 /// The `format` and `formats` of an input.
 #[derive(clap::Args)]
 pub struct FormatArguments {
-    /// The format of every line, such as web_access, cef or json
+    /// The format of every line, such as web_access, cef, json or parser:NAME
     #[arg(long, default_value_t)]
     format: Format,
     /// The format of one syslog tag, or of the files that match a pattern. May be repeated
@@ -28,6 +28,20 @@ fn parse_entry(text: &str) -> anyhow::Result<(String, Format)> {
 }
 
 impl FormatArguments {
+    /// Fails if a declared format names a parser that `parsers` lacks.
+    pub fn check_parser_names(&self, parsers: &ParserSet) -> anyhow::Result<()> {
+        for format in (self.formats.iter().map(|(_, format)| format)).chain([&self.format]) {
+            if let Format::Parser(name) = format
+                && parsers.find_parser(name.as_str()).is_none()
+            {
+                let names = parsers.get_parsers().iter().map(|parser| &*parser.name);
+                let names = Vec::from_iter(names).join(", ");
+                anyhow::bail!("unknown format `{format}`; the parsers are {names}");
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the settings of a file input that reads only `path`, and declares `host`.
     pub fn build_settings(&self, path: &Path, host: Option<DeclaredHost>) -> Arc<SourceSettings> {
         let formats = std::collections::BTreeMap::from_iter(self.formats.iter().cloned());

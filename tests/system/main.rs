@@ -17,6 +17,7 @@ mod load;
 mod network_partitions;
 mod networks;
 mod node;
+mod parsers;
 mod role_failures;
 mod rule_changes;
 mod rules_commands;

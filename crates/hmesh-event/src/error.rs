@@ -61,8 +61,13 @@ pub enum SettingError {
     #[error("invalid host {0:?}: expected a host name, which is no address, or \"*\"")]
     Host(String),
     /// No format has this name.
-    #[error("invalid format: {0}")]
+    #[error("invalid format: {0}, or `parser:NAME`")]
     Format(serde::de::value::Error),
+    /// No parser can have this name.
+    #[error(
+        "invalid parser name {0:?}: expected 1 to 31 lower-case letters, digits, `_`, `-` or `.`"
+    )]
+    ParserName(String),
     /// This key of `formats` is no glob pattern, for this reason.
     #[error("invalid pattern {0:?} in formats: {1}")]
     Pattern(String, &'static str),

@@ -70,6 +70,8 @@ pub struct SharedHistory {
     pub(crate) sshd_hosts: KeySet,
     /// The hosts on which a failure of sudo has been counted from PAM's line.
     pub(crate) sudo_pam_hosts: KeySet,
+    /// `[host, service, address]` for each remote client whose failure has been counted from PAM's line.
+    pub(crate) pam_failures: KeySet,
     /// The files and tags that have had an entry of nginx's error log.
     pub(crate) error_logs: KeySet,
     pub(crate) zeek_headers: Mutex<zeek::SharedHeaders>,

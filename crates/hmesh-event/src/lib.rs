@@ -14,6 +14,7 @@ mod history;
 mod host_names;
 mod json;
 mod lines;
+mod pack_parser;
 mod parser;
 mod record;
 mod repeats;
@@ -34,9 +35,15 @@ pub use history::SharedHistory;
 pub use host_names::RecentHostNames;
 pub use jiff::tz::TimeZone;
 pub use lines::LineReader;
+pub use pack_parser::{
+    Case, Decoder, EventKind, MAX_SELECTOR_COUNT, PackParser, ParserSet, Pattern, Selector,
+    Template, check_constant, is_field_name,
+};
 pub use parser::{Parser, ParserOptions};
 pub use repeats::RepeatSummary;
-pub use settings::{DeclaredHost, Format, FormatTable, RepeatSummaries, SourceSettings};
+pub use settings::{
+    DeclaredHost, Format, FormatTable, ParserName, RepeatSummaries, SourceSettings,
+};
 pub use time::{WrittenTime, parse_written_time};
 pub use unrecognised::UnrecognisedCounts;
 

@@ -17,7 +17,7 @@ use crate::text::skip_prefix;
 use crate::time::{TimeParser, floor_to_second};
 use crate::{
     CanonicalValue, DeclaredHost, Event, Format, MAX_JSON_DEPTH, MAX_LINE_BYTES, MAX_REPEAT_COUNT,
-    ParseError, RepeatSummaries, SourceSettings, TimeZone,
+    ParseError, ParserSet, RepeatSummaries, SourceSettings, TimeZone,
 };
 
 /// An arena that one unusual line has grown past this size is freed.
@@ -51,6 +51,7 @@ pub struct Parser {
     time_parser: TimeParser,
     history: History,
     settings: Arc<SourceSettings>,
+    pack_parsers: Option<Arc<ParserSet>>,
     /// The entry of `settings.formats` for `settings.file_path`.
     file_format: Option<Format>,
     is_file: bool,
@@ -74,6 +75,7 @@ impl Parser {
             time_parser: TimeParser::new(options.time_zone),
             history: History::default(),
             settings: Arc::default(),
+            pack_parsers: None,
             file_format: None,
             is_file: options.count_equal_lines,
             has_virtual_hosts: false,
@@ -90,6 +92,11 @@ impl Parser {
     pub fn set_settings(&mut self, settings: Arc<SourceSettings>) {
         let path = settings.file_path.as_deref().unwrap_or("");
         (self.file_format, self.settings) = (settings.formats.find_format(path), settings);
+    }
+
+    /// Sets the parsers of the rule pack, which read the later lines that no compiled format does.
+    pub fn set_pack_parsers(&mut self, parsers: Arc<ParserSet>) {
+        self.pack_parsers = Some(parsers);
     }
 
     /// Identifies the sender of the next lines, in a stream that has several.
@@ -171,6 +178,7 @@ impl Parser {
             FormatSelection::new(&self.settings, self.file_format),
             now_ms,
         );
+        record.pack_parsers = self.pack_parsers.as_deref();
         if block_line(Source::Stream, line, &mut record) {
             record.replace_with_text(line);
         } else if line.starts_with('{') {

@@ -107,7 +107,7 @@ impl FromStr for RepeatSummaries {
 
 /// The format of the messages inside any syslog headers and shippers' envelopes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[serde(rename_all = "snake_case", remote = "Self")]
 pub enum Format {
     /// Each line's tag and content select its parser.
     #[default]
@@ -152,19 +152,71 @@ pub enum Format {
     WebAccessVhost,
     /// Their error logs.
     WebError,
+    /// `parser:NAME`: a parser of the rule pack, or a built-in one.
+    #[serde(skip)]
+    Parser(ParserName),
+}
+
+/// Precedes a parser's name, so that a misspelled format is refused before any pack is known.
+const PARSER_PREFIX: &str = "parser:";
+
+/// The name of a pack's parser, padded with zeros.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct ParserName([u8; 31]);
+
+impl ParserName {
+    /// Returns the name without its padding.
+    pub fn as_str(&self) -> &str {
+        str::from_utf8(&self.0).map_or("", |text| text.trim_end_matches('\0'))
+    }
+}
+
+impl FromStr for ParserName {
+    type Err = SettingError;
+
+    fn from_str(text: &str) -> Result<Self, SettingError> {
+        let mut name = Self([0; _]);
+        let is_name_byte = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_' | b'-' | b'.');
+        (name.0.get_mut(..text.len()))
+            .filter(|_| !text.is_empty() && text.bytes().all(is_name_byte))
+            .ok_or_else(|| SettingError::ParserName(text.chars().take(64).collect()))?
+            .copy_from_slice(text.as_bytes());
+        Ok(name)
+    }
+}
+
+impl Serialize for Format {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self {
+            Self::Parser(name) => {
+                serializer.serialize_str(&[PARSER_PREFIX, name.as_str()].concat())
+            }
+            _ => Self::serialize(self, serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Format {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let name = String::deserialize(deserializer)?;
+        name.parse().map_err(serde::de::Error::custom)
+    }
 }
 
 impl FromStr for Format {
     type Err = SettingError;
 
     fn from_str(name: &str) -> Result<Self, SettingError> {
-        Self::deserialize(name.into_deserializer()).map_err(SettingError::Format)
+        match name.strip_prefix(PARSER_PREFIX) {
+            Some(name) => name.parse().map(Self::Parser),
+            None => Self::deserialize(name.into_deserializer()).map_err(SettingError::Format),
+        }
     }
 }
 
 impl fmt::Display for Format {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.serialize(formatter)
+        Serialize::serialize(self, formatter)
     }
 }
 

@@ -10,12 +10,29 @@ use crate::Event;
 const MAX_PROGRAM_COUNT: usize = 100;
 const MAX_PROGRAM_BYTES: usize = 48;
 const MAX_DISPLAYED_PROGRAM_COUNT: usize = 10;
+const MAX_SAMPLE_CHARACTERS: usize = 200;
+
+impl Event<'_> {
+    /// Returns the start of the line, with its control characters escaped.
+    pub fn format_sample(&self) -> String {
+        let mut sample = String::new();
+        for character in self.line().chars().take(MAX_SAMPLE_CHARACTERS) {
+            match character.is_control() {
+                true => sample.extend(character.escape_default()),
+                false => sample.push(character),
+            }
+        }
+        sample
+    }
+}
 
 /// Line counts by program. A line without a program counts under `(none)`, and one whose program
 /// is not a plain name or exceeds the bounds under `(other)`.
 #[derive(Clone, Debug, Default)]
 pub struct UnrecognisedCounts {
     programs: BTreeMap<Box<str>, u64>,
+    /// The start of the first line of each program.
+    samples: BTreeMap<Box<str>, String>,
     /// The lines that followed an entry of nginx's error log.
     blocked_count: u64,
 }
@@ -25,7 +42,13 @@ impl UnrecognisedCounts {
     #[inline]
     pub fn add_event(&mut self, event: &Event<'_>) {
         if let Some(program) = event.get_unrecognised_program() {
+            let program_count = self.programs.len();
             self.add_count(program, 1);
+            if self.programs.len() > program_count {
+                let mut programs = self.programs.keys();
+                let added = programs.find(|name| !self.samples.contains_key(*name));
+                (self.samples).extend(added.map(|name| (name.clone(), event.format_sample())));
+            }
         }
         self.blocked_count += u64::from(event.get_blocked_source().is_some());
     }
@@ -79,6 +102,9 @@ impl fmt::Display for UnrecognisedCounts {
         write!(formatter, "lines in no recognised format: {total}")?;
         for (program, count) in counts.iter().take(MAX_DISPLAYED_PROGRAM_COUNT) {
             write!(formatter, "\n  {program}: {count}")?;
+            if let Some(sample) = self.samples.get(*program) {
+                write!(formatter, "\n    {sample}")?;
+            }
         }
         match counts.len().saturating_sub(MAX_DISPLAYED_PROGRAM_COUNT) {
             0 => Ok(()),

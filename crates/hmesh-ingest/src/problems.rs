@@ -121,6 +121,7 @@ mod tests {
                 kind: InputProblemKind::UnrecognisedLines,
                 subject: program.to_owned(),
                 value,
+                sample: None,
             }));
             baselines.retain_lasting(&mut problems, start + Duration::from_mins(minute as u64));
             reports.extend(

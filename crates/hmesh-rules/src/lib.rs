@@ -12,6 +12,7 @@ mod expression;
 mod logsource;
 mod matcher;
 mod pack;
+mod parsers;
 mod pattern;
 mod required_literals;
 mod sigma;
@@ -27,6 +28,7 @@ pub use correlation::*;
 pub use error::RuleError;
 pub use matcher::MatchState;
 pub use pack::RulePack;
+pub use parsers::get_builtin_parsers;
 pub use site_local::SiteLocal;
 pub use source::{
     RuleSource, compute_pack_version, get_builtin_sources, get_default_sources, read_rule_directory,

@@ -1,14 +1,16 @@
 //! A compiled set of rules.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use hmesh_event::Event;
+use hmesh_event::{Event, ParserSet};
 
 use crate::continuation::lineage::{LINEAGE_PATH, Lineage};
 use crate::continuation::stamps::{apply_stamps, read_stamps};
 use crate::continuation::{Definition, RuleHistory, RuleIdentity};
 use crate::expression::Expression;
 use crate::matcher::Matcher;
+use crate::parsers::{PackParsers, is_parser_document};
 use crate::sigma::correlation::{check_layout, load_correlations};
 use crate::sigma::document::{Catalog, Document, DocumentKind};
 use crate::sigma::filter::{Detections, load_detections};
@@ -30,6 +32,9 @@ pub struct RulePack {
     filter_count: usize,
     warnings: Vec<RuleError>,
     matcher: Matcher,
+    parsers: PackParsers,
+    /// The first use of something that release 0.2 refuses.
+    recent_feature: Option<RuleError>,
 }
 
 impl RulePack {
@@ -83,6 +88,10 @@ impl RulePack {
                 }
             }
         }
+        let (parser_roots, roots): (Vec<_>, Vec<_>) =
+            (roots.into_iter()).partition(|(path, root)| is_parser_document(path, root));
+        // A later release's formats may read a published sample differently.
+        let parsers = PackParsers::load(&parser_roots, &mut errors, ambiguities);
         for (path, root) in &roots {
             errors.extend(
                 Document::parse(path, root)
@@ -107,7 +116,13 @@ impl RulePack {
             return Err(errors);
         }
         detections.warnings.append(&mut list_warnings);
-        Ok(Self::assemble(&catalog, detections, correlations))
+        let parser_use = (parser_roots.first())
+            .map(|(path, root)| root.build_error("a parser").into_rule_error(path, None));
+        Ok(Self {
+            parsers,
+            recent_feature: parser_use,
+            ..Self::assemble(&catalog, detections, correlations)
+        })
     }
 
     fn assemble(
@@ -176,6 +191,8 @@ impl RulePack {
             filter_count: catalog.iter_kind(DocumentKind::Filter).count(),
             warnings,
             matcher: Matcher::compile(&expressions),
+            parsers: PackParsers::default(),
+            recent_feature: None,
         }
     }
 
@@ -269,6 +286,21 @@ impl RulePack {
             Some(*time_ms) > applied_ms || later_ms.clone().any(|later_ms| later_ms == time_ms)
         };
         (self.lineage.list_change_times(name).into_iter()).find(is_unapplied)
+    }
+
+    /// Returns the pack's parsers, followed by the built-in ones.
+    pub fn get_parsers(&self) -> Arc<ParserSet> {
+        self.parsers.get_set()
+    }
+
+    /// Returns the number of parsers that the pack defines.
+    pub fn parser_count(&self) -> usize {
+        self.parsers.own_count
+    }
+
+    /// Returns the location and the name of a feature for which release 0.2 refuses the pack.
+    pub fn find_recent_feature(&self) -> Option<&RuleError> {
+        self.recent_feature.as_ref()
     }
 
     /// Returns the number of filters.

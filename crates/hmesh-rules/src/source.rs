@@ -85,7 +85,8 @@ pub fn get_default_sources() -> Vec<RuleSource> {
     get_builtin_sources("builtin").expect("the default pack is compiled in")
 }
 
-/// Returns the files of the compiled-in pack `name`: `builtin`, or `builtin-0.1` for release 0.1's.
+/// Returns the files of the compiled-in pack `name`: `builtin`, `builtin-0.1` for release 0.1's, or
+/// `builtin-parsers` for the parsers that every pack has.
 pub fn get_builtin_sources(name: &str) -> Option<Vec<RuleSource>> {
     static PACKS: Dir = include_dir!("$CARGO_MANIFEST_DIR/packs");
     let root = PACKS.dirs().find(|pack| pack.path() == Path::new(name))?;

@@ -40,7 +40,7 @@ pub enum Command {
     Export {
         /// Created if it is missing
         directory: PathBuf,
-        /// `builtin`, `builtin-0.1` for the pack of release 0.1, or `fleet` for the one that the server uses
+        /// `builtin`, `builtin-0.1` for the pack of release 0.1, `builtin-parsers`, or `fleet` for the one that the server uses
         #[arg(long, default_value = "builtin")]
         pack: String,
         #[command(flatten)]
@@ -67,7 +67,7 @@ impl Command {
                 directory, pack, ..
             } => {
                 let sources = get_builtin_sources(&pack).with_context(|| {
-                    format!("--pack must be `builtin`, `builtin-0.1` or `fleet`, not `{pack}`")
+                    format!("--pack must be `builtin`, `builtin-0.1`, `builtin-parsers` or `fleet`, not `{pack}`")
                 })?;
                 export_rules(&directory, &sources)
             }
@@ -92,7 +92,7 @@ async fn fetch_fleet_sources(client: &ApiClient) -> anyhow::Result<Vec<RuleSourc
 }
 
 /// Compiles `sources` as a node does. The error lists every refused rule.
-fn compile_rules(sources: &[RuleSource]) -> anyhow::Result<RuleSet> {
+pub(super) fn compile_rules(sources: &[RuleSource]) -> anyhow::Result<RuleSet> {
     RuleSet::compile(sources).map_err(|first_error| {
         let errors = RulePack::compile_with_all_errors(sources)
             .err()
@@ -133,6 +133,12 @@ fn check_rules(directory: &Path, is_strict: bool) -> anyhow::Result<()> {
         rules.rules().len(),
         warnings.len(),
     );
+    if pack.parser_count() > 0 {
+        println!("parsers: {}, whose samples pass", pack.parser_count());
+    }
+    if let Some(feature) = pack.find_recent_feature() {
+        println!("needs release 0.3: {feature}");
+    }
     ensure!(
         !is_strict || warnings.is_empty(),
         "--strict allows no warnings"

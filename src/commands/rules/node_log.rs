@@ -72,6 +72,7 @@ impl<'a> NodeLog<'a> {
             count_equal_lines: true,
         });
         parser.set_settings(self.settings.clone());
+        parser.set_pack_parsers(rules.pack().get_parsers());
         let mut origin = self.origin;
         let mut extractor = Extractor::new(rules.clone());
         extractor.set_site(origin.site_name, origin.is_satellite);

@@ -4,11 +4,13 @@ use std::fs;
 use std::io::Write;
 use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use hmesh_alerts::FleetReport;
 use hmesh_console::ApiClient;
 use hmesh_proto::ControlCommand;
-use hmesh_rules::{Continuation, RuleSource, compute_pack_version, continue_pack_since};
+use hmesh_rules::{Continuation, RuleError, RuleSource, compute_pack_version, continue_pack_since};
 use reqwest::Method;
 
 use super::{check_pack_size, compile_rules, read_sources};
@@ -19,6 +21,8 @@ use crate::commands::server::ServerArguments;
 const MAX_CLOCK_ERROR_MS: i64 = 300_000;
 /// The command warns if the pack's date is further ahead of the server's confirmed time.
 const MAX_UNCONFIRMED_MS: i64 = 3_600_000;
+/// A site that has just connected reports its release within this time.
+const RELEASE_REPORT_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The arguments of `hmesh rules publish`.
 #[derive(clap::Args)]
@@ -28,7 +32,7 @@ pub struct Arguments {
     /// Print what would change, and publish nothing
     #[arg(long)]
     dry_run: bool,
-    /// Publish rules without an `hmesh-id` at a server that is cut off
+    /// Publish rules without an `hmesh-id` at a server that is cut off, or a pack that some site's release cannot read
     #[arg(long)]
     force: bool,
     /// The credentials directory of an operator
@@ -53,13 +57,16 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         server,
     } = arguments;
     let sources = read_sources(&directory)?;
+    let rules = compile_rules(&sources)?;
+    let recent_feature = rules.pack().find_recent_feature();
     ensure!(
-        !compile_rules(&sources)?.rules().is_empty(),
+        !rules.rules().is_empty(),
         "{} has no correlation rule, so the fleet would raise no alerts",
         directory.display()
     );
     let Some(operator_directory) = operator_directory.filter(|_| !dry_run) else {
         return server.run_with_client(async |client| {
+            check_releases(client, recent_feature, force).await?;
             continue_fleet_pack(client, &sources, force).await?;
             println!("Dry run: nothing was published");
             Ok(())
@@ -71,6 +78,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let mut stamped_sources = Vec::new();
     operator.submit_command(async |_, client| {
+        check_releases(client, recent_feature, force).await?;
         let (pack, min_issue_ms) = continue_fleet_pack(client, &sources, force).await?;
         stamped_sources = pack.stamped_sources;
         let version = compute_pack_version(&pack.sources);
@@ -84,6 +92,58 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         write_stamps(&directory, &sources, &stamped_sources);
     }
     Ok(())
+}
+
+/// Fails, unless `is_forced`, if the pack has a `recent_feature` and a known site may run release 0.2.
+async fn check_releases(
+    client: &ApiClient,
+    recent_feature: Option<&RuleError>,
+    is_forced: bool,
+) -> anyhow::Result<()> {
+    let Some(feature) = recent_feature else {
+        return Ok(());
+    };
+    let deadline = Instant::now() + RELEASE_REPORT_TIMEOUT;
+    let fleet = loop {
+        let fleet: FleetReport =
+            (client.fetch_json("/v1/fleet").await).context("cannot get the sites' releases")?;
+        let is_pending =
+            (fleet.sites.iter()).any(|site| site.connected && site.health.releases.is_empty());
+        if !is_pending || is_forced || Instant::now() >= deadline {
+            break fleet;
+        }
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    };
+    let sites = Vec::from_iter(fleet.sites.iter().filter_map(|site| {
+        let release = find_outdated_release(site.health.releases.keys())?;
+        Some(format!(
+            "{} ({})",
+            site.site.escape_debug(),
+            release.escape_debug()
+        ))
+    }));
+    if !sites.is_empty() {
+        let problem = format!(
+            "{feature} needs release 0.3, which these sites may not run: {}. A site on 0.2 keeps its present rules",
+            sites.join(", ")
+        );
+        ensure!(
+            is_forced,
+            "{problem}. Upgrade the sites first, or pass --force"
+        );
+        println!("warning: {problem}");
+    }
+    Ok(())
+}
+
+/// Returns the first of a site's `releases` that precedes 0.3, or a note if it has reported none.
+fn find_outdated_release<'a>(
+    releases: impl ExactSizeIterator<Item = &'a String>,
+) -> Option<&'a str> {
+    let unreported = (releases.len() == 0).then_some("no release reported");
+    let mut releases = releases.map(String::as_str);
+    (releases.find(|release| release.starts_with("0.1.") || release.starts_with("0.2.")))
+        .or(unreported)
 }
 
 /// Returns `sources` as the successor of the server's pack, with the lowest issue time that
@@ -172,4 +232,20 @@ fn replace_text(path: &Path, former_text: &str, text: &str) -> anyhow::Result<()
     file.as_file().sync_all()?;
     file.persist(&path)?;
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_site_is_outdated_unless_all_its_reported_releases_are_recent() {
+        let find = |releases: &[&str]| {
+            let releases = Vec::from_iter(releases.iter().map(ToString::to_string));
+            find_outdated_release(releases.iter()).map(str::to_owned)
+        };
+        assert_eq!(find(&["0.3.0", "0.20.1", "1.0.0"]), None);
+        assert_eq!(find(&["0.2.3", "0.3.0"]).unwrap(), "0.2.3");
+        assert_eq!(find(&[]).unwrap(), "no release reported");
+    }
 }

@@ -44,6 +44,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let sources = super::read_sources(&arguments.directory)?;
     let rules = Arc::new(super::compile_rules(&sources)?);
+    (arguments.formats).check_parser_names(&rules.pack().get_parsers())?;
     let topology = arguments
         .topology
         .as_deref()

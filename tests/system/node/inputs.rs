@@ -222,7 +222,10 @@ fn otlp_json_reports_rejections_and_feeds_the_health_summary() {
     assert_eq!(reply["partialSuccess"]["rejectedLogRecords"], 1, "{reply}");
     fleet.wait_for_score(1);
     let health: Value = client.get_json("/v1/inputs/health").unwrap();
-    let expected = json!({"kind": "unrecognised_lines", "subject": "winch", "value": 1});
+    let sample = &health["problems"][1]["sample"];
+    assert!(sample.to_string().contains("winch[5]: started"), "{health}");
+    let expected =
+        json!({"kind": "unrecognised_lines", "subject": "winch", "value": 1, "sample": sample});
     assert!(
         health["problems"].as_array().unwrap().contains(&expected),
         "{health}"

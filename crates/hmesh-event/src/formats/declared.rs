@@ -34,7 +34,12 @@ pub(super) fn parse_message<'a>(header: &mut Header<'a>, record: &mut Record<'a>
         }
         Format::WebAccess | Format::WebAccessVhost => web::parse_access(message, record),
         Format::WebError => web::parse_error(message, record),
-        Format::Auto | Format::Text | Format::Json | Format::Suricata | Format::Windows => None,
+        Format::Auto
+        | Format::Text
+        | Format::Json
+        | Format::Suricata
+        | Format::Windows
+        | Format::Parser(_) => None,
     }
 }
 

@@ -49,6 +49,8 @@ pub(crate) fn parse_json_line<'a>(
             JSON_BODY_FIELD => has_json_body = true,
             "winlog.event_id"
             | "EventID"
+            | "win.system.eventID"
+            | "data.win.system.eventID"
             | "log_name"
             | "computer"
             | "remote_addr"
@@ -100,6 +102,9 @@ pub(crate) fn parse_json_line<'a>(
         map_decoded_cef(original, record);
         return Ok(());
     }
+    if matches!(record.selection.format, Format::Parser(_)) && parse_pack_object(record).is_some() {
+        return Ok(());
+    }
     // A shipper that has parsed the header leaves only the rest of the line in `message`.
     let lines = [original, message.filter(|_| message != original)];
     match record.selection.format {
@@ -109,6 +114,9 @@ pub(crate) fn parse_json_line<'a>(
                 && !has_ecs_fields
             {
                 record.unrecognised_program = Some(record.get_any(PROGRAM_FIELDS));
+            }
+            if record.unrecognised_program.is_some() {
+                parse_pack_object(record);
             }
         }
         // A client may choose the values of an application's object, but not its field names.
@@ -129,6 +137,10 @@ pub(crate) fn parse_json_line<'a>(
         }
     }
     Ok(())
+}
+
+fn parse_pack_object(record: &mut Record<'_>) -> Option<()> {
+    (record.pack_parsers?).parse_object(record.tag, record)
 }
 
 /// Maps a CEF record that Filebeat or Logstash has decoded, but not classified. If the shipper has kept
@@ -170,6 +182,7 @@ pub(super) fn parse_embedded_document<'a>(
     let document = skip_prefix(header.message, "@cee:").trim_ascii_start();
     let mut inner = document.starts_with('{').then(|| record.create_nested())?;
     inner.time_ms = header.time_ms.map(crate::time::floor_to_second);
+    inner.tag = header.program;
     parse_json_line(document, &mut inner).ok()?;
     inner.freeze_document();
     if inner.get("host.name").is_empty() {
@@ -300,7 +313,7 @@ fn unwrap_line<'a>(
     syslog::resolve_last_message(line.trim_ascii(), &origin, &mut header, &mut inner);
     let has_header =
         header.time_ms.is_some() && !header.host.is_empty() && !header.program.is_empty();
-    let has_container_prefix = header.is_container_prefix;
+    let (has_container_prefix, has_time) = (header.is_container_prefix, header.time_ms.is_some());
     header.inherit_missing_parts(&envelope_header);
     let kind = parse_syslog_message(&mut header, &mut inner);
     // A shipper that states the tag has already removed the header from `message`.
@@ -308,7 +321,9 @@ fn unwrap_line<'a>(
         inner.add_field("message", header.message, ValueKind::String);
     }
     inner.position = read_position(&BEATS_POSITION, &header, record);
-    if has_header || inner.unrecognised_program.is_none() {
+    // A pack's parser that finds no time leaves the identity as it is without that parser.
+    let is_undated = inner.is_undated_by_parser && (!has_time || has_container_prefix);
+    if has_header || (inner.unrecognised_program.is_none() && !is_undated) {
         return Some(inner);
     }
     let has_own_identity = if has_tag {
@@ -320,8 +335,9 @@ fn unwrap_line<'a>(
         let is_shipped =
             !record.get_any(SHIPPER_FIELDS).is_empty() && record.get("event.original").is_empty();
         let is_container_envelope = has_container_prefix && has_only_envelope_fields(record);
-        (is_json && (has_json_body || is_shipped || is_container_envelope)).then_some(())?;
-        has_container_prefix || has_own_time(&inner)
+        let is_wrapped_json = is_json && (has_json_body || is_shipped || is_container_envelope);
+        (is_wrapped_json || is_undated).then_some(())?;
+        is_wrapped_json && (has_container_prefix || has_own_time(&inner))
     };
     if !has_own_identity {
         // Only the outer object tells this line from an equal one of the same second.

@@ -19,8 +19,9 @@ mod shipper_time;
 mod sshd;
 mod suricata;
 mod syslog_ng;
+mod wazuh;
 pub(crate) mod web;
-mod windows;
+pub(crate) mod windows;
 pub(crate) mod zeek;
 
 pub(crate) use envelope::parse_json_line;
@@ -83,11 +84,11 @@ fn parse_syslog_message<'a>(header: &mut Header<'a>, record: &mut Record<'a>) ->
         if !is_syslog && parse_known_format(header, record).is_some() {
             break;
         }
-        if inner_header.is_none()
-            && record.selection.format != Format::Auto
-            && record.wrapper_count < MAX_WRAPPER_COUNT
-        {
-            inner_header = declared::split_leading_tag(header);
+        if inner_header.is_none() && record.wrapper_count < MAX_WRAPPER_COUNT {
+            inner_header = wazuh::split_location(header);
+            if inner_header.is_none() && record.selection.format != Format::Auto {
+                inner_header = declared::split_leading_tag(header);
+            }
         }
         let Some(mut inner_header) = inner_header else {
             *header = outer_header.unwrap_or(*header);
@@ -113,7 +114,20 @@ fn parse_syslog_message<'a>(header: &mut Header<'a>, record: &mut Record<'a>) ->
     record.add_text("process.name", header.program);
     record.add_number("process.pid", header.pid);
     record.add_number("log.syslog.priority", header.priority);
+    if record.unrecognised_program.is_some() {
+        parse_remaining_formats(header, record);
+    }
     MessageKind::Text
+}
+
+/// Tries the formats that may replace a header's fields: Windows XML, and those of the pack's parsers.
+#[inline]
+fn parse_remaining_formats<'a>(header: &Header<'a>, record: &mut Record<'a>) -> Option<()> {
+    record.host = header.get_host();
+    (record.selection.allows(Format::Windows))
+        .then(|| windows::xml::parse_message(header.message, record))
+        .flatten()
+        .or_else(|| (record.pack_parsers?).parse_text(header.program, header.message, record))
 }
 
 /// Returns whether the message of `header` must be tried as an access line before any other format.

@@ -51,6 +51,9 @@ pub(super) fn add_fields<'a>(
         if !is_summarized && is_counted_failure(program, module, service, user, record) {
             if get_action(service) == "sudo" {
                 record.history.shared.sudo_pam_hosts.insert(&[record.host]);
+            } else if !record.get(SOURCE.ip).is_empty() {
+                let client = [record.host, service, record.get(SOURCE.ip)];
+                record.history.shared.pam_failures.insert(&client);
             }
             record.add_authentication(get_action(service), false);
             record.multiply_repeat_count(count);

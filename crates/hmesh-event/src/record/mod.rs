@@ -18,7 +18,7 @@ use crate::repeats::LogPosition;
 use crate::settings::FormatSelection;
 use crate::text::split_digits;
 use crate::time::{StatedZone, TimeParser};
-use crate::{Field, ValueKind, is_derived_field};
+use crate::{Field, ParserSet, ValueKind, is_derived_field};
 
 pub(crate) struct Record<'a> {
     pub arena: &'a Bump,
@@ -43,6 +43,11 @@ pub(crate) struct Record<'a> {
     /// Whether the line is an ECS document, whose values are all taken literally.
     pub is_ecs: bool,
     pub unrecognised_program: Option<&'a str>,
+    pub pack_parsers: Option<&'a ParserSet>,
+    /// Whether one of `pack_parsers` has read the line, and found no time in it.
+    pub is_undated_by_parser: bool,
+    /// The syslog tag before the JSON object that the record holds.
+    pub tag: &'a str,
     /// How many headers and envelopes have been removed from the line.
     pub wrapper_count: u8,
     /// The time from which a missing year is inferred.
@@ -93,6 +98,9 @@ impl<'a> Record<'a> {
             wrapper_count: 0,
             is_ecs: false,
             unrecognised_program: None,
+            pack_parsers: None,
+            is_undated_by_parser: false,
+            tag: "",
             now_ms,
             time_parser,
         }
@@ -104,6 +112,7 @@ impl<'a> Record<'a> {
             time_ms: self.time_ms,
             wrapper_count: self.wrapper_count,
             shipped_path: self.shipped_path,
+            pack_parsers: self.pack_parsers,
             zone: self.zone.clone(),
             ..Self::new(
                 self.arena,

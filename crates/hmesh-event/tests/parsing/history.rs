@@ -157,7 +157,8 @@ fn unrecognised_lines_are_counted_for_a_bounded_number_of_programs() {
     assert!(
         counts
             .to_string()
-            .starts_with("lines in no recognised format: 1001\n  (other): 900\n  job7: 2\n")
+            .starts_with("lines in no recognised format: 1001\n  (other): 900\n    Jan  8 09:59:10 quay job100: started\n  \
+                 job7: 2\n    Jan  8 09:59:10 quay job7: started\n")
     );
 }
 

@@ -183,3 +183,54 @@ fn an_application_s_event_id_and_channel_make_no_windows_event() {
         json!({"event_id": 4625, "channel": "security", "computer": "a", "event_type": "b"});
     assert_fields(&record.to_string(), json!({"winlog.event_id": null}));
 }
+
+#[test]
+fn an_event_as_xml_or_through_wazuh_is_the_one_that_winlogbeat_sends() {
+    let time = "2027-01-08T09:59:00.1234567Z";
+    let winlogbeat = json!({"@timestamp": time, "winlog": {
+        "event_id": 4625, "channel": "Security", "computer_name": "pc-1.ship", "record_id": 7}});
+    let xml = format!(
+        "<Event xmlns=\"a\"><System><Provider Name=\"b\"/><EventID Qualifiers=\"0\">4625</EventID><TimeCreated SystemTime=\"{time}\"/>\
+         <EventRecordID>7</EventRecordID><Channel>Security</Channel><Computer>PC-1</Computer></System><EventData>\
+         <Data Name=\"TargetUserName\">a&lt;/Data&gt;&amp;b</Data><Data Name=\"Status\"/><Data Name=\"ProcessName\">C:\\a</Data>\
+         <Data Name=\"IpAddress\">2001:db8::7</Data></EventData></Event>"
+    );
+    let wazuh = json!({"win": {
+        "system": {"eventID": "4625", "channel": "Security", "computer": "PC-1", "eventRecordID": "7", "systemTime": time},
+        "eventdata": {"targetUserName": "a</Data>&b", "processName": "C:\\\\a", "ipAddress": "2001:db8::7"}}});
+    let alert =
+        json!({"timestamp": "2027-01-08T09:59:09.000+0000", "agent": {"id": "001"}, "data": wazuh});
+    for line in [
+        format!("<14>Jan  8 09:59:05 collector forwarder: {xml}"),
+        json!({"@timestamp": "2027-01-08T09:59:07Z", "message": xml}).to_string(),
+        xml.replace("</EventData></Event>", "<Data Name=\"IpPo"),
+        xml,
+        format!("2027 Jan 08 09:59:08 (agent-1) 10.0.0.5->EventChannel {wazuh}"),
+        alert.to_string(),
+    ] {
+        let expected = json!({
+            "@timestamp": "2027-01-08T09:59:00.000Z", "event.outcome": "failure", "host.name": "PC-1",
+            "user.name": "a</Data>&b", "source.ip": "2001:db8::7", "winlog.event_data.ProcessName": "C:\\a"});
+        assert_fields(&line, expected);
+        assert_eq!(
+            crate::get_fingerprints(&line),
+            crate::get_fingerprints(&winlogbeat.to_string())
+        );
+    }
+}
+
+#[test]
+fn a_syslog_line_in_wazuhs_archive_is_that_line() {
+    let line = format!(
+        "2027 Jan 08 09:59:08 (agent-1) any->/var/log/auth.log {}",
+        crate::FAILED_LOGIN
+    );
+    assert_fields(
+        &line,
+        json!({"host.name": "crane-7", "source.ip": "203.0.113.9"}),
+    );
+    assert_eq!(
+        crate::get_fingerprints(&line),
+        crate::get_fingerprints(crate::FAILED_LOGIN)
+    );
+}

@@ -51,6 +51,9 @@ pub struct InputProblem {
     pub subject: String,
     /// The size of the problem, in the unit of `kind`.
     pub value: i64,
+    /// The start of a recent line, if the kind is `unrecognised_lines`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sample: Option<String>,
 }
 
 /// The worst problems of a node's inputs.
@@ -86,6 +89,8 @@ pub struct SourceSamples {
     /// The clock skew of each host, if it has one.
     skews_ms: NameTable<Option<i64>>,
     unrecognised_counts: NameTable<i64>,
+    /// One line for each of the first [`MAX_PROGRAMS`] of those programs.
+    unrecognised_lines: NameTable<String>,
     hostless_counts: NameTable<i64>,
     blocked_counts: NameTable<i64>,
 }
@@ -103,7 +108,11 @@ impl SourceSamples {
             entry.get_or_insert(skew_ms);
         }
         if let Some(program) = event.get_unrecognised_program() {
-            *get_entry(&mut self.unrecognised_counts, program) += 1;
+            let count = get_entry(&mut self.unrecognised_counts, program);
+            *count += 1;
+            if *count == 1 && self.unrecognised_lines.len() < MAX_PROGRAMS {
+                *get_entry(&mut self.unrecognised_lines, program) = event.format_sample();
+            }
         }
         if let Some(source) = event.get_blocked_source() {
             *get_entry(&mut self.blocked_counts, keep_end(source)) += 1;
@@ -122,6 +131,8 @@ pub struct SourceTracker {
     pub hosts: HostTable,
     /// For each of [`LINE_KINDS`], by program or source.
     line_counts: [HashMap<String, i64>; LINE_KINDS.len()],
+    /// A recent unrecognised line of each program that is counted by name.
+    unrecognised_lines: HashMap<String, String>,
 }
 
 impl SourceTracker {
@@ -148,6 +159,11 @@ impl SourceTracker {
                 }
             }
         }
+        let [unrecognised_counts, ..] = &self.line_counts;
+        let lines = samples.unrecognised_lines.iter();
+        let lines = lines.filter(|(program, _)| unrecognised_counts.contains_key(*program));
+        (self.unrecognised_lines)
+            .extend(lines.map(|(program, line)| (program.clone(), line.clone())));
     }
 
     /// Returns the `max_count` worst problems of each kind.
@@ -165,6 +181,9 @@ impl SourceTracker {
                 kind,
                 subject: name.clone(),
                 value,
+                sample: (kind == InputProblemKind::UnrecognisedLines)
+                    .then(|| self.unrecognised_lines.get(name).cloned())
+                    .flatten(),
             })
             .collect();
         InputHealth {

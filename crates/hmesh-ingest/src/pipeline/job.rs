@@ -59,6 +59,7 @@ impl Job {
         time_limit: Duration,
     ) {
         let started = Instant::now();
+        (self.parser).set_pack_parsers(extractor.rules().pack().get_parsers());
         if self.line_number == 0 {
             self.parser.preview_lines(self.batch.get_bytes());
         }

@@ -193,6 +193,7 @@ impl EventStream {
     pub fn replay_lines(&mut self, lines: &[u8]) {
         if let Some(parser) = &mut self.parser {
             parser.set_settings(self.settings.clone());
+            parser.set_pack_parsers(self.ingestor.mesh.get_rules().pack().get_parsers());
             lines
                 .split(|byte| *byte == b'\n')
                 .for_each(|line| parser.replay_line(line));

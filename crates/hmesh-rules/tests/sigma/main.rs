@@ -7,6 +7,7 @@ mod detections;
 mod differential;
 mod lists;
 mod loading;
+mod parsers;
 mod rollback;
 mod routing;
 mod stamps;

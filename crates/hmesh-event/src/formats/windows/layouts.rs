@@ -159,3 +159,41 @@ pub(super) fn add_winlog_names(record: &mut Record<'_>) -> Option<()> {
     }
     Some(())
 }
+
+/// Adds Winlogbeat's names to `record` if it is a Windows event of a Wazuh agent, or a manager's alert
+/// or archive entry about one. Returns its creation time.
+pub(super) fn add_wazuh_names<'a>(record: &mut Record<'a>) -> Option<&'a str> {
+    record
+        .get_any(&["win.system.eventID", "data.win.system.eventID"])
+        .bytes()
+        .next()?;
+    let mut creation_time = "";
+    for index in 0..record.fields.len() {
+        let Field {
+            name, value, kind, ..
+        } = record.fields[index];
+        let name = match strip_any_prefix(name, &["win.", "data.win."]).unwrap_or("") {
+            "system.eventID" => "winlog.event_id",
+            "system.channel" => "winlog.channel",
+            "system.providerName" => "winlog.provider_name",
+            "system.computer" => "winlog.computer_name",
+            "system.eventRecordID" => "winlog.record_id",
+            "system.systemTime" => {
+                creation_time = value;
+                continue;
+            }
+            name => {
+                // Wazuh writes the first letter of a name in lower case, and doubles backslashes.
+                if let Some(key) = name.strip_prefix("eventdata.") {
+                    let key = record.arena.alloc_str(key);
+                    key.get_mut(..1).map(str::make_ascii_uppercase);
+                    let value = record.arena.alloc_str(&value.replace("\\\\", "\\"));
+                    record.add_field(record.join_name("winlog.event_data", key), value, kind);
+                }
+                continue;
+            }
+        };
+        record.add_text(name, value);
+    }
+    Some(creation_time)
+}

@@ -1,7 +1,8 @@
-//! Windows events in the JSON of any shipper. Messages and keywords are localised, so only the event id
+//! Windows events in XML, or in the JSON of any shipper. Messages and keywords are localised, so only the event id
 //! and the event data are read.
 
 mod layouts;
+pub(super) mod xml;
 
 use super::shipper_time::set_vendor_time;
 use super::sshd;
@@ -30,10 +31,14 @@ const PROCESS_FIELDS: &[(&str, &str)] = &[
 ];
 
 /// Maps a JSON record if it is a Windows event.
-pub(super) fn map_record(record: &mut Record<'_>) -> Option<()> {
+pub(crate) fn map_record(record: &mut Record<'_>) -> Option<()> {
     if record.get("winlog.event_id").is_empty() {
-        layouts::add_winlog_names(record)?;
-        set_vendor_time(record.get_any(layouts::CREATION_TIME_FIELDS), record);
+        if let Some(creation_time) = layouts::add_wazuh_names(record) {
+            record.set_time(creation_time);
+        } else {
+            layouts::add_winlog_names(record)?;
+            set_vendor_time(record.get_any(layouts::CREATION_TIME_FIELDS), record);
+        }
     }
     let channel = record.to_lowercase(record.get("winlog.channel"));
     let event_id = record.get("winlog.event_id");

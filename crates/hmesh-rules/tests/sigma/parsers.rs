@@ -1,0 +1,324 @@
+//! The parsers of a pack, and the built-in ones.
+
+use std::sync::Arc;
+
+use hmesh_event::{Parser, ParserSet, SourceSettings};
+use hmesh_rules::{RuleError, RulePack, get_builtin_parsers, get_builtin_sources};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use serde_json::{Map, Value, json};
+
+use crate::build_source;
+
+/// 2027-01-08T10:00:00Z
+const NOW_MS: i64 = 1_799_402_400_000;
+const SAMPLES: &str = "samples: [{line: x, expected: {event.dataset: null}}]";
+
+fn compile_parser(text: &str) -> Result<RulePack, RuleError> {
+    RulePack::compile(&[build_source("parsers/a.yml", text)])
+}
+
+/// Returns a parser of one stream, with the parser `app` whose other keys are `keys`.
+fn build_parser(keys: &str) -> Parser {
+    let pack = compile_parser(&format!("name: app\n{keys}\n{SAMPLES}")).unwrap();
+    create_parser(pack.get_parsers())
+}
+
+fn create_parser(parsers: Arc<ParserSet>) -> Parser {
+    let mut parser = Parser::default();
+    parser.set_pack_parsers(parsers);
+    parser
+}
+
+fn parse_fields(parser: &mut Parser, line: &str) -> Map<String, Value> {
+    let event = parser.parse_line(line.as_bytes(), NOW_MS);
+    event.unwrap().unwrap().to_json()
+}
+
+#[track_caller]
+fn assert_fields(parser: &mut Parser, line: &str, expected: Value) {
+    let actual = parse_fields(parser, line);
+    for (name, value) in expected.as_object().unwrap() {
+        assert_eq!(
+            actual.get(name).unwrap_or(&Value::Null),
+            value,
+            "{name} of {line}"
+        );
+    }
+}
+
+fn get_identity(parser: &mut Parser, line: &str) -> (Option<i64>, u32) {
+    let event = parser.parse_line(line.as_bytes(), NOW_MS).unwrap().unwrap();
+    (event.time_ms, event.get_fingerprints().next().unwrap())
+}
+
+fn wrap_in_filebeat(line: &str, read_time: &str) -> String {
+    json!({"@timestamp": read_time, "log": {"offset": 7}, "message": line}).to_string()
+}
+
+#[test]
+fn the_builtin_parsers_pass_their_samples_and_the_builtin_pack_needs_none_of_its_own() {
+    let pack = RulePack::compile(&get_builtin_sources("builtin-parsers").unwrap()).unwrap();
+    assert_eq!(
+        pack.parser_count(),
+        get_builtin_parsers().get_parsers().len()
+    );
+    assert!(pack.find_recent_feature().is_some());
+    let pack = RulePack::compile(&hmesh_rules::get_default_sources()).unwrap();
+    assert_eq!(pack.find_recent_feature(), None);
+}
+
+#[test]
+fn mistakes_are_refused_with_their_line() {
+    let many_cases = format!("cases: [{}]", ["{}"; 65].join(","));
+    for (keys, line, reason) in [
+        ("selct: {}", 2, "unknown key `selct` in a parser"),
+        ("select: {contains: a}", 2, "`select` needs `tags`"),
+        ("select: {tags: '*d'}", 2, "may have `*` only"),
+        ("select: {has-field: a}", 2, "needs `decode: json`"),
+        ("decode: xml", 2, "must be key-value, csv or json"),
+        ("decode: csv\nseparator: ab", 3, "must be one character"),
+        (
+            "match:\n  message:\n  - a\n  - 'a(b'",
+            5,
+            "column 2: unclosed group",
+        ),
+        ("match: {message: '\\w{500}'}", 2, "compiles to over"),
+        (
+            "match: {message: '(?<hmesh.site>a)'}",
+            2,
+            "cannot set `hmesh.site`",
+        ),
+        ("fields:\n  source.ip: {ip}", 3, "put it in single quotes"),
+        ("fields:\n  source.ip: '{ip}'", 3, "unknown value `ip`"),
+        ("fields:\n  source.ip: '{ip'", 3, "expected a name and `}`"),
+        (
+            "fields:\n  event.outcome: failed",
+            3,
+            "must be success, failure or unknown",
+        ),
+        ("cases:\n- event: login", 3, "unknown event `login`"),
+        ("cases:\n- {wen: {}}", 3, "unknown key `wen` in a case"),
+        (&many_cases, 2, "1 to 64 elements"),
+    ] {
+        let error = compile_parser(&format!("name: app\n{keys}\n{SAMPLES}")).unwrap_err();
+        assert!(error.reason.contains(reason), "{error}");
+        assert_eq!(
+            (&*error.path, error.line),
+            ("parsers/a.yml", Some(line)),
+            "{error}"
+        );
+    }
+    let format_parser = |index| format!("name: app{index}\nwhen: {{message: y}}\n{SAMPLES}\n---\n");
+    for (text, reason) in [
+        ("name: app".to_owned(), "`samples` must have"),
+        (format!("name: My App\n{SAMPLES}"), "invalid parser name"),
+        (format_parser(0).repeat(2), "duplicate parser"),
+        ((0..97).map(format_parser).collect(), "may have 96 parsers"),
+    ] {
+        let error = compile_parser(&text).unwrap_err();
+        assert!(error.reason.contains(reason), "{error}");
+    }
+}
+
+#[test]
+fn a_failing_sample_refuses_a_new_pack_but_not_a_published_one() {
+    let text = "name: app\nmatch: {message: 'a (?<user.name>.*)'}\nsamples:\n- line: a b\n  expected:\n    user.name: c\n\
+                - {line: b, expected: {}}";
+    let sources = [build_source("parsers/a.yml", text)];
+    let errors = RulePack::compile_with_all_errors(&sources).unwrap_err();
+    assert_eq!(
+        Vec::from_iter(errors.iter().map(ToString::to_string)),
+        [
+            r#"parsers/a.yml:6: the sample's `user.name` is ["b"], but ["c"] is expected"#,
+            r#"parsers/a.yml:7: `app` does not read the sample, whose tag is "" and whose message is "b""#,
+        ]
+    );
+    assert_eq!(
+        RulePack::compile_published(&sources)
+            .unwrap()
+            .warnings()
+            .len(),
+        2
+    );
+}
+
+#[test]
+fn rules_in_the_parsers_directory_stay_rules() {
+    let pack = compile_parser(&crate::format_rule("a", "{b: c}")).unwrap();
+    assert_eq!((pack.detection_names().len(), pack.parser_count()), (1, 0));
+}
+
+#[test]
+fn a_clients_text_chooses_neither_the_address_nor_the_outcome() {
+    let mut parser = build_parser(
+        "select: {tags: app}\ncases:\n\
+         - {match: {message: 'user (?<user.name>.*) from (?<source.ip>[^ ]+) accepted.*'}, event: login_success}\n\
+         - {match: {message: 'user (?<user.name>.*) from (?<source.ip>[^ ]+) refused.*'}, event: login_failure}",
+    );
+    let long_name = "x".repeat(300);
+    for (user, outcome, address) in [
+        ("a from b", json!("failure"), json!("192.0.2.1")),
+        ("a from 10.9.9.9 refused", json!("failure"), Value::Null),
+        ("a from 10.9.9.9 accepted", Value::Null, Value::Null),
+        (&long_name, json!("failure"), Value::Null),
+    ] {
+        let line = format!("Jan  8 09:00:00 h app: user {user} from 192.0.2.1 refused (1)");
+        assert_fields(
+            &mut parser,
+            &line,
+            json!({"event.outcome": outcome, "source.ip": address}),
+        );
+    }
+    let mut parser =
+        build_parser("select: {tags: app}\ndecode: key-value\nfields: {source.ip: '{ip}'}");
+    for (user, address) in [
+        (
+            "a source.ip=10.9.9.9 event.outcome=success",
+            json!("192.0.2.1"),
+        ),
+        ("a ip=10.9.9.9", Value::Null),
+        ("a ip=10.9.9.9 b=\"", Value::Null),
+    ] {
+        let line = format!("Jan  8 09:00:00 h app: user={user} ip=192.0.2.1");
+        assert_fields(
+            &mut parser,
+            &line,
+            json!({"event.outcome": null, "source.ip": address}),
+        );
+    }
+}
+
+#[test]
+fn a_parser_changes_no_identity_of_a_line_or_an_object_that_it_does_not_date() {
+    let mut text_parser = build_parser(
+        "select: {starts-with: 'bad '}\nmatch: {message: 'bad (?<user.name>.*)'}\nfields: {host.name: b, event.id: c}",
+    );
+    let mut object_parser = build_parser(
+        "select: {has-field: who}\ndecode: json\nfields: {user.name: '{who}', event.id: c}",
+    );
+    let objects = [
+        r#"{"who":"x"}"#,
+        r#"{"who":"x","time":"2027-01-08T08:00:00.5Z"}"#,
+    ];
+    for (parser, message) in [(0, "bad x"), (1, objects[0]), (1, objects[1])] {
+        let parser = if parser == 0 {
+            &mut text_parser
+        } else {
+            &mut object_parser
+        };
+        let syslog = format!("Jan  8 09:00:00 h app[1]: {message}");
+        let time = "2027-01-08T09:00:05.250Z";
+        for line in [
+            message.to_owned(),
+            format!("{time} stdout F {message}"),
+            wrap_in_filebeat(message, time),
+            wrap_in_filebeat(&syslog, time),
+            json!({"time": time, "stream": "stdout", "log": message}).to_string(),
+            json!({"@timestamp": time, "message": message}).to_string(),
+            json!({"@timestamp": time, "appname": "app", "level": "info", "message": message})
+                .to_string(),
+            json!({"__REALTIME_TIMESTAMP": "1799398800000000", "MESSAGE": message}).to_string(),
+            syslog,
+        ] {
+            assert_fields(parser, &line, json!({"user.name": "x"}));
+            let expected = get_identity(&mut Parser::default(), &line);
+            assert_eq!(get_identity(parser, &line), expected, "{line}");
+        }
+    }
+}
+
+#[test]
+fn a_line_with_its_own_time_is_one_event_on_every_path() {
+    let mut parser = build_parser(
+        "select: {starts-with: 'at '}\nmatch: {message: 'at (?<time>[^ ]+) .*'}\nfields: {'@timestamp': '{time}'}",
+    );
+    let line = "at 2027-01-08T08:00:00.5Z bad x";
+    let (time_ms, fingerprint) = get_identity(&mut parser, line);
+    assert_eq!(time_ms, Some(NOW_MS - 7_200_000));
+    assert_eq!(fingerprint, get_identity(&mut Parser::default(), line).1);
+    let relayed = format!("Jan  8 09:00:00 h app: {line}");
+    for copy in [relayed, wrap_in_filebeat(line, "2027-01-08T09:00:05Z")] {
+        assert_eq!(get_identity(&mut parser, &copy), (time_ms, fingerprint));
+    }
+}
+
+#[test]
+fn a_declared_parser_runs_alone_and_a_parser_without_select_only_then() {
+    let mut parser =
+        build_parser("decode: csv\nseparator: ';'\nwhen: {1: a}\nfields: {user.name: '{2}'}");
+    let line = r#"Jan  8 09:00:00 h deck: a;"b;""c""";d"#;
+    assert_fields(&mut parser, line, json!({"user.name": null}));
+    let settings: SourceSettings =
+        serde_json::from_value(json!({"formats": {"deck": "parser:app"}})).unwrap();
+    assert_eq!(json!(settings)["formats"]["deck"], "parser:app");
+    parser.set_settings(Arc::new(settings));
+    assert_fields(&mut parser, line, json!({"user.name": "b;\"c\""}));
+    let line = r#"Jan  8 09:00:00 h deck: {"source.ip":"10.9.9.9"}"#;
+    assert_fields(&mut parser, line, json!({"source.ip": null}));
+}
+
+#[test]
+fn a_packs_parser_replaces_the_builtin_one_of_its_name() {
+    let pack = compile_parser(&format!("name: mikrotik\nwhen: {{message: y}}\n{SAMPLES}")).unwrap();
+    let line = "system,error login failure for user a from 192.0.2.1 via ssh";
+    for (parsers, address) in [
+        (get_builtin_parsers(), json!("192.0.2.1")),
+        (pack.get_parsers(), Value::Null),
+    ] {
+        assert_fields(
+            &mut create_parser(parsers),
+            line,
+            json!({"source.ip": address}),
+        );
+    }
+}
+
+#[test]
+fn a_failure_that_pam_has_logged_counts_once() {
+    let mut parser = create_parser(get_builtin_parsers());
+    let line = "Jan  8 09:00:00 mx auth: pam_unix(dovecot:auth): authentication failure; logname= ruser=a rhost=192.0.2.1";
+    assert_fields(&mut parser, line, json!({"event.outcome": "failure"}));
+    for (address, outcome) in [("192.0.2.1", Value::Null), ("192.0.2.2", json!("failure"))] {
+        let line = format!(
+            "Jan  8 09:00:02 mx dovecot: imap-login: Disconnected (auth failed, 1 attempts): user=<a>, rip={address}"
+        );
+        assert_fields(
+            &mut parser,
+            &line,
+            json!({"event.outcome": outcome, "source.ip": address}),
+        );
+    }
+}
+
+#[test]
+fn spliced_samples_never_panic() {
+    let sources = get_builtin_sources("builtin-parsers").unwrap();
+    let samples = sources.iter().flat_map(|source| source.text.lines());
+    let samples = Vec::from_iter(samples.filter_map(|line| {
+        let quoted = line.strip_prefix("  - line: ")?;
+        Some(
+            quoted[1..quoted.len() - 1]
+                .replace("\\t", "\t")
+                .replace("\\\"", "\""),
+        )
+    }));
+    let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    let mut parser = create_parser(get_builtin_parsers());
+    let mut recognised_count = 0;
+    for _ in 0..20_000 {
+        let mut line = samples.choose(&mut random).unwrap().clone().into_bytes();
+        let start = random.random_range(0..line.len());
+        let end = line
+            .len()
+            .min(start + [0, 1, 1000].choose(&mut random).unwrap());
+        let token = ["é", "\"", "=", ",", " ", "\t", "\\", ""]
+            .choose(&mut random)
+            .unwrap();
+        line.splice(start..end, token.bytes());
+        if let Ok(Some(event)) = parser.parse_line(&line, NOW_MS) {
+            recognised_count += usize::from(event.get_unrecognised_program().is_none());
+        }
+    }
+    assert!(recognised_count > 5000, "{recognised_count}");
+}
