@@ -55,29 +55,39 @@ pub fn take_value<'a, T: Deserialize<'a>>(input: &mut &'a [u8]) -> Option<T> {
 
 /// Appends the varint of `value` to `output`.
 #[inline(always)]
-pub fn put_varint(value: u64, output: &mut Vec<u8>) {
-    encode_into(&value, output);
+pub fn put_varint(mut value: u64, output: &mut Vec<u8>) {
+    // This equals postcard's encoding, whose code is not inlined.
+    while value >= 0x80 {
+        output.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    output.push(value as u8);
 }
 
 /// Appends the zigzag varint of `value` to `output`.
 #[inline(always)]
 pub fn put_signed_varint(value: i64, output: &mut Vec<u8>) {
-    encode_into(&value, output);
+    put_varint((value << 1 ^ value >> 63) as u64, output);
 }
 
 /// Appends the length and the content of `bytes` to `output`.
 #[inline(always)]
 pub fn put_bytes(bytes: &[u8], output: &mut Vec<u8>) {
-    encode_into(serde_bytes::Bytes::new(bytes), output);
+    put_varint(bytes.len() as u64, output);
+    output.extend_from_slice(bytes);
 }
 
 /// Reverses [`put_varint`], and advances `input`.
 #[inline(always)]
 pub fn take_varint(input: &mut &[u8]) -> Option<u64> {
-    // Most lengths and dictionary numbers are one byte, and postcard's loop is not inlined.
+    // Most lengths and dictionary numbers are this short, and postcard's loop is not inlined.
     if let [byte @ ..0x80, remainder @ ..] = *input {
         *input = remainder;
         return Some((*byte).into());
+    }
+    if let [low, high @ ..0x80, remainder @ ..] = *input {
+        *input = remainder;
+        return Some(u64::from(*high) << 7 | u64::from(low & 0x7f));
     }
     take_value(input)
 }
@@ -85,7 +95,7 @@ pub fn take_varint(input: &mut &[u8]) -> Option<u64> {
 /// Reverses [`put_signed_varint`], and advances `input`.
 #[inline(always)]
 pub fn take_signed_varint(input: &mut &[u8]) -> Option<i64> {
-    take_value(input)
+    take_varint(input).map(|value| (value >> 1) as i64 ^ -(value as i64 & 1))
 }
 
 /// Reverses [`put_bytes`], and advances `input`.
@@ -114,4 +124,23 @@ pub fn decode_versioned<'a, T: Deserialize<'a>>(version: u8, bytes: &'a [u8]) ->
 /// Returns a non-cryptographic hash of the encoding of `value`, to detect changes.
 pub fn compute_hash<T: Serialize>(value: &T) -> u64 {
     xxhash_rust::xxh3::xxh3_64(&encode(value))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn varints_equal_those_of_postcard() {
+        let powers = (0..u64::BITS).map(|bit| 1u64 << bit);
+        for value in powers.flat_map(|power| [power - 1, power, power.wrapping_neg()]) {
+            let mut output = Vec::new();
+            put_varint(value, &mut output);
+            put_signed_varint(value as i64, &mut output);
+            assert_eq!(output, encode(&(value, value as i64)));
+            let input = &mut &output[..];
+            assert_eq!(take_varint(input), Some(value));
+            assert_eq!(take_signed_varint(input), Some(value as i64));
+        }
+    }
 }

@@ -9,7 +9,7 @@ use crate::encoding::{put_varint, take_bytes};
 pub const MAX_CONTROL_BYTES: usize = 6 << 20;
 /// The size limit of any other entry.
 pub const MAX_ENTRY_BYTES: usize = 96 << 10;
-const USUAL_OBSERVATION_BYTES: usize = 64;
+const USUAL_OBSERVATION_BYTES: usize = 96;
 const CACHE_LINE_BYTES: usize = 64;
 
 /// A sequence of opaque entries, each prefixed with its length as a varint.

@@ -12,6 +12,7 @@ mod coverage;
 pub mod encoding;
 mod entries;
 mod evidence;
+mod hash_lanes;
 mod id;
 pub mod merkle;
 mod observation;

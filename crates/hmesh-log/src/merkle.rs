@@ -10,12 +10,16 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::encoding::encode;
+use crate::hash_lanes::hash_inputs;
 use crate::{CHUNK_ENTRIES, ChunkId};
 
 /// A BLAKE3 hash.
 pub type Hash = [u8; 32];
 /// The leaf hashes of one chunk.
-pub type Leaves = SmallVec<[Hash; CHUNK_ENTRIES as usize]>;
+pub type Leaves = ChunkItems<Hash>;
+/// One item for each entry of a chunk.
+type ChunkItems<T> = SmallVec<[T; CHUNK_ENTRIES as usize]>;
+type Block = [u8; blake3::BLOCK_LEN];
 
 const LEAF_KEY: &[u8; 32] = b"hmesh merkle leaf, version 1    ";
 const BRANCH_KEY: &[u8; 32] = b"hmesh merkle branch, version 1  ";
@@ -54,24 +58,46 @@ fn encode_head(chunk: ChunkId, entry_count: u8, root: Hash) -> Vec<u8> {
     encode(&("hmesh head 1", chunk, entry_count, root))
 }
 
-/// Returns the leaf hash of each of `entries`.
+/// Returns the result of [`hash_leaf`] for each of `entries`.
 pub fn hash_leaves<'a>(entries: impl IntoIterator<Item = &'a [u8]>) -> Leaves {
-    entries.into_iter().map(hash_leaf).collect()
+    let entries = ChunkItems::from_iter(entries);
+    let long_entries = (entries.iter().copied()).filter(|entry| entry.len() >= size_of::<Block>());
+    let mut long_hashes = Leaves::new();
+    hash_inputs(None, &ChunkItems::from_iter(long_entries), &mut long_hashes);
+    let mut long_hashes = long_hashes.iter().copied();
+    let mut blocks = ChunkItems::from_elem([0; _], entries.len());
+    for (entry, block) in entries.iter().zip(&mut blocks) {
+        encode_leaf(entry, || long_hashes.next().unwrap_or_default(), block);
+    }
+    hash_blocks(LEAF_KEY, &blocks)
 }
 
 /// Returns the hash of one block with the length and bytes of `entry`; if they do not fit, with
 /// 255 and the entry's hash.
 pub fn hash_leaf(entry: &[u8]) -> Hash {
-    let mut block = [0; blake3::BLOCK_LEN];
-    let [length, content @ ..] = &mut block;
+    let mut block = [0; _];
+    encode_leaf(entry, || blake3::hash(entry).into(), &mut block);
+    blake3::keyed_hash(LEAF_KEY, &block).into()
+}
+
+/// Writes the input of [`hash_leaf`] to the zeroed `block`.
+#[inline]
+fn encode_leaf(entry: &[u8], hash_entry: impl FnOnce() -> Hash, block: &mut Block) {
+    let [length, content @ ..] = block;
     if let Some(content) = content.get_mut(..entry.len()) {
         *length = entry.len() as u8;
         content.copy_from_slice(entry);
     } else {
         *length = u8::MAX;
-        content[..size_of::<Hash>()].copy_from_slice(blake3::hash(entry).as_bytes());
+        content[..size_of::<Hash>()].copy_from_slice(&hash_entry());
     }
-    blake3::keyed_hash(LEAF_KEY, &block).into()
+}
+
+fn hash_blocks(key: &[u8; 32], blocks: &[Block]) -> ChunkItems<Hash> {
+    let inputs = ChunkItems::from_iter(blocks.iter().map(Block::as_slice));
+    let mut hashes = ChunkItems::new();
+    hash_inputs(Some(key), &inputs, &mut hashes);
+    hashes
 }
 
 fn hash_branch(left: Hash, right: Hash) -> Hash {
@@ -92,10 +118,12 @@ pub fn compute_root(leaves: &[Hash]) -> Hash {
     match leaves {
         [] => Hash::default(),
         [leaf] => *leaf,
+        [left, right] => hash_branch(*left, *right),
         _ => {
-            let [left, right] =
-                split_range(0..leaves.len()).map(|half| compute_root(&leaves[half]));
-            hash_branch(left, right)
+            // Pairing each level, and carrying an odd hash upward, yields the shape of `split_range`.
+            let mut parents = hash_blocks(BRANCH_KEY, leaves.as_flattened().as_chunks().0);
+            parents.extend_from_slice(leaves.as_chunks::<2>().1);
+            compute_root(&parents)
         }
     }
 }
@@ -160,7 +188,9 @@ mod tests {
         let zeros = [0; 300];
         let long_hash = blake3::hash(&zeros);
         let entries = (0..=zeros.len()).map(|length| &zeros[..length]);
-        let leaves = hash_leaves(entries.chain([&long_hash.as_bytes()[..]]));
+        let entries = entries.chain([&long_hash.as_bytes()[..]]);
+        let leaves = hash_leaves(entries.clone());
+        assert_eq!(leaves, Leaves::from_iter(entries.map(hash_leaf)));
         assert_eq!(
             std::collections::BTreeSet::from_iter(&leaves).len(),
             leaves.len()

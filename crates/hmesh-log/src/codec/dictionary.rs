@@ -4,13 +4,12 @@
 //! dictionary starts again, so frequent values soon get low indexes.
 
 use std::collections::hash_map::Entry;
-use std::hash::Hash;
+use std::hash::{BuildHasher, Hash};
 
 use hashbrown::HashTable;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::encoding::{encode_into, put_bytes, put_varint, take_bytes, take_value, take_varint};
 
@@ -75,11 +74,16 @@ impl Strings {
         Some(&self.bytes[start as usize..end as usize])
     }
 
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.ends.clear();
+    }
+
     /// Adds `string` and returns its index, which is 0 if the dictionary had reached `capacity`.
+    #[inline]
     pub fn push(&mut self, string: &[u8], capacity: usize) -> usize {
         if self.ends.len() >= capacity || self.bytes.len() >= capacity * BYTES_PER_STRING {
-            self.bytes.clear();
-            self.ends.clear();
+            self.clear();
         }
         self.bytes.extend_from_slice(string);
         self.ends.push(self.bytes.len() as u32);
@@ -115,10 +119,15 @@ impl StringIndex {
         self.strings.get(index)
     }
 
+    pub fn clear(&mut self) {
+        self.strings.clear();
+        self.indexes.clear();
+    }
+
     /// Returns the index of `string`. If it is new, adds it and returns its index as an error.
     #[inline]
     pub fn find_or_push(&mut self, string: &[u8], capacity: usize) -> Result<usize, usize> {
-        let hash = xxh3_64(string);
+        let hash = FxBuildHasher.hash_one(string);
         if let Some(index) =
             (self.indexes).find(hash, |index| self.get(*index as usize) == Some(string))
         {
@@ -128,7 +137,7 @@ impl StringIndex {
         if index == 0 {
             self.indexes.clear();
         }
-        let rehash = |index: &u32| xxh3_64(self.strings.get(*index as usize).unwrap_or_default());
+        let rehash = |index: &u32| FxBuildHasher.hash_one(self.strings.get(*index as usize).unwrap_or_default());
         self.indexes.insert_unique(hash, index as u32, rehash);
         Err(index)
     }

@@ -13,6 +13,8 @@
 //! With [`LARGE_CAPACITY`], which segments never use, a literal omits the suffix that it shares with
 //! the previous value that is no IPv4 address: a DNS name and its domain are adjacent.
 
+use std::cell::RefCell;
+
 use smallvec::SmallVec;
 
 use super::contribution::{ContributionDecoder, ContributionEncoder};
@@ -95,6 +97,15 @@ pub struct EvidenceEncoder {
 }
 
 impl EvidenceEncoder {
+    /// Returns to the default state, but keeps the memory.
+    fn reset_state(&mut self) {
+        (self.contributions, self.time_ms) = Default::default();
+        self.previous_value.clear();
+        for dictionary in [&mut self.templates, &mut self.hosts, &mut self.values] {
+            dictionary.clear();
+        }
+    }
+
     /// Appends the encoding of `entry` to `output`. `host_index` is the state of the entry's log.
     pub fn put_entry(
         &mut self,
@@ -150,9 +161,12 @@ impl EvidenceEncoder {
         output: &mut Vec<u8>,
     ) {
         let (coded_values, other_values) = values.split_at(values.len().min(MAX_CODED_VALUES));
-        let indexes: SmallVec<[_; MAX_CODED_VALUES]> = (coded_values.iter())
-            .map(|value| self.values.find_or_push(value, capacity).ok())
-            .collect();
+        let mut indexes = [None; MAX_CODED_VALUES];
+        let mut known_mask = 0;
+        for (bit, value) in coded_values.iter().enumerate() {
+            indexes[bit] = self.values.find_or_push(value, capacity).ok();
+            known_mask |= i64::from(indexes[bit].is_some()) << bit;
+        }
         let difference_ms = header.time_ms - std::mem::replace(&mut self.time_ms, header.time_ms);
         let (difference, mut flags) = match difference_ms % 1000 {
             0 => (difference_ms / 1000, IS_IN_SECONDS),
@@ -161,9 +175,7 @@ impl EvidenceEncoder {
         if self.hosts.get(*host_index) == Some(host) {
             flags |= IS_HOST_REPEATED;
         }
-        let word = (indexes.iter().rev()).fold(difference, |word, index| {
-            word << 1 | i64::from(index.is_some())
-        });
+        let word = difference << coded_values.len() | known_mask;
         put_signed_varint(word << FLAG_BITS | flags, output);
         output.extend_from_slice(&header.fingerprint.to_le_bytes());
         if flags & IS_HOST_REPEATED == 0 {
@@ -200,6 +212,15 @@ pub struct EvidenceDecoder {
 }
 
 impl EvidenceDecoder {
+    /// Returns to the default state, but keeps the memory.
+    fn reset_state(&mut self) {
+        (self.contributions, self.time_ms) = Default::default();
+        self.previous_value.clear();
+        for dictionary in [&mut self.templates, &mut self.hosts, &mut self.values] {
+            dictionary.clear();
+        }
+    }
+
     /// Reverses [`EvidenceEncoder::put_entry`], and appends the entry to `entries`. Refuses an entry
     /// whose header or size is invalid.
     pub fn take_entry(
@@ -280,23 +301,34 @@ impl EvidenceDecoder {
     }
 }
 
+thread_local! {
+    /// Growing new dictionaries would cost as much as coding a chunk.
+    static CHUNK_ENCODER: RefCell<EvidenceEncoder> = RefCell::default();
+    static CHUNK_DECODER: RefCell<EvidenceDecoder> = RefCell::default();
+}
+
 /// Encodes `entries` with dictionaries of their own, unless one of them has no valid header.
 pub fn pack_evidence(entries: &Entries) -> Option<Vec<u8>> {
-    let (mut encoder, mut host_index) = (EvidenceEncoder::default(), 0);
-    let mut output = Vec::with_capacity(entries.as_bytes().len());
-    for entry in entries.iter() {
-        get_event_time(entry)?;
-        encoder.put_entry(entry, &mut host_index, SMALL_CAPACITY, &mut output);
-    }
-    Some(output)
+    CHUNK_ENCODER.with_borrow_mut(|encoder| {
+        encoder.reset_state();
+        let mut host_index = 0;
+        let mut output = Vec::with_capacity(entries.as_bytes().len());
+        for entry in entries.iter() {
+            get_event_time(entry)?;
+            encoder.put_entry(entry, &mut host_index, SMALL_CAPACITY, &mut output);
+        }
+        Some(output)
+    })
 }
 
 /// Reverses [`pack_evidence`] for one chunk. Returns `None` if `input` is malformed.
 pub fn unpack_evidence(mut input: &[u8]) -> Option<Entries> {
-    let (mut decoder, mut host_index) = (EvidenceDecoder::default(), 0);
-    let mut entries = Entries::with_capacity(CHUNK_ENTRIES);
-    while !input.is_empty() && entries.count() < CHUNK_ENTRIES {
-        decoder.take_entry(&mut input, &mut host_index, SMALL_CAPACITY, &mut entries)?;
-    }
-    input.is_empty().then_some(entries)
+    CHUNK_DECODER.with_borrow_mut(|decoder| {
+        decoder.reset_state();
+        let (mut entries, mut host_index) = (Entries::with_capacity(CHUNK_ENTRIES), 0);
+        while !input.is_empty() && entries.count() < CHUNK_ENTRIES {
+            decoder.take_entry(&mut input, &mut host_index, SMALL_CAPACITY, &mut entries)?;
+        }
+        input.is_empty().then_some(entries)
+    })
 }
