@@ -11,15 +11,16 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 /// Above the size of a fleet; reaching it only costs repeated verification.
 const MAX_CACHED_CERTIFICATES: usize = 20_000;
-/// The signatures of about 50 verdicts.
-const MAX_CACHED_SIGNATURES: usize = 400;
+/// In each of the two generations: 540 kB, and the heads of 900,000 observations. The episodes of a
+/// heal or a storm share their chunks, and a decider checks each proof, and then its verdict.
+const MAX_CACHED_SIGNATURES: usize = 14_336;
 
 /// A fleet's authority and the revocations in force.
 pub struct Trust {
     root: TrustRoot,
     identities: FxHashMap<Certificate, Arc<Identity>>,
-    /// The hashes of recently verified messages, with their keys and signatures.
-    valid_signatures: FxHashSet<[u8; 32]>,
+    /// The hashes of recently verified messages, with their keys and signatures. The newer generation is first.
+    valid_signatures: [FxHashSet<[u8; 32]>; 2],
     /// The positions that remain valid, by revoked key.
     pub revocations: BTreeMap<PublicKey, Coverage>,
     /// Identifies the set of keys whose history is void, and is 0 if that is empty.
@@ -32,7 +33,7 @@ impl Trust {
         Trust {
             root,
             identities: FxHashMap::default(),
-            valid_signatures: FxHashSet::default(),
+            valid_signatures: Default::default(),
             revocations: BTreeMap::new(),
             voided_keys_hash: 0,
         }
@@ -54,19 +55,21 @@ impl Trust {
 
     /// Returns whether all signatures in `batch` are valid. Recent ones are not checked again.
     pub fn verify_signatures(&mut self, mut batch: Vec<SignedMessage>) -> bool {
+        let [newer, older] = &mut self.valid_signatures;
         let mut hashes = Vec::with_capacity(batch.len());
         batch.retain(|signed| {
             let parts = [&signed.key.0[..], &signed.signature.0, &signed.message];
             let hash: [u8; 32] = blake3::hash(&parts.concat()).into();
             hashes.push(hash);
-            !self.valid_signatures.contains(&hash)
+            !newer.contains(&hash) && !older.contains(&hash)
         });
         let is_valid = verify_batch(&batch);
         if is_valid {
-            if self.valid_signatures.len() + hashes.len() > MAX_CACHED_SIGNATURES {
-                self.valid_signatures.clear();
+            if newer.len() + hashes.len() > MAX_CACHED_SIGNATURES {
+                std::mem::swap(newer, older);
+                newer.clear();
             }
-            self.valid_signatures.extend(hashes);
+            newer.extend(hashes);
         }
         is_valid
     }

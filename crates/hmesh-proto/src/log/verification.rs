@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use hmesh_identity::{PublicKey, SIGNATURES_PER_BATCH, verify_batch};
+use hmesh_identity::{PublicKey, SIGNATURES_PER_BATCH};
 use rustc_hash::FxHashSet;
 
 use super::{ChunkId, Coverage, LogStore, Position, Proof};
@@ -52,7 +52,7 @@ impl LogStore {
                 self.open_chunk(*id).build_signed_message(*id, key)
             };
             let messages: Option<Vec<_>> = batch.iter().map(build_message).collect();
-            let is_valid = messages.is_some_and(|messages| verify_batch(&messages));
+            let is_valid = messages.is_some_and(|messages| self.trust.verify_signatures(messages));
             for &id in batch {
                 if is_valid {
                     let chunk = self.open_chunk(id);
