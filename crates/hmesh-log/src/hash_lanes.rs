@@ -181,7 +181,10 @@ mod tests {
                 hash_inputs(key, &inputs, &mut hashes);
                 assert_eq!(hashes, expected, "length {length}");
                 let count = inputs.len().min(LANE_COUNT);
-                assert_eq!(hash_group(key, &inputs[..count])[..count], expected[..count]);
+                assert_eq!(
+                    hash_group(key, &inputs[..count])[..count],
+                    expected[..count]
+                );
             }
         }
     }

@@ -5,6 +5,7 @@
 //! thread, and the task has no tick of its own: it sleeps until the mesh's next deadline.
 
 use std::collections::{BTreeSet, HashMap};
+use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +19,7 @@ use hmesh_proto::{
     RequestId, SilentHosts, SiteReport, Status, SubmissionId, SubmitError, SyncToken,
 };
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::Instant;
 
@@ -27,6 +29,9 @@ use crate::line_store::LineStore;
 const MAX_EVENTS_PER_TURN: usize = 256;
 /// After a turn that takes this long, as on a contended host, the other sockets are polled.
 const LONG_TURN: Duration = Duration::from_millis(15);
+/// A backlog gets as much of a turn as all other work took of the last, within these limits. So a
+/// storm of decisions cannot starve it, and by itself it delays no request.
+const BACKLOG_TIME: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(12);
 /// The sleep when the mesh has no deadline.
 const MAX_SLEEP_MS: i64 = 3_600_000;
 
@@ -80,6 +85,10 @@ impl Clock {
 /// Returns the wall clock in Unix milliseconds.
 pub fn get_unix_ms() -> i64 {
     jiff::Timestamp::now().as_millisecond()
+}
+
+fn get_thread_cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
 /// The pending result of a submission.
@@ -278,6 +287,8 @@ pub(crate) struct Driver {
     pub messages: mpsc::UnboundedReceiver<DriverMessage>,
     pub alerts: AlertStore,
     pub lines: Arc<LineStore>,
+    /// How long the last turn took without its additional backlog slices.
+    pub foreground_time: Duration,
 }
 
 impl Driver {
@@ -325,8 +336,10 @@ impl Driver {
         first_event: Option<TransportEvent>,
         mut first_message: Option<DriverMessage>,
     ) -> Option<i64> {
-        let now = self.handle.0.clock.get_now();
+        let (now, turn_start) = (self.handle.0.clock.get_now(), Instant::now());
         let mesh = &mut state.mesh;
+        // Reading this clock is a system call.
+        let cpu_start = mesh.has_bulk_work().then(get_thread_cpu_time);
         mesh.set_reports_paused(self.alerts.is_congested());
         let received = std::iter::from_fn(|| self.transport.try_next_event());
         for event in first_event
@@ -365,8 +378,21 @@ impl Driver {
         if mesh.poll_timeout() <= now.monotonic_ms {
             mesh.handle_timeout(now);
         }
+        let backlog_start = Instant::now();
+        let backlog_limit =
+            (self.foreground_time).clamp(*BACKLOG_TIME.start(), *BACKLOG_TIME.end());
+        if cpu_start.is_some() {
+            while mesh.continue_backlog(now) && backlog_start.elapsed() < backlog_limit {}
+        }
+        let backlog_time = backlog_start.elapsed();
         while let Some(output) = state.mesh.poll_output(now) {
             self.execute_output(state, output);
+        }
+        let turn_time = turn_start.elapsed();
+        self.foreground_time = turn_time - backlog_time;
+        if let Some(cpu_start) = cpu_start {
+            let descheduled_time = turn_time.saturating_sub(get_thread_cpu_time() - cpu_start);
+            (state.mesh).record_preemption(descheduled_time.as_millis() as i64);
         }
         if self.alerts.is_committed() {
             state.mesh.handle_verdicts_committed();

@@ -171,6 +171,7 @@ impl Service {
             messages,
             alerts: alerts.clone(),
             lines: lines.clone(),
+            foreground_time: Duration::ZERO,
         };
         tracing::info!(
             name = identity.name,

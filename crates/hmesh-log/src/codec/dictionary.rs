@@ -137,7 +137,9 @@ impl StringIndex {
         if index == 0 {
             self.indexes.clear();
         }
-        let rehash = |index: &u32| FxBuildHasher.hash_one(self.strings.get(*index as usize).unwrap_or_default());
+        let rehash = |index: &u32| {
+            FxBuildHasher.hash_one(self.strings.get(*index as usize).unwrap_or_default())
+        };
         self.indexes.insert_unique(hash, index as u32, rehash);
         Err(index)
     }

@@ -2,8 +2,10 @@
 //!
 //! After a heal every node has such work at once. Done eagerly, it delays probes and heartbeats,
 //! and each false failure adds more of it (journal/overload.md). So it runs in slices, with pauses
-//! that grow when the host takes long over a slice.
+//! that grow with the time for which the host has descheduled the process. The driver measures that,
+//! and also decides how many slices fit one turn.
 
+use hmesh_api::Now;
 use hmesh_identity::Role;
 
 use super::Mesh;
@@ -12,8 +14,6 @@ use crate::site::membership::SLACK_PER_DELAY;
 use crate::site::replication::BacklogBackoff;
 use crate::wire::{Message, Priority};
 
-/// A slice on an idle core takes less than this.
-const SLICE_MS: i64 = 8;
 /// A sync that takes this much more than twice the fastest one has waited for other work.
 const SYNC_TOLERANCE_MS: i64 = 20;
 /// About 1,300 contributions.
@@ -49,12 +49,11 @@ impl SliceSchedule {
         }
     }
 
-    /// The first input after a slice tells how long that took, preemption included.
-    fn observe_time(&mut self, clock_ms: i64) {
+    /// The pause starts at the first input after a slice.
+    fn observe_time(&mut self, clock_ms: i64, descheduled_ms: i64) {
         if std::mem::take(&mut self.is_running) {
-            let delay_ms = clock_ms - self.slice_ms - SLICE_MS;
             self.slice_ms = clock_ms;
-            self.extend_pause(delay_ms);
+            self.extend_pause(descheduled_ms);
         }
     }
 
@@ -82,6 +81,8 @@ pub struct BulkWork {
     are_reports_paused: bool,
     /// Rotates the backlog's slices through its tasks.
     task_index: usize,
+    /// For how long the process was descheduled since the last input.
+    descheduled_ms: i64,
     /// By how much the last sync was delayed.
     sync_delay_ms: i64,
     fastest_sync_ms: i64,
@@ -95,6 +96,7 @@ impl Default for BulkWork {
             reports: SliceSchedule::new(40, 1500),
             are_reports_paused: false,
             task_index: 0,
+            descheduled_ms: 0,
             sync_delay_ms: 0,
             fastest_sync_ms: i64::MAX,
             backoff: BacklogBackoff::default(),
@@ -104,8 +106,9 @@ impl Default for BulkWork {
 
 impl BulkWork {
     pub fn observe_time(&mut self, clock_ms: i64) {
-        self.backlog.observe_time(clock_ms);
-        self.reports.observe_time(clock_ms);
+        let descheduled_ms = std::mem::take(&mut self.descheduled_ms);
+        self.backlog.observe_time(clock_ms, descheduled_ms);
+        self.reports.observe_time(clock_ms, descheduled_ms);
         self.reports.extend_pause(self.sync_delay_ms);
     }
 
@@ -129,6 +132,24 @@ impl Mesh {
         self.bulk.are_reports_paused = is_paused;
     }
 
+    /// Whether backlogs, scans, rebuilds or reports are in progress.
+    pub fn has_bulk_work(&self) -> bool {
+        self.bulk.poll_timeout().is_some()
+    }
+
+    /// Reports that the host has descheduled this thread for `duration_ms` since the last input.
+    /// Bulk work then pauses.
+    pub fn record_preemption(&mut self, duration_ms: i64) {
+        self.bulk.descheduled_ms += duration_ms;
+    }
+
+    /// Does one slice of a backlog, a scan or a rebuild, in addition to the one after each batch of
+    /// inputs. Returns false if there is no such work, or if it pauses.
+    pub fn continue_backlog(&mut self, now: Now) -> bool {
+        self.advance_clock(now);
+        self.run_backlog_slice()
+    }
+
     /// Pauses the backlog for at least `pause_ms` after each slice, which takes no virtual time.
     #[cfg(test)]
     pub(crate) fn set_min_backlog_pause(&mut self, pause_ms: i64) {
@@ -147,10 +168,9 @@ impl Mesh {
             && self.ring.get_owner().is_none()
     }
 
-    /// Does one slice of each kind of work that is not paused.
-    pub(super) fn run_bulk_slices(&mut self) {
+    fn run_backlog_slice(&mut self) -> bool {
         const TASK_COUNT: usize = 9;
-        if self.bulk.backlog.is_due(self.context.clock_ms)
+        let has_run = self.bulk.backlog.is_due(self.context.clock_ms)
             && !self.is_backlog_backing_off()
             && (0..TASK_COUNT).any(|_| {
                 self.bulk.task_index = (self.bulk.task_index + 1) % TASK_COUNT;
@@ -174,11 +194,17 @@ impl Mesh {
                     7 => self.proof_server.run_scan_slice(&mut self.context),
                     _ => self.replicas.list_stored_verdicts(&mut self.context),
                 }
-            })
-        {
+            });
+        if has_run {
             self.bulk.backlog.record_slice(self.context.clock_ms);
             self.route_signals();
         }
+        has_run
+    }
+
+    /// Does one slice of each kind of work that is not paused.
+    pub(super) fn run_bulk_slices(&mut self) {
+        self.run_backlog_slice();
         if self.bulk.are_reports_paused || !self.replicas.verdicts.has_unreported() {
             self.bulk.reports.is_pending = false;
         } else if self.context.membership.is_in_core()
@@ -244,10 +270,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_pause_grows_with_the_duration_of_a_slice() {
-        for (duration_ms, pause_ms) in [(1, 0), (8, 0), (28, 80), (5000, 400)] {
+    fn the_pause_grows_with_the_time_descheduled_and_not_with_the_duration_of_a_slice() {
+        for (duration_ms, descheduled_ms, pause_ms) in
+            [(1, 0, 0), (90, 0, 0), (28, 20, 80), (5000, 4990, 400)]
+        {
             let mut work = BulkWork::default();
             work.backlog.record_slice(100);
+            work.descheduled_ms = descheduled_ms;
             work.observe_time(100 + duration_ms);
             work.observe_time(101 + duration_ms);
             assert_eq!(work.poll_timeout(), Some(100 + duration_ms + pause_ms));
