@@ -1,12 +1,25 @@
 # T88: attempts count twice if only one path reduces repeated messages
 - Class: W
-- State: partly fixed
+- State: fixed; a limit for copies under another host name, and for a summary without its previous line
 - Found by: the clients tester, a model
-- Test: `crates/hmesh-correlate/tests/correlate/repeats.rs`: `full_copies_add_nothing_to_an_earlier_repeat_summary_that_its_input_ignores`; `tests/system/node/identity.rs`: `a_request_may_declare_that_its_repeat_summaries_are_ignored`; `crates/hmesh-correlate/tests/correlate/repeats.rs`: `a_repeat_summary_adds_nothing_to_earlier_full_copies`; expected to fail: `crates/hmesh-correlate/tests/correlate/repeats.rs`: `full_copies_add_nothing_to_an_earlier_repeat_summary`
-- Cost: with the default, each summary makes up to two reads of 2,048 facts of one key. With `ignore`, the repeats are lost if no other path has them
-- Remaining: with the default, the repeats count twice if their full copies reach the site later, reach only another site or name another host, or if the summary is apart from its first line or its key is busy. `repeat_summaries = "ignore"` avoids all of these
+- Test: `crates/hmesh-correlate/tests/correlate/repeats.rs`: `full_copies_add_nothing_to_an_earlier_repeat_summary`, `a_repeat_summary_stands_for_no_other_event_that_arrives_later`, `a_repeat_summary_stands_for_no_other_event`, `a_repeat_summary_adds_nothing_to_earlier_full_copies`; `crates/hmesh-proto/src/tests/flood_summaries.rs`: `full_copies_add_nothing_to_a_repeat_summary_in_any_order_or_site`, `later_full_copies_of_a_repeat_summary_are_no_second_source`
+- Cost: about 40 bytes for each unmatched repeat. A witness with such a repeat costs up to two reads of 2,048 facts, and a second search if it has a surplus
+- Remaining: copies under another host name count, and so do those of a summary whose previous line is in another stream. Nothing is paired in a witness of over 480 facts, in `/v1/score` for a key of over 512 facts, on the entity page and the watchlist, by a decider of release 0.2, or for summaries that 0.3.0 or an earlier release logged
 
-An input can now declare `repeat_summaries = "ignore"` or `"count"`, which are exact in any order and in any site. The default still matches, and is wrong in the cases above. No entry that marks a summary was tried.
+The origin still matches a summary with the copies that it has. Each repeat that it cannot match now carries a *mark*: the hash of the message, the number of repeats and the interval. A decider reads the marks in its
+proof, pairs the repeats with the key's other facts, and searches again without the surplus. `/v1/score` does the same from the site's logs. That is independent of the order and of the site.
+
+| where to pair | result |
+| --- | --- |
+| the origin of the later full copy | rejected earlier (below), and blind to other sites |
+| the evaluator | every fact, posting and feed would carry an interval, and a copy would lower a score, so bounds would no longer be monotone |
+| **the decider, from the proven entries** | bounds stay upper bounds, and no index or feed changes. A surplus costs one more search |
+
+The first version always dropped the repeats. Then a node that had a summary *and* other events lacked the full copies, and the two passed for two sources. It now drops the full copies instead if the summary's node has more
+of the window's events. The second version counted only up to the witness's time, where the two were equal, and chose the wrong side.
+
+The limits have two histories each. A relay renamed the host, or another host logged an equal line with the same process id and port: both count. The summary's previous line was a second ago and the equal lines before it are
+an earlier run, or it was ten minutes ago: both count, since the summary's stream does not say. `repeat_summaries = "ignore"` is exact in the first history of each.
 
 ## Before 0.3
 

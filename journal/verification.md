@@ -6,7 +6,6 @@ None was traced. The first three were seen during the work on release 0.3, and t
 
 - On one build with the fix of N24 and without that of N30, default seed 42 raised a false alert by node in the ring, 12 s after the vessel's mirror had recovered from a full disk, and apparently as a pack arrived.
   The mirror answered the request for copies from its own index. The release passes that seed, possibly only through other timing.
-- After a console's refill, `retroactive` changed from true to false in 2 of 32 alerts, both of a vessel that had been cut off during the rule changes. That run was not repeated on the release.
 - In one random run before the last fixes, 10 verdicts counted copies without an excuse that the tester's oracle knew, and 12 alerts were not marked. Some of those 12 were that oracle's error.
 - Twice, a vessel never listed an episode of its own that the shore had decided while one of its two nodes was down. Four runs and 180 seeds did not repeat it. The simulator now checks that every node lists its site's episodes.
 - With 30-day clock steps and a retention of 150 s, 2 episodes were missed and 3 were late. They fit expiry, and [T861](bug-T861-clock-step-refetches-copies.md) may have been the cause. The simulator now draws both.
@@ -28,7 +27,8 @@ None was traced. The first three were seen during the work on release 0.3, and t
 | the second search of T602's guard may hide an episode | fixed by the [gaps](gaps.md), in `a_survivor_that_is_newer_than_all_expired_originals_is_a_source` |
 | the backup of a flood with old dates may not pass a floor; retiring a site may lose its unreleased events (two leads) | [neither holds](flood-backups.md#two-leads-that-did-not-hold) |
 | a small node's floor may drop a flood's marker | never reproduced. Such a node now asks an archive, in `a_node_that_keeps_no_history_asks_an_archive_which_nodes_were_flooded` |
-| a second upgrade from 0.1 may revive old states | [partly fixed](bug-lead-second-upgrade.md) |
+| a second upgrade from 0.1 may revive old states | [fixed, or a limit](bug-lead-second-upgrade.md) |
+| `retroactive` changed after a console's refill | [fixed](bug-lead-retroactive-after-refill.md) |
 | a retroactive alert may reach no output | fixed, in `a_retroactive_alert_is_sent_if_the_output_selects_no_earlier_alert_of_its_incident` |
 | a read error may drop an archive, and zeros may join two lines | [fixed](bug-lead-file-read-errors.md) |
 | backlog traffic may delay a handoff's confirmation | [fixed](bug-lead-handoff-confirmation.md) |

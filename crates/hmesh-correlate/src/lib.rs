@@ -33,7 +33,8 @@ mod versions;
 
 pub use busy_keys::BusyKeys;
 pub use engine::{
-    Engine, FactUse, Limits, ScanCursor, ScanQuery, ScopedSearch, ScoreQuery, Statistics,
+    Engine, FactUse, Limits, MarkedRepeat, ScanCursor, ScanQuery, ScopedSearch, ScoreQuery,
+    Statistics,
 };
 pub use evidence::*;
 pub use extractor::Extractor;

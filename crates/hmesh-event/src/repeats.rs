@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
+use crate::MAX_REPEAT_COUNT;
 use crate::fingerprint::compute_fingerprint;
 
 /// Keys with one slot replace each other, and the earlier line is then unknown.
@@ -128,6 +129,80 @@ impl RepeatSummary {
             self.first_line_ms?,
             compute_fingerprint(previous.content_hash, 0),
         ))
+    }
+
+    /// The time of the earliest line that identifies the full copies.
+    pub fn get_earliest_ms(&self) -> i64 {
+        let required_ms = self.get_required_copy().map(|(time_ms, _)| time_ms);
+        (required_ms.or(self.get_start_ms())).unwrap_or(self.line.time_ms)
+    }
+
+    /// Iterates over the fingerprints that the repeats have in the summary's own second.
+    pub fn iter_fingerprints(&self) -> impl Iterator<Item = u32> {
+        let (line, first) = (self.line, u64::from(self.line.first_occurrence));
+        (first..first + u64::from(line.repeat_count))
+            .map(move |number| compute_fingerprint(line.content_hash, number))
+    }
+
+    /// Returns the text that a repeat's log entry carries, if the previous line is known. It has
+    /// hexadecimal numbers: the hash of the message, the first occurrence and the number of the repeats,
+    /// the milliseconds since the previous line and the occurrence that follows that, and, if
+    /// [`Self::get_required_copy`] names a line, the milliseconds since that. The format is frozen.
+    pub fn encode_mark(&self) -> Option<String> {
+        let (line, previous) = (self.line, self.previous?);
+        let required_ms = self.get_required_copy().map(|(time_ms, _)| time_ms);
+        let numbers = [
+            line.content_hash,
+            line.first_occurrence.into(),
+            line.repeat_count.into(),
+            line.time_ms.abs_diff(previous.time_ms),
+            (previous
+                .first_occurrence
+                .saturating_add(previous.repeat_count))
+            .into(),
+        ];
+        let numbers = (numbers.into_iter()).chain(required_ms.map(|ms| line.time_ms.abs_diff(ms)));
+        Some(Vec::from_iter(numbers.map(|number| format!("{number:x}"))).join(" "))
+    }
+
+    /// Reads the result of [`Self::encode_mark`] in an entry that is dated `time_ms`.
+    pub fn decode_mark(mark: &str, time_ms: i64) -> Option<Self> {
+        let numbers = mark
+            .split(' ')
+            .map(|text| u64::from_str_radix(text, 16).ok());
+        let numbers = numbers.collect::<Option<Vec<_>>>()?;
+        let &[
+            content_hash,
+            first,
+            count,
+            interval_ms,
+            next,
+            ref required @ ..,
+        ] = &numbers[..]
+        else {
+            return None;
+        };
+        let go_back = |age_ms: u64| time_ms.checked_sub_unsigned(age_ms);
+        let line = MatchedLine {
+            content_hash,
+            time_ms,
+            first_occurrence: first.try_into().ok()?,
+            repeat_count: (count.try_into().ok()).filter(|count| *count <= MAX_REPEAT_COUNT)?,
+            is_summary: true,
+            is_host_ambiguous: !required.is_empty(),
+            ..MatchedLine::default()
+        };
+        let previous = MatchedLine {
+            content_hash,
+            time_ms: go_back(interval_ms).filter(|start_ms| *start_ms < time_ms)?,
+            first_occurrence: next.try_into().ok()?,
+            ..MatchedLine::default()
+        };
+        Some(Self {
+            line,
+            previous: Some(previous),
+            first_line_ms: required.first().and_then(|age_ms| go_back(*age_ms)),
+        })
     }
 
     /// Returns each fingerprint that a full copy of a repeat can have, and its earliest time.

@@ -175,7 +175,7 @@ async fn continue_fleet_pack(
     if min_time_ms.is_some_and(|time_ms| published_ms.saturating_sub(time_ms) > MAX_UNCONFIRMED_MS)
     {
         println!(
-            "warning: no other site has confirmed the server's clock, so older episodes of the changed rules can raise retroactive alerts"
+            "warning: not every site has confirmed the server's clock, so older episodes of the changed rules can raise retroactive alerts"
         );
     }
     let pack = continue_pack_since(&previous, sources, published_ms, min_time_ms)?;

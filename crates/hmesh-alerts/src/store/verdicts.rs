@@ -93,6 +93,12 @@ pub fn store_verdicts(
     coverage::insert_positions(transaction, final_positions.into_iter())
 }
 
+/// Orders the verdicts of one episode, so that its alert's flags do not depend on which arrives first.
+/// A site that was cut off during a rule change signs a live verdict, and the ring a retroactive one.
+fn rank_verdict(alert: &Alert) -> (bool, bool) {
+    (alert.verified, alert.verified && !alert.retroactive)
+}
+
 /// Inserts `alert`, or updates the `existing` alert of its episode.
 fn store_alert(
     transaction: &Connection,
@@ -102,7 +108,7 @@ fn store_alert(
     existing: Option<StoredAlert>,
 ) -> Result<()> {
     let (sequence, received_at) = match &existing {
-        Some(existing) if existing.alert.verified || !alert.verified => {
+        Some(existing) if rank_verdict(&existing.alert) >= rank_verdict(alert) => {
             let is_same_verdict = (&alert.detected_by, clamp_time(alert.detected_at.0))
                 == (&existing.alert.detected_by, existing.alert.detected_at);
             if alert.revoked && is_same_verdict {

@@ -144,8 +144,8 @@ async fn schema_version_2_keeps_ids_and_output_progress_and_lists_each_event_onc
 }
 
 /// Closes incident 1 after an upgrade, goes back to version 1, which then has `state` for it and gets
-/// another alert, and upgrades again. Returns its state once the mesh has returned the close.
-async fn upgrade_twice(state: &str) -> Value {
+/// another alert, and upgrades again. Returns the console once the mesh has returned the close.
+async fn upgrade_twice(state: &str) -> ([tempfile::TempDir; 2], TestServer) {
     let directories = [(); 2].map(|()| copy_store(Path::new(FIXTURE_DIRECTORY)));
     let first = TestServer::start(directories[0].path(), AlertStoreOptions::for_console()).await;
     for state in ["open", "closed"] {
@@ -160,20 +160,24 @@ async fn upgrade_twice(state: &str) -> Value {
         .unwrap();
     let second = TestServer::start(directories[1].path(), AlertStoreOptions::for_console()).await;
     copy_annotations(&first.store, &second.store).await;
-    second.get_incident(1).await["incident"]["state"].take()
+    (directories, second)
 }
 
 #[tokio::test]
 async fn a_second_upgrade_keeps_the_state_that_was_set_after_going_back() {
-    assert_eq!(upgrade_twice("acknowledged").await, "acknowledged");
+    let (_directories, server) = upgrade_twice("acknowledged").await;
+    let incident = server.get_incident(1).await["incident"].take();
+    assert_eq!(incident["state"], "acknowledged");
 }
 
 #[tokio::test]
-#[should_panic(expected = "the close of the first upgrade returns")]
-async fn a_second_upgrade_keeps_an_incident_open() {
-    assert_eq!(
-        upgrade_twice("open").await,
-        "open",
-        "the close of the first upgrade returns"
-    );
+async fn a_close_of_the_first_upgrade_returns_and_hides_no_later_alert() {
+    let (_directories, server) = upgrade_twice("open").await;
+    let incident = server.get_incident(1).await["incident"].take();
+    assert_eq!(incident["state"], "closed");
+    let mut alert: hmesh_verdict::alert::Alert =
+        serde_json::from_value(server.get_json("/v1/alerts").await["alerts"][0].take()).unwrap();
+    alert.id = build_alert("new", 1).id;
+    submit_alert(&server.store, 0, alert);
+    assert_eq!(server.get_incident(1).await["incident"]["state"], "open");
 }

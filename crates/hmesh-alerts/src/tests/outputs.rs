@@ -272,3 +272,25 @@ async fn a_retroactive_alert_is_sent_if_the_output_selects_no_earlier_alert_of_i
         [2]
     );
 }
+
+#[tokio::test]
+async fn an_episode_with_a_live_and_a_retroactive_verdict_is_live_in_either_order() {
+    for flags in [[true, false], [false, true]] {
+        let (_directory, server) = TestServer::start_console().await;
+        let outbox = build_outbox(&server, "a");
+        submit_alert(&server.store, 0, build_alert("a", 0));
+        let mut sequences = Vec::new();
+        for (number, retroactive) in (1..).zip(flags) {
+            let alert = Alert {
+                retroactive,
+                ..build_alert("a", 1)
+            };
+            submit_alert(&server.store, number, alert);
+            let messages = deliver_messages(&outbox).await;
+            sequences.extend(messages.iter().map(|stored| stored.sequence));
+        }
+        assert_eq!(sequences, [1, 2], "flags={flags:?}");
+        let listed = server.list_field("alerts", "", "retroactive").await;
+        assert!(listed.len() == 2 && listed[1] != true, "flags={flags:?}");
+    }
+}

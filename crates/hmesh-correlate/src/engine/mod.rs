@@ -27,6 +27,7 @@ mod witness;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Range, RangeInclusive};
 
+pub use self::repeats::MarkedRepeat;
 use backfill::Backfill;
 use bounds::{Assessment, Bounds, Insert};
 use reader::{FactStore, select_key};

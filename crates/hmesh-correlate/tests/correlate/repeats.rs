@@ -37,9 +37,25 @@ fn compute_score_with(
     is_file: bool,
     repeat_summaries: RepeatSummaries,
 ) -> Score {
+    let (mut engine, key, _) = ingest_streams(streams, is_file, repeat_summaries);
+    engine.get_score(&key, START_MS + 60_000, &|_| true)
+}
+
+/// Like [`compute_score`], without the entries that a decider excludes.
+fn compute_paired_score(streams: &[&[String]], is_file: bool) -> Score {
+    let (mut engine, key, marked) = ingest_streams(streams, is_file, RepeatSummaries::Match);
+    let surplus = engine.find_surplus_entries(&key, START_MS..START_MS + 60_000, marked, &|_| true);
+    engine.get_score(&key, START_MS + 60_000, &|source| !surplus.contains(source))
+}
+
+fn ingest_streams(
+    streams: &[&[String]],
+    is_file: bool,
+    repeat_summaries: RepeatSummaries,
+) -> (Engine, Key, Vec<MarkedRepeat>) {
     let rules = try_compile_rules(RULES).unwrap();
     let (mut engine, mut extractor) = (create_engine(&rules, &[]), Extractor::new(rules.clone()));
-    let mut busy_keys = BusyKeys::default();
+    let (mut busy_keys, mut marked) = (BusyKeys::default(), Vec::new());
     let mut origin = ObservationOrigin::default();
     for (node, lines) in (1..).zip(streams) {
         (origin.source.node, origin.source.log) = (node, node);
@@ -74,12 +90,13 @@ fn compute_score_with(
             for observation in &observations {
                 origin.source.sequence += 1;
                 rules.derive_facts(observation, &origin, &mut facts);
+                marked.extend(MarkedRepeat::new(origin.source, observation));
             }
             facts.into_iter().for_each(|fact| engine.insert(fact));
         }
     }
     let key = rules.rules()[0].build_key(&["203.0.113.9"]).unwrap();
-    engine.get_score(&key, START_MS + 60_000, &|_| true)
+    (engine, key, marked)
 }
 
 #[test]
@@ -174,17 +191,54 @@ fn full_copies_add_nothing_to_an_earlier_repeat_summary_that_its_input_ignores()
 }
 
 #[test]
-#[should_panic(expected = "a repeat summary and its later full copies count twice")]
 fn full_copies_add_nothing_to_an_earlier_repeat_summary() {
     let full = Vec::from_iter((0..6).map(format_failure));
-    let reduced = [format_failure(0), format_summary(5, 5)];
-    assert_eq!(compute_score(&[&full, &reduced], false).score, 6.0);
-    let score = compute_score(&[&reduced, &full], false).score;
-    assert!((6.0..=11.0).contains(&score), "score={score}");
-    assert_eq!(
-        score, 6.0,
-        "a repeat summary and its later full copies count twice"
-    );
+    let bsd_summary = "Jan  8 00:00:30 crane-7 last message repeated 5 times".to_owned();
+    for summaries in [
+        vec![format_summary(5, 5)],
+        vec![format_summary(2, 2), format_summary(5, 3)],
+        vec![bsd_summary],
+    ] {
+        let reduced = [&full[..1], &summaries].concat();
+        let other_split = [format_failure(0), format_summary(5, 5)];
+        for (is_file, copy_count) in [false, true]
+            .into_iter()
+            .flat_map(|is_file| (0..=6).map(move |count| (is_file, count)))
+        {
+            let streams = [
+                &full[..copy_count / 2],
+                &reduced,
+                &reduced,
+                &full[..copy_count],
+            ];
+            let score = compute_paired_score(&streams, is_file).score;
+            assert_eq!(score, 6.0, "{copy_count} copies of {reduced:?}");
+            let score =
+                compute_paired_score(&[&other_split, &reduced, &full[..copy_count]], is_file).score;
+            assert_eq!(
+                score, 6.0,
+                "{copy_count} copies of two splits, one {reduced:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_repeat_summary_stands_for_no_other_event_that_arrives_later() {
+    let reduced = [format_failure(10), format_summary(15, 5)];
+    for other in [
+        format_failure(9),
+        format_failure(16),
+        format_failure(12).replace("crane-7", "crane-8"),
+        format_failure(12).replace("4022", "4023"),
+    ] {
+        let score = compute_paired_score(&[&reduced, std::slice::from_ref(&other)], false);
+        assert_eq!(score.score, 7.0, "{other}");
+    }
+    // The interval has more lines than the summary stands for.
+    let full = Vec::from_iter((10..20).map(format_failure));
+    let reduced = [format_failure(10), format_summary(19, 3)];
+    assert_eq!(compute_paired_score(&[&reduced, &full], false).score, 10.0);
 }
 
 /// Returns the lines of six failures of `hosts[0]`, and of six others of `hosts[1]` with a summary.
@@ -200,12 +254,15 @@ fn format_two_runs(hosts: [&str; 2]) -> [Vec<String>; 2] {
 fn a_repeat_summary_with_an_ambiguous_host_needs_a_copy_of_its_first_line() {
     for hosts in [["ftp.dmz.example ", "ftp.ot.example "], ["", ""]] {
         let [mut full, reduced] = format_two_runs(hosts);
-        assert_eq!(compute_score(&[&full, &reduced], false).score, 12.0);
+        assert_eq!(compute_paired_score(&[&full, &reduced], false).score, 12.0);
         full[5] = reduced[0].clone();
-        assert_eq!(compute_score(&[&full, &reduced], false).score, 6.0);
+        assert_eq!(compute_paired_score(&[&full, &reduced], false).score, 6.0);
     }
     let [full, reduced] = format_two_runs(["ftp ", "ftp "]);
-    assert_eq!(compute_score(&[&full[..5], &reduced], false).score, 6.0);
+    assert_eq!(
+        compute_paired_score(&[&full[..5], &reduced], false).score,
+        6.0
+    );
 }
 
 #[test]
@@ -223,18 +280,22 @@ fn a_later_repeat_summary_with_an_ambiguous_host_needs_that_copy_too() {
         ];
         let reduced = set_host(&reduced, hosts[1]);
         let other_host = set_host(&full[1..], hosts[0]);
-        assert_eq!(compute_score(&[&other_host, &reduced], false).score, 15.0);
+        assert_eq!(
+            compute_paired_score(&[&other_host, &reduced], false).score,
+            15.0
+        );
         // A relay may also give the copies another domain.
         for host in hosts {
             let copies = set_host(&full, host);
-            assert_eq!(compute_score(&[&copies, &reduced], false).score, 8.0);
+            assert_eq!(compute_paired_score(&[&copies, &reduced], false).score, 8.0);
         }
     }
 }
 
 #[test]
 fn a_repeat_summary_takes_no_events_of_another_host_of_its_node() {
-    let count_events = |hosts| compute_score(&[&format_two_runs(hosts).concat()], false).score;
+    let count_events =
+        |hosts| compute_paired_score(&[&format_two_runs(hosts).concat()], false).score;
     assert_eq!(count_events(["ftp-1 ", "ftp-2 "]), 12.0);
     assert_eq!(
         count_events(["ftp.dmz.example ", "ftp.ot.example "]),
@@ -248,7 +309,7 @@ fn a_repeat_summary_matches_the_full_copies_of_its_host_in_any_spelling() {
     for host in ["ftp.ot.example ", "FTP.OT.example. ", "ftp "] {
         let [mut full, reduced] = format_two_runs([host, "ftp.ot.example "]);
         full[5] = format_failure(0).replace("crane-7 ", host);
-        let score = compute_score(&[&[full, reduced].concat()], false);
+        let score = compute_paired_score(&[&[full, reduced].concat()], false);
         assert_eq!(score.score, 6.0, "{host}");
     }
 }

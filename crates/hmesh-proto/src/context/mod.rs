@@ -72,6 +72,13 @@ pub enum Signal {
         timeout_ms: i64,
     },
     CopiesChecked(hmesh_api::RequestId, hmesh_api::CopyCheck),
+    /// A site's decider needs other sites' copies of these facts. [`Signal::PacksFound`] follows.
+    PacksRequested(hmesh_api::RequestId, Vec<hmesh_correlate::Fact>),
+    /// Those copies, each with its [`get_pack_id`].
+    PacksFound(
+        hmesh_api::RequestId,
+        Vec<(hmesh_correlate::Fact, Option<u32>)>,
+    ),
 }
 
 pub struct Context {

@@ -13,6 +13,7 @@ mod precedence;
 mod record;
 mod rejection;
 mod revocation;
+mod site_clocks;
 mod status;
 mod transfer;
 
@@ -32,6 +33,7 @@ pub(crate) use self::record::sign_entry;
 pub use self::record::{ControlCommand, ControlError, sign_control};
 pub(crate) use self::record::{ControlEntry, decode_record};
 use self::revocation::{iter_valid_records, update_revocations};
+use self::site_clocks::SiteClocks;
 pub use self::status::ControlStatus;
 use self::transfer::Transfers;
 use crate::context::{Context, Signal};
@@ -73,6 +75,7 @@ pub struct Control {
     /// Whether this process has, since its start, fetched all records of a peer, or has no peer.
     has_compared_records: bool,
     rule_packs: RulePacks,
+    site_clocks: SiteClocks,
     transfers: Transfers,
     rejections: BTreeMap<ConnectionId, rejection::Rejection>,
     history_knowledge: revocation::HistoryKnowledge,
@@ -126,6 +129,7 @@ impl Control {
             has_newest_pack: false,
             has_compared_records: false,
             rule_packs: RulePacks::new(),
+            site_clocks: SiteClocks::default(),
             transfers: Transfers::default(),
             rejections: BTreeMap::new(),
             history_knowledge: Default::default(),
@@ -202,6 +206,7 @@ impl Control {
     /// unless an earlier release stored them.
     pub fn load_control(&mut self, context: &mut Context) {
         self.rule_packs = load_rule_packs(context);
+        self.site_clocks.load_bounds(context);
         (context.publications).insert_ancestry(&self.configured_rules);
         context.known_rules = context.load_state(KNOWN_RULES_STATE);
         let stored_start_ms: Option<i64> = context.load_state(FIRST_START_STATE);
@@ -440,6 +445,9 @@ impl Control {
         connection: ConnectionId,
         message: ControlMessage,
     ) {
+        if let ControlMessage::SiteClocks(bounds_ms) = message {
+            return (self.site_clocks).handle_bounds(context, connection, bounds_ms);
+        }
         if matches!(message, ControlMessage::Fragment { .. }) {
             self.history_knowledge.last_sender = context.links.get_peer(connection).cloned();
         }
@@ -468,6 +476,7 @@ impl Control {
         is_gateway: bool,
     ) {
         self.publish_revoked_backups(context, backups);
+        self.site_clocks.reconcile_bounds(context);
         self.retain_deferred_history(context);
         self.close_rejected_connections(context);
         if !self.new_logs.is_empty() {

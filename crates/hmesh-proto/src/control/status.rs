@@ -17,13 +17,14 @@ pub struct ControlStatus {
     pub synchronized_peer_count: usize,
     /// How far the server's clock is ahead of the median of its own and its peers' clocks.
     pub clock_error_ms: i64,
-    /// A time that the clocks of two sites have reached, plus the server's running time since then.
+    /// A time that a clock of every site has reached, plus the running time since then. It is `None` on a
+    /// cut-off server whose clock no other site has ever confirmed.
     pub confirmed_ms: Option<i64>,
 }
 
 impl ControlStatus {
     /// Returns a lower bound of the true time that does not depend on the server's clock. It is `None`
-    /// for a connected server without `confirmed_ms`, as in a fleet of one site.
+    /// for a connected server without `confirmed_ms`.
     pub fn get_min_time_ms(&self) -> Option<i64> {
         self.confirmed_ms.or(self.is_cut_off.then_some(i64::MIN))
     }
@@ -38,16 +39,22 @@ impl Control {
         });
         let peers = (synchronized_links.iter()).filter_map(|link| context.links.get_peer(*link));
         let peers = BTreeSet::from_iter(peers.map(|peer| peer.node));
+        let is_cut_off = match context.identity.role {
+            Role::Node => !reaches_other_sites || context.membership.view.get_minority().is_some(),
+            _ => peers.is_empty(),
+        };
         ControlStatus {
-            is_cut_off: match context.identity.role {
-                Role::Node => {
-                    !reaches_other_sites || context.membership.view.get_minority().is_some()
-                }
-                _ => peers.is_empty(),
-            },
+            is_cut_off,
             synchronized_peer_count: peers.len(),
             clock_error_ms: context.clock_error_ms,
-            confirmed_ms: context.logs.history.confirmed_ms,
+            confirmed_ms: (self.find_confirmed_ms(context))
+                .filter(|_| !is_cut_off || context.logs.history.confirmed_ms.is_some()),
         }
+    }
+
+    /// Returns the lower of the time by which data expires and the bounds of all sites' clocks.
+    pub fn find_confirmed_ms(&self, context: &Context) -> Option<i64> {
+        let site_ms = self.site_clocks.find_min_time_ms(context);
+        (site_ms.into_iter().chain(context.logs.history.confirmed_ms)).min()
     }
 }

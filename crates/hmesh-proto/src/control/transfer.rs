@@ -90,7 +90,7 @@ impl Transfers {
             ControlMessage::Fragment { id, offset, bytes } => {
                 self.handle_fragment(context, connection, id, offset, &bytes);
             }
-            ControlMessage::PublicationTimes(..) => {}
+            ControlMessage::PublicationTimes(..) | ControlMessage::SiteClocks(_) => {}
         }
     }
 

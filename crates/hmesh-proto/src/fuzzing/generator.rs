@@ -588,7 +588,8 @@ impl<'a> Generator<'a> {
                 resume: Some((id, offset)),
             },
             1 => ControlMessage::Cancel,
-            2 => ControlMessage::Busy,
+            2 if self.generate_value() => ControlMessage::Busy,
+            2 => ControlMessage::SiteClocks([(self.generate_site(), self.generate_time())].into()),
             3 => ControlMessage::PublicationTimes(
                 id.get_priority(),
                 crate::wire::PublicationTimes {

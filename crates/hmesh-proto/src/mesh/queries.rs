@@ -63,7 +63,7 @@ impl Mesh {
 
     /// Returns [`crate::ControlStatus::confirmed_ms`], without starting a route check.
     pub fn get_confirmed_ms(&self) -> Option<i64> {
-        self.context.logs.history.confirmed_ms
+        self.control.find_confirmed_ms(&self.context)
     }
 
     /// Returns the `proof` of an alert with a signed pack that has its rule, for [`crate::import_pack`].

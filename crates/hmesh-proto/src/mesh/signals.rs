@@ -55,6 +55,11 @@ impl Mesh {
                     let (finder, mut parts) = self.split_copy_finder();
                     finder.check_witness(&mut parts, request, is_ring, witness, timeout_ms)
                 }
+                Signal::PacksRequested(request, facts) => {
+                    let (finder, mut parts) = self.split_copy_finder();
+                    finder.find_packs(&mut parts, request, &facts)
+                }
+                Signal::PacksFound(request, copies) => self.decider.handle_packs(request, copies),
                 Signal::CopiesChecked(request, check) => {
                     self.decider.handle_copies(&self.context, request, check)
                 }

@@ -1,4 +1,4 @@
-//! One host logs to a flooded node in full, and to a second node with repeat summaries.
+//! One host logs to one node in full, which may be a flood, and to a second node with repeat summaries.
 
 use hmesh_correlate::{BusyKeys, Extractor, RuleSet};
 use hmesh_event::{Parser, ParserOptions};
@@ -68,4 +68,75 @@ fn a_flood_voids_no_repeats_of_another_host_or_of_a_much_later_time() {
         submit_lines(&mut fleet, 1, [summary].into_iter());
         fleet.expect_alert(&build_key(SMALL_RULE, "target"), TIMELY_MS);
     }
+}
+
+/// Has `hosts` acknowledge connection 0 in order: `None` stands for its first line and a summary, and a
+/// number for that many of its full lines. The rule's threshold is 9, and the connection has 6 attempts.
+fn deliver_connection(sites: &[(&str, usize)], paths: &[(HostIndex, Option<u32>)]) -> Fleet {
+    let mut fleet = Fleet::start(sites);
+    let sources = build_rule_pack(&[(SMALL_RULE, 9)]);
+    (fleet.submit_command(fleet.console, ControlCommand::PublishRules(sources))).unwrap();
+    fleet.run_for(TIMELY_MS);
+    for &(host, line_count) in paths {
+        let lines = match line_count {
+            Some(count) => Vec::from_iter((0..count).map(|second| format_line(0, second, false))),
+            None => vec![format_line(0, 0, false), format_line(0, 5, true)],
+        };
+        submit_lines(&mut fleet, host, lines.into_iter());
+        fleet.run_for(TIMELY_MS);
+    }
+    fleet
+}
+
+#[test]
+fn full_copies_add_nothing_to_a_repeat_summary_in_any_order_or_site() {
+    let key = build_key(SMALL_RULE, "target");
+    let sites = [("port", 3), ("vessel", 2)];
+    for paths in [
+        &[(0, None), (1, Some(6))][..],
+        &[(0, None), (1, Some(5))],
+        &[(0, None), (2, None), (1, Some(6))],
+        &[(1, Some(2)), (0, None), (1, Some(6))],
+        &[(3, Some(6)), (0, None)],
+        &[(3, None), (0, Some(6))],
+    ] {
+        let mut fleet = deliver_connection(&sites, paths);
+        let score = fleet.get_mesh(2).get_score(&key, START_MS).unwrap();
+        assert_eq!(score.score, 6.0, "paths={paths:?}");
+        // Another host makes it 8 events of two hosts, and then 9.
+        let format_other = |second| format_line(1, second, false).replace("crane-7", "crane-8");
+        submit_lines(&mut fleet, 2, (0..2).map(format_other));
+        fleet.expect_no_alert(&key, REPAIR_MS);
+        assert_eq!(fleet.get_mesh(0).decider.count_candidates(), 0);
+        submit_lines(&mut fleet, 2, (2..3).map(format_other));
+        fleet.expect_alert(&key, TIMELY_MS);
+        assert_eq!(fleet.list_alerts(fleet.console, &key)[0].score, 9.0);
+    }
+}
+
+#[test]
+fn later_full_copies_of_a_repeat_summary_are_no_second_source() {
+    // The summaries' node has a second connection, or the full copies' node has it.
+    for (line_count, host_with_all) in [(6, 0), (3, 0), (6, 1)] {
+        let mut fleet = deliver_connection(&[("port", 3)], &[(0, None), (1, Some(line_count))]);
+        let lines = (0..6).map(|second| format_line(1, second, false));
+        submit_lines(&mut fleet, host_with_all, lines);
+        fleet.expect_no_alert(&build_key(SMALL_RULE, "target"), REPAIR_MS);
+    }
+}
+
+#[test]
+fn a_repeat_summary_that_a_cut_off_node_acknowledged_counts_once_after_the_heal() {
+    let mut fleet = deliver_connection(&[("port", 3)], &[]);
+    fleet.network.isolated = [0].into();
+    submit_lines(
+        &mut fleet,
+        1,
+        (0..6).map(|second| format_line(0, second, false)),
+    );
+    fleet.run_for(TIMELY_MS);
+    let reduced = [format_line(0, 0, false), format_line(0, 5, true)];
+    submit_lines(&mut fleet, 0, reduced.into_iter());
+    fleet.network.isolated.clear();
+    fleet.expect_no_alert(&build_key(SMALL_RULE, "target"), 2 * REPAIR_MS);
 }

@@ -273,6 +273,8 @@ pub enum ControlMessage {
     },
     /// Only releases 0.2.2 and 0.2.3 send it, and it is ignored.
     PublicationTimes(Priority, PublicationTimes),
+    /// For each site, a time that one of its clocks has reached. Release 0.3.0 and earlier ones skip it.
+    SiteClocks(BTreeMap<SiteId, i64>),
 }
 
 /// When the sender's rule packs were published, by its clock.

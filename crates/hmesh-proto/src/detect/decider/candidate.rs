@@ -89,6 +89,8 @@ pub(super) struct Attempts {
     /// Evidence whose proof could not be had in this round.
     pub unproven_sources: BTreeSet<Source>,
     pub unproven_sites: BTreeSet<SiteId>,
+    /// The entries that count the events of a repeat summary a second time.
+    pub surplus_sources: BTreeSet<Source>,
     /// The sites whose unproven copies are ignored, because they failed an audit.
     pub suspect_sites: BTreeSet<SiteId>,
     /// When the last attempt to prove a witness began, if it failed.
@@ -119,10 +121,11 @@ impl Candidate {
         (self.attempts.as_ref()).map_or_else(Default::default, |attempts| attempts.timers)
     }
 
-    /// Whether no proof of `source` has failed in this round.
+    /// Whether no proof of `source` has failed in this round, and it is no surplus entry.
     pub fn is_provable(&self, source: &Source) -> bool {
         self.attempts.as_ref().is_none_or(|attempts| {
             !attempts.unproven_sources.contains(source)
+                && !attempts.surplus_sources.contains(source)
                 && !attempts.unproven_sites.contains(&SiteId(source.site))
         })
     }

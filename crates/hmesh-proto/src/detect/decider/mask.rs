@@ -29,7 +29,7 @@ impl Mask {
     }
 }
 
-pub(super) fn build_mask(context: &Context, tier: Tier) -> Mask {
+pub fn build_mask(context: &Context, tier: Tier) -> Mask {
     let sites = if tier == Tier::Site {
         vec![context.identity.site]
     } else {

@@ -10,7 +10,7 @@
 //! 1. `cancellation`: a checked verdict of another node ends it.
 //! 2. `search`: the earliest witness, or another if copies of that one may lie in `gaps`.
 //! 3. `waits`, `rule_changes`: whether to decide now, and this node's turn.
-//! 4. `prover`: the proofs of the witness.
+//! 4. `prover`, `repeats`: the proofs of the witness, and whether they show an event twice.
 //! 5. `copies`: the copies that flooded nodes and other sites hold.
 //! 6. `writer`: the verdict.
 //!
@@ -24,6 +24,7 @@ mod copies;
 mod gaps;
 mod mask;
 mod prover;
+mod repeats;
 mod rule_changes;
 mod search;
 mod steps;
@@ -37,7 +38,8 @@ use hmesh_identity::SiteId;
 
 use self::candidate::{Candidate, CandidateKey, State};
 pub use self::candidate::{Decider, Tier};
-use self::mask::build_mask;
+pub use self::mask::build_mask;
+pub use self::repeats::find_scored_surplus;
 use self::steps::Parts;
 use self::waits::{FEED_DELAY_MS, RANK_WAIT_MS, WaitReason};
 use crate::context::Context;

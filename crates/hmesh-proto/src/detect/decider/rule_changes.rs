@@ -2,20 +2,22 @@
 //! rule's last change: the key's facts, and the packs that matched their entries.
 //!
 //! A fact does not name its pack, so the ring asks for the entries. It checks no signature of them,
-//! because they enter no verdict, and their holder could as well omit the facts.
+//! because they enter no verdict, and their holder could as well omit the facts. A site's decider
+//! asks for other sites' copies if its own make old events look like late evidence.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::task::Poll;
+use std::task::{Poll, ready};
 
-use hmesh_api::ConnectionId;
+use hmesh_api::{ConnectionId, RequestId};
 use hmesh_correlate::{EpisodeEvidence, Fact, Source, Timing};
 use hmesh_identity::SiteId;
 use hmesh_verdict::MAX_PROVEN_FACTS;
 
-use super::candidate::{CandidateKey, Tier};
+use super::candidate::{CandidateKey, Decider, Tier};
 use super::get_engine;
 use super::prover::PROOF_TIMEOUT_MS;
-use crate::context::{Context, get_pack_id};
+use super::waits::compute_rank_wait_ms;
+use crate::context::{Context, Signal, get_pack_id};
 use crate::detect::replicas::Replicas;
 use crate::fleet::ring::RingOwner;
 use crate::log::{Position, Proof, decode_observation};
@@ -52,9 +54,21 @@ struct Answers {
     polled_ms: i64,
 }
 
-/// The ring's requests for the packs of entries.
+/// A site decider's request for the copies that other sites have.
+struct CopyRequest {
+    /// It is sent in the decider's turn, so that a site asks once if a verdict follows.
+    turn_ms: i64,
+    id: Option<RequestId>,
+    copies: Option<Vec<(Fact, Option<u32>)>>,
+    polled_ms: i64,
+}
+
+/// The requests for the packs of entries.
 #[derive(Default)]
 pub(super) struct PackRequests {
+    copy_requests: BTreeMap<CandidateKey, CopyRequest>,
+    /// The candidates whose [`CopyRequest`] is sent and not answered.
+    open_copy_requests: BTreeMap<RequestId, CandidateKey>,
     requests: BTreeMap<u64, Request>,
     answers: BTreeMap<CandidateKey, Answers>,
     pruned_ms: i64,
@@ -152,11 +166,11 @@ impl PackRequests {
         let is_truncated = facts.len() >= MAX_READ_FACTS;
         // Masked facts stay: they enter no score, and nothing would repeat the decision after a heal.
         facts.retain(|fact| !context.logs.is_invalid_or_revoked(fact.source.into()));
-        let classify = |context: &Context, pack_ids: &PackIds| {
+        let classify = |context: &Context, facts: &[Fact], pack_ids: &PackIds| {
             let dates_ms = (pack_ids.iter())
                 .map(|(source, id)| (*source, context.publications.get_pack_date_ms(*id)));
             let evidence = EpisodeEvidence {
-                facts: &facts,
+                facts,
                 is_truncated,
                 pack_dates_ms: &dates_ms.collect(),
             };
@@ -164,16 +178,29 @@ impl PackRequests {
         };
         let mut sources = select_sources(&facts);
         if *tier == Tier::Site {
-            let pack_ids = PackIds::from_iter(sources.into_iter().filter_map(|source| {
+            let mut pack_ids = PackIds::from_iter(sources.into_iter().filter_map(|source| {
                 Some((
                     source,
                     decode_pack_id(&context.logs.read_entry(source.into())?),
                 ))
             }));
-            return match self.awaited_packs.must_wait(context, &pack_ids) {
-                true => Poll::Pending,
-                false => Poll::Ready(classify(context, &pack_ids)),
-            };
+            if self.awaited_packs.must_wait(context, &pack_ids) {
+                return Poll::Pending;
+            }
+            let timing = classify(context, &facts, &pack_ids);
+            let is_site_local =
+                (rules.get_rule(key.rule)).is_none_or(|rule| rule.is_site_local_key(key));
+            // A copy can only make an event's first pack earlier.
+            if is_site_local || timing == classify(context, &facts, &PackIds::new()) {
+                return Poll::Ready(timing);
+            }
+            let known = facts
+                .iter()
+                .filter(|fact| pack_ids.contains_key(&fact.source));
+            let copies = ready!(self.poll_copies(context, ring, candidate, known));
+            pack_ids.extend(copies.iter().map(|(copy, pack_id)| (copy.source, *pack_id)));
+            facts.extend(copies.into_iter().map(|(copy, _)| copy));
+            return Poll::Ready(classify(context, &facts, &pack_ids));
         }
         let answers = self.answers.entry(candidate.clone()).or_default();
         answers.polled_ms = context.clock_ms;
@@ -181,7 +208,7 @@ impl PackRequests {
             return Poll::Pending;
         }
         sources.retain(|source| !answers.requested.contains(source));
-        let timing = classify(context, &answers.pack_ids);
+        let timing = classify(context, &facts, &answers.pack_ids);
         // A verdict waits for one timeout at most. Ruling one out takes more.
         let attempt_count = match timing {
             Timing::OutOfScope => MAX_ATTEMPT_COUNT,
@@ -194,6 +221,37 @@ impl PackRequests {
         }
         self.answers.remove(candidate);
         Poll::Ready(timing)
+    }
+
+    /// Returns the copies that connected sites have of `facts`, which belong to a site's `candidate`.
+    fn poll_copies<'a>(
+        &mut self,
+        context: &mut Context,
+        ring: &RingOwner,
+        candidate @ (tier, episode): &CandidateKey,
+        facts: impl Iterator<Item = &'a Fact>,
+    ) -> Poll<Vec<(Fact, Option<u32>)>> {
+        let request =
+            (self.copy_requests.entry(candidate.clone())).or_insert_with(|| CopyRequest {
+                turn_ms: context.clock_ms + compute_rank_wait_ms(context, ring, *tier, episode),
+                id: None,
+                copies: None,
+                polled_ms: 0,
+            });
+        request.polled_ms = context.clock_ms;
+        if let Some(copies) = request.copies.take() {
+            self.copy_requests.remove(candidate);
+            return Poll::Ready(copies);
+        }
+        if request.id.is_none()
+            && request.turn_ms <= context.clock_ms
+            && self.open_copy_requests.len() < MAX_OPEN_REQUESTS
+        {
+            let id = *request.id.insert(RequestId(context.allocate_id()));
+            self.open_copy_requests.insert(id, candidate.clone());
+            (context.signals).push_back(Signal::PacksRequested(id, facts.cloned().collect()));
+        }
+        Poll::Pending
     }
 
     fn must_wait(&mut self, candidate: &CandidateKey, clock_ms: i64) -> bool {
@@ -251,10 +309,12 @@ impl PackRequests {
         }
         if clock_ms - self.pruned_ms >= PROOF_TIMEOUT_MS {
             self.pruned_ms = clock_ms;
-            self.answers.retain(|_, answers| {
-                answers.open_request_count > 0
-                    || clock_ms - answers.polled_ms < MAX_ATTEMPT_COUNT as i64 * PROOF_TIMEOUT_MS
+            let is_recent =
+                |polled_ms: i64| clock_ms - polled_ms < MAX_ATTEMPT_COUNT as i64 * PROOF_TIMEOUT_MS;
+            (self.answers).retain(|_, answers| {
+                answers.open_request_count > 0 || is_recent(answers.polled_ms)
             });
+            (self.copy_requests).retain(|_, request| is_recent(request.polled_ms));
         }
     }
 
@@ -272,5 +332,17 @@ impl PackRequests {
             answers.open_request_count -= 1;
         }
         true
+    }
+}
+
+impl Decider {
+    /// Takes the answer to a [`Signal::PacksRequested`].
+    pub fn handle_packs(&mut self, id: RequestId, copies: Vec<(Fact, Option<u32>)>) {
+        let requests = &mut self.pack_requests;
+        if let Some(candidate) = requests.open_copy_requests.remove(&id)
+            && let Some(request) = requests.copy_requests.get_mut(&candidate)
+        {
+            request.copies = Some(copies);
+        }
     }
 }

@@ -10,6 +10,7 @@ use super::cancellation::{SampleCheck, poll_decided};
 use super::candidate::{Candidate, CandidateKey, Decider, MAX_STARTED_CANDIDATES, State, Tier};
 use super::gaps::GapCause;
 use super::prover::{Proving, request_proofs};
+use super::repeats::{exclude_surplus_entries, needs_surplus_entries};
 use super::rule_changes::PACK_POLL_MS;
 use super::search::{SearchResult, classify_sources, collect_gaps, continue_search, start_search};
 use super::waits::{
@@ -206,6 +207,7 @@ impl Decider {
             SearchResult::InGaps(causes) => (Sources::InGaps(causes), None),
             // A search in several slices may have missed the facts that arrived meanwhile.
             _ if candidate.has_new_facts => return schedule_state(State::Queued, clock_ms),
+            SearchResult::Masked if needs_surplus_entries(parts, key, candidate) => return None,
             SearchResult::Masked => return schedule_masked(parts, candidate),
             SearchResult::Absent => {
                 self.delay_next_search(parts, key);
@@ -324,6 +326,9 @@ impl Decider {
             return schedule_state(State::Queued, clock_ms);
         }
         if proving.is_finished() {
+            if exclude_surplus_entries(parts, key, candidate, &proving) {
+                return schedule_state(State::Queued, clock_ms);
+            }
             let witness = &proving.witness;
             let is_in_new_gap = !proving.has_avoided_gaps && {
                 let gaps = collect_gaps(parts, key, candidate, &proving.rule, witness);

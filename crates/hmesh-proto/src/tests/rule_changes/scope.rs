@@ -337,7 +337,7 @@ fn a_rule_that_returns_after_four_days_keeps_its_old_evidence() {
 
 impl Fleet {
     /// Sends one login of `user` to each of `hosts`, from its own machine, dated from `time_ms` on.
-    fn submit_dated_logins(&mut self, hosts: &[HostIndex], user: &str, time_ms: i64) {
+    pub(super) fn submit_dated_logins(&mut self, hosts: &[HostIndex], user: &str, time_ms: i64) {
         for (&host, time_ms) in hosts.iter().zip(time_ms..) {
             self.submit_login(host, user, time_ms, &format!("machine-{host}"));
         }
@@ -483,21 +483,25 @@ fn a_cut_off_site_alerts_on_old_events_whether_they_are_new_or_sent_again() {
 }
 
 #[test]
-#[should_panic(expected = "a resend to another site has raised an alert")]
 fn old_events_that_are_all_sent_again_to_another_connected_site_raise_no_alert() {
     let [high, low] = [50, 2].map(|threshold| format_count("count", "login", threshold));
-    let mut fleet = start_fleet(&[LOGIN, &high]);
-    let time_ms = fleet.now.unix_ms - 2 * DAY_MS;
-    for hosts in [[0, 1], [3, 4]] {
-        for (index, host) in hosts.into_iter().enumerate() {
-            fleet.submit_login(host, "user", time_ms, &format!("machine-{index}"));
-        }
+    for (first_hosts, second_hosts) in [([0, 1], [3, 4]), ([3, 4], [0, 1]), ([2, 3], [0, 1])] {
+        let mut fleet = start_fleet(&[LOGIN, &high]);
+        let time_ms = fleet.now.unix_ms - 2 * DAY_MS;
+        let submit_logins = |fleet: &mut Fleet, hosts: [HostIndex; 2], user| {
+            for (index, host) in hosts.into_iter().enumerate() {
+                fleet.submit_login(host, user, time_ms, &format!("machine-{index}"));
+            }
+        };
+        submit_logins(&mut fleet, first_hosts, "resent");
         fleet.publish_documents(&[LOGIN, &low]);
+        for user in ["resent", "new"] {
+            submit_logins(&mut fleet, second_hosts, user);
+        }
+        fleet.assert_alerts(TIMELY_MS, &["count new"]);
+        fleet.assert_alerts(REPAIR_MS, &["count new"]);
+        assert!(!fleet.collect_alerts()[0].retroactive);
     }
-    assert!(
-        fleet.collect_alerts().is_empty(),
-        "a resend to another site has raised an alert"
-    );
 }
 
 #[test]

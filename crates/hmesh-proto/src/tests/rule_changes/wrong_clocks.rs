@@ -71,6 +71,55 @@ fn a_cut_off_site_lists_its_episode_if_the_publishing_server_has_no_peers() {
     }
 }
 
+/// Sets the clocks of all but `isolated` ahead while those are cut off, and publishes at `server`.
+fn count_alerts_with_shared_clock(
+    sites: &[(&str, usize)],
+    isolated: [HostIndex; 2],
+    server: HostIndex,
+) -> usize {
+    let mut fleet = Fleet::start(sites);
+    fleet.publish_documents(&[LOGIN, &format_count("count", "login", 50)]);
+    fleet.submit_dated_logins(&isolated, "old", fleet.now.unix_ms - DAY_MS);
+    fleet.run_for(REPAIR_MS);
+    fleet.network.isolated = isolated.into();
+    fleet.run_for(REPAIR_MS);
+    let others = Vec::from_iter((0..=fleet.console).filter(|host| !isolated.contains(host)));
+    for &host in &others {
+        fleet.hosts[host].clock_offset_ms = 2 * DAY_MS;
+        fleet.restart_host(host);
+    }
+    fleet.run_for(REPAIR_MS);
+    let documents = [LOGIN, &format_count("count", "login", 2)];
+    let pack = fleet.build_pack(server, &documents, fleet.now.unix_ms + 2 * DAY_MS);
+    (fleet.submit_command(server, ControlCommand::PublishRules(pack.sources))).unwrap();
+    fleet.run_for(TIMELY_MS);
+    (others.iter()).for_each(|host| fleet.hosts[*host].clock_offset_ms = 0);
+    fleet.submit_logins(&isolated, "root");
+    fleet.run_for(TIMELY_MS);
+    restart_fleet_after(&mut fleet, 3 * DAY_MS);
+    fleet.network.isolated.clear();
+    fleet.run_for(REPAIR_MS);
+    fleet.collect_alerts().len()
+}
+
+#[test]
+fn a_cut_off_site_lists_its_episode_if_all_other_sites_share_a_clock_that_is_ahead() {
+    let sites = [("vessel-a", 2), ("vessel-b", 1), ("port", 2), ("plant", 1)];
+    // The servers are a vessel's node, a port's and the console.
+    for (isolated, server) in [([0, 1], 2), ([0, 1], 3), ([0, 1], 6), ([3, 4], 6)] {
+        let count = count_alerts_with_shared_clock(&sites, isolated, server);
+        assert_eq!(count, 1, "isolated={isolated:?} server={server}");
+    }
+}
+
+#[test]
+fn a_cut_off_part_of_the_only_site_lists_its_episode_if_the_other_clocks_are_ahead() {
+    for server in [2, 5] {
+        let count = count_alerts_with_shared_clock(&[("port", 5)], [0, 1], server);
+        assert_eq!(count, 1, "server={server}");
+    }
+}
+
 #[test]
 fn only_a_cut_off_server_without_a_confirmed_time_puts_all_episodes_in_scope() {
     let get_min_time_ms = |is_cut_off, confirmed_ms| {

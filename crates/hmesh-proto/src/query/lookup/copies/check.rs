@@ -49,7 +49,7 @@ pub fn evaluate_answer(
 }
 
 /// Returns the facts of `answer` that are authentic, not revoked, and asked for by `query`.
-fn verify_copies(
+pub fn verify_copies(
     context: &mut Context,
     rule: &Rule,
     query: &CopyQuery,

@@ -98,7 +98,11 @@ impl FanOut<'_, '_> {
     pub fn search_site(&mut self, site: SiteId) {
         let facts = self.load_facts(Some(site));
         let (context, task) = (&mut *self.parts.context, &mut *self.task);
-        let copies = facts.list_refuting_copies(&task.rule, &task.query.events);
+        // The pack of any copy can show that an event is no late evidence.
+        let copies = match task.precedes_rule_change() {
+            true => facts.iter_copies(&task.query.events).collect(),
+            false => facts.list_refuting_copies(&task.rule, &task.query.events),
+        };
         // Only the origin can prove an entry whose head an uplink has deferred, or one that the index has
         // from an earlier answer and the logs do not hold yet.
         let logs = &context.logs;

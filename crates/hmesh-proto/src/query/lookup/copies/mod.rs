@@ -10,6 +10,7 @@ mod check;
 mod comparer;
 mod comparison;
 mod fan_out;
+mod packs;
 mod route;
 mod suspects;
 mod task;
@@ -64,6 +65,8 @@ enum Client {
     Comparison(ComparisonKey, SiteNode),
     /// It needs no answer, because the flood log brings the events.
     Publication,
+    /// A decider that needs the packs of the copies.
+    Packs(RequestId),
     Decider {
         request: RequestId,
         /// The site that the decider evaluates, or `None` for the ring.
@@ -84,7 +87,7 @@ impl Client {
             Client::Decider {
                 has_two_hosts: true,
                 ..
-            }
+            } | Client::Packs(_)
         );
         if !has_two_hosts
             && task.extend_deadline(context.clock_ms)
@@ -380,6 +383,7 @@ impl CopyFinder {
                 self.handle_summary(parts, &key, node, task.answer.summary)
             }
             Client::Publication => {}
+            Client::Packs(request) => packs::report_packs(parts.context, request, &task),
             Client::Decider {
                 request,
                 site,
