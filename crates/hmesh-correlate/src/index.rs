@@ -5,12 +5,17 @@ use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Fact, RuleId};
+use smallvec::SmallVec;
+
+use crate::{CompactBytes, Provenance, RuleId, Source};
 
 /// An index forgets its oldest spilled values beyond this many: 21 days of 16 one-hour rules.
 pub const MAX_SPILLED_VALUES: usize = 8192;
 
-/// The sort key of a fact within its rule: the key's hash, then the event time.
+/// A log entry with more terms for one entity has several postings.
+pub const MAX_POSTING_TERMS: usize = 32;
+
+/// The sort key of a posting: the entity's hash, then the event time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct IndexPosition {
     /// The value of [`crate::Key::get_entity_hash`].
@@ -19,30 +24,63 @@ pub struct IndexPosition {
     pub time_ms: i64,
 }
 
-/// A rule under one derivation. An index keeps the facts of different derivations apart.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct IndexedRule {
-    /// The rule of the keys.
-    pub id: RuleId,
-    /// The value of [`crate::Rule::derivation_id`].
-    pub derivation_id: u32,
+/// Names one way to derive a value from an observation. The leaves of several rules may share it.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct TermId(pub u64);
+
+/// The part of a fact that depends on its rule.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Term {
+    /// How the value was derived.
+    pub id: TermId,
+    /// At most a few bytes longer than [`crate::MAX_VALUE_BYTES`].
+    pub value: CompactBytes,
 }
 
-impl From<RuleId> for IndexedRule {
-    /// Stands for a rule whose definition is unknown.
-    fn from(id: RuleId) -> Self {
-        Self {
-            id,
-            derivation_id: 0,
+/// What the facts of one posting share, apart from their entity.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PostedEvent {
+    /// The event time.
+    pub time_ms: i64,
+    /// The value of [`crate::Contribution::fingerprint`].
+    pub fingerprint: u32,
+    /// The value of [`crate::Contribution::provenance`].
+    pub provenance: Provenance,
+    /// Where the event is logged.
+    pub source: Source,
+}
+
+/// The facts that one log entry gives to one entity.
+#[derive(Clone, Copy, Debug)]
+pub struct Posting<'a> {
+    /// The value of [`crate::Key::entity`].
+    pub entity: &'a [u8],
+    /// The result of [`crate::hash_entity`].
+    pub entity_hash: u64,
+    /// The log entry.
+    pub event: PostedEvent,
+    /// Not empty, and at most [`MAX_POSTING_TERMS`].
+    pub terms: &'a [Term],
+}
+
+impl Posting<'_> {
+    /// Returns the sort key.
+    #[inline]
+    pub fn get_position(&self) -> IndexPosition {
+        IndexPosition {
+            key_hash: self.entity_hash,
+            time_ms: self.event.time_ms,
         }
     }
 }
 
-/// Selects the facts of one rule by position and by time.
+/// Selects the facts of some rules by position and by time.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Selection {
-    /// The rule.
-    pub rule: IndexedRule,
+    /// The rules. The engine translates them into the terms that an index is asked for.
+    pub rules: SmallVec<[RuleId; 4]>,
     /// The positions that have not been read yet.
     pub positions: Range<IndexPosition>,
     /// The event times.
@@ -50,8 +88,17 @@ pub struct Selection {
 }
 
 impl Selection {
-    /// Selects the facts with a key hash in `key_hashes` and a time in `times`.
+    /// Selects the facts of `rule` with an entity hash in `key_hashes` and a time in `times`.
     pub fn new(rule: RuleId, key_hashes: RangeInclusive<u64>, times: Range<i64>) -> Self {
+        Self::for_rules([rule], key_hashes, times)
+    }
+
+    /// Like [`Self::new`] for several rules. One pass reads them all, at little more than the cost of one.
+    pub fn for_rules(
+        rules: impl IntoIterator<Item = RuleId>,
+        key_hashes: RangeInclusive<u64>,
+        times: Range<i64>,
+    ) -> Self {
         let start = IndexPosition {
             key_hash: *key_hashes.start(),
             time_ms: times.start,
@@ -61,7 +108,7 @@ impl Selection {
             time_ms: times.end,
         };
         Self {
-            rule: rule.into(),
+            rules: rules.into_iter().collect(),
             positions: start..end,
             times,
         }
@@ -72,7 +119,7 @@ impl Selection {
         self.positions.is_empty() || self.times.is_empty()
     }
 
-    /// Returns whether a fact of the selected rule at `position` is selected.
+    /// Returns whether a fact of a selected rule at `position` is selected.
     #[inline]
     pub fn contains(&self, position: IndexPosition) -> bool {
         self.times.contains(&position.time_ms) && self.positions.contains(&position)
@@ -115,7 +162,7 @@ pub enum Direction {
 /// The number and the time range of some facts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extent {
-    /// The number of facts.
+    /// The number of facts. An index may count those of one posting once.
     pub fact_count: u64,
     /// No fact is older.
     pub oldest_ms: i64,
@@ -169,25 +216,27 @@ pub struct IndexUsage {
     pub disk_bytes: u64,
 }
 
-/// A set of facts, sorted by rule and [`IndexPosition`]. It is derived from the logs, so an I/O error
-/// only sets [`is_damaged`](Self::is_damaged).
+/// A set of postings, sorted by [`IndexPosition`]. It is derived from the logs, so an I/O error only
+/// sets [`is_damaged`](Self::is_damaged). Each argument `terms` is sorted and distinct.
 pub trait EvidenceIndex: Send {
-    /// Adds `fact` under `rule`. Its key has the hash `key_hash`, and it is within the limits.
-    fn insert(&mut self, rule: IndexedRule, key_hash: u64, fact: &Fact);
+    /// Adds `posting`, whose entity and time are within their limits.
+    fn insert(&mut self, posting: &Posting<'_>);
 
     /// Removes a non-empty range of positions from one end of the non-empty `selection`, and visits
-    /// every selected fact in it, in any order and possibly twice. The range is chosen so that the
-    /// work is in proportion to `page_size` facts.
+    /// the postings in it that have one of `terms`, without their other terms, in any order and
+    /// possibly twice. The range is chosen so that the work is in proportion to `page_size` postings.
+    /// Returns the number of postings that were examined and not visited.
     fn read_page(
         &mut self,
+        terms: &[TermId],
         selection: &mut Selection,
         direction: Direction,
         page_size: usize,
-        visit: &mut dyn FnMut(u64, &Fact),
-    );
+        visit: &mut dyn FnMut(&Posting<'_>),
+    ) -> u64;
 
-    /// Returns the extent of the facts that reading all keys of `rule` in `times` has to examine.
-    fn get_extent(&self, rule: IndexedRule, times: &Range<i64>) -> Extent;
+    /// Returns an extent that includes the postings with one of `terms` in `times`.
+    fn get_extent(&self, terms: &[TermId], times: &Range<i64>) -> Extent;
 
     /// Starts to make the facts inserted so far durable, together with `checkpoint`.
     fn commit(&mut self, checkpoint: Vec<u8>);
@@ -236,66 +285,80 @@ pub trait EvidenceIndex: Send {
     fn run_work(&mut self) {}
 }
 
-/// Every stored fact is `Some`; `None` sorts first, and serves as a range bound.
-type FactSet = BTreeSet<(IndexPosition, Option<Box<Fact>>)>;
+/// The event, the entity and the value of one term.
+type StoredTerm = (PostedEvent, CompactBytes, CompactBytes);
+/// Every stored term is `Some`; `None` sorts first, and serves as a range bound.
+type TermSet = BTreeSet<(IndexPosition, Option<Box<StoredTerm>>)>;
 
 /// An index for offline evaluation and tests.
 #[derive(Clone, Debug, Default)]
 pub struct MemoryIndex {
-    rules: BTreeMap<IndexedRule, (Extent, FactSet)>,
+    terms: BTreeMap<TermId, (Extent, TermSet)>,
     checkpoint: Option<Vec<u8>>,
     caches: BTreeMap<RuleId, Vec<u8>>,
 }
 
 impl EvidenceIndex for MemoryIndex {
-    fn insert(&mut self, rule: IndexedRule, key_hash: u64, fact: &Fact) {
-        let time_ms = fact.contribution.time_ms;
-        let (extent, facts) = self.rules.entry(rule).or_default();
-        if facts.insert((
-            IndexPosition { key_hash, time_ms },
-            Some(Box::new(fact.clone())),
-        )) {
-            extent.add_fact(time_ms);
+    fn insert(&mut self, posting: &Posting<'_>) {
+        for Term { id, value } in posting.terms {
+            let (extent, stored) = self.terms.entry(*id).or_default();
+            let term = (posting.event, posting.entity.into(), value.clone());
+            if stored.insert((posting.get_position(), Some(Box::new(term)))) {
+                extent.add_fact(posting.event.time_ms);
+            }
         }
     }
 
     fn read_page(
         &mut self,
+        terms: &[TermId],
         selection: &mut Selection,
         direction: Direction,
         page_size: usize,
-        visit: &mut dyn FnMut(u64, &Fact),
-    ) {
-        let facts = self.rules.get(&selection.rule);
-        let iterate = |positions: Range<IndexPosition>| {
-            facts.into_iter().flat_map(move |(_, facts)| {
-                facts.range((positions.start, None)..(positions.end, None))
-            })
-        };
-        let mut positions = iterate(selection.positions.clone()).map(|(position, _)| *position);
-        let boundary = match direction {
-            Direction::Ascending => positions.nth(page_size).map(|last| IndexPosition {
-                time_ms: last.time_ms + 1,
-                ..last
-            }),
-            Direction::Descending => positions.nth_back(page_size),
-        };
-        let page = selection.split_page(direction, boundary);
-        for (position, fact) in iterate(page.positions.clone()) {
-            if let Some(fact) = fact
-                && page.contains(*position)
-            {
-                visit(position.key_hash, fact);
+        visit: &mut dyn FnMut(&Posting<'_>),
+    ) -> u64 {
+        let mut positions = Vec::new();
+        for (_, stored) in terms.iter().filter_map(|id| self.terms.get(id)) {
+            let Range { start, end } = selection.positions;
+            let selected =
+                (stored.range((start, None)..(end, None))).map(|(position, _)| *position);
+            match direction {
+                Direction::Ascending => positions.extend(selected.take(page_size + 1)),
+                Direction::Descending => positions.extend(selected.rev().take(page_size + 1)),
             }
         }
+        positions.sort();
+        let boundary = match direction {
+            Direction::Ascending => positions.get(page_size).map(|last| IndexPosition {
+                time_ms: last.time_ms + 1,
+                ..*last
+            }),
+            Direction::Descending => positions.into_iter().nth_back(page_size),
+        };
+        let page = selection.split_page(direction, boundary);
+        for (id, (_, stored)) in terms.iter().filter_map(|id| self.terms.get_key_value(id)) {
+            let Range { start, end } = page.positions;
+            for (position, term) in stored.range((start, None)..(end, None)) {
+                if let Some((event, entity, value)) = term.as_deref()
+                    && page.contains(*position)
+                {
+                    let value = value.clone();
+                    visit(&Posting {
+                        entity,
+                        entity_hash: position.key_hash,
+                        event: *event,
+                        terms: &[Term { id: *id, value }],
+                    });
+                }
+            }
+        }
+        0
     }
 
-    fn get_extent(&self, rule: IndexedRule, times: &Range<i64>) -> Extent {
-        self.rules
-            .get(&rule)
-            .map(|(extent, _)| *extent)
+    fn get_extent(&self, terms: &[TermId], times: &Range<i64>) -> Extent {
+        (terms.iter().filter_map(|id| Some(self.terms.get(id)?.0)))
             .filter(|extent| extent.overlaps(times))
-            .unwrap_or_default()
+            .fold(Extent::default(), Extent::merge)
     }
 
     fn commit(&mut self, checkpoint: Vec<u8>) {
@@ -308,7 +371,7 @@ impl EvidenceIndex for MemoryIndex {
 
     fn expire(&mut self, before_ms: i64) {
         for (extent, facts) in self
-            .rules
+            .terms
             .values_mut()
             .filter(|(extent, _)| extent.oldest_ms < before_ms)
         {
@@ -334,12 +397,13 @@ impl EvidenceIndex for MemoryIndex {
 
     fn get_usage(&self) -> IndexUsage {
         let fact_count: u64 = self
-            .rules
+            .terms
             .values()
             .map(|(extent, _)| extent.fact_count)
             .sum();
         IndexUsage {
-            memory_bytes: fact_count * size_of::<(Fact, IndexPosition, IndexPosition)>() as u64,
+            memory_bytes: fact_count
+                * size_of::<(StoredTerm, IndexPosition, IndexPosition)>() as u64,
             disk_bytes: 0,
         }
     }

@@ -27,6 +27,7 @@ mod rule;
 mod rule_set;
 mod scope;
 mod sources;
+mod terms;
 mod thinning;
 mod token_bucket;
 mod versions;
@@ -41,8 +42,8 @@ pub use extractor::Extractor;
 pub use hmesh_event::RepeatSummary;
 pub use hmesh_rules::{Correlation, RuleSource};
 pub use index::{
-    Direction, EvidenceIndex, Extent, IndexPosition, IndexUsage, IndexedRule, MAX_SPILLED_VALUES,
-    MemoryIndex, Selection,
+    Direction, EvidenceIndex, Extent, IndexPosition, IndexUsage, MAX_POSTING_TERMS,
+    MAX_SPILLED_VALUES, MemoryIndex, PostedEvent, Posting, Selection, Term, TermId,
 };
 pub use key_score::KeyScore;
 pub use observation::*;

@@ -69,15 +69,12 @@ impl Engine {
         let mut engine = Self {
             limits,
             is_index_only: false,
-            store: FactStore {
+            store: FactStore::new(
                 index,
-                rules: rules.clone(),
-                retractions: checkpoint.retractions,
-                exclusion: None,
-                aliases: Default::default(),
-                page_size: (limits.search_facts / 16) as usize,
-                read_count: 0,
-            },
+                rules.clone(),
+                checkpoint.retractions,
+                (limits.search_facts / 16) as usize,
+            ),
             bounds: BTreeMap::new(),
             watches: Default::default(),
             top_keys: Default::default(),
@@ -130,7 +127,7 @@ impl Engine {
     /// [`RuleSet::find_evaluation_start_ms`] requires.
     pub fn set_rules(&mut self, rules: Arc<RuleSet>) {
         let applied_ms = self.store.rules.pack().get_published_ms();
-        self.store.rules = rules.clone();
+        self.store.set_rules(rules.clone());
         if self.is_index_only {
             return;
         }

@@ -4,15 +4,22 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use super::Engine;
 use super::scope::{FactClassifier, FactUse};
 use crate::encoding::serialize_value;
 use crate::evaluator::{KeyFact, has_several_nodes, split_by_time};
 use crate::plan::Plan;
+use crate::terms::{TermTable, VERSION_1_TERM};
 use crate::{
-    Direction, EvidenceIndex, Extent, Fact, IndexedRule, Key, RuleId, RuleSet, Selection, Source,
+    Direction, EvidenceIndex, Extent, Fact, Key, MAX_POSTING_TERMS, PostedEvent, Posting, RuleId,
+    RuleSet, Selection, Source, Term, VALID_TIMES_MS,
 };
 
-/// Names one fact by its time, its position in its log, and a hash of its content.
+/// Skipping this many postings of other rules costs about as much as reading one fact.
+const SKIPPED_POSTINGS_PER_FACT: u64 = 8;
+
+/// Names one fact by its time, its position in its log, and a hash of its content. Facts that share a
+/// term have the same id.
 type FactId = (i64, Source, [u8; 32]);
 /// The retracted facts and their rules.
 pub(super) type Retractions = BTreeMap<FactId, RuleId>;
@@ -46,9 +53,13 @@ impl NodeAliases {
 
 pub(super) struct FactStore {
     pub index: Box<dyn EvidenceIndex>,
-    /// The index holds the facts of these rules under their derivation ids, so that facts of
-    /// another derivation are never read.
+    /// Change it with [`Self::set_rules`].
     pub rules: Arc<RuleSet>,
+    terms: TermTable,
+    /// See [`Engine::share_terms`].
+    is_sharing_terms: bool,
+    /// The terms of the posting being inserted.
+    posting_terms: Vec<Term>,
     pub retractions: Retractions,
     /// Selects the facts that no evaluation reads. Bounds and scans still do.
     pub exclusion: Option<SourceFilter>,
@@ -59,67 +70,139 @@ pub(super) struct FactStore {
     pub read_count: u64,
 }
 
-fn identify_fact(fact: &Fact) -> FactId {
+fn identify_fact(terms: &TermTable, is_shared: bool, fact: &Fact) -> FactId {
+    let contribution = &fact.contribution;
+    let Term { id, value } = terms.build_term(contribution, is_shared);
+    let event = (contribution.fingerprint, contribution.provenance);
+    let content = serialize_value(&(id, value, &contribution.key.entity, event));
     (
-        fact.contribution.time_ms,
+        contribution.time_ms,
         fact.source,
-        blake3::hash(&serialize_value(&fact.contribution)).into(),
+        blake3::hash(&content).into(),
     )
 }
 
 #[inline]
-fn is_retracted(retractions: &Retractions, fact: &Fact) -> bool {
+fn is_retracted(
+    retractions: &Retractions,
+    fact: &Fact,
+    identify: impl Fn(&Fact) -> FactId,
+) -> bool {
     let (time_ms, source) = (fact.contribution.time_ms, fact.source);
     // The range lookup avoids hashing every fact.
     !retractions.is_empty()
         && retractions
             .range((time_ms, source, [0; 32])..=(time_ms, source, [u8::MAX; 32]))
-            .any(|(retracted, _)| *retracted == identify_fact(fact))
+            .any(|(retracted, _)| *retracted == identify(fact))
+}
+
+impl Engine {
+    /// Declares that the caller inserts the facts of each log entry for all rules. They are then stored
+    /// once for all leaves with the same [`crate::Rule::iter_shared_terms`], those of later rules too.
+    /// It must be called before the first insert or retraction.
+    pub fn share_terms(&mut self) {
+        self.store.is_sharing_terms = true;
+    }
+
+    /// Returns whether the index may hold facts of release 0.1, which no other rule can share.
+    pub fn has_version_1_facts(&self) -> bool {
+        let extent = (self.store.index).get_extent(&[VERSION_1_TERM], &VALID_TIMES_MS);
+        extent.fact_count > 0
+    }
 }
 
 impl FactStore {
-    fn get_stored_id(&self, id: RuleId) -> IndexedRule {
-        self.rules
-            .get_rule(id)
-            .map_or(id.into(), |rule| IndexedRule {
-                id,
-                derivation_id: rule.derivation_id(),
-            })
+    pub fn new(
+        index: Box<dyn EvidenceIndex>,
+        rules: Arc<RuleSet>,
+        retractions: Retractions,
+        page_size: usize,
+    ) -> Self {
+        Self {
+            index,
+            terms: TermTable::new(rules.clone()),
+            rules,
+            is_sharing_terms: false,
+            posting_terms: Vec::new(),
+            retractions,
+            exclusion: None,
+            aliases: NodeAliases::default(),
+            page_size,
+            read_count: 0,
+        }
     }
 
-    #[inline]
-    fn insert(&mut self, key_hash: u64, fact: &Fact) {
-        let stored_id = self.get_stored_id(fact.contribution.key.rule);
-        self.index.insert(stored_id, key_hash, fact);
+    /// Replaces the rules. Facts that were derived in another way than theirs are no longer read.
+    pub fn set_rules(&mut self, rules: Arc<RuleSet>) {
+        self.terms = TermTable::new(rules.clone());
+        self.rules = rules;
     }
 
     /// Stores one result of [`crate::split_postings`], without the facts that exceed their limits.
     #[inline]
     pub fn insert_posting(&mut self, entity_hash: u64, facts: &[Fact]) {
-        for fact in facts
-            .iter()
-            .filter(|fact| fact.contribution.is_within_limits())
-        {
-            self.insert(entity_hash, fact);
+        let Fact {
+            contribution,
+            source,
+        } = &facts[0];
+        let event = PostedEvent {
+            time_ms: contribution.time_ms,
+            fingerprint: contribution.fingerprint,
+            provenance: contribution.provenance,
+            source: *source,
+        };
+        // One term is reserved for `VERSION_1_TERM`.
+        for facts in facts.chunks(MAX_POSTING_TERMS - 1) {
+            let terms = &mut self.posting_terms;
+            terms.clear();
+            for fact in facts
+                .iter()
+                .filter(|fact| fact.contribution.is_within_limits())
+            {
+                let term = (self.terms).build_term(&fact.contribution, self.is_sharing_terms);
+                if !terms.contains(&term) {
+                    terms.push(term);
+                }
+            }
+            if terms.is_empty() {
+                continue;
+            }
+            if self.is_sharing_terms && event.provenance.is_version_1() {
+                let (id, value) = (VERSION_1_TERM, Default::default());
+                terms.push(Term { id, value });
+            }
+            self.index.insert(&Posting {
+                entity: &contribution.key.entity,
+                entity_hash,
+                event,
+                terms,
+            });
         }
     }
 
     pub fn get_extent(&self, rule: RuleId, times: &Range<i64>) -> Extent {
-        self.index.get_extent(self.get_stored_id(rule), times)
+        self.get_joint_extent(&[rule], times)
+    }
+
+    /// Returns the extent of the postings that have a fact of one of `rules`.
+    pub fn get_joint_extent(&self, rules: &[RuleId], times: &Range<i64>) -> Extent {
+        (self.index).get_extent(&self.terms.get_reader(rules).terms, times)
     }
 
     pub fn retract_fact(&mut self, fact: &Fact) {
-        self.retractions
-            .insert(identify_fact(fact), fact.contribution.key.rule);
+        let id = identify_fact(&self.terms, self.is_sharing_terms, fact);
+        self.retractions.insert(id, fact.contribution.key.rule);
     }
 
     pub fn cancel_retraction(&mut self, fact: &Fact) {
-        if is_retracted(&self.retractions, fact) {
-            self.retractions.remove(&identify_fact(fact));
+        let identify = |fact: &Fact| identify_fact(&self.terms, self.is_sharing_terms, fact);
+        if is_retracted(&self.retractions, fact, identify) {
+            self.retractions.remove(&identify(fact));
         }
     }
 
-    /// Like [`EvidenceIndex::read_page`], but `selection` may be empty.
+    /// Like [`EvidenceIndex::read_page`], but visits the facts of `selection.rules`, each after its
+    /// entity's hash, and `selection` may be empty.
     pub fn read_page(
         &mut self,
         selection: &mut Selection,
@@ -130,14 +213,24 @@ impl FactStore {
         if selection.is_empty() {
             return;
         }
-        selection.rule = self.get_stored_id(selection.rule.id);
-        self.index
-            .read_page(selection, direction, page_size, &mut |key_hash, fact| {
+        let (reader, mut fact) = (self.terms.cache_reader(&selection.rules), Fact::default());
+        let identify = |fact: &Fact| identify_fact(&self.terms, self.is_sharing_terms, fact);
+        let mut visit_posting = |posting: &Posting<'_>| {
+            reader.visit_facts(posting, &mut fact, |fact| {
                 self.read_count += 1;
-                if !is_retracted(&self.retractions, fact) {
-                    visit(key_hash, fact);
+                if !is_retracted(&self.retractions, fact, identify) {
+                    visit(posting.entity_hash, fact);
                 }
-            });
+            })
+        };
+        let skipped_count = (self.index).read_page(
+            &reader.terms,
+            selection,
+            direction,
+            page_size,
+            &mut visit_posting,
+        );
+        self.read_count += skipped_count / SKIPPED_POSTINGS_PER_FACT;
     }
 
     /// Like [`Self::read_page`], without the excluded facts.

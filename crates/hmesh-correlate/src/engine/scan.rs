@@ -5,26 +5,54 @@ use std::ops::Range;
 
 use super::Engine;
 use super::reader::{FactStore, select_key};
-use crate::{Direction, Fact, Key, PARTITION_BITS, PARTITION_COUNT, RuleId, Selection, Source};
+use crate::{
+    Contribution, Direction, Fact, Key, PARTITION_BITS, PARTITION_COUNT, RuleId, Selection, Source,
+};
 
 /// One call of [`Engine::scan_facts`] reads at most this many pages.
 const MAX_PAGES_PER_SCAN: usize = 16;
 /// Up to this many facts for each selected partition, reading all partitions is cheaper than seeking.
 const MAX_UNSELECTIVE_FACTS: u64 = 16;
 
+/// Rules whose time ranges are closer than this are read in one pass, because they share runs.
+const MAX_PASS_GAP_MS: i64 = 86_400_000;
+
 /// Selects the facts that are in one of `partitions` and match one of `ranges`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ScanQuery {
     /// Ring partitions.
     pub partitions: Vec<u16>,
-    /// Rules, each with the event times to read. They are read in this order.
+    /// Rules, each with the event times to read.
     pub ranges: Vec<(RuleId, Range<i64>)>,
+}
+
+impl ScanQuery {
+    /// Groups the rules into passes over the index, newest first, each with the times that it spans.
+    fn plan_passes(&self) -> Vec<(Vec<RuleId>, Range<i64>)> {
+        let mut ranges = Vec::from_iter(self.ranges.iter().filter(|(_, times)| !times.is_empty()));
+        ranges.sort_by_key(|(_, times)| Reverse(times.end));
+        let mut passes = Vec::<(Vec<RuleId>, Range<i64>)>::new();
+        for (rule, times) in ranges {
+            match passes.last_mut() {
+                Some((rules, span)) if span.start.saturating_sub(times.end) < MAX_PASS_GAP_MS => {
+                    rules.extend((!rules.contains(rule)).then_some(*rule));
+                    span.start = span.start.min(times.start);
+                }
+                _ => passes.push((vec![*rule], times.clone())),
+            }
+        }
+        passes
+    }
 }
 
 /// The progress of one [`ScanQuery`]. It stays valid across inserts and merges.
 #[derive(Clone, Debug, Default)]
 pub struct ScanCursor {
-    range_index: usize,
+    /// The result of [`ScanQuery::plan_passes`].
+    passes: Vec<(Vec<RuleId>, Range<i64>)>,
+    pass_index: usize,
+    /// [`ScanQuery::ranges`], sorted by rule.
+    sorted_ranges: Vec<(RuleId, Range<i64>)>,
     partition_index: usize,
     unread: Option<Selection>,
     /// Whether `unread` includes partitions that the query does not select.
@@ -34,16 +62,29 @@ pub struct ScanCursor {
 }
 
 impl ScanCursor {
+    #[inline]
+    fn is_in_range(&self, Contribution { key, time_ms, .. }: &Contribution) -> bool {
+        let start = (self.sorted_ranges).partition_point(|(rule, _)| *rule < key.rule);
+        (self.sorted_ranges[start..].iter())
+            .take_while(|(rule, _)| *rule == key.rule)
+            .any(|(_, times)| times.contains(time_ms))
+    }
+
     /// Returns the selection of the next run of consecutive partitions, or of all partitions if the
-    /// rule has few facts. So a scan's cost follows the number of facts, and not that of rules.
+    /// pass has few facts. So a scan's cost follows the number of facts, and not that of rules.
     fn select_next(&mut self, query: &ScanQuery, store: &FactStore) -> Option<Selection> {
+        if self.passes.is_empty() {
+            self.passes = query.plan_passes();
+            self.sorted_ranges = query.ranges.clone();
+            self.sorted_ranges.sort_by_key(|(rule, _)| *rule);
+        }
         if self.partition_index >= query.partitions.len() {
             self.partition_index = 0;
-            self.range_index += 1;
+            self.pass_index += 1;
         }
         while self.partition_index == 0 {
-            let (rule, times) = query.ranges.get(self.range_index)?;
-            let fact_count = store.get_extent(*rule, times).fact_count;
+            let (rules, times) = self.passes.get(self.pass_index)?;
+            let fact_count = store.get_joint_extent(rules, times).fact_count;
             self.is_unselective =
                 fact_count <= MAX_UNSELECTIVE_FACTS * query.partitions.len() as u64;
             if !self.is_unselective {
@@ -51,11 +92,15 @@ impl ScanCursor {
             }
             if fact_count > 0 {
                 self.partition_index = query.partitions.len();
-                return Some(Selection::new(*rule, 0..=u64::MAX, times.clone()));
+                return Some(Selection::for_rules(
+                    rules.iter().copied(),
+                    0..=u64::MAX,
+                    times.clone(),
+                ));
             }
-            self.range_index += 1;
+            self.pass_index += 1;
         }
-        let (rule, times) = query.ranges.get(self.range_index)?;
+        let (rules, times) = self.passes.get(self.pass_index)?;
         let partitions = query.partitions[self.partition_index..]
             .chunk_by(|left, right| right.checked_sub(1) == Some(*left))
             .next()?;
@@ -69,8 +114,8 @@ impl ScanCursor {
         } else {
             0..0
         };
-        Some(Selection::new(
-            *rule,
+        Some(Selection::for_rules(
+            rules.iter().copied(),
             get_first_hash(partitions[0])..=last_hash,
             times,
         ))
@@ -162,7 +207,9 @@ impl Engine {
                 limit.min(self.store.page_size),
                 |key_hash, fact| {
                     let partition = (key_hash >> (64 - PARTITION_BITS)) as u16;
-                    if !cursor.is_unselective || query.partitions.contains(&partition) {
+                    if cursor.is_in_range(&fact.contribution)
+                        && (!cursor.is_unselective || query.partitions.contains(&partition))
+                    {
                         cursor.buffered.push(fact.clone());
                     }
                 },

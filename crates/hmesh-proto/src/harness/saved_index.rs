@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use hmesh_correlate::{
-    Direction, EvidenceIndex, Extent, Fact, IndexUsage, IndexedRule, MemoryIndex, RuleId, Selection,
+    Direction, EvidenceIndex, Extent, IndexUsage, MemoryIndex, Posting, RuleId, Selection, TermId,
 };
 
 pub struct SavedIndex {
@@ -20,22 +20,23 @@ impl SavedIndex {
 }
 
 impl EvidenceIndex for SavedIndex {
-    fn insert(&mut self, rule: IndexedRule, key_hash: u64, fact: &Fact) {
-        self.index.insert(rule, key_hash, fact);
+    fn insert(&mut self, posting: &Posting<'_>) {
+        self.index.insert(posting);
     }
 
     fn read_page(
         &mut self,
+        terms: &[TermId],
         selection: &mut Selection,
         direction: Direction,
         page_size: usize,
-        visit: &mut dyn FnMut(u64, &Fact),
-    ) {
-        self.index.read_page(selection, direction, page_size, visit);
+        visit: &mut dyn FnMut(&Posting<'_>),
+    ) -> u64 {
+        (self.index).read_page(terms, selection, direction, page_size, visit)
     }
 
-    fn get_extent(&self, rule: IndexedRule, times: &Range<i64>) -> Extent {
-        self.index.get_extent(rule, times)
+    fn get_extent(&self, terms: &[TermId], times: &Range<i64>) -> Extent {
+        self.index.get_extent(terms, times)
     }
 
     fn commit(&mut self, checkpoint: Vec<u8>) {

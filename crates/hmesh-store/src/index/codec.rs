@@ -1,185 +1,300 @@
-//! The encoding of a fact apart from its key and time, called its *body*.
+//! The encoding of a posting apart from its entity and time: a *body* and a *payload*.
 //!
-//! A body is the fingerprint, the matched rule, the provenance, the origin's log, the sequence number
-//! and the value. The second to fourth are numbers from dictionaries that all runs share, so that a
-//! merge copies bodies without decoding them. Number 0 is followed by the value itself.
+//! - The body is unique to the event: the fingerprint, the number of the origin, and the sequence number
+//!   in as few little-endian bytes as it needs. An origin is a log and usually a provenance.
+//! - The payload is what many events of an entity share: the number of the *shape*, which lists the
+//!   terms, and then the distinct values of those terms.
+//!
+//! Number 0 is followed by the origin or the shape itself.
 
-use std::collections::HashMap;
-use std::hash::Hash;
+use std::ops::Range;
 
-use hmesh_correlate::{CompactBytes, Fact, IndexedRule, Source};
-use hmesh_log::encoding::{encode_into, put_varint, take_varint};
-use rustc_hash::FxBuildHasher;
-use serde::de::DeserializeOwned;
+use hmesh_correlate::{
+    CompactBytes, Extent, IndexPosition, PostedEvent, Posting, Provenance, Source, Term, TermId,
+};
+use hmesh_log::encoding::{
+    encode_into, put_bytes, put_varint, take_bytes, take_value, take_varint,
+};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-/// Two days of the logs of 6,000 nodes that restart daily, in 1.5 MB.
-const MAX_DICTIONARY_ENTRIES: usize = 16_383;
+use super::dictionary::Dictionary;
 
-#[derive(Default, Serialize, Deserialize)]
-struct Dictionary<T> {
-    /// The value with number `index + 1`, and the newest time of a fact that uses it.
-    entries: Vec<Option<(T, i64)>>,
-    #[serde(skip)]
-    indexes: HashMap<T, u32, FxBuildHasher>,
-    #[serde(skip)]
-    free_indexes: Vec<u32>,
-    /// The index of the value that was encoded last. Consecutive facts usually share it.
-    #[serde(skip)]
-    last_index: u32,
+/// The most origins with a provenance. Their numbers take two bytes.
+const MAX_HOST_ORIGINS: usize = 16_383;
+/// The rest is for origins without a provenance: two days of the logs of 6,000 nodes that restart daily.
+const MAX_ORIGINS: usize = 2 * MAX_HOST_ORIGINS;
+const MAX_SHAPES: usize = 4095;
+
+/// The site, the node and the log, and the provenance unless it follows the origin's number.
+type Origin = (u32, u64, u64, Option<u32>);
+/// The terms of a posting, each with the position of its value in the payload, from 1. An empty value is 0.
+type Shape = Vec<(TermId, u8)>;
+
+/// A set of shapes, in which numbers that are equal modulo 64 share a bit.
+pub(super) type ShapeMask = u64;
+
+#[inline]
+pub(super) fn get_shape_mask(shape_number: u32) -> ShapeMask {
+    1u64.rotate_left(shape_number)
 }
 
-impl<T: Copy + Eq + Hash + Serialize + DeserializeOwned> Dictionary<T> {
+#[inline]
+pub(super) fn get_shape_number(mut payload: &[u8]) -> u32 {
+    take_varint(&mut payload).unwrap_or(0) as u32
+}
+
+/// The extent of the postings of each shape, sorted by its number.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct ShapeExtents(Vec<(u32, Extent)>);
+
+impl ShapeExtents {
     #[inline]
-    fn encode_value(&mut self, value: T, time_ms: i64, output: &mut Vec<u8>) {
-        if !matches!(self.entries.get(self.last_index as usize), Some(Some((last, _))) if *last == value)
-        {
-            let known_index = self.indexes.get(&value).copied();
-            let Some(index) = known_index.or_else(|| self.allocate_index(value)) else {
-                return encode_into(&(0u32, value), output);
-            };
-            self.last_index = index;
-        }
-        let (_, newest_ms) = self.entries[self.last_index as usize].get_or_insert((value, time_ms));
-        *newest_ms = time_ms.max(*newest_ms);
-        put_varint(u64::from(self.last_index) + 1, output);
-    }
-
-    fn allocate_index(&mut self, value: T) -> Option<u32> {
-        if self.free_indexes.is_empty() && self.entries.len() < MAX_DICTIONARY_ENTRIES {
-            self.free_indexes.push(self.entries.len() as u32);
-            self.entries.push(None);
-        }
-        let index = self.free_indexes.pop()?;
-        self.indexes.insert(value, index);
-        Some(index)
-    }
-
-    #[inline]
-    fn decode_value(&self, bytes: &mut &[u8]) -> Option<T> {
-        match take_varint(bytes)?.checked_sub(1) {
-            Some(index) => self.entries.get(index as usize)?.map(|(value, _)| value),
-            None => {
-                let value;
-                (value, *bytes) = postcard::take_from_bytes(bytes).ok()?;
-                Some(value)
-            }
+    pub fn add_extent(&mut self, shape_number: u32, extent: Extent) {
+        match (self.0).binary_search_by_key(&shape_number, |(number, _)| *number) {
+            Ok(index) => self.0[index].1 = self.0[index].1.merge(extent),
+            Err(index) => self.0.insert(index, (shape_number, extent)),
         }
     }
 
-    fn expire(&mut self, oldest_stored_ms: i64) {
-        self.indexes.clear();
-        self.free_indexes.clear();
-        for (index, entry) in self.entries.iter_mut().enumerate().rev() {
-            entry.take_if(|(_, newest_ms)| *newest_ms < oldest_stored_ms);
-            match entry {
-                Some((value, _)) => drop(self.indexes.insert(*value, index as u32)),
-                None => self.free_indexes.push(index as u32),
-            }
-        }
-    }
-
-    fn get_memory_bytes(&self) -> usize {
-        (self.entries.capacity() + self.indexes.capacity()) * size_of::<Option<(T, i64)>>()
+    /// Returns the extent of those of the sorted `shape_numbers` that overlap `times`.
+    pub fn select(&self, shape_numbers: &[u32], times: &Range<i64>) -> Extent {
+        (self.0.iter())
+            .filter(|(number, extent)| {
+                extent.overlaps(times) && shape_numbers.binary_search(number).is_ok()
+            })
+            .fold(Extent::default(), |total, (_, extent)| total.merge(*extent))
     }
 }
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Codec {
-    matched_rules: Dictionary<u32>,
-    provenances: Dictionary<u32>,
-    logs: Dictionary<(u32, u64, u64)>,
+    origins: Dictionary<Origin>,
+    shapes: Dictionary<Shape>,
+    /// The shapes that have each term, as a mask and by number.
+    #[serde(skip)]
+    shapes_by_term: FxHashMap<TermId, (ShapeMask, Vec<u32>)>,
+    /// The shape of the posting being encoded.
+    #[serde(skip)]
+    shape: Shape,
+}
+
+fn list_shape(
+    shapes_by_term: &mut FxHashMap<TermId, (ShapeMask, Vec<u32>)>,
+    number: u32,
+    shape: &Shape,
+) {
+    for (term, _) in shape {
+        let (mask, numbers) = shapes_by_term.entry(*term).or_default();
+        *mask |= get_shape_mask(number);
+        numbers.push(number);
+    }
 }
 
 impl Codec {
     #[inline]
-    pub fn encode_body(
-        &mut self,
-        Fact {
-            contribution,
+    pub fn encode_body(&mut self, event: &PostedEvent, output: &mut Vec<u8>) {
+        let PostedEvent {
+            time_ms,
             source,
-        }: &Fact,
-        output: &mut Vec<u8>,
-    ) {
-        output.extend(contribution.fingerprint.to_le_bytes());
-        self.matched_rules
-            .encode_value(contribution.matched_rule, contribution.time_ms, output);
-        self.provenances
-            .encode_value(contribution.provenance.0, contribution.time_ms, output);
-        self.logs.encode_value(
-            (source.site, source.node, source.log),
-            contribution.time_ms,
-            output,
-        );
-        put_varint(source.sequence, output);
-        output.extend_from_slice(&contribution.value);
+            provenance,
+            ..
+        } = *event;
+        output.extend(event.fingerprint.to_le_bytes());
+        let mut find_number = |provenance, max_count| {
+            let origin = (source.site, source.node, source.log, provenance);
+            (self.origins.use_number(&origin, time_ms))
+                .or_else(|| self.origins.add_value(origin, time_ms, max_count))
+        };
+        if let Some(number) = find_number(Some(provenance.0), MAX_HOST_ORIGINS) {
+            put_varint(number.into(), output);
+        } else {
+            match find_number(None, MAX_ORIGINS) {
+                Some(number) => put_varint(number.into(), output),
+                None => encode_into(&(0u32, source.site, source.node, source.log), output),
+            }
+            output.extend(provenance.0.to_le_bytes());
+        }
+        output.extend(source.sequence.to_le_bytes());
+        output.truncate(output.len() - (source.sequence | 1).leading_zeros() as usize / 8);
     }
 
-    /// Frees the numbers that no stored fact can use, and rebuilds the lookup tables.
+    #[inline]
+    fn decode_body(&self, time_ms: i64, body: &[u8]) -> Option<PostedEvent> {
+        let (fingerprint, mut body) = body.split_first_chunk()?;
+        let (site, node, log, provenance) = match take_varint(&mut body)? {
+            0 => take_value(&mut body).map(|(site, node, log)| (site, node, log, None))?,
+            number => *self.origins.get_value(number as u32)?,
+        };
+        let provenance = provenance.or_else(|| take_value(&mut body).map(u32::from_le_bytes))?;
+        let sequence =
+            (body.iter().rev()).fold(0, |sequence, byte| sequence << 8 | u64::from(*byte));
+        Some(PostedEvent {
+            time_ms,
+            fingerprint: u32::from_le_bytes(*fingerprint),
+            provenance: Provenance(provenance),
+            source: Source {
+                site,
+                node,
+                log,
+                sequence,
+            },
+        })
+    }
+
+    /// Appends the payload of `terms`, and returns the number of its shape.
+    #[inline]
+    pub fn encode_payload(&mut self, terms: &[Term], time_ms: i64, output: &mut Vec<u8>) -> u32 {
+        self.shape.clear();
+        let mut value_count = 0;
+        for (index, Term { id, value }) in terms.iter().enumerate() {
+            let position = match value.is_empty() {
+                true => 0,
+                false => match terms[..index].iter().position(|term| term.value == *value) {
+                    Some(earlier) => self.shape[earlier].1,
+                    None => value_count + 1,
+                },
+            };
+            value_count = value_count.max(position);
+            self.shape.push((*id, position));
+        }
+        let number = self.shapes.use_number(&self.shape, time_ms).or_else(|| {
+            let number = (self.shapes).add_value(self.shape.clone(), time_ms, MAX_SHAPES)?;
+            list_shape(&mut self.shapes_by_term, number, &self.shape);
+            Some(number)
+        });
+        match number {
+            Some(number) => put_varint(number.into(), output),
+            None => encode_into(&(0u32, &self.shape), output),
+        }
+        let mut next_position = 1;
+        for (term, (_, position)) in terms.iter().zip(&self.shape) {
+            if *position == next_position {
+                put_bytes(&term.value, output);
+                next_position += 1;
+            }
+        }
+        number.unwrap_or(0)
+    }
+
+    /// Appends the terms of `payload` that are in `selected`.
+    fn decode_payload(
+        &self,
+        mut payload: &[u8],
+        selected: &[TermId],
+        output: &mut Vec<Term>,
+    ) -> Option<()> {
+        let inline_shape: Shape;
+        let shape = match take_varint(&mut payload)? {
+            0 => {
+                inline_shape = take_value(&mut payload)?;
+                &inline_shape
+            }
+            number => self.shapes.get_value(number as u32)?,
+        };
+        for (id, position) in shape
+            .iter()
+            .filter(|(id, _)| selected.binary_search(id).is_ok())
+        {
+            let (mut values, mut value) = (payload, &[][..]);
+            for _ in 0..*position {
+                value = take_bytes(&mut values)?;
+            }
+            let value = CompactBytes::from_slice(value);
+            output.push(Term { id: *id, value });
+        }
+        Some(())
+    }
+
+    /// Returns the sorted numbers of the shapes that may have one of `terms`.
+    pub fn select_shapes(&self, terms: &[TermId]) -> Vec<u32> {
+        let listed = terms
+            .iter()
+            .filter_map(|term| self.shapes_by_term.get(term));
+        let mut numbers =
+            Vec::from_iter(listed.flat_map(|(_, numbers)| numbers).copied().chain([0]));
+        numbers.sort_unstable();
+        numbers.dedup();
+        numbers
+    }
+
+    /// Frees the numbers that no stored posting can use, and rebuilds the lookup tables.
     pub fn expire(&mut self, oldest_stored_ms: i64) {
-        self.matched_rules.expire(oldest_stored_ms);
-        self.provenances.expire(oldest_stored_ms);
-        self.logs.expire(oldest_stored_ms);
+        self.origins.expire(oldest_stored_ms);
+        self.shapes.expire(oldest_stored_ms);
+        self.shapes_by_term.clear();
+        for (number, shape) in self.shapes.iter_values() {
+            list_shape(&mut self.shapes_by_term, number, shape);
+        }
     }
 
     pub fn create_decoder<'a>(
         &'a self,
-        rule: IndexedRule,
-        visit: &'a mut dyn FnMut(u64, &Fact),
-    ) -> FactDecoder<'a> {
-        let mut fact = Fact::default();
-        fact.contribution.key.rule = rule.id;
-        FactDecoder {
+        selected_terms: &'a [TermId],
+        visit: &'a mut dyn FnMut(&Posting<'_>),
+    ) -> PostingDecoder<'a> {
+        let listed = (selected_terms.iter()).filter_map(|term| self.shapes_by_term.get(term));
+        PostingDecoder {
             codec: self,
-            key_hash: 0,
-            fact,
+            selected_terms,
+            shape_mask: listed.fold(get_shape_mask(0), |total, (mask, _)| total | mask),
+            terms: Vec::new(),
+            skipped_count: 0,
             visit,
         }
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.matched_rules.get_memory_bytes()
-            + self.provenances.get_memory_bytes()
-            + self.logs.get_memory_bytes()
+        self.origins.get_memory_bytes() + 4 * self.shapes.get_memory_bytes()
     }
 }
 
-/// Decodes facts into one reused value, and passes it to a visitor.
-pub(super) struct FactDecoder<'a> {
+/// Decodes the postings that have a selected term, and passes them to a visitor.
+pub(super) struct PostingDecoder<'a> {
     codec: &'a Codec,
-    key_hash: u64,
-    fact: Fact,
-    visit: &'a mut dyn FnMut(u64, &Fact),
+    selected_terms: &'a [TermId],
+    /// Includes every shape with a selected term.
+    pub shape_mask: ShapeMask,
+    /// The selected terms of the payloads that were decoded since the last [`Self::clear_payloads`].
+    terms: Vec<Term>,
+    pub skipped_count: u64,
+    visit: &'a mut dyn FnMut(&Posting<'_>),
 }
 
-impl FactDecoder<'_> {
+impl PostingDecoder<'_> {
+    pub fn clear_payloads(&mut self) {
+        self.terms.clear();
+    }
+
+    /// Returns the argument of [`Self::visit_posting`] for `payload`, or `None` if it is malformed.
     #[inline]
-    pub fn set_key(&mut self, key_hash: u64, entity: &[u8]) {
-        self.key_hash = key_hash;
-        self.fact.contribution.key.entity = CompactBytes::from_slice(entity);
+    pub fn decode_payload(&mut self, payload: &[u8]) -> Option<Range<usize>> {
+        let start = self.terms.len();
+        if self.shape_mask & get_shape_mask(get_shape_number(payload)) != 0 {
+            (self.codec).decode_payload(payload, self.selected_terms, &mut self.terms)?;
+        }
+        Some(start..self.terms.len())
     }
 
     /// Returns `None` if `body` is malformed.
     #[inline]
-    pub fn visit_body(&mut self, time_ms: i64, body: &[u8]) -> Option<()> {
-        let (fingerprint, mut body) = body.split_first_chunk()?;
-        let contribution = &mut self.fact.contribution;
-        contribution.time_ms = time_ms;
-        contribution.fingerprint = u32::from_le_bytes(*fingerprint);
-        contribution.matched_rule = self.codec.matched_rules.decode_value(&mut body)?;
-        contribution.provenance.0 = self.codec.provenances.decode_value(&mut body)?;
-        let (site, node, log) = self.codec.logs.decode_value(&mut body)?;
-        self.fact.source = Source {
-            site,
-            node,
-            log,
-            sequence: take_varint(&mut body)?,
-        };
-        contribution.value.clear();
-        if !body.is_empty() {
-            contribution.value.extend_from_slice(body);
+    pub fn visit_posting(
+        &mut self,
+        position: IndexPosition,
+        entity: &[u8],
+        body: &[u8],
+        terms: Range<usize>,
+    ) -> Option<()> {
+        if terms.is_empty() {
+            self.skipped_count += 1;
+            return Some(());
         }
-        (self.visit)(self.key_hash, &self.fact);
+        (self.visit)(&Posting {
+            entity,
+            entity_hash: position.key_hash,
+            event: self.codec.decode_body(position.time_ms, body)?,
+            terms: &self.terms[terms],
+        });
         Some(())
     }
 }

@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{DiskIndex, build_corruption_error};
 
 /// The version of the manifest and of its runs.
-const FORMAT_VERSION: u8 = 3;
+const FORMAT_VERSION: u8 = 4;
 const MANIFEST_SUFFIX: &str = "manifest";
 const TEMPORARY_SUFFIX: &str = "manifest.new";
 
@@ -45,7 +45,7 @@ impl DiskIndex {
         state
             .runs
             .iter_mut()
-            .try_for_each(|run| run.load_root(file_system))
+            .try_for_each(|run| run.load_trailer(file_system))
     }
 
     pub(super) fn start_commit(&mut self, checkpoint: Vec<u8>) -> io::Result<()> {

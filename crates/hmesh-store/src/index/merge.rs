@@ -1,122 +1,77 @@
-//! Size-tiered merges of runs, in slices. They also drop duplicates and expired facts.
+//! A merge of some runs of one day, in slices. It also drops duplicates and expired postings.
 
 use std::io;
 
 use super::Files;
-use super::cursor::FactCursor;
+use super::cursor::PostingCursor;
+use super::policy::sum_lengths;
 use super::run::{IndexRun, RunWriter};
-
-const FAN_IN: usize = 8;
-/// A fact is copied this often, and then rests in a run of about 13 million facts.
-const TIER_COUNT: u32 = 3;
-/// An expired fact stays at most this long, whatever else its run holds.
-const MAX_EXPIRY_DELAY_MS: i64 = 2 * 86_400_000;
 
 pub(super) enum MergeError {
     Read(io::Error),
     Write(io::Error),
 }
 
-#[derive(Clone, Copy)]
-pub(super) struct MergePolicy {
-    pub memtable_capacity: usize,
-    pub max_merge_bytes: u64,
-}
-
-impl MergePolicy {
-    /// Returns `None` for a run that is too large to be merged again.
-    pub fn get_tier(self, run: &IndexRun) -> Option<u32> {
-        let relative_size = 2 * run.extents.get_total().fact_count / self.memtable_capacity as u64;
-        Some(relative_size.max(1).ilog(FAN_IN as u64)).filter(|tier| {
-            *tier < TIER_COUNT && run.get_length() <= self.max_merge_bytes / FAN_IN as u64
-        })
-    }
-
-    /// Returns the oldest runs of a full tier, or else one whose time range is a quarter expired.
-    pub fn choose_inputs(self, runs: &[IndexRun], expiry_ms: i64) -> Option<Vec<&IndexRun>> {
-        let select_tier = |tier| {
-            runs.iter()
-                .filter(|run| self.get_tier(run) == Some(tier))
-                .take(FAN_IN)
-                .collect()
-        };
-        let is_partly_expired = |run: &&IndexRun| {
-            let extent = run.extents.get_total();
-            extent.oldest_ms + ((extent.newest_ms - extent.oldest_ms) / 4).min(MAX_EXPIRY_DELAY_MS)
-                < expiry_ms
-        };
-        let full_tier = (0..TIER_COUNT)
-            .map(select_tier)
-            .find(|inputs: &Vec<_>| inputs.len() == FAN_IN);
-        full_tier.or_else(|| Some(vec![runs.iter().find(is_partly_expired)?]))
-    }
-}
-
 pub(super) struct Merge {
-    cursors: Vec<FactCursor>,
-    /// The indexes of the unfinished cursors, sorted by their current records.
+    cursors: Vec<PostingCursor>,
+    /// The indexes of the unfinished cursors, sorted by their current postings.
     order: Vec<usize>,
     writer: RunWriter,
     expiry_ms: i64,
+    /// The length of the inputs.
+    pub input_bytes: u64,
 }
 
 impl Merge {
     pub fn start(
         files: &mut Files,
-        inputs: Vec<&IndexRun>,
+        inputs: &[&IndexRun],
         expiry_ms: i64,
     ) -> Result<Self, MergeError> {
-        let cursors: Vec<_> = (inputs.into_iter())
-            .map(|run| FactCursor::open(&*files.file_system, run))
+        let cursors: Vec<_> = (inputs.iter())
+            .map(|run| PostingCursor::open(&*files.file_system, run))
             .collect::<io::Result<_>>()
             .map_err(MergeError::Read)?;
         let mut order: Vec<_> = (0..cursors.len()).collect();
-        order.sort_by_key(|&index| cursors[index].get_record());
+        order.sort_by_key(|&index| cursors[index].get_posting());
+        let oldest_ms = (inputs.iter().map(|run| run.extent.oldest_ms)).fold(i64::MAX, i64::min);
         Ok(Self {
             cursors,
             order,
-            writer: RunWriter::create(files).map_err(MergeError::Write)?,
+            writer: RunWriter::create(files, inputs[0].day, oldest_ms)
+                .map_err(MergeError::Write)?,
             expiry_ms,
+            input_bytes: sum_lengths(inputs),
         })
     }
 
-    /// Copies up to `record_count` records or groups, and returns whether the inputs are exhausted.
-    pub fn copy_records(
+    /// Copies up to `posting_count` postings, and returns whether the inputs are exhausted.
+    pub fn copy_postings(
         &mut self,
         files: &mut Files,
-        record_count: usize,
+        posting_count: usize,
     ) -> Result<bool, MergeError> {
-        for _ in 0..record_count {
+        for _ in 0..posting_count {
             let Some(&first) = self.order.first().filter(|_| !self.writer.is_buffer_full()) else {
                 break;
             };
-            let cursor = &self.cursors[first];
-            let second = self.order.get(1).map(|&index| &self.cursors[index]);
-            let is_copied = cursor.sort_key.1.time_ms >= self.expiry_ms
-                && second.is_none_or(|second| cursor.compare(second).is_ne());
-            if is_copied {
-                self.writer.push_record(cursor.get_record());
-            }
-            // Runs follow each other in time, so most groups of one key do not overlap.
-            let (tail, last_key) = cursor.get_group_tail();
-            let has_record = if is_copied
-                && !tail.is_empty()
-                && second.is_none_or(|second| last_key < second.sort_key)
-                && self.writer.try_push_group_tail(tail, last_key)
+            let (cursor, second) = (&self.cursors[first], self.order.get(1).copied());
+            if cursor.sort_key.0.time_ms >= self.expiry_ms
+                && second.is_none_or(|second| cursor.compare(&self.cursors[second]).is_ne())
             {
-                self.cursors[first].skip_group(&*files.file_system)
-            } else {
-                self.cursors[first].advance(&*files.file_system)
-            };
-            if !has_record.map_err(MergeError::Read)? {
+                self.writer.push_posting(&cursor.get_posting());
+            }
+            if !(self.cursors[first].advance(&*files.file_system)).map_err(MergeError::Read)? {
                 self.order.remove(0);
                 continue;
             }
-            let rank = self.order[1..].partition_point(|&other| {
-                self.cursors[other].compare(&self.cursors[first]).is_lt()
-            });
-            self.order.copy_within(1..=rank, 0);
-            self.order[rank] = first;
+            // Runs follow each other in time, so a cursor mostly stays first until its entity ends.
+            let is_before =
+                |other: &usize| self.cursors[*other].compare(&self.cursors[first]).is_lt();
+            if second.as_ref().is_some_and(is_before) {
+                let rank = 1 + self.order[2..].partition_point(is_before);
+                self.order[..=rank].rotate_left(1);
+            }
         }
         self.writer.write_buffer(files).map_err(MergeError::Write)?;
         Ok(self.order.is_empty())
@@ -129,19 +84,13 @@ impl Merge {
         runs: &mut Vec<IndexRun>,
     ) -> Result<(), MergeError> {
         let output = self.writer.finish(files).map_err(MergeError::Write)?;
-        runs.retain(|run| {
-            self.cursors
-                .iter()
-                .all(|cursor| cursor.run.name != run.name)
-        });
+        runs.retain(|run| (self.cursors.iter()).all(|cursor| cursor.run.name != run.name));
         runs.extend(Some(output).filter(|output| output.block_count > 0));
         Ok(())
     }
 
-    pub fn has_inputs_in(&self, runs: &[IndexRun]) -> bool {
-        self.cursors
-            .iter()
-            .all(|cursor| runs.iter().any(|run| run.name == cursor.run.name))
+    pub fn has_input(&self, run: &IndexRun) -> bool {
+        (self.cursors.iter()).any(|cursor| cursor.run.name == run.name)
     }
 
     pub fn get_output_name(&self) -> &str {

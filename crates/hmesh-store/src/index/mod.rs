@@ -1,10 +1,11 @@
-//! The evidence index on disk: a log-structured merge tree sorted by rule, key hash and time.
+//! The evidence index on disk: a log-structured merge tree of postings for each day, sorted by entity
+//! hash and time.
 //!
-//! A partition is the leading bits of the key hash, so a key and a partition are both range reads.
+//! A partition is the leading bits of the entity hash, so an entity and a partition are both range reads.
 //!
 //! # Files
 //!
-//! - `PREFIX-NUMBER.run`: an immutable sorted run ([`run`], [`block`]).
+//! - `PREFIX-NUMBER.run`: an immutable sorted run of one day ([`run`], [`block`], [`policy`]).
 //! - `PREFIX-NUMBER.spill`: evicted cache entries of the running process ([`spill`]).
 //! - `PREFIX-RULE.cache`: a rule's saved bounds. The engine's checkpoint has their checksum.
 //! - `PREFIX-manifest`: the format version, the runs, the dictionaries and the checkpoint ([`manifest`]).
@@ -20,27 +21,32 @@
 mod block;
 mod codec;
 mod cursor;
+mod dictionary;
+mod filter;
 mod manifest;
 mod memtable;
 mod merge;
+mod policy;
 mod run;
 mod spill;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use codec::Codec;
 use hmesh_correlate::{
-    Direction, EvidenceIndex, Extent, Fact, IndexUsage, IndexedRule, RuleId, Selection,
+    Direction, EvidenceIndex, Extent, IndexUsage, Posting, RuleId, Selection, TermId,
 };
 use hmesh_log::IndexName;
 use manifest::Commit;
-use memtable::FactMemtable;
-use merge::{Merge, MergeError, MergePolicy};
+use memtable::Memtable;
+use merge::{Merge, MergeError};
+use policy::{DayTable, MergePolicy, get_day, sum_lengths};
 use run::{IndexRun, RunWriter};
 use spill::SpillFiles;
 
@@ -50,12 +56,16 @@ use crate::{FileSystem, SyncHandle};
 pub(crate) const INDEX_PREFIX: &str = "index-";
 pub(crate) const RING_INDEX_PREFIX: &str = "index-ring-";
 const CACHE_SUFFIX: &str = ".cache";
-/// 1.5 MB of facts, which take about 3 ms to sort and write.
+/// 2 MB of postings, which take about 3 ms to sort and write.
 pub(crate) const MEMTABLE_FACTS: usize = 1 << 15;
 /// While writes fail, the memtable grows to this many times its usual size.
 const MAX_MEMTABLE_OVERFLOW: usize = 16;
-/// Beyond this many runs that await a merge, `insert` merges, because the caller does not keep up.
-const MAX_UNMERGED_RUNS: usize = 40;
+/// A memtable is also flushed when its postings have this many bytes for each of its capacity.
+const MEMTABLE_BYTES_PER_POSTING: usize = 128;
+/// While merges are overdue, because the caller does not keep up, a flush runs up to this many slices.
+const MAX_SLICES_PER_FLUSH: usize = 16;
+/// A merge interrupts one that is this many times as long.
+const INTERRUPTION_RATIO: u64 = 4;
 
 /// An [`EvidenceIndex`] in files.
 pub struct DiskIndex {
@@ -77,9 +87,13 @@ struct Files {
 #[derive(Default)]
 struct IndexState {
     codec: Codec,
-    memtable: FactMemtable,
+    memtable: Memtable,
     runs: Vec<IndexRun>,
-    merge: Option<Merge>,
+    /// The number of flushes that have failed in a row.
+    failed_flush_count: usize,
+    days: DayTable,
+    /// Each has interrupted the one before it.
+    merges: Vec<Merge>,
     spill_files: SpillFiles,
     is_merge_due: bool,
     expiry_ms: Option<i64>,
@@ -156,10 +170,7 @@ impl DiskIndex {
         let spill_files = state.spill_files.list_used_files(&self.files);
         let is_used = |name: &String| {
             state.runs.iter().any(|run| run.name == *name)
-                || state
-                    .merge
-                    .as_ref()
-                    .is_some_and(|merge| merge.get_output_name() == name)
+                || (state.merges.iter()).any(|merge| merge.get_output_name() == name)
                 || self.is_committed_file(name)
                 || spill_files.contains(name)
                 || state.checkpoint.is_some() && name.ends_with(CACHE_SUFFIX)
@@ -177,173 +188,199 @@ impl DiskIndex {
         }
     }
 
-    fn flush_memtable(&mut self) -> io::Result<()> {
-        if self.state.memtable.get_fact_count() == 0 {
-            // Frees the capacity that a backlog has left.
-            self.state.memtable.clear();
-            return Ok(());
+    /// Writes the memtable as one run for each of its days.
+    fn write_memtable(&mut self) -> io::Result<Vec<IndexRun>> {
+        let IndexState { memtable, days, .. } = &mut self.state;
+        let order = memtable.sort_postings();
+        let mut orders = BTreeMap::<i64, Vec<u32>>::new();
+        if get_day(memtable.extent.oldest_ms) == get_day(memtable.extent.newest_ms) {
+            orders.insert(days.assign_day(memtable.extent.oldest_ms), order);
+        } else {
+            for index in order {
+                let day = days.assign_day(memtable.get_time_ms(index));
+                orders.entry(day).or_default().push(index);
+            }
         }
-        let written = RunWriter::create(&mut self.files).and_then(|mut writer| {
-            self.state.memtable.visit_sorted_records(|record| {
-                writer.push_record(record);
+        let mut runs = Vec::new();
+        for (day, order) in orders {
+            if order.len() >= memtable.count_postings() / 32 {
+                days.record_write(day);
+            }
+            let times_ms = order.iter().map(|&index| memtable.get_time_ms(index));
+            let mut writer =
+                RunWriter::create(&mut self.files, day, times_ms.fold(i64::MAX, i64::min))?;
+            for index in order {
+                writer.push_posting(&memtable.get_posting(index));
                 if writer.is_buffer_full() {
                     writer.write_buffer(&mut self.files)?;
                 }
-                Ok(())
-            })?;
-            writer.finish(&mut self.files)
-        });
-        let run = written.inspect_err(|_| self.remove_unused_files())?;
-        self.state.runs.push(run);
+            }
+            runs.push(writer.finish(&mut self.files)?);
+        }
+        Ok(runs)
+    }
+
+    fn flush_memtable(&mut self) -> io::Result<()> {
+        self.state.days.start_flush(&self.state.runs);
+        if self.state.memtable.count_postings() > 0 {
+            let runs = (self.write_memtable()).inspect_err(|_| self.remove_unused_files())?;
+            self.state.runs.extend(runs);
+            self.schedule_merge();
+        }
+        // Without postings, this frees the capacity that a backlog has left.
         self.state.memtable.clear();
-        self.schedule_merge();
+        self.state.failed_flush_count = 0;
         Ok(())
     }
 
-    fn get_merge_policy(&self) -> MergePolicy {
-        MergePolicy {
-            memtable_capacity: self.memtable_capacity,
-            max_merge_bytes: self.max_merge_bytes,
-        }
-    }
-
     fn schedule_merge(&mut self) {
-        let expiry_ms = self.state.expiry_ms.unwrap_or(i64::MIN);
-        self.state.is_merge_due = (self.get_merge_policy())
-            .choose_inputs(&self.state.runs, expiry_ms)
-            .is_some();
+        let policy = (self.state).get_merge_policy(self.memtable_capacity, self.max_merge_bytes);
+        self.state.is_merge_due = policy.choose_inputs().is_some();
     }
 
     fn continue_merge(&mut self) -> Result<(), MergeError> {
-        let policy = self.get_merge_policy();
         let state = &mut self.state;
-        let expiry_ms = state.expiry_ms.unwrap_or(i64::MIN);
-        if state.merge.is_none()
-            && std::mem::take(&mut state.is_merge_due)
-            && let Some(inputs) = policy.choose_inputs(&state.runs, expiry_ms)
-        {
-            state.merge = Some(Merge::start(&mut self.files, inputs, expiry_ms)?);
+        if std::mem::take(&mut state.is_merge_due) {
+            let policy = state.get_merge_policy(self.memtable_capacity, self.max_merge_bytes);
+            let max_bytes = (state.merges.last())
+                .map_or(u64::MAX, |merge| merge.input_bytes / INTERRUPTION_RATIO);
+            if let Some(inputs) = policy
+                .choose_inputs()
+                .filter(|inputs| sum_lengths(inputs) <= max_bytes)
+            {
+                let merge = Merge::start(&mut self.files, &inputs, policy.expiry_ms)?;
+                state.merges.push(merge);
+            }
         }
-        let Some(mut merge) = state.merge.take() else {
+        let Some(mut merge) = state.merges.pop() else {
             return Ok(());
         };
-        if merge.copy_records(&mut self.files, 2 * self.memtable_capacity)? {
+        if merge.copy_postings(&mut self.files, 2 * self.memtable_capacity)? {
             merge.replace_inputs(&mut self.files, &mut state.runs)?;
             self.schedule_merge();
             self.remove_unused_files();
         } else {
-            state.merge = Some(merge);
+            state.merges.push(merge);
         }
         Ok(())
     }
 
     fn try_read_page(
         &mut self,
+        terms: &[TermId],
         selection: &mut Selection,
         direction: Direction,
         page_size: usize,
-        visit: &mut dyn FnMut(u64, &Fact),
-    ) -> io::Result<()> {
-        let IndexState {
-            runs,
-            memtable,
-            codec,
-            ..
-        } = &mut self.state;
-        let file_system = &*self.files.file_system;
-        let get_fact_count = |run: &IndexRun| {
-            run.extents
-                .select(selection.rule, &selection.times)
-                .fact_count
-        };
-        let total_count: u64 = runs.iter().map(get_fact_count).sum();
-        let is_single_key = selection.positions.start.key_hash == selection.positions.end.key_hash;
-        let mut boundary = None;
-        let mut page = selection.clone();
-        for run in runs.iter_mut().filter(|run| get_fact_count(run) > 0) {
-            // A page of one key comes from few runs, as runs follow each other in time. A page of
-            // many keys comes from all of them.
-            let share = if is_single_key {
-                1.0
-            } else {
-                get_fact_count(run) as f64 / total_count as f64
+        visit: &mut dyn FnMut(&Posting<'_>),
+    ) -> io::Result<u64> {
+        let (state, file_system) = (&mut self.state, &*self.files.file_system);
+        let mut decoder = state.codec.create_decoder(terms, visit);
+        let shape_mask = decoder.shape_mask;
+        let mut runs = Vec::from_iter(
+            (state.runs.iter_mut()).filter(|run| run.may_match(selection, shape_mask)),
+        );
+        let total_count: u64 = runs.iter().map(|run| run.extent.fact_count).sum();
+        let is_single_entity =
+            selection.positions.start.key_hash == selection.positions.end.key_hash;
+        // The first runs that limit the page spare the lookups in the others.
+        match direction {
+            _ if !is_single_entity => runs.sort_by_key(|run| Reverse(run.extent.fact_count)),
+            Direction::Ascending => runs.sort_by_key(|run| run.extent.oldest_ms),
+            Direction::Descending => runs.sort_by_key(|run| Reverse(run.extent.newest_ms)),
+        }
+        let (mut boundary, mut page) = (None, selection.clone());
+        for run in &mut runs {
+            // A page of one entity comes from few runs, as runs follow each other in time. A page of
+            // many entities comes from all of them.
+            let share = match is_single_entity {
+                true => 1.0,
+                false => run.extent.fact_count as f64 / total_count as f64,
             };
-            if let Some(closer) = run.find_boundary(
-                file_system,
-                &page,
-                direction,
-                (page_size as f64 * share) as usize,
-            )? {
+            let posting_count = (page_size as f64 * share) as usize;
+            if run.extent.overlaps(&page.times)
+                && let Some(closer) =
+                    run.find_boundary(file_system, &page, shape_mask, direction, posting_count)?
+            {
                 boundary = Some(closer);
                 page = page.split_page(direction, boundary);
-                if is_single_key {
+                if is_single_entity {
                     page.times = page.positions.start.time_ms.max(page.times.start)
                         ..page.positions.end.time_ms.min(page.times.end);
                 }
             }
         }
         selection.split_page(direction, boundary);
-        let mut decoder = codec.create_decoder(page.rule, visit);
-        for run in runs {
-            run.read_facts(file_system, &page, &mut decoder)?;
+        for run in runs
+            .into_iter()
+            .filter(|run| run.extent.overlaps(&page.times))
+        {
+            run.read_postings(file_system, &page, &mut decoder)?;
         }
-        memtable
-            .read_facts(&page, &mut decoder)
-            .ok_or_else(build_corruption_error)
+        (state.memtable.read_postings(&page, &mut decoder)).ok_or_else(build_corruption_error)?;
+        Ok(decoder.skipped_count)
+    }
+}
+
+impl IndexState {
+    fn get_merge_policy(&self, memtable_capacity: usize, max_merge_bytes: u64) -> MergePolicy<'_> {
+        let is_free = |run: &&IndexRun| !self.merges.iter().any(|merge| merge.has_input(run));
+        MergePolicy {
+            memtable_capacity,
+            max_merge_bytes,
+            expiry_ms: self.expiry_ms.unwrap_or(i64::MIN),
+            days: &self.days,
+            runs: self.runs.iter().filter(is_free).collect(),
+        }
     }
 }
 
 impl EvidenceIndex for DiskIndex {
-    fn insert(&mut self, rule: IndexedRule, key_hash: u64, fact: &Fact) {
-        if self.state.is_damaged {
+    fn insert(&mut self, posting: &Posting<'_>) {
+        let state = &mut self.state;
+        if state.is_damaged {
             return;
         }
-        self.state
-            .memtable
-            .insert(&mut self.state.codec, rule, key_hash, fact);
-        let fact_count = self.state.memtable.get_fact_count();
-        if fact_count < self.memtable_capacity || !fact_count.is_multiple_of(self.memtable_capacity)
-        {
+        state.memtable.insert(&mut state.codec, posting);
+        let size = (state.memtable.count_postings())
+            .max(state.memtable.get_length() / MEMTABLE_BYTES_PER_POSTING);
+        if size < self.memtable_capacity * (1 + state.failed_flush_count) {
             return;
         }
-        if let Err(error) = self.flush_memtable()
-            && fact_count >= MAX_MEMTABLE_OVERFLOW * self.memtable_capacity
-        {
-            self.mark_damaged(&error);
+        if let Err(error) = self.flush_memtable() {
+            self.state.failed_flush_count += 1;
+            if self.state.failed_flush_count >= MAX_MEMTABLE_OVERFLOW {
+                self.mark_damaged(&error);
+            }
         }
-        let unmerged = self
-            .state
-            .runs
-            .iter()
-            .filter_map(|run| self.get_merge_policy().get_tier(run));
-        for _ in 0..unmerged.skip(MAX_UNMERGED_RUNS).take(8).count() {
+        let policy = (self.state).get_merge_policy(self.memtable_capacity, self.max_merge_bytes);
+        for _ in 0..policy.count_overdue_runs().min(MAX_SLICES_PER_FLUSH) {
             self.run_work();
         }
     }
 
     fn read_page(
         &mut self,
+        terms: &[TermId],
         selection: &mut Selection,
         direction: Direction,
         page_size: usize,
-        visit: &mut dyn FnMut(u64, &Fact),
-    ) {
-        if let Err(error) = self.try_read_page(selection, direction, page_size, visit) {
+        visit: &mut dyn FnMut(&Posting<'_>),
+    ) -> u64 {
+        let result = self.try_read_page(terms, selection, direction, page_size, visit);
+        result.unwrap_or_else(|error| {
             selection.split_page(direction, None);
             self.mark_damaged(&error);
-        }
+            0
+        })
     }
 
-    fn get_extent(&self, rule: IndexedRule, times: &Range<i64>) -> Extent {
-        let extents = self
-            .state
-            .runs
-            .iter()
-            .map(|run| run.extents.select(rule, times));
-        extents.fold(
-            self.state.memtable.extents.select(rule, times),
-            Extent::merge,
-        )
+    fn get_extent(&self, terms: &[TermId], times: &Range<i64>) -> Extent {
+        let shape_numbers = self.state.codec.select_shapes(terms);
+        let runs = (self.state.runs.iter()).filter(|run| run.extent.overlaps(times));
+        (runs.map(|run| &run.shape_extents))
+            .chain([&self.state.memtable.shape_extents])
+            .map(|extents| extents.select(&shape_numbers, times))
+            .fold(Extent::default(), Extent::merge)
     }
 
     fn commit(&mut self, checkpoint: Vec<u8>) {
@@ -364,25 +401,18 @@ impl EvidenceIndex for DiskIndex {
     }
 
     fn expire(&mut self, before_ms: i64) {
-        let run_count = self.state.runs.len();
-        self.state
-            .runs
-            .retain(|run| run.extents.get_total().newest_ms >= before_ms);
-        self.state.expiry_ms = Some(before_ms);
-        self.state.spill_files.expire(before_ms);
+        let state = &mut self.state;
+        let expired =
+            Vec::from_iter((state.runs).extract_if(.., |run| run.extent.newest_ms < before_ms));
+        (state.merges).retain(|merge| !expired.iter().any(|run| merge.has_input(run)));
+        state.expiry_ms = Some(before_ms);
+        state.spill_files.expire(before_ms);
+        let extents = state.runs.iter().map(|run| run.extent);
+        (state.codec).expire(extents.fold(state.memtable.extent, Extent::merge).oldest_ms);
         self.schedule_merge();
-        if self.state.runs.len() < run_count {
-            self.state
-                .merge
-                .take_if(|merge| !merge.has_inputs_in(&self.state.runs));
+        if !expired.is_empty() {
             self.remove_unused_files();
         }
-        let extents = self.state.runs.iter().map(|run| run.extents.get_total());
-        self.state.codec.expire(
-            extents
-                .fold(self.state.memtable.extents.get_total(), Extent::merge)
-                .oldest_ms,
-        );
     }
 
     fn clear(&mut self) {
@@ -446,7 +476,7 @@ impl EvidenceIndex for DiskIndex {
             .first()
             .is_some_and(|sync| sync.get_result().is_some());
         !self.state.is_damaged
-            && (has_sync_result || self.state.merge.is_some() || self.state.is_merge_due)
+            && (has_sync_result || !self.state.merges.is_empty() || self.state.is_merge_due)
     }
 
     fn run_work(&mut self) {

@@ -1,248 +1,286 @@
-//! A sorted run: blocks, a directory of their handles after every 64, and a root directory at the end.
+//! A sorted run of one day: blocks, a directory of their handles after every 64, and at the end a root
+//! directory and a filter of the entities.
 //!
-//! Only the root stays in memory: 40 bytes for 256 KiB of facts.
+//! Only those two stay in memory: 56 bytes for 256 KiB of postings, and one for each entity.
 
 use std::io;
 use std::ops::Range;
 
-use hmesh_correlate::{Direction, Extent, IndexPosition, IndexedRule, RuleId, Selection};
+use hmesh_correlate::{Direction, Extent, IndexPosition, Selection};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::block::{BlockBuilder, EncodedFact, FACTS_PER_BLOCK, SortKey, iterate_groups};
-use super::codec::FactDecoder;
+use super::block::{
+    BlockBuilder, BlockSummary, EncodedPosting, POSTINGS_PER_BLOCK, SECOND_MS, read_block,
+};
+use super::codec::{PostingDecoder, ShapeExtents, ShapeMask};
+use super::filter::{EntityFilter, MAX_FILTERED_ENTITIES};
 use super::{Files, build_corruption_error};
 use crate::FileSystem;
 
 const BLOCKS_PER_DIRECTORY: usize = 64;
+/// Skipping this many blocks by their handles costs about as much as reading one.
+const SKIPPED_BLOCKS_PER_BLOCK: usize = 64;
 /// A large run is synced in steps of this size, because acknowledgements queue behind each sync.
 const SYNC_INTERVAL_BYTES: u64 = 4 << 20;
 /// A run is written in parts of this size, which stay in the processor's cache.
 const WRITE_BUFFER_BYTES: usize = 240 << 10;
 
-/// The extent of each rule's facts.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Extents(Vec<(IndexedRule, Extent)>);
-
-impl Extents {
-    #[inline]
-    pub fn get_or_insert(&mut self, rule: IndexedRule) -> &mut Extent {
-        let index = self.find_rule(rule).unwrap_or_else(|index| {
-            self.0.insert(index, (rule, Extent::default()));
-            index
-        });
-        &mut self.0[index].1
-    }
-
-    /// Returns the extent of `rule` if it overlaps `times`, and otherwise an empty one.
-    pub fn select(&self, rule: IndexedRule, times: &Range<i64>) -> Extent {
-        self.find_rule(rule)
-            .ok()
-            .map(|index| self.0[index].1)
-            .filter(|extent| extent.overlaps(times))
-            .unwrap_or_default()
-    }
-
-    pub fn get_total(&self) -> Extent {
-        self.0
-            .iter()
-            .map(|(_, extent)| *extent)
-            .fold(Extent::default(), Extent::merge)
-    }
-
-    pub fn count_rules(&self) -> usize {
-        self.0.len()
-    }
-
-    /// Returns the rank of `rule` among the rules, as a binary search does.
-    #[inline]
-    pub fn find_rule(&self, rule: IndexedRule) -> Result<usize, usize> {
-        match self.0.last() {
-            // A run is written in the order of its rules.
-            Some((last, _)) if *last == rule => Ok(self.0.len() - 1),
-            _ => self.0.binary_search_by_key(&rule, |(rule, _)| *rule),
-        }
-    }
-}
-
-/// Locates a block or a directory.
+/// Locates some bytes of a run.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-struct Handle {
-    first_key: SortKey,
+struct Location {
     offset: u64,
     length: u32,
     checksum: u32,
 }
 
-/// A handle in a directory. The width is fixed, so that a search decodes only what it compares.
-type EncodedHandle = [u8; 40];
+/// Describes a block or a directory. The width is fixed, so that a search decodes only what it compares.
+#[derive(Clone, Copy)]
+struct Handle<'a>(&'a EncodedHandle);
+type EncodedHandle = [u8; 56];
 
-impl Handle {
-    fn encode(&self) -> EncodedHandle {
-        let (rule, position) = self.first_key;
-        let mut bytes = [0; _];
-        bytes[..4].copy_from_slice(&rule.id.0.to_le_bytes());
-        bytes[4..12].copy_from_slice(&position.key_hash.to_le_bytes());
-        bytes[12..20].copy_from_slice(&position.time_ms.to_le_bytes());
-        bytes[20..28].copy_from_slice(&self.offset.to_le_bytes());
-        bytes[28..32].copy_from_slice(&self.length.to_le_bytes());
-        bytes[32..36].copy_from_slice(&self.checksum.to_le_bytes());
-        bytes[36..].copy_from_slice(&rule.derivation_id.to_le_bytes());
-        bytes
+fn encode_handle(
+    BlockSummary {
+        first,
+        extent,
+        shape_mask,
+    }: BlockSummary,
+    location: Location,
+) -> EncodedHandle {
+    let words = [
+        first.key_hash,
+        first.time_ms as u64,
+        extent.oldest_ms as u64,
+        extent.newest_ms as u64,
+        shape_mask,
+        location.offset,
+        u64::from(location.length) << u32::BITS | u64::from(location.checksum),
+    ];
+    let mut bytes = [0; _];
+    bytes.copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
+    bytes
+}
+
+impl Handle<'_> {
+    #[inline]
+    fn get_word(self, index: usize) -> u64 {
+        u64::from_le_bytes(self.0.as_chunks().0[index])
     }
 
     #[inline]
-    fn decode(bytes: &EncodedHandle) -> Self {
-        let read_u32 = |offset: usize| u32::from_le_bytes(bytes[offset..].as_chunks().0[0]);
-        let read_u64 = |offset: usize| u64::from_le_bytes(bytes[offset..].as_chunks().0[0]);
-        let position = IndexPosition {
-            key_hash: read_u64(4),
-            time_ms: read_u64(12) as i64,
-        };
-        Self {
-            first_key: (
-                IndexedRule {
-                    id: RuleId(read_u32(0)),
-                    derivation_id: read_u32(36),
-                },
-                position,
-            ),
-            offset: read_u64(20),
-            length: read_u32(28),
-            checksum: read_u32(32),
+    fn get_first(self) -> IndexPosition {
+        IndexPosition {
+            key_hash: self.get_word(0),
+            time_ms: self.get_word(1) as i64,
+        }
+    }
+
+    /// Returns whether a posting in `times` may have a shape of `shape_mask`.
+    #[inline]
+    fn may_match(self, shape_mask: ShapeMask, times: &Range<i64>) -> bool {
+        (self.get_word(2) as i64) < times.end
+            && self.get_word(3) as i64 >= times.start
+            && self.get_word(4) & shape_mask != 0
+    }
+
+    fn get_location(self) -> Location {
+        Location {
+            offset: self.get_word(5),
+            length: (self.get_word(6) >> u32::BITS) as u32,
+            checksum: self.get_word(6) as u32,
         }
     }
 }
 
-/// A run as the manifest describes it, and its cached directories.
+/// The block or directory that was read last.
+#[derive(Clone, Debug, Default)]
+struct CachedBytes {
+    offset: Option<u64>,
+    bytes: Vec<u8>,
+}
+
+impl CachedBytes {
+    fn read(
+        &mut self,
+        file_system: &dyn FileSystem,
+        name: &str,
+        location: Location,
+    ) -> io::Result<&[u8]> {
+        if self.offset != Some(location.offset) {
+            self.offset = None;
+            self.bytes.resize(location.length as usize, 0);
+            file_system.read_at(name, location.offset, &mut self.bytes)?;
+            if xxh3_64(&self.bytes) as u32 != location.checksum {
+                return Err(build_corruption_error());
+            }
+            self.offset = Some(location.offset);
+        }
+        Ok(&self.bytes)
+    }
+}
+
+/// A run as the manifest describes it, and its cached parts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct IndexRun {
     pub name: String,
-    pub extents: Extents,
+    /// Only runs with the same value are merged.
+    pub day: i64,
+    /// A whole second, and no posting is older.
+    pub base_ms: i64,
+    pub extent: Extent,
+    shape_mask: ShapeMask,
+    pub shape_extents: ShapeExtents,
     pub block_count: usize,
-    root_handle: Handle,
+    /// The root directory, followed by the filter.
+    trailer: Location,
     #[serde(skip)]
     root: Vec<EncodedHandle>,
-    /// The directory that was read last, and its index.
     #[serde(skip)]
-    directory: Option<(usize, Vec<EncodedHandle>)>,
+    filter: EntityFilter,
+    #[serde(skip)]
+    directory: CachedBytes,
+    #[serde(skip)]
+    block: CachedBytes,
+}
+
+fn count_handles_before(handles: &[EncodedHandle], position: IndexPosition) -> usize {
+    handles.partition_point(|handle| Handle(handle).get_first() < position)
 }
 
 impl IndexRun {
-    /// Reads the root directory of a run that was deserialized.
-    pub fn load_root(&mut self, file_system: &dyn FileSystem) -> io::Result<()> {
-        self.root = self.read_directory(file_system, self.root_handle)?;
+    /// Reads the root directory and the filter of a run that was deserialized.
+    pub fn load_trailer(&mut self, file_system: &dyn FileSystem) -> io::Result<()> {
+        let root_length =
+            self.block_count.div_ceil(BLOCKS_PER_DIRECTORY) * size_of::<EncodedHandle>();
+        let mut trailer = CachedBytes::default();
+        let bytes = trailer.read(file_system, &self.name, self.trailer)?;
+        let (root, filter) =
+            (bytes.split_at_checked(root_length)).ok_or_else(build_corruption_error)?;
+        self.root = root.as_chunks().0.to_vec();
+        self.filter = EntityFilter(filter.as_chunks().0.to_vec());
         Ok(())
     }
 
-    fn read_bytes(&self, file_system: &dyn FileSystem, handle: Handle) -> io::Result<Vec<u8>> {
-        let mut bytes = vec![0; handle.length as usize];
-        file_system.read_at(&self.name, handle.offset, &mut bytes)?;
-        (xxh3_64(&bytes) as u32 == handle.checksum)
-            .then_some(bytes)
-            .ok_or_else(build_corruption_error)
+    /// Returns a copy with its own caches, for a sequential reader.
+    pub fn clone_without_filter(&self) -> Self {
+        Self {
+            filter: EntityFilter::default(),
+            ..self.clone()
+        }
     }
 
     fn read_directory(
-        &self,
-        file_system: &dyn FileSystem,
-        handle: Handle,
-    ) -> io::Result<Vec<EncodedHandle>> {
-        Ok(self.read_bytes(file_system, handle)?.as_chunks().0.to_vec())
-    }
-
-    fn get_directory(
         &mut self,
         file_system: &dyn FileSystem,
         index: usize,
     ) -> io::Result<&[EncodedHandle]> {
-        let directory = match self.directory.take() {
-            Some(cached) if cached.0 == index => cached,
-            _ => (
-                index,
-                self.read_directory(
-                    file_system,
-                    self.root
-                        .get(index)
-                        .map(Handle::decode)
-                        .ok_or_else(build_corruption_error)?,
-                )?,
-            ),
-        };
-        Ok(&self.directory.insert(directory).1)
+        let handle = self.root.get(index).ok_or_else(build_corruption_error)?;
+        let bytes =
+            (self.directory).read(file_system, &self.name, Handle(handle).get_location())?;
+        Ok(bytes.as_chunks().0)
     }
 
-    fn get_handle(&mut self, file_system: &dyn FileSystem, block: usize) -> io::Result<Handle> {
-        let directory = self.get_directory(file_system, block / BLOCKS_PER_DIRECTORY)?;
-        directory
-            .get(block % BLOCKS_PER_DIRECTORY)
-            .map(Handle::decode)
-            .ok_or_else(build_corruption_error)
-    }
-
-    /// Returns the first key and the content of the block with the index `block`.
-    pub fn read_block(
+    fn read_handle(
         &mut self,
         file_system: &dyn FileSystem,
         block: usize,
-    ) -> io::Result<(SortKey, Vec<u8>)> {
-        let handle = self.get_handle(file_system, block)?;
-        Ok((handle.first_key, self.read_bytes(file_system, handle)?))
+    ) -> io::Result<Handle<'_>> {
+        let directory = self.read_directory(file_system, block / BLOCKS_PER_DIRECTORY)?;
+        (directory.get(block % BLOCKS_PER_DIRECTORY).map(Handle)).ok_or_else(build_corruption_error)
+    }
+
+    /// Reads the block with the index `block`, which [`Self::get_block`] then returns.
+    pub fn load_block(&mut self, file_system: &dyn FileSystem, block: usize) -> io::Result<()> {
+        let location = self.read_handle(file_system, block)?.get_location();
+        (self.block)
+            .read(file_system, &self.name, location)
+            .map(drop)
+    }
+
+    #[inline]
+    pub fn get_block(&self) -> &[u8] {
+        &self.block.bytes
     }
 
     fn count_blocks_before(
         &mut self,
         file_system: &dyn FileSystem,
-        key: SortKey,
+        position: IndexPosition,
     ) -> io::Result<usize> {
-        let is_before = |handle: &EncodedHandle| Handle::decode(handle).first_key < key;
-        let Some(index) = self.root.partition_point(is_before).checked_sub(1) else {
+        let Some(index) = count_handles_before(&self.root, position).checked_sub(1) else {
             return Ok(0);
         };
-        Ok(index * BLOCKS_PER_DIRECTORY
-            + self
-                .get_directory(file_system, index)?
-                .partition_point(is_before))
+        let directory = self.read_directory(file_system, index)?;
+        Ok(index * BLOCKS_PER_DIRECTORY + count_handles_before(directory, position))
     }
 
-    /// Returns the blocks that may hold selected facts.
+    /// Returns false if no posting of `selection` has a shape of `shape_mask`. It reads nothing.
+    #[inline]
+    pub fn may_match(&self, selection: &Selection, shape_mask: ShapeMask) -> bool {
+        let Range { start, end } = selection.positions;
+        self.extent.overlaps(&selection.times)
+            && self.shape_mask & shape_mask != 0
+            && (start.key_hash != end.key_hash || self.filter.may_contain(start.key_hash))
+    }
+
+    /// Returns the blocks that may hold the positions of `selection`.
     fn find_blocks(
         &mut self,
         file_system: &dyn FileSystem,
         selection: &Selection,
     ) -> io::Result<Range<usize>> {
-        if self
-            .extents
-            .select(selection.rule, &selection.times)
-            .fact_count
-            == 0
-        {
-            return Ok(0..0);
-        }
-        let start =
-            self.count_blocks_before(file_system, (selection.rule, selection.positions.start))?;
+        let start = self.count_blocks_before(file_system, selection.positions.start)?;
         Ok(start.saturating_sub(1)
-            ..self.count_blocks_before(file_system, (selection.rule, selection.positions.end))?)
+            ..self.count_blocks_before(file_system, selection.positions.end)?)
     }
 
-    /// Returns a position strictly inside `selection` that is about `fact_count` facts from one end,
-    /// if the run has that many.
+    fn may_block_match(
+        &mut self,
+        file_system: &dyn FileSystem,
+        block: usize,
+        times: &Range<i64>,
+        shape_mask: ShapeMask,
+    ) -> io::Result<bool> {
+        let directory = self.root.get(block / BLOCKS_PER_DIRECTORY);
+        Ok(
+            directory.is_none_or(|handle| Handle(handle).may_match(shape_mask, times))
+                && (self.read_handle(file_system, block)?).may_match(shape_mask, times),
+        )
+    }
+
+    /// Returns a position strictly inside `selection`, if reading from one end up to there costs as much
+    /// as `posting_count` postings do.
     pub fn find_boundary(
         &mut self,
         file_system: &dyn FileSystem,
         selection: &Selection,
+        shape_mask: ShapeMask,
         direction: Direction,
-        fact_count: usize,
+        posting_count: usize,
     ) -> io::Result<Option<IndexPosition>> {
-        let blocks = self.find_blocks(file_system, selection)?;
-        let block_count = fact_count / FACTS_PER_BLOCK + 2;
+        let mut blocks = self.find_blocks(file_system, selection)?;
+        let (block_count, end) = (posting_count / POSTINGS_PER_BLOCK + 2, blocks.end);
+        if blocks.len() <= block_count {
+            return Ok(None);
+        }
+        let mut cost = 0;
+        while cost / SKIPPED_BLOCKS_PER_BLOCK < block_count {
+            let block = match direction {
+                Direction::Ascending => blocks.next(),
+                Direction::Descending => blocks.next_back(),
+            };
+            let Some(block) = block.filter(|_| !blocks.is_empty()) else {
+                return Ok(None);
+            };
+            let is_read = self.may_block_match(file_system, block, &selection.times, shape_mask)?;
+            cost += if is_read { SKIPPED_BLOCKS_PER_BLOCK } else { 1 };
+        }
         let first_block = match direction {
-            _ if blocks.len() <= block_count => return Ok(None),
-            Direction::Ascending => blocks.start + block_count,
-            Direction::Descending => blocks.end - block_count,
+            Direction::Ascending => blocks.start,
+            Direction::Descending => blocks.end,
         };
-        for block in first_block..blocks.end {
-            let (_, position) = self.get_handle(file_system, block)?.first_key;
+        for block in first_block..end {
+            let position = self.read_handle(file_system, block)?.get_first();
             if position > selection.positions.start {
                 return Ok(Some(position));
             }
@@ -250,116 +288,91 @@ impl IndexRun {
         Ok(None)
     }
 
-    pub fn read_facts(
+    pub fn read_postings(
         &mut self,
         file_system: &dyn FileSystem,
         page: &Selection,
-        decoder: &mut FactDecoder<'_>,
+        decoder: &mut PostingDecoder<'_>,
     ) -> io::Result<()> {
         for block in self.find_blocks(file_system, page)? {
-            let (first_key, bytes) = self.read_block(file_system, block)?;
-            // The first block may be the last one of the previous rule.
-            if first_key.0 != page.rule {
-                continue;
-            }
-            for group in iterate_groups(first_key, &bytes)
-                .take_while(|group| group.first < page.positions.end)
-            {
-                if group.last < page.positions.start
-                    || group.last.time_ms < page.times.start
-                    || group.first.time_ms >= page.times.end
-                {
-                    continue;
-                }
-                decoder.set_key(group.first.key_hash, group.entity);
-                for (position, body) in group
-                    .iterate_facts()
-                    .filter(|(position, _)| page.contains(*position))
-                {
-                    decoder
-                        .visit_body(position.time_ms, body)
-                        .ok_or_else(build_corruption_error)?;
-                }
+            if self.may_block_match(file_system, block, &page.times, decoder.shape_mask)? {
+                self.load_block(file_system, block)?;
+                read_block(self.get_block(), self.base_ms, page, decoder)
+                    .ok_or_else(build_corruption_error)?;
             }
         }
         Ok(())
     }
 
     pub fn get_length(&self) -> u64 {
-        self.root_handle.offset + u64::from(self.root_handle.length)
+        self.trailer.offset + u64::from(self.trailer.length)
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        (self.root.len() + BLOCKS_PER_DIRECTORY) * size_of::<EncodedHandle>()
+        self.trailer.length as usize + self.directory.bytes.capacity() + self.block.bytes.capacity()
     }
 }
 
-/// Writes a run from records in order.
-#[derive(Default)]
+/// Writes a run from postings in order.
 pub(super) struct RunWriter {
     pub run: IndexRun,
     block: BlockBuilder,
     directory: Vec<EncodedHandle>,
+    /// Describes the blocks of `directory`.
+    directory_summary: BlockSummary,
+    /// The distinct hashes, up to one more than a filter takes.
+    entity_hashes: Vec<u64>,
     buffer: Vec<u8>,
     written_length: u64,
 }
 
 impl RunWriter {
-    pub fn create(files: &mut Files) -> io::Result<Self> {
+    /// Creates a run of `day` for postings that are no older than `oldest_ms`.
+    pub fn create(files: &mut Files, day: i64, oldest_ms: i64) -> io::Result<Self> {
         let name = files.get_name(&format!("{:08}.run", files.next_run_number));
         files.next_run_number += 1;
         files.file_system.create_file(&name)?;
+        let base_ms = oldest_ms - oldest_ms.rem_euclid(SECOND_MS as i64);
         Ok(Self {
             run: IndexRun {
                 name,
+                day,
+                base_ms,
                 ..IndexRun::default()
             },
+            block: BlockBuilder::new(base_ms),
+            directory: Vec::new(),
+            directory_summary: BlockSummary::default(),
+            entity_hashes: Vec::new(),
             buffer: Vec::with_capacity(WRITE_BUFFER_BYTES.next_power_of_two()),
-            ..Self::default()
+            written_length: 0,
         })
     }
 
     #[inline]
-    pub fn push_record(&mut self, record: EncodedFact<'_>) {
-        if !self.block.has_room_for(&record) {
+    pub fn push_posting(&mut self, posting: &EncodedPosting<'_>) {
+        if self.block.is_full() {
             self.close_block();
         }
-        self.run
-            .extents
-            .get_or_insert(record.sort_key.0)
-            .add_fact(record.sort_key.1.time_ms);
-        self.block.push_record(record);
+        let entity_hash = posting.sort_key.0.key_hash;
+        if self.entity_hashes.last() != Some(&entity_hash)
+            && self.entity_hashes.len() <= MAX_FILTERED_ENTITIES
+        {
+            self.entity_hashes.push(entity_hash);
+        }
+        self.block.push_posting(posting);
     }
 
-    /// Copies the result of [`FactCursor::get_group_tail`](super::cursor::Cursor::get_group_tail) after
-    /// the cursor's record, unless the block lacks room for it.
     #[inline]
-    pub fn try_push_group_tail(&mut self, tail: &[u8], (rule, last): SortKey) -> bool {
-        let Some(fact_count) = self.block.try_push_group_tail(tail, last) else {
-            return false;
-        };
-        let extent = self.run.extents.get_or_insert(rule);
-        extent.newest_ms = extent.newest_ms.max(last.time_ms);
-        extent.fact_count += fact_count as u64;
-        true
-    }
-
     pub fn is_buffer_full(&self) -> bool {
         self.buffer.len() >= WRITE_BUFFER_BYTES
     }
 
-    fn append_bytes(&mut self, first_key: SortKey, bytes: &[u8]) -> Handle {
-        let start = self.buffer.len();
-        self.buffer.extend_from_slice(bytes);
-        self.build_handle(first_key, start)
-    }
-
-    /// Returns the handle of the buffered bytes from `start` on.
-    fn build_handle(&self, first_key: SortKey, start: usize) -> Handle {
-        let (offset, bytes) = (self.written_length + start as u64, &self.buffer[start..]);
-        Handle {
-            first_key,
-            offset,
+    /// Returns the location of the buffered bytes from `start` on.
+    fn locate_bytes(&self, start: usize) -> Location {
+        let bytes = &self.buffer[start..];
+        Location {
+            offset: self.written_length + start as u64,
             length: bytes.len() as u32,
             checksum: xxh3_64(bytes) as u32,
         }
@@ -367,22 +380,30 @@ impl RunWriter {
 
     fn close_block(&mut self) {
         let start = self.buffer.len();
-        if let Some(first_key) = self.block.drain_into(&mut self.buffer) {
-            let handle = self.build_handle(first_key, start);
-            self.directory.push(handle.encode());
-            self.run.block_count += 1;
+        let Some(summary) = (self.block).drain_into(&mut self.buffer, &mut self.run.shape_extents)
+        else {
+            return;
+        };
+        if self.directory.is_empty() {
+            self.directory_summary = summary;
+        } else {
+            self.directory_summary.extent = self.directory_summary.extent.merge(summary.extent);
+            self.directory_summary.shape_mask |= summary.shape_mask;
         }
+        (self.directory).push(encode_handle(summary, self.locate_bytes(start)));
+        self.run.block_count += 1;
         if self.directory.len() == BLOCKS_PER_DIRECTORY {
             self.close_directory();
         }
     }
 
     fn close_directory(&mut self) {
-        let directory = std::mem::take(&mut self.directory);
-        if let Some(first) = directory.first() {
-            let handle =
-                self.append_bytes(Handle::decode(first).first_key, directory.as_flattened());
-            self.run.root.push(handle.encode());
+        if !self.directory.is_empty() {
+            let (start, summary) = (self.buffer.len(), self.directory_summary);
+            self.buffer.extend(self.directory.drain(..).flatten());
+            (self.run.root).push(encode_handle(summary, self.locate_bytes(start)));
+            self.run.extent = self.run.extent.merge(summary.extent);
+            self.run.shape_mask |= summary.shape_mask;
         }
     }
 
@@ -403,7 +424,13 @@ impl RunWriter {
         self.close_block();
         self.close_directory();
         self.run.root.shrink_to_fit();
-        self.run.root_handle = self.append_bytes(SortKey::default(), &self.run.root.concat());
+        if self.entity_hashes.len() <= MAX_FILTERED_ENTITIES {
+            self.run.filter = EntityFilter::build(&self.entity_hashes);
+        }
+        let start = self.buffer.len();
+        self.buffer.extend(self.run.root.as_flattened());
+        self.buffer.extend(self.run.filter.0.as_flattened());
+        self.run.trailer = self.locate_bytes(start);
         self.write_buffer(files)?;
         Ok(self.run)
     }

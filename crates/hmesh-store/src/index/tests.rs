@@ -1,8 +1,8 @@
 //! The index against a plain list of facts, through merges, crashes and disk faults.
 
 use hmesh_correlate::{
-    Contribution, Engine, Finding, Key, Limits, MemoryIndex, RuleId, RuleSet, RuleSource,
-    ScanCursor, ScanQuery, Source,
+    Contribution, Engine, Fact, Finding, Key, Limits, MemoryIndex, PostedEvent, RuleId, RuleSet,
+    RuleSource, ScanCursor, ScanQuery, Source, Term,
 };
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
@@ -314,25 +314,37 @@ fn expiry_bounds_the_files_and_keeps_the_rest() {
     assert!(stored == fixture.facts);
 }
 
-#[test]
-fn merges_keep_the_extent_of_groups_that_they_copy_whole() {
-    let mut index = DiskIndex::open(Arc::<MemoryFileSystem>::default(), IndexName::Ring);
-    index.memtable_capacity = 16;
-    let (mut fact, mut expected) = (Fact::default(), Extent::default());
-    for time_ms in 0..8 * 16 {
-        fact.contribution.time_ms = time_ms;
-        index.insert(
-            fact.contribution.key.rule.into(),
-            fact.contribution.key.get_entity_hash(),
-            &fact,
-        );
-        expected.add_fact(time_ms);
-    }
+const TERM: TermId = TermId(7);
+const DAY_MS: i64 = 86_400_000;
+
+fn insert_posting(index: &mut DiskIndex, entity: u64, time_ms: i64) {
+    let (entity, value) = (&entity.to_le_bytes(), Default::default());
+    index.insert(&Posting {
+        entity,
+        entity_hash: hmesh_correlate::hash_entity(entity),
+        event: PostedEvent {
+            time_ms,
+            ..PostedEvent::default()
+        },
+        terms: &[Term { id: TERM, value }],
+    });
     while index.has_work() {
         index.run_work();
     }
+}
+
+#[test]
+fn merges_keep_the_extent() {
+    let mut index = DiskIndex::open(Arc::<MemoryFileSystem>::default(), IndexName::Ring);
+    index.memtable_capacity = 16;
+    let mut expected = Extent::default();
+    for time_ms in 0..8 * 16 {
+        insert_posting(&mut index, 0, time_ms);
+        expected.add_fact(time_ms);
+    }
     assert_eq!(index.state.runs.len(), 1);
-    assert_eq!(index.get_extent(RuleId(0).into(), &ALL_TIMES), expected);
+    assert_eq!(index.get_extent(&[TERM], &ALL_TIMES), expected);
+    assert_eq!(index.get_extent(&[TermId(8)], &ALL_TIMES).fact_count, 0);
 }
 
 #[test]
@@ -340,19 +352,66 @@ fn a_merge_needs_at_most_max_merge_bytes_of_extra_space() {
     let file_system = Arc::<MemoryFileSystem>::default();
     let mut index = DiskIndex::open(file_system.clone(), IndexName::Ring);
     (index.memtable_capacity, index.max_merge_bytes) = (64, 20_000);
-    let mut fact = Fact::default();
     for time_ms in 0..64 * 64 {
-        fact.contribution.time_ms = time_ms;
-        index.insert(RuleId(0).into(), 0, &fact);
-        while index.has_work() {
-            index.run_work();
-        }
+        insert_posting(&mut index, 0, time_ms);
     }
     let names = file_system.list_files(INDEX_PREFIX).unwrap();
     assert_eq!(names.len(), 8);
     for name in names {
         assert!(file_system.get_length(&name).unwrap() <= index.max_merge_bytes);
     }
+}
+
+#[test]
+fn a_past_day_becomes_one_run_that_expiry_deletes_without_rewriting() {
+    let mut index = DiskIndex::open(Arc::<MemoryFileSystem>::default(), IndexName::Ring);
+    index.memtable_capacity = 64;
+    let list_runs = |index: &DiskIndex, day| {
+        let runs = index.state.runs.iter().filter(|run| run.day == day);
+        Vec::from_iter(runs.map(|run| run.name.clone()))
+    };
+    let mut final_runs = Vec::new();
+    for day in 0..30 {
+        for number in 0..1500 {
+            let time_ms = day * DAY_MS + number * (DAY_MS / 1500);
+            insert_posting(&mut index, number as u64 % 50, time_ms);
+            if number % 100 == 0 {
+                index.expire(time_ms - 21 * DAY_MS);
+            }
+            if day >= 21 && number == 1400 {
+                assert_eq!(list_runs(&index, day - 21), final_runs[day as usize - 21]);
+                assert!(list_runs(&index, day - 22).is_empty());
+            }
+        }
+        if day > 0 {
+            final_runs.push(list_runs(&index, day - 1));
+            assert_eq!(list_runs(&index, day - 1).len(), 1);
+        }
+    }
+}
+
+#[test]
+fn postings_of_arbitrary_days_fill_a_bounded_number_of_files() {
+    let mut index = DiskIndex::open(Arc::<MemoryFileSystem>::default(), IndexName::Ring);
+    index.memtable_capacity = 512;
+    for day in -2560..2560 {
+        insert_posting(&mut index, 0, day * DAY_MS);
+    }
+    assert!(index.state.runs.len() < 420, "{}", index.state.runs.len());
+    let mut selection = Selection::new(RuleId(0), 0..=u64::MAX, ALL_TIMES);
+    let mut days = Vec::new();
+    while !selection.is_empty() {
+        let mut visit = |posting: &Posting<'_>| days.push(posting.event.time_ms / DAY_MS);
+        index.read_page(
+            &[TERM],
+            &mut selection,
+            Direction::Ascending,
+            1000,
+            &mut visit,
+        );
+    }
+    days.sort_unstable();
+    assert!(days.into_iter().eq(-2560..2560));
 }
 
 #[test]
@@ -372,7 +431,7 @@ fn merges_drop_duplicates() {
 #[test]
 fn values_beyond_the_dictionary_limit_are_stored_inline() {
     let mut fixture = Fixture::new(0);
-    for sequence in 0..17_000 {
+    for sequence in 0..34_000 {
         let contribution = Contribution {
             provenance: Default::default(),
             matched_rule: sequence as u32,
