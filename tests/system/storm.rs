@@ -24,7 +24,6 @@ correlation: {type: event_count, rules: [port_touch], group-by: [source.ip], tim
 ";
 
 #[test]
-#[ignore = "open bug N10: fails on some builds and hosts, so it cannot be marked should_panic"]
 fn a_storm_of_alerts_ashore_delays_no_alert_of_another_rule() {
     let mut rules = read_test_rules();
     rules.push(RuleSource {

@@ -126,6 +126,18 @@ pub enum SubmitError {
     ArchivesFull,
 }
 
+/// Which stored verdicts wait for their [`Output::Verdict`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ReportPause {
+    /// No verdict waits.
+    #[default]
+    None,
+    /// Those of a storm, a backlog or a revocation.
+    Backlog,
+    /// Every verdict waits.
+    All,
+}
+
 /// Identifies one lookup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RequestId(pub u64);

@@ -340,7 +340,7 @@ impl Driver {
         let mesh = &mut state.mesh;
         // Reading this clock is a system call.
         let cpu_start = mesh.has_bulk_work().then(get_thread_cpu_time);
-        mesh.set_reports_paused(self.alerts.is_congested());
+        mesh.set_report_pause(self.alerts.get_report_pause());
         let received = std::iter::from_fn(|| self.transport.try_next_event());
         for event in first_event
             .into_iter()

@@ -2,12 +2,15 @@
 //!
 //! A *document* is JSON in a zstd frame with a checksum, so it can be trusted even in a damaged page.
 
-use std::io::{self, Read};
+use std::cell::RefCell;
+use std::io::Read;
 
 use rusqlite::types::{Assign, Type};
 use rusqlite::{Error, Result, Row, ToSql};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use zstd::bulk::Compressor;
+use zstd::zstd_safe::{DCtx, ResetDirective};
 
 /// Typical documents, against which zstd finds matches. A change needs a new schema version.
 const DICTIONARY: &[u8] = include_bytes!("dictionary.txt");
@@ -23,22 +26,36 @@ fn build_decoding_error(cause: impl Into<Cause>) -> Error {
     Error::FromSqlConversionFailure(0, Type::Blob, cause.into())
 }
 
+thread_local! {
+    // Creating a context and loading the dictionary takes longer than a document does.
+    static COMPRESSOR: RefCell<Compressor<'static>> = {
+        let mut compressor = Compressor::with_dictionary(COMPRESSION_LEVEL, DICTIONARY)
+            .expect("the dictionary is raw content");
+        compressor.include_checksum(true).expect("zstd has checksums");
+        compressor.into()
+    };
+    static DECOMPRESSOR: RefCell<DCtx<'static>> = {
+        let mut context = DCtx::create();
+        (context.load_dictionary(DICTIONARY)).expect("the dictionary is raw content");
+        context.into()
+    };
+}
+
 /// Returns a zstd frame with a checksum.
 pub fn compress_bytes(bytes: &[u8]) -> Result<Vec<u8>> {
-    let compress = || -> io::Result<_> {
-        let mut compressor =
-            zstd::bulk::Compressor::with_dictionary(COMPRESSION_LEVEL, DICTIONARY)?;
-        compressor.include_checksum(true)?;
-        compressor.compress(bytes)
-    };
-    compress().map_err(build_encoding_error)
+    (COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(bytes)))
+        .map_err(build_encoding_error)
 }
 
 /// Reverses [`compress_bytes`].
 pub fn decompress_bytes(frame: &[u8]) -> Result<Vec<u8>> {
     let mut bytes = Vec::new();
-    zstd::Decoder::with_dictionary(frame, DICTIONARY)
-        .and_then(|mut decoder| decoder.read_to_end(&mut bytes))
+    DECOMPRESSOR
+        .with_borrow_mut(|context| {
+            // A damaged frame may have left the context in the middle of a session.
+            (context.reset(ResetDirective::SessionOnly)).expect("a session can always be reset");
+            zstd::Decoder::with_context(frame, context).read_to_end(&mut bytes)
+        })
         .map_err(build_decoding_error)?;
     Ok(bytes)
 }

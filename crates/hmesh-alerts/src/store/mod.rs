@@ -58,7 +58,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI64};
 use std::time::{Duration, Instant};
 
-use hmesh_api::{Metric, Metrics};
+use hmesh_api::{Metric, Metrics, ReportPause};
 use hmesh_log::{Coverage, Position};
 use hmesh_verdict::alert::{Timestamp, VerdictOutcome};
 use parking_lot::{Mutex, RwLock};
@@ -79,8 +79,10 @@ use self::verdicts::PendingVerdict;
 const FILE_NAME: &str = "alerts.sqlite";
 /// This many pending verdicts are committed without further delay.
 const COMMIT_THRESHOLD: usize = 32;
-/// Further verdicts wait in the mesh's logs, where they take no memory and delay no other rule.
+/// Further verdicts of a storm or a backlog wait in the mesh's logs, where they take no memory.
 const CONGESTION_THRESHOLD: usize = 2048;
+/// Reached only while the disk refuses commits.
+const LIVE_CONGESTION_THRESHOLD: usize = 2 * CONGESTION_THRESHOLD;
 /// The most verdicts held in memory while the disk refuses commits.
 const MAX_PENDING_VERDICTS: usize = 100_000;
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -131,8 +133,7 @@ impl AlertStoreOptions {
         Self {
             commit_delay: Duration::ZERO,
             cache_kib: 32 * 1024,
-            // Reached only if no background checkpoint ends between two commits, as in a storm. Such a
-            // checkpoint stalls the commits for seconds, so the WAL may grow to 1 GiB first.
+            // Such a checkpoint stalls the commits for seconds. `run_checkpoints` normally stays far below it.
             checkpoint_page_count: 262_144,
             max_idle_readers: 4,
             limits: None,
@@ -158,6 +159,8 @@ struct Shared {
     /// Locked exclusively during a repair, and `None` after one that failed.
     database: RwLock<Option<Database>>,
     is_damaged: AtomicBool,
+    /// Whether a checkpoint needs a pause in the commits.
+    is_wal_draining: AtomicBool,
     /// When the stored uptime last advanced.
     uptime_updated_at: Mutex<Instant>,
     clock_steps: Mutex<ClockStepDetector>,
@@ -216,9 +219,14 @@ impl AlertStore {
             .sum()
     }
 
-    /// Whether so many verdicts wait for a commit that the mesh should pause its reports.
-    pub fn is_congested(&self) -> bool {
-        self.0.count_uncommitted() >= CONGESTION_THRESHOLD
+    /// Returns which verdicts should wait in the mesh's logs, because the store is behind.
+    pub fn get_report_pause(&self) -> ReportPause {
+        match self.0.count_uncommitted() {
+            LIVE_CONGESTION_THRESHOLD.. => ReportPause::All,
+            CONGESTION_THRESHOLD.. => ReportPause::Backlog,
+            _ if self.0.is_wal_draining.load(Relaxed) => ReportPause::Backlog,
+            _ => ReportPause::None,
+        }
     }
 
     /// Queues a checked verdict. Does no I/O.
@@ -448,6 +456,7 @@ impl Shared {
             evicted_count: 0.into(),
             database: RwLock::new(Some(database)),
             is_damaged: false.into(),
+            is_wal_draining: false.into(),
             uptime_updated_at: Mutex::new(Instant::now()),
             clock_steps: Mutex::new(ClockStepDetector::new(options.read_clock)),
             queue: Mutex::default(),

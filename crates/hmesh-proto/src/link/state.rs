@@ -236,6 +236,13 @@ impl Link {
         self.has_window_with_reserve(priority, 0)
     }
 
+    /// Whether a storm's verdicts may use the live channel. They get a quarter of its window, so that
+    /// they starve no other subscription or feed of this link, and little waits behind them.
+    pub fn has_storm_window(&self) -> bool {
+        let window_bytes = self.kind.get_profile().window_bytes[Priority::Live as usize];
+        self.count_bytes_in_flight(Priority::Live) < window_bytes / 4
+    }
+
     /// Whether the bytes in flight are fewer than the window and `reserve_bytes`.
     pub fn has_window_with_reserve(&self, priority: Priority, reserve_bytes: u64) -> bool {
         let byte_count = self
@@ -267,7 +274,8 @@ impl Link {
 
     /// Whether the last flush may have stopped at a window, which may have been smaller then.
     pub(super) fn may_await_window(&self) -> bool {
-        !self.has_window(Priority::Live)
+        !self.has_storm_window()
+            || !self.has_window(Priority::Live)
             || self.is_live_congested()
             || !self.has_window(Priority::Backlog)
             || self.kind == LinkKind::Site

@@ -78,7 +78,6 @@ pub struct BulkWork {
     /// A heal ends in hundreds of verdicts, which every node of a site checks and stores. Outside
     /// the core that can wait longer than the backlog, on which the late alerts depend.
     reports: SliceSchedule,
-    are_reports_paused: bool,
     /// Rotates the backlog's slices through its tasks.
     task_index: usize,
     /// For how long the process was descheduled since the last input.
@@ -94,7 +93,6 @@ impl Default for BulkWork {
         BulkWork {
             backlog: SliceSchedule::new(4, 400),
             reports: SliceSchedule::new(40, 1500),
-            are_reports_paused: false,
             task_index: 0,
             descheduled_ms: 0,
             sync_delay_ms: 0,
@@ -127,9 +125,9 @@ impl BulkWork {
 }
 
 impl Mesh {
-    /// While `is_paused`, stored verdicts wait for their [`crate::Output::Verdict`].
-    pub fn set_reports_paused(&mut self, is_paused: bool) {
-        self.bulk.are_reports_paused = is_paused;
+    /// Sets which stored verdicts wait for their [`crate::Output::Verdict`].
+    pub fn set_report_pause(&mut self, pause: crate::ReportPause) {
+        self.replicas.verdicts.pause = pause;
     }
 
     /// Whether backlogs, scans, rebuilds or reports are in progress.
@@ -205,7 +203,7 @@ impl Mesh {
     /// Does one slice of each kind of work that is not paused.
     pub(super) fn run_bulk_slices(&mut self) {
         self.run_backlog_slice();
-        if self.bulk.are_reports_paused || !self.replicas.verdicts.has_unreported() {
+        if !self.replicas.verdicts.has_unreported() {
             self.bulk.reports.is_pending = false;
         } else if self.context.membership.is_in_core()
             || self.context.identity.role == Role::Console

@@ -1,6 +1,8 @@
 //! A disk that fails reads, loses a certificate, hangs or lags loses nothing.
 
 use super::control::publish_threshold;
+use hmesh_api::ReportPause;
+
 use super::*;
 use crate::log::Refusal;
 
@@ -156,12 +158,12 @@ fn a_sync_that_hangs_fails_its_submissions_until_it_completes() {
 fn paused_reports_wait_in_the_log() {
     let mut fleet = Fleet::start(&[("port", 2)]);
     let (console, key) = (fleet.console, build_key(SMALL_RULE, "target"));
-    fleet.get_mesh(console).set_reports_paused(true);
+    fleet.get_mesh(console).set_report_pause(ReportPause::All);
     fleet.submit_events(0, &key, 0..2);
     fleet.submit_events(1, &key, 2..4);
     fleet.run_for(TIMELY_MS);
     assert!(fleet.has_verified_alert(0, &key) && !fleet.has_verified_alert(console, &key));
-    fleet.get_mesh(console).set_reports_paused(false);
+    fleet.get_mesh(console).set_report_pause(ReportPause::None);
     fleet.expect_alert(&key, TIMELY_MS);
 }
 

@@ -1,5 +1,7 @@
 //! Thousands of episodes of one rule at once.
 
+use hmesh_api::ReportPause;
+
 use super::*;
 
 const EPISODE_COUNT: u64 = 2000;
@@ -49,17 +51,60 @@ fn a_congested_process_reports_another_rule_s_alert_before_most_of_a_storm() {
     for host in 0..3 {
         let mut fleet = Fleet::start(&[("port", 2)]);
         let key = fleet.find_key_decided_by(host % 2, LARGE_RULE);
-        fleet.get_mesh(host).set_reports_paused(true);
+        fleet.get_mesh(host).set_report_pause(ReportPause::All);
         submit_storm(&mut fleet, [0, 1]);
         fleet.run_for(TIMELY_MS);
         fleet.submit_events(0, &key, 0..240);
         fleet.submit_events(1, &key, 240..480);
         fleet.run_for(TIMELY_MS);
-        fleet.get_mesh(host).set_reports_paused(false);
+        fleet.get_mesh(host).set_report_pause(ReportPause::None);
         while fleet.list_alerts(host, &key).is_empty() {
             fleet.apply_input(host, |mesh, now| mesh.handle_timeout(now));
             let report_count = fleet.hosts[host].outcomes.len() as u64;
             assert!(report_count < EPISODE_COUNT / 4, "host {host}");
         }
     }
+}
+
+#[test]
+fn a_storm_s_unacknowledged_verdicts_leave_room_for_another_rule() {
+    for origins in [[0, 1], [0, 2]] {
+        let mut fleet = Fleet::start(&[("port-a", 2), ("port-b", 2)]);
+        fleet.run_for(REPAIR_MS);
+        // Each receiver is so slow that no window opens again.
+        for host in &mut fleet.hosts {
+            host.filters.push(Box::new(|_, payload| {
+                if let Payload::Message(Message::Heartbeat { received_bytes, .. }) = payload {
+                    received_bytes[Priority::Live as usize] = 0;
+                }
+                true
+            }));
+        }
+        submit_storm(&mut fleet, [0, 1]);
+        fleet.run_for(1500);
+        let key = build_key(LARGE_RULE, "target");
+        fleet.submit_events(origins[0], &key, 0..240);
+        fleet.submit_events(origins[1], &key, 240..480);
+        fleet.run_for(TIMELY_MS);
+        assert!(!fleet.list_alerts(fleet.console, &key).is_empty());
+    }
+}
+
+#[test]
+fn a_pause_of_the_backlog_s_reports_holds_back_only_the_storm() {
+    let mut fleet = Fleet::start(&[("port", 2)]);
+    let (console, key) = (fleet.console, build_key(LARGE_RULE, "target"));
+    fleet
+        .get_mesh(console)
+        .set_report_pause(ReportPause::Backlog);
+    submit_storm(&mut fleet, [0, 1]);
+    fleet.run_for(TIMELY_MS);
+    fleet.submit_events(0, &key, 0..240);
+    fleet.submit_events(1, &key, 240..480);
+    fleet.run_for(TIMELY_MS);
+    assert!(!fleet.list_alerts(console, &key).is_empty());
+    assert!(count_alerts(&fleet) < EPISODE_COUNT / 4);
+    fleet.get_mesh(console).set_report_pause(ReportPause::None);
+    fleet.run_for(TIMELY_MS);
+    assert_eq!(count_alerts(&fleet), EPISODE_COUNT + 1);
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
-use hmesh_api::ConnectionId;
+use hmesh_api::{ConnectionId, ReportPause};
 use hmesh_correlate::Episode;
 use hmesh_identity::SiteId;
 use hmesh_verdict::{Verdict, VerdictHeader};
@@ -32,6 +32,7 @@ pub struct VerdictTable {
     pub(super) unlisted: Coverage,
     /// Synced verdicts that the driver has not been given, by [`ReportQueue`].
     unreported: [Coverage; ReportQueue::ALL.len()],
+    pub pause: ReportPause,
     /// Reported verdicts whose rule was unknown; they are reported again after a rule change.
     awaiting_rule: Coverage,
     /// The hashes of recently reported verdicts.
@@ -49,12 +50,24 @@ impl VerdictTable {
         self.unreported[queue as usize].extend(positions.iter());
     }
 
+    fn iter_unpaused_queues(&self) -> impl Iterator<Item = ReportQueue> + use<> {
+        let pause = self.pause;
+        ReportQueue::ALL
+            .into_iter()
+            .filter(move |queue| match pause {
+                ReportPause::None => true,
+                ReportPause::Backlog => *queue == ReportQueue::Live,
+                ReportPause::All => false,
+            })
+    }
+
+    /// Whether [`Self::pop_unreported`] would return a verdict.
     pub fn has_unreported(&self) -> bool {
-        !self.unreported.iter().all(Coverage::is_empty)
+        (self.iter_unpaused_queues()).any(|queue| !self.unreported[queue as usize].is_empty())
     }
 
     pub fn pop_unreported(&mut self) -> Option<(ReportQueue, Position)> {
-        (ReportQueue::ALL.into_iter())
+        (self.iter_unpaused_queues())
             .find_map(|queue| Some((queue, self.unreported[queue as usize].pop_position()?)))
     }
 

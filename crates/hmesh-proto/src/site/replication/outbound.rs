@@ -146,6 +146,13 @@ fn select_recent_chunks(missing: &Coverage, logs: &LogStore) -> Vec<ChunkId> {
     chunks
 }
 
+/// What the next live message may carry, besides control entries, urgent evidence and other verdicts.
+#[derive(Clone, Copy)]
+pub struct LiveAdmission {
+    pub includes_routine: bool,
+    pub includes_storms: bool,
+}
+
 impl Outbound {
     pub fn new(
         purpose: Purpose,
@@ -590,10 +597,10 @@ impl Outbound {
     pub fn pop_chunk(
         &mut self,
         priority: Priority,
-        is_batch_due: bool,
+        admission: LiveAdmission,
     ) -> Option<(ChunkId, PendingChunk)> {
         match priority {
-            Priority::Live => self.pop_live_chunk(is_batch_due),
+            Priority::Live => self.pop_live_chunk(admission),
             Priority::Backlog => self.pop_backlog_chunk(),
         }
     }
@@ -612,11 +619,15 @@ impl Outbound {
         }
     }
 
-    fn pop_live_chunk(&mut self, is_batch_due: bool) -> Option<(ChunkId, PendingChunk)> {
+    fn pop_live_chunk(&mut self, admission: LiveAdmission) -> Option<(ChunkId, PendingChunk)> {
         let [last_urgent, last_evidence, last_flood] = self.last_live_logs;
         let find_urgent = |start| self.urgent.range(start..).next().copied();
         let find_routine = |start| {
-            let first = self.live.range(start..).next().filter(|_| is_batch_due);
+            let first = self
+                .live
+                .range(start..)
+                .next()
+                .filter(|_| admission.includes_routine);
             first.map(|(chunk, _)| *chunk)
         };
         let chunks = [
@@ -628,11 +639,14 @@ impl Outbound {
         ];
         let verdicts = &mut self.verdicts[Priority::Live as usize];
         let mut is_pending = chunks.map(|chunk| chunk.is_some());
-        is_pending[VERDICT_CLASS] = !verdicts.is_empty();
+        is_pending[VERDICT_CLASS] = verdicts.has_verdict(admission.includes_storms);
         let class = self.live_shares.select_class(is_pending)?;
         self.last_classes[Priority::Live as usize] = class;
         let Some(chunk) = chunks[class] else {
-            return Some((verdicts.pop_verdict()?, PendingChunk::WHOLE));
+            return Some((
+                verdicts.pop_verdict(admission.includes_storms)?,
+                PendingChunk::WHOLE,
+            ));
         };
         if let Some(index) = class.checked_sub(URGENT_CLASS) {
             self.last_live_logs[index] = chunk.log;
@@ -661,7 +675,7 @@ impl Outbound {
         self.is_new_verdict_due ^= class == 0;
         let prefers_new_verdict = class == 0 && self.is_new_verdict_due && !verdicts.is_empty();
         let Some(first) = first_logs[class].filter(|_| !prefers_new_verdict) else {
-            return Some((verdicts.pop_verdict()?, PendingChunk::WHOLE));
+            return Some((verdicts.pop_verdict(true)?, PendingChunk::WHOLE));
         };
         let next = self.last_backlog_logs[class].and_then(|last| {
             self.backlog

@@ -6,7 +6,7 @@ use hmesh_identity::SiteId;
 use super::Replicator;
 use super::expired::send_expired_positions;
 use super::floor::is_below_floor;
-use super::outbound::Outbound;
+use super::outbound::{LiveAdmission, Outbound};
 use super::urgency::MIN_URGENT_LEVEL;
 use super::verdict_queue::VerdictClass;
 use crate::context::Context;
@@ -45,7 +45,7 @@ struct SkippedChunks {
 fn take_piece(
     outbound: &mut Outbound,
     priority: Priority,
-    is_batch_due: bool,
+    admission: LiveAdmission,
     logs: &mut LogStore,
     skipped: &mut SkippedChunks,
 ) -> Option<Piece> {
@@ -54,7 +54,7 @@ fn take_piece(
     }
     while skipped.chunk_count < MAX_EXPIRED_READS {
         let duplicate = outbound.pop_duplicate_verdict(priority);
-        let (id, pending) = duplicate.or_else(|| outbound.pop_chunk(priority, is_batch_due))?;
+        let (id, pending) = duplicate.or_else(|| outbound.pop_chunk(priority, admission))?;
         let expiry_ms = logs.get_retention_start_ms();
         let (entry_count, piece) = logs.read_chunk(id, |chunk| {
             let is_sent = chunk.entry_count > 0
@@ -264,12 +264,16 @@ impl Replicator {
                 && has_backlog
                 && !outbound.has_storm()
                 && link.is_live_congested();
+            let admission = LiveAdmission {
+                includes_routine: next_batch_ms.is_none() && !is_routine_held,
+                includes_storms: link.has_storm_window(),
+            };
             let mut batch = Vec::new();
             while batch.len() < link.get_message_bytes()
                 && let Some(piece) = take_piece(
                     outbound,
                     priority,
-                    next_batch_ms.is_none() && !is_routine_held,
+                    admission,
                     &mut context.logs,
                     &mut skipped,
                 )

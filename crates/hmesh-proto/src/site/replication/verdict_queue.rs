@@ -1,6 +1,7 @@
 //! Keeps a storm of one rule's verdicts from delaying those of other rules.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
 
 use hmesh_correlate::{Rate, RuleId, TokenBucket};
 use hmesh_identity::SiteId;
@@ -118,9 +119,16 @@ impl StormDetector {
     }
 }
 
+#[derive(Default)]
+struct RuleQueue {
+    chunks: VecDeque<ChunkId>,
+    /// Whether the newest verdict belongs to a storm.
+    is_storm: bool,
+}
+
 /// The verdicts that wait for one channel. Levels share it by weight, and their rules take turns.
 pub struct VerdictQueue {
-    levels: [BTreeMap<RuleId, VecDeque<ChunkId>>; LEVEL_WEIGHTS.len()],
+    levels: [BTreeMap<RuleId, RuleQueue>; LEVEL_WEIGHTS.len()],
     last_rules: [RuleId; LEVEL_WEIGHTS.len()],
     shares: Shares<{ LEVEL_WEIGHTS.len() }>,
     verdict_count: usize,
@@ -149,27 +157,41 @@ impl VerdictQueue {
     /// Returns false if there is no room for the verdict in `chunk`.
     pub fn push_verdict(&mut self, class: VerdictClass, chunk: ChunkId) -> bool {
         let rules = &mut self.levels[usize::from(class.level).min(LEVEL_WEIGHTS.len() - 1)];
-        let is_short = rules.get(&class.rule).map_or(0, VecDeque::len) < SHORT_QUEUE_LENGTH;
+        let is_short =
+            rules.get(&class.rule).map_or(0, |queue| queue.chunks.len()) < SHORT_QUEUE_LENGTH;
         let has_room = self.verdict_count < MAX_QUEUED_VERDICTS << u8::from(is_short);
         if has_room {
-            rules.entry(class.rule).or_default().push_back(chunk);
+            let queue = rules.entry(class.rule).or_default();
+            queue.chunks.push_back(chunk);
+            queue.is_storm = class.is_storm;
             self.verdict_count += 1;
         }
         has_room
     }
 
-    pub fn pop_verdict(&mut self) -> Option<ChunkId> {
-        let is_pending = self.levels.each_ref().map(|rules| !rules.is_empty());
-        let level = self.shares.select_class(is_pending)?;
+    /// Whether [`Self::pop_verdict`] would return a verdict.
+    pub fn has_verdict(&self, includes_storms: bool) -> bool {
+        (0..LEVEL_WEIGHTS.len()).any(|level| self.find_next_rule(level, includes_storms).is_some())
+    }
+
+    fn find_next_rule(&self, level: usize, includes_storms: bool) -> Option<RuleId> {
+        let (rules, last_rule) = (&self.levels[level], self.last_rules[level]);
+        (rules.range((Excluded(last_rule), Unbounded)))
+            .chain(rules.range(..=last_rule))
+            .find(|(_, queue)| includes_storms || !queue.is_storm)
+            .map(|(rule, _)| *rule)
+    }
+
+    /// Removes the next verdict. Unless `includes_storms`, it skips the rules that have a storm.
+    pub fn pop_verdict(&mut self, includes_storms: bool) -> Option<ChunkId> {
+        let next_rules = std::array::from_fn(|level| self.find_next_rule(level, includes_storms));
+        let level = (self.shares).select_class(next_rules.map(|rule| rule.is_some()))?;
         self.shares.charge_cost(level, 1);
-        let (rules, last_rule) = (&mut self.levels[level], self.last_rules[level]);
-        let later_rules = rules.range(last_rule..).map(|(rule, _)| rule);
-        let mut next_rules = later_rules.filter(|rule| **rule != last_rule);
-        let rule = *next_rules.next().or(rules.keys().next())?;
+        let (rules, rule) = (&mut self.levels[level], next_rules[level]?);
         self.last_rules[level] = rule;
         let queue = rules.get_mut(&rule)?;
-        let chunk = queue.pop_front();
-        if queue.is_empty() {
+        let chunk = queue.chunks.pop_front();
+        if queue.chunks.is_empty() {
             rules.remove(&rule);
         }
         self.verdict_count -= 1;
@@ -220,7 +242,7 @@ mod tests {
         assert_eq!(push_verdicts(3, 1, 16) + push_verdicts(1, 2, 16), 32);
         let mut counts = [0; 3];
         for _ in 0..20 {
-            counts[queue.pop_verdict().unwrap().index as usize] += 1;
+            counts[queue.pop_verdict(true).unwrap().index as usize] += 1;
         }
         assert_eq!(counts, [8, 8, 4]);
     }
