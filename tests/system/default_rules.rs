@@ -558,3 +558,40 @@ fn mesh_raises_the_alerts_of_rules_test_beneath_a_flood() {
     let alerts = crate::corpus_replay::compare_mesh_with_rules_test("builtin", &logs.lines);
     assert!(alerts.len() >= 5, "{alerts:?}");
 }
+
+#[test]
+fn a_sweep_of_one_port_and_a_login_alert_without_a_firewalls_verdict() {
+    let logged = "kernel: INBOUND TCP: IN=br0 OUT=br0 SRC=SOURCE DST=TARGET LEN=60 PROTO=TCP SPT=50023 DPT=22 WINDOW=5840 RES=0x00 SYN URGP=0";
+    let reported = "snort: [1:2001219:20] ET SCAN Potential SSH Scan [Priority: 2]: {TCP} SOURCE:50023 -> TARGET:22";
+    let summarized =
+        "snort: [122:3:0] (portscan) TCP Portsweep [Priority: 3] {PROTO:255} SOURCE -> TARGET";
+    for (line, source, host_count, method, is_expected) in [
+        (logged, INTRUDER, 5, "publickey", true),
+        (logged, INTRUDER, 4, "password", false),
+        (logged, "10.9.0.7", 12, "password", true),
+        (logged, "10.9.0.7", 11, "password", false),
+        (logged, "10.9.0.7", 40, "publickey", false),
+        (reported, INTRUDER, 3, "password", true),
+        (reported, INTRUDER, 1, "password", false),
+        (summarized, INTRUDER, 1, "password", true),
+    ] {
+        let mut logs = Logs::new(1000);
+        for index in (1..=host_count).cycle().take(40) {
+            logs.add_line(
+                0,
+                line.replace("SOURCE", source)
+                    .replace("TARGET", &format!("10.0.0.{index}")),
+            );
+        }
+        logs.add_line(
+            1,
+            format!("sshd[7]: Accepted {method} for ops from {source} port 50022 ssh2"),
+        );
+        let expected = Vec::from_iter(is_expected.then_some("sweep_then_login"));
+        assert_eq!(
+            logs.list_alerts(),
+            expected,
+            "{line} {source} {host_count} {method}"
+        );
+    }
+}

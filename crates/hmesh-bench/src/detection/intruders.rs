@@ -8,6 +8,7 @@ use crate::detection::dns_tunnels::add_dns_tunnel;
 use crate::detection::fleet::*;
 use crate::detection::internet_noise::{INDUSTRIAL_PORTS, SCANNED_PORTS};
 use crate::detection::lines::LoginResult::{Success, WrongPassword};
+use crate::detection::sweeps::{add_sweep_seen_by_ids, add_sweep_without_verdicts};
 use crate::detection::web_attacks::add_web_attack;
 
 const INSTANCES_PER_CLASS: usize = 5;
@@ -18,9 +19,10 @@ const ONE_SOURCE_CLASS: &str = "brute force with success on one collector";
 /// The entity values that identify an intruder, and the site to which they belong.
 pub type Identity = (Vec<String>, Option<Site>);
 type Generator = fn(&mut Dataset, &Range<i64>) -> Identity;
+/// The name, the range of durations and the generator of a class.
+type Class = (&'static str, Range<i64>, Generator);
 
-/// The name, the range of durations and the generator of each class.
-const CLASSES: [(&str, Range<i64>, Generator); 12] = [
+pub const CLASSES: [Class; 12] = [
     (
         "weak signals from outside",
         10 * MINUTE_S..5 * DAY_S,
@@ -75,8 +77,21 @@ const CLASSES: [(&str, Range<i64>, Generator); 12] = [
     (ONE_SOURCE_CLASS, 5 * MINUTE_S..6 * HOUR_S, add_brute_force),
 ];
 
-pub fn add_intruders(dataset: &mut Dataset) {
-    for (class, duration_s, add_intruder) in CLASSES {
+pub const SWEEP_CLASSES: [Class; 2] = [
+    (
+        "sweep of one port without verdicts, then a login",
+        MINUTE_S..12 * HOUR_S,
+        add_sweep_without_verdicts,
+    ),
+    (
+        "sweep of one port seen by an IDS, then a login",
+        MINUTE_S..12 * HOUR_S,
+        add_sweep_seen_by_ids,
+    ),
+];
+
+pub fn add_intruders(dataset: &mut Dataset, classes: &[Class]) {
+    for (class, duration_s, add_intruder) in classes.iter().cloned() {
         for _ in 0..INSTANCES_PER_CLASS {
             let period_s = dataset.sample_period(duration_s.clone());
             let (values, site) = add_intruder(dataset, &period_s);

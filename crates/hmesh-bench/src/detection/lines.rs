@@ -33,7 +33,7 @@ impl Dataset {
         self.lines.entry(host).or_default().push((time_s, line));
     }
 
-    fn add_syslog_line(&mut self, time_s: i64, host: Host, message: String) {
+    pub(crate) fn add_syslog_line(&mut self, time_s: i64, host: Host, message: String) {
         self.add_line(
             time_s,
             host,

@@ -11,6 +11,7 @@ mod internet_noise;
 mod intruders;
 mod lines;
 mod report;
+mod sweeps;
 mod web_attacks;
 
 pub use dataset::{Dataset, Label};
@@ -19,8 +20,11 @@ pub use report::{Detection, Report};
 /// Generates `day_count` days of logs. Equal arguments give equal logs.
 pub fn generate_dataset(seed: u64, day_count: u32) -> Dataset {
     let mut dataset = Dataset::new(seed, day_count);
-    intruders::add_intruders(&mut dataset);
+    intruders::add_intruders(&mut dataset, &intruders::CLASSES);
     internet_noise::add_internet_noise(&mut dataset);
     internal_noise::add_internal_noise(&mut dataset);
+    // Later additions come last, so that a seed keeps its other lines.
+    intruders::add_intruders(&mut dataset, &intruders::SWEEP_CLASSES);
+    sweeps::add_sensor_noise(&mut dataset);
     dataset
 }

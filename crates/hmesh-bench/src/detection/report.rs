@@ -44,6 +44,16 @@ struct Recall {
     intruder_count: usize,
 }
 
+/// What the alerts of one rule below level `medium` add.
+#[derive(Debug, Default, Serialize)]
+struct LowLevelAlerts {
+    alert_count: usize,
+    /// The alerts about an intruder, during its attack.
+    intruder_alert_count: usize,
+    /// Those about an intruder that no higher level finds.
+    sole_alert_count: usize,
+}
+
 /// The quality of a pack's detections of level `medium` and above.
 #[derive(Debug, Serialize)]
 pub struct Report {
@@ -53,6 +63,7 @@ pub struct Report {
     /// Each entity counts once, under its cause and the rule of its first alert.
     false_entities_by_cause: BTreeMap<&'static str, BTreeMap<String, usize>>,
     false_watchlist_entity_count: usize,
+    low_level_alerts_by_rule: BTreeMap<String, LowLevelAlerts>,
     missed_intruders: Vec<Label>,
 }
 
@@ -75,20 +86,23 @@ impl Report {
             recall_by_class: BTreeMap::new(),
             false_entities_by_cause: BTreeMap::new(),
             false_watchlist_entity_count: 0,
+            low_level_alerts_by_rule: BTreeMap::new(),
             missed_intruders: Vec::new(),
         };
         let (mut found_indexes, mut false_entities) = (BTreeSet::new(), BTreeSet::new());
-        for detection in detections
-            .iter()
-            .filter(|detection| matches!(&*detection.level, "medium" | "high" | "critical"))
-        {
-            let labels = detection
-                .entity
-                .values()
-                .filter_map(|value| labels_by_value.get(value))
-                .flatten();
+        let list_labels = |detection: &Detection| {
+            let labels = (detection.entity.values()).filter_map(|value| labels_by_value.get(value));
+            Vec::from_iter(
+                labels
+                    .flatten()
+                    .filter(|(_, label)| detection.is_in_site_of(label)),
+            )
+        };
+        let (scored, low_level): (Vec<_>, Vec<_>) = (detections.iter())
+            .partition(|detection| matches!(&*detection.level, "medium" | "high" | "critical"));
+        for detection in scored {
             let (mut is_false, mut cause) = (true, None);
-            for (index, label) in labels.filter(|(_, label)| detection.is_in_site_of(label)) {
+            for (index, label) in list_labels(detection) {
                 match &label.attack_period_s {
                     Some(period_s) => {
                         is_false &= detection
@@ -115,6 +129,21 @@ impl Report {
                     .or_default();
                 *counts_by_rule.entry(detection.rule.clone()).or_default() += 1;
             }
+        }
+        for alert in low_level
+            .into_iter()
+            .filter(|detection| !detection.watchlist)
+        {
+            let mut intruders = list_labels(alert);
+            intruders.retain(|(_, label)| alert.is_during_attack(label));
+            let counts = (report.low_level_alerts_by_rule.entry(alert.rule.clone())).or_default();
+            counts.alert_count += 1;
+            counts.intruder_alert_count += usize::from(!intruders.is_empty());
+            counts.sole_alert_count += usize::from(
+                intruders
+                    .iter()
+                    .any(|(index, _)| !found_indexes.contains(index)),
+            );
         }
         for (index, label) in dataset
             .labels
@@ -178,6 +207,13 @@ impl fmt::Display for Report {
             for (rule, entity_count) in counts_by_rule {
                 writeln!(formatter, "  {entity_count:6}  {cause} ({rule})")?;
             }
+        }
+        for (rule, counts) in &self.low_level_alerts_by_rule {
+            writeln!(
+                formatter,
+                "\nlow-level alerts of {rule}: {}; about intruders: {}; about those otherwise missed: {}",
+                counts.alert_count, counts.intruder_alert_count, counts.sole_alert_count
+            )?;
         }
         write!(
             formatter,

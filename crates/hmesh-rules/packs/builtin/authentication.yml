@@ -191,6 +191,7 @@ filter:
     - windows_login_success
     - external_login_success
     - external_password_login
+    - interactive_login
   other_category:
     event.category|neq: authentication
   other_action:

@@ -118,8 +118,8 @@ filter:
     event.outcome: failure
     network.transport|neq: [udp, icmp]
   packet_logged:
-    # An iptables LOG rule whose prefix states no verdict usually precedes a DROP policy.
-    event.dataset: iptables
+    # A log rule whose prefix states no verdict usually precedes a DROP policy.
+    event.dataset: [iptables, mikrotik_firewall]
     event.action: log
     network.tcp_flags: syn
     destination.port|neq: 22
