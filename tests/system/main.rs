@@ -22,6 +22,7 @@ mod role_failures;
 mod rule_changes;
 mod rules_commands;
 mod scanner;
+mod selectors;
 mod stored_data;
 mod storm;
 mod upgrade;

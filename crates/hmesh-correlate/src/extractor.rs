@@ -48,6 +48,7 @@ impl Extractor {
             rules.iter_leaves(detection_id).next()?;
             let mut fields: Vec<_> = (rules.iter_leaves(detection_id))
                 .flat_map(|(_, leaf)| &leaf.fields)
+                .filter(|field| !field.name.is_constant())
                 .flat_map(|field| field.name.candidates())
                 .filter(|name| ![SITE_FIELD, UPLINK_FIELD].contains(name))
                 .map(|name| (hash_name(name), name.to_owned()))

@@ -8,6 +8,7 @@
 //! reordered, and a new field must be omitted while it has its default value.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -24,6 +25,11 @@ pub const MAX_GROUP_BY_FIELDS: usize = 8;
 pub const MAX_ALTERNATIVES: usize = 64;
 /// The longest `timespan` or `half-life`: 366 days.
 pub const MAX_TIMESPAN_MS: i64 = 366 * 86_400_000;
+
+/// The derived field whose value is the listed detection rule that an event matched.
+pub const RULE_FIELD: &str = "hmesh.rule";
+/// The derived field whose values are the ATT&CK tactics in the tags of that rule.
+pub const TACTIC_FIELD: &str = "hmesh.tactic";
 
 /// A correlation rule with every reference resolved.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -80,6 +86,19 @@ pub struct Correlation {
 }
 
 impl Correlation {
+    /// Adds the title of each listed rule that has one to `titles`, by name, if `is_needed` holds for the name.
+    pub fn collect_titles(
+        &self,
+        is_needed: &impl Fn(&str) -> bool,
+        titles: &mut BTreeMap<String, String>,
+    ) {
+        for rule in &self.rules {
+            let title = rule.title.as_ref().filter(|_| is_needed(&rule.name));
+            titles.extend(title.map(|title| (rule.name.clone(), title.clone())));
+            (rule.nested.iter()).for_each(|nested| nested.collect_titles(is_needed, titles));
+        }
+    }
+
     /// Returns the JSON that verdicts sign.
     pub fn encode_json(&self) -> Vec<u8> {
         serde_json::to_vec(self).expect("a correlation has no map")
@@ -152,6 +171,10 @@ pub struct ListedRule {
     pub name: String,
     /// The listed rule's original name; see [`Correlation::original_name`].
     pub original_name: String,
+    /// The `title` of a rule that a selector lists, unless that is its name. Release 0.2 refuses the
+    /// field, as it does selectors.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub title: Option<String>,
     /// Positive and finite; 1 unless the type is `risk_score`.
     pub weight: f64,
     /// The most that the decayed sum of this rule adds to a `risk_score`. Positive and finite.
@@ -180,9 +203,17 @@ pub struct FieldName {
     /// rule's `logsource`. Empty for rules written against ECS.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub fallbacks: Vec<String>,
+    /// The values of a field for which [`Self::is_constant`] holds.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub constants: Vec<String>,
 }
 
 impl FieldName {
+    /// Returns whether the listed rule determines the values, so that no event needs to record them.
+    pub fn is_constant(&self) -> bool {
+        matches!(self.name.as_str(), RULE_FIELD | TACTIC_FIELD)
+    }
+
     /// Returns the names to look up, in order. The first that the event has supplies the values.
     pub fn candidates(&self) -> impl Iterator<Item = &str> {
         std::iter::once(&self.name)
@@ -196,6 +227,7 @@ impl From<&str> for FieldName {
         Self {
             name: name.to_owned(),
             fallbacks: Vec::new(),
+            constants: Vec::new(),
         }
     }
 }

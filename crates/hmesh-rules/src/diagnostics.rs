@@ -5,6 +5,8 @@ use std::collections::BTreeSet;
 use crate::Correlation;
 use crate::expression::Expression;
 use crate::sigma::document::{Catalog, Document};
+use crate::sigma::selector::{iter_selectors, select_rules};
+use crate::sigma::yaml::Node;
 use crate::site_local::SITE_FIELDS;
 
 /// The top-level field sets of ECS, and that of Winlogbeat.
@@ -124,6 +126,14 @@ pub(crate) fn check_correlation(
         let reason = "has no `group-by`, so all events are one entity; write `group-by: []` if that is intended";
         return Some(reason.into());
     }
+    let is_unmatched =
+        |node: &&Node| select_rules(catalog, node).is_ok_and(|indexes| indexes.is_empty());
+    if let Some(selector) = iter_selectors(document.section).find(is_unmatched) {
+        return Some(format!(
+            "the selector in line {} matches no detection rule",
+            selector.line
+        ));
+    }
     correlation
         .rules
         .iter()
@@ -132,7 +142,8 @@ pub(crate) fn check_correlation(
             let listed = &catalog.documents[catalog
                 .resolve_reference(&rule.name, document.section)
                 .ok()?];
-            let mut fields = rule.group_by_fields.iter().chain(&rule.counted_fields);
+            let fields = rule.group_by_fields.iter().chain(&rule.counted_fields);
+            let mut fields = fields.filter(|field| !field.is_constant());
             if let Some(field) = fields
                 .clone()
                 .find(|field| is_misspelled_field(&field.name))

@@ -11,7 +11,7 @@ use crate::continuation::{Definition, RuleHistory, RuleIdentity};
 use crate::expression::Expression;
 use crate::matcher::Matcher;
 use crate::parsers::{PackParsers, is_parser_document};
-use crate::sigma::correlation::{check_layout, load_correlations};
+use crate::sigma::correlation::{check_layout, find_recent_feature, load_correlations};
 use crate::sigma::document::{Catalog, Document, DocumentKind};
 use crate::sigma::filter::{Detections, load_detections};
 use crate::sigma::lists::get_list_name;
@@ -118,9 +118,13 @@ impl RulePack {
         detections.warnings.append(&mut list_warnings);
         let parser_use = (parser_roots.first())
             .map(|(path, root)| root.build_error("a parser").into_rule_error(path, None));
+        let correlation_use = correlations.iter().find_map(|(index, correlation)| {
+            let document = &catalog.documents[*index];
+            Some(document.locate_error(find_recent_feature(document, correlation)?))
+        });
         Ok(Self {
             parsers,
-            recent_feature: parser_use,
+            recent_feature: parser_use.or(correlation_use),
             ..Self::assemble(&catalog, detections, correlations)
         })
     }

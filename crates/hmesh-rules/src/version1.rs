@@ -111,6 +111,7 @@ impl From<ListedRuleV1> for ListedRule {
         Self {
             original_name: old.name.clone(),
             name: old.name,
+            title: None,
             weight: old.weight,
             cap: None,
             group_by_fields: convert_all(old.group_by_fields),
@@ -134,12 +135,20 @@ impl From<ListedRule> for ListedRuleV1 {
 
 impl From<FieldNameV1> for FieldName {
     fn from(FieldNameV1 { name, fallbacks }: FieldNameV1) -> Self {
-        Self { name, fallbacks }
+        Self {
+            name,
+            fallbacks,
+            constants: Vec::new(),
+        }
     }
 }
 
 impl From<FieldName> for FieldNameV1 {
-    fn from(FieldName { name, fallbacks }: FieldName) -> Self {
+    fn from(
+        FieldName {
+            name, fallbacks, ..
+        }: FieldName,
+    ) -> Self {
         Self { name, fallbacks }
     }
 }

@@ -191,6 +191,9 @@ pub struct Alert {
     /// The most that a listed rule adds to a `risk_score`, by that rule's name.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub caps: BTreeMap<String, f64>,
+    /// The titles of the rules in `evidence` that a selector lists, by name.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub rule_titles: BTreeMap<String, String>,
     /// The canonical `group-by` values, by field.
     pub entity: BTreeMap<String, String>,
     /// The episode's window.
@@ -256,6 +259,9 @@ impl Alert {
         let mut evidence: Vec<AlertEvidence> = witness.facts.iter().map(describe_fact).collect();
         evidence.sort_by_key(|item| item.time);
         let sources: BTreeSet<String> = evidence.iter().map(|item| item.node.clone()).collect();
+        let matched_rules = BTreeSet::from_iter(evidence.iter().map(|item| item.rule.as_str()));
+        let mut rule_titles = BTreeMap::new();
+        (rule.definition()).collect_titles(&|name| matched_rules.contains(name), &mut rule_titles);
         let episode = rule.get_episode(key, witness.time_ms);
         let window_ms = episode.get_time_range();
         Alert {
@@ -273,6 +279,7 @@ impl Alert {
             caps: (rule.definition().rules.iter())
                 .filter_map(|listed| Some((listed.name.clone(), listed.cap?)))
                 .collect(),
+            rule_titles,
             entity: rule.describe_entity(key).into_iter().collect(),
             window: Window {
                 start: Timestamp(window_ms.start),

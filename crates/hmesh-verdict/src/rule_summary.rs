@@ -23,6 +23,7 @@ pub fn summarize_rule(rule: &Rule) -> Correlation {
     let placeholder = ListedRule {
         name: String::new(),
         original_name: String::new(),
+        title: None,
         weight: 1.0,
         cap: None,
         group_by_fields: vec![FieldName::from(""); definition.group_by.len()],

@@ -12,6 +12,7 @@ use std::path::{Component, Path, PathBuf};
 use anyhow::{Context, anyhow, ensure};
 use hmesh_console::ApiClient;
 use hmesh_correlate::RuleSet;
+use hmesh_log::MAX_CONTROL_BYTES;
 use hmesh_proto::ControlCommand;
 use hmesh_rules::{
     RulePack, RuleSource, continue_pack, get_builtin_sources, read_rule_directory, stamp_sources,
@@ -116,7 +117,8 @@ fn check_rules(directory: &Path, is_strict: bool) -> anyhow::Result<()> {
     let sources = read_sources(directory)?;
     let rules = compile_rules(&sources)?;
     let now_ms = jiff::Timestamp::now().as_millisecond();
-    check_pack_size(&continue_pack(&[], &sources, now_ms)?.sources)?;
+    let published_sources = continue_pack(&[], &sources, now_ms)?.sources;
+    check_pack_size(&published_sources)?;
     let pack = rules.pack();
     let mut warnings = pack.warnings().to_vec();
     warnings.extend(rules.rules().iter().filter_map(|rule| {
@@ -132,6 +134,14 @@ fn check_rules(directory: &Path, is_strict: bool) -> anyhow::Result<()> {
         pack.correlations().len(),
         rules.rules().len(),
         warnings.len(),
+    );
+    let byte_count: usize = (published_sources.iter())
+        .map(|source| source.path.len() + source.text.len())
+        .sum();
+    println!(
+        "size: {} of {} KiB",
+        byte_count.div_ceil(1024),
+        MAX_CONTROL_BYTES / 1024
     );
     if pack.parser_count() > 0 {
         println!("parsers: {}, whose samples pass", pack.parser_count());

@@ -12,7 +12,8 @@
  *   detected_in: string, score: number, threshold: number, sources: string[],
  *   evidence: Evidence[], evidence_count: number, verified: boolean, unverified_reason?: string,
  *   withdrawn?: boolean, description: string, retroactive: boolean, revoked: boolean,
- *   entity: Record<string, string>, caps?: Record<string, number>, single_source?: boolean}} Alert
+ *   entity: Record<string, string>, caps?: Record<string, number>, single_source?: boolean,
+ *   rule_titles?: Record<string, string>}} Alert
  * @typedef {"open" | "acknowledged" | "closed"} IncidentState
  * @typedef {{id: number, last_sequence: number, state: IncidentState, level: string, title: string,
  *   entity: Record<string, string>, alert_count: number, first_event_time: string,

@@ -125,6 +125,7 @@ function renderLogLine({ status, line, truncated, verified }, node, columnCount)
  * @param {Node | false} fetchButton
  */
 export function renderEvidence(alert, logLines, fetchButton) {
+  const titles = new Map(Object.entries(alert.rule_titles ?? {}));
   /** @type {Record<string, (item: import("./api.js").Evidence) => Node | string>} */
   const columns = {
     "Time (UTC)": (item) => formatTime(item.time),
@@ -135,7 +136,10 @@ export function renderEvidence(alert, logLines, fetchButton) {
         [item.node, ...(item.copied_by ?? [])].join(", "),
       ),
     Host: (item) => (item.host ? createEntityLink({ "host.name": item.host }) : "–"),
-    "Matched rule": (item) => listRules(item).join(", "),
+    "Matched rule": (item) =>
+      listRules(item)
+        .map((rule) => titles.get(rule) ?? rule)
+        .join(", "),
   };
   if (alert.half_life_ms) {
     const eventMs = Date.parse(alert.event_time);

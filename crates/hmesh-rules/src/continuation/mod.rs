@@ -22,8 +22,8 @@ use stamps::{reserve_unused_name, stamp_files};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Correlation, CorrelationKind, ListedRule, MAX_NESTING_DEPTH, RuleError, RulePack, RuleSource,
-    compute_pack_version,
+    Correlation, CorrelationKind, ListedRule, MAX_NESTING_DEPTH, RULE_FIELD, RuleError, RulePack,
+    RuleSource, compute_pack_version,
 };
 
 /// A publisher whose clock is at most this far behind the previous one's dates its pack after that one.
@@ -365,7 +365,10 @@ fn encode_correlation<'a>(correlation: &'a Correlation, rename: Rename<'a, '_>) 
             Some(nested) => encode_correlation(nested, rename)?,
             None => String::new(),
         };
-        let fields = (&rule.group_by_fields, &rule.counted_fields);
+        // The value of `hmesh.rule` is the rule's name, which `rename` supplies.
+        let fields = [&rule.group_by_fields, &rule.counted_fields].map(|fields| {
+            Vec::from_iter((fields.iter()).map(|field| (field.name != RULE_FIELD).then_some(field)))
+        });
         let own = serde_json::json!([rename(rule)?, rule.weight, rule.cap, fields]);
         rules.push(format!("{own}{nested}"));
     }

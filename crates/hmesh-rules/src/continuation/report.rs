@@ -8,6 +8,8 @@ use crate::{Correlation, FieldName, ListedRule, RuleSource};
 
 /// The fields that every observation has from its origin.
 const ORIGIN_FIELDS: [&str; 2] = ["hmesh.site", "hmesh.uplink"];
+/// A selector can give one warning for each of thousands of rules.
+const MAX_PRINTED_WARNINGS: usize = 100;
 
 /// The changes from one pack to the next. `Display` prints one a line.
 #[derive(Debug, Default)]
@@ -124,7 +126,8 @@ impl ChangeReport {
                 continue;
             }
             for field in iter_fields(rule) {
-                if !ORIGIN_FIELDS.contains(&field.name.as_str())
+                if !field.is_constant()
+                    && !ORIGIN_FIELDS.contains(&field.name.as_str())
                     && !recorded_fields.contains(&(&old_rule.name, field))
                 {
                     add_warning(
@@ -187,7 +190,16 @@ impl fmt::Display for ChangeReport {
         for change in &self.changes {
             writeln!(formatter, "{change}")?;
         }
-        (self.evidence_warnings.iter())
-            .try_for_each(|warning| writeln!(formatter, "warning: {warning}"))
+        for warning in self.evidence_warnings.iter().take(MAX_PRINTED_WARNINGS) {
+            writeln!(formatter, "warning: {warning}")?;
+        }
+        match self
+            .evidence_warnings
+            .len()
+            .saturating_sub(MAX_PRINTED_WARNINGS)
+        {
+            0 => Ok(()),
+            omitted_count => writeln!(formatter, "and {omitted_count} more warnings"),
+        }
     }
 }

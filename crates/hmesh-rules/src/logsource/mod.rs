@@ -119,6 +119,7 @@ impl Route {
                 .into_iter()
                 .chain(self.get_equivalents(name))
                 .collect(),
+            constants: Vec::new(),
         }
     }
 

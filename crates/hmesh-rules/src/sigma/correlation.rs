@@ -2,16 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::document::{Catalog, Document, DocumentKind};
+use super::document::{Catalog, Document, DocumentKind, MAX_NAME_BYTES};
+use super::selector::{
+    check_level, get_level, is_selector, iter_selectors, list_tactics, select_rules,
+};
 use super::temporal::parse_alternatives;
 use super::yaml::{Node, Value};
 use crate::error::LineError;
 use crate::{
     Condition, Correlation, CorrelationKind, FieldName, ListedRule, MAX_GROUP_BY_FIELDS,
-    MAX_LISTED_RULES, MAX_NESTING_DEPTH, MAX_TIMESPAN_MS, RuleError, SiteLocal,
+    MAX_LISTED_RULES, MAX_NESTING_DEPTH, MAX_TIMESPAN_MS, RULE_FIELD, RuleError, SiteLocal,
+    TACTIC_FIELD,
 };
 
-const KEYS: [&str; 11] = [
+const KEYS: [&str; 12] = [
     "type",
     "rules",
     "group-by",
@@ -20,6 +24,7 @@ const KEYS: [&str; 11] = [
     "aliases",
     "generate",
     "weights",
+    "level-weights",
     "half-life",
     "caps",
     "site-local",
@@ -176,8 +181,16 @@ fn parse_definition(catalog: &Catalog, document: &Document) -> Result<Definition
         .then(|| parse_duration(section, "half-life"))
         .transpose()?;
 
-    let mut listed_indexes = catalog.resolve_rule_list(section)?;
-    if listed_indexes.is_empty()
+    let (mut listed_indexes, mut selected_indexes) = (Vec::new(), BTreeSet::new());
+    for node in section.get_list("rules") {
+        if is_selector(node) {
+            let indexes = select_rules(catalog, node)?.into_iter();
+            listed_indexes.extend(indexes.filter(|index| selected_indexes.insert(*index)));
+        } else {
+            listed_indexes.push(catalog.resolve_reference(node.as_text("rules")?, node)?);
+        }
+    }
+    if section.get_list("rules").is_empty()
         && let Ok(Some(text)) = section.get_text("condition")
     {
         // With an `and`/`or` condition, `rules` is optional.
@@ -192,7 +205,10 @@ fn parse_definition(catalog: &Catalog, document: &Document) -> Result<Definition
         listed_indexes.retain(|&index| seen.insert(index));
     }
     if listed_indexes.is_empty() {
-        return Err(section.build_error("`rules` must list at least one rule"));
+        return Err(match iter_selectors(section).next() {
+            Some(selector) => selector.build_error("the selector matches no detection rule"),
+            None => section.build_error("`rules` must list at least one rule"),
+        });
     }
     let (condition, alternatives) = match threshold {
         Some(condition) => (condition, Vec::new()),
@@ -221,6 +237,16 @@ fn parse_definition(catalog: &Catalog, document: &Document) -> Result<Definition
         is_alerting: true,
     };
     correlation.rules = parse_listed_rules(catalog, section, &correlation, &listed_indexes)?;
+    for (rule, index) in correlation.rules.iter_mut().zip(&listed_indexes) {
+        let title = catalog.documents[*index]
+            .root
+            .get_text("title")
+            .ok()
+            .flatten();
+        rule.title = title
+            .filter(|title| *title != rule.name && selected_indexes.contains(index))
+            .map(|title| title.chars().take(MAX_NAME_BYTES).collect());
+    }
     let mut generates = false;
     for node in [root, section]
         .iter()
@@ -258,7 +284,10 @@ fn check_keys(section: &Node, kind: CorrelationKind) -> Result<(), LineError> {
                 KEYS.join(", ")
             )));
         } else if kind != CorrelationKind::RiskScore
-            && matches!(key.as_str(), "weights" | "caps" | "half-life")
+            && matches!(
+                key.as_str(),
+                "weights" | "level-weights" | "caps" | "half-life"
+            )
         {
             return Err(node.build_error(format!("`{key}` applies only to type `risk_score`")));
         }
@@ -284,6 +313,24 @@ pub(crate) fn check_layout(document: &Document) -> Result<(), LineError> {
     }
 }
 
+/// Returns the first feature of `correlation`, whose source is `document`, that release 0.2 refuses or misreads.
+pub(crate) fn find_recent_feature(
+    document: &Document,
+    correlation: &Correlation,
+) -> Option<LineError> {
+    let section = document.section;
+    let mut fields = (correlation.rules.iter())
+        .flat_map(|rule| rule.group_by_fields.iter().chain(&rule.counted_fields));
+    (iter_selectors(section)
+        .next()
+        .map(|node| node.build_error("a selector")))
+    .or_else(|| Some(section.get("level-weights")?.build_error("`level-weights`")))
+    .or_else(|| {
+        let field = fields.find(|field| field.is_constant())?;
+        Some(section.build_error(format!("`{}`", field.name)))
+    })
+}
+
 /// Returns the `description` as one paragraph.
 fn parse_description(root: &Node) -> String {
     let text = root
@@ -295,15 +342,8 @@ fn parse_description(root: &Node) -> String {
 }
 
 fn parse_level(root: &Node) -> Result<String, LineError> {
-    const LEVELS: [&str; 5] = ["informational", "low", "medium", "high", "critical"];
     let level = root.get_text("level")?.unwrap_or("medium").to_lowercase();
-    if !LEVELS.contains(&level.as_str()) {
-        let reason = format!(
-            "unknown level `{level}`; expected one of {}",
-            LEVELS.join(", ")
-        );
-        return Err(root.require("level")?.build_error(reason));
-    }
+    check_level(&level, root.get("level").unwrap_or(root))?;
     Ok(level)
 }
 
@@ -442,15 +482,23 @@ fn parse_listed_rules(
             .map_or(Ok(&[][..]), |node| node.as_mapping(key))
     };
 
+    let parse_amount = |key: &str, noun: &str, reference: &str, node: &Node| match node
+        .as_number(&format!("{key}.{reference}"))?
+    {
+        amount if amount > 0.0 => Ok(amount),
+        amount => Err(node.build_error(format!(
+            "the {noun} of `{reference}` must be positive, not {amount}"
+        ))),
+    };
+    let mut level_weights = BTreeMap::new();
+    for (level, node) in get_entries("level-weights")? {
+        check_level(level, node)?;
+        level_weights.insert(level, parse_amount("level-weights", "weight", level, node)?);
+    }
     let parse_amounts = |key, noun| {
         let mut amounts = BTreeMap::new();
         for (reference, node) in get_entries(key)? {
-            let amount = node.as_number(&format!("{key}.{reference}"))?;
-            if amount <= 0.0 {
-                return Err(node.build_error(format!(
-                    "the {noun} of `{reference}` must be positive, not {amount}"
-                )));
-            }
+            let amount = parse_amount(key, noun, reference, node)?;
             amounts.insert(resolve_listed(reference, node)?, amount);
         }
         Ok(amounts)
@@ -471,6 +519,7 @@ fn parse_listed_rules(
         let listed = &catalog.documents[index];
         let resolve_alias = |name: &String| {
             resolve_field(
+                catalog,
                 section,
                 listed,
                 aliases
@@ -479,9 +528,16 @@ fn parse_listed_rules(
                     .unwrap_or(name),
             )
         };
-        let weight = match weights.get(&index) {
+        let level = get_level(listed);
+        let weight = match weights.get(&index).or(level_weights.get(&level)) {
             Some(&weight) => weight,
             None if correlation.kind != CorrelationKind::RiskScore => 1.0,
+            None if !level_weights.is_empty() => {
+                return Err(section.require("level-weights")?.build_error(format!(
+                    "`level-weights` lacks `{level}`, the level of `{}`",
+                    listed.name
+                )));
+            }
             None => {
                 return Err(section
                     .require("weights")?
@@ -491,6 +547,7 @@ fn parse_listed_rules(
         Ok(ListedRule {
             name: listed.name.to_owned(),
             original_name: catalog.lineage.get_original_name(listed.name).to_owned(),
+            title: None,
             weight,
             cap: caps.get(&index).copied(),
             group_by_fields: correlation
@@ -510,12 +567,23 @@ fn parse_listed_rules(
 }
 
 /// Returns the field that `name` denotes in the matches of the rule `listed`.
-fn resolve_field(section: &Node, listed: &Document, name: &str) -> Result<FieldName, LineError> {
+fn resolve_field(
+    catalog: &Catalog,
+    section: &Node,
+    listed: &Document,
+    name: &str,
+) -> Result<FieldName, LineError> {
     if listed.kind == DocumentKind::Detection {
-        return Ok(listed
-            .route
-            .as_ref()
-            .map_or_else(|| name.into(), |route| route.map_entity_field(name)));
+        let constants = match (name, &listed.route) {
+            (RULE_FIELD, _) => vec![catalog.lineage.get_original_name(listed.name).to_owned()],
+            (TACTIC_FIELD, _) => list_tactics(listed),
+            (_, Some(route)) => return Ok(route.map_entity_field(name)),
+            (_, None) => Vec::new(),
+        };
+        return Ok(FieldName {
+            constants,
+            ..name.into()
+        });
     }
     let mut inner_names = listed
         .section

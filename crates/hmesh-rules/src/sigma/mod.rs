@@ -8,5 +8,6 @@ pub(crate) mod filter;
 pub(crate) mod lists;
 pub(crate) mod modifiers;
 mod pcre;
+pub(crate) mod selector;
 mod temporal;
 pub(crate) mod yaml;

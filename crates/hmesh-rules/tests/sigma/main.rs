@@ -10,6 +10,7 @@ mod loading;
 mod parsers;
 mod rollback;
 mod routing;
+mod selectors;
 mod stamps;
 
 use hmesh_event::Parser;
