@@ -3,6 +3,8 @@
 use std::path::PathBuf;
 use std::time::Instant;
 
+use anyhow::Context;
+use hmesh_bench::ingest::{IngestOptions, run_ingest_benchmark};
 use hmesh_bench::load::{
     LoadOptions, Plan, age_cluster, check_late_episodes, run_load, send_history,
 };
@@ -12,7 +14,10 @@ use super::load::ReportFormat;
 
 /// The arguments of `hmesh bench`.
 #[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 pub struct Arguments {
+    #[command(subcommand)]
+    node_scenario: Option<NodeScenario>,
     /// A topology file, or a preset: 24, 100, 200, 1000 or 6000 nodes
     #[arg(long, default_value = "200")]
     topology: PathBuf,
@@ -23,26 +28,37 @@ pub struct Arguments {
     #[arg(long)]
     executable: Option<PathBuf>,
     #[command(flatten)]
-    options: LoadOptions,
+    options: Option<LoadOptions>,
     #[command(flatten)]
     format: ReportFormat,
 }
 
+/// The scenarios that have options of their own.
+#[derive(clap::Subcommand)]
+enum NodeScenario {
+    /// Measure the CPU cost and latency of one node's inputs, against syslog-ng, rsyslog and rsigma
+    Ingest(IngestOptions),
+}
+
 impl Arguments {
     /// Runs the scenario, and fails if its check does.
-    pub fn run(mut self) -> anyhow::Result<()> {
-        self.options.validate()?;
+    pub fn run(self) -> anyhow::Result<()> {
+        if let Some(NodeScenario::Ingest(options)) = &self.node_scenario {
+            return run_ingest_benchmark(options);
+        }
+        let mut options = self.options.context("name a scenario")?;
+        options.validate()?;
         let mut topology = Topology::resolve(&self.topology)?;
-        self.options.workload.add_firewalls(&mut topology);
+        options.workload.add_firewalls(&mut topology);
         let start = Instant::now();
         let cluster = ScopedCluster::create(
             self.dir.as_deref(),
             &topology,
-            &self.options.workload.build_rule_sources(),
+            &options.workload.build_rule_sources(),
             (self.executable).map_or_else(std::env::current_exe, std::path::absolute)?,
         )?;
         cluster.destroy_on_signal()?;
-        if let Some(retention_days) = self.options.workload.get_retention_days() {
+        if let Some(retention_days) = options.workload.get_retention_days() {
             for member in cluster.get_local_members() {
                 cluster.set_mesh_setting(member, "retention_days", retention_days)?;
             }
@@ -53,10 +69,10 @@ impl Arguments {
             topology.count_nodes(),
             start.elapsed()
         );
-        age_cluster(&cluster, &self.options)?;
-        self.options.discover_roles(&cluster)?;
-        let start_ms = send_history(&cluster, &mut self.options)?;
-        let plan = Plan::new(self.options, cluster.get_layout().clone(), start_ms)?;
+        age_cluster(&cluster, &options)?;
+        options.discover_roles(&cluster)?;
+        let start_ms = send_history(&cluster, &mut options)?;
+        let plan = Plan::new(options, cluster.get_layout().clone(), start_ms)?;
         let mut record = run_load(&cluster, plan)?;
         check_late_episodes(&cluster, &mut record)?;
         record.write(&cluster.get_directory().join("load.record"))?;

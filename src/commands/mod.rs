@@ -51,15 +51,13 @@ pub enum Command {
     /// Send the reference load to a cluster, and check every alert
     Load(load::Arguments),
     /// Start a cluster, run a load scenario on it, and report latency and cost
-    Bench(bench::Arguments),
+    Bench(Box<bench::Arguments>),
     /// Run a node
     Node(node::Arguments),
     /// Replay log files to a node
     Send(send::Arguments),
     /// Measure a rule pack's recall and false alerts on a generated, labelled week of logs
     BenchDetection(bench_detection::Arguments),
-    /// Measure the CPU cost and latency of ingest on one node
-    BenchIngest(hmesh_bench::ingest::IngestOptions),
     /// Measure the traffic and latency of one vessel's satellite link
     BenchUplink(hmesh_bench::load::UplinkOptions),
     /// Measure the late alerts of vessels that return from a long outage
@@ -91,7 +89,6 @@ impl Command {
             Self::Node(arguments) => node::run(arguments),
             Self::Send(arguments) => send::run(arguments),
             Self::BenchDetection(arguments) => arguments.run(),
-            Self::BenchIngest(options) => hmesh_bench::ingest::run_ingest_benchmark(&options),
             Self::BenchUplink(options) => hmesh_bench::load::run_uplink_benchmark(&options),
             Self::BenchOutage(options) => hmesh_bench::load::run_outage_benchmark(&options),
             Self::Parse(arguments) => parse::run(arguments),

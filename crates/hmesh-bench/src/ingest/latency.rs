@@ -116,7 +116,7 @@ fn generate_bodies(workload: &mut Workload, body_count: usize, batch_size: usize
 
 pub(super) fn measure_latency(options: &IngestOptions) -> anyhow::Result<()> {
     let mut workload = Workload::new(options.seed, USUAL_RULE_COUNT);
-    let node = Node::start(&options.get_executable()?, &workload.build_rules())?;
+    let node = Node::start(&options.get_executable()?, &workload.build_rules(), "")?;
 
     // Only a matching event has to be synced.
     let matching_events = std::iter::repeat_with(|| workload.generate_events(1))
@@ -155,7 +155,7 @@ pub(super) fn measure_latency(options: &IngestOptions) -> anyhow::Result<()> {
 
 pub(super) fn measure_overload(options: &IngestOptions) -> anyhow::Result<()> {
     let mut workload = Workload::new(options.seed, USUAL_RULE_COUNT);
-    let node = Node::start(&options.get_executable()?, &workload.build_rules())?;
+    let node = Node::start(&options.get_executable()?, &workload.build_rules(), "")?;
     let batch_size = 10_000;
     let bodies = generate_bodies(&mut workload, 200, batch_size);
 

@@ -1,10 +1,8 @@
-//! The measured node, and a client for each of its inputs.
+//! The measured node.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, Write};
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
@@ -13,51 +11,44 @@ use hmesh_node::config::NodeConfig;
 use hmesh_rules::RuleSource;
 use reqwest::StatusCode;
 
+use super::clients::{Input, Ports, encode_otlp_request, write_lines};
+use super::comparison::Receiver;
+
 /// The measured node has two peers, so that its cost includes signing and broadcasting.
 pub(super) const SITE_NODE_COUNT: usize = 3;
-/// The default window of rsyslog's `omrelp`.
-const RELP_WINDOW: usize = 128;
+/// The records in one request of an OpenTelemetry Collector, whose default is up to 8,192.
+const OTLP_BATCH_SIZE: usize = 1000;
 
-/// The first node of a site, with every kind of stream input.
+/// The first node of a site, with every kind of input.
 pub(super) struct Node {
     pub(super) cluster: ScopedCluster,
-    /// Whether an event may add several contributions to the counter, as in release 0.1.
-    pub(super) may_count_each_rule: bool,
+    pub(super) ports: Ports,
     /// Keeps connections alive, as log shippers do. The cluster's own client does not.
     http: reqwest::blocking::Client,
-    relp_address: SocketAddr,
-    syslog_address: SocketAddr,
     log_path: PathBuf,
 }
 
 impl Node {
-    pub(super) fn start(executable: &Path, rules: &[RuleSource]) -> anyhow::Result<Self> {
+    /// `settings` is TOML that is appended to the node's configuration.
+    pub(super) fn start(executable: &Path, rules: &[RuleSource], settings: &str) -> anyhow::Result<Self> {
         let topology = Topology::from_sizes(&[("port", 1, SITE_NODE_COUNT)])?;
-        let cluster = ScopedCluster::create(None, &topology, rules, executable.to_owned())?;
+        let cluster = ScopedCluster::create(None, &topology, rules, std::path::absolute(executable)?)?;
         cluster.destroy_on_signal()?;
         for member in cluster.get_local_members() {
             remove_optional_settings(&cluster.get_config_path(member))?;
         }
-        let bind_port = || TcpListener::bind((Ipv4Addr::LOCALHOST, 0));
-        let (relp_address, syslog_address) =
-            (bind_port()?.local_addr()?, bind_port()?.local_addr()?);
-        let log_path = cluster.get_directory().join("input.log");
+        let (ports, log_path) = (Ports::allocate()?, cluster.get_directory().join("input.log"));
         File::create(&log_path)?;
-        writeln!(
-            File::options()
-                .append(true)
-                .open(cluster.get_config_path(0))?,
-            "\n[[input]]\ntype = 'relp'\nlisten = '{relp_address}'\n\
-             [[input]]\ntype = 'syslog_tcp'\nlisten = '{syslog_address}'\n\
-             [[input]]\ntype = 'file'\npath = {log_path:?}"
-        )?;
+        let mut config = File::options().append(true).open(cluster.get_config_path(0))?;
+        writeln!(config, "\n{settings}\n[[input]]\ntype = 'file'\npath = {log_path:?}")?;
+        for (kind, port) in [("syslog_tcp", ports.tcp), ("syslog_udp", ports.udp), ("relp", ports.relp), ("beats", ports.beats)] {
+            writeln!(config, "[[input]]\ntype = '{kind}'\nlisten = '127.0.0.1:{port}'")?;
+        }
         cluster.start_all()?;
         Ok(Self {
             cluster,
-            may_count_each_rule: false,
+            ports,
             http: reqwest::blocking::Client::builder().no_proxy().build()?,
-            relp_address,
-            syslog_address,
             log_path,
         })
     }
@@ -69,33 +60,14 @@ impl Node {
             .context("the node has exited")
     }
 
-    /// Returns the CPU time of the live threads. [`Self::get_usage`] counts in steps of 10 ms.
-    pub(super) fn get_thread_cpu_time(&self) -> anyhow::Result<Duration> {
-        let pid = self
-            .cluster
-            .get_process(0)
-            .context("the node has exited")?
-            .pid;
-        procfs::process::Process::new(pid)?
-            .tasks()?
-            .map(|task| Ok(Duration::from_nanos(task?.schedstat()?.sum_exec_runtime)))
-            .sum()
-    }
-
-    /// Returns the sum of a counter over all labels.
-    pub(super) fn get_counter(&self, name: &str) -> anyhow::Result<usize> {
-        Ok(sum_metric(&self.cluster.get_client(0).get_text("/metrics")?, name, "") as usize)
+    fn build_post(&self, path: &str) -> reqwest::blocking::RequestBuilder {
+        let url = self.cluster.get_client(0).url + path;
+        self.http.post(url).bearer_auth(self.cluster.get_token())
     }
 
     /// Returns whether `body` was acknowledged, rather than refused with 429.
     pub(super) fn post_body(&self, body: Bytes) -> anyhow::Result<bool> {
-        let url = self.cluster.get_client(0).url + "/v1/events";
-        let response = self
-            .http
-            .post(url)
-            .bearer_auth(self.cluster.get_token())
-            .body(body)
-            .send()?;
+        let response = self.build_post("/v1/events").body(body).send()?;
         let (status, text) = (response.status(), response.text()?);
         ensure!(
             status == StatusCode::TOO_MANY_REQUESTS || text.contains(r#""rejected":[]"#),
@@ -103,57 +75,34 @@ impl Node {
         );
         Ok(status.is_success())
     }
+}
 
-    /// Posts `lines` in consecutive requests, none of which may be refused.
-    pub(super) fn post_batches(&self, lines: &[String], batch_size: usize) -> anyhow::Result<()> {
-        lines.chunks(batch_size).try_for_each(|batch| {
-            ensure!(
-                self.post_body(batch.join("\n").into())?,
-                "the node refused its only request"
-            );
-            Ok(())
-        })
+impl Receiver for Node {
+    fn get_pid(&self) -> anyhow::Result<i32> {
+        Ok(self.cluster.get_process(0).context("the node has exited")?.pid)
     }
 
-    pub(super) fn send_syslog(&self, lines: &[String]) -> anyhow::Result<()> {
-        write_lines(TcpStream::connect(self.syslog_address)?, lines)
+    fn count_matches(&self) -> anyhow::Result<usize> {
+        let metrics = self.cluster.get_client(0).get_text("/metrics")?;
+        let rejected_count = sum_metric(&metrics, "hmesh_ingest_rejected_events_total", "");
+        ensure!(rejected_count == 0.0, "the node rejected {rejected_count} lines");
+        Ok(sum_metric(&metrics, "hmesh_ingest_contributions_total", "") as usize)
     }
 
-    pub(super) fn append_to_file(&self, lines: &[String]) -> anyhow::Result<()> {
-        write_lines(File::options().append(true).open(&self.log_path)?, lines)
-    }
-
-    /// Sends one window at a time, and waits for its acknowledgements.
-    pub(super) fn send_relp(&self, lines: &[String]) -> anyhow::Result<()> {
-        let mut stream = TcpStream::connect(self.relp_address)?;
-        stream.set_nodelay(true)?;
-        // The response to `open` continues with lines of offers.
-        let response_lines = BufReader::new(stream.try_clone()?)
-            .lines()
-            .map_while(Result::ok);
-        let mut responses = response_lines.filter(|line| line.contains(" rsp "));
-        let mut transaction = 0;
-        let mut send_window = |command: &str, payloads: &[String]| {
-            let frames = payloads.iter().map(|payload| {
-                transaction += 1;
-                format!("{transaction} {command} {} {payload}\n", payload.len())
-            });
-            stream.write_all(String::from_iter(frames).as_bytes())?;
-            let success_count = responses
-                .by_ref()
-                .take(payloads.len())
-                .filter(|line| line.contains(" 200 "))
-                .count();
-            ensure!(
-                success_count == payloads.len(),
-                "the node refused a RELP `{command}` command"
-            );
-            Ok(())
-        };
-        send_window("open", &["relp_version=0\ncommands=syslog".into()])?;
-        lines
-            .chunks(RELP_WINDOW)
-            .try_for_each(|window| send_window("syslog", window))
+    fn send_lines(&self, input: Input, lines: &[String], lines_per_s: Option<f64>) -> anyhow::Result<()> {
+        match input {
+            Input::Http { batch_size } => super::clients::send_batches(lines, batch_size, lines_per_s, |batch| {
+                ensure!(self.post_body(batch.join("\n").into())?, "the node refused its only request");
+                Ok(())
+            }),
+            Input::Otlp => lines.chunks(OTLP_BATCH_SIZE).try_for_each(|batch| {
+                let request = self.build_post("/v1/logs").header("content-type", "application/x-protobuf");
+                request.body(encode_otlp_request(batch)).send()?.error_for_status()?.bytes()?;
+                Ok(())
+            }),
+            Input::File => write_lines(File::options().append(true).open(&self.log_path)?, lines),
+            _ => self.ports.send_lines(input, lines, lines_per_s),
+        }
     }
 }
 
@@ -170,11 +119,6 @@ fn remove_optional_settings(config_path: &Path) -> anyhow::Result<()> {
     let mut config = std::fs::read_to_string(config_path)?.parse()?;
     let defaults = NodeConfig::new(PathBuf::new(), PathBuf::new());
     remove_defaults(&mut config, &toml::Value::try_from(defaults)?);
+    config.retain(|_, value| value.as_table().is_none_or(|section| !section.is_empty()));
     Ok(std::fs::write(config_path, config.to_string())?)
-}
-
-pub(super) fn write_lines(mut output: impl Write, lines: &[String]) -> anyhow::Result<()> {
-    Ok(lines
-        .chunks(1000)
-        .try_for_each(|chunk| output.write_all((chunk.join("\n") + "\n").as_bytes()))?)
 }

@@ -5,9 +5,12 @@ use std::time::Instant;
 
 use hmesh_event::{Event, Parser};
 use hmesh_rules::{MatchState, RulePack, RuleSource};
+use rand::SeedableRng;
+use rand_xoshiro::Xoshiro256PlusPlus;
 
-use super::IngestOptions;
-use super::workload::Workload;
+use super::lines::{CorpusMessages, Lines, generate_line};
+use super::workload::{MATCHING_SHARE, Workload};
+use super::{IngestOptions, sigmahq};
 
 /// Too many for the branch predictor to learn.
 const EVENT_COUNT: usize = 20_000;
@@ -15,47 +18,43 @@ const PASS_COUNT: usize = 30;
 
 pub(super) fn measure_stages(options: &IngestOptions) -> anyhow::Result<()> {
     println!("Nanoseconds per event without I/O: the fastest of {PASS_COUNT} passes");
-    for &rule_count in &options.rule_counts {
-        let workload = Workload::new(options.seed, rule_count.into());
-        measure_pack(
-            &format!("{rule_count} rules"),
-            &workload.build_rules(),
-            workload,
-        )?;
+    let random = &mut Xoshiro256PlusPlus::seed_from_u64(options.seed);
+    let builtin_rules = hmesh_rules::get_default_sources();
+    let lines = Lines::generate(EVENT_COUNT, MATCHING_SHARE, random, generate_line);
+    measure_pack("built-in pack, generated", &builtin_rules, &lines.texts)?;
+    if let Some(corpus) = &options.corpus {
+        let messages = CorpusMessages::read(corpus)?;
+        let lines = Lines::generate(EVENT_COUNT, MATCHING_SHARE, random, |time_ms, is_matching, random| {
+            messages.generate_line(time_ms, is_matching, random)
+        });
+        measure_pack("built-in pack, corpus", &builtin_rules, &lines.texts)?;
+        let lines = Lines::generate(EVENT_COUNT, MATCHING_SHARE, random, sigmahq::generate_event);
+        measure_pack("SigmaHQ, JSON", &sigmahq::read_rules(corpus)?, &lines.texts)?;
     }
-    measure_pack(
-        "built-in",
-        &hmesh_rules::get_default_sources(),
-        Workload::new(options.seed, 20),
-    )
+    for rule_count in [20, 2000] {
+        let mut workload = Workload::new(options.seed, rule_count);
+        let (rules, events) = (workload.build_rules(), workload.generate_events(EVENT_COUNT));
+        measure_pack(&format!("{rule_count} rules, JSON"), &rules, &events.json_lines)?;
+        measure_pack(&format!("{rule_count} rules, syslog"), &rules, &events.syslog_lines)?;
+    }
+    Ok(())
 }
 
-fn measure_pack(label: &str, sources: &[RuleSource], mut workload: Workload) -> anyhow::Result<()> {
+fn measure_pack(label: &str, sources: &[RuleSource], lines: &[String]) -> anyhow::Result<()> {
     let start = Instant::now();
     let pack = RulePack::compile(sources)?;
-    print!("  {label:12} loaded in {:7.1?}", start.elapsed());
-    let events = workload.generate_events(EVENT_COUNT);
+    let load_time = start.elapsed();
     let mut state = MatchState::default();
-    for (format, lines) in [
-        ("JSON", &events.json_lines),
-        ("syslog", &events.syslog_lines),
-    ] {
-        // Contiguous, as in a request body.
-        let body = lines.join("\n");
-        let lines = &Vec::from_iter(body.lines());
-        let (mut parse_ns, mut total_ns) = (f64::MAX, f64::MAX);
-        for _ in 0..PASS_COUNT {
-            parse_ns = parse_ns.min(time_pass(lines, |event| event.fields().len())?);
-            total_ns = total_ns.min(time_pass(lines, |event| {
-                pack.match_event(event, &mut state).len()
-            })?);
-        }
-        print!(
-            "; {format}: parse {parse_ns:.0}, match {:.0}",
-            total_ns - parse_ns
-        );
+    // Contiguous, as in a request body.
+    let body = lines.join("\n");
+    let lines = &Vec::from_iter(body.lines());
+    let (mut parse_ns, mut total_ns) = (f64::MAX, f64::MAX);
+    for _ in 0..PASS_COUNT {
+        parse_ns = parse_ns.min(time_pass(lines, |event| event.fields().len())?);
+        total_ns = total_ns.min(time_pass(lines, |event| pack.match_event(event, &mut state).len())?);
     }
-    println!();
+    let match_ns = total_ns - parse_ns;
+    println!("  {label:26} parse {parse_ns:4.0}, match {match_ns:4.0}; loaded in {load_time:.1?}");
     Ok(())
 }
 
