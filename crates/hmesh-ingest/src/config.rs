@@ -20,6 +20,8 @@ pub struct IngestConfig {
     pub max_pending_mib: u32,
     /// The disk budget for the original lines of matched events. 0 keeps none.
     pub matched_lines_mib: u32,
+    /// The longest that steady, light syslog traffic waits to be read in one batch. 0 reads each line at once.
+    pub max_read_delay_ms: u8,
 }
 
 impl Default for IngestConfig {
@@ -32,6 +34,8 @@ impl Default for IngestConfig {
             max_pending_mib: 64,
             // About 12 days at 3 matching events of 300 bytes a second.
             matched_lines_mib: 256,
+            // Within the 50 ms that the mesh leaves of an alert's 300. A longer delay saves little more.
+            max_read_delay_ms: 40,
         }
     }
 }

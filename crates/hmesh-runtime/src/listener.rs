@@ -46,6 +46,8 @@ pub struct Listener {
     purpose: DescriptorUse,
     /// `None` for plain TCP.
     pub tls: Option<ServerTls>,
+    /// Converts each accepted socket to the stream below TLS. The default leaves it in the runtime's reactor.
+    pub wrap_socket: Box<dyn Fn(TcpStream) -> std::io::Result<Connection> + Send + Sync>,
 }
 
 impl Listener {
@@ -57,6 +59,7 @@ impl Listener {
     ) -> anyhow::Result<Self> {
         Ok(Self {
             purpose,
+            wrap_socket: Box::new(|socket| Ok(Box::new(socket))),
             tls: tls.map(ServerTls::load).transpose()?,
             socket: open_socket(address)
                 .with_context(|| format!("cannot listen on TCP {address}"))?,
@@ -101,8 +104,9 @@ impl Listener {
                 };
                 let tls = self.tls.as_ref().map(ServerTls::get_acceptor);
                 let handler = handler.clone();
+                let stream = set_socket_options(&socket).and_then(|()| (self.wrap_socket)(socket));
                 tasks.spawn(async move {
-                    match establish_connection(socket, tls).await {
+                    match establish_connection(stream, tls).await {
                         Ok(connection) => handler(connection, peer).await,
                         Err(error) => tracing::info!(%peer, %error, "handshake failed"),
                     }
@@ -127,14 +131,17 @@ fn open_socket(address: SocketAddr) -> std::io::Result<TcpListener> {
     socket.listen(ACCEPT_QUEUE_LENGTH)
 }
 
+fn set_socket_options(socket: &TcpStream) -> std::io::Result<()> {
+    socket.set_nodelay(true)?;
+    SockRef::from(socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))
+}
+
 async fn establish_connection(
-    socket: TcpStream,
+    stream: std::io::Result<Connection>,
     tls: Option<TlsAcceptor>,
 ) -> std::io::Result<Connection> {
-    socket.set_nodelay(true)?;
-    SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))?;
     Ok(match tls {
-        Some(tls) => Box::new(tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??),
-        None => Box::new(socket),
+        Some(tls) => Box::new(tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept(stream?)).await??),
+        None => stream?,
     })
 }

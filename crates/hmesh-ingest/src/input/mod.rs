@@ -4,6 +4,7 @@ mod beats;
 mod buffer;
 mod file;
 pub mod framing;
+mod pacer;
 mod relp;
 mod syslog;
 
@@ -20,6 +21,7 @@ use tokio_util::sync::CancellationToken;
 use self::buffer::{BufferPool, BufferedConnection};
 use self::file::FileInputs;
 pub use self::file::open_file_inputs;
+use self::pacer::ReadPacer;
 use crate::config::{InputConfig, InputKind};
 use crate::pipeline::{DropReason, EventStream, Ingestor, Protocol};
 
@@ -73,13 +75,21 @@ pub fn start_input(
             bail!("a syslog_udp input needs `listen`, and takes neither `path` nor `tls`")
         }
         (_, Some(address), None, tls) => {
-            let listener = Listener::bind(address, tls.as_ref(), DescriptorUse::Input)?;
+            let mut listener = Listener::bind(address, tls.as_ref(), DescriptorUse::Input)?;
+            // A Beats client sends batches itself.
+            let pacer = (kind != InputKind::Beats).then(|| ReadPacer::start(ingestor.max_read_delay));
+            let pacer = pacer.transpose()?;
+            if let Some(pacer) = pacer.clone() {
+                listener.wrap_socket = Box::new(move |socket| {
+                    Ok(Box::new(pacer.register(socket2::Socket::from(socket.into_std()?))?))
+                });
+            }
             service.add_reloadable_listener(address, &listener);
             tracing::info!(?kind, address = %listener.get_address()?, "listening");
             service.spawn_task(async move {
                 let shutdown = input.shutdown.clone();
                 let handler =
-                    move |connection, peer| serve_connection(input, kind, connection, peer);
+                    move |connection, peer| serve_connection(input, kind, pacer, connection, peer);
                 listener.serve_connections(shutdown, handler).await;
                 Ok(())
             });
@@ -89,11 +99,11 @@ pub fn start_input(
     Ok(())
 }
 
-async fn serve_connection(input: Input, kind: InputKind, connection: Connection, peer: SocketAddr) {
+async fn serve_connection(input: Input, kind: InputKind, pacer: Option<Arc<ReadPacer>>, connection: Connection, peer: SocketAddr) {
     let connection = BufferedConnection::new(connection, input.buffers.clone());
-    let result = match kind {
-        InputKind::Relp => relp::serve_session(&input, connection).await,
-        InputKind::Beats => beats::serve_session(&input, connection).await,
+    let result = match (kind, pacer) {
+        (InputKind::Relp, Some(pacer)) => relp::serve_session(&input, &pacer, connection).await,
+        (InputKind::Beats, _) => beats::serve_session(&input, connection).await,
         _ => syslog::serve_stream(&input, connection).await,
     };
     if let Err(error) = result {

@@ -1,21 +1,24 @@
 //! Syslog over TCP, TLS and UDP. Nothing is acknowledged.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
+use std::time::Duration;
 
 use bytes::Buf;
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
-use tokio::net::UdpSocket;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use super::framing::{SyslogDecoder, SyslogFrame};
+use super::pacer::{MESSAGE_OVERHEAD_BYTES, ReadPacer};
 use super::{BufferedConnection, Input};
 use crate::pipeline::{Batch, BatchBuilder, DropReason, Protocol, Reservation};
 
 const MAX_DATAGRAM_BYTES: usize = 1 << 16;
 /// Bounds the datagrams that wait while the previous batch is synced, and the socket's buffer.
 const MAX_QUEUED_BYTES: usize = 4 << 20;
+/// The socket buffer that a millisecond of a sudden burst takes: 150,000 short datagrams a second.
+const BURST_BYTES_PER_MS: usize = 150 * 1280;
 
 /// The messages of one connection or UDP socket.
 trait BatchSource {
@@ -148,10 +151,10 @@ async fn read_until_shutdown(
 }
 
 pub fn bind_udp(address: SocketAddr) -> std::io::Result<UdpSocket> {
-    let socket = std::net::UdpSocket::bind(address)?;
+    let socket = UdpSocket::bind(address)?;
     socket.set_nonblocking(true)?;
     socket2::SockRef::from(&socket).set_recv_buffer_size(MAX_QUEUED_BYTES)?;
-    UdpSocket::from_std(socket)
+    Ok(socket)
 }
 
 struct DatagramSource<'a> {
@@ -174,23 +177,42 @@ impl BatchSource for DatagramSource<'_> {
 
 /// Treats each datagram as one message, and keeps receiving while a batch is synced.
 pub async fn serve_datagrams(input: Input, socket: UdpSocket) -> anyhow::Result<()> {
+    // The kernel may have granted a smaller buffer, and drops what arrives while that is full.
+    let buffer_bytes = socket2::SockRef::from(&socket).recv_buffer_size()?;
+    let buffer_time = Duration::from_millis((buffer_bytes / BURST_BYTES_PER_MS) as u64);
+    let pacer = ReadPacer::start(input.ingestor.max_read_delay.min(buffer_time))?;
+    let socket = pacer.register(socket)?;
     let (queue, has_messages) = (Mutex::new(BatchBuilder::default()), Notify::new());
     let receive_datagrams = async {
         let mut datagram = vec![0; MAX_DATAGRAM_BYTES];
-        while let Some(result) = input
-            .shutdown
-            .run_until_cancelled(socket.recv_from(&mut datagram))
-            .await
-        {
+        let queue_datagram = |result: std::io::Result<(usize, SocketAddr)>, datagram: &[u8]| {
             let mut queue = queue.lock();
             match result {
                 Err(_) => input.ingestor.count_drop(DropReason::ConnectionError),
                 Ok(_) if queue.get_byte_count() >= MAX_QUEUED_BYTES => {
                     input.ingestor.count_drop(DropReason::UdpQueueFull)
                 }
-                Ok((length, sender)) => queue.push_datagram(&datagram[..length], sender.ip()),
+                Ok((length, sender)) => {
+                    pacer.add_load(length + MESSAGE_OVERHEAD_BYTES);
+                    queue.push_datagram(&datagram[..length], sender.ip())
+                }
             }
+        };
+        while let Some(result) = (input.shutdown)
+            .run_until_cancelled(std::future::poll_fn(|context| {
+                socket.poll_operation(context, |socket| socket.recv_from(&mut datagram))
+            }))
+            .await
+        {
+            queue_datagram(result, &datagram);
             has_messages.notify_one();
+        }
+        // These arrived during the last pause.
+        for _ in 0..buffer_bytes / MESSAGE_OVERHEAD_BYTES {
+            let Ok(received) = socket.get_socket().recv_from(&mut datagram) else {
+                break;
+            };
+            queue_datagram(Ok(received), &datagram);
         }
         has_messages.notify_one();
     };

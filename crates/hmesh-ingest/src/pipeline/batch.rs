@@ -116,6 +116,10 @@ impl BatchBuilder {
         self.bytes.len()
     }
 
+    pub fn get_record_count(&self) -> usize {
+        self.ranges.len()
+    }
+
     /// Returns the records so far, and leaves the builder empty.
     pub fn take_batch(&mut self) -> Batch {
         let Self {

@@ -77,6 +77,8 @@ pub struct Ingestor {
     pub budget: MemoryBudget,
     /// Orders the batches that wait for a parser.
     pub queues: BatchQueues,
+    /// `ingest.max_read_delay_ms`.
+    pub max_read_delay: Duration,
     mesh: MeshHandle,
     lines: Arc<LineStore>,
     /// Whether the last submission failed. Lines then wait in their job, because those of refused
@@ -118,6 +120,7 @@ impl Ingestor {
             gate: InputGate::default(),
             budget: MemoryBudget::new(config.max_pending_mib)?,
             queues: BatchQueues::new(config.max_workers.get().into()),
+            max_read_delay: Duration::from_millis(config.max_read_delay_ms.into()),
             mesh,
             lines,
             is_refusing: AtomicBool::new(false),
