@@ -1,9 +1,11 @@
-//! Builds a [`Matcher`]: merges equal atoms, orders operands and chooses triggers.
+//! Builds a [`Matcher`]: merges equal atoms, orders operands and estimates costs.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use super::program::{ACCEPT, Operation, REJECT, append_steps};
+use super::program::{Operation, Program};
+use super::shapes::SELECTOR_NAMES;
 use super::{CompiledAtom, CompiledField, HashMap, LiteralIndex, Matcher, get_name_bit};
 use crate::FieldName;
 use crate::expression::{Atom, Expression, Literal, Position, Predicate};
@@ -23,6 +25,8 @@ const NETWORK_SHARING_COUNT: usize = 64;
 /// An atom without literals triggers its rule on every value of its field, so it is the last choice.
 const UNINDEXED_SHARING_COUNT: usize = 1 << 16;
 
+static NEXT_MATCHER_ID: AtomicU64 = AtomicU64::new(1);
+
 impl Matcher {
     /// Compiles one expression per rule.
     pub fn compile(expressions: &[Expression]) -> Self {
@@ -32,17 +36,13 @@ impl Matcher {
             .map(|expression| compiler.compile_expression(expression).0)
             .collect();
         compiler.build_literal_indexes();
-        for (rule_index, rule) in rules.iter().enumerate() {
-            match compiler.choose_triggers(rule, true) {
-                Some(triggers) => triggers
-                    .into_iter()
-                    .for_each(|atom_index| compiler.add_trigger(atom_index, rule_index)),
-                None => compiler.matcher.untriggered_rules.push(rule_index),
-            }
-        }
         let mut matcher = compiler.matcher;
-        let compile_rule = |rule| append_steps(rule, [REJECT, ACCEPT], &mut matcher.steps);
-        matcher.first_steps = rules.iter().map(compile_rule).collect();
+        for (atom, statistics) in matcher.atoms.iter_mut().zip(compiler.statistics) {
+            atom.trigger_cost = statistics.evaluation_cost + statistics.sharing_count * RULE_COST;
+        }
+        matcher.id = NEXT_MATCHER_ID.fetch_add(1, Ordering::Relaxed);
+        matcher.rules = rules;
+        matcher.general_program = Program::compile(&matcher, |_| None);
         matcher
     }
 }
@@ -120,7 +120,7 @@ impl<'a> Compiler<'a> {
         let Matcher {
             reads_derived_fields,
             name_indexes,
-            trigger_fields,
+            is_selector,
             fields,
             ..
         } = &mut self.matcher;
@@ -128,9 +128,9 @@ impl<'a> Compiler<'a> {
             let intern_name = |name: &str| {
                 *reads_derived_fields |= hmesh_event::is_derived_field(name);
                 name_indexes.get(name).copied().unwrap_or_else(|| {
-                    name_indexes.insert(name, trigger_fields.len());
-                    trigger_fields.push(Vec::new());
-                    trigger_fields.len() - 1
+                    name_indexes.insert(name, is_selector.len());
+                    is_selector.push(SELECTOR_NAMES.contains(&name));
+                    is_selector.len() - 1
                 })
             };
             let name_indexes: Vec<_> = field
@@ -144,7 +144,6 @@ impl<'a> Compiler<'a> {
                     .unwrap_or(u64::MAX),
                 name_indexes,
                 literals: LiteralIndex::default(),
-                triggered_rules: Vec::new(),
             });
             fields.len() - 1
         })
@@ -173,7 +172,7 @@ impl<'a> Compiler<'a> {
                     .flat_map(FieldName::candidates)
                     .map(|name| format!("{name}."))
                     .collect(),
-                triggered_rules: Vec::new(),
+                trigger_cost: 0,
             });
             self.statistics.push(AtomStatistics {
                 evaluation_cost: estimate_cost(atom),
@@ -226,61 +225,6 @@ impl<'a> Compiler<'a> {
         }
     }
 
-    /// Returns the cheapest atoms of which one holds whenever `operation` is `expected`.
-    fn choose_triggers(&self, operation: &Operation, expected: bool) -> Option<Vec<usize>> {
-        let (operands, needs_all) = match operation {
-            Operation::Literal { atom_index, .. } => return expected.then(|| vec![*atom_index]),
-            Operation::Predicate { atom_index } => {
-                let predicate = &*self.matcher.atoms[*atom_index].predicate;
-                let needs_value = !matches!(
-                    predicate,
-                    Predicate::Null { .. }
-                        | Predicate::Exists
-                        | Predicate::Compare {
-                            uses_event_time: true,
-                            ..
-                        }
-                );
-                return (expected && needs_value).then(|| vec![*atom_index]);
-            }
-            Operation::Not(operand) => return self.choose_triggers(operand, !expected),
-            Operation::And(operands) => (operands, expected),
-            Operation::Or(operands) => (operands, !expected),
-        };
-        let choices = operands
-            .iter()
-            .map(|operand| self.choose_triggers(operand, expected));
-        if !needs_all {
-            return Some(choices.collect::<Option<Vec<_>>>()?.concat());
-        }
-        // Of equal choices the last wins, because a selection tends to name its broadest field first.
-        choices.flatten().rev().min_by_key(|triggers| {
-            let statistics = triggers.iter().map(|&index| &self.statistics[index]);
-            statistics
-                .map(|atom| atom.evaluation_cost + atom.sharing_count * RULE_COST)
-                .sum::<usize>()
-        })
-    }
-
-    fn add_trigger(&mut self, atom_index: usize, rule_index: usize) {
-        let atom = &mut self.matcher.atoms[atom_index];
-        match *atom.predicate {
-            Predicate::AnyLiteral(_) => atom.triggered_rules.push(rule_index),
-            _ => self.matcher.fields[atom.field_index]
-                .triggered_rules
-                .push(rule_index),
-        }
-        let name_indexes = &self.matcher.fields[atom.field_index].name_indexes;
-        if name_indexes.is_empty() {
-            self.matcher.keyword_trigger_field = Some(atom.field_index);
-        }
-        for &name_index in name_indexes {
-            let fields = &mut self.matcher.trigger_fields[name_index];
-            if !fields.contains(&atom.field_index) {
-                fields.push(atom.field_index);
-            }
-        }
-    }
 }
 
 fn estimate_cost(atom: &Atom) -> usize {

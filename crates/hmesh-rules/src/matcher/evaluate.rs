@@ -1,9 +1,10 @@
 //! Runs a [`Matcher`] on one event.
 
 use super::field_source::FieldSource;
-use super::program::ACCEPT;
+use super::program::{ACCEPT, Program};
+use super::shapes::ShapeCache;
 use super::time_part::{extract_event_time_part, extract_time_part};
-use super::{CompiledAtom, CompiledField, Matcher, get_name_bit};
+use super::{CompiledAtom, Matcher, get_name_bit};
 use crate::expression::{Position, Predicate, parse_number};
 use crate::pattern::fold_text;
 
@@ -17,6 +18,7 @@ const MAX_REFERENCE_VALUES: usize = 256;
 pub struct MatchState {
     values: ValueLists,
     results: Results,
+    shapes: ShapeCache,
 }
 
 /// The values of the current event, as one linked list per name index.
@@ -29,9 +31,10 @@ struct ValueLists {
     heads: Vec<(u64, usize)>,
     /// By index into the event's fields: the next value with the same name.
     next_values: Vec<usize>,
-    present_names: Vec<usize>,
-    /// The union of [`get_name_bit`] over `present_names`.
+    /// The union of [`get_name_bit`] over the names that have an entry.
     present_name_bits: u64,
+    /// The index of each name, each of its nulls, and the length and text of each value of a selector.
+    shape: Vec<u8>,
 }
 
 #[derive(Debug, Default)]
@@ -40,7 +43,9 @@ struct Results {
     scanned_fields: Vec<u64>,
     /// By atom index: twice the generation of its evaluation, plus 1 if it held.
     atoms: Vec<u64>,
-    /// The triggered rules, and in the end those that matched.
+    /// The positions of the triggered rules.
+    positions: Vec<usize>,
+    /// The rules that matched.
     rules: Vec<usize>,
     fold_buffer: String,
 }
@@ -51,32 +56,18 @@ impl Matcher {
         event: &(impl FieldSource + ?Sized),
         state: &'a mut MatchState,
     ) -> &'a [usize] {
-        let MatchState { values, results } = state;
+        let MatchState { values, results, shapes } = state;
         values.load_event(self, event);
         grow_vector(&mut results.scanned_fields, self.fields.len());
         grow_vector(&mut results.atoms, self.atoms.len());
-        results.rules.clear();
-        results.rules.extend(self.untriggered_rules.iter().copied());
-
         let context = Context {
             matcher: self,
             event,
             values,
         };
-        for &name_index in &values.present_names {
-            for &field_index in &self.trigger_fields[name_index] {
-                context.scan_field(field_index, results);
-            }
-        }
-        if let Some(field_index) = self.keyword_trigger_field {
-            context.scan_field(field_index, results);
-        }
-        // Every field with triggers is scanned or absent, so evaluation triggers no further rule.
-        let mut rules = std::mem::take(&mut results.rules);
-        rules.sort_unstable();
-        rules.dedup();
-        rules.retain(|&index| context.evaluate_rule(self.first_steps[index], results));
-        results.rules = rules;
+        let compile_program = || Program::compile(self, |atom_index| context.decide_atom(atom_index, results));
+        let program = shapes.find_program(self.id, &values.shape, compile_program);
+        context.run_program(program.unwrap_or(&self.general_program), results);
         &results.rules
     }
 }
@@ -91,22 +82,30 @@ fn grow_vector<T: Clone + Default>(vector: &mut Vec<T>, length: usize) {
 impl ValueLists {
     fn load_event(&mut self, matcher: &Matcher, event: &(impl FieldSource + ?Sized)) {
         self.generation += 1;
-        self.present_names.clear();
+        self.shape.clear();
         self.present_name_bits = 0;
-        grow_vector(&mut self.heads, matcher.trigger_fields.len());
+        grow_vector(&mut self.heads, matcher.is_selector.len());
         grow_vector(&mut self.next_values, event.get_field_count());
         for index in 0..event.get_field_count() {
             let name = event.get_name(index);
-            if let Some(&name_index) = matcher.name_indexes.get(name) {
-                let (generation, previous) =
-                    std::mem::replace(&mut self.heads[name_index], (self.generation, index));
-                self.next_values[index] = if generation == self.generation {
-                    previous
-                } else {
-                    self.present_names.push(name_index);
-                    self.present_name_bits |= get_name_bit(name_index);
-                    END_OF_LIST
-                };
+            let Some(&name_index) = matcher.name_indexes.get(name) else {
+                continue;
+            };
+            let (generation, previous) =
+                std::mem::replace(&mut self.heads[name_index], (self.generation, index));
+            let is_repeated = generation == self.generation;
+            self.next_values[index] = if is_repeated { previous } else { END_OF_LIST };
+            self.present_name_bits |= get_name_bit(name_index);
+            let encode_name = |is_null| (2 * name_index as u32 + u32::from(is_null)).to_le_bytes();
+            match event.get_value(index) {
+                None => self.shape.extend_from_slice(&encode_name(true)),
+                Some(value) if matcher.is_selector[name_index] => {
+                    let header = [encode_name(false), (value.len() as u32).to_le_bytes()];
+                    self.shape.extend_from_slice(header.as_flattened());
+                    self.shape.extend_from_slice(value.as_bytes());
+                }
+                Some(_) if is_repeated => {}
+                Some(_) => self.shape.extend_from_slice(&encode_name(false)),
             }
         }
     }
@@ -154,54 +153,89 @@ impl<'a, E: FieldSource + ?Sized> Context<'a, E> {
         self.values.generation * 2 + u64::from(holds)
     }
 
-    /// Records the literal atoms of a field that hold, and the rules that they trigger.
-    fn scan_field(&self, field_index: usize, results: &mut Results) {
+    /// Returns the result of an atom if it is equal for all events of this one's shape.
+    fn decide_atom(&self, atom_index: usize, results: &mut Results) -> Option<bool> {
+        let atom = &self.matcher.atoms[atom_index];
+        let name_indexes = &self.matcher.fields[atom.field_index].name_indexes;
+        let supplier = (name_indexes.iter()).find(|&&index| self.values.heads[index].0 == self.values.generation);
+        let is_decided = match (&*atom.predicate, supplier) {
+            _ if name_indexes.is_empty() => false,
+            (Predicate::Compare { time_part: Some(_), .. }, _) => false,
+            // The names of an object's members are not in the shape.
+            (_, None) => atom.object_prefixes.is_empty(),
+            (Predicate::Exists, _) => true,
+            (Predicate::Null { .. }, _) => self.get_entries(atom.field_index).all(|entry| entry.is_some()),
+            (Predicate::FieldReference { .. }, _) => false,
+            (_, Some(&name_index)) => self.matcher.is_selector[name_index],
+        };
+        let is_literal = matches!(*atom.predicate, Predicate::AnyLiteral(_));
+        is_decided.then(|| self.evaluate_atom(atom_index, is_literal.then_some(atom.field_index), results))
+    }
+
+    /// Sets `results.rules`. No trigger is on a field whose literals [`Self::decide_atom`] has scanned.
+    #[inline]
+    fn run_program(&self, program: &Program, results: &mut Results) {
+        let mut positions = std::mem::take(&mut results.positions);
+        let candidates = if program.trigger_fields.is_empty() {
+            &program.untriggered_rules
+        } else {
+            positions.clone_from(&program.untriggered_rules);
+            for (field_index, triggered_rules) in &program.trigger_fields {
+                if self.may_have_field(*field_index) && self.get_values(*field_index).next().is_some() {
+                    positions.extend(triggered_rules.iter().copied());
+                    self.scan_field(*field_index, results, |atom_index| {
+                        positions.extend(program.triggered_rules.get(&atom_index).into_iter().flatten());
+                    });
+                }
+            }
+            positions.sort_unstable();
+            positions.dedup();
+            &positions
+        };
+        results.rules.clear();
+        for &position in candidates {
+            let (rule_index, mut step_index) = program.rules[position];
+            while let Some(step) = program.steps.get(step_index) {
+                let holds = self.evaluate_atom(step.atom_index, step.literal_field_index, results);
+                step_index = step.targets[usize::from(holds)];
+            }
+            if step_index == ACCEPT {
+                results.rules.push(rule_index);
+            }
+        }
+        results.positions = positions;
+    }
+
+    /// Records the literal atoms of a field that hold, and calls `report_atom` once for each.
+    #[inline(never)]
+    fn scan_field(&self, field_index: usize, results: &mut Results, mut report_atom: impl FnMut(usize)) {
         results.scanned_fields[field_index] = self.values.generation;
-        let CompiledField {
-            literals,
-            triggered_rules,
-            ..
-        } = &self.matcher.fields[field_index];
-        let mut triggered_rules = triggered_rules.iter().copied();
+        let literals = &self.matcher.fields[field_index].literals;
         let holds = self.encode_result(true);
         for value in self.get_values(field_index) {
-            results.rules.extend(&mut triggered_rules);
             literals.scan_value(value, &mut results.fold_buffer, |atom_indexes| {
                 for &atom_index in atom_indexes {
                     if std::mem::replace(&mut results.atoms[atom_index], holds) != holds {
-                        results.rules.extend(
-                            self.matcher.atoms[atom_index]
-                                .triggered_rules
-                                .iter()
-                                .copied(),
-                        );
+                        report_atom(atom_index);
                     }
                 }
             });
         }
     }
 
-    #[inline]
-    fn evaluate_rule(&self, mut step_index: usize, results: &mut Results) -> bool {
-        while let Some(step) = self.matcher.steps.get(step_index) {
-            let atom_index = step.atom_index;
-            match step.literal_field_index {
-                Some(field_index)
-                    if self.may_have_field(field_index)
-                        && results.scanned_fields[field_index] != self.values.generation =>
-                {
-                    self.scan_field(field_index, results)
-                }
-                None if results.atoms[atom_index] < self.encode_result(false) => {
-                    let holds = self.evaluate_predicate(&self.matcher.atoms[atom_index]);
-                    results.atoms[atom_index] = self.encode_result(holds);
-                }
-                _ => {}
+    #[inline(always)]
+    fn evaluate_atom(&self, atom_index: usize, literal_field_index: Option<usize>, results: &mut Results) -> bool {
+        match literal_field_index {
+            Some(field_index) if results.scanned_fields[field_index] != self.values.generation => {
+                self.scan_field(field_index, results, drop)
             }
-            step_index =
-                step.targets[usize::from(results.atoms[atom_index] == self.encode_result(true))];
+            None if results.atoms[atom_index] < self.encode_result(false) => {
+                let holds = self.evaluate_predicate(&self.matcher.atoms[atom_index]);
+                results.atoms[atom_index] = self.encode_result(holds);
+            }
+            _ => {}
         }
-        step_index == ACCEPT
+        results.atoms[atom_index] == self.encode_result(true)
     }
 
     #[inline]

@@ -7,6 +7,8 @@
 //! fields with triggers are scanned for every event, and only triggered rules are evaluated, which
 //! scans further fields on demand. Triggers are atoms of the rule itself, tested on decoded and
 //! case-folded values, so they cannot miss a match.
+//!
+//! An event runs a program from which everything that its shape decides has been removed.
 
 mod compile;
 mod evaluate;
@@ -15,6 +17,7 @@ mod gram_filter;
 mod literal_index;
 mod network_table;
 mod program;
+mod shapes;
 mod text_table;
 mod time_part;
 
@@ -32,21 +35,19 @@ type HashMap<K, V> = std::collections::HashMap<K, V, FixedState>;
 
 #[derive(Debug, Default)]
 pub(crate) struct Matcher {
+    /// Unique in the process. 0 for the default, which has no rules.
+    id: u64,
     /// Whether a rule reads a field that an event lists only on request.
     pub reads_derived_fields: bool,
     /// Every event field that a rule reads, and its name index.
     name_indexes: TextTable<usize>,
-    /// By name index: the fields with triggers that the name can supply.
-    trigger_fields: Vec<Vec<usize>>,
-    /// The keyword field, if it has triggers.
-    keyword_trigger_field: Option<usize>,
+    /// By name index: whether it is one of [`shapes::SELECTOR_NAMES`].
+    is_selector: Vec<bool>,
     fields: Vec<CompiledField>,
     atoms: Vec<CompiledAtom>,
-    steps: Vec<program::Step>,
-    /// By rule: the index of its first step.
-    first_steps: Vec<usize>,
-    /// The rules that are evaluated for every event.
-    untriggered_rules: Vec<usize>,
+    rules: Vec<program::Operation>,
+    /// Serves an event of any shape.
+    general_program: program::Program,
 }
 
 #[derive(Debug)]
@@ -56,8 +57,6 @@ struct CompiledField {
     /// The union of [`get_name_bit`] over `name_indexes`. All bits for keywords.
     name_bits: u64,
     literals: LiteralIndex,
-    /// The rules that any value triggers, because their trigger has no literal.
-    triggered_rules: Vec<usize>,
 }
 
 #[derive(Debug)]
@@ -68,7 +67,8 @@ struct CompiledAtom {
     other_field_index: usize,
     /// For `exists`: the prefixes of the flattened names that an object in this field gives.
     object_prefixes: Vec<String>,
-    triggered_rules: Vec<usize>,
+    /// The estimated cost for each event of making this atom a trigger.
+    trigger_cost: usize,
 }
 
 /// Returns the bit that stands for `name_index` in a set of names. Several names can share a bit.
