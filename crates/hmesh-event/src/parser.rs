@@ -229,7 +229,7 @@ impl Parser {
         if record.is_repeat_summary && record.repeat_count > MAX_REPEAT_COUNT {
             return Err(ParseError::TooManyRepeats(record.repeat_count));
         }
-        let fields = record.fields.into_bump_slice();
+        let fields = record.fields.into_slice();
         let content = record.content.unwrap_or(Content::Document(fields));
         Ok(Some(Event {
             time_ms: match content {

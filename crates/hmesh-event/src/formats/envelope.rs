@@ -29,7 +29,7 @@ pub(crate) fn parse_json_line<'a>(
     let (mut has_user_name, mut has_user_attribute, mut has_json_body) = (false, false, false);
     let (mut has_shipper_times, mut has_native_message, mut is_decoded_cef) = (false, false, false);
     let mut has_application_time = false;
-    for field in &record.fields {
+    for field in record.fields.iter() {
         match field.name {
             "@timestamp" if field.kind != ValueKind::Null => {
                 timestamp = timestamp.or(Some(field.value))

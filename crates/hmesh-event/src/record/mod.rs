@@ -2,6 +2,7 @@
 
 mod ecs;
 mod escapes;
+mod field_list;
 
 use std::cell::Cell;
 
@@ -10,6 +11,7 @@ use bumpalo::collections::{String as ArenaString, Vec as ArenaVec};
 
 pub(crate) use self::ecs::{DESTINATION, FirewallAction, SOURCE};
 pub(crate) use self::escapes::Escape;
+use self::field_list::FieldList;
 use crate::entity::is_placeholder;
 use crate::fingerprint::Content;
 use crate::history::History;
@@ -22,7 +24,7 @@ use crate::{Field, ParserSet, ValueKind, is_derived_field};
 
 pub(crate) struct Record<'a> {
     pub arena: &'a Bump,
-    pub fields: ArenaVec<'a, Field<'a>>,
+    pub fields: FieldList<'a>,
     pub time_ms: Option<i64>,
     /// Whether the device marks `time_ms` as that of an unset clock, and no relay has dated the line.
     pub has_unset_clock: bool,
@@ -75,7 +77,6 @@ impl<'a> Record<'a> {
         selection: FormatSelection<'a>,
         now_ms: i64,
     ) -> Self {
-        let fields = ArenaVec::with_capacity_in(64, arena);
         Self {
             arena,
             layouts,
@@ -84,7 +85,7 @@ impl<'a> Record<'a> {
             shipped_path: "",
             selection,
             blocked_source: None,
-            fields,
+            fields: FieldList::new(arena),
             time_ms: None,
             has_unset_clock: false,
             zone: Cell::default(),
@@ -128,8 +129,8 @@ impl<'a> Record<'a> {
     /// Takes the time and identity of the embedded record `inner`, whose fields override this one's.
     pub fn merge_nested(&mut self, mut inner: Self) {
         if let old_count @ 1.. = self.fields.len() {
-            self.fields.extend_from_slice_copy(&inner.fields);
-            self.remove_overridden_fields(old_count);
+            self.fields.append_fields(&inner.fields);
+            self.fields.remove_overridden_fields(old_count);
             std::mem::swap(&mut self.fields, &mut inner.fields);
         }
         inner.repeat_count = inner.repeat_count.saturating_mul(self.repeat_count);
@@ -190,19 +191,18 @@ impl<'a> Record<'a> {
     /// Returns the first value of the field `name`, or an empty string.
     #[inline]
     pub fn get(&self, name: &str) -> &'a str {
-        self.fields
-            .iter()
-            .find(|field| field.name == name)
-            .map_or("", |field| field.value)
+        self.fields.find_field(name).map_or("", |field| field.value)
     }
 
     /// Returns the value of the first of `names` that is no placeholder, or an empty string.
     pub fn get_any(&self, names: &[&str]) -> &'a str {
-        names
-            .iter()
-            .map(|name| self.get(name))
-            .find(|value| !is_placeholder(value))
-            .unwrap_or("")
+        for name in names {
+            match self.fields.find_field(name) {
+                Some(field) if !is_placeholder(field.value) => return field.value,
+                _ => {}
+            }
+        }
+        ""
     }
 
     #[inline]
@@ -243,7 +243,7 @@ impl<'a> Record<'a> {
     /// Copies the first value of each native field to an ECS name. Pairs are `(native, ecs)`.
     pub fn copy_fields(&mut self, pairs: &[(&str, &'static str)]) {
         for (native_name, name) in pairs {
-            match self.fields.iter().find(|field| field.name == *native_name) {
+            match self.fields.find_field(native_name) {
                 Some(&field) if !is_placeholder(field.value) => {
                     self.add_field(name, field.value, field.kind)
                 }
@@ -253,20 +253,9 @@ impl<'a> Record<'a> {
     }
 
     /// Removes each of the first `old_count` fields whose name a later field has too.
+    #[inline]
     pub fn remove_overridden_fields(&mut self, old_count: usize) {
-        let (old, new) = self.fields.split_at(old_count);
-        let names = self
-            .arena
-            .alloc_slice_fill_iter(new.iter().map(|field| (field.name.len(), field.name)));
-        names.sort_unstable();
-        let mut fields = ArenaVec::with_capacity_in(self.fields.len(), self.arena);
-        fields.extend(old.iter().filter(|field| {
-            names
-                .binary_search(&(field.name.len(), field.name))
-                .is_err()
-        }));
-        fields.extend_from_slice_copy(new);
-        self.fields = fields;
+        self.fields.remove_overridden_fields(old_count);
     }
 
     /// Applies the offset or zone name `text`, which a shipper states, to timestamps without a zone.

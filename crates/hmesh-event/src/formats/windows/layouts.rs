@@ -136,9 +136,9 @@ pub(super) fn add_winlog_names(record: &mut Record<'_>) -> Option<()> {
     let mut insert_names =
         (get_data_names(channel, event_id).iter()).flat_map(|names| names.split(' '));
     let prefixes = ["event_data.data.", "event_data.", "EventData."];
-    let mut data = ArenaVec::new_in(record.arena);
+    let mut data = ArenaVec::with_capacity_in(record.fields.len(), record.arena);
     let mut inserts = ArenaVec::new_in(record.arena);
-    for field in &record.fields {
+    for field in record.fields.iter() {
         let rename_field = |key| Field {
             name: record.join_name("winlog.event_data", key),
             ..*field
@@ -153,7 +153,8 @@ pub(super) fn add_winlog_names(record: &mut Record<'_>) -> Option<()> {
         }
     }
     inserts.retain(|insert| data.iter().all(|field| field.name != insert.name));
-    record.fields.extend(data.into_iter().chain(inserts));
+    record.fields.append_fields(&data);
+    record.fields.append_fields(&inserts);
     for (name, native_names) in SYSTEM_FIELDS {
         record.add_text(name, record.get_any(native_names));
     }

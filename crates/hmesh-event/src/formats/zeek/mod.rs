@@ -16,7 +16,7 @@ pub(super) fn map_json_record(record: &mut Record<'_>) -> Option<()> {
         .iter()
         .find_map(|field| field.name.strip_suffix("id.orig_h"))
         .unwrap_or("");
-    for field in &mut record.fields {
+    for field in record.fields.iter_mut() {
         field.name = field
             .name
             .strip_prefix(wrapper)
