@@ -21,6 +21,7 @@ mod unreleased;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use indexmap::IndexMap;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -66,14 +67,21 @@ pub struct ObservationThinner {
     rules: Arc<RuleSet>,
     site_name: String,
     is_satellite: bool,
-    windows: BTreeMap<Episode, ThinningWindow>,
-    withholding: BTreeMap<Episode, ReleaseTimes>,
+    windows: WindowTable,
+    /// The indexes of the windows that have [`ThinningWindow::release_times`].
+    withholding: Vec<usize>,
     unreleased: UnreleasedObservations,
     reserved_bytes: usize,
     last_cleanup_ms: i64,
     /// Scratch memory.
     facts: Vec<Fact>,
+    items: Vec<WindowItem>,
 }
+
+/// In the order of insertion, which does not depend on the hasher's seed.
+type WindowTable = IndexMap<Episode, ThinningWindow, foldhash::fast::RandomState>;
+/// The index of a window, and what an observation adds to it.
+type WindowItem = (usize, Item);
 
 /// When an episode may need the unreleased events of a window.
 struct ReleaseTimes {
@@ -97,6 +105,8 @@ struct ThinningWindow {
     /// The longest recent time between offers.
     gap_ms: i64,
     last_release_ms: Option<i64>,
+    /// Set while it may have unreleased events.
+    release_times: Option<ReleaseTimes>,
 }
 
 impl ThinningWindow {
@@ -148,12 +158,13 @@ impl ObservationThinner {
             rules,
             site_name: site_name.to_owned(),
             is_satellite,
-            windows: BTreeMap::new(),
-            withholding: BTreeMap::new(),
+            windows: IndexMap::default(),
+            withholding: Vec::new(),
             unreleased: UnreleasedObservations::default(),
             reserved_bytes: 0,
             last_cleanup_ms: i64::MIN,
             facts: Vec::new(),
+            items: Vec::new(),
         }
     }
 
@@ -167,25 +178,23 @@ impl ObservationThinner {
         let mut facts = std::mem::take(&mut self.facts);
         self.rules.derive_facts(observation, &origin, &mut facts);
         let (mut is_flood, mut may_withhold) = (!facts.is_empty(), !facts.is_empty());
-        let mut items = Vec::new();
+        let mut items = std::mem::take(&mut self.items);
         for Fact { contribution, .. } in facts.drain(..) {
-            let rule = self
-                .rules
-                .get_rule(contribution.key.rule)
-                .expect("these rules derived the fact")
-                .clone();
+            let rule =
+                (self.rules.get_rule(contribution.key.rule)).expect("these rules derived the fact");
             let episode = rule.get_episode(&contribution.key, contribution.time_ms);
-            let (is_flooded, follows_flood) = self.count_event(&episode, observation, now_ms);
-            is_flood &= is_flooded || follows_flood;
             let end_ms = (episode.window + 1) * episode.timespan_ms;
+            let (flooded_index, follows_flood) =
+                count_event(&mut self.windows, episode, observation, now_ms);
+            is_flood &= flooded_index.is_some() || follows_flood;
             if may_withhold
-                && is_flooded
+                && let Some(index) = flooded_index
                 && let Some(item) = Item::for_score(&rule.plan, &contribution, end_ms)
             {
-                items.push((episode.clone(), item));
+                items.push((index, item));
                 // So an entry of the flood log precedes every withheld event and one follows it,
                 // which tells a decider to ask this node for copies.
-                items.push((episode, Item::for_host(&contribution, end_ms)));
+                items.push((index, Item::for_host(&contribution, end_ms)));
             } else {
                 may_withhold = false;
             }
@@ -194,6 +203,8 @@ impl ObservationThinner {
         let is_withheld = may_withhold
             && self.reserve_sets(&items)
             && self.record_items(&items, observation, now_ms);
+        items.clear();
+        self.items = items;
         match (is_withheld, is_flood) {
             (true, _) => Admission::Withhold,
             (_, true) => Admission::PublishFlood,
@@ -201,56 +212,25 @@ impl ObservationThinner {
         }
     }
 
-    /// Returns whether the window `episode` is flooded, and whether the previous one was.
-    fn count_event(
-        &mut self,
-        episode: &Episode,
-        observation: &Observation,
-        now_ms: i64,
-    ) -> (bool, bool) {
-        if let Some(window) = self.windows.get_mut(episode) {
-            window.count_event(observation, now_ms);
-            return (window.is_flooded, window.follows_flood);
-        }
-        let previous = self.windows.get_mut(&Episode {
-            window: episode.window - 1,
-            ..episode.clone()
-        });
-        let follows_flood = previous.is_some_and(|previous| {
-            previous.newest_ms = observation.time_ms;
-            previous.is_flooded
-        });
-        if self.windows.len() < MAX_WINDOW_COUNT {
-            let mut window = ThinningWindow {
-                follows_flood,
-                last_offer_ms: now_ms,
-                ..ThinningWindow::default()
-            };
-            window.count_event(observation, now_ms);
-            self.windows.insert(episode.clone(), window);
-        }
-        (false, follows_flood)
-    }
-
     /// Makes room for all `items` in their sets, or for none. Returns whether it did.
-    fn reserve_sets(&mut self, items: &[(Episode, Item)]) -> bool {
+    fn reserve_sets(&mut self, items: &[WindowItem]) -> bool {
         let (empty_set, mut growths, mut added_bytes) = (SufficientSet::default(), Vec::new(), 0);
-        for (episode, item) in items {
-            let set = (self.windows[episode].sets.get(&item.term)).map_or(&empty_set, |set| set);
+        for &(index, ref item) in items {
+            let set = (self.windows[index].sets.get(&item.term)).map_or(&empty_set, |set| set);
             let Some(capacity) = set.compute_capacity(item) else {
                 return false;
             };
             if capacity > set.capacity {
                 added_bytes += SufficientSet::compute_size_bytes(capacity)
                     - SufficientSet::compute_size_bytes(set.capacity);
-                growths.push((episode, item, capacity));
+                growths.push((index, item, capacity));
             }
         }
         if self.reserved_bytes + added_bytes > MAX_RESERVED_BYTES {
             return false;
         }
-        for (episode, item, capacity) in growths {
-            let window = self.windows.get_mut(episode).expect("a flooded window");
+        for (index, item, capacity) in growths {
+            let window = &mut self.windows[index];
             let set = window.sets.entry(item.term.clone()).or_default();
             self.reserved_bytes -= SufficientSet::compute_size_bytes(set.capacity);
             set.capacity = capacity.max(set.capacity);
@@ -262,23 +242,26 @@ impl ObservationThinner {
     /// Adds `items`, which are those of `observation`, to their sets. Returns whether it is withheld.
     fn record_items(
         &mut self,
-        items: &[(Episode, Item)],
+        items: &[WindowItem],
         observation: &Observation,
         now_ms: i64,
     ) -> bool {
         let is_withheld = self.unreleased.has_room_for(observation)
-            && items.iter().all(|(episode, item)| {
-                self.windows[episode].sets[&item.term].covers_event(item.slot, observation.time_ms)
+            && items.iter().all(|&(index, ref item)| {
+                self.windows[index].sets[&item.term].covers_event(item.slot, observation.time_ms)
             });
         let withheld = is_withheld.then(|| self.unreleased.insert(observation));
-        for (episode, item) in items {
-            let window = self.windows.get_mut(episode).expect("a flooded window");
+        for &(index, ref item) in items {
+            let window = &mut self.windows[index];
             let set = window.sets.get_mut(&item.term).expect("a reserved set");
             set.record_event(item, observation.time_ms, withheld.as_ref());
             if is_withheld {
-                let times = (self.withholding.entry(episode.clone())).or_insert(ReleaseTimes {
-                    slice_end_ms: i64::MAX,
-                    step_due_ms: None,
+                let times = window.release_times.get_or_insert_with(|| {
+                    self.withholding.push(index);
+                    ReleaseTimes {
+                        slice_end_ms: i64::MAX,
+                        step_due_ms: None,
+                    }
                 });
                 times.slice_end_ms = item.term.end_ms.min(times.slice_end_ms);
                 if item.step_event_count > 0 {
@@ -295,12 +278,13 @@ impl ObservationThinner {
     pub fn poll_release(&mut self, now_ms: i64, unix_ms: i64) -> Vec<Observation> {
         let mut released =
             self.release_windows(|window, end_ms| window.is_release_due(end_ms, now_ms, unix_ms));
-        for (episode, times) in &mut self.withholding {
+        for &index in &self.withholding {
+            let window = &mut self.windows[index];
+            let times = window.release_times.as_mut().expect("a withholding window");
             if times
                 .step_due_ms
                 .take_if(|due_ms| *due_ms <= now_ms)
                 .is_some()
-                && let Some(window) = self.windows.get_mut(episode)
             {
                 let sets = window.sets.values_mut();
                 released.extend(sets.flat_map(|set| set.release_step_observations()));
@@ -329,6 +313,11 @@ impl ObservationThinner {
                 false => idle_ms < IDLE_TIMEOUT_MS || !window.has_paused(now_ms),
             }
         });
+        let windows = self.windows.values().enumerate();
+        self.withholding = Vec::from_iter(
+            windows.filter_map(|(index, window)| window.release_times.as_ref().map(|_| index)),
+        );
+        self.windows.shrink_to(2 * self.windows.len());
         self.reserved_bytes = (self
             .windows
             .values()
@@ -356,14 +345,13 @@ impl ObservationThinner {
         is_due: impl Fn(&ThinningWindow, i64) -> bool,
     ) -> Vec<Observation> {
         let mut released = BTreeSet::new();
-        self.withholding.retain(|episode, times| {
-            let window = self
-                .windows
-                .get_mut(episode)
-                .expect("a window is released before it is forgotten");
+        self.withholding.retain(|&index| {
+            let window = &mut self.windows[index];
+            let times = window.release_times.as_ref().expect("a withholding window");
             if !is_due(window, times.slice_end_ms) {
                 return true;
             }
+            window.release_times = None;
             window.last_release_ms = Some(window.last_offer_ms);
             window.sets.retain(|term, set| {
                 released.extend(set.release_observations());
@@ -377,4 +365,33 @@ impl ObservationThinner {
         });
         released.into_iter().collect()
     }
+}
+
+/// Returns the index of the window `episode` if it is flooded, and whether the previous one was.
+fn count_event(
+    windows: &mut WindowTable,
+    mut episode: Episode,
+    observation: &Observation,
+    now_ms: i64,
+) -> (Option<usize>, bool) {
+    if let Some((index, _, window)) = windows.get_full_mut(&episode) {
+        window.count_event(observation, now_ms);
+        return (window.is_flooded.then_some(index), window.follows_flood);
+    }
+    episode.window -= 1;
+    let follows_flood = windows.get_mut(&episode).is_some_and(|previous| {
+        previous.newest_ms = observation.time_ms;
+        previous.is_flooded
+    });
+    episode.window += 1;
+    if windows.len() < MAX_WINDOW_COUNT {
+        let mut window = ThinningWindow {
+            follows_flood,
+            last_offer_ms: now_ms,
+            ..ThinningWindow::default()
+        };
+        window.count_event(observation, now_ms);
+        windows.insert(episode, window);
+    }
+    (None, follows_flood)
 }
