@@ -224,7 +224,6 @@ impl<'a> Compiler<'a> {
             field.literals = LiteralIndex::build(atom_indexes);
         }
     }
-
 }
 
 fn estimate_cost(atom: &Atom) -> usize {

@@ -56,7 +56,11 @@ impl Matcher {
         event: &(impl FieldSource + ?Sized),
         state: &'a mut MatchState,
     ) -> &'a [usize] {
-        let MatchState { values, results, shapes } = state;
+        let MatchState {
+            values,
+            results,
+            shapes,
+        } = state;
         values.load_event(self, event);
         grow_vector(&mut results.scanned_fields, self.fields.len());
         grow_vector(&mut results.atoms, self.atoms.len());
@@ -65,7 +69,8 @@ impl Matcher {
             event,
             values,
         };
-        let compile_program = || Program::compile(self, |atom_index| context.decide_atom(atom_index, results));
+        let compile_program =
+            || Program::compile(self, |atom_index| context.decide_atom(atom_index, results));
         let program = shapes.find_program(self.id, &values.shape, compile_program);
         context.run_program(program.unwrap_or(&self.general_program), results);
         &results.rules
@@ -157,19 +162,29 @@ impl<'a, E: FieldSource + ?Sized> Context<'a, E> {
     fn decide_atom(&self, atom_index: usize, results: &mut Results) -> Option<bool> {
         let atom = &self.matcher.atoms[atom_index];
         let name_indexes = &self.matcher.fields[atom.field_index].name_indexes;
-        let supplier = (name_indexes.iter()).find(|&&index| self.values.heads[index].0 == self.values.generation);
+        let supplier = (name_indexes.iter())
+            .find(|&&index| self.values.heads[index].0 == self.values.generation);
         let is_decided = match (&*atom.predicate, supplier) {
             _ if name_indexes.is_empty() => false,
-            (Predicate::Compare { time_part: Some(_), .. }, _) => false,
+            (
+                Predicate::Compare {
+                    time_part: Some(_), ..
+                },
+                _,
+            ) => false,
             // The names of an object's members are not in the shape.
             (_, None) => atom.object_prefixes.is_empty(),
             (Predicate::Exists, _) => true,
-            (Predicate::Null { .. }, _) => self.get_entries(atom.field_index).all(|entry| entry.is_some()),
+            (Predicate::Null { .. }, _) => self
+                .get_entries(atom.field_index)
+                .all(|entry| entry.is_some()),
             (Predicate::FieldReference { .. }, _) => false,
             (_, Some(&name_index)) => self.matcher.is_selector[name_index],
         };
         let is_literal = matches!(*atom.predicate, Predicate::AnyLiteral(_));
-        is_decided.then(|| self.evaluate_atom(atom_index, is_literal.then_some(atom.field_index), results))
+        is_decided.then(|| {
+            self.evaluate_atom(atom_index, is_literal.then_some(atom.field_index), results)
+        })
     }
 
     /// Sets `results.rules`. No trigger is on a field whose literals [`Self::decide_atom`] has scanned.
@@ -181,10 +196,18 @@ impl<'a, E: FieldSource + ?Sized> Context<'a, E> {
         } else {
             positions.clone_from(&program.untriggered_rules);
             for (field_index, triggered_rules) in &program.trigger_fields {
-                if self.may_have_field(*field_index) && self.get_values(*field_index).next().is_some() {
+                if self.may_have_field(*field_index)
+                    && self.get_values(*field_index).next().is_some()
+                {
                     positions.extend(triggered_rules.iter().copied());
                     self.scan_field(*field_index, results, |atom_index| {
-                        positions.extend(program.triggered_rules.get(&atom_index).into_iter().flatten());
+                        positions.extend(
+                            program
+                                .triggered_rules
+                                .get(&atom_index)
+                                .into_iter()
+                                .flatten(),
+                        );
                     });
                 }
             }
@@ -208,7 +231,12 @@ impl<'a, E: FieldSource + ?Sized> Context<'a, E> {
 
     /// Records the literal atoms of a field that hold, and calls `report_atom` once for each.
     #[inline(never)]
-    fn scan_field(&self, field_index: usize, results: &mut Results, mut report_atom: impl FnMut(usize)) {
+    fn scan_field(
+        &self,
+        field_index: usize,
+        results: &mut Results,
+        mut report_atom: impl FnMut(usize),
+    ) {
         results.scanned_fields[field_index] = self.values.generation;
         let literals = &self.matcher.fields[field_index].literals;
         let holds = self.encode_result(true);
@@ -224,7 +252,12 @@ impl<'a, E: FieldSource + ?Sized> Context<'a, E> {
     }
 
     #[inline(always)]
-    fn evaluate_atom(&self, atom_index: usize, literal_field_index: Option<usize>, results: &mut Results) -> bool {
+    fn evaluate_atom(
+        &self,
+        atom_index: usize,
+        literal_field_index: Option<usize>,
+        results: &mut Results,
+    ) -> bool {
         match literal_field_index {
             Some(field_index) if results.scanned_fields[field_index] != self.values.generation => {
                 self.scan_field(field_index, results, drop)

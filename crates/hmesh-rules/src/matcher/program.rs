@@ -65,8 +65,12 @@ impl Program {
         }
         for (position, operation) in operations.iter().enumerate() {
             let has_triggers = operations.len() > MAX_UNTRIGGERED_RULES;
-            match has_triggers.then(|| choose_triggers(matcher, operation, true)).flatten() {
-                Some(triggers) => (triggers.into_iter()).for_each(|atom_index| program.add_trigger(matcher, atom_index, position)),
+            match has_triggers
+                .then(|| choose_triggers(matcher, operation, true))
+                .flatten()
+            {
+                Some(triggers) => (triggers.into_iter())
+                    .for_each(|atom_index| program.add_trigger(matcher, atom_index, position)),
                 None => program.untriggered_rules.push(position),
             }
         }
@@ -75,7 +79,10 @@ impl Program {
 
     fn add_trigger(&mut self, matcher: &Matcher, atom_index: usize, position: usize) {
         let (atom, fields) = (&matcher.atoms[atom_index], &mut self.trigger_fields);
-        let index = (fields.iter().position(|(index, _)| *index == atom.field_index)).unwrap_or_else(|| {
+        let index = (fields
+            .iter()
+            .position(|(index, _)| *index == atom.field_index))
+        .unwrap_or_else(|| {
             fields.push((atom.field_index, Vec::new()));
             fields.len() - 1
         });
@@ -93,7 +100,10 @@ enum Residual {
     Open(Operation),
 }
 
-fn simplify_operation(operation: &Operation, decide_atom: &mut impl FnMut(usize) -> Option<bool>) -> Residual {
+fn simplify_operation(
+    operation: &Operation,
+    decide_atom: &mut impl FnMut(usize) -> Option<bool>,
+) -> Residual {
     let (operands, decisive, combine): (_, _, fn(_) -> _) = match operation {
         Operation::And(operands) => (operands, false, Operation::And),
         Operation::Or(operands) => (operands, true, Operation::Or),
@@ -104,7 +114,8 @@ fn simplify_operation(operation: &Operation, decide_atom: &mut impl FnMut(usize)
             };
         }
         Operation::Literal { atom_index, .. } | Operation::Predicate { atom_index } => {
-            return decide_atom(*atom_index).map_or_else(|| Residual::Open(operation.clone()), Residual::Decided);
+            return decide_atom(*atom_index)
+                .map_or_else(|| Residual::Open(operation.clone()), Residual::Decided);
         }
     };
     let mut open = Vec::new();
@@ -121,45 +132,44 @@ fn simplify_operation(operation: &Operation, decide_atom: &mut impl FnMut(usize)
     }
 }
 
-    /// Returns the cheapest atoms of which one holds whenever `operation` is `expected`.
-    fn choose_triggers(matcher: &Matcher, operation: &Operation, expected: bool) -> Option<Vec<usize>> {
-        let (operands, needs_all) = match operation {
-            Operation::Literal { atom_index, .. } => return expected.then(|| vec![*atom_index]),
-            Operation::Predicate { atom_index } => {
-                let predicate = &*matcher.atoms[*atom_index].predicate;
-                let needs_value = !matches!(
-                    predicate,
-                    Predicate::Null { .. }
-                        | Predicate::Exists
-                        | Predicate::Compare {
-                            uses_event_time: true,
-                            ..
-                        }
-                );
-                return (expected && needs_value).then(|| vec![*atom_index]);
-            }
-            Operation::Not(operand) => return choose_triggers(matcher, operand, !expected),
-            Operation::And(operands) => (operands, expected),
-            Operation::Or(operands) => (operands, !expected),
-        };
-        let choices = operands
-            .iter()
-            .map(|operand| choose_triggers(matcher, operand, expected));
-        if !needs_all {
-            return Some(choices.collect::<Option<Vec<_>>>()?.concat());
+/// Returns the cheapest atoms of which one holds whenever `operation` is `expected`.
+fn choose_triggers(matcher: &Matcher, operation: &Operation, expected: bool) -> Option<Vec<usize>> {
+    let (operands, needs_all) = match operation {
+        Operation::Literal { atom_index, .. } => return expected.then(|| vec![*atom_index]),
+        Operation::Predicate { atom_index } => {
+            let predicate = &*matcher.atoms[*atom_index].predicate;
+            let needs_value = !matches!(
+                predicate,
+                Predicate::Null { .. }
+                    | Predicate::Exists
+                    | Predicate::Compare {
+                        uses_event_time: true,
+                        ..
+                    }
+            );
+            return (expected && needs_value).then(|| vec![*atom_index]);
         }
-        // Of equal choices the last wins, because a selection tends to name its broadest field first.
-        choices.flatten().rev().min_by_key(|triggers| {
-            triggers.iter().map(|&index| matcher.atoms[index].trigger_cost).sum::<usize>()
-        })
+        Operation::Not(operand) => return choose_triggers(matcher, operand, !expected),
+        Operation::And(operands) => (operands, expected),
+        Operation::Or(operands) => (operands, !expected),
+    };
+    let choices = operands
+        .iter()
+        .map(|operand| choose_triggers(matcher, operand, expected));
+    if !needs_all {
+        return Some(choices.collect::<Option<Vec<_>>>()?.concat());
     }
+    // Of equal choices the last wins, because a selection tends to name its broadest field first.
+    choices.flatten().rev().min_by_key(|triggers| {
+        triggers
+            .iter()
+            .map(|&index| matcher.atoms[index].trigger_cost)
+            .sum::<usize>()
+    })
+}
 
 /// Appends the steps of `operation`, which end at one of `targets`. Returns the first step to run.
-fn append_steps(
-    operation: &Operation,
-    targets: [usize; 2],
-    steps: &mut Vec<Step>,
-) -> usize {
+fn append_steps(operation: &Operation, targets: [usize; 2], steps: &mut Vec<Step>) -> usize {
     let [on_false, on_true] = targets;
     let (atom_index, literal_field_index) = match operation {
         Operation::And(operands) => {

@@ -52,9 +52,17 @@ pub(super) struct ShapeCache {
 impl ShapeCache {
     /// Returns the program of `shape`, and calls `compile` if it is new. Returns `None` if it is not cached.
     #[inline]
-    pub fn find_program(&mut self, matcher_id: u64, shape: &[u8], compile: impl FnOnce() -> Program) -> Option<&Program> {
+    pub fn find_program(
+        &mut self,
+        matcher_id: u64,
+        shape: &[u8],
+        compile: impl FnOnce() -> Program,
+    ) -> Option<&Program> {
         if self.matcher_id != matcher_id || self.miss_count == MAX_MISS_COUNT {
-            *self = Self { matcher_id, ..Self::default() };
+            *self = Self {
+                matcher_id,
+                ..Self::default()
+            };
         }
         if let Some(&index) = self.indexes.get(shape) {
             return Some(&self.programs[index]);

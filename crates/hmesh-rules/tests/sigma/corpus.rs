@@ -4,7 +4,7 @@ use std::path::Path;
 
 use hmesh_rules::{RuleError, RulePack, read_rule_directory};
 
-use crate::match_line;
+use crate::{match_line, match_lines};
 
 fn compile_corpus(relative_path: &str) -> Result<RulePack, Vec<RuleError>> {
     let corpus = std::env::var("HMESH_CORPUS").unwrap();
@@ -95,5 +95,21 @@ fn sigmahq_rules_match_raw_logs_of_their_own_source_only() {
             .map(|id| &id[..8])
             .collect();
         assert_eq!(ids, expected_ids, "{line}");
+    }
+}
+
+#[test]
+#[ignore = "needs the corpus in HMESH_CORPUS"]
+fn the_programs_of_shapes_agree_with_the_general_one_on_real_logs() {
+    let directory = Path::new(&std::env::var("HMESH_CORPUS").unwrap()).join("logs");
+    let mut lines = Vec::new();
+    for entry in walkdir::WalkDir::new(directory).sort_by_file_name() {
+        let bytes = std::fs::read(entry.unwrap().path()).unwrap_or_default();
+        lines.extend(String::from_utf8_lossy(&bytes).lines().map(str::to_owned));
+    }
+    let builtin = RulePack::compile(&hmesh_rules::get_default_sources()).unwrap();
+    assert!(match_lines(&builtin, &lines).concat().len() > 1000);
+    for path in ["sigmahq", "wrg", "rsigma"] {
+        match_lines(&compile_corpus(path).unwrap(), &lines);
     }
 }

@@ -7,13 +7,14 @@ use std::process::Command;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
+use hmesh_rules::RulePack;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use regex::Regex;
 use serde_json::{Value, json};
 
-use crate::{compile_text, match_line};
+use crate::{compile_text, match_line, match_lines};
 
 type Predicate<T> = Box<dyn Fn(&T) -> bool>;
 /// Pairs of a rule index and an event index.
@@ -268,6 +269,12 @@ impl Scenario {
         }
     }
 
+    fn evaluate_naively(&self) -> Matches {
+        let pairs = (0..self.rules.len())
+            .flat_map(|rule| (0..self.events.len()).map(move |event| (rule, event)));
+        (pairs.filter(|&(rule, event)| self.predicates[rule](&self.events[event]))).collect()
+    }
+
     fn assert_matches_equal(&self, expected: &Matches) {
         let pack = compile_text(&self.rules.join("\n---\n")).unwrap();
         let mut actual = Matches::new();
@@ -307,12 +314,99 @@ impl Scenario {
 #[test]
 fn matcher_agrees_with_naive_evaluation() {
     for scenario in (0..4).map(Scenario::generate) {
-        let pairs = (0..scenario.rules.len())
-            .flat_map(|rule| (0..scenario.events.len()).map(move |event| (rule, event)));
-        let expected =
-            pairs.filter(|&(rule, event)| scenario.predicates[rule](&scenario.events[event]));
-        scenario.assert_matches_equal(&expected.collect());
+        scenario.assert_matches_equal(&scenario.evaluate_naively());
     }
+}
+
+#[test]
+fn the_programs_of_shapes_agree_with_naive_evaluation() {
+    // These two names are selectors, whose values are part of an event's shape.
+    let rename_fields = |text: String| {
+        let text = text
+            .replace("\"x\"", "\"EventID\"")
+            .replace("\"x|", "\"EventID|");
+        text.replace("\"list\"", "\"Channel\"")
+            .replace("\"list|", "\"Channel|")
+    };
+    for mut scenario in (10..14).map(Scenario::generate) {
+        for index in 0..scenario.events.len() {
+            for field in ["x", "list"] {
+                let shared = scenario.events[index % 4][field].clone();
+                if let Some(value) = scenario.events[index]
+                    .get_mut(field)
+                    .filter(|value| !value.is_null())
+                {
+                    *value = shared;
+                }
+            }
+        }
+        let lines = Vec::from_iter(
+            scenario
+                .events
+                .iter()
+                .map(|event| rename_fields(event.to_string())),
+        );
+        let expected = scenario.evaluate_naively();
+        // A small pack has no triggers.
+        for rule_count in [6, scenario.rules.len()] {
+            let pack =
+                compile_text(&rename_fields(scenario.rules[..rule_count].join("\n---\n"))).unwrap();
+            let actual = Matches::from_iter(
+                (match_lines(&pack, &lines).into_iter().enumerate())
+                    .flat_map(|(event, rules)| rules.into_iter().map(move |rule| (rule, event))),
+            );
+            assert!(
+                actual.iter().eq(expected.range(..(rule_count, 0))),
+                "{rule_count} rules"
+            );
+        }
+    }
+}
+
+#[test]
+fn the_programs_of_shapes_agree_with_the_general_one_on_the_builtin_pack() {
+    let kinds = [
+        r#""event.category":"authentication","event.outcome":"failure","event.action":"sudo""#,
+        r#""event.category":"authentication","event.outcome":"success","winlog.event_id":4624"#,
+        r#""event.category":"network","event.type":["connection","denied"],"network.transport":"tcp""#,
+        r#""event.category":"network","event.type":["connection","allowed"]"#,
+        r#""event.action":"dns_query","dns.question.type":"TXT""#,
+        r#""event.category":"web","http.response.status_code":404"#,
+    ];
+    let choices: [(&str, &[&str]); 6] = [
+        (
+            "source.ip",
+            &[r#""10.1.2.3""#, r#""45.1.2.3""#, "null", r#"{"v":4}"#],
+        ),
+        (
+            "destination.ip",
+            &[r#""10.1.2.3""#, r#""45.1.2.3""#, r#""224.0.0.1""#],
+        ),
+        ("destination.port", &["22", "443", "502", "4444", "[80,23]"]),
+        ("user.name", &[r#""root""#, r#""www-data""#, r#""HOST$""#]),
+        (
+            "dns.question.name",
+            &[r#""a.example.com""#, r#""version.bind""#],
+        ),
+        ("url.original", &[r#""/""#, r#""/.env""#, r#""/?cmd=id""#]),
+    ];
+    let mut generator = Generator(ChaCha8Rng::seed_from_u64(1));
+    let lines = Vec::from_iter((0..3000).map(|_| {
+        let mut members = vec![generator.choose_item(&kinds).to_owned()];
+        for (name, values) in choices {
+            let value = generator.choose_item(values);
+            members.extend(
+                generator
+                    .0
+                    .random_bool(0.8)
+                    .then(|| format!(r#""{name}":{value}"#)),
+            );
+        }
+        format!("{{{}}}", members.join(","))
+    }));
+    let pack = RulePack::compile(&hmesh_rules::get_default_sources()).unwrap();
+    let matched_rules = BTreeSet::from_iter(match_lines(&pack, &lines).concat());
+    assert!(matched_rules.len() > 15, "{matched_rules:?}");
 }
 
 #[test]

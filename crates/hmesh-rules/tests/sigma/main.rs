@@ -46,6 +46,24 @@ fn match_line<'a>(pack: &'a RulePack, line: &str) -> Vec<&'a str> {
         .collect()
 }
 
+/// Returns the indexes of the rules that each of `lines` matches under one state, which compiles a program
+/// for each shape. Asserts that a new state, which runs the general program, agrees.
+fn match_lines(pack: &RulePack, lines: &[String]) -> Vec<Vec<usize>> {
+    let (mut parser, mut state) = (Parser::default(), MatchState::default());
+    Vec::from_iter(lines.iter().map(|line| {
+        let Ok(Some(event)) = parser.parse_line(line.as_bytes(), 1_800_000_000_000) else {
+            return Vec::new();
+        };
+        let indexes = pack.match_event(&event, &mut state).to_vec();
+        assert_eq!(
+            indexes,
+            pack.match_event(&event, &mut MatchState::default()),
+            "{line}"
+        );
+        indexes
+    }))
+}
+
 #[track_caller]
 fn assert_matches(rules: &str, matching_lines: &[&str], other_lines: &[&str]) {
     let pack = compile_text(rules).unwrap();
