@@ -168,6 +168,11 @@ impl MeshHandle {
         self.track_submission(|mesh, now| mesh.submit_observations(now, observations))
     }
 
+    /// See [`Mesh::store_driver_state`].
+    pub fn store_state(&self, name: &str, value: Vec<u8>) {
+        self.0.state.lock().mesh.store_driver_state(name, value);
+    }
+
     pub(crate) fn submit_control(&self, record: &[u8]) -> Result<Acknowledgement, ControlError> {
         self.track_submission(|mesh, now| mesh.submit_control(now, record))
     }

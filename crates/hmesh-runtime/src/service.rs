@@ -148,6 +148,9 @@ impl Service {
         );
         let mut lines = lines.with_context(describe_directory)?;
         lines.skips_syncs = config.uses_direct_io;
+        if let Err(error) = lines.restore_lines(&mut storage) {
+            tracing::warn!(%error, "cannot restore the last original lines");
+        }
         let lines = Arc::new(lines);
 
         let has_host_names = config.mesh.has_host_names();

@@ -406,7 +406,26 @@ fn a_beats_event_with_many_members_counts_once() {
 }
 
 #[test]
-fn original_lines_are_synced_before_the_acknowledgement_and_a_failure_refuses_no_event() {
+fn an_acknowledged_line_survives_the_loss_of_its_unsynced_file() {
+    let fleet = start_single_node();
+    let line = format_failure(1);
+    (fleet
+        .get_client(NODE)
+        .post_events(std::slice::from_ref(&line)))
+    .unwrap();
+    fleet
+        .restart_node(|config| fs::remove_dir_all(config.data_directory.join("lines-v1")).unwrap());
+    let directory = fleet.cluster.get_data_directory(fleet.find_member(NODE));
+    let text = fs::read_to_string(directory.join("lines-v1/current")).unwrap();
+    assert_eq!(
+        text.matches(&serde_json::Value::from(line).to_string())
+            .count(),
+        1
+    );
+}
+
+#[test]
+fn many_original_lines_are_synced_before_the_acknowledgement_and_a_failure_refuses_no_event() {
     let fleet = start_single_node();
     fleet.restart_node(|config| {
         // Linux accepts writes to this device, and refuses to sync it.
@@ -414,6 +433,7 @@ fn original_lines_are_synced_before_the_acknowledgement_and_a_failure_refuses_no
         fs::create_dir_all(&directory).unwrap();
         std::os::unix::fs::symlink("/dev/null", directory.join("current")).unwrap();
     });
-    (fleet.get_client(NODE).post_events(&[format_failure(1)])).unwrap();
+    let lines = Vec::from_iter((1..100).map(format_failure));
+    fleet.get_client(NODE).post_events(&lines).unwrap();
     assert!(fleet.get_metric("hmesh_drops_total", "matched_lines_write") >= 1.0);
 }

@@ -299,10 +299,20 @@ impl Ingestor {
         (self.is_refusing).store(submission.is_err(), Ordering::Relaxed);
         let submission = submission?;
         self.append_lines(lines);
+        if observations.is_empty() {
+            return submission.wait_until_durable().await;
+        }
+        let commit = self.lines.commit_lines();
+        if let Some((name, value)) = commit.state {
+            self.mesh.store_state(&name, value);
+        }
         // The evidence counts without its lines, so their failure refuses no event.
         let sync_lines = async {
-            let sync = tokio::time::timeout(LINES_SYNC_TIMEOUT, self.lines.sync_lines());
-            if !observations.is_empty() && !matches!(sync.await, Ok(Ok(()))) {
+            let sync = self.lines.sync_lines(commit.append_count);
+            if !matches!(
+                tokio::time::timeout(LINES_SYNC_TIMEOUT, sync).await,
+                Ok(Ok(()))
+            ) {
                 self.count_drop(DropReason::MatchedLinesWrite);
             }
             Ok(())

@@ -279,6 +279,12 @@ impl Mesh {
         result
     }
 
+    /// Stores a value of the driver's own. The next sync covers it, and no sync begins during
+    /// [`Self::submit_observations`].
+    pub fn store_driver_state(&mut self, name: &str, value: Vec<u8>) {
+        self.context.logs.storage.store_state(name, value);
+    }
+
     /// Accepts the result of [`crate::sign_control`] and spreads it. [`crate::Output::Acknowledged`]
     /// follows when it is durable.
     pub fn submit_control(

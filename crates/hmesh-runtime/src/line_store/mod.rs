@@ -1,15 +1,18 @@
 //! The original lines of matched events, kept for analysts within a disk budget.
 //!
-//! The files are synced while the observations are, before their acknowledgement. Lines are
+//! Lines are durable before the acknowledgement of their observations. Lines are
 //! appended to `lines-v1/current`. When that is full it is renamed to `NUMBER_OLDEST_NEWEST`, with
 //! its range of event times, and compressed with zstd, which release 0.1 did not do. The lowest numbers
 //! are deleted to stay within the budget, but only once all others are compressed.
 //!
 //! A record is a newline followed by the JSON array `[time_ms,[fingerprint,…],"line","code"]`, so a
-//! torn record spoils no other. There is no index: a lookup scans the files whose time range has its key.
+//! torn record spoils no other. No index is stored: a lookup reads the files whose time range has its key.
 //!
 //! The code authenticates the record under a key that is not in the data directory. A fingerprint
 //! could not: it omits a line's host and all but the start of its message. Release 0.1 wrote no code.
+
+mod journal;
+mod lookup;
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
@@ -26,6 +29,10 @@ use serde::Deserialize;
 use smallvec::SmallVec;
 use tokio::sync::Semaphore;
 
+use self::journal::Journal;
+pub use self::journal::LineCommit;
+use self::lookup::{LookupCache, list_records, read_segment};
+
 const DIRECTORY_NAME: &str = "lines-v1";
 const CURRENT_FILE_NAME: &str = "current";
 const TEMPORARY_FILE_NAME: &str = "compressed";
@@ -35,8 +42,6 @@ const MAX_SEGMENT_BYTES: u64 = 4 << 20;
 const MAX_STORED_LINE_BYTES: usize = 8 << 10;
 /// Further lookups get an empty page.
 const MAX_QUEUED_LOOKUPS: usize = 64;
-/// A page ends with the line that reaches this size.
-const PAGE_BYTES: usize = 16 << 10;
 
 /// A code starts with this many digits that identify its key, since a node may be enrolled again.
 const KEY_ID_DIGITS: usize = 4;
@@ -178,6 +183,9 @@ struct LineStoreState {
     current_file: Option<Arc<File>>,
     /// The number of appends since the start.
     append_count: u64,
+    /// The number of appends that the last sync covered.
+    synced_count: u64,
+    journal: Journal,
     /// The segments that were sealed since the last sync began.
     uncompressed: Vec<LineSegment>,
     /// Whether a file was created or renamed since the last sync began.
@@ -203,12 +211,12 @@ pub struct LineStore {
     budget_bytes: u64,
     segment_bytes: u64,
     state: Mutex<LineStoreState>,
-    /// The number of appends that the last sync covered. It is locked during a sync.
-    synced_count: Arc<tokio::sync::Mutex<u64>>,
+    /// Locked during a sync of [`Self::sync_lines`].
+    sync_queue: Arc<tokio::sync::Mutex<()>>,
     /// Held by the thread that syncs, compresses or evicts.
     sync_lock: Mutex<()>,
     free_lookup_slots: Semaphore,
-    lookup_lock: tokio::sync::Mutex<()>,
+    lookup_cache: Arc<tokio::sync::Mutex<LookupCache>>,
 }
 
 impl LineStore {
@@ -224,9 +232,9 @@ impl LineStore {
         let mut current = LineSegment::new(sealed.last().map_or(0, |segment| segment.number + 1));
         if let Ok(file) = File::open(directory.join(CURRENT_FILE_NAME)) {
             current.byte_count = file.metadata()?.len();
-            scan_records(file, |time_ms, _| {
-                current.times = current.times.merge(TimeRange::from_time(time_ms))
-            });
+            for record in list_records(&read_segment(file)) {
+                current.times = current.times.merge(TimeRange::from_time(record.time_ms));
+            }
         }
         let store = Self {
             skips_syncs: false,
@@ -239,13 +247,15 @@ impl LineStore {
                 current,
                 current_file: None,
                 append_count: 0,
+                synced_count: 0,
+                journal: Journal::default(),
                 uncompressed: Vec::new(),
                 has_new_names: false,
             }),
-            synced_count: Arc::default(),
+            sync_queue: Arc::default(),
             sync_lock: Mutex::new(()),
             free_lookup_slots: Semaphore::new(MAX_QUEUED_LOOKUPS),
-            lookup_lock: tokio::sync::Mutex::new(()),
+            lookup_cache: Arc::default(),
         };
         store.evict_segments()?;
         Ok(store)
@@ -291,8 +301,17 @@ impl LineStore {
         state.current.byte_count += buffer.bytes.len() as u64;
         if state.current.byte_count < self.segment_bytes {
             state.current_file = Some(file);
+            if !self.skips_syncs {
+                (state.journal).record_append(
+                    state.append_count,
+                    state.current.number,
+                    &buffer.bytes,
+                );
+            }
             return Ok(());
         }
+        // The sync compresses the segment.
+        state.journal.require_sync(state.append_count);
         fs::rename(
             get_current_path(),
             self.directory.join(state.current.get_file_name()),
@@ -312,30 +331,32 @@ impl LineStore {
         Ok(())
     }
 
-    /// Makes all earlier appends durable, off the event loop. Concurrent callers share one sync.
-    pub async fn sync_lines(self: &Arc<Self>) -> io::Result<()> {
-        let append_count = {
-            let state = self.state.lock();
-            if self.skips_syncs && state.uncompressed.is_empty() {
-                return Ok(());
-            }
-            state.append_count
-        };
-        let mut synced_count = self.synced_count.clone().lock_owned().await;
-        if *synced_count >= append_count {
+    /// Returns what makes all earlier appends durable. The caller must store its state before it yields,
+    /// because later commits rely on that.
+    pub fn commit_lines(&self) -> LineCommit {
+        let state = &mut *self.state.lock();
+        state.journal.take_commit(state.append_count)
+    }
+
+    /// Makes the first `append_count` appends durable, off the event loop. Concurrent callers share one sync.
+    pub async fn sync_lines(self: &Arc<Self>, append_count: u64) -> io::Result<()> {
+        if self.state.lock().synced_count >= append_count {
+            return Ok(());
+        }
+        let guard = self.sync_queue.clone().lock_owned().await;
+        if self.state.lock().synced_count >= append_count {
             return Ok(());
         }
         let store = self.clone();
         tokio::task::spawn_blocking(move || {
-            *synced_count = store.sync_files()?;
-            Ok(())
+            let _guard = guard;
+            store.sync_files()
         })
         .await?
     }
 
-    /// Compresses the newly sealed segments, evicts old ones and syncs all changes. Returns the appends
-    /// that it covers.
-    fn sync_files(&self) -> io::Result<u64> {
+    /// Compresses the newly sealed segments, evicts old ones and syncs all changes.
+    fn sync_files(&self) -> io::Result<()> {
         let _guard = self.sync_lock.lock();
         let mut state = self.state.lock();
         let (append_count, current_file) = (state.append_count, state.current_file.clone());
@@ -350,16 +371,16 @@ impl LineStore {
                 files.extend(File::open(path).ok().map(Arc::new));
             }
         }
-        let result = self.evict_segments().map(|()| append_count);
-        if self.skips_syncs {
-            return result;
-        }
-        files.iter().try_for_each(|file| file.sync_data())?;
-        if has_new_names {
-            for directory in self.directory.ancestors().take(2) {
+        let result = self.evict_segments();
+        if !self.skips_syncs {
+            files.iter().try_for_each(|file| file.sync_data())?;
+            for directory in self.directory.ancestors().take(2).filter(|_| has_new_names) {
                 File::open(directory)?.sync_all()?;
             }
         }
+        let mut state = self.state.lock();
+        state.synced_count = append_count;
+        state.journal.record_sync(append_count);
         result
     }
 
@@ -409,72 +430,6 @@ impl LineStore {
             }
         }
     }
-
-    /// Returns a page of the first keys' encoded [`OriginalLine`] values, each `None` if it is not kept.
-    /// Runs one lookup at a time, off the event loop.
-    pub async fn find_lines(self: Arc<Self>, keys: Vec<LineKey>) -> Vec<Option<String>> {
-        let Ok(_slot) = self.free_lookup_slots.try_acquire() else {
-            return Vec::new();
-        };
-        let _guard = self.lookup_lock.lock().await;
-        let store = self.clone();
-        tokio::task::spawn_blocking(move || {
-            let lines = store.scan_segments(&keys).into_iter();
-            let mut byte_count = 0;
-            (lines.map(|line| Some(line?.encode())))
-                .take_while(|line| {
-                    let has_room = byte_count < PAGE_BYTES;
-                    byte_count += line.as_ref().map_or(0, String::len);
-                    has_room
-                })
-                .collect()
-        })
-        .await
-        .unwrap_or_default()
-    }
-
-    fn scan_segments(&self, keys: &[LineKey]) -> Vec<Option<OriginalLine>> {
-        let state = self.state.lock();
-        // Opened under the lock, because an append may rename it.
-        let mut current_file = Some(File::open(self.directory.join(CURRENT_FILE_NAME)));
-        let segments: Vec<_> = state
-            .sealed
-            .iter()
-            .copied()
-            .chain([state.current])
-            .collect();
-        drop(state);
-        let mut lines = vec![None; keys.len()];
-        for segment in segments.iter().rev() {
-            let opened_file = current_file.take();
-            if !keys
-                .iter()
-                .zip(&lines)
-                .any(|(key, line)| line.is_none() && segment.may_contain(key))
-            {
-                continue;
-            }
-            let Ok(file) = opened_file
-                .unwrap_or_else(|| File::open(self.directory.join(segment.get_file_name())))
-            else {
-                continue;
-            };
-            scan_records(file, |time_ms, record| {
-                if keys.iter().any(|key| key.time_ms == time_ms)
-                    && let Ok(record) = serde_json::from_slice::<LineRecord>(record)
-                {
-                    for (key, line) in keys.iter().zip(&mut lines) {
-                        if key.time_ms == time_ms && record.1.contains(&key.fingerprint) {
-                            *line = line
-                                .take()
-                                .max(Some(self.authenticator.check_record(&record)));
-                        }
-                    }
-                }
-            });
-        }
-        lines
-    }
 }
 
 fn is_compressed(reader: &mut impl BufRead) -> bool {
@@ -482,36 +437,27 @@ fn is_compressed(reader: &mut impl BufRead) -> bool {
     (reader.fill_buf()).is_ok_and(|bytes| bytes.starts_with(&magic))
 }
 
-/// Calls `visit` with the time and the bytes of each record, up to the first read error.
-fn scan_records(file: File, mut visit: impl FnMut(i64, &[u8])) {
-    let parse_time = |record: &[u8]| {
-        let digits = record.strip_prefix(b"[")?;
-        str::from_utf8(&digits[..memchr::memchr(b',', digits)?])
-            .ok()?
-            .parse()
-            .ok()
-    };
-    let mut reader = BufReader::with_capacity(64 << 10, file);
-    let reader: Box<dyn BufRead> = if is_compressed(&mut reader) {
-        let Ok(decoder) = zstd::Decoder::with_buffer(reader) else {
-            return;
-        };
-        Box::new(BufReader::new(decoder))
-    } else {
-        Box::new(reader)
-    };
-    for record in reader.split(b'\n').map_while(Result::ok) {
-        if let Some(time_ms) = parse_time(&record) {
-            visit(time_ms, &record);
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn append_line(store: &LineStore, time_ms: i64, fingerprint: u32, line: &str) -> LineKey {
+    impl LineStore {
+        pub(super) fn scan_segments(&self, keys: &[LineKey]) -> Vec<Option<OriginalLine>> {
+            self.search_segments(keys, &mut LookupCache::default())
+        }
+
+        async fn sync_all_lines(self: &Arc<Self>) -> io::Result<()> {
+            let append_count = self.state.lock().append_count;
+            self.sync_lines(append_count).await
+        }
+    }
+
+    pub(super) fn append_line(
+        store: &LineStore,
+        time_ms: i64,
+        fingerprint: u32,
+        line: &str,
+    ) -> LineKey {
         let key = append_unsynced_line(store, time_ms, fingerprint, line);
         if !store.state.lock().uncompressed.is_empty() {
             store.sync_files().unwrap();
@@ -519,7 +465,7 @@ mod tests {
         key
     }
 
-    fn append_unsynced_line(
+    pub(super) fn append_unsynced_line(
         store: &LineStore,
         time_ms: i64,
         fingerprint: u32,
@@ -541,29 +487,12 @@ mod tests {
         }
     }
 
-    fn build_intact(text: &str) -> Option<OriginalLine> {
+    pub(super) fn build_intact(text: &str) -> Option<OriginalLine> {
         Some(OriginalLine {
             integrity: LineIntegrity::Intact,
             text: text.into(),
             is_truncated: false,
         })
-    }
-
-    #[tokio::test]
-    async fn lines_come_in_pages_and_an_overloaded_store_denies_none() {
-        let directory = tempfile::tempdir().unwrap();
-        let store = Arc::new(LineStore::open(directory.path(), 1 << 24, [1; 32]).unwrap());
-        let line = "x".repeat(PAGE_BYTES / 4);
-        let keys = Vec::from_iter((0..64).map(|index| append_line(&store, 5, index, &line)));
-        let page = store.clone().find_lines(keys.clone()).await;
-        assert_eq!(page.iter().flatten().count(), 4);
-        assert_eq!(page.len(), 4);
-
-        let _slots = store
-            .free_lookup_slots
-            .acquire_many(MAX_QUEUED_LOOKUPS as u32)
-            .await;
-        assert_eq!(store.clone().find_lines(keys).await, []);
     }
 
     #[tokio::test]
@@ -574,7 +503,7 @@ mod tests {
         for index in 1..1000 {
             append_unsynced_line(&store, 6, index, &"x".repeat(4000));
         }
-        store.sync_lines().await.unwrap();
+        store.sync_all_lines().await.unwrap();
         let lines = store.find_lines(vec![key]).await;
         assert!(lines[0].is_some(), "the first line was evicted");
     }
@@ -590,7 +519,7 @@ mod tests {
         }
         let store = open_store();
         append_unsynced_line(&store, 7, 0, "last");
-        store.sync_lines().await.unwrap();
+        store.sync_all_lines().await.unwrap();
         assert!(store.get_used_bytes() <= 1 << 20);
         let lines = store.find_lines(vec![key]).await;
         assert!(lines[0].is_some(), "the first line was evicted");
@@ -613,12 +542,12 @@ mod tests {
     async fn a_sync_reaches_the_file_of_an_earlier_append() {
         let directory = tempfile::tempdir().unwrap();
         let store = Arc::new(LineStore::open(directory.path(), 1 << 20, [1; 32]).unwrap());
-        store.sync_lines().await.unwrap();
+        store.sync_all_lines().await.unwrap();
         // Linux accepts writes to this device, and refuses to sync it.
         fs::create_dir(&store.directory).unwrap();
         std::os::unix::fs::symlink("/dev/null", store.directory.join(CURRENT_FILE_NAME)).unwrap();
         append_unsynced_line(&store, 5, 1, "line");
-        let error = store.sync_lines().await.unwrap_err();
+        let error = store.sync_all_lines().await.unwrap_err();
         assert_eq!(error.kind(), io::ErrorKind::InvalidInput);
     }
 
