@@ -48,7 +48,12 @@ impl Ports {
     }
 
     /// Sends `lines` in bulk, or one to a segment at `lines_per_s`.
-    pub(super) fn send_lines(&self, input: Input, lines: &[String], lines_per_s: Option<f64>) -> anyhow::Result<()> {
+    pub(super) fn send_lines(
+        &self,
+        input: Input,
+        lines: &[String],
+        lines_per_s: Option<f64>,
+    ) -> anyhow::Result<()> {
         match (input, lines_per_s) {
             (Input::Tcp, None) => write_lines(connect(self.tcp)?, lines),
             (Input::Relp, None) => {
@@ -59,7 +64,11 @@ impl Ports {
                 })
             }
             (Input::Beats, None) => send_beats_windows(connect(self.beats)?, lines),
-            (_, Some(lines_per_s)) => self.send_paced_lines(input, lines.len(), lines_per_s, |index| lines[index].clone()),
+            (_, Some(lines_per_s)) => {
+                self.send_paced_lines(input, lines.len(), lines_per_s, |index| {
+                    lines[index].clone()
+                })
+            }
             _ => bail!("{input:?} has no bulk client"),
         }
     }
@@ -74,7 +83,9 @@ impl Ports {
     ) -> anyhow::Result<()> {
         let indexes = Vec::from_iter(0..count);
         let mut send_all = |send_line: &mut dyn FnMut(String) -> std::io::Result<()>| {
-            send_batches(&indexes, 1, Some(lines_per_s), |index| Ok(send_line(generate_line(index[0]))?))
+            send_batches(&indexes, 1, Some(lines_per_s), |index| {
+                Ok(send_line(generate_line(index[0]))?)
+            })
         };
         match input {
             Input::Tcp => {
@@ -106,7 +117,8 @@ pub(super) fn send_batches<T>(
     items_per_s: Option<f64>,
     mut send_batch: impl FnMut(&[T]) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    let interval = Duration::from_secs_f64(items_per_s.map_or(0.0, |rate| batch_size as f64 / rate));
+    let interval =
+        Duration::from_secs_f64(items_per_s.map_or(0.0, |rate| batch_size as f64 / rate));
     let start = Instant::now();
     for (index, batch) in (0..).zip(items.chunks(batch_size)) {
         std::thread::sleep((interval * index).saturating_sub(start.elapsed()));
@@ -136,7 +148,11 @@ impl RelpSender {
     fn send_frames(&mut self, command: &str, payloads: &[String]) -> std::io::Result<()> {
         let frames = String::from_iter(payloads.iter().map(|payload| {
             self.transaction += 1;
-            format!("{} {command} {} {payload}\n", self.transaction, payload.len())
+            format!(
+                "{} {command} {} {payload}\n",
+                self.transaction,
+                payload.len()
+            )
         }));
         self.stream.write_all(frames.as_bytes())
     }
@@ -145,7 +161,10 @@ impl RelpSender {
 fn open_relp_session(port: u16) -> anyhow::Result<(RelpSender, BufReader<TcpStream>)> {
     let stream = connect(port)?;
     let mut responses = BufReader::new(stream.try_clone()?);
-    let mut sender = RelpSender { stream, transaction: 0 };
+    let mut sender = RelpSender {
+        stream,
+        transaction: 0,
+    };
     sender.send_frames("open", &["relp_version=0\ncommands=syslog".into()])?;
     read_relp_responses(&mut responses, 1)?;
     Ok((sender, responses))
@@ -153,15 +172,25 @@ fn open_relp_session(port: u16) -> anyhow::Result<(RelpSender, BufReader<TcpStre
 
 fn read_relp_responses(responses: &mut impl BufRead, count: usize) -> anyhow::Result<()> {
     // The response to `open` continues with lines of offers.
-    let lines = responses.lines().map_while(Result::ok).filter(|line| line.contains(" rsp "));
-    let success_count = lines.take(count).filter(|line| line.contains(" 200 ")).count();
-    ensure!(success_count == count, "{success_count} of {count} RELP commands succeeded");
+    let lines = responses
+        .lines()
+        .map_while(Result::ok)
+        .filter(|line| line.contains(" rsp "));
+    let success_count = lines
+        .take(count)
+        .filter(|line| line.contains(" 200 "))
+        .count();
+    ensure!(
+        success_count == count,
+        "{success_count} of {count} RELP commands succeeded"
+    );
     Ok(())
 }
 
 /// Sends each line in the envelope of Filebeat's `filestream` input, in compressed windows.
 fn send_beats_windows(mut stream: TcpStream, lines: &[String]) -> anyhow::Result<()> {
-    let encode_header = |kind: &[u8], number: usize| [kind, &(number as u32).to_be_bytes()].concat();
+    let encode_header =
+        |kind: &[u8], number: usize| [kind, &(number as u32).to_be_bytes()].concat();
     let mut offset = 0;
     for window in lines.chunks(BEATS_WINDOW) {
         let time = Timestamp(hmesh_cluster::get_unix_ms());
@@ -176,10 +205,16 @@ fn send_beats_windows(mut stream: TcpStream, lines: &[String]) -> anyhow::Result
             frames.extend(encode_header(b"", event.len()));
             frames.extend(event.as_bytes());
         }
-        let mut encoder = ZlibEncoder::new(Vec::new(), flate2::Compression::new(BEATS_COMPRESSION_LEVEL));
+        let mut encoder = ZlibEncoder::new(
+            Vec::new(),
+            flate2::Compression::new(BEATS_COMPRESSION_LEVEL),
+        );
         encoder.write_all(&frames)?;
         let payload = encoder.finish()?;
-        let headers = [encode_header(b"2W", window.len()), encode_header(b"2C", payload.len())];
+        let headers = [
+            encode_header(b"2W", window.len()),
+            encode_header(b"2C", payload.len()),
+        ];
         stream.write_all(&[headers.concat(), payload].concat())?;
         let mut reply = [0; 6];
         while reply[..] != encode_header(b"2A", window.len()) {
@@ -197,7 +232,8 @@ pub(super) fn encode_otlp_request(lines: &[String]) -> Vec<u8> {
         output
     };
     let encode_text = |text: &str| encode_field(1, text.as_bytes());
-    let encode_pair = |key, value| [encode_text(key), encode_field(2, &encode_text(value))].concat();
+    let encode_pair =
+        |key, value| [encode_text(key), encode_field(2, &encode_text(value))].concat();
     let attribute = encode_field(6, &encode_pair("log.file.name", "syslog"));
     let observed_ns = hmesh_cluster::get_unix_ms() as u64 * 1_000_000;
     let records = Vec::from_iter(lines.iter().flat_map(|line| {

@@ -32,7 +32,11 @@ impl Lines {
         let texts = Vec::from_iter((0..count).map(|index| {
             let is_matching = index + 1 == count || random.random_bool(matching_share);
             match_count += usize::from(is_matching);
-            generate_line(start_ms + (index * 60_000 / count) as i64, is_matching, random)
+            generate_line(
+                start_ms + (index * 60_000 / count) as i64,
+                is_matching,
+                random,
+            )
         }));
         Self { texts, match_count }
     }
@@ -45,7 +49,11 @@ fn add_header(time_ms: i64, message: &str, random: &mut impl Rng) -> String {
 
 /// Returns a line of sshd, a firewall, a DNS or web server, or systemd.
 pub(super) fn generate_line(time_ms: i64, is_matching: bool, random: &mut impl Rng) -> String {
-    add_header(time_ms, &generate_message(time_ms, is_matching, random), random)
+    add_header(
+        time_ms,
+        &generate_message(time_ms, is_matching, random),
+        random,
+    )
 }
 
 /// The tags and messages of real logs.
@@ -77,14 +85,19 @@ impl CorpusMessages {
                     continue;
                 };
                 if event.time_ms != Some(now_ms)
-                    || ["message repeated", "pam_sss", "pam_krb5"].iter().any(|text| line.contains(text))
+                    || ["message repeated", "pam_sss", "pam_krb5"]
+                        .iter()
+                        .any(|text| line.contains(text))
                     || (tag.contains("(pam_unix)") && message.contains("failure"))
                 {
                     continue;
                 }
                 if pack.match_event(&event, &mut state).is_empty() {
                     messages.other.push((tag, message));
-                } else if tag == "sshd" && message.starts_with("Failed password for ") && message.ends_with(" ssh2") {
+                } else if tag == "sshd"
+                    && message.starts_with("Failed password for ")
+                    && message.ends_with(" ssh2")
+                {
                     messages.matching.push((tag, message));
                 }
             }
@@ -98,9 +111,20 @@ impl CorpusMessages {
     }
 
     /// Returns one of the messages under a new header.
-    pub(super) fn generate_line(&self, time_ms: i64, is_matching: bool, random: &mut impl Rng) -> String {
-        let messages = if is_matching { &self.matching } else { &self.other };
-        let (tag, message) = messages.choose(random).expect("`read` has checked both lists");
+    pub(super) fn generate_line(
+        &self,
+        time_ms: i64,
+        is_matching: bool,
+        random: &mut impl Rng,
+    ) -> String {
+        let messages = if is_matching {
+            &self.matching
+        } else {
+            &self.other
+        };
+        let (tag, message) = messages
+            .choose(random)
+            .expect("`read` has checked both lists");
         let pid = random.random_range(1..1 << 22);
         add_header(time_ms, &format!("{tag}[{pid}]: {message}"), random)
     }
@@ -111,7 +135,10 @@ fn split_message(line: &[u8], now_ms: i64) -> Option<(String, String)> {
     let mut parser = Parser::default();
     let event = parser.parse_line(line, now_ms).ok()??;
     let tag = event.get("process.name").unwrap_or("device");
-    Some((tag.into(), event.get("message").filter(|text| !text.is_empty())?.into()))
+    Some((
+        tag.into(),
+        event.get("message").filter(|text| !text.is_empty())?.into(),
+    ))
 }
 
 /// Returns one of four kinds of message from the internet that match a rule, or one of seven ordinary kinds.

@@ -30,19 +30,40 @@ pub(super) struct Node {
 
 impl Node {
     /// `settings` is TOML that is appended to the node's configuration.
-    pub(super) fn start(executable: &Path, rules: &[RuleSource], settings: &str) -> anyhow::Result<Self> {
+    pub(super) fn start(
+        executable: &Path,
+        rules: &[RuleSource],
+        settings: &str,
+    ) -> anyhow::Result<Self> {
         let topology = Topology::from_sizes(&[("port", 1, SITE_NODE_COUNT)])?;
-        let cluster = ScopedCluster::create(None, &topology, rules, std::path::absolute(executable)?)?;
+        let cluster =
+            ScopedCluster::create(None, &topology, rules, std::path::absolute(executable)?)?;
         cluster.destroy_on_signal()?;
         for member in cluster.get_local_members() {
             remove_optional_settings(&cluster.get_config_path(member))?;
         }
-        let (ports, log_path) = (Ports::allocate()?, cluster.get_directory().join("input.log"));
+        let (ports, log_path) = (
+            Ports::allocate()?,
+            cluster.get_directory().join("input.log"),
+        );
         File::create(&log_path)?;
-        let mut config = File::options().append(true).open(cluster.get_config_path(0))?;
-        writeln!(config, "\n{settings}\n[[input]]\ntype = 'file'\npath = {log_path:?}")?;
-        for (kind, port) in [("syslog_tcp", ports.tcp), ("syslog_udp", ports.udp), ("relp", ports.relp), ("beats", ports.beats)] {
-            writeln!(config, "[[input]]\ntype = '{kind}'\nlisten = '127.0.0.1:{port}'")?;
+        let mut config = File::options()
+            .append(true)
+            .open(cluster.get_config_path(0))?;
+        writeln!(
+            config,
+            "\n{settings}\n[[input]]\ntype = 'file'\npath = {log_path:?}"
+        )?;
+        for (kind, port) in [
+            ("syslog_tcp", ports.tcp),
+            ("syslog_udp", ports.udp),
+            ("relp", ports.relp),
+            ("beats", ports.beats),
+        ] {
+            writeln!(
+                config,
+                "[[input]]\ntype = '{kind}'\nlisten = '127.0.0.1:{port}'"
+            )?;
         }
         cluster.start_all()?;
         Ok(Self {
@@ -79,25 +100,48 @@ impl Node {
 
 impl Receiver for Node {
     fn get_pid(&self) -> anyhow::Result<i32> {
-        Ok(self.cluster.get_process(0).context("the node has exited")?.pid)
+        Ok(self
+            .cluster
+            .get_process(0)
+            .context("the node has exited")?
+            .pid)
     }
 
     fn count_matches(&self) -> anyhow::Result<usize> {
         let metrics = self.cluster.get_client(0).get_text("/metrics")?;
         let rejected_count = sum_metric(&metrics, "hmesh_ingest_rejected_events_total", "");
-        ensure!(rejected_count == 0.0, "the node rejected {rejected_count} lines");
+        ensure!(
+            rejected_count == 0.0,
+            "the node rejected {rejected_count} lines"
+        );
         Ok(sum_metric(&metrics, "hmesh_ingest_contributions_total", "") as usize)
     }
 
-    fn send_lines(&self, input: Input, lines: &[String], lines_per_s: Option<f64>) -> anyhow::Result<()> {
+    fn send_lines(
+        &self,
+        input: Input,
+        lines: &[String],
+        lines_per_s: Option<f64>,
+    ) -> anyhow::Result<()> {
         match input {
-            Input::Http { batch_size } => super::clients::send_batches(lines, batch_size, lines_per_s, |batch| {
-                ensure!(self.post_body(batch.join("\n").into())?, "the node refused its only request");
-                Ok(())
-            }),
+            Input::Http { batch_size } => {
+                super::clients::send_batches(lines, batch_size, lines_per_s, |batch| {
+                    ensure!(
+                        self.post_body(batch.join("\n").into())?,
+                        "the node refused its only request"
+                    );
+                    Ok(())
+                })
+            }
             Input::Otlp => lines.chunks(OTLP_BATCH_SIZE).try_for_each(|batch| {
-                let request = self.build_post("/v1/logs").header("content-type", "application/x-protobuf");
-                request.body(encode_otlp_request(batch)).send()?.error_for_status()?.bytes()?;
+                let request = self
+                    .build_post("/v1/logs")
+                    .header("content-type", "application/x-protobuf");
+                request
+                    .body(encode_otlp_request(batch))
+                    .send()?
+                    .error_for_status()?
+                    .bytes()?;
                 Ok(())
             }),
             Input::File => write_lines(File::options().append(true).open(&self.log_path)?, lines),

@@ -45,7 +45,9 @@ impl SyslogDaemon {
     pub(super) fn start_rsyslog(executable: &Path) -> anyhow::Result<Self> {
         Self::start(include_str!("rsyslog.conf"), |directory| {
             let mut command = Command::new(executable);
-            command.args(["-n", "-iNONE", "-f"]).arg(directory.join("cfgfile"));
+            command
+                .args(["-n", "-iNONE", "-f"])
+                .arg(directory.join("cfgfile"));
             command
         })
     }
@@ -59,10 +61,18 @@ impl SyslogDaemon {
             .replace("DIRECTORY", &directory.path().to_string_lossy());
         std::fs::write(directory.path().join("cfgfile"), config)?;
         let mut command = build_command(directory.path());
-        let process = (command.stdin(Stdio::null()).spawn()).with_context(|| format!("cannot run {command:?}"))?;
-        let daemon = Self { process, directory, ports };
+        let process = (command.stdin(Stdio::null()).spawn())
+            .with_context(|| format!("cannot run {command:?}"))?;
+        let daemon = Self {
+            process,
+            directory,
+            ports,
+        };
         let is_listening = || TcpStream::connect((Ipv4Addr::LOCALHOST, ports.tcp)).is_ok();
-        ensure!(wait_until(START_TIMEOUT, is_listening), "{command:?} does not listen");
+        ensure!(
+            wait_until(START_TIMEOUT, is_listening),
+            "{command:?} does not listen"
+        );
         Ok(daemon)
     }
 }
@@ -78,7 +88,12 @@ impl Receiver for SyslogDaemon {
         Ok(bytes.iter().filter(|byte| **byte == b'\n').count())
     }
 
-    fn send_lines(&self, input: Input, lines: &[String], lines_per_s: Option<f64>) -> anyhow::Result<()> {
+    fn send_lines(
+        &self,
+        input: Input,
+        lines: &[String],
+        lines_per_s: Option<f64>,
+    ) -> anyhow::Result<()> {
         self.ports.send_lines(input, lines, lines_per_s)
     }
 }

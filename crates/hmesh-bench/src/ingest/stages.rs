@@ -24,18 +24,32 @@ pub(super) fn measure_stages(options: &IngestOptions) -> anyhow::Result<()> {
     measure_pack("built-in pack, generated", &builtin_rules, &lines.texts)?;
     if let Some(corpus) = &options.corpus {
         let messages = CorpusMessages::read(corpus)?;
-        let lines = Lines::generate(EVENT_COUNT, MATCHING_SHARE, random, |time_ms, is_matching, random| {
-            messages.generate_line(time_ms, is_matching, random)
-        });
+        let lines = Lines::generate(
+            EVENT_COUNT,
+            MATCHING_SHARE,
+            random,
+            |time_ms, is_matching, random| messages.generate_line(time_ms, is_matching, random),
+        );
         measure_pack("built-in pack, corpus", &builtin_rules, &lines.texts)?;
         let lines = Lines::generate(EVENT_COUNT, MATCHING_SHARE, random, sigmahq::generate_event);
         measure_pack("SigmaHQ, JSON", &sigmahq::read_rules(corpus)?, &lines.texts)?;
     }
     for rule_count in [20, 2000] {
         let mut workload = Workload::new(options.seed, rule_count);
-        let (rules, events) = (workload.build_rules(), workload.generate_events(EVENT_COUNT));
-        measure_pack(&format!("{rule_count} rules, JSON"), &rules, &events.json_lines)?;
-        measure_pack(&format!("{rule_count} rules, syslog"), &rules, &events.syslog_lines)?;
+        let (rules, events) = (
+            workload.build_rules(),
+            workload.generate_events(EVENT_COUNT),
+        );
+        measure_pack(
+            &format!("{rule_count} rules, JSON"),
+            &rules,
+            &events.json_lines,
+        )?;
+        measure_pack(
+            &format!("{rule_count} rules, syslog"),
+            &rules,
+            &events.syslog_lines,
+        )?;
     }
     Ok(())
 }
@@ -51,7 +65,9 @@ fn measure_pack(label: &str, sources: &[RuleSource], lines: &[String]) -> anyhow
     let (mut parse_ns, mut total_ns) = (f64::MAX, f64::MAX);
     for _ in 0..PASS_COUNT {
         parse_ns = parse_ns.min(time_pass(lines, |event| event.fields().len())?);
-        total_ns = total_ns.min(time_pass(lines, |event| pack.match_event(event, &mut state).len())?);
+        total_ns = total_ns.min(time_pass(lines, |event| {
+            pack.match_event(event, &mut state).len()
+        })?);
     }
     let match_ns = total_ns - parse_ns;
     println!("  {label:26} parse {parse_ns:4.0}, match {match_ns:4.0}; loaded in {load_time:.1?}");

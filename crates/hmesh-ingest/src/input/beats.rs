@@ -6,6 +6,7 @@ use std::time::Duration;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, timeout_at};
 
+use super::buffer::MAX_BATCH_PERMITS;
 use super::framing::{LumberjackDecoder, LumberjackItem};
 use super::{BufferedConnection, Input};
 use crate::pipeline::{BatchBuilder, DropReason, Protocol};
@@ -27,7 +28,7 @@ pub async fn serve_session(input: &Input, mut client: BufferedConnection) -> any
         let permit = input.buffers.decompressions.acquire();
         let permit = (responder.run_with_keepalives(&mut client.connection, permit)).await?;
         let (mut events, mut sequences) = (BatchBuilder::default(), Vec::new());
-        let has_more = decoder.decode_step(&mut client.buffer, |item| match item {
+        let mut handle_item = |item: LumberjackItem<'_>| match item {
             LumberjackItem::Event(json) => events.push_record(json),
             LumberjackItem::Shortened(json) => {
                 input.ingestor.count_drop(DropReason::EventShortened);
@@ -38,10 +39,20 @@ pub async fn serve_session(input: &Input, mut client: BufferedConnection) -> any
                 events.push_record(start);
             }
             LumberjackItem::WindowEnd(sequence) => sequences.push(sequence),
-        });
+        };
+        let mut has_more = decoder.decode_step(&mut client.buffer, &mut handle_item);
+        // Further steps share the sync. A permit is free only if no other client waits for one.
+        let mut extra_permits = Vec::new();
+        while matches!(has_more, Ok(true))
+            && extra_permits.len() < MAX_BATCH_PERMITS
+            && let Ok(permit) = input.buffers.decompressions.try_acquire()
+        {
+            extra_permits.push(permit);
+            has_more = decoder.decode_step(&mut client.buffer, &mut handle_item);
+        }
         let ingestion = stream.ingest_batch(events.take_batch());
         (responder.run_with_keepalives(&mut client.connection, ingestion)).await??;
-        drop(permit);
+        drop((permit, extra_permits));
         for sequence in sequences {
             (responder.send_acknowledgement(&mut client.connection, sequence)).await?;
         }

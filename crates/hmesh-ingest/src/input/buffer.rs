@@ -17,6 +17,8 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 const SMALL_READ_BYTES: usize = 4 << 10;
 const LARGE_READ_BYTES: usize = 256 << 10;
+/// One batch may use this many permits while they are free, because each batch is signed and synced.
+pub const MAX_BATCH_PERMITS: usize = 4;
 /// An incomplete message over this length needs a permit. It may grow to 1 MiB.
 const SHORT_MESSAGE_BYTES: usize = 32 << 10;
 /// The number of permits of each kind.
@@ -102,12 +104,8 @@ impl BufferedConnection {
             },
             None => self.read_small_block().await?,
         };
-        if byte_count == SMALL_READ_BYTES
-            && self.stalled_bytes.is_none()
-            && let Ok(permit) = self.pool.large_reads.clone().try_acquire_owned()
-        {
-            self.large_read = Some(permit);
-            self.pending_error = self.read_available_bytes().err();
+        if byte_count == SMALL_READ_BYTES && self.stalled_bytes.is_none() {
+            self.pending_error = self.read_large_blocks().err();
         }
         Ok(byte_count > 0)
     }
@@ -132,6 +130,30 @@ impl BufferedConnection {
         self.buffer.put(buffer);
         (self.long_message, self.stalled_bytes) = (None, Some(permit));
         self.read_small_block().await
+    }
+
+    /// Appends what has arrived, up to [`LARGE_READ_BYTES`] for each permit that it can take.
+    fn read_large_blocks(&mut self) -> io::Result<()> {
+        for index in 0..MAX_BATCH_PERMITS {
+            let permits = &self.pool.large_reads;
+            // Other clients keep half of the permits for their first block.
+            if index > 0 && permits.available_permits() <= PERMIT_COUNT / 2 {
+                break;
+            }
+            let Ok(permit) = permits.clone().try_acquire_owned() else {
+                break;
+            };
+            match &mut self.large_read {
+                Some(held) => held.merge(permit),
+                None => self.large_read = Some(permit),
+            }
+            let full_length = self.buffer.len() + LARGE_READ_BYTES;
+            self.read_available_bytes()?;
+            if self.buffer.len() < full_length {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Appends at most [`LARGE_READ_BYTES`] without waiting.

@@ -77,11 +77,14 @@ pub fn start_input(
         (_, Some(address), None, tls) => {
             let mut listener = Listener::bind(address, tls.as_ref(), DescriptorUse::Input)?;
             // A Beats client sends batches itself.
-            let pacer = (kind != InputKind::Beats).then(|| ReadPacer::start(ingestor.max_read_delay));
+            let pacer =
+                (kind != InputKind::Beats).then(|| ReadPacer::start(ingestor.max_read_delay));
             let pacer = pacer.transpose()?;
             if let Some(pacer) = pacer.clone() {
                 listener.wrap_socket = Box::new(move |socket| {
-                    Ok(Box::new(pacer.register(socket2::Socket::from(socket.into_std()?))?))
+                    Ok(Box::new(
+                        pacer.register(socket2::Socket::from(socket.into_std()?))?,
+                    ))
                 });
             }
             service.add_reloadable_listener(address, &listener);
@@ -99,7 +102,13 @@ pub fn start_input(
     Ok(())
 }
 
-async fn serve_connection(input: Input, kind: InputKind, pacer: Option<Arc<ReadPacer>>, connection: Connection, peer: SocketAddr) {
+async fn serve_connection(
+    input: Input,
+    kind: InputKind,
+    pacer: Option<Arc<ReadPacer>>,
+    connection: Connection,
+    peer: SocketAddr,
+) {
     let connection = BufferedConnection::new(connection, input.buffers.clone());
     let result = match (kind, pacer) {
         (InputKind::Relp, Some(pacer)) => relp::serve_session(&input, &pacer, connection).await,

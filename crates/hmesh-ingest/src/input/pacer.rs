@@ -119,7 +119,9 @@ impl ReadPacer {
         // A poll that does not wait cannot be interrupted, and has no other error.
         while poll.poll(events, Some(Duration::ZERO)).is_ok() {
             let mut wakers = self.wakers.lock();
-            let ready = events.iter().filter_map(|event| wakers.get_mut(event.token().0)?.take());
+            let ready = events
+                .iter()
+                .filter_map(|event| wakers.get_mut(event.token().0)?.take());
             ready.for_each(Waker::wake);
             if events.iter().count() < events.capacity() {
                 return;
@@ -135,7 +137,11 @@ impl ReadPacer {
             pacer: self.clone(),
         };
         let interest = Interest::READABLE | Interest::WRITABLE;
-        (self.registry).register(&mut SourceFd(&socket.socket.as_raw_fd()), Token(socket.token), interest)?;
+        (self.registry).register(
+            &mut SourceFd(&socket.socket.as_raw_fd()),
+            Token(socket.token),
+            interest,
+        )?;
         Ok(socket)
     }
 }
@@ -143,7 +149,10 @@ impl ReadPacer {
 /// Waits until the reactor `descriptor` may have events. `watcher` keeps its registration.
 async fn wait_until_readable(watcher: &mut Option<AsyncFd<RawFd>>, descriptor: RawFd) {
     if watcher.is_none() {
-        *watcher = AsyncFd::with_interest(descriptor, tokio::io::Interest::READABLE).ok();
+        // SAFETY: the caller owns the descriptor, and drops `watcher` before it.
+        *watcher =
+            unsafe { AsyncFd::register_with_interest(descriptor, tokio::io::Interest::READABLE) }
+                .ok();
     }
     if let Some(watcher) = watcher
         && let Ok(mut readiness) = watcher.readable().await
@@ -163,7 +172,11 @@ pub struct PacedSocket<S> {
 
 impl<S> PacedSocket<S> {
     /// Tries `operation`, whether or not the socket is known to be ready.
-    pub fn poll_operation<T>(&self, context: &mut Context<'_>, operation: impl FnOnce(&S) -> io::Result<T>) -> Poll<io::Result<T>> {
+    pub fn poll_operation<T>(
+        &self,
+        context: &mut Context<'_>,
+        operation: impl FnOnce(&S) -> io::Result<T>,
+    ) -> Poll<io::Result<T>> {
         // A socket that is always ready must not starve the other tasks.
         let budget = ready!(tokio::task::coop::poll_proceed(context));
         // The lock keeps the reactor from reporting an event before the waker is stored.
@@ -192,10 +205,15 @@ impl<S> Drop for PacedSocket<S> {
 }
 
 impl AsyncRead for PacedSocket<socket2::Socket> {
-    fn poll_read(self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
         // SAFETY: `recv` writes only initialized bytes, and returns their number.
         let length = unsafe {
-            let length = ready!(self.poll_operation(context, |socket| socket.recv(buffer.unfilled_mut())))?;
+            let length =
+                ready!(self.poll_operation(context, |socket| socket.recv(buffer.unfilled_mut())))?;
             buffer.assume_init(length);
             length
         };
@@ -206,7 +224,11 @@ impl AsyncRead for PacedSocket<socket2::Socket> {
 }
 
 impl AsyncWrite for PacedSocket<socket2::Socket> {
-    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
         self.poll_operation(context, |mut socket| socket.write(bytes))
     }
 
@@ -230,8 +252,14 @@ mod tests {
     /// Returns the number of polls and the longest delay for lines of 200 bytes that arrive at `arrivals_us`.
     fn simulate_arrivals(arrivals_us: impl Iterator<Item = u64>) -> (usize, Duration) {
         let start = Instant::now();
-        let mut schedule = Schedule { max_pause: MAX_PAUSE, polled_at: start, busy_read_count: 0 };
-        let mut arrivals = arrivals_us.map(|time_us| start + Duration::from_micros(time_us)).peekable();
+        let mut schedule = Schedule {
+            max_pause: MAX_PAUSE,
+            polled_at: start,
+            busy_read_count: 0,
+        };
+        let mut arrivals = arrivals_us
+            .map(|time_us| start + Duration::from_micros(time_us))
+            .peekable();
         let (mut next_poll, mut poll_count, mut max_delay) = (None, 0, Duration::ZERO);
         while let Some(&first) = arrivals.peek() {
             let now = next_poll.unwrap_or(first);
@@ -245,12 +273,16 @@ mod tests {
     #[test]
     fn steady_light_traffic_is_read_once_in_each_pause() {
         let (poll_count, max_delay) = simulate_arrivals((0..3330).map(|index| index * 3000));
-        assert!(poll_count <= 260 && max_delay <= MAX_PAUSE, "{poll_count} polls, {max_delay:?}");
+        assert!(
+            poll_count <= 260 && max_delay <= MAX_PAUSE,
+            "{poll_count} polls, {max_delay:?}"
+        );
     }
 
     #[test]
     fn lines_and_short_bursts_that_follow_silence_are_not_delayed() {
-        let bursts = (0..100).flat_map(|burst| (0..8).map(move |index| burst * 200_000 + index * 1000));
+        let bursts =
+            (0..100).flat_map(|burst| (0..8).map(move |index| burst * 200_000 + index * 1000));
         assert_eq!(simulate_arrivals(bursts), (800, Duration::ZERO));
     }
 
@@ -258,7 +290,10 @@ mod tests {
     fn the_pause_shrinks_as_the_rate_grows() {
         let (_, max_delay) = simulate_arrivals((0..20_000).map(|index| index * 50));
         assert!(max_delay < Duration::from_millis(9), "{max_delay:?}");
-        assert_eq!(simulate_arrivals((0..20_000).map(|index| index * 5)).1, Duration::ZERO);
+        assert_eq!(
+            simulate_arrivals((0..20_000).map(|index| index * 5)).1,
+            Duration::ZERO
+        );
     }
 
     #[tokio::test]
@@ -267,7 +302,9 @@ mod tests {
         let mut tasks = tokio::task::JoinSet::new();
         for index in 0..300 {
             let (mut client, server) = tokio::net::UnixStream::pair().unwrap();
-            let mut server = pacer.register(socket2::Socket::from(server.into_std().unwrap())).unwrap();
+            let mut server = pacer
+                .register(socket2::Socket::from(server.into_std().unwrap()))
+                .unwrap();
             // The first reply exceeds the socket's buffer.
             let block = vec![index as u8; if index == 0 { 100_000 } else { 10 }];
             tokio::spawn(async move {

@@ -133,7 +133,11 @@ impl Session {
 ///
 /// rsyslog removes a message from its disk queue when it sends it, and keeps it only in memory until
 /// the response. So a node that cannot store messages takes no further ones, and keeps those it has.
-pub async fn serve_session(input: &Input, pacer: &ReadPacer, mut client: BufferedConnection) -> anyhow::Result<()> {
+pub async fn serve_session(
+    input: &Input,
+    pacer: &ReadPacer,
+    mut client: BufferedConnection,
+) -> anyhow::Result<()> {
     let gate = input.ingestor.gate.wait_until_open(Protocol::Relp);
     if input.shutdown.run_until_cancelled(gate).await.is_none() {
         return Ok(());
@@ -154,7 +158,8 @@ pub async fn serve_session(input: &Input, pacer: &ReadPacer, mut client: Buffere
         let decoded = session.handle_frames(&mut client.buffer, &input.ingestor);
         let message_count = session.messages.get_record_count();
         pacer.add_load(message_count * MESSAGE_OVERHEAD_BYTES);
-        if message_count > 0 && window.record_batch(message_count, Instant::now(), pacer.max_pause) {
+        if message_count > 0 && window.record_batch(message_count, Instant::now(), pacer.max_pause)
+        {
             pacer.skip_pause();
         }
         let mut ingestion = pin!(stream.ingest_batch(session.messages.take_batch()));
@@ -183,7 +188,11 @@ mod tests {
 
     /// Returns how many of the batches with `message_counts`, one in each pause, prevent the next pause.
     fn count_skipped_pauses(message_counts: impl Iterator<Item = usize>) -> usize {
-        let (mut window, start, pause) = (WindowDetector::default(), Instant::now(), Duration::from_millis(40));
+        let (mut window, start, pause) = (
+            WindowDetector::default(),
+            Instant::now(),
+            Duration::from_millis(40),
+        );
         (message_counts.zip(0..))
             .filter(|&(count, index)| window.record_batch(count, start + pause * index, pause))
             .count()
@@ -194,6 +203,9 @@ mod tests {
         for window_size in [1, 8] {
             assert_eq!(count_skipped_pauses([window_size; 100].into_iter()), 96);
         }
-        assert_eq!(count_skipped_pauses([13, 14, 13].into_iter().cycle().take(100)), 0);
+        assert_eq!(
+            count_skipped_pauses([13, 14, 13].into_iter().cycle().take(100)),
+            0
+        );
     }
 }

@@ -12,7 +12,7 @@ use hmesh_event::{
 };
 use prost::encoding::{DecodeContext, decode_key, skip_field};
 use serde::de::{MapAccess, Visitor};
-use serde::{Deserialize, Deserializer as _};
+use serde::{Deserialize, Deserializer as _, Serializer as _};
 use serde_json::value::RawValue;
 use serde_json::{Deserializer, Map, Value};
 
@@ -47,6 +47,7 @@ const LOG_RECORDS: Field = (2, "logRecords");
 pub const MAX_REPEATED_BYTES: usize = 512 << 20;
 /// A resource counts as at least this much for each value, which takes as long to convert and parse.
 const MIN_VALUE_BYTES: usize = 64;
+const USUAL_LINE_BYTES: usize = 512;
 /// The shortest record with its framing, in either encoding.
 const MIN_RECORD_BYTES: usize = 2;
 
@@ -238,42 +239,53 @@ pub fn convert_record(resource: &Map<String, Value>, record: LogRecord) -> Strin
     // A whole ECS document stays apart from the attributes, and so has the same identity on every input.
     let is_document = |value: &Value| value.get("@timestamp").is_some();
     let is_text = body.is_string();
-    let body_fields = match body {
-        Value::String(text)
-            if text.starts_with('{') && text.parse().is_ok_and(|value| is_document(&value)) =>
-        {
-            Map::from_iter([(BODY_FIELD.into(), text.into())])
-        }
-        // A container runtime's prefix may precede the JSON.
-        Value::String(text) if text.starts_with('{') || text.trim_ascii_end().ends_with('}') => {
-            Map::from_iter([
-                ("message".into(), text.into()),
-                (JSON_BODY_FIELD.into(), true.into()),
-            ])
-        }
-        _ if is_document(&body) => Map::from_iter([(BODY_FIELD.into(), body.to_string().into())]),
-        Value::Object(fields) => fields,
-        _ => Map::from_iter([("message".into(), body)]),
-    };
-    let mut fields = resource.clone();
+    let (flag, serialized_body) = (
+        Value::Bool(true),
+        is_document(&body).then(|| Value::from(body.to_string())),
+    );
     // The parser tries the observed time last, so any time in the body precedes it.
-    for (name, time_ns) in [
+    let time = [
         ("@timestamp", record.time_unix_nano),
         (OBSERVED_TIME_FIELD, record.observed_time_unix_nano),
-    ] {
-        if time_ns > 0 {
-            fields.insert(name.into(), time_ns.into());
-            break;
+    ]
+    .into_iter()
+    .find_map(|(name, time_ns)| (time_ns > 0).then(|| (name, Value::from(time_ns))));
+    // A later field replaces an earlier one of its name.
+    let mut fields = Vec::with_capacity(resource.len() + record.attributes.len() + 4);
+    fields.extend(list_members(resource));
+    fields.extend(time.as_ref().map(|(name, time_ns)| (*name, time_ns)));
+    fields.extend(list_members(&record.attributes));
+    if is_text && fields.iter().any(|(name, _)| *name == "user.name") {
+        fields.push((USER_ATTRIBUTE_FIELD, &flag));
+    }
+    match (&body, &serialized_body) {
+        (Value::String(text), _)
+            if text.starts_with('{') && text.parse().is_ok_and(|value| is_document(&value)) =>
+        {
+            fields.push((BODY_FIELD, &body))
         }
+        // A container runtime's prefix may precede the JSON.
+        (Value::String(text), _)
+            if text.starts_with('{') || text.trim_ascii_end().ends_with('}') =>
+        {
+            fields.extend([("message", &body), (JSON_BODY_FIELD, &flag)])
+        }
+        (_, Some(document)) => fields.push((BODY_FIELD, document)),
+        (Value::Object(members), _) => {
+            fields.extend(list_members(members).filter(|(_, value)| !value.is_null()))
+        }
+        (Value::Null, _) => {}
+        _ => fields.push(("message", &body)),
     }
-    fields.extend(record.attributes);
-    if is_text && fields.contains_key("user.name") {
-        fields.insert(USER_ATTRIBUTE_FIELD.into(), true.into());
-    }
-    fields.extend(
-        body_fields
-            .into_iter()
-            .filter(|(_, value)| !value.is_null()),
-    );
-    Value::Object(fields).to_string()
+    fields.reverse();
+    fields.sort_by_key(|(name, _)| *name);
+    fields.dedup_by_key(|(name, _)| *name);
+    let mut line = Vec::with_capacity(USUAL_LINE_BYTES);
+    (serde_json::Serializer::new(&mut line).collect_map(fields))
+        .expect("a Vec accepts every write");
+    String::from_utf8(line).expect("JSON is UTF-8")
+}
+
+fn list_members(object: &Map<String, Value>) -> impl Iterator<Item = (&str, &Value)> {
+    object.iter().map(|(name, value)| (name.as_str(), value))
 }

@@ -109,21 +109,21 @@ enum Variant {
     Bytes(Bytes),
 }
 
+/// Validating is several times faster than the search for invalid sequences.
+fn decode_text(bytes: &[u8]) -> String {
+    str::from_utf8(bytes).map_or_else(|_| String::from_utf8_lossy(bytes).into(), str::to_owned)
+}
+
 fn convert_pairs(pairs: Vec<KeyValue>) -> Map<String, Value> {
-    let convert_pair = |pair: KeyValue| {
-        (
-            String::from_utf8_lossy(&pair.key).into(),
-            convert_value(pair.value),
-        )
-    };
-    pairs.into_iter().map(convert_pair).collect()
+    let convert_pair = |pair: KeyValue| (decode_text(&pair.key), convert_value(pair.value));
+    let mut object = Map::new();
+    object.extend(pairs.into_iter().map(convert_pair));
+    object
 }
 
 fn convert_value(value: Option<AnyValue>) -> Value {
     match value.and_then(|value| value.variant) {
-        Some(Variant::String(bytes) | Variant::Bytes(bytes)) => {
-            String::from_utf8_lossy(&bytes).into()
-        }
+        Some(Variant::String(bytes) | Variant::Bytes(bytes)) => decode_text(&bytes).into(),
         Some(Variant::Bool(flag)) => flag.into(),
         Some(Variant::Int(number)) => number.into(),
         Some(Variant::Double(number)) => number.into(),

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use hmesh_alerts::ApiError;
 use hmesh_event::ParseError;
 
-use self::decode::{Item, RequestDecoder};
+use self::decode::{Encoding, Item, RequestDecoder};
 pub use self::reply::convert_error;
 use self::reply::{
     ExportLogsPartialSuccess, ExportLogsServiceResponse, JSON_TYPE, PROTOBUF_TYPE, encode_reply,
@@ -38,9 +38,15 @@ pub async fn post_logs(
     };
     let describe_error = |error| ApiError::bad_request(format!("invalid OTLP request: {error}"));
     let create_decoder = move || RequestDecoder::new(encoding, body);
-    let mut decoder = (ingestor.run_on_worker(create_decoder).await).map_err(describe_error)?;
+    // Only JSON is scanned at once.
+    let decoder = match encoding {
+        Encoding::Protobuf => create_decoder(),
+        Encoding::Json => ingestor.run_on_worker(create_decoder).await,
+    };
+    let mut decoder = decoder.map_err(describe_error)?;
     let mut rejections = ExportLogsPartialSuccess::default();
-    loop {
+    let mut is_finished = false;
+    while !is_finished {
         let result;
         (result, decoder, rejections) = ingestor
             .run_on_worker(move || {
@@ -52,9 +58,7 @@ pub async fn post_logs(
             })
             .await;
         let (batch, drop_reasons) = result.map_err(describe_error)?;
-        if batch.get_byte_count() == 0 && drop_reasons.is_empty() {
-            break;
-        }
+        is_finished = batch.get_byte_count() + drop_reasons.len() < BATCH_BYTES;
         (drop_reasons.into_iter()).for_each(|reason| ingestor.count_drop(reason));
         let report = stream
             .ingest_batch(batch)
@@ -72,8 +76,8 @@ pub async fn post_logs(
     Ok(encode_reply(encoding, reply))
 }
 
-/// Returns the next lines, and why each skipped record was skipped. Both are empty only at the end
-/// of the request. Adds every skipped record to `rejections`.
+/// Returns the next lines, and why each skipped record was skipped. They total less than
+/// [`BATCH_BYTES`] only at the end of the request. Adds every skipped record to `rejections`.
 fn decode_batch(
     decoder: &mut RequestDecoder,
     rejections: &mut ExportLogsPartialSuccess,
