@@ -282,7 +282,7 @@ mod tests {
     #[test]
     fn lines_and_short_bursts_that_follow_silence_are_not_delayed() {
         let bursts =
-            (0..100).flat_map(|burst| (0..8).map(move |index| burst * 200_000 + index * 1000));
+            (1..=100).flat_map(|burst| (0..8).map(move |index| burst * 200_000 + index * 1000));
         assert_eq!(simulate_arrivals(bursts), (800, Duration::ZERO));
     }
 

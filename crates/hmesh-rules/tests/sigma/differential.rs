@@ -323,10 +323,10 @@ fn the_programs_of_shapes_agree_with_naive_evaluation() {
     // These two names are selectors, whose values are part of an event's shape.
     let rename_fields = |text: String| {
         let text = text
-            .replace("\"x\"", "\"EventID\"")
-            .replace("\"x|", "\"EventID|");
-        text.replace("\"list\"", "\"Channel\"")
-            .replace("\"list|", "\"Channel|")
+            .replace("\"x\"", "\"network.direction\"")
+            .replace("\"x|", "\"network.direction|");
+        text.replace("\"list\"", "\"network.transport\"")
+            .replace("\"list|", "\"network.transport|")
     };
     for mut scenario in (10..14).map(Scenario::generate) {
         for index in 0..scenario.events.len() {
