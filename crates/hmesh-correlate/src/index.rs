@@ -9,9 +9,6 @@ use smallvec::SmallVec;
 
 use crate::{CompactBytes, Provenance, RuleId, Source};
 
-/// An index forgets its oldest spilled values beyond this many: 21 days of 16 one-hour rules.
-pub const MAX_SPILLED_VALUES: usize = 8192;
-
 /// A log entry with more terms for one entity has several postings.
 pub const MAX_POSTING_TERMS: usize = 32;
 
@@ -253,23 +250,12 @@ pub trait EvidenceIndex: Send {
     /// Returns the resources in use.
     fn get_usage(&self) -> IndexUsage;
 
-    /// Keeps an evicted cache entry outside memory until `newest_ms` expires, if possible, and
-    /// returns its id.
-    fn spill_value(&mut self, _newest_ms: i64, _bytes: &[u8]) -> Option<u64> {
-        None
-    }
-
-    /// Removes and returns a value that this instance spilled.
-    fn take_spilled_value(&mut self, _id: u64) -> Option<Vec<u8>> {
-        None
-    }
-
-    /// Replaces the cache of `rule`, or removes it if `bytes` is empty. It may survive a restart, and
+    /// Replaces the cache page `id`, or removes it if `bytes` is empty. It may survive a restart, and
     /// may come back outdated or damaged.
-    fn store_cache(&mut self, rule: RuleId, bytes: &[u8]);
+    fn store_cache(&mut self, id: u32, bytes: &[u8]);
 
-    /// Returns the cache of `rule`.
-    fn load_cache(&self, rule: RuleId) -> Option<Vec<u8>>;
+    /// Returns the cache page `id`.
+    fn load_cache(&self, id: u32) -> Option<Vec<u8>>;
 
     /// Returns whether facts were lost.
     fn is_damaged(&self) -> bool {
@@ -295,7 +281,7 @@ type TermSet = BTreeSet<(IndexPosition, Option<Box<StoredTerm>>)>;
 pub struct MemoryIndex {
     terms: BTreeMap<TermId, (Extent, TermSet)>,
     checkpoint: Option<Vec<u8>>,
-    caches: BTreeMap<RuleId, Vec<u8>>,
+    caches: BTreeMap<u32, Vec<u8>>,
 }
 
 impl EvidenceIndex for MemoryIndex {
@@ -383,12 +369,12 @@ impl EvidenceIndex for MemoryIndex {
         }
     }
 
-    fn store_cache(&mut self, rule: RuleId, bytes: &[u8]) {
-        self.caches.insert(rule, bytes.to_vec());
+    fn store_cache(&mut self, id: u32, bytes: &[u8]) {
+        self.caches.insert(id, bytes.to_vec());
     }
 
-    fn load_cache(&self, rule: RuleId) -> Option<Vec<u8>> {
-        self.caches.get(&rule).cloned()
+    fn load_cache(&self, id: u32) -> Option<Vec<u8>> {
+        self.caches.get(&id).cloned()
     }
 
     fn clear(&mut self) {

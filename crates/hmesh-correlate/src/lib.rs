@@ -35,15 +35,15 @@ mod versions;
 pub use busy_keys::BusyKeys;
 pub use engine::{
     Engine, FactUse, Limits, MarkedRepeat, ScanCursor, ScanQuery, ScopedSearch, ScoreQuery,
-    Statistics,
+    Statistics, TopKeysQuery,
 };
 pub use evidence::*;
 pub use extractor::Extractor;
 pub use hmesh_event::RepeatSummary;
 pub use hmesh_rules::{Correlation, RuleSource};
 pub use index::{
-    Direction, EvidenceIndex, Extent, IndexPosition, IndexUsage, MAX_POSTING_TERMS,
-    MAX_SPILLED_VALUES, MemoryIndex, PostedEvent, Posting, Selection, Term, TermId,
+    Direction, EvidenceIndex, Extent, IndexPosition, IndexUsage, MAX_POSTING_TERMS, MemoryIndex,
+    PostedEvent, Posting, Selection, Term, TermId,
 };
 pub use key_score::KeyScore;
 pub use observation::*;

@@ -1,479 +1,374 @@
-//! The first filter on the insert path: which keys of one rule can be near its threshold at all.
+//! The first filter on the insert path: whether a key can be at its rule's threshold at all.
 //!
-//! Time is cut into periods of one horizon, so the evidence at any time lies in two adjacent periods.
-//! A period's summary is a cache, which is spilled to the index when it is evicted. While it is missing,
-//! as after a restart, every key may be at the threshold; when that happens often enough, the summary
-//! is rebuilt from the facts. Those of a busy rule are also saved now and then, so that a restart reads
-//! only the times inserted since. Counting some facts twice keeps an upper bound.
+//! Each stored fact is accounted for in one of three ways, and possibly twice:
+//!
+//! 1. It is counted in its entity's record.
+//! 2. That record was evicted, and the fact is counted in the rule's sketches.
+//! 3. It is *uncounted*, as after a restart or a change of the rule. Then every key may be at the
+//!    threshold. When that happens often enough, the counts are rebuilt from the index.
 
 use std::collections::BTreeMap;
-use std::ops::{Range, RangeInclusive};
+use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
+use super::entities::EntityTable;
+use super::layout::{Channel, FULL_SHARE, Increment, Layout, SLICES_PER_HORIZON};
 use super::reader::FactStore;
-use super::summary::{BoundSummary, Layout};
-use crate::encoding::serialize_value;
-use crate::{Direction, Extent, Fact, MAX_SPILLED_VALUES, Rule, Selection, VALID_TIMES_MS};
+use super::record::{Cell, Record, compute_channel_share, sum_cells};
+use super::sketch::{BoundSketch, CellFormat};
+use crate::{Contribution, Direction, Rule, RuleId, Selection, VALID_TIMES_MS};
 
-/// Up to this many inserts into a period without a summary, evaluating their keys is cheaper.
+/// Up to this many inserts that depend on uncounted facts, evaluating their keys is cheaper.
 const MISSES_BEFORE_REBUILD: u32 = 64;
 /// Each such insert pays for reading this many facts in rebuilds, which bounds cache thrashing.
 const REBUILD_CREDIT_PER_MISS: u64 = 256;
-const PAGES_PER_REBUILD_SLICE: usize = 8;
+const PAGES_PER_REBUILD_SLICE: u64 = 8;
+/// Sketches are kept for this many periods of one horizon. A live insert reads two.
+const MAX_SKETCH_PERIODS: usize = 3;
 
-#[derive(Debug, PartialEq)]
-enum BoundsState {
-    Complete,
-    Missing {
-        miss_count: u32,
-    },
-    /// The summary lacks the facts in `unread`.
-    Rebuilding {
-        unread: Selection,
-    },
+/// What the bounds say about the episodes of a key from some time on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Assessment {
+    Impossible,
+    /// It depends on facts that a rebuild in progress will count.
+    Pending,
+    /// It depends on uncounted facts.
+    Unknown,
+    Possible,
 }
 
-struct Period {
-    summary: BoundSummary,
-    state: BoundsState,
-    /// No fact of the period is newer.
+pub(super) struct Bound {
+    pub assessment: Assessment,
+    /// The share of the threshold that the counted facts can supply.
+    pub share: u64,
+    /// No fact of the key is later.
+    pub newest_ms: i64,
+}
+
+/// The facts of one rule that no record counts.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Overflow {
+    /// The sketch of each channel, by period.
+    sketches: BTreeMap<u32, BTreeMap<usize, BoundSketch>>,
+    /// No fact in the sketches is later.
     newest_ms: i64,
-    /// The engine's insert count at the last use.
-    last_use: u64,
+    /// No uncounted fact is later, except those of a rebuild in progress.
+    uncounted_ms: i64,
 }
 
-impl Period {
-    fn get_memory_bytes(&self) -> usize {
-        2 * size_of::<Self>() + self.summary.get_heap_bytes()
-    }
-
-    /// Returns the summary if it covers every fact of the key.
-    #[inline]
-    fn get_summary(&self, key_hash: u64) -> Option<&BoundSummary> {
-        match &self.state {
-            BoundsState::Complete => Some(&self.summary),
-            BoundsState::Rebuilding { unread } if key_hash < unread.positions.start.key_hash => {
-                Some(&self.summary)
-            }
-            _ => None,
+impl Overflow {
+    fn new(uncounted_ms: i64) -> Self {
+        Self {
+            sketches: BTreeMap::new(),
+            newest_ms: i64::MIN,
+            uncounted_ms,
         }
     }
 }
 
-/// What the bounds say about an episode.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Assessment {
-    Impossible,
-    /// A rebuild in progress will tell.
-    Pending,
-    Possible,
-}
-
-/// A fact on its way through the filters.
-pub(super) struct Insert<'a> {
-    pub fact: &'a Fact,
-    pub key_hash: u64,
-    /// `None` for a flood marker, which has no weight.
-    pub leaf: Option<usize>,
-    pub period_index: i64,
-    /// The event times at which the fact may complete an episode.
-    pub times: Option<RangeInclusive<i64>>,
-}
-
-/// Names the summaries in a rule's cache, and the facts that they lack.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(super) struct SavedSummaries {
-    checksum: Option<u64>,
-    pub unsaved: Extent,
+struct Rebuild {
+    unread: Selection,
+    fact_count: u64,
 }
 
 pub(super) struct Bounds {
     pub rule: Arc<Rule>,
-    layout: Layout,
-    periods: BTreeMap<i64, Period>,
-    /// The times at which the index may hold facts of a period that is not in `periods`.
-    unsummarized: Extent,
-    /// The ids of the spilled summaries, by period.
-    spilled: BTreeMap<i64, u64>,
-    /// Counts the summaries that were read back. Each commit halves it.
-    pub reload_count: usize,
-    /// The periods being rebuilt, each with the number of facts to read.
-    rebuilds: Vec<(u64, i64)>,
+    pub layout: Layout,
+    pub overflow: Overflow,
+    rebuild: Option<Rebuild>,
+    miss_count: u32,
     rebuild_credit: u64,
-    pub saved: SavedSummaries,
     /// The newest time inserted.
     pub newest_ms: i64,
-    /// Counts allocations, so that the engine knows when to check its memory budget.
-    pub allocation_count: usize,
+}
+
+fn get_cell_format(channel: &Channel) -> CellFormat {
+    CellFormat::new(channel.step_limit)
 }
 
 impl Bounds {
+    /// Creates bounds in which all facts of `store` are uncounted.
     pub fn new(rule: Arc<Rule>, store: &FactStore) -> Self {
-        let unsummarized = store.get_extent(rule.id(), &VALID_TIMES_MS);
+        let extent = store.get_extent(rule.id(), &VALID_TIMES_MS);
         Self {
             layout: Layout::new(&rule.plan),
             rule,
-            periods: BTreeMap::new(),
-            unsummarized,
-            spilled: BTreeMap::new(),
-            reload_count: 0,
-            rebuilds: Vec::new(),
-            rebuild_credit: unsummarized.fact_count.saturating_mul(4),
-            saved: SavedSummaries {
-                checksum: None,
-                unsaved: unsummarized,
-            },
-            newest_ms: unsummarized.newest_ms,
-            allocation_count: 0,
+            overflow: Overflow::new(extent.newest_ms),
+            rebuild: None,
+            miss_count: 0,
+            rebuild_credit: extent.fact_count.saturating_mul(4),
+            newest_ms: extent.newest_ms,
         }
     }
 
-    /// Returns `None` if `fact` gives no evidence to the rule.
+    /// Returns the leaf, which is `None` for a flood marker, and the increment of `contribution`.
+    /// Returns `None` if it gives no evidence to the rule.
     #[inline]
-    pub fn prepare_insert<'a>(&self, key_hash: u64, fact: &'a Fact) -> Option<Insert<'a>> {
-        let leaf = self.rule.plan.find_leaf(&fact.contribution);
-        (leaf.is_some() || fact.contribution.is_flood_marker()).then(|| Insert {
-            fact,
-            key_hash,
-            leaf,
-            period_index: fact.contribution.time_ms.div_euclid(self.rule.horizon_ms()),
-            times: None,
+    pub fn prepare_insert(
+        &self,
+        contribution: &Contribution,
+    ) -> Option<(Option<usize>, Increment)> {
+        let (plan, time_ms) = (&*self.rule.plan, contribution.time_ms);
+        let leaf = plan.find_leaf(contribution);
+        (leaf.is_some() || contribution.is_flood_marker()).then(|| {
+            let increment =
+                (self.layout).compute_increment(plan, leaf, time_ms, &contribution.value);
+            (leaf, increment)
         })
     }
 
-    /// Starts loading what [`Self::add_inserts`] reads for `key_hashes` at about `time_ms`.
-    pub fn prefetch_cells(&self, time_ms: i64, key_hashes: &[u64]) {
-        let period_index = time_ms.div_euclid(self.rule.horizon_ms());
-        for (_, period) in self.periods.range(period_index - 1..=period_index) {
-            period.summary.prefetch_cells(&self.layout, key_hashes);
-        }
-    }
-
-    /// Counts `inserts`, which are of one period and not yet in the index, and sets their `times`.
-    pub fn add_inserts(
-        &mut self,
-        store: &mut FactStore,
-        insert_count: u64,
-        inserts: &mut [Insert<'_>],
-    ) {
-        let (period_index, horizon_ms) = (inserts[0].period_index, self.rule.horizon_ms());
-        let mut periods = self
-            .periods
-            .range_mut(period_index - 1..=period_index + 1)
-            .map(|(_, period)| period);
-        let (Some(previous), Some(current), Some(next)) =
-            (periods.next(), periods.next(), periods.next())
-        else {
-            (period_index - 1..=period_index + 1)
-                .for_each(|period_index| self.create_period(store, period_index));
-            return self.add_inserts(store, insert_count, inserts);
-        };
-        (previous.last_use, current.last_use, next.last_use) =
-            (insert_count, insert_count, insert_count);
-        for insert in &mut *inserts {
-            let (contribution, key_hash) = (&insert.fact.contribution, insert.key_hash);
-            let time_ms = contribution.time_ms;
-            current.newest_ms = current.newest_ms.max(time_ms);
-            self.saved.unsaved.add_fact(time_ms);
-            self.newest_ms = self.newest_ms.max(time_ms);
-            if let Some(leaf) = insert.leaf
-                && !matches!(current.state, BoundsState::Missing { .. })
-            {
-                self.allocation_count += usize::from(current.summary.add(
-                    &self.rule.plan,
-                    &self.layout,
-                    &previous.summary,
-                    key_hash,
-                    leaf,
-                    &contribution.value,
-                ));
-            }
-            let may_hold_now = may_hold(&self.layout, previous, current, key_hash);
-            let may_hold_next = may_contain(&self.layout, next, key_hash)
-                && may_hold(&self.layout, current, next, key_hash);
-            let first_ms = if may_hold_now {
-                time_ms
-            } else {
-                (period_index + 1) * horizon_ms
-            };
-            let last_ms = if may_hold_next {
-                next.newest_ms.min(time_ms + horizon_ms - 1)
-            } else {
-                current.newest_ms
-            };
-            insert.times = (first_ms <= last_ms).then_some(first_ms..=last_ms);
-        }
-        if [previous, current, next]
-            .iter()
-            .any(|period| matches!(period.state, BoundsState::Missing { .. }))
-        {
-            for _ in inserts {
-                (period_index - 1..=period_index + 1)
-                    .for_each(|period_index| self.record_miss(store, period_index));
-            }
-        }
-    }
-
-    /// Counts `insert` if its period is in memory, and otherwise leaves that period without a summary.
+    /// Bounds the episodes at or after `time_ms`, which is in `slice`.
     #[inline]
-    pub fn add_if_cached(&mut self, insert: &Insert<'_>) {
-        let contribution = &insert.fact.contribution;
-        let Some(period) = self.periods.get_mut(&insert.period_index) else {
-            self.unsummarized.add_fact(contribution.time_ms);
-            self.spilled.remove(&insert.period_index);
-            return;
-        };
-        period.newest_ms = period.newest_ms.max(contribution.time_ms);
-        if let Some(leaf) = insert.leaf
-            && !matches!(period.state, BoundsState::Missing { .. })
+    pub fn compute_bound(
+        &self,
+        (slot, record): (usize, &Record),
+        entity_hash: u64,
+        (time_ms, slice): (i64, u32),
+    ) -> Bound {
+        let (layout, overflow) = (&self.layout, &self.overflow);
+        let after_ms = time_ms - self.rule.horizon_ms();
+        let mut totals = sum_cells(layout, record.get_rule_cells(slot), slice);
+        let mut newest_ms = record.activity.newest_ms;
+        let mut may_have_two_sources = record.activity.other_log_ms > after_ms;
+        if overflow.newest_ms > after_ms {
+            self.visit_evicted_steps(entity_hash, slice, |index, step_count| {
+                let channel = &layout.channels[index];
+                let share =
+                    compute_channel_share(channel, record.get_channel_cells(slot, index), slice);
+                let evicted_share = channel.compute_share(step_count, 0);
+                totals.add_share(channel, evicted_share.min(channel.get_max_share() - share));
+                (newest_ms, may_have_two_sources) = (newest_ms.max(overflow.newest_ms), true);
+            });
+        }
+        let share = layout.compute_root_share(&mut totals);
+        let mut assessment = Assessment::Impossible;
+        if let Some(Rebuild { unread, .. }) = &self.rebuild
+            && entity_hash >= unread.positions.start.key_hash
+            && unread.times.end > after_ms
         {
-            self.allocation_count += usize::from(period.summary.add(
-                &self.rule.plan,
-                &self.layout,
-                &BoundSummary::default(),
-                insert.key_hash,
-                leaf,
-                &contribution.value,
-            ));
+            (assessment, newest_ms) = (Assessment::Pending, newest_ms.max(unread.times.end - 1));
+        }
+        if overflow.uncounted_ms > after_ms {
+            (assessment, newest_ms) = (Assessment::Unknown, newest_ms.max(overflow.uncounted_ms));
+        }
+        if share >= FULL_SHARE && may_have_two_sources {
+            assessment = Assessment::Possible;
+        }
+        if newest_ms < time_ms {
+            assessment = Assessment::Impossible;
+        }
+        Bound {
+            assessment,
+            share,
+            newest_ms,
         }
     }
 
-    /// Tells whether the key can have an episode in `window`.
-    pub fn assess_window(&self, key_hash: u64, window: &Range<i64>) -> Assessment {
-        let horizon_ms = self.rule.horizon_ms();
-        let assess_period = |period_index: i64| {
-            let (Some(previous), Some(current)) = (
-                self.periods.get(&(period_index - 1)),
-                self.periods.get(&period_index),
-            ) else {
-                return Assessment::Possible;
-            };
-            let is_pending = |period: &Period| {
-                matches!(period.state, BoundsState::Rebuilding { .. })
-                    && period.get_summary(key_hash).is_none()
-            };
-            if !may_contain(&self.layout, current, key_hash)
-                || !may_hold(&self.layout, previous, current, key_hash)
+    /// Visits each channel that has evicted steps of the entity within a horizon before `slice`, or later.
+    fn visit_evicted_steps(&self, entity_hash: u64, slice: u32, mut visit: impl FnMut(usize, u64)) {
+        let first_period = (slice / SLICES_PER_HORIZON).saturating_sub(1);
+        let mut estimates = smallvec::SmallVec::<[(usize, u64); 16]>::new();
+        for (_, sketches) in self.overflow.sketches.range(first_period..) {
+            for (&index, sketch) in sketches {
+                let format = get_cell_format(&self.layout.channels[index]);
+                let step_count = sketch.estimate(&format, entity_hash);
+                estimates.extend((step_count > 0).then_some((index, step_count)));
+            }
+        }
+        estimates.sort_unstable();
+        for estimates in estimates.chunk_by(|left, right| left.0 == right.0) {
+            visit(estimates[0].0, estimates.iter().map(|item| item.1).sum());
+        }
+    }
+
+    /// Moves `cell` of a record whose newest fact is at `newest_ms` to the sketches.
+    pub fn add_evicted_cell(&mut self, entity_hash: u64, cell: &Cell, newest_ms: i64) {
+        let (layout, overflow) = (&self.layout, &mut self.overflow);
+        let Some(index) = cell.get_channel() else {
+            return;
+        };
+        let channel = &layout.channels[index];
+        let newest_ms = newest_ms.min(layout.get_slice_end_ms(cell.slice));
+        overflow.newest_ms = overflow.newest_ms.max(newest_ms);
+        for (slice, step_count) in cell.iter_steps(channel).filter(|steps| steps.1 > 0) {
+            let (period, periods) = (slice / SLICES_PER_HORIZON, &mut overflow.sketches);
+            let oldest_period = periods.first_key_value().map(|(oldest, _)| *oldest);
+            if periods.len() == MAX_SKETCH_PERIODS && Some(period) < oldest_period {
+                overflow.uncounted_ms = overflow.uncounted_ms.max(layout.get_slice_end_ms(slice));
+                continue;
+            }
+            if !periods.contains_key(&period) {
+                let previous = periods.last_key_value().into_iter().flat_map(|last| last.1);
+                let sketches = previous.map(|(index, sketch)| (*index, sketch.create_successor()));
+                periods.insert(period, sketches.collect());
+            }
+            let sketch = periods.entry(period).or_default().entry(index).or_default();
+            sketch.add(&get_cell_format(channel), entity_hash, step_count);
+            if periods.len() > MAX_SKETCH_PERIODS
+                && let Some((oldest, _)) = periods.pop_first()
             {
-                Assessment::Impossible
-            } else if is_pending(previous) || is_pending(current) {
-                Assessment::Pending
-            } else {
-                Assessment::Possible
-            }
-        };
-        assess_period(window.start.div_euclid(horizon_ms))
-            .max(assess_period((window.end - 1).div_euclid(horizon_ms)))
-    }
-
-    fn get_period_times(&self, period_index: i64) -> Range<i64> {
-        period_index * self.rule.horizon_ms()..(period_index + 1) * self.rule.horizon_ms()
-    }
-
-    fn create_period(&mut self, store: &mut FactStore, period_index: i64) {
-        let times = self.get_period_times(period_index);
-        self.periods.entry(period_index).or_insert_with(|| {
-            self.allocation_count += 1;
-            let spilled = self
-                .spilled
-                .remove(&period_index)
-                .and_then(|id| store.index.take_spilled_value(id));
-            if let Some(Ok((summary, newest_ms))) = spilled.as_deref().map(postcard::from_bytes) {
-                self.reload_count += 1;
-                return Period {
-                    summary,
-                    state: BoundsState::Complete,
-                    newest_ms,
-                    last_use: 0,
-                };
-            }
-            let extent = self
-                .unsummarized
-                .overlaps(&times)
-                .then(|| store.get_extent(self.rule.id(), &times));
-            let (state, newest_ms) = match extent.filter(|extent| extent.fact_count > 0) {
-                Some(extent) => (
-                    BoundsState::Missing { miss_count: 0 },
-                    extent.newest_ms.min(times.end - 1),
-                ),
-                None => (BoundsState::Complete, times.start),
-            };
-            Period {
-                summary: BoundSummary::default(),
-                state,
-                newest_ms,
-                last_use: 0,
-            }
-        });
-    }
-
-    fn record_miss(&mut self, store: &FactStore, period_index: i64) {
-        let times = self.get_period_times(period_index);
-        let Some(period) = self.periods.get_mut(&period_index) else {
-            return;
-        };
-        let BoundsState::Missing { miss_count } = &mut period.state else {
-            return;
-        };
-        self.rebuild_credit = self.rebuild_credit.saturating_add(REBUILD_CREDIT_PER_MISS);
-        *miss_count = (*miss_count + 1) % MISSES_BEFORE_REBUILD;
-        if *miss_count == 0 {
-            let cost = store.get_extent(self.rule.id(), &times).fact_count;
-            if let Some(credit) = self.rebuild_credit.checked_sub(cost) {
-                self.rebuild_credit = credit;
-                period.state = BoundsState::Rebuilding {
-                    unread: Selection::new(self.rule.id(), 0..=u64::MAX, times),
-                };
-                self.rebuilds.push((cost, period_index));
+                let end_ms = layout.get_slice_end_ms((oldest + 1) * SLICES_PER_HORIZON - 1);
+                overflow.uncounted_ms = overflow.uncounted_ms.max(end_ms);
             }
         }
     }
 
-    /// Returns the cost and the period of the cheapest rebuild in progress.
-    pub fn get_next_rebuild(&self) -> Option<(u64, i64)> {
-        self.rebuilds.iter().min().copied()
+    /// Drops the sketches that end before `before_ms`.
+    pub fn expire(&mut self, before_ms: i64) {
+        let period = self.layout.get_slice(before_ms) / SLICES_PER_HORIZON;
+        self.overflow.sketches = self.overflow.sketches.split_off(&period);
     }
 
-    /// Reads some facts of the cheapest rebuild, and returns whether that finished it.
-    pub fn continue_rebuild(&mut self, store: &mut FactStore) -> bool {
-        let Some((_, period_index)) = self.get_next_rebuild() else {
+    /// Notes that the bound at `time_ms` depended on uncounted facts. Returns whether a rebuild started.
+    pub fn record_miss(&mut self, store: &FactStore, time_ms: i64) -> bool {
+        self.rebuild_credit = self.rebuild_credit.saturating_add(REBUILD_CREDIT_PER_MISS);
+        self.miss_count = (self.miss_count + 1) % MISSES_BEFORE_REBUILD;
+        // One more slice serves the inserts that are a little late.
+        let start_ms = time_ms - self.rule.horizon_ms() - self.layout.slice_ms;
+        self.miss_count == 0 && self.count_facts_since(store, start_ms)
+    }
+
+    /// Starts to count the uncounted facts from `start_ms` on, unless a rebuild is in progress or
+    /// their number exceeds the credit. Returns whether it did.
+    pub fn count_facts_since(&mut self, store: &FactStore, start_ms: i64) -> bool {
+        let times = start_ms..self.overflow.uncounted_ms.min(VALID_TIMES_MS.end) + 1;
+        if times.is_empty() || self.rebuild.is_some() {
+            return false;
+        }
+        let count_facts = |times| store.get_extent(self.rule.id(), &times).fact_count;
+        let Some(credit) = self.rebuild_credit.checked_sub(count_facts(times.clone())) else {
             return false;
         };
-        if let Some(Period { summary, state, .. }) = self.periods.get_mut(&period_index)
-            && let BoundsState::Rebuilding { unread } = state
-        {
-            let (plan, unknown_previous) = (&*self.rule.plan, BoundSummary::default());
-            for _ in 0..PAGES_PER_REBUILD_SLICE {
-                store.read_page(
-                    unread,
-                    Direction::Ascending,
-                    store.page_size,
-                    |key_hash, fact| {
-                        if let Some(leaf) = plan.find_leaf(&fact.contribution) {
-                            self.allocation_count += usize::from(summary.add(
-                                plan,
-                                &self.layout,
-                                &unknown_previous,
-                                key_hash,
-                                leaf,
-                                &fact.contribution.value,
-                            ));
-                        }
-                    },
-                );
-                let next = &mut unread.positions.start;
-                if summary.is_saturated(&self.layout, next.key_hash) {
-                    next.time_ms = i64::MAX;
-                }
-            }
-            if !unread.is_empty() {
-                return false;
-            }
-            *state = BoundsState::Complete;
-        }
-        self.rebuilds.retain(|(_, other)| *other != period_index);
+        self.rebuild_credit = credit;
+        self.overflow.uncounted_ms = match count_facts(i64::MIN..start_ms) {
+            0 => i64::MIN,
+            _ => start_ms - 1,
+        };
+        self.start_rebuild(store, times);
         true
     }
 
-    /// Writes the complete summaries to the rule's cache.
-    pub fn save_summaries(&mut self, store: &mut FactStore) {
-        let complete =
-            (self.periods.iter()).filter(|(_, period)| period.state == BoundsState::Complete);
-        let periods = complete.map(|(index, period)| (index, &period.summary, period.newest_ms));
-        let bytes = serialize_value(&Vec::from_iter(periods));
-        store.index.store_cache(self.rule.id(), &bytes);
-        self.saved = SavedSummaries {
-            checksum: Some(xxh3_64(&bytes)),
-            unsaved: Extent::default(),
-        };
+    /// Starts to add the facts in `times` to the records.
+    pub fn start_rebuild(&mut self, store: &FactStore, times: std::ops::Range<i64>) {
+        let fact_count = store.get_extent(self.rule.id(), &times).fact_count;
+        self.rebuild = (fact_count > 0).then(|| Rebuild {
+            unread: Selection::new(self.rule.id(), 0..=u64::MAX, times),
+            fact_count,
+        });
     }
 
-    /// Reads the summaries that `saved` names, and starts adding the facts that they lack.
-    pub fn restore_summaries(&mut self, store: &FactStore, saved: SavedSummaries) -> Option<()> {
-        let checksum = saved.checksum?;
-        let bytes =
-            (store.index.load_cache(self.rule.id())).filter(|bytes| xxh3_64(bytes) == checksum)?;
-        let periods: Vec<(i64, BoundSummary, i64)> = postcard::from_bytes(&bytes).ok()?;
-        for (period_index, summary, mut newest_ms) in periods {
-            let (times, mut state) = (self.get_period_times(period_index), BoundsState::Complete);
-            if saved.unsaved.overlaps(&times) {
-                let times = times.start.max(saved.unsaved.oldest_ms)
-                    ..times.end.min(saved.unsaved.newest_ms + 1);
-                newest_ms = newest_ms.max(times.end - 1);
-                self.rebuilds.push((
-                    store.get_extent(self.rule.id(), &times).fact_count,
-                    period_index,
-                ));
-                state = BoundsState::Rebuilding {
-                    unread: Selection::new(self.rule.id(), 0..=u64::MAX, times),
-                };
-            }
-            self.periods.insert(
-                period_index,
-                Period {
-                    summary,
-                    state,
-                    newest_ms,
-                    last_use: 0,
+    /// Returns the number of facts of the rebuild in progress.
+    pub fn get_rebuild_size(&self) -> Option<u64> {
+        self.rebuild.as_ref().map(|rebuild| rebuild.fact_count)
+    }
+
+    /// Ends the rebuild in progress, and so breaks the bound. It is for an engine that finds no episodes.
+    pub fn abandon_rebuild(&mut self) {
+        self.rebuild = None;
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        let sketches = self.overflow.sketches.values().flat_map(BTreeMap::values);
+        sketches.map(BoundSketch::get_memory_bytes).sum()
+    }
+}
+
+/// The bounds of all rules. Records name a rule by its *slot*, which is its index here.
+#[derive(Default)]
+pub(super) struct BoundsTable {
+    bounds: Vec<Bounds>,
+    slots: FxHashMap<RuleId, usize>,
+}
+
+impl BoundsTable {
+    pub fn push(&mut self, bounds: Bounds) {
+        self.slots.insert(bounds.rule.id(), self.bounds.len());
+        self.bounds.push(bounds);
+    }
+
+    #[inline]
+    pub fn find_slot(&self, rule: RuleId) -> Option<usize> {
+        self.slots.get(&rule).copied()
+    }
+
+    pub fn iter(&self) -> std::slice::Iter<'_, Bounds> {
+        self.bounds.iter()
+    }
+
+    pub fn iter_mut(&mut self) -> std::slice::IterMut<'_, Bounds> {
+        self.bounds.iter_mut()
+    }
+
+    /// Reads some facts of the rebuild of `slot`, together with those of the rules that have the same
+    /// left to read, as after a restart. Returns whether it is finished.
+    pub fn continue_rebuild(
+        &mut self,
+        slot: usize,
+        store: &mut FactStore,
+        entities: &mut EntityTable,
+        insert_count: u64,
+    ) -> bool {
+        let Some(mut unread) = (self[slot].rebuild.as_ref()).map(|rebuild| rebuild.unread.clone())
+        else {
+            return true;
+        };
+        let is_joined = |bounds: &&Bounds| {
+            (bounds.rebuild.as_ref()).is_some_and(|Rebuild { unread: other, .. }| {
+                (&other.positions, &other.times) == (&unread.positions, &unread.times)
+            })
+        };
+        let rules = (self.iter().filter(is_joined)).map(|bounds| bounds.rule.id());
+        unread.rules = rules.collect();
+        let read_limit = store.read_count + PAGES_PER_REBUILD_SLICE * store.page_size as u64;
+        for _ in 0..PAGES_PER_REBUILD_SLICE {
+            store.read_page(
+                &mut unread,
+                Direction::Ascending,
+                store.page_size,
+                |_, fact| {
+                    let contribution = &fact.contribution;
+                    let slot = self.slots[&contribution.key.rule];
+                    if let Some((_, increment)) = self[slot].prepare_insert(contribution) {
+                        let index = entities.open_record(&contribution.key.entity, insert_count);
+                        entities.update_record(index, |record| {
+                            record.activity.add_fact(&fact.source, contribution.time_ms);
+                            record.add_increment(slot, &self[slot].layout, increment);
+                        });
+                    }
                 },
             );
-        }
-        self.saved = saved;
-        Some(())
-    }
-
-    /// Returns the last use and the size in bytes of each period.
-    pub fn list_usage(&self) -> impl ExactSizeIterator<Item = (u64, usize)> {
-        self.periods
-            .values()
-            .map(|period| (period.last_use, period.get_memory_bytes()))
-    }
-
-    pub fn expire(&mut self, before_ms: i64) {
-        self.spilled = self
-            .spilled
-            .split_off(&before_ms.div_euclid(self.rule.horizon_ms()));
-    }
-
-    /// Spills the periods whose last use is before `cutoff`.
-    pub fn evict(&mut self, store: &mut FactStore, cutoff: u64) {
-        let horizon_ms = self.rule.horizon_ms();
-        for (period_index, period) in self
-            .periods
-            .extract_if(.., |_, period| period.last_use < cutoff)
-        {
-            if period.summary.get_heap_bytes() > 0 || period.state != BoundsState::Complete {
-                self.unsummarized.add_fact(period_index * horizon_ms);
-                self.unsummarized.add_fact(period.newest_ms);
-                if period.state == BoundsState::Complete {
-                    let id = store.index.spill_value(
-                        period.newest_ms,
-                        &serialize_value(&(period.summary, period.newest_ms)),
-                    );
-                    if self.spilled.len() >= MAX_SPILLED_VALUES {
-                        self.spilled.pop_first();
-                    }
-                    self.spilled.extend(id.map(|id| (period_index, id)));
-                }
+            if store.read_count > read_limit {
+                break;
             }
         }
+        for id in &unread.rules {
+            let rebuild = &mut self.bounds[self.slots[id]].rebuild;
+            rebuild.take_if(|rebuild| {
+                rebuild.unread.positions = unread.positions.clone();
+                unread.is_empty()
+            });
+        }
+        unread.is_empty()
+    }
+
+    pub fn into_bounds(self) -> Vec<Bounds> {
+        self.bounds
     }
 }
 
-#[inline]
-fn may_contain(layout: &Layout, period: &Period, key_hash: u64) -> bool {
-    period
-        .get_summary(key_hash)
-        .is_none_or(|summary| summary.may_contain(layout, key_hash))
+impl Index<usize> for BoundsTable {
+    type Output = Bounds;
+
+    fn index(&self, slot: usize) -> &Bounds {
+        &self.bounds[slot]
+    }
 }
 
-#[inline]
-fn may_hold(layout: &Layout, earlier: &Period, later: &Period, key_hash: u64) -> bool {
-    let summaries = earlier
-        .get_summary(key_hash)
-        .zip(later.get_summary(key_hash));
-    summaries.is_none_or(|summaries| layout.may_hold(0, summaries.into(), key_hash))
+impl IndexMut<usize> for BoundsTable {
+    fn index_mut(&mut self, slot: usize) -> &mut Bounds {
+        &mut self.bounds[slot]
+    }
 }

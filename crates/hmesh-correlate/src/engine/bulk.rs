@@ -1,11 +1,11 @@
 //! Loads old facts at the speed of the index, and finds their episodes afterwards.
 //!
-//! A scan delivers all periods of one key before the next key, so its inserts would need every
-//! period's bounds at once. One pass over the index in the same order needs none.
+//! The bound of an old fact includes all later ones, so it lets many candidates pass. One pass over
+//! the index evaluates them at less cost than a search for each.
 
 use super::Engine;
 use super::backfill::{Backfill, BackfillScope};
-use super::bounds::Insert;
+use super::insert::Evaluation;
 use crate::Fact;
 
 impl Engine {
@@ -33,45 +33,12 @@ impl Engine {
 
     /// Stores `facts` without looking for their episodes. [`Self::start_evaluation`] must follow.
     pub fn insert_unevaluated(&mut self, facts: &[Fact]) {
-        self.store_facts(facts, true);
+        self.store_facts(facts, Evaluation::Deferred);
     }
 
     /// Stores `facts` as evidence for the episodes that other inserts complete, and schedules no evaluation.
     pub fn insert_history(&mut self, facts: &[Fact]) {
-        self.store_facts(facts, false);
-    }
-
-    fn store_facts(&mut self, facts: &[Fact], needs_evaluation: bool) {
-        for fact in facts {
-            let contribution = &fact.contribution;
-            if !contribution.is_within_limits() {
-                self.statistics.rejected_facts += 1;
-                continue;
-            }
-            self.statistics.inserted_facts += 1;
-            let (rule, key_hash) = (contribution.key.rule, contribution.key.get_entity_hash());
-            if let Some(bounds) = self.bounds.get_mut(&rule)
-                && let Some(insert) = bounds.prepare_insert(key_hash, fact)
-            {
-                bounds.add_if_cached(&insert);
-                if needs_evaluation {
-                    (self.unevaluated.entry(rule).or_default()).add_fact(contribution.time_ms);
-                }
-                self.invalidate_searches(&insert);
-            }
-        }
-        for (entity_hash, posting) in crate::split_postings(facts) {
-            self.store.insert_posting(entity_hash, posting);
-        }
-    }
-
-    #[inline]
-    fn invalidate_searches(&mut self, insert: &Insert<'_>) {
-        let key = &insert.fact.contribution.key;
-        if !self.watches.get_watches(key).is_empty() {
-            let rule = self.bounds[&key.rule].rule.clone();
-            self.update_watches(&rule, insert);
-        }
+        self.store_facts(facts, Evaluation::Never);
     }
 
     /// Whether some facts of [`Self::insert_unevaluated`] still need [`Self::start_evaluation`].
@@ -89,7 +56,7 @@ impl Engine {
     pub fn start_evaluation(&mut self) {
         let idle = (self.unevaluated).extract_if(.., |rule, _| !self.backfills.contains_key(rule));
         for (id, extent) in Vec::from_iter(idle) {
-            if let Some(bounds) = self.bounds.get(&id) {
+            if let Some(bounds) = self.find_rule_bounds(id) {
                 let scope = BackfillScope {
                     first_key_hash: 0,
                     times: extent.oldest_ms..extent.newest_ms + bounds.rule.horizon_ms(),

@@ -60,6 +60,7 @@ impl Engine {
             key: &episode.key,
             is_visible: &mut |_| true,
             classify: None,
+            cache: Default::default(),
         };
         while !times.is_empty() && reader.store.read_count < read_limit {
             let page =

@@ -1,6 +1,5 @@
 //! Creating an engine, changing its rules, checkpoints and expiry.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,20 +8,24 @@ use hmesh_event::MAX_FUTURE_MS;
 use serde::{Deserialize, Serialize};
 
 use super::backfill::{Backfill, BackfillScope};
-use super::bounds::{Bounds, SavedSummaries};
+use super::bounds::Bounds;
 use super::reader::{FactStore, Retractions};
+use super::record::{Activity, Cell, edit_slice};
 use super::shortfall::Shortfall;
-use super::watch::WatchStatus;
+use super::snapshot::Snapshot;
+use super::watch::Watch;
 use super::{Engine, Limits};
 use crate::encoding::serialize_value;
 use crate::{Episode, EvidenceIndex, Key, Rule, RuleId, RuleSet, Source, VALID_TIMES_MS};
 
-/// It also covers the layout of saved summaries.
-const CHECKPOINT_VERSION: u8 = 5;
-const MAX_CHECKPOINT_SHORTFALLS: usize = 4096;
+/// It also covers the layout of snapshots.
+const CHECKPOINT_VERSION: u8 = 7;
+/// The records of an index-only engine only nominate its top keys.
+const INDEX_ONLY_RECORD_BYTES: usize = 2 << 20;
 
 /// What the engine stores in the index at a commit. It includes the unfinished work, because the
-/// caller does not insert the facts before its checkpoint again.
+/// caller does not insert the facts before its checkpoint again. The candidates that the caller has
+/// taken belong in its own checkpoint.
 #[derive(Default, Serialize, Deserialize)]
 struct EngineCheckpoint {
     version: u8,
@@ -31,7 +34,7 @@ struct EngineCheckpoint {
     rule_digests: BTreeMap<RuleId, [u8; 32]>,
     /// The publication of the pack that has these rules.
     published_ms: Option<i64>,
-    saved_summaries: BTreeMap<RuleId, SavedSummaries>,
+    snapshot: Snapshot,
     backfills: BTreeMap<RuleId, BackfillScope>,
     candidates: Vec<Episode>,
     /// These spare a restart the searches of the busiest undecided keys.
@@ -39,7 +42,7 @@ struct EngineCheckpoint {
     candidate_ranges: BTreeMap<Key, Range<i64>>,
 }
 
-fn hash_definition(rule: &Rule) -> [u8; 32] {
+pub(super) fn hash_definition(rule: &Rule) -> [u8; 32] {
     blake3::hash(&serialize_value(rule.definition())).into()
 }
 
@@ -59,6 +62,7 @@ impl Engine {
     pub fn new_index_only(rules: Arc<RuleSet>, index: Box<dyn EvidenceIndex>) -> Self {
         let mut engine = Self::new(Arc::default(), index);
         engine.is_index_only = true;
+        engine.limits.record_bytes = INDEX_ONLY_RECORD_BYTES;
         engine.set_rules(rules);
         engine
     }
@@ -75,9 +79,15 @@ impl Engine {
                 checkpoint.retractions,
                 (limits.search_facts / 16) as usize,
             ),
-            bounds: BTreeMap::new(),
-            watches: Default::default(),
-            top_keys: Default::default(),
+            bounds: Default::default(),
+            entities: Default::default(),
+            eviction: Default::default(),
+            snapshots: Default::default(),
+            expiry_ms: i64::MIN,
+            cached_episodes: Default::default(),
+            kept_partial_bytes: 0,
+            added_partial_bytes: 0,
+            costly_episodes: Default::default(),
             candidates: Default::default(),
             waiting_candidates: Vec::new(),
             candidate_ranges: checkpoint.candidate_ranges,
@@ -93,7 +103,7 @@ impl Engine {
             statistics: Default::default(),
         };
         for rule in rules.rules() {
-            let mut bounds = Bounds::new(rule.clone(), &engine.store);
+            (engine.bounds).push(Bounds::new(rule.clone(), &engine.store));
             engine.backfills.extend(
                 checkpoint
                     .backfills
@@ -106,14 +116,15 @@ impl Engine {
                 checkpoint
                     .shortfalls
                     .retain(|(episode, _)| episode.key.rule != rule.id());
-            } else if let Some(saved) = checkpoint.saved_summaries.get(&rule.id()) {
-                bounds.restore_summaries(&engine.store, *saved);
             }
-            engine.bounds.insert(rule.id(), bounds);
+        }
+        if engine.restore_snapshot(&checkpoint.snapshot).is_some() {
+            engine.snapshots.complete = checkpoint.snapshot;
         }
         for (episode, shortfall) in checkpoint.shortfalls {
             if engine.find_bounds(&episode).is_some() {
                 engine.get_watch(&episode).shortfall = shortfall;
+                engine.costly_episodes.insert(episode);
             }
         }
         checkpoint
@@ -128,47 +139,87 @@ impl Engine {
     pub fn set_rules(&mut self, rules: Arc<RuleSet>) {
         let applied_ms = self.store.rules.pack().get_published_ms();
         self.store.set_rules(rules.clone());
-        if self.is_index_only {
-            return;
-        }
         // The evaluator of a pass belongs to one definition.
         self.candidate_ranges = self.collect_ranges();
         self.range_passes.clear();
-        let mut previous_bounds = std::mem::take(&mut self.bounds);
         self.backfills.retain(|id, _| rules.get_rule(*id).is_some());
-        self.bounds.extend(
-            previous_bounds.extract_if(.., |id, bounds| rules.get_rule(*id) == Some(&bounds.rule)),
+        self.snapshots.cancel_write();
+        let previous_bounds = std::mem::take(&mut self.bounds).into_bounds();
+        let mut changes = vec![None; previous_bounds.len()];
+        let mut previous_bounds = BTreeMap::from_iter(
+            (previous_bounds.into_iter().enumerate()).map(|item| (item.1.rule.id(), item)),
         );
-        for id in previous_bounds.keys() {
-            self.store.index.store_cache(*id, &[]);
-        }
-        self.watches.retain(|key, watch| {
-            let Some(previous) = previous_bounds.get(&key.rule) else {
-                return true;
-            };
-            watch.reset_search();
-            rules
-                .get_rule(key.rule)
-                .is_some_and(|rule| rule.timespan_ms() == previous.rule.timespan_ms())
-        });
-        for rule in rules.rules() {
-            if !self.bounds.contains_key(&rule.id()) {
-                let previous = previous_bounds.get(&rule.id());
-                let previous_ms = previous.and_then(|bounds| bounds.rule.definition().changed_ms);
-                match (rule.definition().changed_ms, previous_ms) {
-                    // Only names and descriptions differ, so the episodes are the same.
-                    (Some(changed_ms), Some(previous_ms)) if changed_ms == previous_ms => {
-                        if let Some(backfill) = self.backfills.get_mut(&rule.id()) {
-                            *backfill = Backfill::new(rule, backfill.get_scope());
-                        }
-                    }
-                    _ => self.evaluate_change(rule, applied_ms, previous.is_some()),
-                }
-                self.bounds
-                    .insert(rule.id(), Bounds::new(rule.clone(), &self.store));
+        for (slot, rule) in rules.rules().iter().enumerate() {
+            let previous = previous_bounds.remove(&rule.id());
+            if let Some((previous_slot, bounds)) = &previous
+                && bounds.rule.timespan_ms() == rule.timespan_ms()
+            {
+                changes[*previous_slot] = Some((slot, bounds.rule != *rule));
             }
+            let bounds = match previous.map(|(_, bounds)| bounds) {
+                Some(bounds) if bounds.rule == *rule => bounds,
+                previous => {
+                    self.apply_definition(rule, previous.map(|bounds| bounds.rule), applied_ms);
+                    Bounds::new(rule.clone(), &self.store)
+                }
+            };
+            self.bounds.push(bounds);
         }
+        self.move_slots(&changes);
         self.release_waiting_candidates();
+    }
+
+    /// Starts the evaluation that the replacement of the `previous` definition by `rule` needs.
+    fn apply_definition(
+        &mut self,
+        rule: &Rule,
+        previous: Option<Arc<Rule>>,
+        applied_ms: Option<i64>,
+    ) {
+        let previous_ms = previous
+            .as_ref()
+            .and_then(|rule| rule.definition().changed_ms);
+        match (rule.definition().changed_ms, previous_ms) {
+            // Only names and descriptions differ, so the episodes are the same.
+            (Some(changed_ms), Some(previous_ms)) if changed_ms == previous_ms => {
+                if let Some(backfill) = self.backfills.get_mut(&rule.id()) {
+                    *backfill = Backfill::new(rule, backfill.get_scope());
+                }
+            }
+            _ => self.evaluate_change(rule, applied_ms, previous.is_some()),
+        }
+    }
+
+    /// Updates all records. For each former slot, `changes` has the new one and whether the rule's
+    /// definition differs, or `None` if the rule's windows no longer exist.
+    fn move_slots(&mut self, changes: &[Option<(usize, bool)>]) {
+        if (changes.iter().enumerate()).all(|(slot, change)| *change == Some((slot, false))) {
+            return;
+        }
+        self.entities.update_records(|record| {
+            edit_slice(&mut record.cells, |cells| {
+                cells.retain_mut(|cell| {
+                    let change = changes[cell.get_slot()]
+                        .filter(|(_, is_changed)| !is_changed || cell.get_channel().is_none());
+                    change.map(|(slot, _)| cell.set_slot(slot)).is_some()
+                });
+                cells.sort_by_key(Cell::get_slot);
+            });
+            edit_slice(&mut record.watches, |watches| {
+                watches.retain_mut(|watch| {
+                    let Some((slot, is_changed)) = changes[watch.slot] else {
+                        return false;
+                    };
+                    watch.slot = slot;
+                    if is_changed {
+                        watch.reset_search();
+                        watch.changed_ms = i64::MIN;
+                    }
+                    true
+                });
+                watches.sort_by_key(|watch| watch.slot);
+            });
+        });
     }
 
     /// Evaluates as if the facts that `is_excluded` selects were not stored. Unlike masked facts, they
@@ -186,14 +237,13 @@ impl Engine {
     /// Evaluates all stored facts again in the background.
     /// Decided episodes are returned again, since their decisions may have used excluded facts.
     pub fn reevaluate_facts(&mut self) {
-        self.watches.retain(|_, watch| {
-            if watch.status == WatchStatus::Decided {
-                watch.status = WatchStatus::Idle;
-            }
-            watch.reset_search();
-            true
+        self.entities.update_records(|record| {
+            edit_slice(&mut record.cells, |cells| {
+                cells.retain(|cell| cell.get_channel().is_some())
+            });
+            record.watches.iter_mut().for_each(Watch::reset_search);
         });
-        for rule in Vec::from_iter(self.bounds.values().map(|bounds| bounds.rule.clone())) {
+        for rule in Vec::from_iter(self.bounds.iter().map(|bounds| bounds.rule.clone())) {
             self.start_backfill(&rule, i64::MIN);
         }
     }
@@ -213,7 +263,7 @@ impl Engine {
     /// Looks for the episodes of `rule` from `start_ms` on.
     fn start_backfill(&mut self, rule: &Rule, start_ms: i64) {
         let extent = self.store.get_extent(rule.id(), &VALID_TIMES_MS);
-        if extent.fact_count == 0 {
+        if extent.fact_count == 0 || self.is_index_only {
             return;
         }
         let unfinished_ms = self
@@ -232,59 +282,31 @@ impl Engine {
 
     /// Starts to make the facts inserted so far durable, together with `checkpoint`.
     pub fn commit(&mut self, checkpoint: Vec<u8>) {
-        self.evict_bounds();
-        self.evict_watches();
-        // One rule at a time keeps a commit short.
-        let get_unsaved_count = |bounds: &&mut Bounds| bounds.saved.unsaved.fact_count;
-        let idle = (self.bounds.values_mut()).filter(|bounds| bounds.get_next_rebuild().is_none());
-        if let Some(bounds) = idle.max_by_key(get_unsaved_count)
-            && get_unsaved_count(&bounds) > self.limits.unsaved_facts
-        {
-            bounds.save_summaries(&mut self.store);
-        }
-        self.bounds
-            .values_mut()
-            .for_each(|bounds| bounds.reload_count /= 2);
-        let (mut candidates, mut shortfalls) = (Vec::new(), Vec::new());
-        for (key, watch) in self.watches.iter() {
-            let Some(bounds) = self.bounds.get(&key.rule) else {
-                continue;
-            };
-            let episode = Episode {
-                key: key.clone(),
-                window: watch.window,
-                timespan_ms: bounds.rule.timespan_ms(),
-            };
-            match watch.status {
-                WatchStatus::Decided => {}
-                WatchStatus::Idle => {
-                    shortfalls.push(((Reverse(watch.last_use), episode), watch.shortfall))
+        let queues = (self.candidates.iter().chain(&self.searches)).chain(&self.waiting_candidates);
+        let mut candidates = Vec::from_iter(queues.cloned());
+        candidates.retain(|episode| {
+            self.find_watch(episode)
+                .is_some_and(|watch| watch.is_in_queue())
+        });
+        let mut shortfalls = Vec::new();
+        for episode in std::mem::take(&mut self.costly_episodes) {
+            if let Some(watch) = self.find_watch(&episode) {
+                if !watch.is_in_queue() && !watch.shortfall.is_met() {
+                    shortfalls.push((episode.clone(), watch.shortfall));
                 }
-                _ => candidates.push(episode),
+                self.costly_episodes.insert(episode);
             }
         }
-        candidates.sort_unstable();
-        shortfalls.sort_unstable_by(|left, right| left.0.cmp(&right.0));
-        let shortfalls = shortfalls
-            .into_iter()
-            .take(MAX_CHECKPOINT_SHORTFALLS)
-            .map(|((_, episode), shortfall)| (episode, shortfall))
-            .collect();
+        let evaluated = self.bounds.iter().filter(|_| !self.is_index_only);
         let checkpoint = EngineCheckpoint {
             version: CHECKPOINT_VERSION,
             caller_checkpoint: checkpoint,
             retractions: self.store.retractions.clone(),
-            rule_digests: self
-                .bounds
-                .iter()
-                .map(|(id, bounds)| (*id, hash_definition(&bounds.rule)))
+            rule_digests: evaluated
+                .map(|bounds| (bounds.rule.id(), hash_definition(&bounds.rule)))
                 .collect(),
             published_ms: self.store.rules.pack().get_published_ms(),
-            saved_summaries: self
-                .bounds
-                .iter()
-                .map(|(id, bounds)| (*id, bounds.saved))
-                .collect(),
+            snapshot: self.snapshots.complete.clone(),
             backfills: self
                 .backfills
                 .iter()
@@ -295,11 +317,17 @@ impl Engine {
             candidate_ranges: self.collect_ranges(),
         };
         self.store.index.commit(serialize_value(&checkpoint));
+        self.start_snapshot_if_due();
     }
 
     /// Returns a checkpoint such that the index holds every fact inserted before its commit.
     pub fn get_checkpoint(&self) -> Option<Vec<u8>> {
         read_checkpoint(&*self.store.index).map(|checkpoint| checkpoint.caller_checkpoint)
+    }
+
+    /// Ends the engine, and returns its index, over which another can be created.
+    pub fn into_index(self) -> Box<dyn EvidenceIndex> {
+        self.store.index
     }
 
     /// Returns whether the index lost facts. The caller then clears it and inserts everything again.
@@ -310,13 +338,16 @@ impl Engine {
     /// Removes all facts and the checkpoint. Retractions and decided episodes stay.
     pub fn clear(&mut self) {
         self.store.index.clear();
-        for bounds in self.bounds.values_mut() {
+        for bounds in self.bounds.iter_mut() {
             *bounds = Bounds::new(bounds.rule.clone(), &self.store);
         }
-        self.watches.retain(|_, watch| {
-            watch.reset_search();
-            watch.status == WatchStatus::Decided
+        self.entities.update_records(|record| {
+            edit_slice(&mut record.cells, |cells| {
+                cells.retain(|cell| cell.get_channel().is_none())
+            });
+            (record.watches, record.activity) = (Box::default(), Activity::default());
         });
+        self.snapshots = Default::default();
         self.candidates.clear();
         self.waiting_candidates.clear();
         self.candidate_ranges.clear();
@@ -332,8 +363,9 @@ impl Engine {
     /// Permits the index to drop facts older than `before_ms`.
     pub fn expire(&mut self, before_ms: i64) {
         self.store.index.expire(before_ms);
+        self.expiry_ms = before_ms;
         self.bounds
-            .values_mut()
+            .iter_mut()
             .for_each(|bounds| bounds.expire(before_ms));
         let mut retractions = std::mem::take(&mut self.store.retractions);
         retractions.retain(|&(time_ms, _, _), rule| {

@@ -1,17 +1,22 @@
 //! Stores facts, and finds the episodes in them.
 //!
-//! An insert passes two filters, [`bounds`] and [`watch`], which never hide an episode. What passes
-//! both is a candidate, which [`search`] evaluates exactly from the index when the caller asks.
+//! An insert updates the [`record`] of its entity, and passes two filters, [`bounds`] and [`watch`],
+//! which never hide an episode. What passes both is a candidate, which [`search`] evaluates exactly
+//! from the index when the caller asks.
 
 mod backfill;
 mod bounds;
 mod bulk;
 mod copies;
+mod entities;
 mod eviction;
 mod flooded_repeats;
+mod insert;
+mod layout;
 mod lifecycle;
 mod partial;
 mod reader;
+mod record;
 mod repeats;
 mod scan;
 mod scope;
@@ -19,7 +24,7 @@ mod score;
 mod search;
 mod shortfall;
 mod sketch;
-mod summary;
+mod snapshot;
 mod top_keys;
 mod watch;
 mod witness;
@@ -29,15 +34,16 @@ use std::ops::{Range, RangeInclusive};
 
 pub use self::repeats::MarkedRepeat;
 use backfill::Backfill;
-use bounds::{Assessment, Bounds, Insert};
+use bounds::{Assessment, Bounds, BoundsTable};
+use entities::EntityTable;
 use reader::{FactStore, select_key};
 pub use scan::{ScanCursor, ScanQuery};
 pub use scope::{FactUse, ScopedSearch};
 pub use score::ScoreQuery;
-use smallvec::SmallVec;
-use watch::{Watch, WatchStatus, WatchTable, select_windows};
+pub use top_keys::TopKeysQuery;
+use watch::{Watch, WatchStatus};
 
-use crate::{Direction, Episode, Fact, Key, Rule, RuleId};
+use crate::{Direction, Episode, Fact, Key, RuleId};
 
 /// Beyond this many, candidates are emitted without waiting for their bounds to be rebuilt.
 const MAX_WAITING_CANDIDATES: usize = 1 << 16;
@@ -48,34 +54,30 @@ const MAX_UNMERGED_HORIZON_WINDOWS: i64 = 16;
 /// Each such pass holds an evaluator.
 const MAX_RANGE_PASSES: usize = 16;
 const MAX_PASS_COUNT_KEYS: usize = 4096;
-/// The number of inserts of one rule whose bounds are prefetched together.
-const FACTS_PER_GROUP: usize = 32;
-/// The number of inserts that are sorted by rule, between two checks of the memory budgets.
-const FACTS_PER_BATCH: usize = 512;
 
 /// The limits of an engine's caches and of its work per call. None of them changes a result.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// The memory for upper bounds, beyond those that each rule's last insert used. Below a sixteenth
-    /// of it, unused bounds are kept too.
-    pub bounds_bytes: usize,
-    /// The memory for muted episodes and cached partials. Unused ones of past windows are kept only
-    /// below a sixteenth of it.
-    pub watch_bytes: usize,
+    /// The memory for the records of entities. An address that the built-in pack matches takes 150 to
+    /// 400 bytes. The counts of evicted records move to sketches, which are less exact.
+    pub record_bytes: usize,
+    /// The memory for the cached searches of undecided episodes.
+    pub partial_bytes: usize,
     /// The facts that one call of [`Engine::find_witness`] or [`Engine::continue_score`] reads before it
     /// defers the rest.
     pub search_facts: u64,
-    /// A commit saves a rule's bounds after this many inserts. A restart reads those inserted since.
+    /// A commit saves the records after this many inserts, or as few as a sixteenth if there are few
+    /// records. A restart reads those inserted since.
     pub unsaved_facts: u64,
 }
 
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            bounds_bytes: 32 << 20,
-            watch_bytes: 16 << 20,
+            record_bytes: 96 << 20,
+            partial_bytes: 4 << 20,
             search_facts: 1 << 16,
-            unsaved_facts: 1 << 21,
+            unsaved_facts: 1 << 25,
         }
     }
 }
@@ -109,9 +111,19 @@ pub struct Engine {
     limits: Limits,
     is_index_only: bool,
     store: FactStore,
-    bounds: BTreeMap<RuleId, Bounds>,
-    watches: WatchTable,
-    top_keys: top_keys::KeyTables,
+    bounds: BoundsTable,
+    entities: EntityTable,
+    eviction: eviction::EvictionState,
+    snapshots: snapshot::Snapshots,
+    /// Older facts need not be counted.
+    expiry_ms: i64,
+    /// The episodes whose watches may have partials.
+    cached_episodes: BTreeSet<Episode>,
+    /// The size of those partials after their last eviction, and the bytes allocated since.
+    kept_partial_bytes: usize,
+    added_partial_bytes: usize,
+    /// The episodes whose shortfalls a checkpoint has, because their searches read many facts.
+    costly_episodes: BTreeSet<Episode>,
     candidates: VecDeque<Episode>,
     /// Candidates that a rebuild of the bounds will probably refute.
     waiting_candidates: Vec<Episode>,
@@ -143,104 +155,6 @@ fn merge_range(ranges: &mut BTreeMap<Key, Range<i64>>, key: Key, times: Range<i6
 }
 
 impl Engine {
-    /// Stores `fact`. Facts may come in any order, late, and repeatedly.
-    pub fn insert(&mut self, fact: Fact) {
-        self.insert_facts(&[fact]);
-    }
-
-    /// Like [`insert`](Self::insert) for each of `facts`, but faster.
-    pub fn insert_facts(&mut self, facts: &[Fact]) {
-        for batch in facts.chunks(FACTS_PER_BATCH) {
-            self.insert_batch(batch);
-        }
-    }
-
-    fn insert_batch(&mut self, facts: &[Fact]) {
-        let valid = facts
-            .iter()
-            .filter(|fact| fact.contribution.is_within_limits());
-        let mut hashed = Vec::with_capacity(facts.len());
-        hashed.extend(valid.map(|fact| (fact.contribution.key.get_entity_hash(), fact)));
-        self.statistics.inserted_facts += hashed.len() as u64;
-        self.statistics.rejected_facts += (facts.len() - hashed.len()) as u64;
-        // The facts of one rule share their lookups in the filters, and take the same branches.
-        let mut by_rule = hashed;
-        let get_rule = |(_, fact): &(u64, &Fact)| fact.contribution.key.rule;
-        by_rule.sort_by_key(get_rule);
-        let mut is_eviction_due = false;
-        for group in by_rule.chunk_by(|left, right| get_rule(left) == get_rule(right)) {
-            for group in group.chunks(FACTS_PER_GROUP) {
-                is_eviction_due |= self.update_filters(get_rule(&group[0]), group);
-            }
-        }
-        // Consecutive facts of one log share their lookups in the index.
-        for (entity_hash, posting) in crate::split_postings(facts) {
-            self.store.insert_posting(entity_hash, posting);
-        }
-        if is_eviction_due {
-            self.evict_bounds();
-        }
-        self.evict_watches_if_due();
-    }
-
-    /// Passes `facts` of `rule`, each after its key hash, through the filters. Returns whether the
-    /// bounds have grown enough to check their budget.
-    fn update_filters(&mut self, rule: RuleId, facts: &[(u64, &Fact)]) -> bool {
-        self.update_top_keys(rule, facts);
-        let Some(bounds) = self.bounds.get_mut(&rule) else {
-            return false;
-        };
-        let key_hashes: SmallVec<[u64; FACTS_PER_GROUP]> =
-            facts.iter().map(|(key_hash, _)| *key_hash).collect();
-        bounds.prefetch_cells(facts[0].1.contribution.time_ms, &key_hashes);
-        let mut inserts = SmallVec::<[Insert<'_>; FACTS_PER_GROUP]>::new();
-        for &(key_hash, fact) in facts {
-            if let Some(insert) = bounds.prepare_insert(key_hash, fact) {
-                inserts.push(insert);
-            }
-        }
-        for group in inserts.chunk_by_mut(|left, right| left.period_index == right.period_index) {
-            bounds.add_inserts(&mut self.store, self.statistics.inserted_facts, group);
-        }
-        let is_eviction_due = bounds.allocation_count > bounds.list_usage().len() / 8;
-        let rule = bounds.rule.clone();
-        for insert in &inserts {
-            self.update_watches(&rule, insert);
-        }
-        is_eviction_due
-    }
-
-    #[inline]
-    fn update_watches(&mut self, rule: &Rule, insert: &Insert<'_>) {
-        let &Insert { fact, leaf, .. } = insert;
-        let contribution = &fact.contribution;
-        let (key, time_ms) = (&contribution.key, contribution.time_ms);
-        let (plan, timespan_ms) = (&rule.plan, rule.timespan_ms());
-        let watches = self.watches.get_watches(key);
-        if !watches.is_empty() {
-            let units = leaf.map_or(0, |leaf| {
-                plan.get_units(&plan.leaves[leaf].path[0], &contribution.value)
-            });
-            for watch in select_windows(
-                watches,
-                &get_windows(time_ms..=time_ms + plan.root().horizon_ms - 1, timespan_ms),
-            ) {
-                watch.last_use = self.statistics.inserted_facts;
-                let node = self.store.aliases.get_alias(&fact.source);
-                watch.record_insert(leaf, time_ms, units, node);
-            }
-        }
-        if let Some(times) = insert.times.clone() {
-            let windows = get_windows(times.clone(), timespan_ms);
-            let watches = select_windows(watches, &windows);
-            if watches.len() as i64 <= windows.end() - windows.start()
-                || watches.iter().any(Watch::is_due)
-            {
-                self.enqueue_times(key, time_ms, times, timespan_ms);
-            }
-        }
-    }
-
     /// Queues the episodes that a change at `time_ms` may have completed at one of `times`.
     fn enqueue_times(
         &mut self,
@@ -251,7 +165,8 @@ impl Engine {
     ) {
         let windows = get_windows(times.clone(), timespan_ms);
         // A nested rule may have a far longer timespan than the outer one.
-        let horizon_ms = self.bounds[&key.rule].rule.horizon_ms();
+        let horizon_ms =
+            (self.find_rule_bounds(key.rule)).map_or(0, |bounds| bounds.rule.horizon_ms());
         if windows.end() - windows.start() > 2
             || horizon_ms > MAX_UNMERGED_HORIZON_WINDOWS * timespan_ms
         {
@@ -264,36 +179,71 @@ impl Engine {
                 window,
                 timespan_ms,
             };
-            self.get_watch(&episode)
-                .earliest_insert_ms
-                .get_or_insert(time_ms);
-            self.enqueue_candidate(episode);
+            self.enqueue_change(episode, time_ms);
         }
     }
 
+    /// Returns the watch of `episode`, whose rule must be known, and creates it if there is none.
     fn get_watch(&mut self, episode: &Episode) -> &mut Watch {
-        self.watches
-            .get_or_create(&episode.key, episode.window, self.statistics.inserted_facts)
+        let insert_count = self.statistics.inserted_facts;
+        let slot = (self.bounds.find_slot(episode.key.rule)).expect("the episode's rule is known");
+        let index = self.entities.open_record(&episode.key.entity, insert_count);
+        let watch_index =
+            (self.entities).update_record(index, |record| record.open_watch(slot, episode.window));
+        let watch = &mut self.entities.get_record_mut(index).watches[watch_index];
+        watch.last_use = insert_count;
+        watch
     }
 
+    fn find_watch(&mut self, episode: &Episode) -> Option<&mut Watch> {
+        let slot = self.bounds.find_slot(episode.key.rule)?;
+        let index = self.entities.find_index(&episode.key.entity)?;
+        (self.entities.get_record_mut(index)).get_watch(slot, episode.window)
+    }
+
+    /// Queues `episode`, which a change at `time_ms` may have completed.
+    fn enqueue_change(&mut self, episode: Episode, time_ms: i64) {
+        if !self.is_marked_decided(&episode) {
+            self.get_watch(&episode).record_change(time_ms);
+            self.enqueue_if_due(episode);
+        }
+    }
+
+    /// Queues `episode`, which may exist at any time of its window.
     fn enqueue_candidate(&mut self, episode: Episode) {
-        let watch = self.get_watch(&episode);
-        if watch.is_due() {
+        if !self.is_marked_decided(&episode) {
+            self.get_watch(&episode).changed_ms = i64::MIN;
+            self.enqueue_if_due(episode);
+        }
+    }
+
+    fn enqueue_if_due(&mut self, episode: Episode) {
+        if let Some(watch) = self.find_watch(&episode).filter(|watch| watch.is_due()) {
             watch.status = WatchStatus::Queued;
             self.candidates.push_back(episode);
         }
     }
 
+    /// Returns the bounds of the rule `id`, unless the engine finds no episodes of it.
+    fn find_rule_bounds(&self, id: RuleId) -> Option<&Bounds> {
+        let slot = self.bounds.find_slot(id).filter(|_| !self.is_index_only)?;
+        Some(&self.bounds[slot])
+    }
+
     /// Returns the bounds of the episode's rule, unless the episode cannot exist under it.
     fn find_bounds(&self, episode: &Episode) -> Option<&Bounds> {
-        let bounds = self
-            .bounds
-            .get(&episode.key.rule)
+        let bounds = (self.find_rule_bounds(episode.key.rule))
             .filter(|bounds| bounds.rule.timespan_ms() == episode.timespan_ms)?;
         let valid_times = crate::VALID_TIMES_MS;
         get_windows(valid_times.start..=valid_times.end, episode.timespan_ms)
             .contains(&episode.window)
             .then_some(bounds)
+    }
+
+    /// Returns the slot of the episode's rule, unless the episode cannot exist under it.
+    fn find_slot(&self, episode: &Episode) -> Option<usize> {
+        self.find_bounds(episode)?;
+        self.bounds.find_slot(episode.key.rule)
     }
 
     /// Returns an episode that may exist. Every episode is returned after the insert that completes
@@ -305,19 +255,33 @@ impl Engine {
                 self.expand_candidate_range()?;
                 continue;
             };
-            let Some(bounds) = self.find_bounds(&episode) else {
+            let (Some(slot), Some(index)) = (
+                self.find_slot(&episode),
+                self.entities.find_index(&episode.key.entity),
+            ) else {
                 continue;
             };
-            let assessment =
-                bounds.assess_window(episode.key.get_entity_hash(), &episode.get_time_range());
             let can_wait = self.waiting_candidates.len() < MAX_WAITING_CANDIDATES;
-            let watch = self.get_watch(&episode);
+            let bounds = &self.bounds[slot];
+            let assessment = self.entities.update_record(index, |record| {
+                let watch = record.get_watch(slot, episode.window);
+                let watch = watch.filter(|watch| watch.status == WatchStatus::Queued)?;
+                let time_ms = watch.changed_ms.max(episode.get_time_range().start);
+                let time = (time_ms, bounds.layout.get_slice(time_ms));
+                let bound =
+                    bounds.compute_bound((slot, record), episode.key.get_entity_hash(), time);
+                let watch = record.get_watch(slot, episode.window)?;
+                match bound.assessment {
+                    Assessment::Impossible => record.remove_watch(slot, episode.window),
+                    Assessment::Pending if can_wait => {}
+                    _ => (watch.status, watch.changed_ms) = (WatchStatus::Idle, i64::MAX),
+                }
+                Some(bound.assessment)
+            });
             match assessment {
-                _ if watch.status != WatchStatus::Queued => {}
-                Assessment::Impossible => self.watches.remove(&episode.key, episode.window),
-                Assessment::Pending if can_wait => self.waiting_candidates.push(episode),
-                _ => {
-                    watch.status = WatchStatus::Open;
+                None | Some(Assessment::Impossible) => {}
+                Some(Assessment::Pending) if can_wait => self.waiting_candidates.push(episode),
+                Some(_) => {
                     self.statistics.candidates += 1;
                     return Some(episode);
                 }
@@ -333,10 +297,8 @@ impl Engine {
     /// Queues the first windows of one candidate range. Returns `None` if there is no range.
     fn expand_candidate_range(&mut self) -> Option<()> {
         let (key, times) = self.candidate_ranges.pop_first()?;
-        let Some(timespan_ms) = self
-            .bounds
-            .get(&key.rule)
-            .map(|bounds| bounds.rule.timespan_ms())
+        let Some(timespan_ms) =
+            (self.find_rule_bounds(key.rule)).map(|bounds| bounds.rule.timespan_ms())
         else {
             return Some(());
         };
@@ -370,26 +332,29 @@ impl Engine {
 
     /// Stops returning `episode` as a candidate. The engine may forget this.
     pub fn mark_decided(&mut self, episode: &Episode) {
-        if self.find_bounds(episode).is_some() {
-            let watch = self.get_watch(episode);
-            watch.status = WatchStatus::Decided;
-            watch.reset_search();
-            self.evict_watches_if_due();
+        if let Some(slot) = self.find_slot(episode) {
+            let insert_count = self.statistics.inserted_facts;
+            let index = self.entities.open_record(&episode.key.entity, insert_count);
+            self.entities.update_record(index, |record| {
+                record.remove_watch(slot, episode.window);
+                record.set_decided(slot, episode.window, true);
+            });
+            self.enforce_budgets();
         }
     }
 
     /// Whether [`mark_decided`](Self::mark_decided) was called for `episode`, and is remembered.
-    pub fn is_marked_decided(&mut self, episode: &Episode) -> bool {
-        let mut watches = self.watches.get_watches(&episode.key).iter();
-        watches.any(|watch| watch.window == episode.window && watch.status == WatchStatus::Decided)
+    pub fn is_marked_decided(&self, episode: &Episode) -> bool {
+        (self.find_slot(episode))
+            .zip(self.entities.find_record(&episode.key.entity))
+            .is_some_and(|(slot, record)| record.is_decided(slot, episode.window))
     }
 
     /// Reverses [`mark_decided`](Self::mark_decided), and makes `episode` a candidate if it may exist.
     pub fn reopen_episode(&mut self, episode: &Episode) {
-        if self.find_bounds(episode).is_some() {
-            let watch = self.get_watch(episode);
-            if watch.status == WatchStatus::Decided {
-                watch.status = WatchStatus::Idle;
+        if let Some(slot) = self.find_slot(episode) {
+            if let Some(index) = self.entities.find_index(&episode.key.entity) {
+                (self.entities.get_record_mut(index)).set_decided(slot, episode.window, false);
             }
             self.enqueue_candidate(episode.clone());
         }
@@ -416,18 +381,19 @@ impl Engine {
             return;
         }
         self.store.retract_fact(fact);
-        if let Some(bounds) = self.bounds.get(&key.rule) {
+        if let Some(bounds) = self.find_rule_bounds(key.rule) {
             // The copy may have hidden a second source, so its removal can complete an episode.
             let (times, timespan_ms) = (
                 time_ms..=time_ms + bounds.rule.horizon_ms() - 1,
                 bounds.rule.timespan_ms(),
             );
-            select_windows(
-                self.watches.get_watches(key),
-                &get_windows(times.clone(), timespan_ms),
-            )
-            .iter_mut()
-            .for_each(Watch::reset_search);
+            if let Some(slot) = self.bounds.find_slot(key.rule)
+                && let Some(index) = self.entities.find_index(&key.entity)
+            {
+                let windows = get_windows(times.clone(), timespan_ms);
+                let watches = (self.entities.get_record_mut(index)).select_watches(slot, windows);
+                watches.iter_mut().for_each(Watch::reset_search);
+            }
             self.enqueue_times(key, time_ms, times, timespan_ms);
         }
     }
@@ -438,10 +404,8 @@ impl Engine {
             || !self.backfills.is_empty()
             || !self.long_ranges.is_empty()
             || !self.range_passes.is_empty()
-            || self
-                .bounds
-                .values()
-                .any(|bounds| bounds.get_next_rebuild().is_some())
+            || self.is_rebuilding()
+            || self.snapshots.is_writing()
             || self.store.index.has_work()
     }
 
@@ -452,6 +416,7 @@ impl Engine {
             Self::continue_rebuild,
             Self::continue_backfill,
             Self::continue_range_passes,
+            Self::continue_snapshot,
             Self::continue_index_work,
         ];
         for _ in tasks {
@@ -462,18 +427,27 @@ impl Engine {
         }
     }
 
+    /// An index-only engine rebuilds counts only within a query of its top keys.
+    fn is_rebuilding(&self) -> bool {
+        !self.is_index_only
+            && (self.bounds.iter()).any(|bounds| bounds.get_rebuild_size().is_some())
+    }
+
     fn continue_rebuild(&mut self) -> Option<()> {
-        let rebuilding = self
-            .bounds
-            .values_mut()
-            .filter(|bounds| bounds.get_next_rebuild().is_some());
-        if rebuilding
-            .min_by_key(|bounds| bounds.get_next_rebuild())?
-            .continue_rebuild(&mut self.store)
-        {
+        let sizes = (self.bounds.iter().enumerate())
+            .filter_map(|(slot, bounds)| Some((bounds.get_rebuild_size()?, slot)));
+        let (_, slot) = sizes.min().filter(|_| !self.is_index_only)?;
+        self.continue_rule_rebuild(slot);
+        Some(())
+    }
+
+    fn continue_rule_rebuild(&mut self, slot: usize) {
+        let (first_read, insert_count) = (self.store.read_count, self.statistics.inserted_facts);
+        if (self.bounds).continue_rebuild(slot, &mut self.store, &mut self.entities, insert_count) {
             self.release_waiting_candidates();
         }
-        Some(())
+        (self.snapshots).record_rebuild(self.store.read_count - first_read);
+        self.enforce_budgets();
     }
 
     fn release_waiting_candidates(&mut self) {
@@ -490,7 +464,8 @@ impl Engine {
         };
         let rule_id = self.backfills.keys().copied().min_by_key(count_facts)?;
         let mut backfill = self.backfills.remove(&rule_id)?;
-        for episode in backfill.evaluate_page(&self.bounds.get(&rule_id)?.rule, &mut self.store) {
+        let rule = self.find_rule_bounds(rule_id)?.rule.clone();
+        for episode in backfill.evaluate_page(&rule, &mut self.store) {
             self.enqueue_candidate(episode);
         }
         if !backfill.is_finished() {
@@ -505,7 +480,7 @@ impl Engine {
             .extract_if(.., |key, _| passes.iter().all(|pass| pass.0 != *key))
             .take(MAX_RANGE_PASSES - passes.len());
         for (key, times) in Vec::from_iter(idle) {
-            if let Some(bounds) = self.bounds.get(&key.rule) {
+            if let Some(bounds) = self.find_rule_bounds(key.rule) {
                 let pass = Backfill::for_key(&bounds.rule, &key, times);
                 if self.pass_counts.len() >= MAX_PASS_COUNT_KEYS {
                     self.pass_counts.clear();
@@ -517,8 +492,8 @@ impl Engine {
         let read_limit = self.store.read_count + self.store.page_size as u64;
         for _ in 0..self.range_passes.len().max(1) {
             let (key, mut pass) = self.range_passes.pop_front()?;
-            let rule = &self.bounds[&key.rule].rule;
-            for episode in pass.evaluate_page(rule, &mut self.store) {
+            let rule = self.find_rule_bounds(key.rule)?.rule.clone();
+            for episode in pass.evaluate_page(&rule, &mut self.store) {
                 self.enqueue_candidate(episode);
             }
             if !pass.is_finished() {
@@ -562,17 +537,12 @@ impl Engine {
     /// Returns the counters and the current size.
     pub fn get_statistics(&self) -> Statistics {
         let usage = self.store.index.get_usage();
-        let bounds_bytes: usize = self
-            .bounds
-            .values()
-            .flat_map(Bounds::list_usage)
-            .map(|(_, bytes)| bytes)
-            .sum();
+        let sketch_bytes: usize = self.bounds.iter().map(Bounds::get_memory_bytes).sum();
+        let partial_bytes = self.kept_partial_bytes + self.added_partial_bytes;
         Statistics {
             read_facts: self.store.read_count,
             memory_bytes: usage.memory_bytes
-                + (bounds_bytes + self.watches.retained_bytes + self.watches.allocated_bytes)
-                    as u64,
+                + (self.entities.get_memory_bytes() + sketch_bytes + partial_bytes) as u64,
             disk_bytes: usage.disk_bytes,
             ..self.statistics
         }

@@ -18,6 +18,9 @@ use crate::{
 /// Skipping this many postings of other rules costs about as much as reading one fact.
 const SKIPPED_POSTINGS_PER_FACT: u64 = 8;
 
+/// A key with more facts in the times of a search is read from the index each time.
+const MAX_CACHED_ENTRIES: usize = 512;
+
 /// Names one fact by its time, its position in its log, and a hash of its content. Facts that share a
 /// term have the same id.
 type FactId = (i64, Source, [u8; 32]);
@@ -262,6 +265,43 @@ pub(super) struct KeyReader<'a> {
     pub is_visible: &'a mut dyn FnMut(&Source) -> bool,
     /// Applies to the visible facts.
     pub classify: Option<FactClassifier<'a>>,
+    pub cache: EntryCache,
+}
+
+/// The entries of the times that a [`KeyReader`] has read last. One search reads them up to four times.
+#[derive(Default)]
+pub(super) struct EntryCache {
+    times: Range<i64>,
+    entries: Vec<KeyFact>,
+}
+
+impl EntryCache {
+    /// Removes the cached times from the end of `times` that `direction` reads first, and returns
+    /// their entries. Returns `None` if that end is not cached.
+    fn take_times(&self, times: &mut Range<i64>, direction: Direction) -> Option<Vec<KeyFact>> {
+        let common = times.start.max(self.times.start)..times.end.min(self.times.end);
+        match direction {
+            _ if common.is_empty() => return None,
+            Direction::Ascending if common.start == times.start => times.start = common.end,
+            Direction::Descending if common.end == times.end => times.end = common.start,
+            _ => return None,
+        }
+        let find_index = |time_ms| (self.entries).partition_point(|entry| entry.time_ms < time_ms);
+        Some(self.entries[find_index(common.start)..find_index(common.end)].to_vec())
+    }
+
+    fn insert(&mut self, times: Range<i64>, entries: &[KeyFact]) {
+        let has_room = self.entries.len() + entries.len() <= MAX_CACHED_ENTRIES;
+        if has_room && times.start == self.times.end {
+            self.entries.extend_from_slice(entries);
+            self.times.end = times.end;
+        } else if has_room && times.end == self.times.start {
+            self.entries.splice(..0, entries.iter().cloned());
+            self.times.start = times.start;
+        } else if entries.len() <= MAX_CACHED_ENTRIES {
+            (self.times, self.entries) = (times, entries.to_vec());
+        }
+    }
 }
 
 pub(super) fn select_key(key: &Key, times: Range<i64>) -> Selection {
@@ -279,6 +319,26 @@ impl KeyReader<'_> {
 
     /// Removes some milliseconds from one end of `times`, and returns their entries, sorted.
     pub fn read_entries(
+        &mut self,
+        times: &mut Range<i64>,
+        direction: Direction,
+        page_size: usize,
+    ) -> Vec<KeyFact> {
+        if let Some(entries) = self.cache.take_times(times, direction) {
+            return entries;
+        }
+        let Range { start, end } = *times;
+        let entries = self.read_index(times, direction, page_size);
+        let read_times = match direction {
+            _ if times.is_empty() => start..end,
+            Direction::Ascending => start..times.start,
+            Direction::Descending => times.end..end,
+        };
+        self.cache.insert(read_times, &entries);
+        entries
+    }
+
+    fn read_index(
         &mut self,
         times: &mut Range<i64>,
         direction: Direction,

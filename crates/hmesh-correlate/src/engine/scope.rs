@@ -57,6 +57,7 @@ impl Engine {
             key: &episode.key,
             is_visible: &mut |_| true,
             classify: Some(&mut |fact, has_copies| classify(fact, has_copies)),
+            cache: Default::default(),
         };
         let budget = get_search_budget(&plan, self.limits.search_facts);
         let window = episode.get_time_range();

@@ -50,11 +50,11 @@ impl Engine {
         is_visible: &dyn Fn(&Source) -> bool,
     ) -> Option<Score> {
         let at_ms = query.at_ms;
-        let bounds = self.bounds.get(&query.key.rule);
+        let bounds = self.find_rule_bounds(query.key.rule);
         let Some(bounds) = bounds.filter(|_| VALID_TIMES_MS.contains(&at_ms)) else {
             return Some(Score::default());
         };
-        let plan = &bounds.rule.plan;
+        let plan = &bounds.rule.plan.clone();
         // The evaluator belongs to one definition of the rule.
         let resumed = (query.sweep.take()).filter(|sweep| Arc::ptr_eq(&sweep.plan, plan));
         let mut sweep = resumed.unwrap_or_else(|| {
@@ -74,6 +74,7 @@ impl Engine {
             key: &query.key,
             is_visible: &mut |source| is_visible(source),
             classify: None,
+            cache: Default::default(),
         };
         let start_ms = at_ms - plan.root().timespan_ms;
         while !sweep.unread.is_empty() {

@@ -5,6 +5,7 @@ use std::ops::Range;
 use super::Engine;
 use super::partial::{Outcome, Partial};
 use super::reader::{FactStore, KeyReader};
+use super::shortfall::Shortfall;
 use super::watch::{MaskedPartial, Partials, WatchStatus};
 use super::witness::{WitnessProgress, build_witness, expand_support};
 use crate::plan::Plan;
@@ -15,6 +16,10 @@ const UNCACHED_SEARCHES_PER_BUDGET: u64 = 2048;
 
 /// Resuming a cached partial of this size takes at most as long as reading a fact.
 const CLONED_BYTES_PER_READ: usize = 1024;
+
+/// A checkpoint has the shortfall of an episode whose search read this many facts.
+const MIN_COSTLY_READS: u64 = 256;
+const MAX_COSTLY_EPISODES: usize = 4096;
 
 /// The result of searching for a witness within a budget.
 enum SearchProgress {
@@ -85,12 +90,12 @@ impl Engine {
                 Finding::Masked
             }
             SearchProgress::Unproven(outcome) => {
+                let is_decided = self.is_marked_decided(episode);
                 let watch = self.get_watch(episode);
                 match (outcome, watch.status) {
-                    (_, WatchStatus::Decided) | (Outcome::Suspended, WatchStatus::Searching) => {}
-                    (Outcome::Absent(shortfall), _) => {
-                        (watch.status, watch.shortfall) = (WatchStatus::Idle, shortfall)
-                    }
+                    _ if is_decided => {}
+                    (Outcome::Suspended, WatchStatus::Searching) => {}
+                    (Outcome::Absent(shortfall), _) => self.record_absence(episode, shortfall),
                     _ => {
                         watch.status = WatchStatus::Searching;
                         self.searches.push_back(episode.clone());
@@ -99,21 +104,29 @@ impl Engine {
                 Finding::Absent
             }
         };
-        self.evict_watches_if_due();
+        self.enforce_budgets();
         finding
+    }
+
+    fn record_absence(&mut self, episode: &Episode, shortfall: Shortfall) {
+        let watch = self.get_watch(episode);
+        (watch.status, watch.shortfall) = (WatchStatus::Idle, shortfall);
+        if watch.read_count >= MIN_COSTLY_READS && self.costly_episodes.len() < MAX_COSTLY_EPISODES
+        {
+            self.costly_episodes.insert(episode.clone());
+        }
     }
 
     /// Returns the work of the last search of `episode`, in facts read, unless it found the episode.
     pub fn get_futile_read_count(&mut self, episode: &Episode) -> u64 {
-        let mut watches = self.watches.get_watches(&episode.key).iter();
-        (watches.find(|watch| watch.window == episode.window)).map_or(0, |watch| watch.read_count)
+        self.find_watch(episode).map_or(0, |watch| watch.read_count)
     }
 
     /// Continues one suspended search over all facts. Returns `None` if there is none.
     pub(super) fn continue_search(&mut self) -> Option<()> {
         let episode = self.searches.pop_front()?;
         let plan = self.find_bounds(&episode)?.rule.plan.clone();
-        if self.get_watch(&episode).status != WatchStatus::Searching {
+        if self.find_watch(&episode).map(|watch| watch.status) != Some(WatchStatus::Searching) {
             return Some(());
         }
         let (mut partials, cached_bytes) = self.take_partials(&episode);
@@ -125,6 +138,7 @@ impl Engine {
             key: &episode.key,
             is_visible: &mut |_| true,
             classify: None,
+            cache: Default::default(),
         };
         let mut outcome =
             (partials.unmasked).search(&mut reader, &episode.get_time_range(), first_read + budget);
@@ -137,14 +151,12 @@ impl Engine {
         self.get_watch(&episode).read_count += self.store.read_count - first_read;
         match outcome {
             Outcome::Suspended => self.searches.push_back(episode.clone()),
-            Outcome::Absent(shortfall) => {
-                let watch = self.get_watch(&episode);
-                (watch.status, watch.shortfall) = (WatchStatus::Idle, shortfall);
-            }
+            Outcome::Absent(shortfall) => self.record_absence(&episode, shortfall),
             Outcome::Found(crossing) => {
                 partials.unmasked.keep_crossing(crossing);
                 let watch = self.get_watch(&episode);
                 (watch.status, watch.read_count) = (WatchStatus::Queued, 0);
+                watch.changed_ms = i64::MIN;
                 self.candidates.push_back(episode.clone());
             }
         }
@@ -179,7 +191,10 @@ impl Engine {
         previous_bytes: usize,
     ) {
         partials.last_use = self.statistics.inserted_facts;
-        self.watches.allocated_bytes += partials.get_memory_bytes().saturating_sub(previous_bytes);
+        self.added_partial_bytes += partials.get_memory_bytes().saturating_sub(previous_bytes);
+        if previous_bytes == 0 {
+            self.cached_episodes.insert(episode.clone());
+        }
         self.get_watch(episode).partials = Some(partials);
     }
 }
@@ -204,6 +219,7 @@ fn search_witness(
             key,
             is_visible: &mut |_| true,
             classify: None,
+            cache: Default::default(),
         };
         match prove_crossing(&mut partials.unmasked, &mut reader, &window, budget) {
             Ok(witness) if witness.facts.iter().all(|fact| is_visible(&fact.source)) => {
@@ -229,6 +245,7 @@ fn search_witness(
             key,
             is_visible: &mut record_visibility,
             classify: None,
+            cache: Default::default(),
         },
         &window,
         budget,

@@ -134,7 +134,11 @@ impl SweepProfile {
         let mut leaves: SmallVec<[usize; 8]> =
             (0..plan.leaves.len().min(IndexSet::CAPACITY)).collect();
         leaves.sort_by_key(|&leaf| Reverse(self.leaves[leaf].0));
-        // The second bound holds only for later times.
+        let count_inert_facts = |shortfall: &Shortfall| -> u64 {
+            let inert = (leaves.iter()).filter(|leaf| shortfall.inert_leaves.contains(**leaf));
+            inert.map(|leaf| u64::from(self.leaves[*leaf].0)).sum()
+        };
+        // The second bound holds only for later times, so it must mute more facts to be chosen.
         for (after_ms, peaks, uses_times) in [
             (i64::MIN, &self.peaks, false),
             (recent_ms, recent_peaks, true),
@@ -148,6 +152,7 @@ impl SweepProfile {
                 inert_leaves: IndexSet::default(),
                 after_ms,
             };
+            let mut muting = shortfall;
             for &leaf in &leaves {
                 let mut trial = Bound {
                     inert_leaves: bound.inert_leaves.with(leaf),
@@ -157,16 +162,20 @@ impl SweepProfile {
                 let units = trial.compute_missing_units(0);
                 if units > 0 {
                     bound = trial;
-                    shortfall.units = if plan.is_additive() { units } else { 1 };
-                    (shortfall.inert_leaves, shortfall.after_ms) =
-                        (bound.inert_leaves, bound.after_ms);
+                    muting.units = if plan.is_additive() { units } else { 1 };
+                    (muting.inert_leaves, muting.after_ms) = (bound.inert_leaves, bound.after_ms);
                 } else if leaf == leaves[0] {
                     break;
                 }
             }
-            if bound.inert_leaves.contains(leaves[0]) {
-                return shortfall;
+            if !shortfall.inert_leaves.contains(leaves[0])
+                || count_inert_facts(&muting) > count_inert_facts(&shortfall)
+            {
+                shortfall = muting;
             }
+        }
+        if shortfall.inert_leaves.contains(leaves[0]) {
+            return shortfall;
         }
         if recent_peaks.get_missing_units(plan.root()) / 2 > missing_units {
             (shortfall.units, shortfall.after_ms) =

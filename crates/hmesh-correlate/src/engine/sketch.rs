@@ -5,8 +5,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::prefetch_value;
-
 const PROBE_COUNT: u64 = 3;
 const MIN_WORDS: usize = 32;
 /// Up to 16 KiB the only layer grows by duplication. That copies its noise too, so it is kept sparse.
@@ -18,40 +16,20 @@ const LAYER_GROWTH: usize = 4;
 /// A layer of 4 MiB is the last. When it is full, estimates get less precise.
 const MAX_WORDS: usize = 1 << 19;
 
-/// The width of a sketch's cells, and what one step of a cell stands for.
+/// The width of a sketch's cells.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct CellFormat {
     bits_log2: u32,
-    units_per_step: u128,
-    /// A key below this many steps cannot meet the condition.
-    pub limit: u64,
+    /// Cells saturate at this many steps.
+    limit: u64,
 }
 
 impl CellFormat {
-    /// Returns the narrowest format that divides `required_units` into `step_count` steps or more.
-    pub fn new(required_units: u128, step_count: u128) -> Self {
-        let get_capacity = |bits_log2: u32| (1u128 << (1 << bits_log2)) - 1;
-        let bits_log2 = (0..5)
-            .find(|&bits_log2| get_capacity(bits_log2) >= step_count)
-            .unwrap_or(5);
-        let units_per_step = required_units.div_ceil(get_capacity(bits_log2)).max(1);
-        Self {
-            bits_log2,
-            units_per_step,
-            limit: required_units.div_ceil(units_per_step).max(1) as u64,
-        }
-    }
-
-    /// Rounds `units` up to steps. The result is at least 1, so that the sketch records presence.
-    pub fn count_steps(&self, units: u128) -> u64 {
-        units
-            .div_ceil(self.units_per_step)
-            .clamp(1, self.limit.into()) as u64
-    }
-
-    /// Returns the most units that `steps` stand for.
-    pub fn count_units(&self, steps: u64) -> u128 {
-        self.units_per_step.saturating_mul(steps.into())
+    /// Returns the narrowest format that counts up to the positive `limit`.
+    #[inline]
+    pub fn new(limit: u64) -> Self {
+        let bits_log2 = (limit.ilog2() + 1).next_power_of_two().ilog2();
+        Self { bits_log2, limit }
     }
 
     fn get_mask(&self) -> u64 {
@@ -121,21 +99,10 @@ impl BoundSketch {
         total
     }
 
-    pub fn prefetch_cells(&self, format: &CellFormat, key_hashes: &[u64]) {
-        for layer in &self.layers {
-            for &key_hash in key_hashes {
-                for (word, _) in format.locate_cells(layer.len(), key_hash) {
-                    prefetch_value(&layer[word]);
-                }
-            }
-        }
-    }
-
-    /// Adds `steps` with a conservative update, and returns whether memory was allocated.
+    /// Adds `steps` with a conservative update.
     #[inline]
-    pub fn add(&mut self, format: &CellFormat, key_hash: u64, steps: u64) -> bool {
-        let is_full = self.step_count >= self.step_capacity;
-        if is_full {
+    pub fn add(&mut self, format: &CellFormat, key_hash: u64, steps: u64) {
+        if self.step_count >= self.step_capacity {
             self.grow(format);
         }
         let (layer, older_layers) = self
@@ -156,7 +123,6 @@ impl BoundSketch {
                     target.saturating_sub(layer[word] >> shift & format.get_mask()) << shift;
             }
         }
-        is_full
     }
 
     fn grow(&mut self, format: &CellFormat) {

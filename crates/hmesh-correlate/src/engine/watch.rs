@@ -1,26 +1,20 @@
 //! The second filter on the insert path: what is known about episodes that the bounds permit.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::ops::RangeInclusive;
-
-use rustc_hash::FxBuildHasher;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::partial::Partial;
 use super::shortfall::Shortfall;
-use crate::{Key, Source};
+use crate::Source;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum WatchStatus {
-    /// Not known to exist.
+    /// Not known to exist, or handed to the caller.
     #[default]
     Idle,
     /// In the engine's queue of candidates.
     Queued,
     /// In the engine's queue of background searches.
     Searching,
-    /// Handed to the caller, and neither refuted nor decided.
-    Open,
-    Decided,
 }
 
 /// The search over visible facts only, which is valid while the same facts are hidden.
@@ -81,9 +75,11 @@ impl Partials {
     }
 }
 
-/// The state of one episode.
-#[derive(Debug, Default)]
+/// The state of one episode. Losing a watch that is in no queue only costs another candidate.
+#[derive(Debug)]
 pub(super) struct Watch {
+    /// The slot of its rule.
+    pub slot: usize,
     pub window: i64,
     pub status: WatchStatus,
     pub shortfall: Shortfall,
@@ -91,20 +87,40 @@ pub(super) struct Watch {
     pub read_count: u64,
     /// The earliest time inserted that `partials` has not been told about.
     pub earliest_insert_ms: Option<i64>,
+    /// The earliest time at which the episode may have arisen since it was last handed to the caller.
+    pub changed_ms: i64,
     pub partials: Option<Box<Partials>>,
     /// The engine's insert count at the last use.
     pub last_use: u64,
 }
 
 impl Watch {
-    pub fn record_insert(&mut self, leaf: Option<usize>, time_ms: i64, units: u128, node: u64) {
-        self.earliest_insert_ms = Some(self.earliest_insert_ms.unwrap_or(time_ms).min(time_ms));
-        self.shortfall.record_insert(leaf, time_ms, units, node);
+    pub fn new(slot: usize, window: i64) -> Self {
+        Self {
+            slot,
+            window,
+            status: WatchStatus::Idle,
+            shortfall: Shortfall::default(),
+            read_count: 0,
+            earliest_insert_ms: None,
+            changed_ms: i64::MAX,
+            partials: None,
+            last_use: 0,
+        }
     }
 
-    /// Returns whether the episode may exist, and is neither decided nor in a queue.
+    pub fn record_change(&mut self, time_ms: i64) {
+        self.earliest_insert_ms = Some(self.earliest_insert_ms.unwrap_or(time_ms).min(time_ms));
+        self.changed_ms = self.changed_ms.min(time_ms);
+    }
+
+    pub fn is_in_queue(&self) -> bool {
+        self.status != WatchStatus::Idle
+    }
+
+    /// Returns whether the episode may exist, and is in no queue.
     pub fn is_due(&self) -> bool {
-        matches!(self.status, WatchStatus::Idle | WatchStatus::Open) && self.shortfall.is_met()
+        !self.is_in_queue() && self.shortfall.is_met()
     }
 
     /// Forgets the results of all searches.
@@ -112,105 +128,4 @@ impl Watch {
         self.shortfall = Shortfall::default();
         self.partials = None;
     }
-}
-
-/// An entry of the half-full table.
-const KEY_BYTES: usize = 2 * size_of::<(Key, Vec<Watch>)>();
-
-/// All watches. Losing one that is in no queue only costs another candidate.
-#[derive(Default)]
-pub(super) struct WatchTable {
-    /// Each key's watches are sorted by window.
-    watches: HashMap<Key, Vec<Watch>, FxBuildHasher>,
-    /// The size after the last call of `retain`.
-    pub retained_bytes: usize,
-    /// The bytes allocated since.
-    pub allocated_bytes: usize,
-}
-
-impl WatchTable {
-    /// Returns the existing watches of `key`.
-    #[inline]
-    pub fn get_watches(&mut self, key: &Key) -> &mut [Watch] {
-        self.watches.get_mut(key).map_or(&mut [], |watches| watches)
-    }
-
-    pub fn get_or_create(&mut self, key: &Key, window: i64, insert_count: u64) -> &mut Watch {
-        let watches = self.watches.entry(key.clone()).or_default();
-        let index = watches
-            .binary_search_by_key(&window, |watch| watch.window)
-            .unwrap_or_else(|index| {
-                self.allocated_bytes += KEY_BYTES + size_of::<Watch>();
-                watches.reserve_exact(1);
-                watches.insert(
-                    index,
-                    Watch {
-                        window,
-                        ..Watch::default()
-                    },
-                );
-                index
-            });
-        watches[index].last_use = insert_count;
-        &mut watches[index]
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = (&Key, &Watch)> {
-        self.watches
-            .iter()
-            .flat_map(|(key, watches)| watches.iter().map(move |watch| (key, watch)))
-    }
-
-    /// Returns the last use and the size in bytes of each watch for which `is_listed` holds.
-    pub fn list_usage(
-        &self,
-        is_listed: impl Fn(&Key, &Watch) -> bool + Copy,
-    ) -> impl Iterator<Item = (u64, usize)> {
-        self.watches.iter().flat_map(move |(key, watches)| {
-            watches
-                .iter()
-                .filter(move |watch| is_listed(key, watch))
-                .map(|watch| {
-                    let partials_bytes = watch
-                        .partials
-                        .as_ref()
-                        .map_or(0, |partials| partials.get_memory_bytes());
-                    (
-                        watch.last_use,
-                        KEY_BYTES / watches.len() + size_of::<Watch>() + partials_bytes,
-                    )
-                })
-        })
-    }
-
-    pub fn retain(&mut self, mut is_kept: impl FnMut(&Key, &mut Watch) -> bool) {
-        self.watches.retain(|key, watches| {
-            watches.retain_mut(|watch| is_kept(key, watch));
-            watches.shrink_to_fit();
-            !watches.is_empty()
-        });
-        self.watches.shrink_to(2 * self.watches.len());
-        self.retained_bytes = self.list_usage(|_, _| true).map(|(_, bytes)| bytes).sum();
-        self.allocated_bytes = 0;
-    }
-
-    pub fn remove(&mut self, key: &Key, window: i64) {
-        if let Some(watches) = self.watches.get_mut(key) {
-            watches.retain(|watch| watch.window != window);
-            if watches.is_empty() {
-                self.watches.remove(key);
-            }
-        }
-    }
-}
-
-/// Returns the part of one key's `watches` that lies in `windows`.
-#[inline]
-pub(super) fn select_windows<'a>(
-    watches: &'a mut [Watch],
-    windows: &RangeInclusive<i64>,
-) -> &'a mut [Watch] {
-    let start = watches.partition_point(|watch| watch.window < *windows.start());
-    let end = watches.partition_point(|watch| watch.window <= *windows.end());
-    &mut watches[start..end]
 }

@@ -423,11 +423,10 @@ fn one_fact_of_a_hidden_log_can_become_visible() {
     let mut acknowledge = |node, minute: i64| {
         origins.acknowledge_event(node, START_MS + minute * 60_000, r#""kind":"a""#)
     };
-    let mut engine = create_engine(
-        &rules,
-        &[acknowledge(1, 1), acknowledge(1, 2), acknowledge(1, 3)].concat(),
-    );
-    let episode = engine.poll_candidate().unwrap();
+    let facts = [acknowledge(1, 1), acknowledge(1, 2), acknowledge(1, 3)].concat();
+    let mut engine = create_engine(&rules, &facts);
+    let episode = rules.rules()[0].get_episode(&facts[0].contribution.key, START_MS);
+    assert_eq!(engine.find_witness(&episode, &|_| false), Finding::Absent);
     for minute in [10, 20] {
         engine.insert(acknowledge(2, minute).remove(0));
         assert_eq!(

@@ -1,5 +1,6 @@
 //! Tests of the public API, from rule text and JSON events to episodes.
 
+mod bounds;
 mod contract;
 mod costs;
 mod declared_hosts;

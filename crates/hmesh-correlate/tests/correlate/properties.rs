@@ -22,7 +22,7 @@ pub fn generate_case(random: &mut ChaCha8Rng) -> (Definition, Vec<Event>) {
 }
 
 /// Sometimes makes one detection rule dominate, which leaves most episodes one rare event short.
-fn skew_kinds(random: &mut ChaCha8Rng, events: &mut [Event]) {
+pub fn skew_kinds(random: &mut ChaCha8Rng, events: &mut [Event]) {
     let dominant_kind = choose_one(random, &["a", "b"]);
     let dominant_share = choose_one(random, &[0.0, 0.0, 0.85]);
     for event in events
@@ -36,15 +36,15 @@ fn skew_kinds(random: &mut ChaCha8Rng, events: &mut [Event]) {
 /// Creates an engine whose limits may force evictions and suspended searches.
 fn create_limited_engine(random: &mut ChaCha8Rng, rules: &std::sync::Arc<RuleSet>) -> Engine {
     let limits = Limits {
-        bounds_bytes: choose_one(random, &[0, 1 << 20, 1 << 20]),
-        watch_bytes: choose_one(random, &[0, 1 << 20, 1 << 20]),
+        record_bytes: choose_one(random, &[0, 400, 1 << 20, 1 << 20]),
+        partial_bytes: choose_one(random, &[0, 1 << 20, 1 << 20]),
         search_facts: choose_one(random, &[1, 32, 64, 1 << 16]),
         ..Limits::default()
     };
     Engine::with_limits(rules.clone(), Box::new(MemoryIndex::default()), limits)
 }
 
-fn find_expected_episodes(
+pub fn find_expected_episodes(
     rules: &RuleSet,
     definition: &Definition,
     events: &[Event],
@@ -65,7 +65,7 @@ fn find_expected_episodes(
 }
 
 /// Returns the deliveries of `events` in batches, with repeats, and removes the events' nodes.
-fn schedule_deliveries(
+pub fn schedule_deliveries(
     random: &mut ChaCha8Rng,
     rules: &std::sync::Arc<RuleSet>,
     events: &mut [Event],
@@ -90,7 +90,7 @@ fn schedule_deliveries(
         .collect()
 }
 
-fn insert_batch(engine: &mut Engine, events: &mut [Event], batch: Vec<Delivery>) {
+pub fn insert_batch(engine: &mut Engine, events: &mut [Event], batch: Vec<Delivery>) {
     for delivery in batch {
         events[delivery.event_id].nodes.insert(delivery.node);
         delivery

@@ -1,5 +1,7 @@
 //! The keys that are nominated for the watchlist, and their exact scores.
 
+use hmesh_correlate::TopKeysQuery;
+
 use crate::support::*;
 
 #[test]
@@ -23,15 +25,15 @@ fn a_careful_key_outranks_many_weak_keys_and_noisy_ones_that_cannot_cross() {
             facts.extend(origins.acknowledge_event(1, START_MS + number as i64, &fields));
         }
         let (mut engine, rule) = (create_engine(&rules, &facts), &rules.rules()[0]);
-        let keys = (0..100)
-            .find_map(|_| engine.poll_top_keys(rule, START_MS, usize::MAX))
-            .unwrap();
+        let mut query = TopKeysQuery::new(&[rule.id()], START_MS + 6000, 100);
+        let keys = (0..100).find_map(|_| engine.continue_top_keys(&mut query, &|_| false));
+        let keys = &keys.unwrap()[&rule.id()];
         assert_eq!(
             keys[0].0,
             rule.build_key(&["careful"]).unwrap(),
             "{correlation}"
         );
-        assert!(keys.len() <= 2048);
+        assert_eq!(keys.len(), 100);
     }
 }
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use hmesh_correlate::{
-    Direction, EvidenceIndex, Extent, IndexUsage, MemoryIndex, Posting, RuleId, Selection, TermId,
+    Direction, EvidenceIndex, Extent, IndexUsage, MemoryIndex, Posting, Selection, TermId,
 };
 
 pub struct SavedIndex {
@@ -60,11 +60,11 @@ impl EvidenceIndex for SavedIndex {
         self.index.get_usage()
     }
 
-    fn store_cache(&mut self, rule: RuleId, bytes: &[u8]) {
-        self.index.store_cache(rule, bytes);
+    fn store_cache(&mut self, id: u32, bytes: &[u8]) {
+        self.index.store_cache(id, bytes);
     }
 
-    fn load_cache(&self, rule: RuleId) -> Option<Vec<u8>> {
-        self.index.load_cache(rule)
+    fn load_cache(&self, id: u32) -> Option<Vec<u8>> {
+        self.index.load_cache(id)
     }
 }

@@ -7,7 +7,7 @@
 mod check;
 mod workload;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
@@ -102,14 +102,39 @@ impl Totals {
     }
 }
 
-/// Evaluates all candidates. `decided` stands for a node's verdicts.
-fn decide_candidates(engine: &mut Engine, decided: &mut BTreeSet<Episode>) {
-    while let Some(episode) = engine.poll_candidate() {
-        if decided.contains(&episode)
-            || matches!(engine.find_witness(&episode, &|_| true), Finding::Found(_))
-        {
+#[derive(Default)]
+struct Decider {
+    /// Stands for a node's verdicts.
+    decided: BTreeSet<Episode>,
+    /// The number of searches and of the facts that they read, by rule and by whether they found a witness.
+    searches: BTreeMap<(RuleId, bool), (u64, u64)>,
+}
+
+impl Decider {
+    fn decide_candidates(&mut self, engine: &mut Engine) {
+        while let Some(episode) = engine.poll_candidate() {
+            if !self.decided.contains(&episode) {
+                let first_read = engine.get_read_count();
+                let is_found = engine.find_witness(&episode, &|_| true) != Finding::Absent;
+                let counts = (self.searches.entry((episode.key.rule, is_found))).or_default();
+                *counts = (
+                    counts.0 + 1,
+                    counts.1 + engine.get_read_count() - first_read,
+                );
+                if !is_found {
+                    continue;
+                }
+            }
             engine.mark_decided(&episode);
-            decided.insert(episode);
+            self.decided.insert(episode);
+        }
+    }
+
+    fn print_searches(&self, rules: &RuleSet) {
+        for ((id, is_found), (search_count, read_count)) in &self.searches {
+            let name = rules.get_rule(*id).map_or("", |rule| rule.name());
+            let result = if *is_found { "found" } else { "absent" };
+            println!("{name:>30} {result:>6}: {search_count:8} searches, {read_count:10} reads");
         }
     }
 }
@@ -139,7 +164,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let count_lines = |hours: f64| (hours * (HOUR_MS / 1000) as f64 * arguments.rate) as u64;
     let line_count = count_lines(arguments.hours);
     let mut checker = Checker::new(&rules, line_count as f64, arguments.entities);
-    let (mut decided, mut entries, mut facts) = (BTreeSet::new(), Vec::new(), Vec::new());
+    let (mut decider, mut entries, mut facts) = (Decider::default(), Vec::new(), Vec::new());
     let (mut totals, mut start_hours) = (Totals::default(), 0.0);
     println!("{:>9} {:-^42}", "", " µs of CPU for each line ");
     println!(
@@ -169,26 +194,28 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 }
             });
             measure_cpu(insert_ns, || engine.insert_facts(&facts));
-            measure_cpu(search_ns, || decide_candidates(&mut engine, &mut decided));
+            measure_cpu(search_ns, || decider.decide_candidates(&mut engine));
             if is_commit_due {
                 measure_cpu(background_ns, || engine.commit(Vec::new()));
             }
             while engine.has_work() {
                 measure_cpu(background_ns, || engine.run_work());
-                measure_cpu(search_ns, || decide_candidates(&mut engine, &mut decided));
+                measure_cpu(search_ns, || decider.decide_candidates(&mut engine));
             }
         }
         let statistics = engine.get_statistics();
         totals.read_count = statistics.read_facts;
-        (totals.candidate_count, totals.episode_count) = (statistics.candidates, decided.len());
+        (totals.candidate_count, totals.episode_count) =
+            (statistics.candidates, decider.decided.len());
         totals.print_row(&format!("{start_hours}-{end_hours}"), &earlier, &statistics);
         start_hours = end_hours;
     }
     totals.print_row("all", &Totals::default(), &engine.get_statistics());
-    let [expected_count, missed_count, false_count] = checker.compare_episodes(&decided);
+    decider.print_searches(&rules);
+    let [expected_count, missed_count, false_count] = checker.compare_episodes(&decider.decided);
     println!(
         "{line_count} lines; digest of all episodes {:016x}; the oracle's sample: {expected_count} episodes, {missed_count} missed, {false_count} false",
-        BuildHasherDefault::<DefaultHasher>::new().hash_one(&decided),
+        BuildHasherDefault::<DefaultHasher>::new().hash_one(&decider.decided),
     );
     match missed_count + false_count {
         0 => Ok(()),

@@ -6,8 +6,7 @@
 //! # Files
 //!
 //! - `PREFIX-NUMBER.run`: an immutable sorted run of one day ([`run`], [`block`], [`policy`]).
-//! - `PREFIX-NUMBER.spill`: evicted cache entries of the running process ([`spill`]).
-//! - `PREFIX-RULE.cache`: a rule's saved bounds. The engine's checkpoint has their checksum.
+//! - `PREFIX-NUMBER.cache`: a page of the engine's saved records. Its checkpoint has their checksums.
 //! - `PREFIX-manifest`: the format version, the runs, the dictionaries and the checkpoint ([`manifest`]).
 //!
 //! # Invariants
@@ -28,7 +27,6 @@ mod memtable;
 mod merge;
 mod policy;
 mod run;
-mod spill;
 #[cfg(test)]
 mod tests;
 
@@ -39,16 +37,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use codec::Codec;
-use hmesh_correlate::{
-    Direction, EvidenceIndex, Extent, IndexUsage, Posting, RuleId, Selection, TermId,
-};
+use hmesh_correlate::{Direction, EvidenceIndex, Extent, IndexUsage, Posting, Selection, TermId};
 use hmesh_log::IndexName;
 use manifest::Commit;
 use memtable::Memtable;
 use merge::{Merge, MergeError};
 use policy::{DayTable, MergePolicy, get_day, sum_lengths};
 use run::{IndexRun, RunWriter};
-use spill::SpillFiles;
 
 use crate::{FileSystem, SyncHandle};
 
@@ -94,7 +89,6 @@ struct IndexState {
     days: DayTable,
     /// Each has interrupted the one before it.
     merges: Vec<Merge>,
-    spill_files: SpillFiles,
     is_merge_due: bool,
     expiry_ms: Option<i64>,
     checkpoint: Option<Vec<u8>>,
@@ -109,8 +103,8 @@ impl Files {
         format!("{}{suffix}", self.prefix)
     }
 
-    fn get_cache_name(&self, rule: RuleId) -> String {
-        self.get_name(&format!("{:08x}{CACHE_SUFFIX}", rule.0))
+    fn get_cache_name(&self, id: u32) -> String {
+        self.get_name(&format!("{id:08x}{CACHE_SUFFIX}"))
     }
 
     fn start_sync(&mut self, names: &[String]) {
@@ -167,12 +161,10 @@ impl DiskIndex {
 
     fn remove_unused_files(&self) {
         let (state, file_system) = (&self.state, &self.files.file_system);
-        let spill_files = state.spill_files.list_used_files(&self.files);
         let is_used = |name: &String| {
             state.runs.iter().any(|run| run.name == *name)
                 || (state.merges.iter()).any(|merge| merge.get_output_name() == name)
                 || self.is_committed_file(name)
-                || spill_files.contains(name)
                 || state.checkpoint.is_some() && name.ends_with(CACHE_SUFFIX)
         };
         let result = file_system
@@ -406,7 +398,6 @@ impl EvidenceIndex for DiskIndex {
             Vec::from_iter((state.runs).extract_if(.., |run| run.extent.newest_ms < before_ms));
         (state.merges).retain(|merge| !expired.iter().any(|run| merge.has_input(run)));
         state.expiry_ms = Some(before_ms);
-        state.spill_files.expire(before_ms);
         let extents = state.runs.iter().map(|run| run.extent);
         (state.codec).expire(extents.fold(state.memtable.extent, Extent::merge).oldest_ms);
         self.schedule_merge();
@@ -432,24 +423,8 @@ impl EvidenceIndex for DiskIndex {
         }
     }
 
-    fn spill_value(&mut self, newest_ms: i64, bytes: &[u8]) -> Option<u64> {
-        let id = self
-            .state
-            .spill_files
-            .write_value(&self.files, newest_ms, bytes)
-            .ok();
-        if self.state.spill_files.has_rotated() {
-            self.remove_unused_files();
-        }
-        id
-    }
-
-    fn take_spilled_value(&mut self, id: u64) -> Option<Vec<u8>> {
-        self.state.spill_files.take_value(&self.files, id)
-    }
-
-    fn store_cache(&mut self, rule: RuleId, bytes: &[u8]) {
-        let (file_system, name) = (&self.files.file_system, self.files.get_cache_name(rule));
+    fn store_cache(&mut self, id: u32, bytes: &[u8]) {
+        let (file_system, name) = (&self.files.file_system, self.files.get_cache_name(id));
         // Errors cost only a rebuild: a file that is left fails the engine's checksum.
         let _ = file_system.remove_file(&name);
         if !bytes.is_empty() && file_system.create_file(&name).is_ok() {
@@ -458,10 +433,10 @@ impl EvidenceIndex for DiskIndex {
         }
     }
 
-    fn load_cache(&self, rule: RuleId) -> Option<Vec<u8>> {
+    fn load_cache(&self, id: u32) -> Option<Vec<u8>> {
         self.files
             .file_system
-            .read_file(&self.files.get_cache_name(rule))
+            .read_file(&self.files.get_cache_name(id))
             .ok()
     }
 

@@ -460,42 +460,6 @@ fn compile_count_rule(timespan: &str) -> Arc<RuleSet> {
 }
 
 #[test]
-fn rules_that_take_turns_do_not_spill_each_others_bounds() {
-    let text = ["first", "second"].map(|name| {
-        format!("---\n{{title: t, name: {name}, correlation: {{type: event_count, rules: [a], timespan: 7d, condition: {{gte: 6}}}}}}\n")
-    });
-    let text = format!(
-        "{{title: a, name: a, detection: {{selection: {{kind: a}}, condition: selection}}}}\n{}",
-        text.concat()
-    );
-    let path = "rules.yml".into();
-    let rules = Arc::new(RuleSet::compile(&[RuleSource { path, text }]).unwrap());
-    let file_system = Arc::new(MemoryFileSystem::default());
-    let index = DiskIndex::open(file_system.clone(), IndexName::Ring);
-    let limits = Limits {
-        bounds_bytes: 0,
-        ..Limits::default()
-    };
-    let mut engine = Engine::with_limits(rules.clone(), Box::new(index), limits);
-    for (entity, rule) in (0..1000u64).zip(rules.rules().iter().cycle()) {
-        let contribution = Contribution {
-            key: Key {
-                rule: rule.id(),
-                entity: entity.to_le_bytes()[..].into(),
-            },
-            matched_rule: rule.find_matched_rule("a").unwrap(),
-            ..Default::default()
-        };
-        engine.insert(Fact {
-            contribution,
-            source: Source::default(),
-        });
-    }
-    let names = file_system.list_files(INDEX_PREFIX).unwrap();
-    assert!(!names.iter().any(|name| name.ends_with(".spill")));
-}
-
-#[test]
 fn a_restart_reads_only_the_facts_that_the_saved_bounds_lack() {
     let rules = compile_count_rule("7d");
     let rule = &rules.rules()[0];
@@ -545,7 +509,7 @@ fn a_restart_reads_only_the_facts_that_the_saved_bounds_lack() {
         }
         if is_cache_damaged {
             file_system
-                .append(&format!("index-ring-{:08x}.cache", rule.id().0), b"x")
+                .append("index-ring-00000001.cache", b"x")
                 .unwrap();
         }
         let mut engine = open_engine();
@@ -571,7 +535,7 @@ fn finish_work(file_system: &MemoryFileSystem, engine: &mut Engine) {
 }
 
 #[test]
-fn restarts_and_spilled_bounds_lose_no_episode() {
+fn restarts_and_evictions_lose_no_episode() {
     let rules = compile_count_rule("2s");
     let decide_candidates = |engine: &mut Engine, episodes: &mut BTreeSet<_>| loop {
         match engine.poll_candidate() {
@@ -595,7 +559,7 @@ fn restarts_and_spilled_bounds_lose_no_episode() {
             .for_each(|facts| facts.shuffle(&mut random));
         let file_system = Arc::new(MemoryFileSystem::default());
         let limits = Limits {
-            bounds_bytes: (seed as usize % 2) << 20,
+            record_bytes: (seed as usize % 2) << 20,
             unsaved_facts: [0, 1000, u64::MAX][seed as usize % 3],
             ..Limits::default()
         };

@@ -1,7 +1,9 @@
 //! Evaluates the keys that the engines nominate for the watchlist.
 
+use std::collections::BTreeMap;
+
 use hmesh_api::LookupAnswer;
-use hmesh_correlate::{Fact, Key, KeyScore, RuleId};
+use hmesh_correlate::{Fact, Key, KeyScore, RuleId, TopKeysQuery};
 use hmesh_identity::SiteId;
 
 use super::evidence::KeyPager;
@@ -12,7 +14,7 @@ use crate::fleet::ring::RingOwner;
 /// Bounds the work of a job, and with [`hmesh_correlate::MAX_ENTITY_BYTES`] the size of its answer.
 const MAX_SCORES: usize = 3072;
 const MAX_FACTS_PER_KEY: usize = 4096;
-/// Once a task has read [`MAX_FACTS_PER_KEY`], it reads only this many of each further key, because
+/// Once it has read [`MAX_FACTS_PER_KEY`] for a rule, a job reads only this many of each further key, because
 /// most of those are bots with many facts and a low score.
 const SAMPLE_FACTS: usize = 64;
 /// A key with this estimated share of its threshold is read in full if its sample misses the condition.
@@ -21,17 +23,18 @@ const FACTS_PER_SLICE: usize = 2048;
 /// What one read costs, as a number of facts.
 const READ_COST: usize = 64;
 
+/// The keys of each rule that remain, with their estimated shares, the strongest last.
+type Nominees = BTreeMap<RuleId, Vec<(Key, f32)>>;
+
 pub struct TopKeysJob {
-    /// The rules that remain, each with whether its keys come from the ring owner's engine.
-    tasks: Vec<(RuleId, bool)>,
-    limit: usize,
+    /// The queries that remain, each with whether it is for the ring owner's engine.
+    tasks: Vec<(TopKeysQuery, bool)>,
     excluded_hashes: Vec<u32>,
-    /// The remaining keys of the last task with their estimated shares, the strongest last. `None`
-    /// until they are nominated.
-    nominees: Option<Vec<(Key, f32)>>,
+    /// The result of the last query, once it has ended.
+    nominees: Option<Nominees>,
     /// The current key, and whether to read it in full if these facts miss the condition.
     reader: Option<(KeyPager, bool)>,
-    /// The facts that the last task has read.
+    /// The facts that have been read for the current rule.
     read_count: usize,
     facts: Vec<Fact>,
     scores: Vec<KeyScore>,
@@ -48,13 +51,13 @@ impl TopKeysJob {
     ) -> Self {
         let known =
             (context.rules.rules().iter().map(|rule| rule.id())).filter(|id| rules.contains(id));
-        let mut tasks = Vec::from_iter(known.flat_map(|id| [(id, false), (id, true)]));
-        tasks.retain(|(_, is_ring)| match is_ring {
-            true => context.is_own_site(site),
-            false => includes_site,
-        });
+        let known = Vec::from_iter(known);
+        let tiers = [(false, includes_site), (true, context.is_own_site(site))];
+        let tiers = tiers.iter().filter(|(_, is_included)| *is_included);
+        let limit = limit.min(MAX_SCORES / (known.len() * tiers.clone().count()).max(1));
+        let create_query = || TopKeysQuery::new(&known, context.unix_ms, limit);
+        let tasks = Vec::from_iter(tiers.map(|(is_ring, _)| (create_query(), *is_ring)));
         Self {
-            limit: limit.min(MAX_SCORES / tasks.len().max(1)),
             excluded_hashes,
             tasks,
             nominees: None,
@@ -75,7 +78,7 @@ impl TopKeysJob {
     ) -> Option<LookupAnswer> {
         let mut cost = 0;
         while cost < FACTS_PER_SLICE {
-            let Some(&(id, is_ring)) = self.tasks.last() else {
+            let Some((query, is_ring)) = self.tasks.last_mut() else {
                 let delegates = context.membership.view.get_delegates().iter().copied();
                 let has_owners = context.is_own_site(site) && !context.directory.is_vessel(site);
                 let owners = delegates
@@ -90,27 +93,32 @@ impl TopKeysJob {
                 true => ring.get_engine(),
                 false => replicas.get_engine(&site),
             };
-            let is_finished =
-                self.reader.is_none() && self.nominees.as_ref().is_some_and(Vec::is_empty);
-            let (Some(engine), Some(rule), false) =
-                (engine, context.rules.get_rule(id), is_finished)
-            else {
+            let is_finished = self.nominees.as_ref().is_some_and(Nominees::is_empty);
+            let Some(engine) = engine.filter(|_| !is_finished) else {
                 self.tasks.pop();
-                (self.nominees, self.read_count) = (None, 0);
+                (self.nominees, self.reader, self.read_count) = (None, None, 0);
+                self.facts.clear();
                 continue;
             };
-            // A peak in the last timespan rests on up to one horizon of earlier evidence.
-            let since_ms = context.unix_ms - rule.timespan_ms();
-            let Some(nominees) = &mut self.nominees else {
-                let mut nominees = engine.poll_top_keys(rule, since_ms, usize::MAX)?;
-                nominees.retain(|(key, _)| {
-                    (self.excluded_hashes.binary_search(&(key.get_hash() as u32))).is_err()
-                });
-                nominees.truncate(self.limit);
-                nominees.reverse();
+            let Some(mut entry) = self.nominees.as_mut().and_then(Nominees::first_entry) else {
+                let is_excluded = |key: &Key| {
+                    (self.excluded_hashes.binary_search(&(key.get_hash() as u32))).is_ok()
+                };
+                let mut nominees = engine.continue_top_keys(query, &is_excluded)?;
+                nominees.values_mut().for_each(|keys| keys.reverse());
                 self.nominees = Some(nominees);
                 continue;
             };
+            let has_keys = self.reader.is_some() || !entry.get().is_empty();
+            let Some(rule) = context.rules.get_rule(*entry.key()).filter(|_| has_keys) else {
+                entry.remove();
+                (self.reader, self.read_count) = (None, 0);
+                self.facts.clear();
+                continue;
+            };
+            let nominees = entry.get_mut();
+            // A peak in the last timespan rests on up to one horizon of earlier evidence.
+            let since_ms = context.unix_ms - rule.timespan_ms();
             let create_pager = |key, max_facts| {
                 KeyPager::new(key, since_ms - rule.horizon_ms()..i64::MAX, max_facts)
             };
