@@ -14,6 +14,10 @@ use crate::{CompactBytes, MAX_ENTITY_BYTES};
 /// The tag and the length of a text value.
 const TEXT_HEADER_BYTES: usize = 3;
 
+/// The encoded variant indexes of [`EntityValue`].
+const IPV4_TAG: u8 = 0;
+const TEXT_TAG: u8 = 2;
+
 #[derive(Serialize, Deserialize)]
 enum EntityValue<'a> {
     Ipv4([u8; 4]),
@@ -26,8 +30,32 @@ pub(crate) fn serialize_value(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("serializing plain data to a vector cannot fail")
 }
 
-fn append_encoded(bytes: CompactBytes, value: &impl Serialize) -> CompactBytes {
-    postcard::to_extend(value, bytes).expect("extending a vector cannot fail")
+/// Appends slices at once. [`postcard::to_extend`] appends byte by byte.
+struct Appender<'a>(&'a mut CompactBytes);
+
+impl postcard::ser_flavors::Flavor for Appender<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
+
+#[inline]
+fn append_encoded(bytes: &mut CompactBytes, value: &impl Serialize) {
+    postcard::serialize_with_flavor(value, Appender(bytes)).expect("extending a vector cannot fail")
 }
 
 /// Encodes a tuple. A text that exceeds its share of [`MAX_ENTITY_BYTES`] is cut, and ends in a hash
@@ -36,28 +64,43 @@ pub(crate) fn encode_entity<'a>(
     values: impl ExactSizeIterator<Item = &'a CanonicalValue<'a>>,
 ) -> CompactBytes {
     let max_text_bytes = MAX_ENTITY_BYTES / values.len().max(1) - TEXT_HEADER_BYTES;
-    values.fold(CompactBytes::new(), |bytes, value| match value {
-        CanonicalValue::Address(IpAddr::V4(address)) => {
-            append_encoded(bytes, &EntityValue::Ipv4(address.octets()))
+    let mut bytes = CompactBytes::new();
+    for value in values {
+        match value {
+            CanonicalValue::Address(IpAddr::V4(address)) => {
+                let [first, second, third, fourth] = address.octets();
+                bytes.extend_from_slice(&[IPV4_TAG, first, second, third, fourth]);
+            }
+            CanonicalValue::Address(IpAddr::V6(address)) => {
+                append_encoded(&mut bytes, &EntityValue::Ipv6(address.octets()))
+            }
+            CanonicalValue::Text(text) if text.len() <= max_text_bytes => {
+                append_encoded(&mut bytes, &EntityValue::Text(text))
+            }
+            CanonicalValue::Text(text) => {
+                let suffix = format!("…{:.32}", blake3::hash(text.as_bytes()).to_hex());
+                let prefix = &text[..text.floor_char_boundary(max_text_bytes - suffix.len())];
+                append_encoded(&mut bytes, &EntityValue::Text(&format!("{prefix}{suffix}")))
+            }
         }
-        CanonicalValue::Address(IpAddr::V6(address)) => {
-            append_encoded(bytes, &EntityValue::Ipv6(address.octets()))
-        }
-        CanonicalValue::Text(text) if text.len() <= max_text_bytes => {
-            append_encoded(bytes, &EntityValue::Text(text))
-        }
-        CanonicalValue::Text(text) => {
-            let suffix = format!("…{:.32}", blake3::hash(text.as_bytes()).to_hex());
-            let prefix = &text[..text.floor_char_boundary(max_text_bytes - suffix.len())];
-            append_encoded(bytes, &EntityValue::Text(&format!("{prefix}{suffix}")))
-        }
-    })
+    }
+    bytes
 }
 
 /// Splits one value from the start of `bytes`.
 #[inline]
 pub(crate) fn decode_value(bytes: &[u8]) -> Option<(CanonicalValue<'_>, &[u8])> {
-    let (value, rest) = postcard::take_from_bytes(bytes).ok()?;
+    // The usual values are decoded here, because postcard takes several times as long.
+    let (value, rest) = match bytes {
+        [IPV4_TAG, rest @ ..] => rest
+            .split_first_chunk()
+            .map(|(octets, rest)| (EntityValue::Ipv4(*octets), rest))?,
+        [TEXT_TAG, length @ ..0x80, rest @ ..] => {
+            let (text, rest) = rest.split_at_checked((*length).into())?;
+            (EntityValue::Text(str::from_utf8(text).ok()?), rest)
+        }
+        _ => postcard::take_from_bytes(bytes).ok()?,
+    };
     let value = match value {
         EntityValue::Ipv4(octets) => CanonicalValue::Address(octets.into()),
         EntityValue::Ipv6(octets) => CanonicalValue::Address(octets.into()),
@@ -100,8 +143,14 @@ pub(crate) fn describe_token(token: u128) -> String {
     }
 }
 
-pub(crate) fn append_token(value: CompactBytes, token: u128) -> CompactBytes {
-    append_encoded(value, &token)
+#[inline]
+pub(crate) fn append_token(mut value: CompactBytes, token: u128) -> CompactBytes {
+    // Both varints have the same bytes.
+    match u64::try_from(token) {
+        Ok(token) => append_encoded(&mut value, &token),
+        Err(_) => append_encoded(&mut value, &token),
+    }
+    value
 }
 
 /// Returns the tokens of a contribution's value, up to the first malformed one.

@@ -26,6 +26,7 @@ mod provenance;
 mod rule;
 mod rule_set;
 mod scope;
+mod site_local_cache;
 mod sources;
 mod terms;
 mod thinning;
