@@ -33,17 +33,17 @@ fn get_rule_term(id: RuleId, derivation_id: u32) -> TermId {
 }
 
 impl Rule {
-    /// Returns the shared term of each leaf. An index that holds all of them can serve this rule.
-    pub fn iter_shared_terms(&self) -> impl Iterator<Item = TermId> {
+    /// Returns the [`Contribution::matched_rule`] and the shared term of each leaf.
+    pub fn iter_shared_terms(&self) -> impl Iterator<Item = (u32, TermId)> {
         (self.plan.leaves.iter().zip(self.projections.iter()))
-            .map(|(leaf, projection)| hash_term(&(leaf.detection_id, projection)))
+            .map(|(leaf, projection)| (leaf.id, hash_term(&(leaf.detection_id, projection))))
     }
 
     /// Returns the id, the shared term and the leaf term of each leaf.
     fn iter_leaf_terms(&self) -> impl Iterator<Item = (u32, TermId, TermId)> {
-        (self.plan.leaves.iter().zip(self.iter_shared_terms())).map(|(leaf, shared)| {
-            let own = hash_term(&(self.id(), self.derivation_id(), leaf.id));
-            (leaf.id, shared, own)
+        self.iter_shared_terms().map(|(leaf, shared)| {
+            let own = hash_term(&(self.id(), self.derivation_id(), leaf));
+            (leaf, shared, own)
         })
     }
 }

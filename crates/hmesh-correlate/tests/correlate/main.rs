@@ -10,6 +10,7 @@ mod nesting;
 mod outlines;
 mod properties;
 mod repeats;
+mod shared_terms;
 mod sources;
 mod support;
 mod thinning;

@@ -38,7 +38,7 @@ impl Mesh {
             || !self.context.logs.has_history_from(start_ms)
             || !replica.derivation.is_derived(query.key.rule, start_ms)
             || !self.context.membership.is_ready()
-            || !self.replicas.is_indexed(self.context.identity.site)
+            || !self.replicas.is_serving(self.context.identity.site)
         {
             return Poll::Ready(None);
         }

@@ -9,12 +9,12 @@ mod verdict_table;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hmesh_api::ConnectionId;
-use hmesh_correlate::{Engine, Episode, Fact, RuleId};
+use hmesh_correlate::{Engine, Episode, Fact};
 use hmesh_identity::SiteId;
 use hmesh_verdict::trust::NodeKeys;
 use serde::{Deserialize, Serialize};
 
-use self::derivation::{Derivation, IndexedRules};
+use self::derivation::{Derivation, IndexedRules, ReverseScan};
 use self::settlement_state::SettlementState;
 use self::verdict_table::VerdictTable;
 use crate::context::{Context, Signal};
@@ -29,10 +29,10 @@ const IDLE_MS: i64 = 3000;
 /// A first mirror dials no other, so it seems synchronized until they have dialled it.
 const DISCOVERY_MS: i64 = 30_000;
 /// An index whose checkpoint has an unknown version is rebuilt.
-const CHECKPOINT_VERSION: u8 = 3;
-/// Release 0.2.3 appended the positions that preceded the removal of rules.
-const REMOVALS_CHECKPOINT_VERSION: u8 = 4;
-const INDEXED_CHUNKS_PER_SLICE: usize = 64;
+const CHECKPOINT_VERSION: u8 = 5;
+/// A node without an index is ready when it has indexed the entries of this long, and derives the rest
+/// while it detects.
+const REBUILT_BEFORE_READY_MS: i64 = 300_000;
 /// About 14 MB. With more, old facts are evaluated in one pass after their backlog. A node that copies
 /// the history onto an empty disk evaluates no candidate until it is ready.
 const MAX_BACKLOG_CANDIDATES: usize = 16_384;
@@ -40,29 +40,15 @@ const MAX_BACKLOG_CANDIDATES: usize = 16_384;
 const MIN_DEFERRED_AGE_MS: i64 = 3_600_000;
 
 /// What an index has absorbed, committed atomically with it.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct IndexCheckpoint {
     indexed: Coverage,
     rules: IndexedRules,
     /// The candidates that were neither decided nor ruled out.
     undecided: Vec<Episode>,
-    floor_ms: Option<i64>,
-}
-
-/// A field of a checkpoint that only release 0.2 filled.
-type RemovalTimes = BTreeMap<RuleId, i64>;
-
-/// Returns a checkpoint, and the retention period under which its index dropped facts. Version 2 has no period.
-fn decode_checkpoint(bytes: &[u8]) -> Option<(IndexCheckpoint, Option<i64>)> {
-    type Fields = (IndexCheckpoint, Option<i64>, RemovalTimes);
-    type Removals = Vec<(BTreeSet<RuleId>, Coverage)>;
-    let fields = decode_versioned::<Fields>(CHECKPOINT_VERSION, bytes).or_else(|| {
-        Some(decode_versioned::<(Fields, Removals)>(REMOVALS_CHECKPOINT_VERSION, bytes)?.0)
-    });
-    match fields {
-        Some((checkpoint, retention_ms, _)) => Some((checkpoint, retention_ms)),
-        None => Some((decode_versioned(2, bytes)?, None)),
-    }
+    floor_ms: i64,
+    /// The retention period under which the index dropped facts.
+    retention_ms: i64,
 }
 
 pub struct Replica {
@@ -90,14 +76,13 @@ pub struct Replica {
     pub outlined_oldest_ms: Option<i64>,
     /// When the evaluation of a fact was last deferred.
     deferred_ms: i64,
-    unindexed: Coverage,
+    /// The entries of which the index has no facts.
+    unindexed: ReverseScan,
     /// The revoked evidence, which `engine` excludes.
     excluded: Coverage,
     node_keys: NodeKeys,
     /// The evidence logs whose keys `node_keys` has seen.
     keyed_logs: BTreeSet<LogId>,
-    /// For each log of `unindexed`, the event time down to which it has been indexed.
-    indexed_times_ms: BTreeMap<LogId, i64>,
     /// The index may have dropped facts below this time, although their entries are held.
     floor_ms: i64,
     opened_ms: i64,
@@ -106,25 +91,45 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// Indexes some chunks, if any is left. All logs go back in time together, so that each run of the
-    /// index spans a short time, and a scan or an expiry can skip the others.
-    fn index_slice(&mut self, context: &mut Context) -> Option<()> {
-        let get_time_ms = |log: &LogId| *self.indexed_times_ms.get(log).unwrap_or(&i64::MAX);
-        let log = self.unindexed.iter_logs().max_by_key(get_time_ms)?;
-        let chunks = std::iter::from_fn(|| self.unindexed.pop_chunk_of(log));
-        let mut facts = Vec::new();
-        for (chunk, offsets) in chunks.take(INDEXED_CHUNKS_PER_SLICE) {
-            facts.clear();
-            (context.logs).read_facts(&context.rules, chunk, offsets, &mut facts);
-            self.engine.insert_or_restore(&facts);
+    /// Indexes `facts`. `queued_count` is the length of the decider's queue.
+    fn insert_facts(&mut self, context: &Context, facts: &[Fact], queued_count: usize) {
+        if queued_count + self.engine.count_waiting_candidates() <= MAX_BACKLOG_CANDIDATES {
+            return self.engine.insert_or_restore(facts);
         }
-        let newest_ms = facts.iter().map(|fact| fact.contribution.time_ms).max();
-        if self.unindexed.get_last_range(log).is_none() {
-            self.indexed_times_ms.remove(&log);
-        } else if let Some(newest_ms) = newest_ms {
-            self.indexed_times_ms.insert(log, newest_ms);
+        self.engine.cancel_retractions(facts);
+        if (self.engine)
+            .insert_deferring(&mut facts.to_vec(), context.unix_ms - MIN_DEFERRED_AGE_MS)
+        {
+            self.deferred_ms = context.clock_ms;
         }
+    }
+
+    /// Indexes or derives some chunks, if any is left.
+    fn index_slice(&mut self, context: &mut Context, queued_count: usize) -> Option<()> {
+        let facts = (self.unindexed).read_slice(&mut context.logs, |observation, origin, facts| {
+            context.rules.derive_facts(observation, origin, facts)
+        });
+        let facts = facts.or_else(|| self.derivation.derive_slice(context, &mut self.engine))?;
+        self.insert_facts(context, &facts, queued_count);
         Some(())
+    }
+
+    /// Empties the index, and starts to fill it from the logs of `site`.
+    fn start_rebuild(&mut self, context: &Context, site: SiteId) {
+        self.engine.clear();
+        let mut recent = select_evidence(context, site);
+        let older = (context.logs.storage).select_older(context.unix_ms - REBUILT_BEFORE_READY_MS);
+        let older = recent.select_common(&older);
+        recent.subtract(&older);
+        self.unindexed = ReverseScan::new(recent);
+        self.derivation = Derivation::start_rebuild(context, &self.engine, older);
+    }
+
+    /// Starts to derive what the current rules lack in an index that holds `indexed`.
+    fn start_derivation(&mut self, context: &Context, site: SiteId, indexed: &IndexedRules) {
+        let mut entries = select_evidence(context, site);
+        entries.subtract(&self.unindexed.unread);
+        self.derivation = Derivation::start(context, &self.engine, entries, indexed);
     }
 
     /// Whether the other holders have had the time to find this one, if there are any.
@@ -173,6 +178,10 @@ pub struct Replicas {
     is_awaiting_reads: bool,
 }
 
+fn select_evidence(context: &Context, site: SiteId) -> Coverage {
+    (context.logs).select_held(site, |log| log.stream.is_evidence())
+}
+
 fn overlaps(left: &Coverage, right: &Coverage) -> bool {
     (left.iter()).any(|(log, range)| right.intersect(log, range).next().is_some())
 }
@@ -193,23 +202,12 @@ impl Replicas {
         } else {
             Engine::new_index_only(context.rules.clone(), index)
         };
-        let (checkpoint, retention_ms) = (engine.get_checkpoint())
-            .and_then(|bytes| decode_checkpoint(&bytes))
-            .unzip();
-        let has_checkpoint = checkpoint.is_some();
-        let checkpoint = checkpoint.unwrap_or_else(|| {
-            engine.clear();
-            IndexCheckpoint::default()
-        });
-        let mut unindexed = context
-            .logs
-            .select_held(site, |log| log.stream.is_evidence());
-        unindexed.subtract(&checkpoint.indexed);
-        let indexed_rules = has_checkpoint.then_some(&checkpoint.rules);
-        let derivation = Derivation::start(context, site, indexed_rules);
+        engine.share_terms();
+        let checkpoint = (engine.get_checkpoint())
+            .and_then(|bytes| decode_versioned::<IndexCheckpoint>(CHECKPOINT_VERSION, &bytes));
         let mut replica = Replica {
             engine,
-            derivation,
+            derivation: Derivation::default(),
             settlement_state: None,
             is_synchronized: false,
             has_settlements: false,
@@ -221,27 +219,31 @@ impl Replicas {
             upstream: None,
             outlined_oldest_ms: None,
             deferred_ms: 0,
-            unindexed,
+            unindexed: ReverseScan::default(),
             excluded: Coverage::default(),
             node_keys: NodeKeys::default(),
             keyed_logs: BTreeSet::new(),
-            indexed_times_ms: BTreeMap::new(),
-            floor_ms: checkpoint.floor_ms.unwrap_or(i64::MIN),
+            floor_ms: i64::MIN,
             needed_ms: i64::MIN / 2,
             handing_off_ms: context.clock_ms,
         };
-        if let Some(former_ms) = retention_ms.flatten() {
-            replica.record_retention_growth(context, context.logs.history.retention_ms - former_ms);
-        }
-        // A checkpoint leaves out what was revoked then, and is written only after the evaluation.
-        if (replica.exclude_revoked(site, &context.logs.revoked))
-            .is_some_and(|added| overlaps(&added, &checkpoint.indexed))
-        {
-            replica.engine.reevaluate_facts();
+        let revoked = replica.exclude_revoked(site, &context.logs.revoked);
+        if let Some(checkpoint) = &checkpoint {
+            replica.unindexed.unread = select_evidence(context, site);
+            replica.unindexed.unread.subtract(&checkpoint.indexed);
+            replica.start_derivation(context, site, &checkpoint.rules);
+            replica.floor_ms = checkpoint.floor_ms;
+            let growth_ms = context.logs.history.retention_ms - checkpoint.retention_ms;
+            replica.record_retention_growth(context, growth_ms);
+            // A checkpoint leaves out what was revoked then, and is written only after the evaluation.
+            if revoked.is_some_and(|added| overlaps(&added, &checkpoint.indexed)) {
+                replica.engine.reevaluate_facts();
+            }
+        } else {
+            replica.start_rebuild(context, site);
         }
         self.sites.insert(site, replica);
-        let evidence = (context.logs).select_held(site, |log| log.stream.is_evidence());
-        for log in evidence.iter_logs() {
+        for log in select_evidence(context, site).iter_logs() {
             self.record_signing_key(context, log);
         }
         self.restore_expired_facts(context);
@@ -251,7 +253,10 @@ impl Replicas {
                 .select_held(site, |log| log.stream.is_verdict())
                 .iter(),
         );
-        for episode in checkpoint.undecided {
+        for episode in checkpoint
+            .into_iter()
+            .flat_map(|checkpoint| checkpoint.undecided)
+        {
             context
                 .signals
                 .push_back(Signal::CandidateRecovered(episode));
@@ -295,9 +300,9 @@ impl Replicas {
         let logs = &context.logs;
         for (site, replica) in &mut self.sites {
             if replica.floor_ms > logs.history.floor_ms {
-                let mut older = logs.select_held(*site, |log| log.stream.is_evidence());
+                let mut older = select_evidence(context, *site);
                 older.subtract(&logs.storage.select_newer(replica.floor_ms));
-                replica.unindexed.extend(older.iter());
+                replica.unindexed.unread.extend(older.iter());
                 replica.floor_ms = logs.history.floor_ms;
                 replica
                     .engine
@@ -344,8 +349,8 @@ impl Replicas {
     pub fn handle_new_rules(&mut self, context: &mut Context) {
         for (site, replica) in &mut self.sites {
             replica.engine.set_rules(context.rules.clone());
-            let indexed_rules = Some(&replica.derivation.rules);
-            replica.derivation = Derivation::start(context, *site, indexed_rules);
+            let indexed = replica.derivation.get_indexed_rules();
+            replica.start_derivation(context, *site, &indexed);
         }
         self.reload_settlements(context);
     }
@@ -363,26 +368,20 @@ impl Replicas {
                     settlement_state.record_entry(fact.source.into(), fact.contribution.time_ms);
                 }
             }
-            let candidate_count =
-                self.queued_candidate_count + replica.engine.count_waiting_candidates();
-            if candidate_count <= MAX_BACKLOG_CANDIDATES {
-                return replica.engine.insert_or_restore(facts);
-            }
-            replica.engine.cancel_retractions(facts);
-            if (replica.engine)
-                .insert_deferring(&mut facts.to_vec(), context.unix_ms - MIN_DEFERRED_AGE_MS)
-            {
-                replica.deferred_ms = context.clock_ms;
-            }
+            replica.insert_facts(context, facts, self.queued_candidate_count);
         }
     }
 
     /// Whether the index and the verdict table of `site` reflect its stored logs.
     pub fn is_indexed(&self, site: SiteId) -> bool {
-        self.sites
-            .get(&site)
-            .is_some_and(|replica| replica.unindexed.is_empty() && !replica.engine.is_damaged())
-            && self.verdicts.unlisted.iter_site(site).next().is_none()
+        self.is_serving(site) && self.sites[&site].derivation.is_rebuilt_from(i64::MIN)
+    }
+
+    /// Like [`Self::is_indexed`], except for the facts that [`Derivation::is_derived`] reports as missing.
+    pub fn is_serving(&self, site: SiteId) -> bool {
+        (self.sites.get(&site)).is_some_and(|replica| {
+            replica.unindexed.unread.is_empty() && !replica.engine.is_damaged()
+        }) && self.verdicts.unlisted.iter_site(site).next().is_none()
             && !self.is_awaiting_reads
     }
 
@@ -395,11 +394,7 @@ impl Replicas {
             // While the disk refuses writes, a rebuilt index would only overflow again.
             if replica.engine.is_damaged() && context.durability.failure.is_none() {
                 tracing::warn!("an evidence index is damaged; rebuilding it from the logs");
-                replica.engine.clear();
-                replica.unindexed = context
-                    .logs
-                    .select_held(*site, |log| log.stream.is_evidence());
-                replica.derivation = Derivation::start(context, *site, None);
+                replica.start_rebuild(context, *site);
             }
             if replica.engine.has_unevaluated_facts()
                 && context.clock_ms - replica.deferred_ms >= BACKLOG_PAUSE_MS
@@ -420,8 +415,7 @@ impl Replicas {
         let mut replicas: Vec<_> = self.sites.iter_mut().collect();
         replicas.sort_by_key(|(site, _)| **site != context.identity.site);
         let has_work = replicas.into_iter().any(|(_, replica)| {
-            replica.index_slice(context).is_some()
-                || replica.derivation.run_slice(context, &mut replica.engine)
+            (replica.index_slice(context, self.queued_candidate_count)).is_some()
                 || (replica.settlement_state.as_mut()).is_some_and(|settlement_state| {
                     settlement_state.measure_slice(&mut context.logs)
                 })
@@ -439,7 +433,7 @@ impl Replicas {
             let mut indexed = context
                 .logs
                 .select_signed(*site, |log| log.stream.is_evidence());
-            indexed.subtract(&replica.unindexed);
+            indexed.subtract(&replica.unindexed.unread);
             indexed.subtract(&context.logs.unknown_entries);
             let is_own = *site == context.identity.site;
             let undecided = if is_own {
@@ -449,13 +443,12 @@ impl Replicas {
             };
             let checkpoint = IndexCheckpoint {
                 indexed,
-                rules: replica.derivation.rules.clone(),
+                rules: replica.derivation.get_indexed_rules(),
                 undecided,
-                floor_ms: Some(replica.floor_ms),
+                floor_ms: replica.floor_ms,
+                retention_ms: context.logs.history.retention_ms,
             };
-            let retention_ms = Some(context.logs.history.retention_ms);
-            let fields = (checkpoint, retention_ms, RemovalTimes::new());
-            (replica.engine).commit(encode_versioned(CHECKPOINT_VERSION, &fields));
+            (replica.engine).commit(encode_versioned(CHECKPOINT_VERSION, &checkpoint));
         }
     }
 }

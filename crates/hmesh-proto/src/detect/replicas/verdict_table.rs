@@ -227,7 +227,7 @@ impl Replicas {
     ) {
         if self.accepts_notices(context, site)
             && self.sites[&site].is_synchronized
-            && self.is_indexed(site)
+            && self.is_serving(site)
         {
             let episodes = (episodes.into_iter())
                 .map(|episode| (episode, self.verdicts.is_logged(site, &episode)))

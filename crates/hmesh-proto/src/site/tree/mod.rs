@@ -131,7 +131,7 @@ fn has_caught_up_with_ready_peer(context: &Context, replicator: &Replicator) -> 
 
 /// Whether the site's index has all that the present tree subscriptions offered.
 pub fn is_index_current(context: &Context, replicas: &Replicas, replicator: &Replicator) -> bool {
-    replicas.is_indexed(context.identity.site)
+    replicas.is_serving(context.identity.site)
         && iter_tree_subscriptions(context, replicator).all(Inbound::is_caught_up)
 }
 

@@ -1,6 +1,7 @@
 //! Publications between the events of one episode, and site-local entities.
 
 mod dates;
+mod derivation;
 mod identity;
 mod scope;
 mod wrong_clocks;

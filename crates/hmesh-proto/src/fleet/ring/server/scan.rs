@@ -6,11 +6,11 @@ use hmesh_correlate::{Fact, ScanCursor, ScanQuery};
 
 use super::{FACTS_PER_MESSAGE, FeedServer, send_facts};
 use crate::context::Context;
-use crate::detect::replicas::Replicas;
+use crate::detect::replicas::{Replica, Replicas};
 use crate::fleet::ring::selector::is_ring_fact;
 use crate::link::{SubscriptionKey, Urgency};
 use crate::log::{Coverage, Position};
-use crate::wire::{FeedReply, Message, Priority, Selector};
+use crate::wire::{FeedReply, Message, Priority, SelectedRule, Selector};
 
 const MESSAGES_PER_SLICE: usize = 3;
 const CHUNKS_PER_SLICE: usize = 64;
@@ -31,6 +31,19 @@ pub(super) enum Scan {
         verdicts: Vec<Position>,
         missing: Coverage,
     },
+}
+
+impl Scan {
+    /// Whether a rebuild of the index has yet to reach the selected times. Such a scan is not postponed,
+    /// so that its owner does not count the site as loaded.
+    fn is_awaiting_rebuild(&self, replica: &Replica) -> bool {
+        let Self::Waiting(selector, _) = self else {
+            return false;
+        };
+        let get_start_ms =
+            |rule: &SelectedRule| selector.reach_ms.start.saturating_sub(rule.horizon_ms);
+        (selector.rules.iter()).any(|rule| !replica.derivation.is_rebuilt_from(get_start_ms(rule)))
+    }
 }
 
 impl FeedServer {
@@ -73,8 +86,9 @@ impl FeedServer {
                 if let Some(replica) = replicas.get_replica(&key.0) {
                     feed.resume_postponed_scans(&context.rules, replica);
                 }
-                !feed.scans.is_empty()
-                    && replicas.is_indexed(key.0)
+                replicas.is_serving(key.0)
+                    && (feed.scans.front().zip(replicas.get_replica(&key.0)))
+                        .is_some_and(|((_, scan), replica)| !scan.is_awaiting_rebuild(replica))
                     && (context.links.get(key.1))
                         .is_some_and(|link| link.has_window(Priority::Backlog))
             });
