@@ -7,8 +7,9 @@ use super::{
     Appended, Chunk, ChunkId, Coverage, LogStore, MAX_CONTROL_BYTES, MAX_ENTRY_BYTES, Piece, Stream,
 };
 
-/// Checking the heads of this many sealed chunks takes about 10 ms. At this number, the logs of the
-/// oldest are checked.
+/// The sealed chunks that are checked and stored together, in about 3 ms.
+const CHUNKS_PER_BATCH: usize = 64;
+/// Outside the core, this many sealed chunks wait, so that each origin has several in one batch.
 const MAX_UNCHECKED_CHUNKS: usize = 1024;
 /// Chunks beyond this number arrive with the next subscription instead.
 const MAX_REFUSED_CHUNKS: usize = 65_536;
@@ -110,8 +111,15 @@ impl LogStore {
         if self.history.is_exhausted && piece.chunk.log.stream.is_evidence() {
             return Err(Refusal::OverBudget);
         }
-        if self.newly_sealed.len() >= MAX_UNCHECKED_CHUNKS {
-            self.verify_with_sealed_chunks(self.newly_sealed[..MAX_UNCHECKED_CHUNKS / 16].to_vec());
+        let is_prompt = self.peripheral_node.is_none();
+        if self.newly_sealed.len()
+            >= if is_prompt {
+                CHUNKS_PER_BATCH
+            } else {
+                MAX_UNCHECKED_CHUNKS
+            }
+        {
+            self.store_sealed_chunks(CHUNKS_PER_BATCH);
         }
         // The usual piece belongs to a log that has been admitted already.
         if !self.trust.has_revocations() && self.origins.contains_key(&piece.chunk.log) {

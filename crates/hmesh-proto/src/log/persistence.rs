@@ -55,6 +55,18 @@ impl LogStore {
         }
     }
 
+    /// Checks the `chunk_count` oldest of the newly sealed chunks, and passes them to storage. A sync
+    /// that did this for all of them would delay acknowledgements.
+    pub(super) fn store_sealed_chunks(&mut self, chunk_count: usize) {
+        for id in self.verify_with_sealed_chunks(self.newly_sealed[..chunk_count].to_vec()) {
+            if let Some(piece) =
+                (self.chunks.get_mut(&id)).and_then(|chunk| chunk.take_unstored(id))
+            {
+                append_piece(&mut *self.storage, self.peripheral_node, piece);
+            }
+        }
+    }
+
     /// Makes the next sync store the chunk `id` of this node's own log again, since the stored copy
     /// may have undetected damage. Returns false, and does not, unless an intact copy has `entry`
     /// at a position that is not revoked.

@@ -70,15 +70,17 @@ impl LogStore {
         self.verify_with_sealed_chunks(ids);
     }
 
-    /// Checks `ids`, and the sealed chunks of their logs, which cost less in the same batch.
-    pub(super) fn verify_with_sealed_chunks(&mut self, mut ids: Vec<ChunkId>) {
+    /// Checks `ids`, and the sealed chunks of their logs, which cost less in the same batch. Returns
+    /// those of both that are cached.
+    pub(super) fn verify_with_sealed_chunks(&mut self, mut ids: Vec<ChunkId>) -> Vec<ChunkId> {
         let logs: FxHashSet<_> = ids.iter().map(|id| id.log).collect();
         ids.extend(
             self.newly_sealed
                 .extract_if(.., |id| logs.contains(&id.log)),
         );
         ids.retain(|id| self.is_cached(*id));
-        self.verify_chunks(ids);
+        self.verify_chunks(ids.iter().copied());
+        ids
     }
 
     pub(super) fn discard_provisional(&mut self, id: ChunkId) {

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, Write};
+use std::ops::Bound;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak, mpsc};
@@ -39,6 +40,9 @@ pub struct DiskFileSystem {
 struct DiskState {
     descriptors: BTreeMap<String, Descriptor>,
     wal_files: BTreeMap<String, Arc<DirectFile>>,
+    /// The length of each file, once it has been measured. An aged directory has thousands of files,
+    /// and is measured every second.
+    lengths: Option<BTreeMap<String, u64>>,
     access_count: u64,
     /// Incremented by each creation, rename and removal.
     directory_version: u64,
@@ -102,6 +106,7 @@ impl DiskFileSystem {
         let state = DiskState {
             descriptors: BTreeMap::new(),
             wal_files: BTreeMap::new(),
+            lengths: None,
             access_count: 0,
             directory_version: 1,
         };
@@ -124,6 +129,9 @@ impl DiskFileSystem {
         let mut state = self.state.lock();
         state.descriptors.remove(name);
         state.directory_version += 1;
+        if let Some(lengths) = &mut state.lengths {
+            lengths.insert(name.to_owned(), 0);
+        }
         Ok(file)
     }
 
@@ -250,11 +258,19 @@ impl FileSystem for DiskFileSystem {
     }
 
     fn append(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        match self.get_writable_file(name, Some(true))? {
-            OpenFile::Cached(mut file) => file.write_all(bytes)?,
-            OpenFile::Direct(file) => file.append(bytes),
+        let result = match self.get_writable_file(name, Some(true))? {
+            OpenFile::Cached(mut file) => file.write_all(bytes),
+            OpenFile::Direct(file) => {
+                file.append(bytes);
+                Ok(())
+            }
+        };
+        let lengths = &mut self.state.lock().lengths;
+        match lengths.as_mut().and_then(|lengths| lengths.get_mut(name)) {
+            Some(length) if result.is_ok() => *length += bytes.len() as u64,
+            _ => *lengths = None,
         }
-        Ok(())
+        result
     }
 
     fn read_at(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
@@ -265,6 +281,21 @@ impl FileSystem for DiskFileSystem {
         Ok(fs::metadata(self.directory.join(name))?.len())
     }
 
+    fn measure_files(&self, prefix: &str) -> io::Result<u64> {
+        let cached = &mut self.state.lock().lengths;
+        let lengths = match cached {
+            Some(lengths) => lengths,
+            None => {
+                let measure_file = |name: String| Ok((name.clone(), self.get_length(&name)?));
+                let measured = self.list_files("")?.into_iter().map(measure_file);
+                cached.insert(measured.collect::<io::Result<_>>()?)
+            }
+        };
+        let files = lengths.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
+        let files = files.take_while(|(name, _)| name.starts_with(prefix));
+        Ok(files.map(|(_, length)| length).sum())
+    }
+
     fn get_sector_bytes(&self) -> u64 {
         SECTOR_BYTES
     }
@@ -273,6 +304,10 @@ impl FileSystem for DiskFileSystem {
         fs::rename(self.directory.join(from), self.directory.join(to))?;
         let mut state = self.state.lock();
         state.directory_version += 1;
+        if let Some(lengths) = &mut state.lengths {
+            let length = lengths.remove(from).unwrap_or(0);
+            lengths.insert(to.to_owned(), length);
+        }
         let renamed = state.descriptors.remove(from);
         state.descriptors.remove(to);
         state
@@ -288,6 +323,9 @@ impl FileSystem for DiskFileSystem {
         state.directory_version += 1;
         state.descriptors.remove(name);
         state.wal_files.remove(name);
+        if let Some(lengths) = &mut state.lengths {
+            lengths.remove(name);
+        }
         submit_job(&self.background_jobs, DiskJob::Close(file));
         Ok(())
     }

@@ -52,6 +52,13 @@ pub trait FileSystem: Send + Sync {
     /// Returns the length of `name` in bytes.
     fn get_length(&self, name: &str) -> io::Result<u64>;
 
+    /// Returns the total length of the files whose names start with `prefix`. It may ignore what
+    /// other programs have changed.
+    fn measure_files(&self, prefix: &str) -> io::Result<u64> {
+        let names = self.list_files(prefix)?;
+        names.iter().map(|name| self.get_length(name)).sum()
+    }
+
     /// Returns the size of the aligned units that a power loss leaves either written or unwritten.
     /// Unwritten bytes read as zeros.
     fn get_sector_bytes(&self) -> u64;

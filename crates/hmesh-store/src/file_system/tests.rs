@@ -13,8 +13,10 @@ fn both_implementations_have_the_same_file_semantics() {
     let disk = DiskFileSystem::open(directory.path()).unwrap();
     for file_system in [&disk as &dyn FileSystem, &MemoryFileSystem::default()] {
         write_file(file_system, "a-1", b"one");
+        assert_eq!(file_system.measure_files("a-").unwrap(), 3);
         write_file(file_system, "a-2", b"replaced");
-        write_file(file_system, "b", b"");
+        write_file(file_system, "b", b"other");
+        assert_eq!(file_system.measure_files("a-").unwrap(), 11);
         assert_eq!(
             file_system.create_file("b").unwrap_err().kind(),
             ErrorKind::AlreadyExists
@@ -23,10 +25,12 @@ fn both_implementations_have_the_same_file_semantics() {
         file_system.append("a-2", b" two").unwrap();
         assert_eq!(file_system.read_file("a-2").unwrap(), b"one two");
         assert_eq!(file_system.list_files("a-").unwrap(), ["a-2"]);
+        assert_eq!(file_system.measure_files("a-").unwrap(), 7);
         let error = file_system.read_at("a-2", 5, &mut [0; 3]).unwrap_err();
         assert_eq!(error.kind(), ErrorKind::UnexpectedEof);
         file_system.remove_file("a-2").unwrap();
         assert_eq!(file_system.list_files("").unwrap(), ["b"]);
+        assert_eq!(file_system.measure_files("").unwrap(), 5);
     }
 }
 

@@ -18,7 +18,6 @@ const MAX_SEGMENT_BYTES: u64 = 64 << 20;
 /// Below the maximum size, one segment holds at most this fraction of all bytes, so that expiry
 /// frees space in small steps on small sites too.
 const MIN_SEGMENT_COUNT: u64 = 16;
-const COMPRESSION_LEVEL: i32 = 1;
 
 /// A flush whose sync is in progress.
 pub struct Flush {
@@ -31,7 +30,7 @@ pub struct Flush {
 
 impl Flush {
     pub fn start(memtable: &Memtable, catalog: &mut Catalog, min_segment_bytes: u64) -> Flush {
-        let size_limit = (catalog.get_total_bytes() / MIN_SEGMENT_COUNT)
+        let size_limit = (catalog.get_totals().byte_count / MIN_SEGMENT_COUNT)
             .max(min_segment_bytes)
             .min(MAX_SEGMENT_BYTES);
         let mut classes = BTreeMap::<Class, Vec<&StoredPiece>>::new();
@@ -157,8 +156,6 @@ fn encode_records(
             version: FORMAT_VERSION,
         });
     }
-    let mut compressor = zstd::bulk::Compressor::new(COMPRESSION_LEVEL)?;
-    let mut upcoming = records.iter().skip(1);
     for log_records in records.chunk_by(|left, right| left.log == right.log) {
         let log = log_records[0].log;
         let table = catalog
@@ -171,19 +168,13 @@ fn encode_records(
             writer.push_frame(&SegmentFrame::Certificate(log, certificate.clone()));
         }
         for record in log_records {
-            if let Some(next) = upcoming.next() {
-                next.entries.prefetch_bytes();
-            }
-            let previous = if record.starts_chunk() {
-                None
-            } else {
-                catalog.locate_chunk((log, record.get_chunk_index()))?
+            let chunk = (log, record.get_chunk_index());
+            let piece = match memtable.get_compressed(chunk) {
+                Some(piece) => piece.clone(),
+                None if record.starts_chunk() => CompressedPiece::compress(record, None)?,
+                None => CompressedPiece::compress(record, catalog.locate_chunk(chunk)?)?,
             };
-            writer.push_frame(&SegmentFrame::Piece(CompressedPiece::compress(
-                record,
-                previous,
-                &mut compressor,
-            )?));
+            writer.push_frame(&SegmentFrame::Piece(piece));
         }
     }
     Ok(writer)

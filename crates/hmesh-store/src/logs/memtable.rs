@@ -9,15 +9,18 @@ use hmesh_identity::Certificate;
 use hmesh_log::{Coverage, LogId, StoredPiece};
 
 use super::frame::FrameWriter;
+use super::segment::CompressedPiece;
 use super::wal::WalFrame;
 use super::{ChunkKey, get_chunk_indexes};
 
 /// A larger chunk is flushed although it still grows. This bounds the size of a WAL snapshot.
-const MAX_CARRIED_BYTES: usize = 4096;
+const MAX_CARRIED_BYTES: usize = 6144;
 
 /// A suffix of the stored prefix of a chunk. Earlier entries are in segments.
 struct OpenChunk {
     record: StoredPiece,
+    /// The form of `record` in a segment, if it is a whole chunk.
+    compressed: Option<Box<CompressedPiece>>,
     end_sequence: u64,
     /// The first sequence number that is not in the WAL, if any.
     unlogged_sequence: Option<u64>,
@@ -101,6 +104,7 @@ impl Memtable {
                 id,
                 OpenChunk {
                     record,
+                    compressed: None,
                     end_sequence,
                     unlogged_sequence,
                     is_excluded_from_wal: false,
@@ -109,6 +113,22 @@ impl Memtable {
             );
         }
         self.unlogged_chunks.push(id);
+    }
+
+    /// Compresses a chunk if it is whole. Its entries are then still in the processor's cache, and
+    /// no flush has hundreds to compress at once. After an error, the flush tries again.
+    pub fn compress_whole_chunk(&mut self, id @ (log, index): ChunkKey) {
+        if let Some(chunk) = self.chunks.get_mut(&id)
+            && (chunk.record.first_sequence..chunk.end_sequence) == log.get_chunk_sequences(index)
+        {
+            chunk.compressed = CompressedPiece::compress(&chunk.record, None)
+                .ok()
+                .map(Box::new);
+        }
+    }
+
+    pub fn get_compressed(&self, id: ChunkKey) -> Option<&CompressedPiece> {
+        self.chunks.get(&id)?.compressed.as_deref()
     }
 
     /// Keeps a chunk out of the WAL if it is full, so that no logged record can continue it.

@@ -1,5 +1,6 @@
 //! The format of segment files: compressed chunks and, once the file is sealed, a footer.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::Range;
@@ -17,8 +18,10 @@ use crate::FileSystem;
 
 /// The largest chunk is one rule pack with its length.
 const MAX_CHUNK_BYTES: usize = MAX_CONTROL_BYTES + size_of::<u32>();
-/// Larger packed entries hold texts, which are worth compressing.
-const MAX_PACKED_ENTRY_BYTES: u64 = 14;
+/// Larger packed entries hold texts, which are worth compressing. Of addresses and ports, zstd saves
+/// only a tenth, and takes longer than packing them.
+const MAX_PACKED_ENTRY_BYTES: u64 = 17;
+const COMPRESSION_LEVEL: i32 = 1;
 pub const TABLE_ITEM_BYTES: u64 = 4;
 const TRAILER_BYTES: u64 = HEADER_BYTES as u64 + 5;
 /// How long the newest tenth of a segment's chunks may delay its expiry. Without a limit, one
@@ -71,7 +74,7 @@ enum Compression {
 }
 
 /// A whole chunk, or a part of a chunk that was flushed before it was full.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct CompressedPiece {
     /// Its `entries` are compressed.
     pub record: StoredPiece,
@@ -81,12 +84,21 @@ pub struct CompressedPiece {
     pub previous: Option<Location>,
 }
 
+thread_local! {
+    /// Creating a context costs more than coding a chunk.
+    static COMPRESSOR: RefCell<zstd::bulk::Compressor<'static>> = RefCell::default();
+    static DECOMPRESSOR: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default();
+}
+
+fn compress_bytes(bytes: &[u8]) -> io::Result<Vec<u8>> {
+    COMPRESSOR.with_borrow_mut(|compressor| {
+        compressor.set_compression_level(COMPRESSION_LEVEL)?;
+        compressor.compress(bytes)
+    })
+}
+
 impl CompressedPiece {
-    pub fn compress(
-        record: &StoredPiece,
-        previous: Option<Location>,
-        compressor: &mut zstd::bulk::Compressor,
-    ) -> io::Result<Self> {
+    pub fn compress(record: &StoredPiece, previous: Option<Location>) -> io::Result<Self> {
         let bytes = record.entries.as_bytes();
         let (compression, compressed) = match (record.log.get_chunk_length() > 1)
             .then(|| pack_evidence(&record.entries))
@@ -99,14 +111,14 @@ impl CompressedPiece {
                 let packed_bytes = packed.len() as u32;
                 (
                     Compression::PackedZstd { packed_bytes },
-                    compressor.compress(&packed)?,
+                    compress_bytes(&packed)?,
                 )
             }
             None => {
                 let uncompressed_bytes = bytes.len() as u32;
                 (
                     Compression::Zstd { uncompressed_bytes },
-                    compressor.compress(bytes)?,
+                    compress_bytes(bytes)?,
                 )
             }
         };
@@ -122,10 +134,6 @@ impl CompressedPiece {
     }
 
     pub fn decompress(self) -> Option<StoredPiece> {
-        thread_local! {
-            /// Creating a context costs more than decompressing a chunk.
-            static DECOMPRESSOR: std::cell::RefCell<zstd::bulk::Decompressor<'static>> = Default::default();
-        }
         let compressed = self.record.entries.as_bytes();
         let expand_zstd = |length: u32| {
             let capacity = (length as usize).min(MAX_CHUNK_BYTES);
@@ -361,7 +369,7 @@ mod tests {
                     .entries
                     .push(&[&hashes[..], &time_ms.to_le_bytes(), &value, &entity].concat());
             }
-            let piece = CompressedPiece::compress(&record, None, &mut Default::default()).unwrap();
+            let piece = CompressedPiece::compress(&record, None).unwrap();
             assert_eq!(
                 matches!(piece.compression, Compression::Packed),
                 expected_packed

@@ -342,15 +342,10 @@ impl Store {
         Ok(())
     }
 
-    fn measure_files(&self, prefix: &str) -> io::Result<u64> {
-        let file_system = &self.catalog.file_system;
-        let names = file_system.list_files(prefix)?;
-        names.iter().map(|name| file_system.get_length(name)).sum()
-    }
-
     fn measure_indexes(&mut self) -> io::Result<()> {
-        self.index_bytes = self.measure_files(INDEX_PREFIX)?;
-        self.ring_index_bytes = self.measure_files(RING_INDEX_PREFIX)?;
+        let file_system = &self.catalog.file_system;
+        self.index_bytes = file_system.measure_files(INDEX_PREFIX)?;
+        self.ring_index_bytes = file_system.measure_files(RING_INDEX_PREFIX)?;
         Ok(())
     }
 }
@@ -377,7 +372,12 @@ impl Storage for Store {
         if self.is_intact_in_segments(&record) {
             return self.wal.refresh_manifest();
         }
+        let id = (record.log, record.get_chunk_index());
         self.insert_record(record);
+        // An acknowledgement or an alert may wait for the records of other streams.
+        if id.0.stream.is_evidence() {
+            self.memtable.compress_whole_chunk(id);
+        }
         self.start_flush_if_due();
     }
 
@@ -416,7 +416,7 @@ impl Storage for Store {
     }
 
     fn set_floors(&mut self, floors: Floors) {
-        self.catalog.floors = floors;
+        self.catalog.set_floors(floors);
     }
 
     fn remove_chunk(&mut self, log: LogId, chunk_index: u64) {
@@ -515,23 +515,14 @@ impl Storage for Store {
     }
 
     fn get_status(&self) -> StorageStatus {
-        let evidence = self.catalog.segments.values().filter(|segment| {
-            matches!(
-                segment.get_class(self.catalog.floors.own_node),
-                Some(Class::Replica(_) | Class::OwnEvidence)
-            )
-        });
-        let replicas = (evidence.clone()).filter(|segment| {
-            segment.get_class(self.catalog.floors.own_node) != Some(Class::OwnEvidence)
-        });
+        let totals = self.catalog.get_totals();
         StorageStatus {
-            replica_expiry_ms: replicas.map(|segment| segment.expiry_ms).max(),
-            used_bytes: self.catalog.get_total_bytes() + self.wal.get_length() + self.index_bytes,
+            replica_expiry_ms: totals.replica_expiry_ms,
+            used_bytes: totals.byte_count + self.wal.get_length() + self.index_bytes,
             ring_index_bytes: self.ring_index_bytes,
             buffered_bytes: self.accepted_bytes - self.get_synced_bytes(),
             corrupt_record_count: self.catalog.corrupt_frame_count,
-            oldest_evidence_ms: evidence
-                .map(|segment| segment.oldest_ms)
+            oldest_evidence_ms: (totals.oldest_evidence_ms.into_iter())
                 .chain(self.memtable.oldest_evidence_ms)
                 .min(),
         }

@@ -367,7 +367,7 @@ fn an_equal_chunk_takes_space_again_only_if_its_stored_copy_is_damaged() {
         for chunk in expected.values() {
             fixture.append_synced(chunk.clone());
         }
-        fixture.store.catalog.get_total_bytes()
+        fixture.store.catalog.get_totals().byte_count
     };
     let byte_counts = Vec::from_iter((0..20).map(|_| append_all_chunks(&mut fixture)));
     assert_eq!(byte_counts[14], byte_counts[19]);

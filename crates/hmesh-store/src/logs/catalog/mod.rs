@@ -4,6 +4,7 @@
 
 mod scrub;
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
@@ -45,6 +46,14 @@ impl Segment {
     }
 }
 
+/// Figures of all segments.
+pub struct Totals {
+    pub byte_count: u64,
+    pub oldest_evidence_ms: Option<i64>,
+    /// The highest [`Segment::expiry_ms`] of other origins' evidence.
+    pub replica_expiry_ms: Option<i64>,
+}
+
 /// A run of a sealed segment.
 struct SegmentRun {
     first_chunk: u64,
@@ -72,6 +81,8 @@ pub struct Catalog {
     damaged: BTreeSet<Location>,
     pub corrupt_frame_count: u64,
     scrub_cursor: Location,
+    /// Each message and submission asks for these. A change of `segments` or `floors` clears them.
+    totals: OnceCell<Totals>,
 }
 
 impl Catalog {
@@ -86,6 +97,7 @@ impl Catalog {
             damaged: BTreeSet::new(),
             corrupt_frame_count: 0,
             scrub_cursor: Location::default(),
+            totals: OnceCell::new(),
         }
     }
 
@@ -96,8 +108,29 @@ impl Catalog {
             .collect()
     }
 
-    pub fn get_total_bytes(&self) -> u64 {
-        self.segments.values().map(|segment| segment.length).sum()
+    pub fn set_floors(&mut self, floors: Floors) {
+        self.floors = floors;
+        self.totals.take();
+    }
+
+    pub fn get_totals(&self) -> &Totals {
+        self.totals.get_or_init(|| {
+            let select_segments = |includes_own| {
+                (self.segments.values()).filter(move |segment| {
+                    match segment.get_class(self.floors.own_node) {
+                        Some(Class::OwnEvidence) => includes_own,
+                        class => matches!(class, Some(Class::Replica(_))),
+                    }
+                })
+            };
+            Totals {
+                byte_count: self.segments.values().map(|segment| segment.length).sum(),
+                oldest_evidence_ms: select_segments(true).map(|segment| segment.oldest_ms).min(),
+                replica_expiry_ms: select_segments(false)
+                    .map(|segment| segment.expiry_ms)
+                    .max(),
+            }
+        })
     }
 
     /// Indexes the first `length` bytes of a segment, and applies the new chunks to `coverage`.
@@ -138,6 +171,7 @@ impl Catalog {
             expiry_ms: summary.compute_expiry_ms(),
         };
         self.segments.insert(id, segment);
+        self.totals.take();
         Ok(())
     }
 
@@ -203,6 +237,7 @@ impl Catalog {
                 && scanned.length < frame_range.end
             {
                 (scanned.length, scanned.data_length) = (frame_range.end, frame_range.end);
+                self.totals.take();
             }
         }
         Ok(())
@@ -276,6 +311,7 @@ impl Catalog {
             extents.retain(|extent| extent.segment != id);
             !extents.is_empty()
         });
+        self.totals.take();
         self.segments.remove(&id).map(|segment| segment.name)
     }
 
