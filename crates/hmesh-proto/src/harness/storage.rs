@@ -19,6 +19,7 @@ pub struct Content {
     pub pending_sync: Option<SyncToken>,
     /// The space that each evidence entry is reported to use.
     pub bytes_per_entry: u64,
+    pub buffered_bytes: u64,
     /// Makes each read of a chunk or certificate fail.
     pub is_unreadable: bool,
     /// Keeps expired evidence and omits it from `select_older`, as a segment with newer chunks does.
@@ -188,6 +189,7 @@ impl Storage for MemoryStorage {
             corrupt_record_count: content.corrupt_record_count,
             used_bytes: entry_count * content.bytes_per_entry,
             oldest_evidence_ms: evidence.map(|record| record.times.oldest_ms).min(),
+            buffered_bytes: content.buffered_bytes,
             ..StorageStatus::default()
         }
     }

@@ -28,6 +28,10 @@ impl Links {
         link.deferred_bytes + link.deferred.len() * size_of::<Message>() <= MAX_DEFERRED_BYTES
     }
 
+    pub fn has_deferred_messages(&self) -> bool {
+        !self.deferring.is_empty()
+    }
+
     /// Removes and acknowledges the next message, taking the links in turn.
     pub fn take_deferred(&mut self) -> Option<(ConnectionId, Message, usize)> {
         loop {

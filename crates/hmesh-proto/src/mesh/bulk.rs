@@ -5,7 +5,7 @@
 //! that grow with the time for which the host has descheduled the process. The driver measures that,
 //! and also decides how many slices fit one turn.
 
-use hmesh_api::Now;
+use hmesh_api::{Now, ReportPause};
 use hmesh_identity::Role;
 
 use super::Mesh;
@@ -20,6 +20,16 @@ const SYNC_TOLERANCE_MS: i64 = 20;
 const SLICE_BYTES: usize = 16 << 10;
 /// A feed's facts are neither hashed, checked nor logged, so a slice takes this many times as many.
 const FEED_SLICE_FACTOR: usize = 6;
+
+/// With this much waiting for the disk, a backlog starts a sync after [`SYNC_DELAY_MS`].
+const SYNCED_BYTES: u64 = 4 << 20;
+const SYNC_DELAY_MS: i64 = 10;
+/// With this much, it waits for the disk. A link would be closed at three times as much.
+const MAX_UNSYNCED_BYTES: u64 = 32 << 20;
+/// A backlog's pause for each millisecond descheduled, on the nodes for which alerts or copies wait.
+const HOLDER_PAUSE_FACTOR: i64 = 1;
+/// The same on other nodes, which leave their share of a saturated host to those.
+const PERIPHERAL_PAUSE_FACTOR: i64 = 4;
 
 /// Spaces the slices of one kind of work.
 struct SliceSchedule {
@@ -78,6 +88,8 @@ pub struct BulkWork {
     /// A heal ends in hundreds of verdicts, which every node of a site checks and stores. Outside
     /// the core that can wait longer than the backlog, on which the late alerts depend.
     reports: SliceSchedule,
+    /// What the driver has asked for.
+    report_pause: ReportPause,
     /// Rotates the backlog's slices through its tasks.
     task_index: usize,
     /// For how long the process was descheduled since the last input.
@@ -91,8 +103,9 @@ pub struct BulkWork {
 impl Default for BulkWork {
     fn default() -> Self {
         BulkWork {
-            backlog: SliceSchedule::new(4, 400),
+            backlog: SliceSchedule::new(PERIPHERAL_PAUSE_FACTOR, 400),
             reports: SliceSchedule::new(40, 1500),
+            report_pause: ReportPause::None,
             task_index: 0,
             descheduled_ms: 0,
             sync_delay_ms: 0,
@@ -126,8 +139,8 @@ impl BulkWork {
 
 impl Mesh {
     /// Sets which stored verdicts wait for their [`crate::Output::Verdict`].
-    pub fn set_report_pause(&mut self, pause: crate::ReportPause) {
-        self.replicas.verdicts.pause = pause;
+    pub fn set_report_pause(&mut self, pause: ReportPause) {
+        self.bulk.report_pause = pause;
     }
 
     /// Whether backlogs, scans, rebuilds or reports are in progress.
@@ -138,6 +151,11 @@ impl Mesh {
     /// Reports that the host has descheduled this thread for `duration_ms` since the last input.
     /// Bulk work then pauses.
     pub fn record_preemption(&mut self, duration_ms: i64) {
+        let membership = &self.context.membership;
+        self.bulk.backlog.pause_factor = match membership.is_in_core() || membership.is_archive() {
+            true => HOLDER_PAUSE_FACTOR,
+            false => PERIPHERAL_PAUSE_FACTOR,
+        };
         self.bulk.descheduled_ms += duration_ms;
     }
 
@@ -168,6 +186,7 @@ impl Mesh {
 
     fn run_backlog_slice(&mut self) -> bool {
         const TASK_COUNT: usize = 9;
+        let is_copying = self.tree.is_receiving_history(&self.context);
         let has_run = self.bulk.backlog.is_due(self.context.clock_ms)
             && !self.is_backlog_backing_off()
             && (0..TASK_COUNT).any(|_| {
@@ -177,7 +196,7 @@ impl Mesh {
                     1 => self
                         .feed_server
                         .run_feed_work(&mut self.context, &mut self.replicas),
-                    2 => self.replicas.run_rebuild_work(&mut self.context),
+                    2 => !is_copying && self.replicas.run_rebuild_work(&mut self.context),
                     3 => self.origin.run_thinning_work(&mut self.context),
                     4 => self.outliner.run_slice(
                         &mut self.context,
@@ -203,6 +222,12 @@ impl Mesh {
     /// Does one slice of each kind of work that is not paused.
     pub(super) fn run_bulk_slices(&mut self) {
         self.run_backlog_slice();
+        self.replicas.verdicts.pause = match self.bulk.report_pause {
+            ReportPause::None if self.tree.is_receiving_history(&self.context) => {
+                ReportPause::Backlog
+            }
+            pause => pause,
+        };
         if !self.replicas.verdicts.has_unreported() {
             self.bulk.reports.is_pending = false;
         } else if self.context.membership.is_in_core()
@@ -244,6 +269,15 @@ impl Mesh {
 
     /// Handles some deferred messages. Returns whether there were any.
     fn receive_backlog(&mut self) -> bool {
+        let unsynced_bytes = self.context.logs.storage.get_status().buffered_bytes;
+        if self.context.links.has_deferred_messages() && self.context.durability.failure.is_none() {
+            if unsynced_bytes >= SYNCED_BYTES {
+                self.context.schedule_sync(SYNC_DELAY_MS);
+            }
+            if unsynced_bytes >= MAX_UNSYNCED_BYTES {
+                return false;
+            }
+        }
         let mut total_bytes = 0;
         while total_bytes < SLICE_BYTES
             && let Some((connection, message, byte_count)) = self.context.links.take_deferred()

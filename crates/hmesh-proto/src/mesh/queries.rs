@@ -368,6 +368,7 @@ impl Mesh {
             ("ready", "1 once the node has caught up", self.get_status().ready.into()),
             ("members_alive", "Members of the site that are not dead", view.alive_count as u64),
             ("members_enrolled", "Enrolled members of the site", view.enrolled_count as u64),
+            ("storage_entries", "Log entries that this node holds", self.context.logs.held.count_entries()),
             ("links", "Open connections and dials", self.context.links.len() as u64),
             ("replication_unconfirmed_entries", "Recent entries of this node that fewer than two peers have confirmed; 0 unless it is busy", self.backpressure.count_unconfirmed_entries()),
             ("candidates", "Episodes that wait for a decision or are masked", self.decider.count_candidates() as u64),

@@ -142,12 +142,19 @@ impl Mesh {
             (self.replicas).record_signing_key(&mut self.context, change.chunk.log);
             let mut facts = std::mem::take(&mut self.context.logs.pending_facts);
             let pending_count = facts.len();
-            self.context.logs.read_facts(
-                &self.context.rules,
-                change.chunk,
-                change.offsets.clone(),
-                &mut facts,
-            );
+            let is_postponed = priority == Priority::Backlog
+                && self.feed_server.iter_feeds(..).next().is_none()
+                && self.replicas.postpone_indexing(&mut self.context, change);
+            if is_postponed {
+                self.tree.record_history(self.context.clock_ms);
+            } else {
+                self.context.logs.read_facts(
+                    &self.context.rules,
+                    change.chunk,
+                    change.offsets.clone(),
+                    &mut facts,
+                );
+            }
             // Outside the core, urgency saves one short linger, which only matters before a satellite.
             let may_be_urgent = stream == Stream::Evidence
                 && priority == Priority::Live

@@ -130,6 +130,45 @@ fn a_failed_source_is_replaced_before_the_subscriptions_count_as_caught_up() {
     });
 }
 
+#[test]
+fn a_backlog_waits_for_a_slow_disk_instead_of_losing_its_link() {
+    let mut fleet = heal_split_site();
+    fleet.hosts[ROOT].storage.lock_content().buffered_bytes = 40 << 20;
+    fleet.run_for(TIMELY_MS);
+    assert!(fleet.get_mesh(ROOT).context.counters.merged_contributions < ENTRY_COUNT / 10);
+    fleet.hosts[ROOT].storage.lock_content().buffered_bytes = 0;
+    fleet.run_until(TIMELY_MS, |fleet| has_whole_backlog(fleet, ROOT));
+}
+
+#[test]
+fn a_wiped_node_copies_old_evidence_before_it_indexes_that_and_decides_its_episodes() {
+    let mut fleet = Fleet::start(&[("port", 2)]);
+    let key = build_key(SMALL_RULE, "target");
+    fleet.suppress_own_verdicts(0);
+    fleet.suppress_own_verdicts(1);
+    fleet.submit_events(0, &key, 0..2);
+    fleet.submit_events(1, &key, 2..4);
+    let others = (0..ENTRY_COUNT / 4)
+        .flat_map(|index| build_contributions(&build_key(LARGE_RULE, &index.to_string()), [0]));
+    fleet.submit_contributions(0, others.collect());
+    fleet.run_for(REPAIR_MS);
+    restart_fleet_after(&mut fleet, 2 * 3_600_000);
+    fleet.run_for(REPAIR_MS);
+    fleet.hosts[1].storage = MemoryStorage::default();
+    fleet.hosts[1].outcomes.clear();
+    fleet.restart_host(1);
+    let site = fleet.get_identity(1).site;
+    let select_evidence = |fleet: &mut Fleet, host| {
+        (fleet.get_mesh(host).context.logs).select_held(site, |log| log.stream.is_evidence())
+    };
+    fleet.run_until(REPAIR_MS, |fleet| {
+        select_evidence(fleet, 1) == select_evidence(fleet, 0)
+    });
+    let mesh = fleet.get_mesh(1);
+    assert!(!mesh.replicas.is_indexed(site) && !mesh.context.membership.is_ready());
+    fleet.run_until(REPAIR_MS, |fleet| fleet.has_verified_alert(1, &key));
+}
+
 /// Returns `is_partial` of an evidence lookup and of a page of observations that `host` requests.
 fn fetch_partial_flags(fleet: &mut Fleet, host: HostIndex, site: &str) -> [bool; 2] {
     let evidence = crate::Lookup::Evidence(crate::EvidenceLookup {

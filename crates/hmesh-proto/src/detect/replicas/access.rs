@@ -4,7 +4,7 @@ use hmesh_api::ConnectionId;
 use hmesh_correlate::Engine;
 use hmesh_identity::SiteId;
 
-use super::{Replica, Replicas};
+use super::{MIN_DEFERRED_AGE_MS, Replica, Replicas};
 use crate::context::Context;
 use crate::log::Appended;
 use crate::wire::Priority;
@@ -61,6 +61,26 @@ impl Replicas {
             }
             _ => {}
         }
+    }
+
+    /// Leaves the entries of `change` to the rebuild of the index, if they are history that this node
+    /// copies before it is ready. Returns whether it does.
+    pub fn postpone_indexing(&mut self, context: &mut Context, change: &Appended) -> bool {
+        let (id, logs) = (change.chunk, &mut context.logs);
+        // A settlement state must see each new entry.
+        if !context.membership.is_ready()
+            && id.log.site == context.identity.site
+            && let Some(replica) = self.sites.get_mut(&id.log.site)
+            && replica.settlement_state.is_none()
+            && logs.read_chunk(id, |chunk| chunk.times.newest_ms)
+                < context.unix_ms - MIN_DEFERRED_AGE_MS
+        {
+            (replica.unindexed.unread).insert(id.log, id.get_range(change.offsets.clone()));
+            // The facts are not derived yet, so each entry counts as one.
+            context.counters.merged_contributions += change.offsets.len() as u64;
+            return true;
+        }
+        false
     }
 
     pub fn set_outlined_times(&mut self, get_oldest_ms: impl Fn(&SiteId) -> Option<i64>) {

@@ -32,6 +32,8 @@ const DISCOVERY_TIMEOUT_MS: i64 = 2500;
 const CHILD_DISCOVERY_TIMEOUT_MS: i64 = 3 * DISCOVERY_TIMEOUT_MS;
 /// A cold start completes only after no backlog has arrived for this long.
 const BACKLOG_IDLE_TIMEOUT_MS: i64 = 500;
+/// A copy of the history that pauses for longer leaves the time to the index.
+const COPY_IDLE_TIMEOUT_MS: i64 = 100;
 
 #[derive(Default)]
 pub struct Tree {
@@ -44,6 +46,7 @@ pub struct Tree {
     has_synchronized: bool,
     /// When a backlog last arrived.
     backlog_received_ms: i64,
+    copying_until_ms: i64,
 }
 
 pub fn require_member_link(context: &mut Context, node: NodeId) -> Option<ConnectionId> {
@@ -62,9 +65,13 @@ pub fn get_batch_delay_ms(context: &Context) -> i64 {
 /// fails to. Heads and routine evidence are deferred once, on the hop that leaves the core.
 fn pace_children(context: &mut Context, replicator: &mut Replicator) {
     let view = &context.membership.view;
-    // Other sites get the site's evidence from its servers, wherever those rank.
-    let is_prompt =
-        |node: &NodeId| view.get_core().contains(node) || view.get_servers().contains(node);
+    // Other sites get the site's evidence from its servers, wherever those rank. A wiped archive
+    // ranks last, and has the longest backlog.
+    let is_prompt = |node: &NodeId| {
+        [view.get_core(), view.get_servers(), &view.archives]
+            .iter()
+            .any(|nodes| nodes.contains(node))
+    };
     let is_in_core = is_prompt(&context.identity.node);
     let subscriptions = replicator.iter_outbound(get_site_keys(context.identity.site));
     let children = subscriptions.filter(|(_, outbound)| outbound.purpose == Purpose::Tree);
@@ -142,6 +149,17 @@ impl Tree {
 
     pub fn record_backlog(&mut self, clock_ms: i64) {
         self.backlog_received_ms = clock_ms;
+    }
+
+    /// Records that evidence has arrived whose indexing is postponed.
+    pub fn record_history(&mut self, clock_ms: i64) {
+        self.copying_until_ms = clock_ms + COPY_IDLE_TIMEOUT_MS;
+    }
+
+    /// Whether this node is catching up and its backlog is arriving. It then restores its copy of the
+    /// logs first, and indexes and reports them afterwards.
+    pub fn is_receiving_history(&self, context: &Context) -> bool {
+        context.clock_ms < self.copying_until_ms
     }
 
     pub fn reconcile_tree(
