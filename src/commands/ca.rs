@@ -1,14 +1,20 @@
-//! `hmesh ca`: creates authorities and issues certificates. It needs no network.
+//! `hmesh ca`: creates authorities and issues certificates. Only `serve` uses the network.
 
 use std::io::Write;
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::Context;
 use hmesh_credentials::Registry;
 use hmesh_identity::{Identity, PublicKey, Role, Subject, Uplink};
+use hmesh_join::{TokenTerms, create_token, serve_joins};
+use hmesh_proto::MeshConfig;
 use serde::de::{DeserializeOwned, IntoDeserializer};
 
 use super::verify::read_revocations;
+
+const DEFAULT_VALIDITY_DAYS: u16 = 1826;
 
 /// The subcommands of `hmesh ca`.
 #[derive(clap::Subcommand)]
@@ -37,6 +43,16 @@ pub enum Command {
         public_key: Option<PublicKey>,
         #[command(flatten)]
         issue: IssueArguments,
+    },
+    /// Print a token with which nodes of one site can `hmesh join`
+    Token(TokenArguments),
+    /// Certify the nodes that present a valid token, until it is stopped
+    Serve {
+        #[command(flatten)]
+        authority: AuthorityArguments,
+        /// The TCP address, such as [::]:7470
+        #[arg(long, value_name = "ADDRESS")]
+        listen: SocketAddr,
     },
     /// Issue a certificate again, for the same key and with a new expiry
     Renew {
@@ -101,7 +117,7 @@ pub struct IssueArguments {
     #[arg(long = "output", value_name = "DIR")]
     output_directory: PathBuf,
     /// The validity. A node whose certificate expires during an outage cannot reconnect
-    #[arg(long, default_value_t = 1826, value_parser = clap::value_parser!(u16).range(1..))]
+    #[arg(long, default_value_t = DEFAULT_VALIDITY_DAYS, value_parser = clap::value_parser!(u16).range(1..))]
     days: u16,
 }
 
@@ -109,6 +125,69 @@ impl IssueArguments {
     fn get_expiry_ms(&self) -> i64 {
         jiff::Timestamp::now().as_millisecond() + i64::from(self.days) * 86_400_000
     }
+}
+
+/// The arguments of `hmesh ca token`.
+#[derive(clap::Args)]
+pub struct TokenArguments {
+    #[command(flatten)]
+    authority: AuthorityArguments,
+    #[command(flatten)]
+    site: SiteArguments,
+    /// How many nodes may join with it
+    #[arg(long, default_value = "1")]
+    uses: NonZeroUsize,
+    /// For how long, such as 30m, 12h or 7d
+    #[arg(long, value_name = "DURATION", default_value = "1d")]
+    expires: jiff::Span,
+    /// A node.toml of the site, whose [mesh] table the nodes get. The addresses of nodes that joined are added
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// The site accepts no connections from other sites, so its nodes are no seeds
+    #[arg(long)]
+    outbound_only: bool,
+    /// The validity of the certificates
+    #[arg(long, default_value_t = DEFAULT_VALIDITY_DAYS, value_parser = clap::value_parser!(u16).range(1..))]
+    days: u16,
+}
+
+/// The part of a node's configuration file that a token carries.
+#[derive(serde::Deserialize)]
+struct MeshSection {
+    mesh: MeshConfig,
+}
+
+fn print_token(arguments: TokenArguments) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        arguments.expires.is_positive(),
+        "--expires must be positive"
+    );
+    let directory = &arguments.authority.directory;
+    let mesh = match &arguments.config {
+        Some(path) => hmesh_runtime::config::read_toml::<MeshSection>(path)?.mesh,
+        None => MeshConfig::default(),
+    };
+    let now = jiff::Timestamp::now().to_zoned(jiff::tz::TimeZone::UTC);
+    let terms = TokenTerms {
+        uplink: (arguments.site).resolve_uplink(&Registry::open(directory)?, Role::Node)?,
+        site: arguments.site.site_name,
+        uses: arguments.uses.get(),
+        expires_at: now.checked_add(arguments.expires)?.timestamp(),
+        certificate_days: arguments.days,
+        is_outbound_only: arguments.outbound_only,
+        mesh: MeshConfig {
+            advertise: None,
+            ..mesh
+        },
+    };
+    let (token, path) = create_token(directory, &terms)?;
+    println!("{token}");
+    eprintln!(
+        "It expires at {:.0}. To cancel it, delete {}.",
+        terms.expires_at,
+        path.display()
+    );
+    Ok(())
 }
 
 fn parse_variant<T: DeserializeOwned>(text: &str) -> Result<T, serde::de::value::Error> {
@@ -125,6 +204,10 @@ pub fn run(command: Command) -> anyhow::Result<()> {
                 authority.directory.display()
             );
             return Ok(());
+        }
+        Command::Token(arguments) => return print_token(arguments),
+        Command::Serve { authority, listen } => {
+            return hmesh_runtime::run_process(serve_joins(&authority.directory, listen));
         }
         Command::List(authority) => {
             return print_identities(&Registry::open(&authority.directory)?.list_identities()?);

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use hmesh_credentials::{KEY_FILE, generate_private_key, read_private_key, write_private_key};
+use hmesh_credentials::load_or_create_private_key;
 
 /// The arguments of `hmesh keygen`.
 #[derive(clap::Args)]
@@ -13,9 +13,6 @@ pub struct Arguments {
 
 /// Prints the public key, for `hmesh ca enrol --public-key`.
 pub fn run(Arguments { directory }: Arguments) -> anyhow::Result<()> {
-    if !directory.join(KEY_FILE).exists() {
-        write_private_key(&directory, &generate_private_key())?;
-    }
-    println!("{}", read_private_key(&directory)?.public_key());
+    println!("{}", load_or_create_private_key(&directory)?.public_key());
     Ok(())
 }

@@ -9,6 +9,7 @@ mod console;
 mod control;
 mod demo;
 mod entity;
+mod join;
 mod keygen;
 mod load;
 mod log_file;
@@ -28,6 +29,8 @@ pub enum Command {
     /// Create the fleet's certificate authority, and issue certificates
     #[command(subcommand)]
     Ca(ca::Command),
+    /// Enrol this host with a join token, and write its configuration
+    Join(join::Arguments),
     /// Create a private key on the host that will use it, and print its public key
     Keygen(keygen::Arguments),
     /// Stop counting a node as a member of its site, or a site as part of the fleet
@@ -74,6 +77,7 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Ca(command) => ca::run(command),
+            Self::Join(arguments) => join::run(arguments),
             Self::Keygen(arguments) => keygen::run(arguments),
             Self::Retire(arguments) => control::retire_node_or_site(arguments),
             Self::Revoke(arguments) => control::revoke_key(arguments),

@@ -9,10 +9,10 @@ use hmesh_proto::{ControlCommand, sign_control};
 use crate::harness::{EXECUTABLE, expect_failure, expect_success};
 
 /// A working directory with the authority `ca` and the credentials `first` of a vessel's node.
-struct Workstation(tempfile::TempDir);
+pub struct Workstation(pub tempfile::TempDir);
 
 impl Workstation {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let workstation = Self(tempfile::tempdir().unwrap());
         workstation.run_successfully("ca create --fleet acme");
         workstation.run_successfully(
@@ -21,17 +21,21 @@ impl Workstation {
         workstation
     }
 
-    fn run_command(&self, arguments: &str) -> Output {
-        Command::new(EXECUTABLE)
+    pub fn build_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(EXECUTABLE);
+        command
             .args(arguments.split(' '))
             .current_dir(&self.0)
-            .env("HMESH_CA", "ca")
-            .output()
-            .unwrap()
+            .env("HMESH_CA", "ca");
+        command
+    }
+
+    pub fn run_command(&self, arguments: &str) -> Output {
+        self.build_command(arguments).output().unwrap()
     }
 
     #[track_caller]
-    fn run_successfully(&self, arguments: &str) -> String {
+    pub fn run_successfully(&self, arguments: &str) -> String {
         expect_success(self.run_command(arguments))
     }
 
@@ -48,7 +52,7 @@ impl Workstation {
         std::fs::write(self.0.path().join("revocations"), export).unwrap();
     }
 
-    fn read_identity(&self, directory: &str) -> Identity {
+    pub fn read_identity(&self, directory: &str) -> Identity {
         hmesh_credentials::read_credentials(&self.0.path().join(directory))
             .unwrap()
             .identity()

@@ -13,6 +13,7 @@ mod durability;
 mod enrolment;
 mod entities;
 mod harness;
+mod join;
 mod load;
 mod network_partitions;
 mod networks;

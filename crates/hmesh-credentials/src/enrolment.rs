@@ -1,5 +1,7 @@
 //! An authority's directory, which records each certificate it issues as `issued/SITE/NAME.pem`.
 
+use std::cell::RefCell;
+use std::collections::hash_map::{Entry, HashMap};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -67,6 +69,8 @@ pub struct Registry {
     authority: Authority,
     issued_directory: PathBuf,
     revoked_directory: PathBuf,
+    /// The holder of each record that has been read. A renewal changes neither its name nor its key.
+    holders: RefCell<HashMap<PathBuf, Identity>>,
 }
 
 impl Registry {
@@ -86,6 +90,7 @@ impl Registry {
             authority: read_authority(directory)?,
             issued_directory: directory.join(ISSUED_DIRECTORY),
             revoked_directory: directory.join(REVOKED_DIRECTORY),
+            holders: RefCell::default(),
         })
     }
 
@@ -94,7 +99,13 @@ impl Registry {
         self.authority.trust_root()
     }
 
-    /// Certifies `public_key`, or else a new key, and writes the credentials to `output_directory`.
+    /// Returns the authority, which signs.
+    pub fn get_authority(&self) -> &Authority {
+        &self.authority
+    }
+
+    /// Certifies `public_key`, or else a key in `output_directory`, and writes the credentials there.
+    /// Repeating it changes nothing.
     pub fn enrol_subject(
         &self,
         subject: &Subject,
@@ -102,30 +113,92 @@ impl Registry {
         expires_ms: i64,
         output_directory: &Path,
     ) -> Result<Identity, EnrolmentError> {
-        self.check_authority_unexpired()?;
+        let stored_key = (output_directory.join(KEY_FILE).exists())
+            .then(|| read_private_key(output_directory))
+            .transpose()?
+            .map(|key| key.public_key());
         let new_key = generate_private_key();
-        let certificate = self.authority.issue_certificate(
-            subject,
-            &public_key.unwrap_or(new_key.public_key()),
-            expires_ms,
-        )?;
-        let record_path = self
-            .issued_directory
-            .join(&subject.site_name)
-            .join(format!("{}.pem", subject.name));
-        if record_path.exists() {
-            return Err(EnrolmentError::NameInUse(record_path));
-        }
-        if subject.role == Role::Node {
-            self.check_uplink(&subject.site_name, subject.uplink)?;
-        }
-        if let Some(public_key) = public_key {
-            self.check_key_unused(public_key)?;
-        } else {
-            check_directory_unused(output_directory)?;
+        let key = public_key.or(stored_key).unwrap_or(new_key.public_key());
+        self.check_output_directory(output_directory, key, subject)?;
+        self.check_enrolment(subject, key)?;
+        if key == new_key.public_key() {
             write_private_key(output_directory, &new_key)?;
         }
-        self.store_certificate(&certificate, &subject.name, output_directory)
+        let certificate = self.certify_key(subject, key, expires_ms)?;
+        write_public_files(output_directory, &certificate, self.get_trust_root())?;
+        Ok(self.get_trust_root().verify_certificate(&certificate)?)
+    }
+
+    /// Fails unless this authority can enrol `subject` in its site, whatever the key.
+    pub fn check_site(&self, subject: &Subject) -> Result<(), EnrolmentError> {
+        self.check_authority_unexpired()?;
+        self.authority.check_subject(subject)?;
+        match subject.role {
+            Role::Node => self.check_uplink(&subject.site_name, subject.uplink),
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails if [`Self::certify_key`] would refuse. Returns the certificate that it has issued already, if any.
+    pub fn check_enrolment(
+        &self,
+        subject: &Subject,
+        public_key: PublicKey,
+    ) -> Result<Option<Certificate>, EnrolmentError> {
+        self.check_site(subject)?;
+        let record_path =
+            (self.issued_directory.join(&subject.site_name)).join(format!("{}.pem", subject.name));
+        if self.has_revoked(public_key) {
+            return Err(EnrolmentError::KeyRevoked(subject.name.clone()));
+        }
+        if !record_path.exists() {
+            return self.check_key_unused(public_key).map(|()| None);
+        }
+        let holder = read_identity(&record_path, self.get_trust_root())?;
+        match (holder.public_key, holder.role) == (public_key, subject.role) {
+            true => Ok(Some(holder.certificate)),
+            false => Err(EnrolmentError::NameInUse(record_path)),
+        }
+    }
+
+    /// Returns the recorded certificate of `subject` and `public_key`, after issuing it if there is none.
+    pub fn certify_key(
+        &self,
+        subject: &Subject,
+        public_key: PublicKey,
+        expires_ms: i64,
+    ) -> Result<Certificate, EnrolmentError> {
+        if let Some(certificate) = self.check_enrolment(subject, public_key)? {
+            return Ok(certificate);
+        }
+        let certificate = (self.authority).issue_certificate(subject, &public_key, expires_ms)?;
+        let site_directory = self.issued_directory.join(&subject.site_name);
+        write_certificate(
+            &site_directory,
+            &format!("{}.pem", subject.name),
+            &certificate,
+        )?;
+        Ok(certificate)
+    }
+
+    /// Fails if `directory` has the certificate of another key than `public_key`, or of another holder.
+    fn check_output_directory(
+        &self,
+        directory: &Path,
+        public_key: PublicKey,
+        subject: &Subject,
+    ) -> Result<(), EnrolmentError> {
+        let path = directory.join(CERTIFICATE_FILE);
+        let is_same =
+            |stored: Identity| (stored.public_key, &stored.name) == (public_key, &subject.name);
+        if path.exists() && !read_identity(&path, self.get_trust_root()).is_ok_and(is_same) {
+            return Err(EnrolmentError::DirectoryInUse(directory.to_owned()));
+        }
+        Ok(())
+    }
+
+    fn has_revoked(&self, key: PublicKey) -> bool {
+        self.revoked_directory.join(format!("{key}.pem")).exists()
     }
 
     /// Issues the certificate at `certificate_path` again, for the same key, until `expires_ms`.
@@ -152,8 +225,7 @@ impl Registry {
             issuer_key,
             ..
         } = identity;
-        let is_revoked =
-            |key: PublicKey| self.revoked_directory.join(format!("{key}.pem")).exists();
+        let is_revoked = |key| self.has_revoked(key);
         if is_revoked(public_key)
             || issuer_key.is_some_and(is_revoked)
             || is_revoked_in_fleet == Some(true)
@@ -252,11 +324,22 @@ impl Registry {
     }
 
     fn check_key_unused(&self, public_key: PublicKey) -> Result<(), EnrolmentError> {
-        let mut identities = self.list_identities()?.into_iter();
-        match identities.find(|identity| identity.public_key == public_key) {
+        let mut holders = self.holders.borrow_mut();
+        for site_directory in list_directory(&self.issued_directory)? {
+            for path in list_directory(&site_directory)? {
+                if let Entry::Vacant(entry) = holders.entry(path) {
+                    let holder = read_identity(entry.key(), self.get_trust_root())?;
+                    entry.insert(holder);
+                }
+            }
+        }
+        match holders
+            .values()
+            .find(|holder| holder.public_key == public_key)
+        {
             Some(holder) => Err(EnrolmentError::KeyInUse {
-                name: holder.name,
-                site_name: holder.site_name,
+                name: holder.name.clone(),
+                site_name: holder.site_name.clone(),
             }),
             None => Ok(()),
         }
@@ -338,7 +421,7 @@ fn check_directory_unused(directory: &Path) -> Result<(), EnrolmentError> {
 }
 
 /// Returns the sorted paths in `directory`, without hidden ones. A missing directory is empty.
-fn list_directory(directory: &Path) -> Result<Vec<PathBuf>, EnrolmentError> {
+pub fn list_directory(directory: &Path) -> Result<Vec<PathBuf>, EnrolmentError> {
     let entries = match directory
         .read_dir()
         .and_then(Iterator::collect::<io::Result<Vec<_>>>)

@@ -107,6 +107,14 @@ pub fn read_private_key(directory: &Path) -> Result<PrivateKey, KeyFileError> {
     })
 }
 
+/// Reads the private key in `directory`, after creating it if there is none.
+pub fn load_or_create_private_key(directory: &Path) -> Result<PrivateKey, KeyFileError> {
+    if !directory.join(KEY_FILE).exists() {
+        write_private_key(directory, &generate_private_key())?;
+    }
+    read_private_key(directory)
+}
+
 /// Reads the trust root in `directory`.
 pub fn read_trust_root(directory: &Path) -> Result<TrustRoot, KeyFileError> {
     access_file(directory.join(TRUST_ROOT_FILE), |path| {

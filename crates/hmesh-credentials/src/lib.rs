@@ -3,9 +3,9 @@
 mod enrolment;
 mod key_files;
 
-pub use enrolment::{EnrolmentError, Registry, record_revocation};
+pub use enrolment::{EnrolmentError, Registry, list_directory, record_revocation};
 pub use key_files::{
     CERTIFICATE_FILE, KEY_FILE, KeyFileError, TRUST_ROOT_FILE, generate_private_key,
-    read_credentials, read_identity, read_private_key, read_trust_root, write_credentials,
-    write_private_key, write_text_file,
+    load_or_create_private_key, read_credentials, read_identity, read_private_key, read_trust_root,
+    write_credentials, write_private_key, write_text_file,
 };

@@ -94,6 +94,12 @@ impl Authority {
         &self.private_key
     }
 
+    /// Fails if `subject` has an invalid name, or is outside this authority's scope.
+    pub fn check_subject(&self, subject: &Subject) -> Result<(), IdentityError> {
+        encode_subject(subject)?;
+        (self.scope.iter()).try_for_each(|scope| check_scope(scope, subject))
+    }
+
     /// Certifies that `public_key` belongs to `subject` until `expires_ms`.
     pub fn issue_certificate(
         &self,
