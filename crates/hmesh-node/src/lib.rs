@@ -4,4 +4,4 @@ pub mod config;
 mod node;
 mod shared_host;
 
-pub use node::run_node;
+pub use node::{check_node, run_node};

@@ -1,15 +1,16 @@
 //! A node: a [`Service`] with inputs.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use hmesh_alerts::AlertStoreOptions;
-use hmesh_identity::Role;
+use hmesh_identity::{Identity, Role};
 use hmesh_ingest::{
-    EventsApi, Ingestor, open_file_inputs, persist_hosts, report_problems, start_input,
+    EventsApi, Ingestor, check_input, open_file_inputs, persist_hosts, report_problems, start_input,
 };
+use hmesh_runtime::check_service;
 use hmesh_runtime::disk_budget::{
     SHARE_DIVISOR, compute_default_budget_mib, report_external_bytes,
 };
@@ -19,6 +20,21 @@ use crate::config::NodeConfig;
 use crate::shared_host::{adjust_priority, restrict_affinity};
 
 const PACK_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Fails if a node would refuse the file at `config_path` or those that it names. Starts nothing.
+pub fn check_node(config_path: &Path) -> anyhow::Result<Identity> {
+    let config = NodeConfig::load(config_path)?;
+    for (index, input) in config.inputs.iter().enumerate() {
+        check_input(input).with_context(|| format!("[[input]] number {}", index + 1))?;
+    }
+    check_service(
+        Role::Node,
+        &config.credentials_directory,
+        &config.data_directory,
+        config.rules_directory.as_deref(),
+        &config.http,
+    )
+}
 
 /// Runs a node until SIGTERM or SIGINT. Call it inside [`hmesh_runtime::run_process`].
 pub async fn run_node(config_path: PathBuf) -> anyhow::Result<()> {

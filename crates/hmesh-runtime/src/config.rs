@@ -121,6 +121,11 @@ pub struct TlsConfig {
 }
 
 impl TlsConfig {
+    /// Fails if a listener could not use the files.
+    pub fn check_files(&self) -> anyhow::Result<()> {
+        crate::tls::ServerTls::load(self).map(drop)
+    }
+
     /// Returns the paths that [`resolve_paths`] resolves.
     pub fn get_paths_mut(&mut self) -> impl Iterator<Item = &mut PathBuf> {
         [&mut self.certificate_file, &mut self.key_file]

@@ -1,6 +1,7 @@
 //! What a node and a console have in common: the driver of the protocol, the HTTP server with its
 //! authentication, TLS and metrics. [`Service`] starts them.
 
+mod check;
 pub mod config;
 pub mod data_directory;
 pub mod descriptors;
@@ -18,6 +19,7 @@ mod resolver;
 pub mod service;
 mod tls;
 
+pub use check::check_service;
 pub use problem_metrics::write_site_metrics;
 pub use process::run_process;
 pub use service::{Service, ServiceConfig, load_rules};

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use hmesh_alerts::{AlertStore, AlertStoreOptions};
 use hmesh_correlate::RuleSet;
-use hmesh_identity::{Identity, Role};
+use hmesh_identity::{Credentials, Identity, Role};
 use hmesh_net::{NetworkConfig, Transport};
 use hmesh_proto::{Mesh, MeshConfig};
 use hmesh_store::{DiskFileSystem, Store};
@@ -89,15 +89,8 @@ impl Service {
             signal(SignalKind::interrupt())?,
             signal(SignalKind::hangup())?,
         ];
-        let credentials = hmesh_credentials::read_credentials(&config.credentials_directory)?;
+        let credentials = load_credentials(&config.credentials_directory, config.role)?;
         let identity = credentials.identity().clone();
-        ensure!(
-            identity.role == config.role,
-            "the certificate in {} has the role {:?}, expected {:?}",
-            config.credentials_directory.display(),
-            identity.role,
-            config.role
-        );
         let rules = load_rules(config.rules_directory.as_deref())?;
         // This locks the directory, so it precedes everything else that writes there.
         let mut file_system = DiskFileSystem::open(
@@ -267,6 +260,18 @@ impl Service {
         drained.unwrap_or(Ok(()))?;
         Ok(flushed?)
     }
+}
+
+/// Reads the credentials in `directory`, which must be for `role`.
+pub(crate) fn load_credentials(directory: &Path, role: Role) -> anyhow::Result<Credentials> {
+    let credentials = hmesh_credentials::read_credentials(directory)?;
+    let found_role = credentials.identity().role;
+    ensure!(
+        found_role == role,
+        "the certificate in {} has the role {found_role:?}, expected {role:?}",
+        directory.display(),
+    );
+    Ok(credentials)
 }
 
 /// Waits for all of `tasks`, or for the first that fails.

@@ -1,5 +1,6 @@
 //! Tests of one node's HTTP API, inputs and life cycle.
 
+mod check;
 mod clock;
 mod collectors;
 mod data_directory;

@@ -9,10 +9,12 @@ mod relp;
 mod syslog;
 
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
 use hmesh_event::{SourceSettings, TimeZone};
+use hmesh_runtime::config::TlsConfig;
 use hmesh_runtime::descriptors::DescriptorUse;
 use hmesh_runtime::listener::{Connection, Listener};
 use hmesh_runtime::service::Service;
@@ -43,6 +45,39 @@ impl Input {
     }
 }
 
+/// Where an input reads.
+enum Endpoint<'a> {
+    Files(&'a Path),
+    Udp(SocketAddr),
+    Tcp(SocketAddr, Option<&'a TlsConfig>),
+}
+
+fn get_endpoint(config: &InputConfig) -> anyhow::Result<Endpoint<'_>> {
+    Ok(
+        match (config.kind, config.listen, &config.path, &config.tls) {
+            (InputKind::File, None, Some(pattern), None) => Endpoint::Files(pattern),
+            (InputKind::File, ..) => {
+                bail!("a file input needs `path`, and takes neither `listen` nor `tls`")
+            }
+            (InputKind::SyslogUdp, Some(address), None, None) => Endpoint::Udp(address),
+            (InputKind::SyslogUdp, ..) => {
+                bail!("a syslog_udp input needs `listen`, and takes neither `path` nor `tls`")
+            }
+            (_, Some(address), None, tls) => Endpoint::Tcp(address, tls.as_ref()),
+            _ => bail!("a relp, beats or syslog_tcp input needs `listen`, and takes no `path`"),
+        },
+    )
+}
+
+/// Fails if [`start_input`] would refuse `config`. It binds no port.
+pub fn check_input(config: &InputConfig) -> anyhow::Result<()> {
+    match get_endpoint(config)? {
+        Endpoint::Files(pattern) => file::parse_pattern(pattern).map(drop),
+        Endpoint::Tcp(_, Some(tls)) => tls.check_files(),
+        _ => Ok(()),
+    }
+}
+
 /// Binds the input's port or starts following its files, as a task of `service`.
 pub fn start_input(
     service: &mut Service,
@@ -58,24 +93,18 @@ pub fn start_input(
         buffers: BufferPool::default(),
     };
     let kind = config.kind;
-    match (kind, config.listen, &config.path, &config.tls) {
-        (InputKind::File, None, Some(pattern), None) => {
+    match get_endpoint(config)? {
+        Endpoint::Files(pattern) => {
             service.spawn_task(file::follow_files(input, pattern, file_inputs.clone())?);
         }
-        (InputKind::File, ..) => {
-            bail!("a file input needs `path`, and takes neither `listen` nor `tls`")
-        }
-        (InputKind::SyslogUdp, Some(address), None, None) => {
+        Endpoint::Udp(address) => {
             let socket = syslog::bind_udp(address)
                 .with_context(|| format!("cannot listen on UDP {address}"))?;
             tracing::info!(?kind, address = %socket.local_addr()?, "listening");
             service.spawn_task(syslog::serve_datagrams(input, socket));
         }
-        (InputKind::SyslogUdp, ..) => {
-            bail!("a syslog_udp input needs `listen`, and takes neither `path` nor `tls`")
-        }
-        (_, Some(address), None, tls) => {
-            let mut listener = Listener::bind(address, tls.as_ref(), DescriptorUse::Input)?;
+        Endpoint::Tcp(address, tls) => {
+            let mut listener = Listener::bind(address, tls, DescriptorUse::Input)?;
             // A Beats client sends batches itself.
             let pacer =
                 (kind != InputKind::Beats).then(|| ReadPacer::start(ingestor.max_read_delay));
@@ -97,7 +126,6 @@ pub fn start_input(
                 Ok(())
             });
         }
-        _ => bail!("a relp, beats or syslog_tcp input needs `listen`, and takes no `path`"),
     }
     Ok(())
 }

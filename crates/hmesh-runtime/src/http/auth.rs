@@ -50,8 +50,12 @@ impl Accounts {
             Some(token) => token.clone(),
             None => read_or_create_token(&path).with_context(|| path.display().to_string())?,
         };
+        Self::new(config, &admin_token)
+    }
+
+    fn new(config: &HttpConfig, admin_token: &Token) -> anyhow::Result<Self> {
         let shared_tokens = [
-            ("admin", UserRole::Admin, Some(&admin_token)),
+            ("admin", UserRole::Admin, Some(admin_token)),
             ("read", UserRole::Read, config.read_token.as_ref()),
             ("ingest", UserRole::Ingest, config.ingest_token.as_ref()),
         ];
@@ -114,6 +118,13 @@ impl Accounts {
                 )
             })
     }
+}
+
+/// Fails if two accounts of `config` conflict.
+pub fn check_accounts(config: &HttpConfig) -> anyhow::Result<()> {
+    let unused_token =
+        Token::try_from(hex::encode(rand::random::<[u8; 16]>())).map_err(anyhow::Error::msg)?;
+    Accounts::new(config, config.admin_token.as_ref().unwrap_or(&unused_token)).map(drop)
 }
 
 /// The accepted tokens. Its clones share them, so that a reload reaches open connections.

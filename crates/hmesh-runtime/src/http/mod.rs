@@ -28,7 +28,7 @@ pub use self::discard::{discard_body, discard_request};
 use self::idle_timer::IdleTimer;
 pub use self::parameters::Parameters;
 pub(crate) use self::routes::{Api, MetricsSource, collect_metrics};
-use crate::config::HttpConfig;
+use crate::config::{HttpConfig, TlsConfig};
 use crate::descriptors::DescriptorUse;
 use crate::listener::{Connection, Listener};
 
@@ -72,11 +72,7 @@ pub(crate) struct Server {
 
 impl Server {
     pub fn bind(config: &HttpConfig, data_directory: &Path) -> anyhow::Result<Self> {
-        anyhow::ensure!(
-            config.tls.is_some() || config.listen.ip().to_canonical().is_loopback(),
-            "http.listen = \"{}\" is not a loopback address, so http.tls is required",
-            config.listen
-        );
+        check_address(config)?;
         Ok(Self {
             tokens: Tokens::load(config, data_directory)?,
             listener: Listener::bind(config.listen, config.tls.as_ref(), DescriptorUse::Http)?,
@@ -102,6 +98,22 @@ impl Server {
             })
             .await;
     }
+}
+
+fn check_address(config: &HttpConfig) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        config.tls.is_some() || config.listen.ip().to_canonical().is_loopback(),
+        "http.listen = \"{}\" is not a loopback address, so http.tls is required",
+        config.listen
+    );
+    Ok(())
+}
+
+/// Fails if [`Server::bind`] would refuse `config`. It binds no port, and creates no token.
+pub(crate) fn check_http_config(config: &HttpConfig) -> anyhow::Result<()> {
+    check_address(config)?;
+    config.tls.iter().try_for_each(TlsConfig::check_files)?;
+    auth::check_accounts(config)
 }
 
 /// What all connections share.

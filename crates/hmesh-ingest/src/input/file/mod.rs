@@ -42,7 +42,7 @@ use crate::config::{InputConfig, InputKind};
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const ARCHIVE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-fn parse_pattern(path: &Path) -> anyhow::Result<Pattern> {
+pub fn parse_pattern(path: &Path) -> anyhow::Result<Pattern> {
     let pattern = std::path::absolute(path)?.to_string_lossy().into_owned();
     Pattern::new(&pattern).with_context(|| format!("invalid path = {pattern:?}"))
 }
