@@ -18,7 +18,7 @@ use crate::load::Distribution;
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(120);
 /// A process has finished its deferred work once it uses under a tenth of a core for this long.
 const IDLE_INTERVAL: Duration = Duration::from_millis(200);
-const BULK_HTTP: Input = Input::Http { batch_size: 1000 };
+pub(super) const BULK_HTTP: Input = Input::Http { batch_size: 1000 };
 
 /// A process that lines are sent to.
 pub(super) trait Receiver {
@@ -107,12 +107,12 @@ fn start_receivers(
     rules: &[RuleSource],
 ) -> anyhow::Result<Vec<Participant>> {
     let mut receivers: Vec<Participant> = Vec::new();
-    let node = Node::start(&options.get_executable()?, rules, "")?;
+    let node = Node::start(&options.get_executable()?, rules, input, "")?;
     receivers.push(("hmesh", Box::new(node), input));
     if let Some(executable) = &options.baseline {
         receivers.push((
             "baseline",
-            Box::new(Node::start(executable, rules, "")?),
+            Box::new(Node::start(executable, rules, input, "")?),
             input,
         ));
     }
@@ -260,7 +260,7 @@ fn wait_until_idle(pid: i32) -> anyhow::Result<Duration> {
 }
 
 /// Returns the CPU time that the whole process takes for `lines`. Fails unless its match count is exact.
-fn measure_receiver(
+pub(super) fn measure_receiver(
     receiver: &dyn Receiver,
     input: Input,
     lines: &Lines,

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use hmesh_cluster::parallel::join_thread;
 
 use super::IngestOptions;
+use super::comparison::BULK_HTTP;
 use super::node::{Node, SITE_NODE_COUNT};
 use super::workload::{USUAL_BATCH_SIZE, USUAL_EVENTS_PER_S, USUAL_RULE_COUNT, Workload};
 use crate::load::Distribution;
@@ -116,7 +117,12 @@ fn generate_bodies(workload: &mut Workload, body_count: usize, batch_size: usize
 
 pub(super) fn measure_latency(options: &IngestOptions) -> anyhow::Result<()> {
     let mut workload = Workload::new(options.seed, USUAL_RULE_COUNT);
-    let node = Node::start(&options.get_executable()?, &workload.build_rules(), "")?;
+    let node = Node::start(
+        &options.get_executable()?,
+        &workload.build_rules(),
+        BULK_HTTP,
+        "",
+    )?;
 
     // Only a matching event has to be synced.
     let matching_events = std::iter::repeat_with(|| workload.generate_events(1))
@@ -155,7 +161,12 @@ pub(super) fn measure_latency(options: &IngestOptions) -> anyhow::Result<()> {
 
 pub(super) fn measure_overload(options: &IngestOptions) -> anyhow::Result<()> {
     let mut workload = Workload::new(options.seed, USUAL_RULE_COUNT);
-    let node = Node::start(&options.get_executable()?, &workload.build_rules(), "")?;
+    let node = Node::start(
+        &options.get_executable()?,
+        &workload.build_rules(),
+        BULK_HTTP,
+        "",
+    )?;
     let batch_size = 10_000;
     let bodies = generate_bodies(&mut workload, 200, batch_size);
 

@@ -6,6 +6,7 @@ mod latency;
 mod lines;
 mod node;
 mod peers;
+mod read_delay;
 mod sigmahq;
 mod stages;
 mod workload;
@@ -47,6 +48,9 @@ pub struct IngestOptions {
     /// The duration of each run with light traffic
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..))]
     seconds: u32,
+    /// The values of `ingest.max_read_delay_ms` for the part `read-delay`, comma-separated
+    #[arg(long, value_delimiter = ',', default_value = "0,20,40,100,250")]
+    read_delays_ms: Vec<u8>,
     /// The runs of each case
     #[arg(long, default_value = "3")]
     runs: std::num::NonZeroUsize,
@@ -67,6 +71,8 @@ impl IngestOptions {
 enum Part {
     /// CPU time for each line, by input
     Cost,
+    /// CPU time and alert latency of light traffic, for each `ingest.max_read_delay_ms`
+    ReadDelay,
     /// Parsing and matching without I/O
     Stages,
     /// The latency of acknowledgements
@@ -79,6 +85,7 @@ enum Part {
 pub fn run_ingest_benchmark(options: &IngestOptions) -> anyhow::Result<()> {
     options.parts.iter().try_for_each(|part| match part {
         Part::Cost => comparison::compare_costs(options),
+        Part::ReadDelay => read_delay::measure_read_delays(options),
         Part::Stages => stages::measure_stages(options),
         Part::Latency => latency::measure_latency(options),
         Part::Overload => latency::measure_overload(options),

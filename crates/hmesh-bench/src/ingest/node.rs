@@ -19,7 +19,7 @@ pub(super) const SITE_NODE_COUNT: usize = 3;
 /// The records in one request of an OpenTelemetry Collector, whose default is up to 8,192.
 const OTLP_BATCH_SIZE: usize = 1000;
 
-/// The first node of a site, with every kind of input.
+/// The first node of a site, with one input besides HTTP.
 pub(super) struct Node {
     pub(super) cluster: ScopedCluster,
     pub(super) ports: Ports,
@@ -33,6 +33,7 @@ impl Node {
     pub(super) fn start(
         executable: &Path,
         rules: &[RuleSource],
+        input: Input,
         settings: &str,
     ) -> anyhow::Result<Self> {
         let topology = Topology::from_sizes(&[("port", 1, SITE_NODE_COUNT)])?;
@@ -50,21 +51,17 @@ impl Node {
         let mut config = File::options()
             .append(true)
             .open(cluster.get_config_path(0))?;
-        writeln!(
-            config,
-            "\n{settings}\n[[input]]\ntype = 'file'\npath = {log_path:?}"
-        )?;
-        for (kind, port) in [
-            ("syslog_tcp", ports.tcp),
-            ("syslog_udp", ports.udp),
-            ("relp", ports.relp),
-            ("beats", ports.beats),
-        ] {
-            writeln!(
-                config,
-                "[[input]]\ntype = '{kind}'\nlisten = '127.0.0.1:{port}'"
-            )?;
-        }
+        let format_listener =
+            |kind, port| format!("[[input]]\ntype = '{kind}'\nlisten = '127.0.0.1:{port}'");
+        let section = match input {
+            Input::Tcp => format_listener("syslog_tcp", ports.tcp),
+            Input::Udp => format_listener("syslog_udp", ports.udp),
+            Input::Relp => format_listener("relp", ports.relp),
+            Input::Beats => format_listener("beats", ports.beats),
+            Input::File => format!("[[input]]\ntype = 'file'\npath = {log_path:?}"),
+            Input::Http { .. } | Input::Otlp => String::new(),
+        };
+        writeln!(config, "\n{settings}\n{section}")?;
         cluster.start_all()?;
         Ok(Self {
             cluster,
