@@ -1,40 +1,28 @@
 //! Runs a [`Matcher`] on one event.
 
 use super::field_source::FieldSource;
+use super::layout::{END_OF_LIST, Layout, LayoutCache};
 use super::program::{ACCEPT, Program};
 use super::shapes::ShapeCache;
 use super::time_part::{extract_event_time_part, extract_time_part};
-use super::{CompiledAtom, Matcher, get_name_bit};
+use super::{CompiledAtom, Matcher};
 use crate::expression::{Position, Predicate, parse_number};
 use crate::pattern::fold_text;
 
-/// Ends a list in `ValueLists::next_values`.
-const END_OF_LIST: usize = usize::MAX;
 /// `fieldref` compares every pair of two arrays, so only this many elements of each take part.
 const MAX_REFERENCE_VALUES: usize = 256;
 
 /// Scratch memory for matching. Keep one per thread; it can be reused with any pack.
 #[derive(Debug, Default)]
 pub struct MatchState {
-    values: ValueLists,
-    results: Results,
-    shapes: ShapeCache,
-}
-
-/// The values of the current event, as one linked list per name index.
-#[derive(Debug, Default)]
-struct ValueLists {
-    /// Counts events. An entry here or in `Results` is valid only if it carries the current
-    /// generation, so nothing has to be cleared between events.
+    /// Counts events. An entry in `results` is valid only if it carries the current generation, so
+    /// nothing has to be cleared between events.
     generation: u64,
-    /// By name index: a generation and an index into the event's fields.
-    heads: Vec<(u64, usize)>,
-    /// By index into the event's fields: the next value with the same name.
-    next_values: Vec<usize>,
-    /// The union of [`get_name_bit`] over the names that have an entry.
-    present_name_bits: u64,
-    /// The index of each name, each of its nulls, and the length and text of each value of a selector.
-    shape: Vec<u8>,
+    layouts: LayoutCache,
+    /// The current event's shape.
+    shape: Vec<u64>,
+    shapes: ShapeCache,
+    results: Results,
 }
 
 #[derive(Debug, Default)]
@@ -57,21 +45,26 @@ impl Matcher {
         state: &'a mut MatchState,
     ) -> &'a [usize] {
         let MatchState {
-            values,
-            results,
+            generation,
+            layouts,
+            shape,
             shapes,
+            results,
         } = state;
-        values.load_event(self, event);
+        *generation += 1;
+        let layout = layouts.find_layout(self, event);
+        layout.encode_shape(event, shape);
         grow_vector(&mut results.scanned_fields, self.fields.len());
         grow_vector(&mut results.atoms, self.atoms.len());
         let context = Context {
             matcher: self,
             event,
-            values,
+            layout,
+            generation: *generation,
         };
         let compile_program =
             || Program::compile(self, |atom_index| context.decide_atom(atom_index, results));
-        let program = shapes.find_program(self.id, &values.shape, compile_program);
+        let program = shapes.find_program(self.id, shape, compile_program);
         context.run_program(program.unwrap_or(&self.general_program), results);
         &results.rules
     }
@@ -84,42 +77,11 @@ fn grow_vector<T: Clone + Default>(vector: &mut Vec<T>, length: usize) {
     }
 }
 
-impl ValueLists {
-    fn load_event(&mut self, matcher: &Matcher, event: &(impl FieldSource + ?Sized)) {
-        self.generation += 1;
-        self.shape.clear();
-        self.present_name_bits = 0;
-        grow_vector(&mut self.heads, matcher.is_selector.len());
-        grow_vector(&mut self.next_values, event.get_field_count());
-        for index in 0..event.get_field_count() {
-            let name = event.get_name(index);
-            let Some(&name_index) = matcher.name_indexes.get(name) else {
-                continue;
-            };
-            let (generation, previous) =
-                std::mem::replace(&mut self.heads[name_index], (self.generation, index));
-            let is_repeated = generation == self.generation;
-            self.next_values[index] = if is_repeated { previous } else { END_OF_LIST };
-            self.present_name_bits |= get_name_bit(name_index);
-            let encode_name = |is_null| (2 * name_index as u32 + u32::from(is_null)).to_le_bytes();
-            match event.get_value(index) {
-                None => self.shape.extend_from_slice(&encode_name(true)),
-                Some(value) if matcher.is_selector[name_index] => {
-                    let header = [encode_name(false), (value.len() as u32).to_le_bytes()];
-                    self.shape.extend_from_slice(header.as_flattened());
-                    self.shape.extend_from_slice(value.as_bytes());
-                }
-                Some(_) if is_repeated => {}
-                Some(_) => self.shape.extend_from_slice(&encode_name(false)),
-            }
-        }
-    }
-}
-
 struct Context<'a, E: ?Sized> {
     matcher: &'a Matcher,
     event: &'a E,
-    values: &'a ValueLists,
+    layout: &'a Layout,
+    generation: u64,
 }
 
 impl<'a, E: FieldSource + ?Sized> Context<'a, E> {
@@ -128,24 +90,27 @@ impl<'a, E: FieldSource + ?Sized> Context<'a, E> {
     fn get_entries(&self, field_index: usize) -> impl Iterator<Item = Option<&'a str>> {
         let name_indexes = &self.matcher.fields[field_index].name_indexes;
         let is_keyword = name_indexes.is_empty();
-        let mut heads = name_indexes
-            .iter()
-            .map(|&name_index| self.values.heads[name_index]);
-        let mut index = match heads.find(|(generation, _)| *generation == self.values.generation) {
-            Some((_, index)) => index,
+        let mut index = match self.find_supplier(name_indexes) {
+            Some(name_index) => self.layout.heads[name_index],
             None if is_keyword => 0,
             None => END_OF_LIST,
-        };
+        } as usize;
         let field_count = self.event.get_field_count();
         std::iter::from_fn(move || {
             let entry = (index < field_count).then(|| self.event.get_value(index))?;
             index = if is_keyword {
                 index + 1
             } else {
-                self.values.next_values[index]
+                self.layout.next_entries[index] as usize
             };
             Some(entry)
         })
+    }
+
+    /// Returns the first of `name_indexes` that the event has.
+    #[inline]
+    fn find_supplier(&self, name_indexes: &[usize]) -> Option<usize> {
+        (name_indexes.iter().copied()).find(|&index| self.layout.heads[index] != END_OF_LIST)
     }
 
     #[inline]
@@ -155,15 +120,14 @@ impl<'a, E: FieldSource + ?Sized> Context<'a, E> {
 
     #[inline]
     fn encode_result(&self, holds: bool) -> u64 {
-        self.values.generation * 2 + u64::from(holds)
+        self.generation * 2 + u64::from(holds)
     }
 
     /// Returns the result of an atom if it is equal for all events of this one's shape.
     fn decide_atom(&self, atom_index: usize, results: &mut Results) -> Option<bool> {
         let atom = &self.matcher.atoms[atom_index];
         let name_indexes = &self.matcher.fields[atom.field_index].name_indexes;
-        let supplier = (name_indexes.iter())
-            .find(|&&index| self.values.heads[index].0 == self.values.generation);
+        let supplier = self.find_supplier(name_indexes);
         let is_decided = match (&*atom.predicate, supplier) {
             _ if name_indexes.is_empty() => false,
             (
@@ -179,7 +143,7 @@ impl<'a, E: FieldSource + ?Sized> Context<'a, E> {
                 .get_entries(atom.field_index)
                 .all(|entry| entry.is_some()),
             (Predicate::FieldReference { .. }, _) => false,
-            (_, Some(&name_index)) => self.matcher.is_selector[name_index],
+            (_, Some(name_index)) => self.matcher.is_selector[name_index],
         };
         let is_literal = matches!(*atom.predicate, Predicate::AnyLiteral(_));
         is_decided.then(|| {
@@ -237,7 +201,7 @@ impl<'a, E: FieldSource + ?Sized> Context<'a, E> {
         results: &mut Results,
         mut report_atom: impl FnMut(usize),
     ) {
-        results.scanned_fields[field_index] = self.values.generation;
+        results.scanned_fields[field_index] = self.generation;
         let literals = &self.matcher.fields[field_index].literals;
         let holds = self.encode_result(true);
         for value in self.get_values(field_index) {
@@ -259,7 +223,7 @@ impl<'a, E: FieldSource + ?Sized> Context<'a, E> {
         results: &mut Results,
     ) -> bool {
         match literal_field_index {
-            Some(field_index) if results.scanned_fields[field_index] != self.values.generation => {
+            Some(field_index) if results.scanned_fields[field_index] != self.generation => {
                 self.scan_field(field_index, results, drop)
             }
             None if results.atoms[atom_index] < self.encode_result(false) => {
@@ -274,14 +238,13 @@ impl<'a, E: FieldSource + ?Sized> Context<'a, E> {
     #[inline]
     fn may_have_field(&self, field_index: usize) -> bool {
         let name_bits = self.matcher.fields[field_index].name_bits;
-        name_bits & self.values.present_name_bits != 0 || name_bits == u64::MAX
+        name_bits & self.layout.present_name_bits != 0 || name_bits == u64::MAX
     }
 
     fn is_object(&self, atom: &CompiledAtom) -> bool {
-        atom.object_prefixes.iter().any(|prefix| {
-            (0..self.event.get_field_count())
-                .any(|index| self.event.get_name(index).starts_with(prefix))
-        })
+        atom.object_prefixes
+            .iter()
+            .any(|prefix| (self.event.list_names()).any(|(name, _)| name.starts_with(prefix)))
     }
 
     #[inline(never)]

@@ -6,7 +6,8 @@ use hmesh_event::{Event, ValueKind};
 pub(crate) trait FieldSource {
     fn get_field_count(&self) -> usize;
 
-    fn get_name(&self, index: usize) -> &str;
+    /// Returns the name of each entry, and whether it is null.
+    fn list_names(&self) -> impl Iterator<Item = (&str, bool)>;
 
     /// Returns `None` for a null.
     fn get_value(&self, index: usize) -> Option<&str>;
@@ -21,8 +22,8 @@ impl FieldSource for Event<'_> {
     }
 
     #[inline]
-    fn get_name(&self, index: usize) -> &str {
-        self.get_field(index).name
+    fn list_names(&self) -> impl Iterator<Item = (&str, bool)> {
+        (self.fields()).map(|field| (field.name, field.kind == ValueKind::Null))
     }
 
     #[inline]
@@ -41,8 +42,8 @@ impl FieldSource for [(&str, &str)] {
         self.len()
     }
 
-    fn get_name(&self, index: usize) -> &str {
-        self[index].0
+    fn list_names(&self) -> impl Iterator<Item = (&str, bool)> {
+        self.iter().map(|(name, _)| (*name, false))
     }
 
     fn get_value(&self, index: usize) -> Option<&str> {

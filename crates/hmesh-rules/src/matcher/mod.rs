@@ -14,6 +14,7 @@ mod compile;
 mod evaluate;
 mod field_source;
 mod gram_filter;
+mod layout;
 mod literal_index;
 mod network_table;
 mod program;

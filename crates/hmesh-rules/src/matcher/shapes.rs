@@ -30,10 +30,10 @@ pub(super) const SELECTOR_NAMES: &[&str] = &[
 ];
 
 /// A state that serves few events of a pack, or several packs in turn, compiles nothing.
-pub(super) const WARM_UP_EVENT_COUNT: usize = 16;
+const WARM_UP_EVENT_COUNT: usize = 16;
 /// These limits bound the cache to about 4 MiB. An event that exceeds one runs the general program.
 const MAX_SHAPE_COUNT: usize = 512;
-const MAX_SHAPE_BYTES: usize = 1024;
+const MAX_SHAPE_WORDS: usize = 128;
 const MAX_STEP_COUNT: usize = 1 << 15;
 /// A full cache is cleared after this many misses, so that it follows a changing stream. That is
 /// rare enough for a stream of distinct shapes to spend little time on compiling.
@@ -43,7 +43,7 @@ const MAX_MISS_COUNT: usize = 1 << 20;
 pub(super) struct ShapeCache {
     /// The [`super::Matcher::id`] that the programs belong to.
     matcher_id: u64,
-    indexes: HashMap<Box<[u8]>, usize>,
+    indexes: HashMap<Box<[u64]>, usize>,
     programs: Vec<Program>,
     step_count: usize,
     miss_count: usize,
@@ -55,7 +55,7 @@ impl ShapeCache {
     pub fn find_program(
         &mut self,
         matcher_id: u64,
-        shape: &[u8],
+        shape: &[u64],
         compile: impl FnOnce() -> Program,
     ) -> Option<&Program> {
         if self.matcher_id != matcher_id || self.miss_count == MAX_MISS_COUNT {
@@ -69,7 +69,7 @@ impl ShapeCache {
         }
         self.miss_count += 1;
         if self.miss_count <= WARM_UP_EVENT_COUNT
-            || shape.len() > MAX_SHAPE_BYTES
+            || shape.len() > MAX_SHAPE_WORDS
             || self.programs.len() == MAX_SHAPE_COUNT
             || self.step_count >= MAX_STEP_COUNT
         {
@@ -91,13 +91,13 @@ mod tests {
     fn distinct_shapes_compile_a_bounded_number_of_programs() {
         let (mut cache, mut compile_count) = (ShapeCache::default(), 0);
         for index in 0..10 * MAX_SHAPE_COUNT {
-            cache.find_program(1, &index.to_le_bytes(), || {
+            cache.find_program(1, &[index as u64], || {
                 compile_count += 1;
                 Program::default()
             });
         }
         assert_eq!(compile_count, MAX_SHAPE_COUNT);
-        let shape = WARM_UP_EVENT_COUNT.to_le_bytes();
+        let shape = [WARM_UP_EVENT_COUNT as u64];
         assert!(cache.find_program(1, &shape, Program::default).is_some());
         assert!(cache.find_program(2, &shape, Program::default).is_none());
     }
