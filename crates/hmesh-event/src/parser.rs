@@ -130,8 +130,10 @@ impl Parser {
     /// Shows the parser `lines` before they are parsed one by one. Whether a PAM failure counts
     /// depends on a later line; without a preview, that is known only from the second attempt on.
     pub fn preview_lines(&mut self, lines: &[u8]) {
-        for marker in ["pam_sss(", "pam_krb5(", "sshd(pam_unix)"] {
-            self.preview_marked_lines(lines, marker);
+        if memchr::memmem::find(lines, b"pam_").is_some() {
+            for marker in ["pam_sss(", "pam_krb5(", "sshd(pam_unix)"] {
+                self.preview_marked_lines(lines, marker);
+            }
         }
         if !self.history.shared.legacy_pam_hosts.is_empty() {
             self.preview_marked_lines(lines, " Failed ");

@@ -168,6 +168,12 @@ impl TimeParser {
         {
             return Some((minute_ms + millisecond, rest));
         }
+        // An envelope and its line differ in `now_ms`, which a complete timestamp does not need.
+        let now_ms = if year.is_some() && offset_minutes.is_some() {
+            0
+        } else {
+            now_ms
+        };
         let minute_ms = match self.cache.get() {
             Some((cached, cached_now_ms, minute_ms))
                 if (cached, cached_now_ms) == (civil, now_ms) =>
@@ -383,12 +389,11 @@ fn parse_unix_time(text: &str) -> Option<i64> {
         return None;
     }
     let subsecond_digit_count = integer.len().saturating_sub(9) / 3 * 3;
-    let digits = integer.bytes().chain(fraction.bytes()).chain([b'0'; 3]);
-    Some(
-        digits
-            .take(integer.len() + 3 - subsecond_digit_count)
-            .fold(0, append_digit),
-    )
+    let digit_count = integer.len() + 3 - subsecond_digit_count;
+    let whole = &integer.as_bytes()[..digit_count.min(integer.len())];
+    let fraction_digits = (0..digit_count - whole.len())
+        .map(|index| *fraction.as_bytes().get(index).unwrap_or(&b'0'));
+    Some(fraction_digits.fold(whole.iter().copied().fold(0, append_digit), append_digit))
 }
 
 fn append_digit(number: i64, digit: u8) -> i64 {

@@ -25,18 +25,17 @@ impl NameTable {
     #[inline(always)]
     fn hash_name(name: &str) -> u8 {
         let bytes = name.as_bytes();
-        let key = match bytes {
-            [] => 0,
-            [first, .., last] | [first @ last] => {
-                u32::from_le_bytes([*first, bytes[bytes.len() / 2], *last, bytes.len() as u8])
-            }
+        let key = match (bytes.last_chunk(), bytes) {
+            (Some(word), _) => u32::from_le_bytes(*word),
+            (_, [first, ..]) => u32::from(*first),
+            _ => 0,
         };
-        (key.wrapping_mul(0x9e37_79b1) >> 24) as u8
+        ((key ^ bytes.len() as u32).wrapping_mul(0x9e37_79b1) >> 24) as u8
     }
 
     /// Adds `fields[start..]`, of at most [`MAX_INDEXED_COUNT`] fields.
     fn insert_fields(&self, fields: &[Field<'_>], start: usize) {
-        for (index, field) in fields.iter().enumerate().skip(start) {
+        for (field, index) in fields.get(start..).unwrap_or_default().iter().zip(start..) {
             let mut slot = Self::hash_name(field.name);
             while self.0[usize::from(slot)].get() != 0 {
                 slot = slot.wrapping_add(1);
@@ -45,13 +44,13 @@ impl NameTable {
         }
     }
 
-    /// Returns the first inserted element of `fields` that has `name`.
+    /// Returns the first of `fields` that has `name`. They are a prefix or an extension of the inserted ones.
     #[inline(always)]
     fn find_field<'f, 'a>(&self, fields: &'f [Field<'a>], name: &str) -> Option<&'f Field<'a>> {
         let mut slot = Self::hash_name(name);
         loop {
-            let field = &fields[usize::from(self.0[usize::from(slot)].get().checked_sub(1)?)];
-            if field.name == name {
+            let index = usize::from(self.0[usize::from(slot)].get().checked_sub(1)?);
+            if let Some(field) = fields.get(index).filter(|field| field.name == name) {
                 return Some(field);
             }
             slot = slot.wrapping_add(1);
@@ -95,49 +94,65 @@ impl<'a> FieldList<'a> {
     /// Returns the first field with `name`.
     #[inline(always)]
     pub fn find_field(&self, name: &str) -> Option<&Field<'a>> {
-        if self.seen_count.get() < self.fields.len() {
-            self.update_table();
+        let found = self
+            .index_fields(self.fields.len())
+            .find_field(&self.fields, name);
+        found.or_else(|| scan_fields(self.fields.get(MAX_INDEXED_COUNT..)?, name))
+    }
+
+    /// Returns the table, once it has at least the first `count` fields, up to [`MAX_INDEXED_COUNT`].
+    #[inline(always)]
+    fn index_fields(&self, count: usize) -> &'a NameTable {
+        match self.table.get() {
+            Some(table) if self.seen_count.get() >= count => table,
+            _ => self.update_table(count),
         }
-        self.table
-            .get()?
-            .find_field(&self.fields, name)
-            .or_else(|| {
-                let unindexed = self.fields.get(MAX_INDEXED_COUNT..)?;
-                scan_fields(unindexed, name)
-            })
     }
 
     #[inline(never)]
-    fn update_table(&self) {
+    fn update_table(&self, count: usize) -> &'a NameTable {
         let table = self
             .table
             .get_or_init(|| self.fields.bump().alloc(NameTable::new()));
-        let indexed = &self.fields[..self.fields.len().min(MAX_INDEXED_COUNT)];
-        table.insert_fields(indexed, self.seen_count.replace(self.fields.len()));
+        table.insert_fields(
+            &self.fields[..count.min(MAX_INDEXED_COUNT)],
+            self.seen_count.replace(count),
+        );
+        table
     }
 
     /// Removes each of the first `old_count` fields whose name a later field has too.
     pub fn remove_overridden_fields(&mut self, old_count: usize) {
-        let arena = self.fields.bump();
-        let (old, new) = self.fields.split_at_mut(old_count);
-        let (indexed, unindexed) = new.split_at(new.len().min(MAX_INDEXED_COUNT));
-        let table = NameTable::new();
-        table.insert_fields(indexed, 0);
-        let other_names = arena.alloc_slice_fill_iter(unindexed.iter().map(|field| field.name));
-        other_names.sort_unstable();
+        // Nearly always, no field or only a few are overridden.
+        let table = self.index_fields(old_count);
+        let (old, new) = self.fields.split_at(old_count);
+        let is_overriding = |field: &&Field<'_>| {
+            old_count > MAX_INDEXED_COUNT || table.find_field(old, field.name).is_some()
+        };
+        let names = new
+            .iter()
+            .filter(is_overriding)
+            .map(|field| (field.name.len(), field.name));
+        let mut names = ArenaVec::from_iter_in(names, self.fields.bump());
+        if names.is_empty() {
+            return;
+        }
+        names.sort_unstable();
+        let length_bits = names
+            .iter()
+            .fold(0_u64, |bits, (length, _)| bits | 1 << (length % 64));
+        let fields = &mut self[..];
         let mut kept_count = 0;
         for index in 0..old_count {
-            let name = old[index].name;
-            if table.find_field(indexed, name).is_none()
-                && other_names.binary_search(&name).is_err()
+            let name = fields[index].name;
+            if length_bits & 1 << (name.len() % 64) == 0
+                || names.binary_search(&(name.len(), name)).is_err()
             {
-                old[kept_count] = old[index];
+                fields[kept_count] = fields[index];
                 kept_count += 1;
             }
         }
-        if kept_count < old_count {
-            self.drain(kept_count..old_count);
-        }
+        self.drain(kept_count..old_count);
     }
 }
 

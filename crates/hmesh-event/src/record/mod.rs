@@ -189,12 +189,13 @@ impl<'a> Record<'a> {
     }
 
     /// Returns the first value of the field `name`, or an empty string.
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, name: &str) -> &'a str {
         self.fields.find_field(name).map_or("", |field| field.value)
     }
 
     /// Returns the value of the first of `names` that is no placeholder, or an empty string.
+    #[inline(always)]
     pub fn get_any(&self, names: &[&str]) -> &'a str {
         for name in names {
             match self.fields.find_field(name) {

@@ -11,11 +11,30 @@ use crate::text::{skip_prefix, split_last, take_before};
 
 /// Maps a JSON record if it is Zeek's. The Kafka plugin wraps it in an object named after the log.
 pub(super) fn map_json_record(record: &mut Record<'_>) -> Option<()> {
+    normalize_names(record);
+    if record.get("ts").is_empty() || record.get_any(&["id.orig_h", "_path"]).is_empty() {
+        return None;
+    }
+    super::shipper_time::set_vendor_time(record.get("ts"), record);
+    map_record(skip_prefix(record.get("_path"), "zeek."), record);
+    Some(())
+}
+
+/// Removes the name of a wrapping object from the field names, and gives them dots.
+fn normalize_names(record: &mut Record<'_>) {
     let wrapper = record
         .fields
         .iter()
         .find_map(|field| field.name.strip_suffix("id.orig_h"))
         .unwrap_or("");
+    if wrapper.is_empty()
+        && !record
+            .fields
+            .iter()
+            .any(|field| field.name.starts_with("id_"))
+    {
+        return;
+    }
     for field in record.fields.iter_mut() {
         field.name = field
             .name
@@ -31,12 +50,6 @@ pub(super) fn map_json_record(record: &mut Record<'_>) -> Option<()> {
             name => name,
         };
     }
-    if record.get("ts").is_empty() || record.get_any(&["id.orig_h", "_path"]).is_empty() {
-        return None;
-    }
-    super::shipper_time::set_vendor_time(record.get("ts"), record);
-    map_record(skip_prefix(record.get("_path"), "zeek."), record);
-    Some(())
 }
 
 /// Zeek's own JSON writer omits the log's name, so a field that only one log has identifies it.
