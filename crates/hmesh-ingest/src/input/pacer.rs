@@ -6,7 +6,7 @@
 //! silence, and bulk traffic, are read at once. journal/collector-cost.md has the measurements.
 
 use std::io::{self, Write};
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -17,6 +17,10 @@ use std::time::Duration;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Registry, Token};
 use parking_lot::Mutex;
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
+    timerfd_settime,
+};
 use slab::Slab;
 use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -29,7 +33,9 @@ const TARGET_BATCH_BYTES: usize = 32 << 10;
 pub const MESSAGE_OVERHEAD_BYTES: usize = TARGET_BATCH_BYTES / 64;
 /// Pauses begin after this many reads in a row without a silence, so a short burst has none.
 const MIN_BUSY_READ_COUNT: u32 = 8;
-/// The resolution of the runtime's timers.
+/// A batch of this size is bulk traffic, or a client's whole window.
+const BULK_BATCH_BYTES: usize = 2 * TARGET_BATCH_BYTES;
+/// A shorter pause saves no wake-up.
 const MIN_PAUSE: Duration = Duration::from_millis(1);
 
 /// Decides when the sockets are polled next.
@@ -45,7 +51,7 @@ impl Schedule {
     fn plan_next_poll(&mut self, now: Instant, load_bytes: usize) -> Option<Instant> {
         let elapsed = now - std::mem::replace(&mut self.polled_at, now);
         // A pause may end late.
-        if load_bytes == 0 || elapsed > 2 * self.max_pause {
+        if !(1..BULK_BATCH_BYTES).contains(&load_bytes) || elapsed > 2 * self.max_pause {
             self.busy_read_count = 0;
             return None;
         }
@@ -76,7 +82,7 @@ impl ReadPacer {
             load_bytes: AtomicUsize::new(0),
             max_pause,
         });
-        tokio::spawn(pacer.clone().run_reactor(poll));
+        tokio::spawn(pacer.clone().run_reactor(poll, PauseTimer::new()?));
         Ok(pacer)
     }
 
@@ -87,10 +93,10 @@ impl ReadPacer {
 
     /// Prevents the next pause, because a client waits for its responses.
     pub fn skip_pause(&self) {
-        self.add_load(1024 * TARGET_BATCH_BYTES);
+        self.add_load(BULK_BATCH_BYTES);
     }
 
-    async fn run_reactor(self: Arc<Self>, mut poll: mio::Poll) {
+    async fn run_reactor(self: Arc<Self>, mut poll: mio::Poll, timer: PauseTimer) {
         let mut schedule = Schedule {
             max_pause: self.max_pause,
             polled_at: Instant::now(),
@@ -103,7 +109,7 @@ impl ReadPacer {
                 Some(deadline) if deadline > Instant::now() => {
                     // While the runtime watches the descriptor, every segment wakes the process.
                     watcher = None;
-                    tokio::time::sleep_until(deadline).await;
+                    timer.sleep_until(deadline).await;
                 }
                 _ => wait_until_readable(&mut watcher, poll.as_raw_fd()).await,
             }
@@ -143,6 +149,38 @@ impl ReadPacer {
             interest,
         )?;
         Ok(socket)
+    }
+}
+
+/// A kernel timer. The runtime's timer wheel would wake the process a second time in most pauses, to
+/// move the deadline to a finer level.
+struct PauseTimer(AsyncFd<OwnedFd>);
+
+impl PauseTimer {
+    fn new() -> io::Result<Self> {
+        let descriptor = timerfd_create(
+            TimerfdClockId::Monotonic,
+            TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC,
+        )?;
+        // SAFETY: the result owns the descriptor, and never replaces it.
+        Ok(Self(unsafe {
+            AsyncFd::register_with_interest(descriptor, tokio::io::Interest::READABLE)
+        }?))
+    }
+
+    /// Setting the timer resets its count, so it is never read.
+    async fn sleep_until(&self, deadline: Instant) {
+        // A value of zero would disarm it.
+        let duration = (deadline - Instant::now()).max(Duration::from_nanos(1));
+        let setting = Itimerspec {
+            it_interval: Timespec::default(),
+            it_value: Timespec::try_from(duration).expect("a pause is under a second"),
+        };
+        if timerfd_settime(&self.0, TimerfdTimerFlags::empty(), &setting).is_ok()
+            && let Ok(mut readiness) = self.0.readable().await
+        {
+            readiness.clear_ready();
+        }
     }
 }
 

@@ -65,6 +65,12 @@ struct Session {
 
 impl Session {
     fn push_response(&mut self, transaction: usize, data: &str) -> anyhow::Result<()> {
+        if data == SUCCESS {
+            // Formatting would take a tenth of a message's time.
+            (self.responses).extend_from_slice(itoa::Buffer::new().format(transaction).as_bytes());
+            self.responses.extend_from_slice(b" rsp 6 200 OK\n");
+            return Ok(());
+        }
         let separator = if data.is_empty() { "" } else { " " };
         Ok(writeln!(
             self.responses,
@@ -112,6 +118,7 @@ impl Session {
             match decode_relp_frame(buffer.chunk()) {
                 Ok(None) => break,
                 Ok(Some((frame, length))) => {
+                    self.messages.reserve_bytes(buffer.remaining());
                     self.handle_frame(&frame)?;
                     buffer.advance(length);
                 }

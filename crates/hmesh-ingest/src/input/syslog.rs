@@ -106,7 +106,10 @@ impl BatchSource for StreamSource<'_> {
         let (buffer, mut messages) = (&mut self.client.buffer, BatchBuilder::default());
         while let Some((frame, length)) = self.decoder.decode_frame(buffer) {
             match frame {
-                SyslogFrame::Message(range) => messages.push_record(&buffer[range]),
+                SyslogFrame::Message(range) => {
+                    messages.reserve_bytes(buffer.len());
+                    messages.push_record(&buffer[range]);
+                }
                 SyslogFrame::TooLong => self.input.ingestor.count_drop(DropReason::LineTooLong),
                 SyslogFrame::Skipped => {}
             }

@@ -93,6 +93,11 @@ pub struct BatchBuilder {
 }
 
 impl BatchBuilder {
+    /// Makes room for further records of `byte_count` bytes in all.
+    pub fn reserve_bytes(&mut self, byte_count: usize) {
+        self.bytes.reserve(byte_count);
+    }
+
     pub fn push_record(&mut self, record: &[u8]) {
         if !record.is_empty() {
             let start = self.bytes.len() as u32;
