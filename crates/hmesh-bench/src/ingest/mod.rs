@@ -1,5 +1,6 @@
 //! Measures the ingest path of a real node: CPU cost by input, latency, and overload.
 
+mod alert_lines;
 mod clients;
 mod comparison;
 mod latency;
@@ -73,6 +74,8 @@ enum Part {
     Cost,
     /// CPU time and alert latency of light traffic, for each `ingest.max_read_delay_ms`
     ReadDelay,
+    /// Fetching the original lines of a small and a large alert
+    AlertLines,
     /// Parsing and matching without I/O
     Stages,
     /// The latency of acknowledgements
@@ -86,6 +89,7 @@ pub fn run_ingest_benchmark(options: &IngestOptions) -> anyhow::Result<()> {
     options.parts.iter().try_for_each(|part| match part {
         Part::Cost => comparison::compare_costs(options),
         Part::ReadDelay => read_delay::measure_read_delays(options),
+        Part::AlertLines => alert_lines::measure_alert_lines(options),
         Part::Stages => stages::measure_stages(options),
         Part::Latency => latency::measure_latency(options),
         Part::Overload => latency::measure_overload(options),
