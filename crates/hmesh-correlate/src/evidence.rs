@@ -30,12 +30,23 @@ pub type CompactBytes = SmallVec<[u8; 16]>;
 pub struct RuleId(pub u32);
 
 /// A rule and an entity.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Key {
     /// The alerting correlation rule.
     pub rule: RuleId,
     /// The canonical encoding of the `group-by` values. One IPv4 address takes 5 bytes.
     pub entity: CompactBytes,
+}
+
+impl Clone for Key {
+    /// `SmallVec::clone` copies one byte at a time.
+    #[inline]
+    fn clone(&self) -> Self {
+        Self {
+            rule: self.rule,
+            entity: CompactBytes::from_slice(&self.entity),
+        }
+    }
 }
 
 impl Key {

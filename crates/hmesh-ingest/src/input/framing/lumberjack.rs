@@ -4,7 +4,7 @@
 //! `J` has one event's sequence number, length and JSON, and `C` has the length of a zlib stream of
 //! further frames. That stream is decoded as it arrives, so its size needs no limit.
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use flate2::{Decompress, FlushDecompress};
 use hmesh_event::MAX_LINE_BYTES;
 
@@ -14,6 +14,7 @@ const HEADER_BYTES: usize = 6;
 const JSON_HEADER_BYTES: usize = 10;
 /// The most that one step decompresses.
 const STEP_BYTES: usize = 256 << 10;
+const MAX_CARRIED_BYTES: usize = 16 << 10;
 
 /// What a stream yields.
 #[derive(Debug, PartialEq)]
@@ -142,7 +143,14 @@ impl LumberjackDecoder {
             return Ok(length.is_some());
         };
         let (available_length, start) = (input.len().min(*unread_length), stream.total_in());
-        let mut block = Vec::with_capacity(STEP_BYTES);
+        // Only a short incomplete frame is copied. A long one may be continued by many small steps.
+        let carried_length = if output.len() <= MAX_CARRIED_BYTES {
+            output.len()
+        } else {
+            0
+        };
+        let mut block = Vec::with_capacity(carried_length + STEP_BYTES);
+        block.extend_from_slice(&output.split_to(carried_length));
         stream
             .decompress_vec(
                 &input[..available_length],
@@ -153,11 +161,16 @@ impl LumberjackDecoder {
         let consumed_length = (stream.total_in() - start) as usize;
         input.advance(consumed_length);
         *unread_length -= consumed_length;
-        output.extend_from_slice(&block);
+        let has_output = block.len() > carried_length;
+        if output.is_empty() {
+            *output = Bytes::from(block).into();
+        } else {
+            output.extend_from_slice(&block);
+        }
         if self.window.decode_frames(output, &mut emit)?.is_some() {
             return Err(LumberjackError::UnexpectedFrame(*b"2C"));
         }
-        if consumed_length > 0 || !block.is_empty() {
+        if consumed_length > 0 || has_output {
             return Ok(true);
         }
         if *unread_length > 0 && available_length == 0 {
