@@ -59,7 +59,7 @@ impl Pattern {
         let mut groups = Vec::new();
         collect_groups(&syntax, &mut groups);
         Ok(Self {
-            syntax: Hir::concat(vec![Hir::look(Look::Start), syntax, Hir::look(Look::End)]),
+            syntax,
             groups,
             regexes: OnceLock::new(),
         })
@@ -82,7 +82,8 @@ impl Pattern {
     fn get_regexes(&self) -> &Result<Vec<Regex>, String> {
         self.regexes.get_or_init(|| {
             let mut readings = Vec::from([true, false].map(|is_greedy| {
-                set_wildcard_greed(&self.syntax, is_greedy)
+                { let syntax = set_wildcard_greed(&self.syntax, is_greedy, true);
+Hir::concat(vec![Hir::look(Look::Start), syntax, Hir::look(Look::End)]) }
             }));
             readings.dedup();
             let config = Config::new()
@@ -164,24 +165,39 @@ fn collect_groups(syntax: &Hir, groups: &mut Vec<Group>) -> bool {
     has_wildcard
 }
 
-fn set_wildcard_greed(syntax: &Hir, is_greedy: bool) -> Hir {
-    let convert = |child: &Hir| set_wildcard_greed(child, is_greedy);
+/// A wildcard for which `is_last` holds ends the pattern. It has one reading, so it is always greedy.
+fn set_wildcard_greed(syntax: &Hir, is_greedy: bool, is_last: bool) -> Hir {
+    let convert = |child: &Hir, is_last| set_wildcard_greed(child, is_greedy, is_last);
     match syntax.kind() {
         HirKind::Repetition(repetition) => Hir::repetition(Repetition {
-            greedy: if is_wildcard(repetition) {
-                is_greedy
-            } else {
-                repetition.greedy
+            greedy: match is_wildcard(repetition) {
+                true => is_greedy || is_last,
+                false => repetition.greedy,
             },
-            ..repetition.with(convert(&repetition.sub))
+            ..repetition.with(convert(
+                &repetition.sub,
+                is_last && repetition.max == Some(1),
+            ))
         }),
         HirKind::Capture(capture) => Hir::capture(Capture {
             index: capture.index,
             name: capture.name.clone(),
-            sub: Box::new(convert(&capture.sub)),
+            sub: Box::new(convert(&capture.sub, is_last)),
         }),
-        HirKind::Concat(children) => Hir::concat(children.iter().map(convert).collect()),
-        HirKind::Alternation(children) => Hir::alternation(children.iter().map(convert).collect()),
+        HirKind::Concat(children) => {
+            let numbered = children.iter().zip(1..);
+            Hir::concat(
+                numbered
+                    .map(|(child, number)| convert(child, is_last && number == children.len()))
+                    .collect(),
+            )
+        }
+        HirKind::Alternation(children) => Hir::alternation(
+            children
+                .iter()
+                .map(|child| convert(child, is_last))
+                .collect(),
+        ),
         _ => syntax.clone(),
     }
 }

@@ -1,4 +1,4 @@
-//! Finds the parsers of a line with two table look-ups, however many there are.
+//! Finds the parsers of a line with three table look-ups, however many there are.
 
 use std::sync::Arc;
 
@@ -27,17 +27,17 @@ pub struct Selector {
 
 impl Selector {
     fn accepts_line(&self, tag: &str, message: &str, record: &Record<'_>) -> bool {
-        let holds = |texts: &[String], test: &dyn Fn(&str) -> bool| {
+        fn holds(texts: &[String], test: impl Fn(&str) -> bool) -> bool {
             texts.is_empty() || texts.iter().any(|text| test(text))
-        };
+        }
         let is_tag = |expected: &str| match expected.strip_suffix('*') {
             Some(prefix) => tag.starts_with(prefix),
             None => tag == expected,
         };
-        holds(&self.tags, &is_tag)
-            && holds(&self.prefixes, &|prefix| message.starts_with(prefix))
-            && holds(&self.substrings, &|text| message.contains(text))
-            && holds(&self.field_names, &|name| !record.get(name).is_empty())
+        holds(&self.tags, is_tag)
+            && holds(&self.prefixes, |prefix| message.starts_with(prefix))
+            && holds(&self.substrings, |text| message.contains(text))
+            && holds(&self.field_names, |name| !record.get(name).is_empty())
     }
 }
 
@@ -72,10 +72,18 @@ fn get_first_byte(text: &str) -> u8 {
 }
 
 #[inline]
-fn hash_field_name(name: &str) -> u8 {
-    get_first_byte(name)
-        .wrapping_mul(29)
+fn hash_name(name: &str) -> u8 {
+    let last_byte = name.bytes().next_back().unwrap_or(0);
+    (get_first_byte(name).wrapping_mul(29))
+        .wrapping_add(last_byte.wrapping_mul(11))
         .wrapping_add(name.len() as u8)
+}
+
+/// Hashes the first four bytes of `tag`, if it has them.
+#[inline]
+fn hash_tag_start(tag: &str) -> Option<u8> {
+    let start = u32::from_le_bytes(*tag.as_bytes().first_chunk()?);
+    Some((start.wrapping_mul(0x9e37_79b1) >> 24) as u8)
 }
 
 /// The parsers of a pack, in the order in which they are tried.
@@ -85,8 +93,12 @@ pub struct ParserSet {
     /// For each bit of a mask, the indexes of its parser and of its selector in that parser.
     selectors: Vec<(usize, usize)>,
     by_tag: MaskTable,
+    /// The selectors whose tag ends in `*`.
+    by_tag_start: MaskTable,
     by_message: MaskTable,
     by_field_name: MaskTable,
+    /// The lengths of the names in `by_field_name`, modulo 64, which rule out most fields without a hash.
+    field_name_lengths: u64,
 }
 
 impl ParserSet {
@@ -104,11 +116,24 @@ impl ParserSet {
             let (bit, parser) = (1 << position, &parsers[parser_index]);
             let selector = &parser.selectors[index];
             let first_byte = |text: &String| get_first_byte(text);
-            set.by_tag
-                .insert_keys(bit, selector.tags.iter().map(first_byte));
+            for tag in &selector.tags {
+                match tag.strip_suffix('*') {
+                    Some(start) => {
+                        (set.by_tag_start).insert_keys(bit, hash_tag_start(start).into_iter())
+                    }
+                    None => set.by_tag.insert_keys(bit, [hash_name(tag)].into_iter()),
+                }
+            }
+            if selector.tags.is_empty() {
+                set.by_tag.insert_keys(bit, [].into_iter());
+            }
             if parser.decoder == Decoder::Json {
                 let names = selector.field_names.iter();
-                (set.by_field_name).insert_keys(bit, names.map(|name| hash_field_name(name)));
+                let lengths = names.clone().map(|name| 1 << (name.len() % 64));
+                set.field_name_lengths |= lengths
+                    .reduce(|left, right| left | right)
+                    .unwrap_or(u64::MAX);
+                (set.by_field_name).insert_keys(bit, names.map(|name| hash_name(name)));
             } else {
                 (set.by_message).insert_keys(bit, selector.prefixes.iter().map(first_byte));
             }
@@ -140,8 +165,10 @@ impl ParserSet {
 
     /// Adds further fields to `record`, which holds a JSON object, if a parser reads it.
     pub(crate) fn parse_object<'a>(&'a self, tag: &str, record: &mut Record<'a>) -> Option<()> {
-        let candidates = (record.fields.iter()).fold(0, |mask, field| {
-            mask | self.by_field_name.get_mask(hash_field_name(field.name))
+        let fields = (record.fields.iter())
+            .filter(|field| self.field_name_lengths >> (field.name.len() % 64) & 1 == 1);
+        let candidates = fields.fold(0, |mask, field| {
+            mask | self.by_field_name.get_mask(hash_name(field.name))
         });
         self.parse_line(candidates, true, tag, "", record)
     }
@@ -169,10 +196,12 @@ impl ParserSet {
             Format::Parser(name) => return run_parser(self.find_parser(name.as_str())?, record),
             _ => return None,
         }
+        (candidates != 0).then_some(())?;
         if tag.starts_with('/') {
             tag = split_last(tag, "/").map_or(tag, |(_, name)| name);
         }
-        candidates &= self.by_tag.get_mask(get_first_byte(tag));
+        candidates &= self.by_tag.get_mask(hash_name(tag))
+            | self.by_tag_start.get_mask(hash_tag_start(tag).unwrap_or(0));
         while candidates != 0 {
             let (parser_index, index) = self.selectors[candidates.trailing_zeros() as usize];
             let parser = &self.parsers[parser_index];

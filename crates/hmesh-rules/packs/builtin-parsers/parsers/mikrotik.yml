@@ -2,7 +2,7 @@ name: mikrotik
 description: Logins at RouterOS. The topics precede the message unless the BSD syslog format is on.
 select:
   - {tags: [''], starts-with: ['system,', 'login failure for user ', 'user ']}
-  - {tags: ['system,*']}
+  - {tags: ['system,*'], starts-with: ['login failure for user ', 'user ']}
 match:
   message: '(?:system,[a-z,]+ )?(?<text>(?:login failure for )?user .*)'
 cases:
