@@ -10,6 +10,7 @@ use anyhow::{Context, ensure};
 use hmesh_alerts::FleetReport;
 use hmesh_console::ApiClient;
 use hmesh_proto::ControlCommand;
+use hmesh_proto::Status;
 use hmesh_rules::{Continuation, RuleError, RuleSource, compute_pack_version, continue_pack_since};
 use reqwest::Method;
 
@@ -114,6 +115,12 @@ async fn check_releases(
         }
         tokio::time::sleep(Duration::from_millis(200)).await;
     };
+    let status: Status = client.fetch_json("/v1/status").await?;
+    if fleet.sites.iter().any(|site| site.site == status.site) {
+        println!(
+            "warning: {feature} needs release 0.3. A node knows only its own site's release; a console checks every site's"
+        );
+    }
     let sites = Vec::from_iter(fleet.sites.iter().filter_map(|site| {
         let release = find_outdated_release(site.health.releases.keys())?;
         Some(format!(

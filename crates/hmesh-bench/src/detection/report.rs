@@ -63,6 +63,8 @@ pub struct Report {
     /// Each entity counts once, under its cause and the rule of its first alert.
     false_entities_by_cause: BTreeMap<&'static str, BTreeMap<String, usize>>,
     false_watchlist_entity_count: usize,
+    /// The missed intruders that meet a rule of level `high` or above on one source.
+    watchlist_intruder_count: usize,
     low_level_alerts_by_rule: BTreeMap<String, LowLevelAlerts>,
     missed_intruders: Vec<Label>,
 }
@@ -86,6 +88,7 @@ impl Report {
             recall_by_class: BTreeMap::new(),
             false_entities_by_cause: BTreeMap::new(),
             false_watchlist_entity_count: 0,
+            watchlist_intruder_count: 0,
             low_level_alerts_by_rule: BTreeMap::new(),
             missed_intruders: Vec::new(),
         };
@@ -100,6 +103,7 @@ impl Report {
         };
         let (scored, low_level): (Vec<_>, Vec<_>) = (detections.iter())
             .partition(|detection| matches!(&*detection.level, "medium" | "high" | "critical"));
+        let mut watchlist_indexes = BTreeSet::new();
         for detection in scored {
             let (mut is_false, mut cause) = (true, None);
             for (index, label) in list_labels(detection) {
@@ -115,6 +119,8 @@ impl Report {
                     && (label.has_one_source || !detection.watchlist)
                 {
                     found_indexes.insert(*index);
+                } else if detection.is_during_attack(label) && detection.level != "medium" {
+                    watchlist_indexes.insert(*index);
                 }
             }
             if !is_false || !false_entities.insert((&detection.entity, detection.watchlist)) {
@@ -130,6 +136,7 @@ impl Report {
                 *counts_by_rule.entry(detection.rule.clone()).or_default() += 1;
             }
         }
+        report.watchlist_intruder_count = watchlist_indexes.difference(&found_indexes).count();
         for alert in low_level
             .into_iter()
             .filter(|detection| !detection.watchlist)
@@ -217,8 +224,8 @@ impl fmt::Display for Report {
         }
         write!(
             formatter,
-            "\nfalse entities on the watchlist: {}",
-            self.false_watchlist_entity_count
+            "\nmissed intruders on the watchlist at level high: {}\nfalse entities on the watchlist: {}",
+            self.watchlist_intruder_count, self.false_watchlist_entity_count
         )
     }
 }
