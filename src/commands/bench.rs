@@ -38,13 +38,17 @@ pub struct Arguments {
 enum NodeScenario {
     /// Measure the CPU cost and latency of one node's inputs, against syslog-ng, rsyslog and rsigma
     Ingest(IngestOptions),
+    /// Measure a rule pack's recall and false alerts on a generated, labelled week of logs
+    Detection(super::bench_detection::Arguments),
 }
 
 impl Arguments {
     /// Runs the scenario, and fails if its check does.
     pub fn run(self) -> anyhow::Result<()> {
-        if let Some(NodeScenario::Ingest(options)) = &self.node_scenario {
-            return run_ingest_benchmark(options);
+        match self.node_scenario {
+            Some(NodeScenario::Ingest(options)) => return run_ingest_benchmark(&options),
+            Some(NodeScenario::Detection(arguments)) => return arguments.run(),
+            None => {}
         }
         let mut options = self.options.context("name a scenario")?;
         options.validate()?;

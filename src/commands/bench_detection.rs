@@ -1,4 +1,4 @@
-//! `hmesh bench-detection`: runs `hmesh rules test` on generated, labelled logs, and scores it.
+//! `hmesh bench detection`: runs `hmesh rules test` on generated, labelled logs, and scores it.
 
 use std::fs;
 use std::path::PathBuf;
@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use hmesh_bench::detection::{Detection, Report, generate_dataset};
 use hmesh_rules::RuleSource;
 
-/// The arguments of `hmesh bench-detection`.
+/// The arguments of `hmesh bench detection`.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The rule directory, or `builtin`

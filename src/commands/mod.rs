@@ -59,8 +59,6 @@ pub enum Command {
     Node(node::Arguments),
     /// Replay log files to a node
     Send(send::Arguments),
-    /// Measure a rule pack's recall and false alerts on a generated, labelled week of logs
-    BenchDetection(bench_detection::Arguments),
     /// Measure the traffic and latency of one vessel's satellite link
     BenchUplink(hmesh_bench::load::UplinkOptions),
     /// Measure the late alerts of vessels that return from a long outage
@@ -92,7 +90,6 @@ impl Command {
             Self::Bench(arguments) => arguments.run(),
             Self::Node(arguments) => node::run(arguments),
             Self::Send(arguments) => send::run(arguments),
-            Self::BenchDetection(arguments) => arguments.run(),
             Self::BenchUplink(options) => hmesh_bench::load::run_uplink_benchmark(&options),
             Self::BenchOutage(options) => hmesh_bench::load::run_outage_benchmark(&options),
             Self::Parse(arguments) => parse::run(arguments),

@@ -212,7 +212,7 @@ fn a_topology_scopes_private_addresses_and_one_source_reaches_the_watchlist() {
 
 #[test]
 fn bench_detection_finds_most_intruders_of_one_day() {
-    let report: Value = expect_success(run_hmesh(&["bench-detection", "--days", "1", "--json"]))
+    let report: Value = expect_success(run_hmesh(&["bench", "detection", "--days", "1", "--json"]))
         .parse()
         .unwrap();
     let sum_counts = |key: &str| -> u64 {

@@ -22,7 +22,7 @@ use crate::commands::server::ServerArguments;
 const MAX_CLOCK_ERROR_MS: i64 = 300_000;
 /// The command warns if the pack's date is further ahead of the server's confirmed time.
 const MAX_UNCONFIRMED_MS: i64 = 3_600_000;
-/// A site that has just connected reports its release within this time.
+/// After a start, a site that can connect reports its release within this time.
 const RELEASE_REPORT_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The arguments of `hmesh rules publish`.
@@ -108,8 +108,7 @@ async fn check_releases(
     let fleet = loop {
         let fleet: FleetReport =
             (client.fetch_json("/v1/fleet").await).context("cannot get the sites' releases")?;
-        let is_pending =
-            (fleet.sites.iter()).any(|site| site.connected && site.health.releases.is_empty());
+        let is_pending = (fleet.sites.iter()).any(|site| site.health.releases.is_empty());
         if !is_pending || is_forced || Instant::now() >= deadline {
             break fleet;
         }

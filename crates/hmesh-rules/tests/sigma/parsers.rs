@@ -68,6 +68,27 @@ fn the_builtin_parsers_pass_their_samples_and_the_builtin_pack_needs_none_of_its
     assert_eq!(pack.find_recent_feature(), None);
 }
 
+/// The lines and their values are model-labelled.
+#[test]
+fn a_line_of_each_kind_has_its_expected_fields() {
+    for case in include_str!("parsing.ndjson").lines() {
+        let mut case: Value = case.parse().unwrap();
+        let mut parser = create_parser(get_builtin_parsers());
+        let count = case["expected"]
+            .as_object_mut()
+            .unwrap()
+            .remove("event.count");
+        let line = case["line"].as_str().unwrap();
+        assert_fields(&mut parser, line, case["expected"].clone());
+        let event = parser.parse_line(line.as_bytes(), NOW_MS).unwrap().unwrap();
+        assert_eq!(
+            json!(event.repeat_count),
+            count.unwrap_or(json!(1)),
+            "{line}"
+        );
+    }
+}
+
 #[test]
 fn mistakes_are_refused_with_their_line() {
     let many_cases = format!("cases: [{}]", ["{}"; 65].join(","));

@@ -2,11 +2,11 @@ name: entra
 description: >
   Sign-ins at Microsoft Entra ID, one object a line, from diagnostic settings, Microsoft Graph or
   Log Analytics.
-select: {has-field: [properties.status.errorCode, status.errorCode, UserPrincipalName]}
+select: {has-field: [properties.userPrincipalName, status.errorCode, UserPrincipalName]}
 decode: json
 fields:
   '@timestamp': ['{properties.createdDateTime}', '{createdDateTime}', '{CreatedDateTime}', '{TimeGenerated}']
-  event.code: ['{properties.status.errorCode}', '{status.errorCode}', '{ResultType}']
+  event.code: ['{properties.status.errorCode}', '{resultType}', '{status.errorCode}', '{ResultType}']
   user.name: ['{properties.userPrincipalName}', '{userPrincipalName}', '{UserPrincipalName}']
   source.ip: ['{properties.ipAddress}', '{callerIpAddress}', '{ipAddress}', '{IPAddress}']
   service.name: ['{properties.appDisplayName}', '{appDisplayName}', '{AppDisplayName}']

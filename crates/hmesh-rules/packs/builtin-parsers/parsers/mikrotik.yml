@@ -27,16 +27,19 @@ select:
   - {tags: ['firewall,*']}
   # Without topics and a prefix, the chain is taken for the tag.
   - {tags: [input, forward, output, prerouting, dstnat, srcnat], starts-with: ['in:']}
+  # So is a prefix that ends in a colon.
+  - {starts-with: ['input: in:', 'forward: in:']}
 match:
   message: '(?:firewall,[a-z,]+ )?(?:(?:(?<rule.name>[^"]*?) )?[^ "]+: )?in:(?<observer.ingress.interface.name>[^,]*?) out:[^,]*,(?: connection-[^ ]+)*(?: src-mac [^ ]+,)? proto (?<network.transport>[A-Za-z0-9]+)(?: \((?<detail>[^)]*)\))?, (?<ends>[^ ,]+), .*'
   ends:
     - '(?<source.ip>[0-9.]+|\[[^\]]+\]):(?<source.port>[0-9]+)->(?<destination.ip>[0-9.]+|\[[^\]]+\]):(?<destination.port>[0-9]+)'
     - '(?<source.ip>[^>]+)->(?<destination.ip>[^>]+)'
   detail: ['(?<network.tcp_flags>[A-Z,]+)', '.*']
+fields: {prefix: ['{rule.name}', '{process.name}']}
 cases:
-  - match: {rule.name: '(?i).*(?:drop|deny|denied|reject|block).*'}
+  - match: {prefix: '(?i).*(?:drop|deny|denied|reject|block).*'}
     event: firewall_deny
-  - match: {rule.name: '(?i).*(?:accept|allow|permit).*'}
+  - match: {prefix: '(?i).*(?:accept|allow|permit).*'}
     event: firewall_allow
   - event: firewall_log
 samples:
@@ -46,3 +49,5 @@ samples:
     expected: {event.action: log, source.ip: '2001:db8::7', destination.ip: '2001:db8::1', network.transport: udp}
   - line: 'Mar  3 08:00:03 rt-1 firewall,info ACCEPT input: in:ether1 out:(unknown 0), connection-state:new src-mac 02:00:00:00:00:01, proto ICMP (type 8, code 0), 192.0.2.7->10.0.0.1, len 84'
     expected: {event.action: allow, network.transport: icmp, destination.ip: 10.0.0.1, destination.port: null}
+  - line: 'Mar  3 08:00:04 rt-1 REJECT: input: in:ether1 out:(unknown 0), proto TCP (SYN), 192.0.2.7:4000->10.0.0.1:8291, len 60'
+    expected: {event.action: deny, destination.port: 8291}

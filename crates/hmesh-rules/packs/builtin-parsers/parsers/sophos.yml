@@ -11,7 +11,7 @@ fields:
   network.transport: '{protocol}'
   user.name: '{user_name}'
 cases:
-  - when: {log_type: Firewall, log_subtype: Denied}
+  - when: {log_type: Firewall, log_subtype: [Denied, Drop]}
     event: firewall_deny
     fields: &rule {rule.id: '{fw_rule_id}', event.count: '{log_occurrence}'}
   - when: {log_type: Firewall, log_subtype: Allowed}
