@@ -11,24 +11,13 @@ use crate::Fact;
 impl Engine {
     /// Stores `facts`, and evaluates only those that reach `recent_ms`. Returns whether any was left for
     /// [`Self::start_evaluation`].
-    pub fn insert_deferring(&mut self, facts: &mut [Fact], recent_ms: i64) -> bool {
-        let get_rule_id = |fact: &Fact| fact.contribution.key.rule;
-        facts.sort_by_key(get_rule_id);
-        let mut has_deferred = false;
-        for facts in facts.chunk_by(|left, right| get_rule_id(left) == get_rule_id(right)) {
-            let rule = self.store.rules.get_rule(get_rule_id(&facts[0]));
-            let oldest_ms = recent_ms - rule.map_or(0, |rule| rule.horizon_ms());
-            let is_recent = |fact: &Fact| fact.contribution.time_ms >= oldest_ms;
-            for run in facts.chunk_by(|left, right| is_recent(left) == is_recent(right)) {
-                if is_recent(&run[0]) {
-                    self.insert_facts(run);
-                } else {
-                    self.insert_unevaluated(run);
-                    has_deferred = true;
-                }
-            }
-        }
-        has_deferred
+    pub fn insert_deferring(&mut self, facts: &[Fact], recent_ms: i64) -> bool {
+        let count_unevaluated = |engine: &Self| -> u64 {
+            (engine.unevaluated.values().map(|extent| extent.fact_count)).sum()
+        };
+        let former_count = count_unevaluated(self);
+        self.store_facts(facts, Evaluation::DeferredBefore(recent_ms));
+        count_unevaluated(self) > former_count
     }
 
     /// Stores `facts` without looking for their episodes. [`Self::start_evaluation`] must follow.

@@ -14,6 +14,8 @@ pub(super) enum Evaluation {
     Immediate,
     /// After [`Engine::start_evaluation`].
     Deferred,
+    /// Deferred for the facts that no episode from this time on can use, and otherwise immediate.
+    DeferredBefore(i64),
     Never,
 }
 
@@ -89,6 +91,13 @@ impl Engine {
                 watch.shortfall.record_insert(leaf, time_ms, units, node);
             }
         }
+        let evaluation = match evaluation {
+            Evaluation::DeferredBefore(recent_ms) if last_ms + 1 < recent_ms => {
+                Evaluation::Deferred
+            }
+            Evaluation::DeferredBefore(_) => Evaluation::Immediate,
+            other => other,
+        };
         if evaluation == Evaluation::Deferred && !self.is_index_only {
             (self.unevaluated.entry(key.rule).or_default()).add_fact(time_ms);
         }

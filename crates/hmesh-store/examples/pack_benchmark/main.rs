@@ -15,7 +15,7 @@ use check::Checker;
 use clap::Parser;
 use hmesh_correlate::*;
 use hmesh_log::IndexName;
-use hmesh_store::{DiskFileSystem, DiskIndex};
+use hmesh_store::{DiskFileSystem, DiskIndex, FileSystem};
 use rand::prelude::*;
 use workload::{Line, LineKind, Workload};
 
@@ -139,6 +139,44 @@ impl Decider {
     }
 }
 
+/// Commits until a new index would open with all facts.
+fn finish_commit(engine: &mut Engine, file_system: &dyn FileSystem) {
+    // An earlier commit may be in progress, and each takes two syncs.
+    for _ in 0..4 {
+        engine.commit(Vec::new());
+        let sync = file_system.start_sync(&[]);
+        while sync.get_result().is_none() || engine.has_work() {
+            engine.run_work();
+        }
+    }
+}
+
+/// Prints the cost of reading all facts of one rare address, and of one that has none.
+fn print_point_reads(engine: &mut Engine, rules: &RuleSet, entity_count: u32) {
+    const READ_COUNT: u32 = 10_000;
+    let rule = rules.find_rule("ip_risk").expect("a built-in rule");
+    for (label, first_rank) in [
+        ("a rare", entity_count / 2),
+        ("an absent", 2 * entity_count),
+    ] {
+        let (mut cpu_ns, mut fact_count) = (0, 0);
+        let keys = Vec::from_iter((first_rank..first_rank + READ_COUNT).map(|rank| {
+            let address = workload::get_address(rank).to_string();
+            rule.build_key(&[&address]).expect("one group-by field")
+        }));
+        measure_cpu(&mut cpu_ns, || {
+            for key in &keys {
+                fact_count += engine.load_facts(key, VALID_TIMES_MS, usize::MAX).len();
+            }
+        });
+        println!(
+            "reading {label} address: {:.1} µs for {:.1} facts",
+            cpu_ns as f64 / 1e3 / f64::from(READ_COUNT),
+            fact_count as f64 / f64::from(READ_COUNT),
+        );
+    }
+}
+
 fn generate_line(workload: &mut Workload, arguments: &Arguments, index: u64) -> Line {
     let time_ms = START_MS + (index as f64 * 1000.0 / arguments.rate) as i64;
     let line = workload.generate_line(arguments, time_ms);
@@ -158,8 +196,13 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let rules = Arc::new(RuleSet::compile(&hmesh_rules::get_default_sources())?);
     let directory = tempfile::tempdir()?;
     let file_system = Arc::new(DiskFileSystem::open(directory.path())?);
-    let index = DiskIndex::open(file_system, IndexName::Ring);
-    let mut engine = Engine::new(rules.clone(), Box::new(index));
+    let open_engine = || {
+        let index = DiskIndex::open(file_system.clone(), IndexName::Ring);
+        let mut engine = Engine::new(rules.clone(), Box::new(index));
+        engine.share_terms();
+        engine
+    };
+    let mut engine = open_engine();
     let mut workload = Workload::new(rules.clone(), &arguments);
     let count_lines = |hours: f64| (hours * (HOUR_MS / 1000) as f64 * arguments.rate) as u64;
     let line_count = count_lines(arguments.hours);
@@ -212,6 +255,18 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     }
     totals.print_row("all", &Totals::default(), &engine.get_statistics());
     decider.print_searches(&rules);
+    finish_commit(&mut engine, &*file_system);
+    drop(engine);
+    let mut open_ns = 0;
+    let mut engine = measure_cpu(&mut open_ns, open_engine);
+    let disk_bytes = engine.get_disk_bytes() as f64;
+    println!(
+        "{:.1} bytes of index for each line, in {} files; opening it takes {} ms",
+        disk_bytes / line_count as f64,
+        file_system.list_files("index-")?.len(),
+        open_ns / 1_000_000,
+    );
+    print_point_reads(&mut engine, &rules, arguments.entities);
     let [expected_count, missed_count, false_count] = checker.compare_episodes(&decider.decided);
     println!(
         "{line_count} lines; digest of all episodes {:016x}; the oracle's sample: {expected_count} episodes, {missed_count} missed, {false_count} false",

@@ -415,6 +415,46 @@ fn postings_of_arbitrary_days_fill_a_bounded_number_of_files() {
 }
 
 #[test]
+fn the_facts_of_one_entry_and_entity_share_a_posting_however_they_are_evaluated() {
+    let rules = Arc::new(RuleSet::compile(&hmesh_rules::get_default_sources()).unwrap());
+    let (mut parser, mut extractor) = (
+        hmesh_event::Parser::default(),
+        hmesh_correlate::Extractor::new(rules.clone()),
+    );
+    let (mut facts, mut newest_ms) = (Vec::new(), 0);
+    for sequence in 0..5000 {
+        let (minute, second, address) = (sequence / 100, sequence % 60, sequence % 50);
+        let line = format!(
+            "2027-01-08T00:{minute:02}:{second:02}Z host kernel: [UFW BLOCK] IN=eth0 OUT= SRC=11.0.0.{address} DST=10.0.0.5 ID={sequence} PROTO=TCP SPT=40000 DPT=22 SYN URGP=0"
+        );
+        let event = parser
+            .parse_line(line.as_bytes(), 1_799_400_000_000)
+            .unwrap()
+            .unwrap();
+        let mut observations = Vec::new();
+        extractor.extract_observations(&event, &mut observations);
+        let mut origin = hmesh_correlate::ObservationOrigin::default();
+        (origin.source.sequence, newest_ms) = (sequence, observations[0].time_ms);
+        rules.derive_facts(&observations[0], &origin, &mut facts);
+    }
+    assert!(facts.len() >= 3 * 5000);
+    for age_ms in [0, 13 * DAY_MS / 2, 50 * DAY_MS] {
+        let index = DiskIndex::open(Arc::<MemoryFileSystem>::default(), IndexName::Ring);
+        let mut engine = Engine::new(rules.clone(), Box::new(index));
+        assert_eq!(
+            engine.insert_deferring(&facts, newest_ms + age_ms),
+            age_ms > 0
+        );
+        engine.commit(Vec::new());
+        assert!(
+            engine.get_disk_bytes() < 11 * 5000,
+            "{}",
+            engine.get_disk_bytes()
+        );
+    }
+}
+
+#[test]
 fn merges_drop_duplicates() {
     let mut fixture = Fixture::new(0);
     fixture.insert_facts(32);

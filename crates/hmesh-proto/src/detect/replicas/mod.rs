@@ -97,9 +97,7 @@ impl Replica {
             return self.engine.insert_or_restore(facts);
         }
         self.engine.cancel_retractions(facts);
-        if (self.engine)
-            .insert_deferring(&mut facts.to_vec(), context.unix_ms - MIN_DEFERRED_AGE_MS)
-        {
+        if (self.engine).insert_deferring(facts, context.unix_ms - MIN_DEFERRED_AGE_MS) {
             self.deferred_ms = context.clock_ms;
         }
     }
