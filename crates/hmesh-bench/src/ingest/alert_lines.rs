@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use hmesh_cluster::wait_until;
 use hmesh_proto::Timestamp;
 use hmesh_rules::RuleSource;
 use serde_json::Value;
@@ -14,7 +15,7 @@ use super::node::Node;
 
 const ADDRESS: &str = "45.0.0.1";
 /// The node stores this many lines for each of the alert's.
-const STORED_LINE_FACTOR: usize = 20;
+const STORED_LINE_FACTOR: usize = 50;
 const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(super) fn measure_alert_lines(options: &IngestOptions) -> anyhow::Result<()> {
@@ -24,7 +25,7 @@ pub(super) fn measure_alert_lines(options: &IngestOptions) -> anyhow::Result<()>
         .into_iter()
         .chain(options.baseline.clone().map(|path| ("baseline", path)))
     {
-        for event_count in [400, 4000] {
+        for event_count in [200, 2000] {
             let (line_count, elapsed) = time_fetch(&executable, event_count)?;
             println!("  {label:10}{line_count:5} lines in {elapsed:.1?}");
         }
@@ -56,13 +57,25 @@ fn time_fetch(executable: &Path, event_count: usize) -> anyhow::Result<(usize, D
         format!("<38>{time} crane-{} sshd[{index}]: Failed password for root from {address} port 50000 ssh2", index % 7)
     }));
     node.send_lines(BULK_HTTP, &lines[1..], None)?;
-    let peer = node.cluster.get_client(1).with_timeout(TIMEOUT);
+    let peer = node.cluster.get_client(1);
     peer.post_events(&lines[..1])?;
-    let alert = peer
+    let console = (node.cluster).get_client(node.cluster.get_layout().get_console_index());
+    let alert = console
         .wait_for_alert(ADDRESS, TIMEOUT)
         .context("no alert arrived")?;
+    // The verdict has a sample, which the console completes.
+    let is_complete = || {
+        let stored = console.get_json::<Value>(&format!("/v1/alerts/{}", alert.id));
+        stored.is_ok_and(|stored| stored["evidence"].get(event_count - 1).is_some())
+    };
+    ensure!(
+        wait_until(TIMEOUT, is_complete),
+        "the alert has fewer than {event_count} events"
+    );
     let start = Instant::now();
-    let reply: Value = peer.get_json(&format!("/v1/alerts/{}/lines", alert.id))?;
+    let reply: Value = console
+        .with_timeout(TIMEOUT)
+        .get_json(&format!("/v1/alerts/{}/lines", alert.id))?;
     let (elapsed, items) = (
         start.elapsed(),
         reply["lines"]
