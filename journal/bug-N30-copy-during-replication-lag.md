@@ -1,11 +1,10 @@
 # N30: a copy is a second source while replication lags
 - Class: W
-- State: partly fixed
+- State: fixed
 - Found by: a run of 6,000 nodes on saturated machines, which raised 23 false alerts
-- Test: `crates/hmesh-proto/src/tests/backlog_wait.rs`: `a_connected_node_is_asked_for_the_originals_that_replication_has_not_delivered`; expected to fail: `a_slow_answer_is_awaited_after_the_timeout_of_the_backlog`
+- Test: `crates/hmesh-proto/src/tests/backlog_wait.rs`: `a_node_whose_evidence_has_reached_no_other_is_asked`, `a_decision_waits_while_more_nodes_lag_than_can_be_asked`, `a_slow_answer_is_awaited_after_the_timeout_of_the_backlog`, `a_connected_node_is_asked_for_the_originals_that_replication_has_not_delivered`; `crates/hmesh-sim/tests/promises.rs`: `replication_that_lags_makes_no_copy_a_second_source`
 - Rerun: none; that run was not repeated
-- Cost: one request inside the site for each node of a witness by node whose log lacks recent entries. A compromised node that has a part of such a witness can delay it by 30 s more
-- Remaining: a copy can still be a second source if the original's node fails its probes or does not answer for 30 s, or if the decider has none of that node's events of the witness and has awaited its backlog for 30 s. If the events name no host, a ring owner can also decide while that node's answer is late
+- Cost: about 12 bytes a log in each probe. While a site lags, each witness by node costs a round of pings and up to 16 requests there. A reachable node that never answers holds such episodes back
 
 Node A acknowledged all 4 to 11 events of one host, and node B of the same site got a copy of the first. A member decided 45 to 213 s later, with both as sources.
 So it had A's later entries and lacked the first.
@@ -20,6 +19,10 @@ A new subscription sends the last chunk of each log first, and live entries over
 The request for copies then asked only flooded nodes. Both ways come from reading. The scripted tests show the false alert with a chunk that never arrives; the run's data does not say which way each of its alerts took.
 
 ## Fix
+
+[Awaiting copies](awaiting-copies.md) has it. The rest of this file describes the first attempt.
+
+## Release 0.3.0
 
 The coverage itself shows a missing range that precedes held entries, with or without an announcement. A holder of its own site [asks](asking-for-copies.md) each node of the witness that has such a range, as it asks a flooded one.
 The answer bypasses the backlog, and its proof refutes the witness. A range is ignored if it has expired, or if the chunk after it is over 10 s older than the witness, so that old deletions cause no requests.

@@ -1,17 +1,20 @@
 # S8: a vessel takes copies for a second source if its uplink changes while it asks for the originals
 - Class: W
-- State: partly fixed
+- State: fixed
 - Found by: the simulator, seeds 134 and 139 of `--features copied-bursts`
-- Test: expected to fail: `crates/hmesh-sim/tests/promises.rs`: `copies_of_many_entities_at_once_break_no_promise`
-- Cost: after a link has failed under a slow request, alerts by node wait 7 s for its successor
-- Remaining: a false alert by node, on one host's events that a shore node and two nodes on board all got
+- Test: `crates/hmesh-sim/tests/promises.rs`: `copies_of_many_entities_at_once_break_no_promise`
+- Cost: for 10 s after an owner has found copies, a vessel that is cut off delays its alerts by node by up to 20 s
 
 A shore node has all events of 150 entities, and two nodes of a vessel later get half of them each. The requests for copies take over 10 s of the link. The uplink changes meanwhile, and all 150 entities alert
 within seconds, although the sites are connected again long before the permitted 30 s.
 
 In seed 139 the gateway is killed. Seed 134 has no fault at that time: the uplink fails 14 s into the burst. Whether the answers congest it was not traced.
 
-## The partial fix
+## Fix
+
+The gateway asks once for all deciders, proofs are paced, and a request [follows a failover](awaiting-copies.md).
+
+## The partial fix of release 0.3.0
 
 A missing link counts as "not connected", because a vessel that has just been cut off must alert within 5 s. But a request whose deadline was extended has shown that its link worked, and has left
 that deadline behind. So if such a request ends unanswered, the node treats the owner's answer as required for 7 s, even without a link.

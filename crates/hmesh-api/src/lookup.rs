@@ -147,7 +147,7 @@ pub struct CopyAnswer {
     pub proofs: Vec<Proof>,
     /// The asked nodes that have deleted withheld events of those times, each with the newest such time.
     pub deletions: Vec<(NodeId, i64)>,
-    /// Whether a flooded node that seems connected has not answered.
+    /// Whether a node that is reachable has not answered.
     pub is_partial: bool,
     /// Whether this only extends the timeout, because the next hop is slow. The answer follows.
     pub is_pending: bool,
@@ -161,7 +161,7 @@ pub struct CopyCheck {
     /// Whether it lacks two sources with them, or has lost its two hosts. The decider's index has
     /// then got those that belong in it.
     pub is_refuted: bool,
-    /// Whether every flooded node that seems connected has answered.
+    /// Whether every asked node that is reachable has answered.
     pub is_complete: bool,
 }
 

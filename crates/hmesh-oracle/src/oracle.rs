@@ -204,8 +204,8 @@ impl<E: Ord + Clone> Oracle<E> {
 
     /// Checks that the history permits `alert`.
     ///
-    /// `is_reachable(copy)` says whether the copy's node was connected with the decider, and the copy in
-    /// no backlog for which that had waited 30 s. `|_| false` is the lenient answer.
+    /// `is_reachable(copy)` says whether the copy's node was connected with the decider.
+    /// `|_| false` is the lenient answer.
     pub fn check_alert(
         &self,
         alert: &Alert<E>,

@@ -15,6 +15,7 @@
 //! | `site::origin`, `site::flood_backup` | appending and thinning this node's observations; copies of the unreleased ones |
 //! | `site::replication`, `site::tree` | subscriptions, which move log entries; those inside a site |
 //! | `site::backpressure` | holds inputs back while the site's peers lack this node's recent evidence |
+//! | `site::lag` | finds the members whose evidence has not arrived although they answer probes |
 //! | `site::retention` | expiry, floors and the disk budget |
 //! | `fleet`, `fleet::directory`, `fleet::site_status` | links to shore sites, and the subscriptions of mirrors and consoles; the known sites and their reports |
 //! | `fleet::route_check`, `fleet::uplink`, `fleet::outline` | whether other sites answer; a vessel's gateway; the order of its long backlog |

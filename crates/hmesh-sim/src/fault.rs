@@ -8,7 +8,7 @@ use hmesh_store::file_system::UnsyncedWrites;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
-use crate::network::Cut;
+use crate::network::{Cut, Saturation};
 use crate::timeline::{HostCondition, Period};
 use crate::world::World;
 use crate::{CutDirection, HostIndex, Impairment};
@@ -25,6 +25,9 @@ pub enum Fault {
     Cut(BTreeSet<HostIndex>, CutDirection),
     /// Loses, duplicates and reorders packets everywhere.
     Impair(Impairment),
+    /// Saturates the CPUs of these hosts, which still answer probes. The entries that they send,
+    /// receive or both are late by this many milliseconds, and other messages by a twentieth of it.
+    Saturate(BTreeSet<HostIndex>, CutDirection, i64),
 }
 
 /// Selects a host when the fault starts. A role selects a random node that has it, if any does.
@@ -118,6 +121,14 @@ impl World<'_> {
                     direction: *direction,
                 };
                 self.network.paths.cuts.insert(id, cut);
+            }
+            Fault::Saturate(hosts, direction, delay_ms) => {
+                let saturation = Saturation {
+                    hosts: hosts.clone(),
+                    direction: *direction,
+                    delay_ms: *delay_ms,
+                };
+                self.network.paths.saturations.insert(id, saturation);
             }
             Fault::Impair(impairment) => {
                 self.network.paths.impairments.insert(id, *impairment);
@@ -300,6 +311,7 @@ impl World<'_> {
             hosts: hosts.collect(),
             cuts: paths.cuts.values().cloned().collect(),
             is_network_impaired,
+            is_saturated: !paths.saturations.is_empty(),
         });
     }
 }

@@ -16,11 +16,14 @@ pub struct HostCondition {
 }
 
 /// The conditions from `start_ms` until the next period.
+#[derive(Clone)]
 pub struct Period {
     pub start_ms: i64,
     pub hosts: Vec<HostCondition>,
     pub cuts: Vec<Cut>,
     pub is_network_impaired: bool,
+    /// Whether any CPU is saturated. That suspends the promises of times, but not P1.
+    pub is_saturated: bool,
 }
 
 impl Period {
@@ -35,6 +38,7 @@ impl Period {
     /// Whether both hosts are healthy, and packets pass normally in both directions.
     pub fn is_connected(&self, left: HostIndex, right: HostIndex) -> bool {
         !self.is_network_impaired
+            && !self.is_saturated
             && self.hosts[left].is_healthy
             && self.hosts[right].is_healthy
             && self.is_same_side(left, right)
@@ -46,6 +50,15 @@ impl Period {
 pub struct Timeline(pub Vec<Period>);
 
 impl Timeline {
+    /// Returns the timeline in which saturated hosts count as connected.
+    pub fn ignore_saturation(&self) -> Timeline {
+        let periods = self.0.iter().cloned().map(|period| Period {
+            is_saturated: false,
+            ..period
+        });
+        Timeline(periods.collect())
+    }
+
     /// Returns the period that contains `time_ms`, and all later ones.
     pub fn get_periods_from(&self, time_ms: i64) -> &[Period] {
         &self.0[self.0.partition_point(|period| period.start_ms <= time_ms) - 1..]

@@ -123,9 +123,13 @@ fn a_failover_during_a_request_for_copies_raises_no_alert() {
 }
 
 #[test]
-#[should_panic(expected = "is the source of all the evidence")]
 fn copies_of_many_entities_at_once_break_no_promise() {
     assert_promises_with(Feature::CopiedBursts, 16);
+}
+
+#[test]
+fn replication_that_lags_makes_no_copy_a_second_source() {
+    assert_promises_with(Feature::Saturation, 12);
 }
 
 #[test]

@@ -21,8 +21,6 @@ use super::report::{Correctness, DETECTION_LIMIT_MS, Distribution, Ingest, Repor
 use super::resources::summarize_resources;
 use super::trend::Trend;
 
-/// A decider may ignore a backlog for which it has waited this long.
-const BACKLOG_WAIT_MS: i64 = 30_000;
 /// What a matching event and an episode take on an uplink: docs/uplink-performance.md.
 const BACKLOG_BYTES_PER_EVENT: usize = 32;
 const BACKLOG_BYTES_PER_EPISODE: usize = 3_000;
@@ -50,7 +48,7 @@ pub fn check_records(records: Vec<Record>) -> anyhow::Result<Report> {
     for observed in &record.alerts {
         let alert = &observed.alert;
         let name = describe_alert(&plan, alert);
-        match check_alert(&plan, &oracle, &outages, &backlogs_ms, alert) {
+        match check_alert(&plan, &oracle, &outages, alert) {
             Err(error) => correctness
                 .false_alerts
                 .push(format!("{name}, score {}: {error}", alert.score)),
@@ -285,7 +283,6 @@ fn check_alert(
     plan: &Plan,
     oracle: &Oracle<u32>,
     outages: &Outages,
-    backlogs_ms: &[i64],
     alert: &Alert,
 ) -> anyhow::Result<Episode<u32>> {
     let rules = plan.options.workload.get_rules();
@@ -312,7 +309,7 @@ fn check_alert(
         window: rules[rule].1.get_window(event_time_ms),
     };
     let is_reachable = |copy: &Delivery| {
-        let (origin, acknowledged_ms) = (copy.node as usize, copy.acknowledged_ms.unwrap_or(0));
+        let origin = copy.node as usize;
         let find_outage_end = |interval_ms: Range<i64>| {
             let is_one_side = plan.layout.get_site_index(decider) == copy.site as usize
                 && (plan.cut.as_ref())
@@ -323,12 +320,7 @@ fn check_alert(
             });
             ends_ms.into_iter().max().flatten()
         };
-        // P6 bounds the time for which an outage leaves a backlog.
-        let is_in_backlog = find_outage_end(acknowledged_ms..detected_ms).is_some_and(|end_ms| {
-            detected_ms < end_ms + COMPLETENESS_MS + backlogs_ms[copy.site as usize]
-        });
         find_outage_end(detected_ms..detected_ms).is_none()
-            && !(is_in_backlog && detected_ms >= acknowledged_ms + BACKLOG_WAIT_MS)
     };
     oracle.check_alert(
         &hmesh_oracle::Alert {

@@ -7,6 +7,7 @@ mod append;
 mod clock;
 mod counters;
 mod durability;
+mod lag;
 mod large_rules;
 mod publications;
 mod site_status;
@@ -27,6 +28,7 @@ use self::clock::Clock;
 use self::counters::Counters;
 use self::durability::Durability;
 pub use self::durability::{REPLICA_SYNC_MS, ReportQueue};
+pub use self::lag::{LAG_DURATION_MS, Lag};
 pub use self::publications::{MAX_CLOCK_SKEW_MS, Publications, get_pack_id};
 pub use self::site_status::{
     get_received_site_status, get_uplink_site_status, is_served_by_mirrors, is_site_status_fresh,
@@ -107,6 +109,7 @@ pub struct Context {
     pub links: Links,
     pub membership: Membership,
     pub directory: Directory,
+    pub lag: Lag,
     /// The ends of the logs that this node writes.
     log_ends: BTreeMap<(SiteId, Stream), Position>,
 }
@@ -152,6 +155,7 @@ impl Context {
             durability: Durability::default(),
             links: Links::default(),
             directory: Directory::default(),
+            lag: Lag::default(),
             log_ends: BTreeMap::new(),
         }
     }

@@ -4,8 +4,8 @@ use hmesh_api::ConnectionId;
 use hmesh_identity::{NodeId, SiteId};
 
 use crate::context::{
-    Context, get_received_site_status, get_uplink_site_status, is_site_status_fresh,
-    record_site_retention,
+    Context, LAG_DURATION_MS, get_received_site_status, get_uplink_site_status,
+    is_site_status_fresh, record_site_retention,
 };
 use crate::detect::replicas::Replicas;
 use crate::encoding::compute_hash;
@@ -41,7 +41,8 @@ fn get_site_status(
         rule_version: context.rules.version(),
         retention_ms: context.config.get_retention_ms(),
         is_dial_out: is_dial_out(context),
-        backlog_entries: replicator.count_uplink_backlog(),
+        backlog_entries: (replicator.count_uplink_backlog())
+            .max(context.is_site_lagging(site).into()),
         uplink_bytes_per_second: 0,
     };
     Some((site_status, context.clock_ms))
@@ -122,9 +123,18 @@ pub fn send_site_status(
         let Some((site_status, time_ms)) = get_site_status(context, replicator, site) else {
             continue;
         };
-        let hash = compute_hash(&SiteStatus {
-            backlog_entries: site_status.backlog_entries / BACKLOG_RESOLUTION_ENTRIES,
-            ..site_status.clone()
+        // On a link that lags, the report overtakes the evidence that it accompanies.
+        let reports = [0, 1].map(|min_entries| {
+            let backlog_entries = site_status.backlog_entries.max(min_entries);
+            let status = SiteStatus {
+                backlog_entries,
+                ..site_status.clone()
+            };
+            let hash = compute_hash(&SiteStatus {
+                backlog_entries: backlog_entries.div_ceil(BACKLOG_RESOLUTION_ENTRIES),
+                ..status.clone()
+            });
+            (status, hash)
         });
         let subscriptions = replicator.iter_status_cursors(site, |outbound| {
             outbound.is_satellite_upload()
@@ -134,8 +144,10 @@ pub fn send_site_status(
         for (connection, cursor) in subscriptions.chain(feeds) {
             let has_received_recently = (context.links.get(connection))
                 .is_some_and(|link| context.clock_ms - link.last_received_ms < MAX_SILENCE_MS);
-            if connection != LOOPBACK && has_received_recently && cursor.advance(time_ms, hash) {
-                send_status_message(context, (site, connection), &site_status, time_ms);
+            let (site_status, hash) =
+                &reports[usize::from(context.lag.links.contains(&connection))];
+            if connection != LOOPBACK && has_received_recently && cursor.advance(time_ms, *hash) {
+                send_status_message(context, (site, connection), site_status, time_ms);
             }
         }
     }
@@ -165,6 +177,10 @@ pub fn handle_site_status(
     // The message may have waited in the socket while this process was paused.
     let time_ms = context.clock_ms - i64::from(age_ms) - context.clock.get_recent_stall_ms();
     gateway.record_successor(time_ms);
+    if site_status.backlog_entries > 0 && id != context.identity.site {
+        let until_ms = context.lag.sites_until_ms.entry(id).or_default();
+        *until_ms = (time_ms + LAG_DURATION_MS).max(*until_ms);
+    }
     let is_newer = site
         .site_status
         .as_ref()

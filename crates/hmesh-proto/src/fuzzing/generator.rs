@@ -407,7 +407,7 @@ impl<'a> Generator<'a> {
     }
 
     fn generate_site_message(&mut self) -> SiteMessage {
-        match self.generate_value::<u8>() % 16 {
+        match self.generate_value::<u8>() % 17 {
             0 => SiteMessage::Suspect {
                 suspect: self.generate_node(),
                 accuser: self.generate_node(),
@@ -463,6 +463,7 @@ impl<'a> Generator<'a> {
                 asker: self.generate_node(),
                 hosts: self.generate_list(Self::generate_value),
             },
+            16 => SiteMessage::Lagging,
             15 => SiteMessage::FoundHosts(self.generate_list(Self::generate_value)),
             _ => SiteMessage::Summary(self.generate_coverage()),
         }

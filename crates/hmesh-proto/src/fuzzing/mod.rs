@@ -84,13 +84,17 @@ pub fn decode_probe(data: &[u8]) {
     run_single_node(|mesh, now| {
         mesh.handle_probe(now, get_address(1), data);
         assert_eq!(mesh.context.membership.list_members().count(), 0);
-        if let Some(mut probe) = Probe::decode(data) {
+        if let Some((mut probe, trailer)) = Probe::decode(data) {
             probe.sender = NODES[1].identity().node;
             probe.certificate = Some(NODES[1].identity().certificate.clone());
             let key = NODES[1]
                 .derive_shared_key(&mesh.context.identity.public_key)
                 .unwrap();
-            mesh.handle_probe(now, get_address(1), &probe.encode(&key));
+            mesh.handle_probe(
+                now,
+                get_address(1),
+                &probe.encode_with_trailer(&key, trailer),
+            );
             assert_eq!(mesh.context.membership.list_members().count(), 1);
         }
     });

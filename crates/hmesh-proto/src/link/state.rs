@@ -161,7 +161,7 @@ pub struct Link {
     pub(super) handshake_ms: i64,
     pub(super) peer_slack_ms: i64,
     /// The factor of its timeouts, which the vessel's end measures.
-    pub(super) time_scale: i64,
+    pub time_scale: i64,
     /// Since when a reply or an acknowledgement has been due.
     pub(super) awaiting_ms: Option<i64>,
     /// When an acknowledgement last covered new live data.

@@ -1,6 +1,6 @@
 //! Decoding a peer's messages, authorizing them and routing them to their handlers.
 
-use hmesh_api::{ConnectionId, Lookup, Now};
+use hmesh_api::{ConnectionId, Lookup, Now, RequestId};
 use hmesh_correlate::VALID_TIMES_MS;
 use hmesh_identity::Role;
 
@@ -14,6 +14,7 @@ use crate::fleet::{
 use crate::link::{Link, LinkKind, SubscriptionKey, get_site_keys, is_dialled};
 use crate::log::{Coverage, Entries, PartialExpiry};
 use crate::site::backpressure::handle_held_request;
+use crate::site::lag::broadcast_lag;
 use crate::site::replication::{handle_page_request, send_partial_expiry};
 use crate::site::retention::{handle_receipt_request, handle_site_retentions};
 use crate::site::tree::{
@@ -202,6 +203,17 @@ impl Mesh {
                 if self.gateway.get_uplink() != Some(connection) {
                     handle_silent_mirror(&mut self.context, mirror)
                 }
+            }
+            Message::Proof { id, proof, .. }
+                if self.reporter.has_request(RequestId(id), connection) =>
+            {
+                let request = (RequestId(id), connection);
+                (self.reporter).handle_scanned_evidence(
+                    &mut self.context,
+                    &self.replicator,
+                    request,
+                    proof,
+                )
             }
             Message::Proof {
                 id,
@@ -406,6 +418,9 @@ impl Mesh {
                 (id, asker),
                 hosts,
             ),
+            SiteMessage::Lagging => {
+                broadcast_lag(&mut self.context, &self.replicator, Some(connection))
+            }
             SiteMessage::FoundHosts(hosts) => self.host_search.handle_answer(hosts),
             SiteMessage::RequestSummary => handle_summary_request(&mut self.context, connection),
             SiteMessage::Floor(floor_ms) => {

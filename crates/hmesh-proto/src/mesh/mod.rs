@@ -44,6 +44,7 @@ use crate::query::host_search::HostSearch;
 use crate::query::lookup::{CopyFinder, CopyParts, Lookups};
 use crate::site::backpressure::Backpressure;
 use crate::site::flood_backup::{BackupHolder, BackupWriter};
+use crate::site::lag::LagMonitor;
 use crate::site::membership::probe::Demotion;
 use crate::site::origin::Origin;
 use crate::site::replication::Replicator;
@@ -78,6 +79,7 @@ pub struct Mesh {
     pub(crate) control: Control,
     pub(crate) tree: Tree,
     pub(crate) backpressure: Backpressure,
+    pub(crate) lag_monitor: LagMonitor,
     pub(crate) backup_writer: BackupWriter,
     pub(crate) backup_holder: BackupHolder,
     pub(crate) route_check: RouteCheck,
@@ -136,6 +138,7 @@ impl Mesh {
             replicas: Replicas::default(),
             tree: Tree::default(),
             backpressure: Backpressure::default(),
+            lag_monitor: LagMonitor::default(),
             backup_writer: BackupWriter::default(),
             route_check: RouteCheck::default(),
             gateway: Gateway::default(),
@@ -322,6 +325,8 @@ impl Mesh {
             origin: &mut self.origin,
             gateway: &self.gateway,
             ring: &mut self.ring,
+            lag_monitor: &mut self.lag_monitor,
+            health_reports: self.health.get_reports(),
         };
         (&mut self.copy_finder, parts)
     }
@@ -408,6 +413,7 @@ impl Mesh {
             self.tree
                 .reconcile_tree(&mut self.context, &self.replicas, &mut self.replicator);
             self.context.membership.refresh_view();
+            (self.lag_monitor).reconcile_lag(&mut self.context, &self.replicator);
         }
         self.control.reconcile_control(
             &mut self.context,
@@ -490,7 +496,7 @@ impl Mesh {
         reconcile_annotations(&mut self.context, &mut self.replicator);
         self.lookups.expire_requests(&mut self.context);
         let (finder, mut parts) = self.split_copy_finder();
-        finder.expire_tasks(&mut parts);
+        finder.reconcile_tasks(&mut parts);
         finder.reconcile_comparisons(&mut parts);
         self.flush_links();
         self.send_heartbeats();

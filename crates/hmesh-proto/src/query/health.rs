@@ -53,6 +53,10 @@ impl HealthReports {
         self.sites.get(site)
     }
 
+    pub fn get_reports(&self) -> &BTreeMap<SiteId, Health> {
+        &self.sites
+    }
+
     pub fn handle_report(
         &mut self,
         replicator: &Replicator,

@@ -2,6 +2,7 @@
 
 pub mod backpressure;
 pub mod flood_backup;
+pub mod lag;
 pub mod membership;
 pub mod origin;
 pub mod replication;

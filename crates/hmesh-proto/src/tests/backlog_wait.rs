@@ -379,9 +379,7 @@ fn a_connected_node_is_asked_for_the_originals_that_replication_has_not_delivere
     }
 }
 
-/// Known bug N30: the site's deciders wait, but a ring owner takes the request for complete.
 #[test]
-#[should_panic(expected = "alerts on host")]
 fn a_slow_answer_is_awaited_after_the_timeout_of_the_backlog() {
     let (mut fleet, keys) = start_with_missing_chunk(true, true);
     let is_dropping = drop_lookup_answers(&mut fleet);
@@ -392,11 +390,71 @@ fn a_slow_answer_is_awaited_after_the_timeout_of_the_backlog() {
 }
 
 #[test]
-fn a_node_with_missing_entries_that_never_answers_delays_a_decision_by_at_most_two_waits() {
-    let (mut fleet, keys) = start_with_missing_chunk(false, true);
-    drop_lookup_answers(&mut fleet);
-    submit_first_events(&mut fleet, &keys);
-    fleet.expect_alert(&keys[0], 2 * MAX_WAIT_MS + TIMELY_MS);
+fn a_node_with_missing_entries_is_awaited_until_it_answers_or_is_unreachable() {
+    for is_stopped in [false, true] {
+        let (mut fleet, keys) = start_with_missing_chunk(false, true);
+        let is_dropping = drop_lookup_answers(&mut fleet);
+        submit_first_events(&mut fleet, &keys);
+        fleet.run_for(5 * MAX_WAIT_MS);
+        assert!(!fleet.has_verified_alert(fleet.console, &keys[0]));
+        match is_stopped {
+            true => fleet.stop_host(ORIGIN),
+            false => is_dropping.set(false),
+        }
+        fleet.expect_alert(&keys[0], MAX_WAIT_MS + 2 * TIMELY_MS);
+    }
+}
+
+/// Keeps the evidence of `origins` on their own disks, while they answer probes and requests.
+fn stall_replication(fleet: &mut Fleet, origins: Range<HostIndex>) {
+    for origin in origins {
+        let node = fleet.get_identity(origin).node;
+        fleet.add_filter(origin, move |_, payload| match payload {
+            Payload::Pieces(_, pieces) => {
+                pieces.retain(|piece| piece.chunk.log.origin != node);
+                true
+            }
+            Payload::Message(Message::Sync(_, SyncMessage::EvidenceFollows(..))) => false,
+            Payload::Message(Message::Urgent { .. }) => false,
+            _ => true,
+        });
+    }
+}
+
+#[test]
+fn a_node_whose_evidence_has_reached_no_other_is_asked() {
+    // The node with the originals and two with copies: in one port, on one vessel, and in two sites.
+    for hosts in [[3, 1, 2], [8, 6, 7], [3, 4, 5], [8, 1, 2], [3, 4, 7]] {
+        let mut fleet = Fleet::start(&[("port-a", 4), ("port-b", 2), ("vessel", 3)]);
+        let [copied, other] = ["copied", "other"].map(|user| build_key(SMALL_RULE, user));
+        stall_replication(&mut fleet, hosts[0]..hosts[0] + 1);
+        fleet.submit_events(hosts[0], &copied, 0..3);
+        fleet.submit_events(hosts[0], &other, 0..2);
+        fleet.run_for(TIMELY_MS);
+        for key in [&copied, &other] {
+            fleet.submit_events(hosts[1], key, 0..2);
+            fleet.submit_events(hosts[2], key, 2..3);
+        }
+        fleet.expect_alert(&other, MAX_WAIT_MS + TIMELY_MS);
+        fleet.expect_no_alert(&copied, 2 * REPAIR_MS);
+    }
+}
+
+#[test]
+fn a_decision_waits_while_more_nodes_lag_than_can_be_asked() {
+    let mut fleet = Fleet::start(&[("port", 24)]);
+    let [copied, other] = ["copied", "other"].map(|user| build_key(SMALL_RULE, user));
+    stall_replication(&mut fleet, 3..24);
+    for host in 3..24 {
+        fleet.submit_events(host, &build_key(SMALL_RULE, &host.to_string()), 0..1);
+    }
+    fleet.submit_events(23, &copied, 0..3);
+    fleet.run_for(TIMELY_MS);
+    submit_witnesses(&mut fleet, &[copied.clone(), other.clone()], 0);
+    fleet.expect_no_alert(&copied, 2 * REPAIR_MS);
+    (3..24).for_each(|host| fleet.hosts[host].filters.clear());
+    fleet.expect_alert(&other, 2 * REPAIR_MS);
+    fleet.expect_no_alert(&copied, REPAIR_MS);
 }
 
 #[test]

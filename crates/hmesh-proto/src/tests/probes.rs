@@ -32,11 +32,10 @@ fn list_probes(fleet: &Fleet, sender: HostIndex, recipient: HostIndex) -> Vec<Ve
 fn replayed_and_forged_probes_keep_no_dead_node_alive() {
     let mut fleet = Fleet::start(&[("port", 3)]);
     let recorded = list_probes(&fleet, VICTIM, OBSERVER);
-    assert!(
-        recorded
-            .iter()
-            .any(|datagram| matches!(Probe::decode(datagram).unwrap().kind, ProbeKind::Ack { .. }))
-    );
+    assert!(recorded.iter().any(|datagram| matches!(
+        Probe::decode(datagram).unwrap().0.kind,
+        ProbeKind::Ack { .. }
+    )));
     fleet.stop_host(VICTIM);
 
     // A replayed ping makes the observer send its current nonce to the forger's address.
@@ -51,7 +50,7 @@ fn replayed_and_forged_probes_keep_no_dead_node_alive() {
                 nonce,
                 sent_ms,
                 status,
-            } = Probe::decode(&datagram).unwrap().kind
+            } = Probe::decode(&datagram).unwrap().0.kind
             {
                 let kind = ProbeKind::Ack {
                     instance: 0,
@@ -146,7 +145,7 @@ fn a_late_answer_to_an_indirect_ping_revives_no_dead_member() {
     fleet.run_until(TIMELY_MS, |fleet| {
         for datagram in list_probes(fleet, OBSERVER, relay) {
             if let ProbeKind::IndirectPing { nonce, target } =
-                Probe::decode(&datagram).unwrap().kind
+                Probe::decode(&datagram).unwrap().0.kind
             {
                 answer = Some(ProbeKind::IndirectAck { nonce, target });
             }

@@ -31,7 +31,8 @@ fn an_episode_is_found_after_its_other_part_settled_without_the_mirrors_of_a_ves
     fleet.expect_no_alert(&key, REPAIR_MS);
     mirrors.for_each(|host| fleet.restart_host(host));
     fleet.expect_alert(&key, 30_000);
-    // The void settlement is replaced.
+    // Host 0 gets the void settlement from its peers, and then the one that replaces it.
+    fleet.run_for(TIMELY_MS);
     wait_for_evaluation(&mut fleet, 0, vessel);
     restart_fleet_after(&mut fleet, 0);
     assert_eq!(fleet.get_mesh(0).context.counters.feed_facts, [0; 2]);

@@ -180,3 +180,32 @@ fn a_mark_outlasts_a_second_cut_and_ends_during_it_after_a_console_restart() {
         }
     }
 }
+
+#[test]
+fn an_alert_is_marked_although_a_pack_has_removed_its_rule() {
+    for (sites, event_ids) in TOPOLOGIES.into_iter().zip([100..103, 100..102, 100..103]) {
+        let is_copy = event_ids.len() == 3;
+        let (mut fleet, _) = raise_alert_during_cut(sites, event_ids);
+        let pack = ControlCommand::PublishRules(build_rule_pack(&[(LARGE_RULE, 100)]));
+        fleet.submit_command(fleet.console, pack).unwrap();
+        fleet.run_for(REPAIR_MS);
+        fleet.network.isolated.clear();
+        fleet.run_for(MARK_DEADLINE_MS);
+        assert_eq!(list_single_sources(&fleet).len(), usize::from(is_copy));
+    }
+}
+
+#[test]
+fn an_alert_is_marked_while_its_stream_reaches_the_other_collector_first() {
+    let mut fleet = Fleet::start(&[("port", 3)]);
+    submit_host_events(&mut fleet, 0, ONE_HOST, 100..102);
+    for event_id in 102..112 {
+        submit_host_events(&mut fleet, 1, ONE_HOST, event_id..event_id + 1);
+        fleet.run_for(2500);
+        submit_host_events(&mut fleet, 0, ONE_HOST, event_id..event_id + 1);
+    }
+    assert_eq!(
+        list_single_sources(&fleet),
+        [fleet.get_identity(0).name.clone()]
+    );
+}

@@ -304,7 +304,7 @@ fn a_deleted_flood_hides_no_late_episode_of_another_key() {
 }
 
 #[test]
-fn a_flooded_vessel_that_never_answers_delays_an_alert_across_sites_but_does_not_lose_it() {
+fn a_flooded_vessel_that_does_not_answer_is_awaited_until_it_is_cut_off() {
     let (mut fleet, key) = (Fleet::start(&SITES), build_key(SMALL_RULE, "target"));
     submit_flood(&mut fleet, 6, &key, None);
     for host in 5..8 {
@@ -313,7 +313,54 @@ fn a_flooded_vessel_that_never_answers_delays_an_alert_across_sites_but_does_not
         });
     }
     fleet.submit_events(0, &key, 601..602);
+    fleet.expect_no_alert(&key, 4 * COPY_WAIT_MS);
+    fleet.network.isolated = (5..8).collect();
     fleet.expect_alert(&key, COPY_WAIT_MS + 2 * TIMELY_MS);
+}
+
+/// Checks that only an event after the flood of `origin`, whose withheld events are unknown, is a second source.
+fn check_unknown_flood(fleet: &mut Fleet, [replayed, later]: &[Key; 2], other: HostIndex) {
+    fleet.submit_observations(other, &build_named_events(replayed, None, [600, 602]));
+    fleet.submit_observations(other, &build_named_events(later, None, [40_000]));
+    fleet.expect_alert(later, TIMELY_MS);
+    fleet.expect_no_alert(replayed, 2 * REPAIR_MS);
+}
+
+#[test]
+fn a_vessel_of_release_0_2_is_taken_to_have_every_event_of_the_time_of_its_flood() {
+    let mut fleet = Fleet::start(&SITES);
+    for host in 5..8 {
+        fleet.add_filter(host, |_, payload| {
+            if let Payload::Message(Message::Health(_, health)) = payload {
+                health.releases = [("0.2.3".to_owned(), 3)].into();
+            }
+            !matches!(payload, Payload::Message(Message::LookupAnswer(..)))
+        });
+        fleet.restart_host(host);
+    }
+    fleet.run_for(REPAIR_MS);
+    let keys = ["replayed", "later"].map(|user| build_key(SMALL_RULE, user));
+    keys.iter()
+        .for_each(|key| submit_flood(&mut fleet, 6, key, None));
+    check_unknown_flood(&mut fleet, &keys, 0);
+}
+
+#[test]
+fn a_node_that_has_lost_its_withheld_events_is_taken_to_have_had_every_event_of_their_time() {
+    for (origin, other) in HOST_PAIRS {
+        let mut fleet = Fleet::start(&SITES);
+        let keys = ["replayed", "later"].map(|user| build_key(SMALL_RULE, user));
+        keys.iter()
+            .for_each(|key| submit_flood(&mut fleet, origin, key, None));
+        fleet.run_for(REPAIR_MS);
+        fleet.stop_host(origin);
+        fleet.hosts[origin].storage = MemoryStorage::default();
+        for _ in 0..2 {
+            fleet.restart_host(origin);
+            fleet.run_for(REPAIR_MS);
+        }
+        check_unknown_flood(&mut fleet, &keys, other);
+    }
 }
 
 #[test]
@@ -405,4 +452,38 @@ fn equal_floods_are_compared_by_one_digest_request_each_until_they_end() {
     assert!((10..=20).contains(&count), "{count} requests");
     fleet.run_for(COPY_WAIT_MS);
     assert_eq!(request_count.get(), 0);
+}
+
+#[test]
+fn floods_are_compared_after_an_outage_of_a_collector_and_a_restart_of_all_deciders() {
+    for is_restarted in [false, true] {
+        let (mut fleet, key) = (Fleet::start(&SITES), build_key(SMALL_RULE, "target"));
+        for (host, missing_id) in [(0, 10), (1, 300)] {
+            let event_ids = (0..600).filter(|event_id| *event_id != missing_id);
+            fleet.submit_observations(host, &build_named_events(&key, Some("fw"), event_ids));
+        }
+        fleet.run_for(3000);
+        fleet.stop_host(0);
+        fleet.expect_no_alert(&key, 5 * REPAIR_MS);
+        (0..if is_restarted { fleet.console } else { 1 }).for_each(|host| fleet.restart_host(host));
+        fleet.expect_alert(&key, REPAIR_MS);
+    }
+}
+
+#[test]
+fn the_floods_of_six_collectors_are_compared() {
+    // Host 0 has every published event. Only host 5, which shares the fewest, has the one that it lacks.
+    let (mut fleet, key) = (
+        Fleet::start(&[("port", 6)]),
+        build_key(SMALL_RULE, "target"),
+    );
+    for host in 0..6 {
+        let event_ids = (0..600).filter(|event_id| match host {
+            0 => *event_id != 300,
+            5 => *event_id >= 20,
+            _ => ![10, 300].contains(event_id),
+        });
+        fleet.submit_observations(host, &build_named_events(&key, Some("fw"), event_ids));
+    }
+    fleet.expect_alert(&key, COPY_WAIT_MS + TIMELY_MS);
 }

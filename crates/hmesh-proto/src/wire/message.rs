@@ -51,6 +51,7 @@ pub struct SiteStatus {
     pub minority: Option<Vec<NodeId>>,
     pub rule_version: u64,
     pub retention_ms: i64,
+    /// The entries that wait for the uplink, and at least 1 while replication in the site lags.
     pub backlog_entries: u64,
     /// Whether this is a shore site that nobody can dial, whose mirrors serve in its place.
     pub is_dial_out: bool,
@@ -218,6 +219,8 @@ pub enum SiteMessage {
     },
     /// Those of them that the sender has heard since.
     FoundHosts(Vec<HostHash>),
+    /// Broadcasts that some node lacks evidence that a member has acknowledged seconds ago.
+    Lagging,
 }
 
 /// Selects the verdicts of `site` outside `covered` that a subscription carries in one direction.

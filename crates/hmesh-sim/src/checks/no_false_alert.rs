@@ -7,12 +7,14 @@ use hmesh_oracle::Delivery;
 use super::Run;
 use super::connectivity::find_connection_end_ms;
 use crate::history::{Quarantine, ServedAlert};
+use crate::timeline::Timeline;
 use crate::workload::{EPOCH_MS, EventKey, get_host, get_rule_kind, parse_versioned_episode};
 use crate::{Event, HostIndex};
 
 pub fn find_violations(run: &Run) -> Vec<String> {
+    let timeline = run.history.timeline.ignore_saturation();
     let false_alerts = run.iter_verdicts().filter_map(|served| {
-        let reason = check_alert(run, served).err()?;
+        let reason = check_alert(run, &timeline, served).err()?;
         let alert = &served.alert;
         Some(format!(
             "host {} served a false alert at {} ms: {reason}: {} decided {:?} at {} ms from {:?}",
@@ -39,19 +41,13 @@ pub fn find_violations(run: &Run) -> Vec<String> {
     false_alerts.chain(quarantines).collect()
 }
 
-fn check_alert(run: &Run, served: &ServedAlert) -> Result<(), String> {
+fn check_alert(run: &Run, timeline: &Timeline, served: &ServedAlert) -> Result<(), String> {
     let episode = parse_versioned_episode(&served.alert).ok_or("the episode is malformed")?;
     let (decider, detected_ms) = run
         .find_decision(served)
         .ok_or("no host's clock showed detected_at")?;
-    let find_end_ms = |node, start_ms| {
-        find_connection_end_ms(
-            run.topology,
-            &run.history.timeline,
-            [decider, node],
-            start_ms,
-        )
-    };
+    let find_end_ms =
+        |node, start_ms| find_connection_end_ms(run.topology, timeline, [decider, node], start_ms);
     let key = (get_rule_kind(episode.rule), episode.entity.0);
     let is_ordered = find_ordered_stream(run, key).is_some_and(|(nodes, start_ms)| {
         (nodes.into_iter()).all(|node| find_end_ms(node, start_ms) > detected_ms)

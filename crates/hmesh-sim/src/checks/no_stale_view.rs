@@ -127,6 +127,7 @@ mod tests {
                 })
                 .collect(),
             is_network_impaired: false,
+            is_saturated: false,
         };
         Timeline(vec![
             build_period(i64::MIN, &[]),

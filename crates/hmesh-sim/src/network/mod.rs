@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use hmesh_proto::{Channel, ConnectionId, MAX_MESSAGE_BYTES, NetworkCommand};
 use path::Paths;
-pub use path::{Cut, CutDirection, Impairment, SATELLITE_KBIT_S};
+pub use path::{Cut, CutDirection, Impairment, SATELLITE_KBIT_S, Saturation};
 use rand_chacha::ChaCha8Rng;
 use stream::{SatelliteLink, Stream};
 
@@ -129,6 +129,7 @@ impl Network {
                 topology,
                 cuts: BTreeMap::new(),
                 impairments: BTreeMap::new(),
+                saturations: BTreeMap::new(),
                 rng,
             },
             delivered: VecDeque::new(),

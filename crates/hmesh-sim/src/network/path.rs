@@ -50,11 +50,19 @@ pub struct Impairment {
     pub jitter_ms: i64,
 }
 
+/// Hosts whose streams are late.
+pub struct Saturation {
+    pub hosts: BTreeSet<HostIndex>,
+    pub direction: CutDirection,
+    pub delay_ms: i64,
+}
+
 pub struct Paths {
     pub topology: Topology,
     /// The active faults, by the index of their action.
     pub cuts: BTreeMap<usize, Cut>,
     pub impairments: BTreeMap<usize, Impairment>,
+    pub saturations: BTreeMap<usize, Saturation>,
     pub rng: ChaCha8Rng,
 }
 
@@ -96,6 +104,16 @@ impl Paths {
         retry_count: u32,
     ) -> i64 {
         (self.get_round_trip_ms(from, to) * 5 / 4 + 100) << retry_count.min(8)
+    }
+
+    /// Returns the time that a message waits for a saturated CPU. `is_control` selects its channel.
+    pub fn get_queue_delay_ms(&self, from: HostIndex, to: HostIndex, is_control: bool) -> i64 {
+        let saturations = self.saturations.values().filter(|saturation| {
+            saturation.direction != CutDirection::Inbound && saturation.hosts.contains(&from)
+                || saturation.direction != CutDirection::Outbound && saturation.hosts.contains(&to)
+        });
+        let delay_ms = saturations.map(|saturation| saturation.delay_ms).max();
+        delay_ms.unwrap_or(0) / if is_control { 20 } else { 1 }
     }
 
     fn get_impairment(&self) -> Impairment {

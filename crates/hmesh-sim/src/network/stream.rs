@@ -124,7 +124,9 @@ impl Network {
         let stream = &streams[stream_index];
         let length = PACKET_PAYLOAD_BYTES.min(stream.unsent[0].len() - stream.transmitted_bytes);
         let sent_ms = self.occupy_link(host, peer, length);
-        let arrival_ms = sent_ms + self.paths.draw_reliable_delay_ms(host, peer);
+        let arrival_ms = sent_ms
+            + self.paths.draw_reliable_delay_ms(host, peer)
+            + self.paths.get_queue_delay_ms(host, peer, stream_index == 0);
         let stream = self.get_stream(sender, stream_index);
         stream.last_arrival_ms = stream.last_arrival_ms.max(arrival_ms);
         stream.transmitted_bytes += length;
@@ -191,10 +193,14 @@ impl Network {
         }
     }
 
-    /// Ends an impairment. The backoffs that its losses began last at most until the acknowledgement
+    /// Ends an impairment or a saturation. The backoffs that its losses began last at most until the acknowledgement
     /// of a heartbeat reveals those losses.
     pub fn end_impairment(&mut self, id: usize) {
-        if self.paths.impairments.remove(&id).is_none() || !self.paths.impairments.is_empty() {
+        let paths = &mut self.paths;
+        if paths.impairments.remove(&id).is_none() && paths.saturations.remove(&id).is_none()
+            || !paths.impairments.is_empty()
+            || !paths.saturations.is_empty()
+        {
             return;
         }
         let limit_ms = self.now_ms + LOSS_DETECTION_MS;

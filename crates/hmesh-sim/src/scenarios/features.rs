@@ -12,7 +12,7 @@ use super::commands::{
 };
 use super::sites::{add_short_retention, add_site_clock_step, add_site_disk_loss};
 use super::streams::{
-    add_attack_with_shared_id, add_copied_burst, add_copied_stream, add_equal_lines,
+    add_attack_with_shared_id, add_copied_burst, add_copied_stream, add_equal_lines, add_saturation,
 };
 use super::traffic::{add_attack, add_attacks, add_distinct_entities, add_flood};
 use super::{DAY_MS, HOUR_MS, choose_one};
@@ -90,6 +90,8 @@ pub enum Feature {
     LateRestarts,
     /// Another site gets copies of the events of many entities at once
     CopiedBursts,
+    /// Replication lags by up to 45 s at nodes that answer probes, while others get copies of their events
+    Saturation,
 }
 
 impl Feature {
@@ -106,7 +108,8 @@ impl Feature {
             Feature::Backlog
             | Feature::ShortRetention
             | Feature::LateRestarts
-            | Feature::CopiedBursts => SLOW_FEATURE_PROBABILITY,
+            | Feature::CopiedBursts
+            | Feature::Saturation => SLOW_FEATURE_PROBABILITY,
             _ => FEATURE_PROBABILITY,
         };
         (features.contains(&self) && rng.random_bool(probability)).then_some(rng)
@@ -161,6 +164,7 @@ pub fn add_features(scenario: &mut Scenario, features: &[Feature], end_ms: i64) 
             Feature::ShortRetention => add_short_retention(scenario, rng, end_ms),
             Feature::LateRestarts => add_late_restarts(scenario, rng),
             Feature::CopiedBursts => add_copied_burst(scenario, rng, end_ms),
+            Feature::Saturation => add_saturation(scenario, rng, end_ms),
             Feature::OldEvents => add_old_attacks(scenario, rng, end_ms),
             Feature::DiskBudgets => add_disk_budgets(scenario, rng, end_ms),
             Feature::Backlog => add_backlog(scenario, rng, end_ms),

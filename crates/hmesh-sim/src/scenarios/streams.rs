@@ -6,7 +6,7 @@ use rand::Rng;
 
 use super::{SECOND_MS, choose_one};
 use crate::workload::STEP_COUNT;
-use crate::{Action, Event, EventHost, HostIndex, RuleKind, Scenario};
+use crate::{Action, CutDirection, Event, EventHost, Fault, HostIndex, RuleKind, Scenario};
 
 /// The largest number of requests in a stream.
 const MAX_REQUEST_COUNT: usize = 30;
@@ -165,6 +165,51 @@ pub fn add_copied_burst(scenario: &mut Scenario, rng: &mut impl Rng, end_ms: i64
                 rule: RuleKind::EventCount,
                 entity,
                 time_ms,
+                id,
+                step: 0,
+                value: 0,
+                host,
+            });
+            (scenario.actions).push((sent_ms, Action::Send(node, events.collect())));
+        }
+    }
+}
+
+/// Saturates one node or its whole site for up to 80 s. Meanwhile that node gets all events of some
+/// entities, and one or two other nodes get copies. No entity has an episode.
+pub fn add_saturation(scenario: &mut Scenario, rng: &mut impl Rng, end_ms: i64) {
+    use CutDirection::{Both, Inbound, Outbound};
+    let topology = scenario.topology.clone();
+    let origin = rng.random_range(topology.get_nodes());
+    let peers = topology.get_peers(origin);
+    let hosts = choose_one(
+        rng,
+        &[origin..origin + 1, origin..origin + 1, peers.clone()],
+    );
+    let start_ms = rng.random_range(0..end_ms / 3);
+    let duration_ms = (end_ms - start_ms).min(80 * SECOND_MS);
+    let direction = choose_one(rng, &[Both, Outbound, Outbound, Inbound]);
+    let delay_ms = choose_one(rng, &[4, 8, 45]) * SECOND_MS;
+    let fault = Fault::Saturate(hosts.collect(), direction, delay_ms);
+    scenario.add_fault(start_ms, duration_ms, fault);
+    for _ in 0..8 {
+        let (entity, host) = (scenario.actions.len() as u32, draw_host(rng));
+        let time_ms = start_ms + rng.random_range(0..duration_ms - 15 * SECOND_MS);
+        let copied_ms = time_ms + rng.random_range(6 * SECOND_MS..15 * SECOND_MS);
+        let others = choose_one(rng, &[peers.clone(), peers.clone(), topology.get_nodes()]);
+        let [second, third] = draw_collectors(scenario, rng, others);
+        // The first half may have left the origin before its saturation.
+        let first_ms = choose_one(rng, &[time_ms, start_ms / 2]);
+        for (sent_ms, node, ids) in [
+            (first_ms, origin, 0..4),
+            (time_ms, origin, 4..8),
+            (copied_ms, choose_one(rng, &[origin, second]), 0..4),
+            (copied_ms, third, 4..8),
+        ] {
+            let events = ids.map(|id| Event {
+                rule: RuleKind::EventCount,
+                entity,
+                time_ms: first_ms,
                 id,
                 step: 0,
                 value: 0,

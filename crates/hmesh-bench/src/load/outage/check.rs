@@ -9,13 +9,13 @@ use std::sync::{Mutex, PoisonError};
 use anyhow::{Context, ensure};
 use hmesh_cluster::Alert;
 use hmesh_cluster::parallel::map_chunks_parallel;
-use hmesh_oracle::{Episode, History, RequiredEpisode};
+use hmesh_oracle::{Delivery, Episode, History, RequiredEpisode};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Outcome;
 use crate::load::events::FIRST_PLANTED_ENTITY;
 use crate::load::monitor::COMPLETENESS_MS;
-use crate::load::{Distribution, Plan, Workload};
+use crate::load::{Distribution, Plan, RECONNECT_MS, Workload};
 
 /// About 6 GB.
 const DELIVERIES_PER_PASS: f64 = 40e6;
@@ -100,7 +100,14 @@ impl Pass {
                         score: alert.score,
                         detected_ms: alert.detected_at.as_millisecond(),
                     };
-                    let violation = oracle.check_alert(&claims, |_| false).err()?;
+                    let layout = &outcome.plan.layout;
+                    let site = (layout.find_member(&alert.detected_by))
+                        .map(|node| layout.get_site_index(node));
+                    let is_reachable = |copy: &Delivery| {
+                        site == Some(copy.site as usize)
+                            || claims.detected_ms >= outcome.heal_ms + RECONNECT_MS
+                    };
+                    let violation = oracle.check_alert(&claims, is_reachable).err()?;
                     Some(format!("{violation}: {alert:?}"))
                 });
             (oracle.find_required_episodes(), violations.collect())

@@ -1,12 +1,8 @@
 //! The last step before a verdict: asking for the copies that no index of this node would ever get. A
 //! flooded node withholds them, and a site's index has none of another site. The request also finds the
-//! copies that replication has delivered later than their successors.
-
-use std::collections::BTreeSet;
+//! copies that replication has yet to deliver. No timeout ends the wait for a node that is reachable.
 
 use hmesh_api::{CopyCheck, RequestId};
-use hmesh_correlate::Witness;
-use hmesh_identity::NodeId;
 
 use super::candidate::{Candidate, CandidateKey, Decider, State, Tier};
 use super::prover::Proving;
@@ -18,9 +14,10 @@ use super::waits::{
 };
 use crate::context::{Context, Signal};
 use crate::encoding::compute_hash;
+use crate::fleet::directory::is_vessel_node;
 use crate::timing::COPY_WAIT_MS;
 
-/// The longest wait for copies. The lookup notices it up to 250 ms late, which leaves half of an alert's 5 s.
+/// The wait for the answer of a link that has gone silent. The lookup notices it up to 250 ms late, which leaves half of an alert's 5 s.
 const COPY_TIMEOUT_MS: i64 = 2250;
 /// A witness of one host has waited [`COPY_SKEW_MS`] already. This still allows two satellite round trips.
 const ONE_HOST_TIMEOUT_MS: i64 = 1750;
@@ -28,16 +25,9 @@ const ONE_HOST_TIMEOUT_MS: i64 = 1750;
 /// its wait by rank, plus [`COPY_SKEW_MS`]. So a site of 250 asks about 12 times a second, and not 250.
 const REFUTATION_BACKOFF_FACTOR: i64 = 16;
 
-/// Whether a responsive member has a part of `witness`, and its log here may lack another part.
-fn has_lagging_node(context: &mut Context, witness: &Witness) -> bool {
-    let times_ms = witness.facts.iter().map(|fact| fact.contribution.time_ms);
-    let (site, oldest_ms) = (context.identity.site, times_ms.min().unwrap_or(0));
-    let nodes = BTreeSet::from_iter(witness.facts.iter().map(|fact| NodeId(fact.source.node)));
-    nodes.into_iter().any(|node| {
-        context.membership.view.order.contains(&node)
-            && context.logs.lacks_entries_since(site, node, oldest_ms)
-    })
-}
+/// A partial answer is requested again after this share of the candidate's age, up to [`MAX_RETRY_MS`].
+const RETRY_AGE_DIVISOR: i64 = 8;
+const MAX_RETRY_MS: i64 = 10_000;
 
 impl Decider {
     pub(super) fn request_copies(context: &mut Context, tier: Tier, proving: Box<Proving>) -> Next {
@@ -68,11 +58,12 @@ impl Decider {
             let mut due_ms = context.clock_ms;
             if let State::AwaitingCopies(proving, _, requested_ms) = &mut state {
                 proving.copy_check = check;
-                if !check.is_complete && !check.is_refuted {
-                    (candidate.get_attempts().timers).start_gap_wait(*requested_ms);
-                }
-                // A link that fails or returns ends the waits of all ranks at once.
-                if !check.is_refuted && context.clock_ms - *requested_ms > RANK_WAIT_MS {
+                // A gateway answers all ranks at once, and so does a link that fails or returns.
+                let is_shared =
+                    is_vessel_node(&context.identity) && context.clock_ms > *requested_ms;
+                if !check.is_refuted
+                    && (is_shared || context.clock_ms - *requested_ms > RANK_WAIT_MS)
+                {
                     due_ms += proving.rank_wait_ms / 2;
                 }
             }
@@ -101,20 +92,16 @@ impl Decider {
         }
         if !check.is_complete && classify_sources(&proving.rule, witness) != Sources::ByHost {
             let waiting = State::Waiting(WaitReason::UnansweredCopies);
-            // That site decides itself. One of release 0.2 never answers.
+            // That site decides itself.
             if *tier == Tier::Ring && find_single_site(&witness.facts).is_some() {
                 candidate.created_ms = clock_ms + COPY_WAIT_MS;
                 return schedule_state(waiting, clock_ms + COPY_WAIT_MS);
             }
-            let timers = &mut candidate.get_attempts().timers;
-            timers.start_gap_wait(clock_ms);
-            // The overload that delays a node's backlog also delays its answer, so this wait is separate.
-            let awaits_lagging_node = *tier == Tier::Site
-                && has_lagging_node(parts.context, witness)
-                && !timers.poll_lag_timeout(clock_ms);
-            if awaits_lagging_node || !timers.has_gap_timed_out(clock_ms) {
-                return schedule_state(waiting, clock_ms + COPY_RETRY_MS);
-            }
+            let delay_ms = (clock_ms - candidate.created_ms) / RETRY_AGE_DIVISOR;
+            return schedule_state(
+                waiting,
+                clock_ms + delay_ms.clamp(COPY_RETRY_MS, MAX_RETRY_MS),
+            );
         }
         self.write_verdict(parts.context, parts.replicas, parts.ring, key, proving);
         None

@@ -286,7 +286,8 @@ fn is_uploading(context: &Context, ring: &RingOwner, site: SiteId) -> bool {
     let Some((site_status, reported_ms)) = get_received_site_status(context, site) else {
         return is_mirrored;
     };
-    site_status.backlog_entries > 0
+    // A lag is reported as one entry, and the request for copies covers it.
+    site_status.backlog_entries > 1
         || context.directory.sites[&site].reconnected_ms > Some(reported_ms - RECONNECTION_MS)
         || ring.is_feed_catching_up(
             context,

@@ -107,8 +107,6 @@ pub(super) enum Decision {
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct WaitTimers {
     gap_started_ms: Option<i64>,
-    /// When a request for copies first failed while the log of one of the witness's nodes lacked entries.
-    lag_started_ms: Option<i64>,
     /// The time of the latest witness of one host, and when it was first found.
     one_host: Option<(i64, i64)>,
 }
@@ -116,11 +114,6 @@ pub(super) struct WaitTimers {
 impl WaitTimers {
     pub fn start_gap_wait(&mut self, clock_ms: i64) -> i64 {
         *self.gap_started_ms.get_or_insert(clock_ms)
-    }
-
-    /// Starts the wait for the answer of a node whose log lacks entries. Returns whether it has timed out.
-    pub fn poll_lag_timeout(&mut self, clock_ms: i64) -> bool {
-        clock_ms >= *self.lag_started_ms.get_or_insert(clock_ms) + COPY_WAIT_MS
     }
 
     /// Whether the gaps that end with [`GapEnd::Timeout`] have been awaited for long enough.

@@ -4,9 +4,12 @@
 //! A check first asks for the copies of the verdict's events. Only if one node has signed all of them
 //! does it fetch the rest of the episode's evidence, which may still have two sources.
 //!
+//! No index has the keys of a rule that has left the pack, so the holders then read their logs.
+//!
 //! Later events can give a marked episode two sources, so its checks continue and may clear the mark.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use hmesh_api::{
     ConnectionId, CopyAnswer, CopyQuery, CopyScope, EvidenceLookup, Lookup, LookupAnswer, Output,
@@ -14,20 +17,24 @@ use hmesh_api::{
 };
 use hmesh_correlate::{EventId, Fact};
 use hmesh_identity::{NodeId, SiteId};
-use hmesh_verdict::CheckedVerdict;
+use hmesh_verdict::{CheckedVerdict, encode_rule};
 
 use super::Reporter;
 use super::recheck_schedule::{AlertKey, RecheckSchedule};
 use crate::context::Context;
-use crate::log::{Position, ProvenFact};
+use crate::log::{Position, Proof, ProvenFact};
 use crate::site::replication::Replicator;
-use crate::wire::{Message, Purpose};
+use crate::wire::{Message, ProofQuery, Purpose};
 
 const MAX_CHECKS: usize = 16;
 const STARTS_PER_PASS: usize = 8;
 const TIMEOUT_MS: i64 = 5000;
 /// An episode with more facts in one site is not marked, and loses its mark.
 const MAX_SITE_FACTS: usize = 8192;
+/// The limit of [`MAX_SITE_FACTS`] for a rule that has left the pack. Their proofs fit one page.
+const MAX_SCANNED_FACTS: usize = 1024;
+/// A copy that another node has acknowledged reaches the suspect within this time.
+const COPY_SKEW_MS: i64 = 4000;
 /// A newer event clears a mark only by host, because its copy may still be in transit to the suspect.
 const COPY_DELAY_MS: i64 = 30_000;
 
@@ -39,6 +46,10 @@ enum Stage {
     Evidence,
     /// Asking the suspect whether it has withheld the events that it seems to lack.
     Withheld,
+    /// Waiting until this time for the copies that are in transit to the suspect.
+    InTransit(i64),
+    /// Asking the suspect again.
+    Final,
 }
 
 struct Check {
@@ -61,6 +72,16 @@ impl Check {
         (self.verdict.facts.iter()).map(|proven| proven.fact.contribution.get_event_id())
     }
 
+    fn get_times_ms(&self) -> Range<i64> {
+        let body = &self.verdict.body;
+        let window = body.get_episode().get_time_range();
+        window.start - body.rule.horizon_ms()..window.end
+    }
+
+    fn is_rule_removed(&self, context: &Context) -> bool {
+        context.rules.get_rule(self.verdict.body.key.rule).is_none()
+    }
+
     fn send_lookup(
         &mut self,
         context: &mut Context,
@@ -72,11 +93,24 @@ impl Check {
         let get_heard_ms = |link: &ConnectionId| Some(context.links.get(*link)?.last_received_ms);
         if let Some(connection) = holders.max_by_key(get_heard_ms) {
             let request = RequestId(context.allocate_id());
-            let message = Message::RequestLookup {
-                request,
-                site,
-                node: None,
-                lookup: Box::new(lookup),
+            let message = match self.is_rule_removed(context) {
+                true => Message::RequestProof {
+                    id: request.0,
+                    site,
+                    query: ProofQuery::FormerKey {
+                        rule: encode_rule(&self.verdict.body.rule).into(),
+                        key: self.verdict.body.key.clone(),
+                        times_ms: self.get_times_ms(),
+                        end_source: None,
+                        limit: MAX_SCANNED_FACTS,
+                    },
+                },
+                false => Message::RequestLookup {
+                    request,
+                    site,
+                    node: None,
+                    lookup: Box::new(lookup),
+                },
             };
             context.links.send(connection, message);
             self.requests.insert((request, connection), site);
@@ -120,11 +154,9 @@ impl Check {
     }
 
     fn request_evidence(&mut self, context: &mut Context, replicator: &Replicator) {
-        let body = &self.verdict.body;
-        let window = body.get_episode().get_time_range();
         let lookup = Lookup::Evidence(EvidenceLookup {
-            keys: vec![body.key.clone()],
-            times: window.start - body.rule.horizon_ms()..window.end,
+            keys: vec![self.verdict.body.key.clone()],
+            times: self.get_times_ms(),
             max_facts: MAX_SITE_FACTS,
             returns_facts: true,
             before: None,
@@ -197,8 +229,12 @@ impl Check {
             (self.facts).retain(|fact| !recent.contains(&fact.contribution.time_ms));
         }
         let has_episode = body.rule.has_episode(&body.get_episode(), &self.facts);
-        if !has_episode || self.stage == Stage::Withheld {
+        if !has_episode || self.stage == Stage::Final {
             return Some(!has_episode);
+        } else if self.stage == Stage::Withheld {
+            // While a stream goes on, one of its collectors is always ahead.
+            self.stage = Stage::InTransit(context.clock_ms + COPY_SKEW_MS);
+            return None;
         }
         let get_event = |fact: &Fact| fact.contribution.get_event_id();
         let mut lacking = BTreeSet::from_iter(self.facts.iter().map(get_event));
@@ -209,7 +245,10 @@ impl Check {
         {
             lacking.remove(&get_event(fact));
         }
-        self.stage = Stage::Withheld;
+        self.stage = match self.stage {
+            Stage::InTransit(_) => Stage::Final,
+            _ => Stage::Withheld,
+        };
         let site = SiteId(source.site);
         let lookup = self.build_copies_lookup(lacking, CopyScope::Node(site, NodeId(source.node)));
         self.send_lookup(context, replicator, site, lookup);
@@ -273,9 +312,14 @@ impl SourceChecks {
         };
         let scope = site.map_or(CopyScope::Fleet(context.identity.site), CopyScope::Site);
         let lookup = check.build_copies_lookup(check.iter_events().collect(), scope);
-        // Any holder passes a request on to the key's owner.
-        let site = site.unwrap_or(alert.1.log.site);
-        check.send_lookup(context, replicator, site, lookup);
+        if site.is_none() && check.is_rule_removed(context) {
+            check.stage = Stage::Evidence;
+            check.request_evidence(context, replicator);
+        } else {
+            // Any holder passes a request on to the key's owner.
+            let site = site.unwrap_or(alert.1.log.site);
+            check.send_lookup(context, replicator, site, lookup);
+        }
         if check.requests.is_empty() {
             check.add_answer(context, replicator, None);
         }
@@ -288,8 +332,15 @@ impl Reporter {
     pub fn reconcile_source_checks(&mut self, context: &mut Context, replicator: &Replicator) {
         let checks = &mut self.source_checks;
         checks.schedule.reconcile_schedule(context);
-        (checks.running)
-            .retain(|check| !check.requests.is_empty() && check.deadline_ms > context.clock_ms);
+        checks.running.retain_mut(|check| {
+            match check.stage {
+                Stage::InTransit(due_ms) if due_ms > context.clock_ms => return true,
+                // It has no result, since no fact has been added.
+                Stage::InTransit(_) => _ = check.advance_stage(context, replicator),
+                _ => {}
+            }
+            !check.requests.is_empty() && check.deadline_ms > context.clock_ms
+        });
         for _ in 0..STARTS_PER_PASS.min(MAX_CHECKS - checks.running.len()) {
             if checks.start_check(context, replicator).is_none() {
                 break;
@@ -300,6 +351,22 @@ impl Reporter {
     pub fn has_request(&self, request: RequestId, connection: ConnectionId) -> bool {
         (self.source_checks.running.iter())
             .any(|check| check.requests.contains_key(&(request, connection)))
+    }
+
+    /// Handles the episode's evidence in one site, under a rule that has left the pack.
+    pub fn handle_scanned_evidence(
+        &mut self,
+        context: &mut Context,
+        replicator: &Replicator,
+        request: (RequestId, ConnectionId),
+        proof: Proof,
+    ) {
+        let is_whole = proof.iter_entries().count() < MAX_SCANNED_FACTS;
+        let answer = LookupAnswer::Copies(CopyAnswer {
+            proofs: vec![proof],
+            ..CopyAnswer::default()
+        });
+        self.handle_lookup_answer(context, replicator, request, is_whole.then_some(answer));
     }
 
     pub fn handle_lookup_answer(

@@ -28,6 +28,10 @@ const RECENT_ACK_MS: i64 = 800;
 const RECENT_PING_MS: i64 = 4 * PING_INTERVAL_MS;
 /// With the time that noticing a cut takes, a longer stall could exceed P3's limit of 30 s.
 const LONG_STALL_MS: i64 = 10_000;
+/// A live member answers the ping that follows a suspicion in this time.
+const REFUTATION_MS: i64 = 3 * PING_INTERVAL_MS;
+/// The timeout extension at which probes typically take 150 ms.
+const OVERLOAD_SLACK_MS: i64 = 1000;
 
 impl Membership {
     pub(super) fn handle_ack(
@@ -144,6 +148,39 @@ impl Membership {
     /// Checks a responsive member after second-hand or ambiguous evidence of its failure.
     pub fn check_member(&mut self, node: NodeId, is_announced: bool) {
         self.start_check(node, CONFIRMATION_PINGS, is_announced);
+    }
+
+    /// Whether `node` answers probes, or may yet refute a suspicion. A failed link makes a member suspect
+    /// at once, and while this node sees overload, a suspicion may mean only that.
+    pub fn is_reachable(&self, node: NodeId) -> bool {
+        let slack_ms = self.awareness.get_slack_ms();
+        self.members
+            .get(&node)
+            .is_some_and(|member| match member.liveness {
+                Liveness::Responsive => true,
+                Liveness::Suspect { since_ms } => {
+                    slack_ms >= OVERLOAD_SLACK_MS
+                        || self.clock_ms - since_ms < REFUTATION_MS + slack_ms
+                }
+                Liveness::Dead => false,
+            })
+    }
+
+    pub fn list_reachable_members(&self) -> Vec<NodeId> {
+        let nodes = self.members.keys().copied();
+        nodes.filter(|node| self.is_reachable(*node)).collect()
+    }
+
+    /// Checks the member at `address`, unless it has just answered.
+    pub fn check_silent_member(&mut self, address: SocketAddr) {
+        let is_silent = |member: &Member| {
+            member.address == Some(address)
+                && member.check.is_none()
+                && self.clock_ms - member.last_ack_ms > RECENT_ACK_MS
+        };
+        for node in self.select_members(is_silent) {
+            self.check_member(node, false);
+        }
     }
 
     fn start_check(&mut self, node: NodeId, ping_count: u8, is_announced: bool) {

@@ -9,7 +9,7 @@ use hmesh_verdict::trust::Trust;
 use super::detector::PING_INTERVAL_MS;
 use super::member::Member;
 use super::probe::{Probe, ProbeKind};
-use super::{FANOUT, Membership};
+use super::{FANOUT, MAX_MEMBERS, Membership, ProbeTrailer};
 
 /// A later answer comes from a member that was paused, and does not show that it is reachable now.
 const MAX_ROUND_TRIP_MS: i64 = super::MAX_SLACK_MS + 5000;
@@ -30,11 +30,14 @@ impl Membership {
         datagram: &[u8],
         trust: &mut Trust,
     ) -> Result<Option<(NodeId, ProbeKind)>, &'static str> {
-        let Probe {
-            sender,
-            certificate,
-            kind,
-        } = Probe::decode(datagram).ok_or("probe_malformed")?;
+        let (
+            Probe {
+                sender,
+                certificate,
+                kind,
+            },
+            trailer,
+        ) = Probe::decode(datagram).ok_or("probe_malformed")?;
         if matches!(
             kind,
             ProbeKind::RouteTest { .. } | ProbeKind::RouteAck { .. }
@@ -112,6 +115,7 @@ impl Membership {
                     observed: address,
                 };
                 self.send_probe(address, &key, false, ack);
+                self.record_trailer(sender, None, trailer);
                 // The interval ends the exchange if only pings get through. Other pings do not
                 // count, since they may have gone to a former address.
                 if let Some(member) = self.members.get_mut(&sender)
@@ -139,6 +143,7 @@ impl Membership {
                 let former_address = self.record_instance(sender, address, instance);
                 self.handle_ack(sender, address, status, advertised);
                 self.record_own_address(sender, observed);
+                self.record_trailer(sender, Some(sent_ms.min(self.clock_ms)), trailer);
                 if let Some(former_address) = former_address {
                     self.send_probe(former_address, &key, false, self.build_ping(sender));
                 }
@@ -155,6 +160,16 @@ impl Membership {
             ProbeKind::IndirectAck { nonce, target } => self.handle_indirect_ack(target, nonce),
         }
         Ok(None)
+    }
+
+    fn record_trailer(&mut self, sender: NodeId, requested_ms: Option<i64>, bytes: &[u8]) {
+        if self.received_trailers.len() < 2 * MAX_MEMBERS {
+            self.received_trailers.push(ProbeTrailer {
+                sender,
+                requested_ms,
+                bytes: bytes.to_vec(),
+            });
+        }
     }
 
     /// Pings every member if `observer` sees this node at a new address. The periodic probes would
@@ -179,6 +194,10 @@ impl Membership {
     ) {
         let identity = self.credentials.identity();
         let certificate = with_certificate.then(|| identity.certificate.clone());
+        let trailer = match kind {
+            ProbeKind::Ping { .. } | ProbeKind::Ack { .. } => &self.trailer[..],
+            _ => &[],
+        };
         self.datagrams.push((
             address,
             Probe {
@@ -186,7 +205,7 @@ impl Membership {
                 certificate,
                 kind,
             }
-            .encode(key),
+            .encode_with_trailer(key, trailer),
         ));
     }
 
@@ -212,7 +231,7 @@ impl Membership {
         }
     }
 
-    pub(super) fn ping_member(&mut self, node: NodeId) {
+    pub fn ping_member(&mut self, node: NodeId) {
         if let Some(member) = self.members.get_mut(&node) {
             member.last_ping_ms = self.clock_ms;
             self.send_to_member(node, self.build_ping(node));

@@ -115,7 +115,18 @@ impl View {
     }
 }
 
+/// What a member has appended to an authentic ping or ack.
+pub struct ProbeTrailer {
+    pub sender: NodeId,
+    /// For an ack, when this node sent the ping. A ping may be a replay.
+    pub requested_ms: Option<i64>,
+    pub bytes: Vec<u8>,
+}
+
 pub struct Membership {
+    /// Appended to each ping and ack.
+    pub trailer: Vec<u8>,
+    pub received_trailers: Vec<ProbeTrailer>,
     pub view: View,
     pub awareness: awareness::Awareness,
     /// Datagrams to send.
@@ -165,6 +176,8 @@ impl Membership {
             .collect();
         Membership {
             view: View::default(),
+            trailer: Vec::new(),
+            received_trailers: Vec::new(),
             datagrams: Vec::new(),
             accusations: Vec::new(),
             is_member_list_changed: false,

@@ -120,15 +120,21 @@ impl Probe {
     }
 
     pub fn encode(&self, key: &[u8; 32]) -> Vec<u8> {
+        self.encode_with_trailer(key, &[])
+    }
+
+    pub fn encode_with_trailer(&self, key: &[u8; 32], trailer: &[u8]) -> Vec<u8> {
         let mut datagram = encode_versioned(VERSION, self);
+        datagram.extend_from_slice(trailer);
         datagram.extend_from_slice(&compute_tag(key, &datagram).to_le_bytes());
         datagram
     }
 
-    /// Decodes a datagram without authenticating it.
-    pub fn decode(datagram: &[u8]) -> Option<Probe> {
+    /// Decodes a datagram without authenticating it. Returns the probe and its trailer.
+    pub fn decode(datagram: &[u8]) -> Option<(Probe, &[u8])> {
         let (body, _) = datagram.split_last_chunk::<TAG_BYTES>()?;
-        take_value(&mut body.strip_prefix(&[VERSION])?)
+        let mut trailer = body.strip_prefix(&[VERSION])?;
+        Some((take_value(&mut trailer)?, trailer))
     }
 
     pub fn is_authentic(datagram: &[u8], key: &[u8; 32]) -> bool {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hmesh_correlate::{EventId, Key};
+use hmesh_correlate::{EventId, Fact, Key};
 
 use super::SummaryBuilder;
 use crate::context::Context;
@@ -11,6 +11,8 @@ use crate::storage::TimeRange;
 
 /// The entries that share one item of [`WithheldTimes`].
 const BLOCK_ENTRIES: u64 = 1024;
+/// A power loss can take the end of a log, which peers may have. Its event times span less than this.
+const MAX_UNSYNCED_MS: i64 = 10_000;
 /// A slice reads this many blocks.
 const BLOCKS_PER_SLICE: usize = 4;
 
@@ -38,12 +40,60 @@ impl WithheldTimes {
     }
 }
 
+/// The entries of this node's flood logs that it has written to this disk. It has got the others back from
+/// its peers, so it may have lost the withheld events of their time.
+#[derive(Default)]
+pub struct WrittenFloods(Coverage);
+
+impl WrittenFloods {
+    const STATE_NAME: &str = "written-floods";
+
+    /// Ends the open logs of the last run where the disk does, before any peer can extend them.
+    pub fn load(context: &mut Context) -> Self {
+        let held = context.logs.select_held(context.identity.site, |log| {
+            log.stream == Stream::Flood && log.origin == context.identity.node
+        });
+        let stored: Option<Coverage> = context.load_state(Self::STATE_NAME);
+        let written = (stored.as_ref()).map_or(held.clone(), |stored| stored.select_common(&held));
+        if stored.as_ref() != Some(&written) {
+            context.store_state(Self::STATE_NAME, &Some(&written));
+        }
+        Self(written)
+    }
+
+    pub fn record_open_log(&mut self, context: &mut Context) {
+        if let Some(end) = context.get_log_end(context.identity.site, Stream::Flood)
+            && !self.0.contains(end)
+        {
+            self.0.insert(end.log, 0..u32::MAX.into());
+            context.store_state(Self::STATE_NAME, &Some(&self.0));
+        }
+    }
+
+    /// Returns the newest of this node's flood `facts` of one key that peers have returned. That is a
+    /// released event, so the withheld logs have it unless they were lost.
+    pub fn find_returned_event<'a>(
+        &self,
+        facts: impl Iterator<Item = &'a Fact>,
+    ) -> Option<EventId> {
+        let returned = Vec::from_iter(facts.filter(|fact| !self.0.contains(fact.source.into())));
+        let get_event = |fact: &&Fact| fact.contribution.get_event_id();
+        let oldest = returned.iter().map(get_event).min()?;
+        let has_lost_log = (returned.iter())
+            .any(|fact| (self.0.get_last_range(Position::from(fact.source).log)).is_none());
+        let newest = returned.iter().map(get_event).max();
+        newest.filter(|newest| has_lost_log || newest.time_ms - oldest.time_ms > MAX_UNSYNCED_MS)
+    }
+}
+
 /// A search of the withheld logs for the copies of some events of one key.
 pub struct WithheldSearch {
     key: Key,
     events: BTreeSet<EventId>,
     unread: Coverage,
     found_entries: BTreeSet<Vec<u8>>,
+    /// A published event that is in the withheld logs unless they were lost. The search clears it.
+    pub unconfirmed: Option<EventId>,
     /// Gets every event of the key in its times.
     pub summary: Option<SummaryBuilder>,
 }
@@ -52,9 +102,11 @@ impl WithheldSearch {
     pub fn new(
         context: &Context,
         key: Key,
-        events: BTreeSet<EventId>,
+        mut events: BTreeSet<EventId>,
+        unconfirmed: Option<EventId>,
         summary: Option<SummaryBuilder>,
     ) -> Self {
+        events.extend(unconfirmed);
         let mut unread = Coverage::default();
         let times = match &summary {
             Some(summary) => Some(summary.query.times.clone()),
@@ -74,6 +126,7 @@ impl WithheldSearch {
             events,
             unread,
             found_entries: BTreeSet::new(),
+            unconfirmed,
             summary,
         }
     }
@@ -145,7 +198,9 @@ impl WithheldSearch {
                         BTreeSet::from_iter(events)
                             .into_iter()
                             .for_each(|event| summary.add_event(event));
-                    } else if events.any(|event| self.events.contains(&event)) {
+                    } else if let Some(event) = events.find(|event| self.events.contains(event))
+                        && self.unconfirmed.take_if(|other| *other == event).is_none()
+                    {
                         self.found_entries.insert(entry.to_vec());
                     }
                 });

@@ -12,7 +12,7 @@ use rand::Rng;
 use rustc_hash::FxHashSet;
 
 pub use self::copies::WithheldSearch;
-use self::copies::WithheldTimes;
+use self::copies::{WithheldTimes, WrittenFloods};
 use self::repeat_filter::RepeatFilter;
 pub use self::summary::SummaryBuilder;
 use self::withheld::WithheldLogs;
@@ -24,6 +24,7 @@ pub struct Origin {
     repeat_filter: RepeatFilter,
     withheld: WithheldLogs,
     withheld_times: WithheldTimes,
+    pub written_floods: WrittenFloods,
 }
 
 fn create_thinner(context: &Context) -> ObservationThinner {
@@ -47,6 +48,7 @@ impl Origin {
             repeat_filter: RepeatFilter::new(context.random.random()),
             withheld: WithheldLogs::default(),
             withheld_times: WithheldTimes::default(),
+            written_floods: WrittenFloods::load(context),
         }
     }
 
@@ -132,6 +134,7 @@ impl Origin {
             context,
             &self.thinner.poll_release(context.clock_ms, context.unix_ms),
         );
+        self.written_floods.record_open_log(context);
     }
 
     /// Whether [`Self::release_withheld_log`] may have something to publish.

@@ -12,10 +12,10 @@ use crate::context::Context;
 use crate::log::{Position, ProvenFact};
 
 /// Returns what a task's answer means for `witness`, and the copies in it. `site` is the one that the decider
-/// evaluates, in whose index two keys with one name are two nodes.
+/// evaluates, in whose index two keys with one name are two nodes. `indexed_copies` count without proofs.
 pub fn evaluate_answer(
     context: &mut Context,
-    Task {
+    task @ Task {
         rule,
         query,
         answer,
@@ -23,28 +23,30 @@ pub fn evaluate_answer(
     }: &Task,
     site: Option<SiteId>,
     mut witness: Witness,
+    indexed_copies: Vec<Fact>,
 ) -> (CopyCheck, Vec<Fact>) {
     let copies = verify_copies(context, rule, query, answer);
     let mut check = CopyCheck {
         is_refuted: false,
         is_complete: !answer.is_partial,
     };
-    if copies.is_empty() && answer.deletions.is_empty() {
+    if copies.is_empty() && answer.deletions.is_empty() && indexed_copies.is_empty() {
         return (check, Vec::new());
     }
     let mut keys = NodeKeys::default();
-    for fact in witness.facts.iter_mut().filter(|_| site.is_some()) {
+    let mut aliased = indexed_copies;
+    for fact in (witness.facts.iter_mut().chain(&mut aliased)).filter(|_| site.is_some()) {
         let origin = context.logs.get_origin(Position::from(fact.source).log);
         fact.source.node =
             (origin.and_then(|origin| keys.assign_alias(&origin))).unwrap_or(fact.source.node);
     }
-    let aliased = Vec::from_iter(copies.iter().map(|copy| {
+    aliased.extend(copies.iter().map(|copy| {
         let mut fact = copy.fact.clone();
         fact.source.node =
             (site.and_then(|_| keys.assign_alias(&copy.origin))).unwrap_or(fact.source.node);
         fact
     }));
-    check.is_refuted = is_refuted(rule, query, &witness, &aliased, &answer.deletions);
+    check.is_refuted = is_refuted(task, &witness, &aliased);
     (check, copies.into_iter().map(|copy| copy.fact).collect())
 }
 
@@ -72,14 +74,9 @@ pub fn verify_copies(
 }
 
 /// Whether `witness` has lost its two sources, or its two hosts, to `copies`. A witness by node also
-/// loses them to one of its nodes that has deleted the time of every event that it lacks.
-fn is_refuted(
-    rule: &Rule,
-    query: &CopyQuery,
-    witness: &Witness,
-    copies: &[Fact],
-    deletions: &[(NodeId, i64)],
-) -> bool {
+/// loses them to a node that has deleted the time of every event that it lacks.
+fn is_refuted(task: &Task, witness: &Witness, copies: &[Fact]) -> bool {
+    let (rule, query, deletions) = (&task.rule, &task.query, &task.answer.deletions);
     let get_event = |fact: &Fact| fact.contribution.get_event_id();
     let mut facts = witness.facts.clone();
     facts.extend(
@@ -95,7 +92,8 @@ fn is_refuted(
     let may_have_held_all = |&(node, deleted_until_ms): &(NodeId, i64)| {
         let held = facts.iter().filter(|fact| fact.source.node == node.0);
         let held = BTreeSet::from_iter(held.map(get_event));
-        !held.is_empty()
+        // Before the rule's change, the deleted flood may be of any key.
+        !(held.is_empty() && task.precedes_rule_change())
             && (query.events.difference(&held)).all(|event| event.time_ms <= deleted_until_ms)
     };
     rule.evaluate_at(key, time_ms, &facts).is_none() || deletions.iter().any(may_have_held_all)

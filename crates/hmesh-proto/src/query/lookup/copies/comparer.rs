@@ -8,15 +8,22 @@ use hmesh_identity::SiteId;
 
 use super::comparison::{Comparison, Requests};
 use super::suspects::{SiteNode, WindowFacts};
-use super::task::Task;
+use super::task::{MAX_ASKED_NODES, Task};
 use super::{Client, CopyFinder, CopyParts};
+use crate::context::Context;
+use crate::encoding::compute_hash;
 
 const MAX_COMPARISONS: usize = 4096;
 /// The most rounds that run together. Each can fill a few kB of a satellite link's queue.
 const MAX_RUNNING_ROUNDS: usize = 4;
 /// Bounds the reads of the index in one call.
 const MAX_STARTS: usize = 16;
-const MAX_COMPARED_NODES: usize = 4;
+/// A standby takes a comparison over if the first decider fails within this time.
+const STANDBY_MS: i64 = 600_000;
+const STATE_NAME: &str = "flood-comparisons";
+const STORE_INTERVAL_MS: i64 = 2000;
+/// After a start, the stored comparisons wait this long for the roles and the ring's feeds.
+const RESUMPTION_DELAY_MS: i64 = 15_000;
 const TIMEOUT_MS: i64 = 9000;
 
 /// An episode in the index of a site, or with `None` in that of the ring.
@@ -34,9 +41,38 @@ fn is_first_decider(parts: &CopyParts<'_>, (site, episode): &ComparisonKey) -> b
 }
 
 impl CopyFinder {
+    /// Keeps the keys of the comparisons across restarts, since an index reports only new facts.
+    fn store_comparisons(&mut self, context: &mut Context) {
+        let clock_ms = context.clock_ms;
+        let (stored_ms, stored_hash) = self.stored_comparisons.get_or_insert_with(|| {
+            let keys: Vec<ComparisonKey> = context.load_state(STATE_NAME);
+            for key in &keys {
+                (self.comparisons)
+                    .insert(key.clone(), Comparison::new(clock_ms + RESUMPTION_DELAY_MS));
+            }
+            (clock_ms, compute_hash(&keys))
+        });
+        if clock_ms - *stored_ms >= STORE_INTERVAL_MS {
+            let keys = Vec::from_iter(self.comparisons.keys());
+            let hash = compute_hash(&keys);
+            *stored_ms = clock_ms;
+            if std::mem::replace(stored_hash, hash) != hash {
+                context.store_state(STATE_NAME, &keys);
+            }
+        }
+    }
+
     /// Starts the rounds that are due.
     pub fn reconcile_comparisons(&mut self, parts: &mut CopyParts<'_>) {
         let clock_ms = parts.context.clock_ms;
+        self.store_comparisons(parts.context);
+        if self.comparisons.len() >= MAX_COMPARISONS {
+            // Those that only wait, for a node or as a standby, make room for new ones.
+            self.comparisons.retain(|_, comparison| {
+                comparison.due_ms.is_none()
+                    || comparison.failed_ms.is_none() && !comparison.is_idle(clock_ms)
+            });
+        }
         for site in [Some(parts.context.identity.site), None] {
             while self.comparisons.len() < MAX_COMPARISONS
                 && let Some(episode) =
@@ -74,20 +110,24 @@ impl CopyFinder {
     ) -> Option<()> {
         let (clock_ms, is_first) = (parts.context.clock_ms, is_first_decider(parts, key));
         let rule = parts.context.rules.get_rule(episode.key.rule)?.clone();
+        let is_ready = parts.context.membership.is_ready()
+            && site.is_none_or(|site| parts.replicas.is_indexed(site));
         let (comparison, engine) = (self.comparisons.get_mut(key)?, parts.get_engine(*site)?);
-        if comparison.is_idle(clock_ms) || engine.is_marked_decided(episode) {
+        if engine.is_marked_decided(episode) {
             return None;
-        }
-        // A standby keeps the comparison for a while, in case the first decider fails.
-        if !is_first {
+        } else if !is_first || !is_ready {
             comparison.due_ms = Some(clock_ms + TIMEOUT_MS);
-            return Some(());
+            return (clock_ms < comparison.changed_ms + STANDBY_MS).then_some(());
+        } else if comparison.nodes.is_empty() {
+            comparison.changed_ms = clock_ms;
+        } else if comparison.is_idle(clock_ms) {
+            return None;
         }
         let window = episode.get_time_range();
         let times = window.start - rule.horizon_ms()..window.end;
         let facts =
             WindowFacts::load_times(engine, &episode.key, [times.start..window.start, window]);
-        let nodes = facts.list_compared_nodes(MAX_COMPARED_NODES);
+        let nodes = facts.list_compared_nodes(MAX_ASKED_NODES);
         // The ring leaves the nodes of one site to that site.
         let first = *nodes.first()?;
         (nodes.iter()).find(|node| node.0 != first.0 || site.is_some() && **node != first)?;

@@ -23,6 +23,8 @@ const EVENTS_PER_DELAY_MS: u64 = 50;
 const MAX_RANGES_PER_ROUND: usize = 24;
 /// A comparison ends after this long without a change. It exceeds the longest gap of a thinned flood.
 const IDLE_TIMEOUT_MS: i64 = 45_000;
+/// While a node does not answer, the next round waits this share of the time since the first failure more.
+const FAILURE_BACKOFF_DIVISOR: i64 = 32;
 const MAX_COMPARED_SLICES: usize = 4096;
 
 /// The next requests of a comparison.
@@ -41,6 +43,8 @@ pub struct Comparison {
     pub due_ms: Option<i64>,
     /// The last time that the episode was reported, or a round had work.
     pub changed_ms: i64,
+    /// Since when the rounds have lacked the answer of a node. The comparison lasts until it has one.
+    pub failed_ms: Option<i64>,
     /// The newest event time of the former round, and of this one.
     settled_ms: Option<i64>,
     newest_ms: Option<i64>,
@@ -70,6 +74,7 @@ impl Comparison {
     pub fn new(clock_ms: i64) -> Self {
         Self {
             due_ms: Some(clock_ms),
+            changed_ms: clock_ms,
             ..Self::default()
         }
     }
@@ -130,6 +135,12 @@ impl Comparison {
                 .filter_map(|summary| summary.newest_ms)
                 .max();
         }
+        if !is_complete {
+            self.failed_ms.get_or_insert(clock_ms);
+            self.changed_ms = clock_ms;
+        } else if self.failed_ms.take().is_some() {
+            self.changed_ms = clock_ms;
+        }
         self.range_count += 1;
         let lists =
             (summaries.iter()).map(|(node, summary)| Some((*node, summary.events.as_ref()?)));
@@ -150,7 +161,9 @@ impl Comparison {
         }
         requests.summary = self.build_query();
         if requests.summary.is_none() {
-            let delay_ms = (self.event_count / EVENTS_PER_DELAY_MS).min(600_000) as i64;
+            let delay_ms = (self.event_count / EVENTS_PER_DELAY_MS).min(600_000) as i64
+                + (self.failed_ms)
+                    .map_or(0, |time_ms| (clock_ms - time_ms) / FAILURE_BACKOFF_DIVISOR);
             self.due_ms = Some(clock_ms + ROUND_INTERVAL_MS + delay_ms);
             self.changed_ms += delay_ms;
         }

@@ -2,30 +2,33 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use hmesh_api::{CopyScope, RequestId};
+use hmesh_api::RequestId;
 use hmesh_identity::SiteId;
 
-use super::route::{
-    find_member_link, find_origin_link, find_owner_link, find_site_link, is_uploading_backlog,
-};
+use super::route::{Destination, Route, STARTUP_MS, find_archive, is_site_lagging, must_ask_site};
+use super::step::{EXTENSION_LEAD_MS, Step};
 use super::suspects::{SiteNode, WindowFacts, get_site_node, get_window_start_ms};
-use super::task::{MAX_ASKED_NODES, Step, Task};
+use super::task::{MAX_ASKED_NODES, Task};
 use super::{CopyParts, Search};
 use crate::log::Stream;
-use crate::routing::list_other_archives;
 use crate::site::origin::{SummaryBuilder, WithheldSearch};
+use crate::timing::BACKLOG_PAUSE_MS;
 
 const MAX_SEARCHES: usize = 256;
+/// The members' reports may be this much older than a task. A copy that they omit is under 5 s old.
+const MAX_REPORT_AGE_MS: i64 = 1000;
+/// A flooded node publishes its newest events within this time.
+const RELEASE_DELAY_MS: i64 = 30_000;
 
-/// Opens the steps of one task.
+/// Opens and advances the steps of one task.
 pub struct FanOut<'a, 'b> {
     pub parts: &'a mut CopyParts<'b>,
     pub task: &'a mut Task,
     pub searches: &'a mut VecDeque<Search>,
     /// Whether a node may have withheld an event under another rule, and so have no flood entry of the key.
     pub is_rule_new: bool,
-    /// Whether an answer is partial without that of the key's owner.
-    pub is_interrupted: bool,
+    /// Whether the key's owner has lately found copies for this node. More are then likely.
+    pub has_recent_copies: bool,
 }
 
 impl FanOut<'_, '_> {
@@ -42,60 +45,119 @@ impl FanOut<'_, '_> {
         get_window_start_ms(rule, &query.key, &query.events)
     }
 
-    /// Asks the key's owner, or as that owner the sites that may have a copy which `asking_site` lacks.
-    pub fn ask_owner(&mut self, asking_site: SiteId) {
-        let key = self.task.query.key.clone();
-        if self.parts.ring.get_ring_rank(&key).is_none() {
-            let link = find_owner_link(self.parts.context, self.parts.gateway, &key);
-            let scope = CopyScope::Fleet(asking_site);
-            self.task.answer.is_partial |= self.is_interrupted && link.is_none();
-            return (self.task).send_request(self.parts.context, link, scope, self.is_interrupted);
-        }
-        let (facts, events) = (self.load_facts(None), &self.task.query.events);
-        let copies = facts.list_refuting_copies(&self.task.rule, events);
-        let mut sites = BTreeSet::from_iter(copies.iter().map(|copy| SiteId(copy.source.site)));
-        // The asker has its own site's copies, unless it has lost them with its disks.
-        let holders = facts.list_full_holders(events);
-        if !holders.iter().any(|(site, _)| *site == asking_site) {
-            sites.remove(&asking_site);
-        }
-        let newest_ms = events.last().map_or(0, |event| event.time_ms);
-        let all_sites = self.parts.context.directory.list_sites().into_iter();
-        sites.extend(all_sites.filter(|site| !self.parts.ring.has_loaded(*site, &key, newest_ms)));
-        self.ask_sites(&facts, sites, Some(asking_site));
+    /// Sends the query toward `destination`, unless that is unreachable.
+    fn open_step(&mut self, destination: Destination, is_required: bool) -> RequestId {
+        let context = &mut *self.parts.context;
+        let (request, clock_ms) = (RequestId(context.allocate_id()), context.clock_ms);
+        let step = Step::new(destination, is_required || clock_ms < STARTUP_MS, clock_ms);
+        self.advance_step(request, step);
+        request
     }
 
-    /// As an owner with the ring's `facts`, asks a holder of each of `sites` and of each flooded
-    /// site. `asking_site` has asked its own flooded nodes.
-    pub fn ask_sites(
-        &mut self,
-        facts: &WindowFacts,
-        mut sites: BTreeSet<SiteId>,
-        asking_site: Option<SiteId>,
-    ) {
-        let (context, task) = (&mut *self.parts.context, &mut *self.task);
+    /// Follows the routes of the open steps, and ends those that are no longer awaited.
+    pub fn advance_steps(&mut self) {
+        for (request, step) in std::mem::take(&mut self.task.open_steps) {
+            self.advance_step(request, step);
+        }
+    }
+
+    fn advance_step(&mut self, request: RequestId, mut step: Step) {
+        let (clock_ms, deadline_ms) = (self.parts.context.clock_ms, self.task.deadline_ms);
+        let route = (step.destination).find_route(self.parts, &self.task.query.key);
+        let context = &mut *self.parts.context;
+        match (route, step.destination) {
+            (Route::Unreachable, _) => return,
+            (Route::Link(connection), _) => step.follow_route(
+                context,
+                connection,
+                (request, &self.task.query),
+                deadline_ms,
+            ),
+            (Route::Local, Destination::Owner(site)) => return self.search_fleet(site),
+            (Route::Local, Destination::Archive) => {
+                let site = context.identity.site;
+                return self.search_site(site);
+            }
+            (Route::Local, Destination::Members) => {
+                let time_ms = self.task.started_ms - MAX_REPORT_AGE_MS;
+                let nodes = (self.parts.lag_monitor).poll_lagging_members(context, time_ms);
+                let site = context.identity.site;
+                // The first pass has only sent the pings.
+                let has_reports = nodes.is_empty() || clock_ms > step.sent_ms;
+                if has_reports && nodes.len() <= MAX_ASKED_NODES || !context.is_site_lagging(site) {
+                    let nodes = nodes.into_iter().take(MAX_ASKED_NODES);
+                    return self.search_index(site, nodes.map(|node| (site, node)).collect());
+                }
+            }
+            (Route::Local | Route::Missing, _) => {}
+        }
+        if deadline_ms - clock_ms <= EXTENSION_LEAD_MS && step.is_link_working(context) {
+            step.extend_timeout(clock_ms);
+        }
+        if clock_ms < deadline_ms || step.is_awaited(clock_ms) {
+            self.task.open_steps.insert(request, step);
+        }
+    }
+
+    /// Asks the key's owner, which may be this node, for the copies that `asking_site` lacks.
+    pub fn ask_owner(&mut self, asking_site: SiteId) {
+        self.open_step(Destination::Owner(asking_site), self.has_recent_copies);
+    }
+
+    /// As the key's owner, asks the sites that may have a copy which `asking_site` lacks.
+    fn search_fleet(&mut self, asking_site: SiteId) {
+        let (facts, events) = (self.load_facts(None), &self.task.query.events);
+        // The asker has its own site's copies, unless it has lost them with its disks.
+        let holders = facts.list_full_holders(events);
+        let has_lost_copies = holders.iter().any(|(site, _)| *site == asking_site);
+        if has_lost_copies {
+            self.open_step(Destination::Holder(asking_site), true);
+        }
+        self.ask_sites(&facts, Some(asking_site));
+    }
+
+    /// As an owner with the ring's `facts`, asks a holder of each site that has one of the events, is
+    /// flooded, or has facts that the ring lacks. `asking_site` has asked its own nodes.
+    pub fn ask_sites(&mut self, facts: &WindowFacts, asking_site: Option<SiteId>) {
+        let (context, ring) = (&*self.parts.context, &*self.parts.ring);
+        let Task { rule, query, .. } = &*self.task;
         let is_other = |site: &SiteId| Some(*site) != asking_site;
         let flooded = facts.list_flooded_nodes().into_iter().map(|(site, _)| site);
         let mut required = BTreeSet::from_iter(flooded.filter(is_other).take(MAX_ASKED_NODES));
-        if self.is_rule_new && !task.rule.is_site_local_key(&task.query.key) {
-            required.extend(context.directory.list_sites().into_iter().filter(is_other));
+        let copies = facts.iter_copies(&query.events);
+        required.extend(copies.map(|copy| SiteId(copy.source.site)));
+        let mut sites = BTreeSet::new();
+        if !rule.is_site_local_key(&query.key) {
+            let newest_ms = query.events.last().map_or(0, |event| event.time_ms);
+            for site in context.directory.list_sites() {
+                if self.is_rule_new {
+                    required.insert(site);
+                } else if !ring.has_loaded(site, &query.key, newest_ms)
+                    || ring.is_feed_relaying_backlog(context, site, BACKLOG_PAUSE_MS)
+                    || is_site_lagging(context, site)
+                {
+                    sites.insert(site);
+                }
+            }
         }
-        let holders = facts.list_full_holders(&task.query.events).into_iter();
-        required.extend((holders.map(|(site, _)| site)).filter(|site| sites.contains(site)));
         sites.extend(&required);
-        for site in sites {
-            let link = self.parts.ring.get_feed_link(site);
-            task.send_request(
-                context,
-                link,
-                CopyScope::Site(site),
-                required.contains(&site),
-            );
+        for site in sites.into_iter().filter(is_other) {
+            self.open_step(Destination::Holder(site), required.contains(&site));
         }
     }
 
-    /// As a holder of `site`, proves its published copies and asks for the others.
+    /// As a holder of `site`, finds its copies.
     pub fn search_site(&mut self, site: SiteId) {
+        let context = &*self.parts.context;
+        if context.is_own_site(site) && context.is_site_lagging(site) {
+            self.open_step(Destination::Members, true);
+        } else {
+            self.search_index(site, Vec::new());
+        }
+    }
+
+    /// Proves the published copies of `site`, and asks for the others. This node lacks evidence of `lagging`.
+    fn search_index(&mut self, site: SiteId, lagging: Vec<SiteNode>) {
         let facts = self.load_facts(Some(site));
         let (context, task) = (&mut *self.parts.context, &mut *self.task);
         // The pack of any copy can show that an event is no late evidence.
@@ -106,7 +168,7 @@ impl FanOut<'_, '_> {
         // Only the origin can prove an entry whose head an uplink has deferred, or one that the index has
         // from an earlier answer and the logs do not hold yet.
         let logs = &context.logs;
-        let unsigned: Vec<_> = (copies.iter())
+        let mut others: Vec<_> = (copies.iter())
             .filter(|fact| {
                 let position = fact.source.into();
                 logs.is_unsigned(position) || !logs.held.contains(position)
@@ -115,32 +177,40 @@ impl FanOut<'_, '_> {
             .collect();
         let positions = Vec::from_iter(copies.iter().map(|fact| fact.source.into()));
         task.add_proof(context, positions);
-        // A further question could only delay this refutation beyond the asker's timeout.
-        if unsigned.is_empty() && !facts.list_full_holders(&task.query.events).is_empty() {
+        // A further question could only delay this refutation.
+        if others.is_empty() && !facts.list_full_holders(&task.query.events).is_empty() {
             return;
         }
-        if is_uploading_backlog(context, self.parts.replicas, site) {
-            let link = find_site_link(context, site);
-            return task.send_request(context, link, CopyScope::Site(site), true);
+        let has_copies = facts.iter_copies(&task.query.events).next().is_some();
+        task.answer.is_partial |= !self.parts.replicas.is_indexed(site);
+        if must_ask_site(self.parts, site) {
+            let is_required =
+                has_copies || self.is_rule_new || !facts.list_flooded_nodes().is_empty();
+            self.open_step(Destination::Site(site), is_required);
+            return;
         }
-        self.ask_flooded_nodes(site, &facts, unsigned);
+        others.extend(lagging);
+        self.ask_nodes(site, &facts, others);
     }
 
-    /// Asks the flooded members, or an archive if this node may have deleted their flood entries.
+    /// As a decider with its site's `facts`, asks the members that may have a copy which those lack.
     pub fn ask_own_site(&mut self, facts: &WindowFacts) {
-        let (site, start_ms) = (self.parts.context.identity.site, self.get_window_start_ms());
-        let context = &mut *self.parts.context;
-        if !context.logs.has_history_from(start_ms)
-            && let Some(archive) = list_other_archives(context).first()
-        {
-            let link = find_member_link(context, *archive);
-            return (self.task).send_request(context, link, CopyScope::Site(site), true);
+        let (context, start_ms) = (&*self.parts.context, self.get_window_start_ms());
+        let site = context.identity.site;
+        let is_complete = !context.is_site_lagging(site) && self.parts.replicas.is_indexed(site);
+        // An archive has the flood entries that this node may have deleted, and can tell what is missing.
+        let needed_ms = if is_complete { start_ms } else { i64::MIN };
+        if !context.logs.has_history_from(needed_ms) && find_archive(context).is_some() {
+            self.open_step(Destination::Archive, true);
+        } else if is_complete {
+            self.ask_nodes(site, facts, Vec::new());
+        } else {
+            self.search_site(site);
         }
-        self.ask_flooded_nodes(site, facts, Vec::new());
     }
 
     /// As a holder of `site` with its `facts`, asks the nodes that may have withheld a copy, and `others`.
-    fn ask_flooded_nodes(&mut self, site: SiteId, facts: &WindowFacts, others: Vec<SiteNode>) {
+    fn ask_nodes(&mut self, site: SiteId, facts: &WindowFacts, others: Vec<SiteNode>) {
         let logs = &self.parts.context.logs;
         let mut floods = logs.select_held(site, |log| log.stream == Stream::Flood);
         if !floods.is_empty() {
@@ -153,16 +223,16 @@ impl FanOut<'_, '_> {
             .partition(|(_, node)| self.task.query.suspects.contains(node));
         let is_index_partial = facts.is_truncated || self.is_rule_new;
         unrelated.retain(|_| is_index_partial);
-        let mut asked = BTreeMap::new();
+        let mut asked = BTreeMap::from_iter(others.into_iter().map(|node| (node, true)));
+        let limit = asked.len() + MAX_ASKED_NODES;
         for (nodes, is_required) in [
             (facts.list_flooded_nodes(), true),
-            (self.list_lagging_nodes(site), true),
+            (self.list_incomplete_nodes(site), true),
             (suspects, is_index_partial),
-            (others, false),
             (unrelated, true),
         ] {
             for node in nodes {
-                if asked.len() < MAX_ASKED_NODES {
+                if asked.len() < limit {
                     asked.entry(node).or_insert(is_required);
                 }
             }
@@ -173,7 +243,7 @@ impl FanOut<'_, '_> {
     }
 
     /// Returns the witness's nodes in this node's own `site` whose later entries have overtaken earlier ones.
-    fn list_lagging_nodes(&mut self, site: SiteId) -> Vec<SiteNode> {
+    fn list_incomplete_nodes(&mut self, site: SiteId) -> Vec<SiteNode> {
         let (context, query) = (&mut *self.parts.context, &self.task.query);
         let oldest_ms = query.events.first().map_or(0, |event| event.time_ms);
         (query.suspects.iter())
@@ -187,14 +257,25 @@ impl FanOut<'_, '_> {
 
     /// Passes the query toward `node`, or as that node searches the withheld logs.
     pub fn ask_origin(&mut self, (site, node): SiteNode, is_required: bool) {
-        let (context, task) = (&mut *self.parts.context, &mut *self.task);
-        if node != context.identity.node {
-            let link = find_origin_link(context, site, node);
-            return task.send_request(context, link, CopyScope::Node(site, node), is_required);
+        if !self.parts.can_ask_site(site) {
+            // As if it had deleted them, the node may have withheld any event up to the end of its flood.
+            let facts = self.load_facts(Some(site));
+            let newest_ms = (facts.list_events_of(node).last().map(|event| event.time_ms))
+                .filter(|_| facts.list_flooded_nodes().contains(&(site, node)));
+            let deletion = newest_ms.map(|time_ms| (node, time_ms + RELEASE_DELAY_MS));
+            return self.task.answer.deletions.extend(deletion);
+        } else if node != self.parts.context.identity.node {
+            self.open_step(Destination::Origin(site, node), is_required);
+            return;
         } else if self.searches.len() >= MAX_SEARCHES {
-            task.answer.is_partial |= is_required;
-            return context.count_drop("lookup_overload");
+            self.task.answer.is_partial = true;
+            return self.parts.context.count_drop("lookup_overload");
         }
+        let step = self.open_step(Destination::Search, true);
+        let facts = self.load_facts(Some(site));
+        let unconfirmed =
+            (self.parts.origin.written_floods).find_returned_event(facts.iter_flood_facts(node));
+        let (context, task) = (&mut *self.parts.context, &mut *self.task);
         let mut query = task.query.clone();
         query.events.append(&mut query.other_events);
         let summary = query.summary.clone().map(|summary| {
@@ -202,16 +283,12 @@ impl FanOut<'_, '_> {
                 .map(|engine| WindowFacts::load_times(engine, &query.key, [summary.times.clone()]));
             SummaryBuilder::new(summary, facts.unwrap_or_default().list_events_of(node))
         });
-        let withheld =
-            WithheldSearch::new(context, query.key.clone(), query.events.clone(), summary);
-        let step = RequestId(context.allocate_id());
-        task.open_steps.insert(
-            step,
-            Step {
-                connection: None,
-                is_required,
-                is_extensible: false,
-            },
+        let withheld = WithheldSearch::new(
+            context,
+            query.key.clone(),
+            query.events.clone(),
+            unconfirmed,
+            summary,
         );
         // A summary reads a whole flood, and no verdict waits for it.
         let index = match query.summary {

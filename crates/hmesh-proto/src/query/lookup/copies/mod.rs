@@ -11,32 +11,47 @@ mod comparer;
 mod comparison;
 mod fan_out;
 mod packs;
+mod relay;
 mod route;
+mod step;
 mod suspects;
 mod task;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use hmesh_api::{CopyAnswer, CopyCheck, CopyQuery, CopyScope, LookupAnswer, RequestId};
+use hmesh_api::{CopyAnswer, CopyCheck, CopyQuery, CopyScope, Health, LookupAnswer, RequestId};
 use hmesh_correlate::{Engine, Witness};
-use hmesh_identity::{NodeId, SiteId};
+use hmesh_identity::SiteId;
 
 use self::check::evaluate_answer;
 use self::comparer::ComparisonKey;
 use self::comparison::Comparison;
 use self::fan_out::FanOut;
+use self::relay::{Relay, compute_shared_hash};
+use self::route::Destination;
+use self::step::{EXTENSION_LEAD_MS, Step};
 use self::suspects::{SiteNode, WindowFacts, get_site_node};
-use self::task::{MAX_ASKED_NODES, MAX_OTHER_EVENTS, MAX_WITNESS_EVENTS, STARTUP_MS, Step, Task};
+use self::task::{MAX_ASKED_NODES, MAX_OTHER_EVENTS, MAX_WITNESS_EVENTS, Task};
 use super::Requester;
 use crate::context::{Context, Signal};
 use crate::detect::replicas::Replicas;
 use crate::fleet::ring::RingOwner;
 use crate::fleet::uplink::Gateway;
 use crate::log::{Coverage, Position, Stream};
+use crate::site::lag::LagMonitor;
 use crate::site::origin::{Origin, WithheldSearch};
+use crate::timing::COPY_WAIT_MS;
 use crate::wire::Message;
 
 const MAX_TASKS: usize = 8192;
+/// A task then answers that it is partial, in time for its decider to ask again. That repeats a lost request.
+const MAX_TASK_AGE_MS: i64 = COPY_WAIT_MS - 3000;
+/// The interval at which a requester is told that its answer is late.
+const NOTIFICATION_INTERVAL_MS: i64 = 3000;
+/// For this long after an owner has found copies, its answers are required.
+const RECENT_COPIES_MS: i64 = 10_000;
+/// After a longer request, the copies that have meanwhile reached the decider's index count too.
+const MAX_WITNESS_AGE_MS: i64 = 2500;
 const MAX_REFUTED_KEYS: usize = 1024;
 /// The time in which origins thin their withheld logs under a new pack.
 const THINNING_PASS_MS: i64 = 600_000;
@@ -48,9 +63,21 @@ pub struct CopyParts<'a> {
     pub origin: &'a mut Origin,
     pub gateway: &'a Gateway,
     pub ring: &'a mut RingOwner,
+    pub lag_monitor: &'a mut LagMonitor,
+    pub health_reports: &'a BTreeMap<SiteId, Health>,
 }
 
 impl CopyParts<'_> {
+    /// Whether `site` is not known to run release 0.2, which ignores requests for copies.
+    fn can_ask_site(&self, site: SiteId) -> bool {
+        let releases = self
+            .health_reports
+            .get(&site)
+            .map(|health| &health.releases);
+        self.context.is_own_site(site)
+            || !(releases.into_iter().flatten()).any(|(release, _)| release.starts_with("0.2."))
+    }
+
     /// Returns the index of `site`, or with `None` that of the ring.
     fn get_engine(&mut self, site: Option<SiteId>) -> Option<&mut Engine> {
         match site {
@@ -61,7 +88,8 @@ impl CopyParts<'_> {
 }
 
 enum Client {
-    Peer(Requester),
+    /// With the hash of its query, if other peers may share the answer.
+    Peer(Requester, Option<u64>),
     Comparison(ComparisonKey, SiteNode),
     /// It needs no answer, because the flood log brings the events.
     Publication,
@@ -73,38 +101,7 @@ enum Client {
         site: Option<SiteId>,
         witness: Witness,
         has_two_hosts: bool,
-        /// The nodes that the decider knows to be flooded with the key.
-        flooded_nodes: Vec<NodeId>,
     },
-}
-
-impl Client {
-    /// Extends the deadline of `task`, and that of the peer which waits for it.
-    fn extend_deadline(&self, context: &mut Context, task: &mut Task) {
-        // Two hosts are decided at the first deadline.
-        let has_two_hosts = matches!(
-            self,
-            Client::Decider {
-                has_two_hosts: true,
-                ..
-            } | Client::Packs(_)
-        );
-        if !has_two_hosts
-            && task.extend_deadline(context.clock_ms)
-            && let Client::Peer(requester) = self
-        {
-            let answer = CopyAnswer {
-                is_pending: true,
-                ..CopyAnswer::default()
-            };
-            send_answer(context, *requester, answer);
-        }
-    }
-}
-
-fn send_answer(context: &mut Context, (connection, request): Requester, answer: CopyAnswer) {
-    let answer = Some(Box::new(LookupAnswer::Copies(answer)));
-    (context.links).send(connection, Message::LookupAnswer(request, answer));
 }
 
 /// It outlasts its task, so that a repeated request finds the copies published.
@@ -121,11 +118,12 @@ pub struct CopyFinder {
     task_ids: BTreeMap<RequestId, RequestId>,
     searches: VecDeque<Search>,
     comparisons: BTreeMap<ComparisonKey, Comparison>,
+    /// When their keys were last compared with the stored ones, and the hash of those.
+    stored_comparisons: Option<(i64, u64)>,
     /// The hashes of the keys whose witnesses were last refuted. Their other events are likely copies too.
     refuted_keys: VecDeque<u64>,
-    /// Until this time, the key's owner counts as connected even without a link or an answer, because
-    /// a link has just failed under a request that it was serving.
-    interrupted_until_ms: i64,
+    relay: Relay,
+    recent_copies_until_ms: i64,
     /// The publication of the pack in use.
     published_ms: Option<i64>,
     /// When this process last replaced its pack, and the publication of the one that origins have
@@ -159,7 +157,7 @@ impl CopyFinder {
             || (self.find_thinned_pack_ms(parts.context))
                 .is_some_and(|thinned_ms| thinned_ms < task.rule.definition().changed_ms);
         FanOut {
-            is_interrupted: parts.context.clock_ms < self.interrupted_until_ms,
+            has_recent_copies: parts.context.clock_ms < self.recent_copies_until_ms,
             parts,
             task,
             searches: &mut self.searches,
@@ -216,7 +214,7 @@ impl CopyFinder {
         if has_two_hosts {
             (flooded.iter()).for_each(|node| fan_out.ask_origin(*node, true));
         } else if is_ring {
-            fan_out.ask_sites(&facts, nodes.iter().map(|(site, _)| *site).collect(), None);
+            fan_out.ask_sites(&facts, None);
         } else {
             fan_out.ask_own_site(&facts);
             if !fan_out.task.rule.is_site_local_key(key) {
@@ -228,7 +226,6 @@ impl CopyFinder {
             site,
             witness,
             has_two_hosts,
-            flooded_nodes: flooded.into_iter().map(|(_, node)| node).collect(),
         };
         self.put_task(parts, client, task);
     }
@@ -240,18 +237,25 @@ impl CopyFinder {
         query: CopyQuery,
     ) {
         let scope = query.scope;
-        let task = Task::new(parts.context, query).filter(|_| self.tasks.len() < MAX_TASKS);
-        let Some(mut task) = task else {
+        let Some(mut task) = Task::new(parts.context, query) else {
             let refusal = Message::LookupAnswer(requester.1, None);
             return parts.context.links.send(requester.0, refusal);
         };
+        if self.tasks.len() >= MAX_TASKS {
+            task.answer.is_partial = true;
+            return self.put_task(parts, Client::Peer(requester, None), task);
+        }
+        let hash = compute_shared_hash(parts.context, &task.query);
+        if hash.is_some_and(|hash| self.relay.join_query(parts.context, hash, requester)) {
+            return;
+        }
         let mut fan_out = self.start_fan_out(parts, &mut task);
         match scope {
             CopyScope::Fleet(site) => fan_out.ask_owner(site),
             CopyScope::Site(site) => fan_out.search_site(site),
             CopyScope::Node(site, node) => fan_out.ask_origin((site, node), true),
         }
-        self.put_task(parts, Client::Peer(requester), task);
+        self.put_task(parts, Client::Peer(requester, hash), task);
     }
 
     /// Does one slice of the oldest search of the withheld logs. Returns whether more work remains.
@@ -282,15 +286,23 @@ impl CopyFinder {
             .filter(|fact| fact.source.node == node.0)
             .map(|fact| fact.source.into())
             .collect();
+        let lost_until_ms = withheld.unconfirmed.map(|event| event.time_ms);
         positions.extend(withheld.publish_copies(parts.context, &positions));
         let oldest_ms = query.events.first().map(|event| event.time_ms);
-        let deleted_until_ms =
-            (parts.origin.get_deleted_until_ms()).filter(|time_ms| oldest_ms <= Some(*time_ms));
+        let is_flooded = facts.list_flooded_nodes().contains(&(site, node));
+        let deleted_until_ms = parts.origin.get_deleted_until_ms();
+        // A starting node may have yet to get its entries back.
+        let is_indexed = parts.replicas.is_indexed(site) && parts.context.membership.is_ready();
         self.finish_step(parts, step, |context, task, _| {
             task.add_proof(context, positions);
             task.answer.is_partial |=
-                (context.logs).has_unreadable(|log| log.stream == Stream::Withheld);
-            (task.answer.deletions).extend(deleted_until_ms.map(|time_ms| (node, time_ms)));
+                !is_indexed || (context.logs).has_unreadable(|log| log.stream == Stream::Withheld);
+            // The deleted flood of another key hides only the episodes that precede their rule.
+            let until_ms = deleted_until_ms
+                .filter(|_| is_flooded || task.precedes_rule_change())
+                .max(lost_until_ms)
+                .filter(|time_ms| oldest_ms <= Some(*time_ms));
+            (task.answer.deletions).extend(until_ms.map(|time_ms| (node, time_ms)));
         });
         true
     }
@@ -306,50 +318,60 @@ impl CopyFinder {
         (connection, request): Requester,
         answer: Option<LookupAnswer>,
     ) {
-        let step = (self.task_ids.get(&request)).map(|id| self.tasks[id].1.open_steps[&request]);
-        if step.is_none_or(|step| step.connection != Some(connection)) {
-            return;
+        let step = (self.task_ids.get(&request))
+            .and_then(|id| self.tasks.get_mut(id)?.1.open_steps.get_mut(&request))
+            .filter(|step| step.connections.contains(&connection));
+        if (step.as_ref()).is_some_and(|step| matches!(step.destination, Destination::Owner(_)))
+            && matches!(&answer, Some(LookupAnswer::Copies(answer)) if !answer.proofs.is_empty())
+        {
+            self.recent_copies_until_ms = parts.context.clock_ms + RECENT_COPIES_MS;
         }
-        if !matches!(&answer, Some(LookupAnswer::Copies(answer)) if answer.is_pending) {
-            self.finish_step(parts, request, |_, task, step| match answer {
+        match (step, answer) {
+            (None, _) => {}
+            (Some(step), Some(LookupAnswer::Copies(answer))) if answer.is_pending => {
+                step.extend_timeout(parts.context.clock_ms)
+            }
+            (Some(_), answer) => self.finish_step(parts, request, |_, task, step| match answer {
                 Some(LookupAnswer::Copies(answer)) => task.merge_answer(answer),
-                _ => task.answer.is_partial |= step.is_required,
-            });
-        } else if let Some((client, task)) = self.tasks.get_mut(&self.task_ids[&request]) {
-            client.extend_deadline(parts.context, task);
+                // The peer lacks the rule. It gets a published one soon, and may never get a local one.
+                _ => {
+                    let is_published = task.rule.definition().changed_ms.is_some();
+                    task.answer.is_partial |= step.is_required || is_published
+                }
+            }),
         }
     }
 
-    /// Answers the tasks whose time is up or whose remaining links have closed.
-    pub fn expire_tasks(&mut self, parts: &mut CopyParts<'_>) {
-        for (client, task) in self.tasks.values_mut() {
-            if task.has_slow_step(parts.context) {
-                client.extend_deadline(parts.context, task);
-            }
-        }
-        let context = &*parts.context;
-        let is_closed =
-            |step: &Step| (step.connection).is_some_and(|id| context.links.get(id).is_none());
-        let mut expired = Vec::from_iter(self.tasks.extract_if(.., |_, (_, task)| {
-            task.deadline_ms <= context.clock_ms || task.open_steps.values().all(is_closed)
-        }));
-        let is_interrupted = |task: &Task| {
-            task.is_extended && task.open_steps.values().any(|step| step.is_extensible)
-        };
-        if expired.iter().any(|(_, (_, task))| is_interrupted(task)) {
-            self.interrupted_until_ms = context.clock_ms + STARTUP_MS;
-            let tasks = self
-                .tasks
-                .values_mut()
-                .chain(expired.iter_mut().map(|(_, pair)| pair));
-            for step in tasks.flat_map(|(_, task)| task.open_steps.values_mut()) {
-                step.is_required |= step.is_extensible;
-            }
-        }
-        for (_, (client, mut task)) in expired {
-            for (request, step) in std::mem::take(&mut task.open_steps) {
-                self.task_ids.remove(&request);
-                task.answer.is_partial |= step.is_required;
+    /// Advances the steps of all tasks, and answers those that have none left.
+    pub fn reconcile_tasks(&mut self, parts: &mut CopyParts<'_>) {
+        let clock_ms = parts.context.clock_ms;
+        self.relay.expire_cache(clock_ms);
+        self.relay.send_due_answers(parts.context);
+        self.task_ids.clear();
+        for (_, (client, mut task)) in std::mem::take(&mut self.tasks) {
+            let end_ms = match client {
+                // Only a copy under another host name can refute it.
+                Client::Decider { has_two_hosts, .. } if has_two_hosts => task.deadline_ms,
+                Client::Packs(_) => task.deadline_ms,
+                _ => task.started_ms + MAX_TASK_AGE_MS,
+            };
+            self.start_fan_out(parts, &mut task).advance_steps();
+            if clock_ms >= end_ms && !task.open_steps.is_empty() {
+                let steps = std::mem::take(&mut task.open_steps).into_values();
+                let destinations = Vec::from_iter(steps.map(|step| step.destination));
+                tracing::debug!(?destinations, "a request for copies is unanswered");
+                task.answer.is_partial = true;
+            } else if let Client::Peer(requester, hash) = client
+                && task.deadline_ms - clock_ms <= EXTENSION_LEAD_MS
+                && task.notified_ms <= Some(clock_ms - NOTIFICATION_INTERVAL_MS)
+                && (task.open_steps.values()).any(|step| step.is_awaited(task.deadline_ms))
+            {
+                task.notified_ms = Some(clock_ms);
+                let answer = CopyAnswer {
+                    is_pending: true,
+                    ..CopyAnswer::default()
+                };
+                (self.relay).send_answer(parts.context, requester, hash, answer);
             }
             self.put_task(parts, client, task);
         }
@@ -371,14 +393,16 @@ impl CopyFinder {
     }
 
     /// Stores `task`, or answers `client` if no step is open.
-    fn put_task(&mut self, parts: &mut CopyParts<'_>, client: Client, mut task: Task) {
+    fn put_task(&mut self, parts: &mut CopyParts<'_>, client: Client, task: Task) {
         if !task.open_steps.is_empty() {
             (self.task_ids).extend(task.open_steps.keys().map(|step| (*step, task.id)));
             self.tasks.insert(task.id, (client, task));
             return;
         }
         match client {
-            Client::Peer(requester) => send_answer(parts.context, requester, task.answer),
+            Client::Peer(requester, hash) => {
+                (self.relay).send_answer(parts.context, requester, hash, task.answer)
+            }
             Client::Comparison(key, node) => {
                 self.handle_summary(parts, &key, node, task.answer.summary)
             }
@@ -388,13 +412,8 @@ impl CopyFinder {
                 request,
                 site,
                 witness,
-                flooded_nodes,
                 ..
             } => {
-                // The deleted flood of another key hides only the episodes that precede their rule.
-                if !task.precedes_rule_change() {
-                    (task.answer.deletions).retain(|(node, _)| flooded_nodes.contains(node));
-                }
                 let check = self.conclude_check(parts, &task, site, witness);
                 (parts.context.signals).push_back(Signal::CopiesChecked(request, check));
             }
@@ -409,7 +428,20 @@ impl CopyFinder {
         site: Option<SiteId>,
         witness: Witness,
     ) -> CopyCheck {
-        let (check, mut copies) = evaluate_answer(parts.context, task, site, witness);
+        let mut indexed = Vec::new();
+        if parts.context.clock_ms - task.started_ms > MAX_WITNESS_AGE_MS
+            && let Some(engine) = parts.get_engine(site)
+        {
+            let query = &task.query;
+            let facts = WindowFacts::load(engine, &task.rule, &query.key, &query.events);
+            indexed.extend(facts.iter_copies(&query.events).cloned());
+            indexed.retain(|fact| {
+                let position = fact.source.into();
+                !query.known.contains(position)
+                    && !parts.context.logs.is_invalid_or_revoked(position)
+            });
+        }
+        let (check, mut copies) = evaluate_answer(parts.context, task, site, witness, indexed);
         if check.is_refuted && parts.context.rules.get_rule(task.rule.id()) == Some(&task.rule) {
             self.refuted_keys.truncate(MAX_REFUTED_KEYS - 1);
             self.refuted_keys.push_front(task.query.key.get_hash());

@@ -1,87 +1,177 @@
-//! The next hop of a request for copies. `None` means that its destination is not connected.
+//! The destinations of a request for copies, the next hop toward each, and whether it is reachable.
 
 use hmesh_api::{ConnectionId, CopyScope};
 use hmesh_correlate::Key;
-use hmesh_identity::{NodeId, SiteId};
+use hmesh_identity::{NodeId, Role, SiteId};
 
-use crate::context::{
-    Context, get_received_site_status, get_uplink_site_status, is_site_status_fresh,
-};
-use crate::detect::replicas::Replicas;
+use super::CopyParts;
+use crate::context::{Context, get_received_site_status, is_site_status_fresh};
 use crate::fleet::directory::is_vessel_node;
-use crate::fleet::uplink::Gateway;
 use crate::link::LinkKind;
 use crate::routing::{choose_link, find_owners, is_delegate, rank_servers};
 use crate::timing::BACKLOG_PAUSE_MS;
 
-/// Returns a link to the member `node`, if that is another one and answers probes.
-pub fn find_member_link(context: &mut Context, node: NodeId) -> Option<ConnectionId> {
-    let membership = &context.membership;
-    let address = membership
-        .get_address(node)
-        .filter(|_| node != context.identity.node && membership.view.order.contains(&node))?;
-    Some(context.links.dial_link(address, LinkKind::Site))
+/// For this long after its start, a node takes a missing link for one that is still being established.
+pub const STARTUP_MS: i64 = 7000;
+/// Exceeds the interval of heartbeats on a link between shore sites.
+const MAX_SILENCE_MS: i64 = 2000;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Destination {
+    /// This node's withheld logs.
+    Search,
+    /// The reports of the members of this node's site, which show whose evidence it lacks.
+    Members,
+    /// An owner of the key, for a decider of this site.
+    Owner(SiteId),
+    /// The holder that feeds this owner the site's facts.
+    Holder(SiteId),
+    /// The site itself, from one of its mirrors.
+    Site(SiteId),
+    /// An archive of this node's site.
+    Archive,
+    Origin(SiteId, NodeId),
 }
 
-/// Returns the next hop toward `node` of `site`.
-pub fn find_origin_link(context: &mut Context, site: SiteId, node: NodeId) -> Option<ConnectionId> {
-    match context.is_own_site(site) {
-        true => find_member_link(context, node),
-        false => find_site_link(context, site),
+pub enum Route {
+    Link(ConnectionId),
+    /// The destination is this node.
+    Local,
+    /// There is no link, which a failover may explain.
+    Missing,
+    /// A failure detector has given the destination up.
+    Unreachable,
+}
+
+impl Destination {
+    pub fn get_scope(self, own_site: SiteId) -> CopyScope {
+        match self {
+            Self::Owner(site) => CopyScope::Fleet(site),
+            Self::Holder(site) | Self::Site(site) => CopyScope::Site(site),
+            Self::Search | Self::Members | Self::Archive => CopyScope::Site(own_site),
+            Self::Origin(site, node) => CopyScope::Node(site, node),
+        }
+    }
+
+    pub fn find_route(self, parts: &mut CopyParts<'_>, key: &Key) -> Route {
+        let context = &mut *parts.context;
+        match self {
+            Self::Search | Self::Members => Route::Local,
+            Self::Owner(_) => find_owner_route(parts, key),
+            Self::Holder(site) => match parts.ring.get_feed_link(site) {
+                Some(connection) => Route::Link(connection),
+                None if context.is_own_site(site) => Route::Missing,
+                None => find_direct_route(context, site),
+            },
+            Self::Archive => (find_archive(context))
+                .map_or(Route::Local, |node| find_member_route(context, node)),
+            Self::Origin(site, node) if context.is_own_site(site) => {
+                find_member_route(context, node)
+            }
+            Self::Site(site) | Self::Origin(site, _) => find_site_route(context, site),
+        }
     }
 }
 
-/// Whether `site` is a vessel that has entries which this mirror has yet to receive.
-pub fn is_uploading_backlog(context: &Context, replicas: &Replicas, site: SiteId) -> bool {
-    let backlog_ms = (replicas.get_replica(&site)).map(|replica| replica.backlog_active_ms);
-    !context.is_own_site(site)
-        && context.directory.is_vessel(site)
-        && (get_received_site_status(context, site)
-            .is_some_and(|(status, _)| status.backlog_entries > 0)
-            || backlog_ms.is_some_and(|time_ms| context.clock_ms - time_ms < BACKLOG_PAUSE_MS))
+/// Returns the archive that this node asks in its site's place.
+pub fn find_archive(context: &Context) -> Option<NodeId> {
+    crate::routing::list_other_archives(context)
+        .first()
+        .copied()
+}
+
+fn find_member_route(context: &mut Context, node: NodeId) -> Route {
+    let is_reachable = context.membership.is_reachable(node);
+    match context.membership.get_address(node) {
+        _ if node == context.identity.node => Route::Missing,
+        Some(address) if is_reachable => {
+            Route::Link(context.links.dial_link(address, LinkKind::Site))
+        }
+        _ => Route::Unreachable,
+    }
+}
+
+/// Whether the report of `site` is fresh. On a vessel, its own report is dated by its uplink.
+fn is_reporting(context: &Context, site: SiteId) -> bool {
+    get_received_site_status(context, site)
+        .is_some_and(|(_, time_ms)| is_site_status_fresh(context, time_ms))
+}
+
+fn classify_missing_link(context: &Context, site: SiteId) -> Route {
+    let is_live = !context.is_own_site(site) && context.directory.live_shore_sites.contains(&site);
+    match is_live || is_reporting(context, site) || context.clock_ms < STARTUP_MS {
+        true => Route::Missing,
+        false => Route::Unreachable,
+    }
+}
+
+/// Returns any working link to a node of another `site`. An overloaded site may keep no subscription.
+fn find_direct_route(context: &Context, site: SiteId) -> Route {
+    let links = context.links.find_links(|link, peer| {
+        (peer.site, peer.role) == (site, Role::Node)
+            && context.clock_ms - link.last_received_ms < MAX_SILENCE_MS
+    });
+    (links.first().copied()).map_or_else(|| classify_missing_link(context, site), Route::Link)
 }
 
 /// Returns the next hop toward another `site`: against the flow of its status.
-pub fn find_site_link(context: &Context, site: SiteId) -> Option<ConnectionId> {
-    let (_, time_ms, connection) = context.directory.sites.get(&site)?.site_status.as_ref()?;
-    (is_site_status_fresh(context, *time_ms) && context.links.get(*connection).is_some())
-        .then_some(*connection)
+fn find_site_route(context: &Context, site: SiteId) -> Route {
+    let status = (context.directory.sites.get(&site)).and_then(|site| site.site_status.as_ref());
+    (status.map(|(.., connection)| *connection))
+        .filter(|connection| {
+            is_reporting(context, site) && context.links.get(*connection).is_some()
+        })
+        .map_or_else(|| find_direct_route(context, site), Route::Link)
 }
 
-/// Whether `scope` is in another site that has reported recently, so that a failover may explain a missing link.
-pub fn may_reconnect(context: &Context, scope: CopyScope) -> bool {
-    let (CopyScope::Site(site) | CopyScope::Node(site, _)) = scope else {
-        return false;
+fn find_owner_route(parts: &mut CopyParts<'_>, key: &Key) -> Route {
+    let context = &mut *parts.context;
+    let site = context.identity.site;
+    let Some(&first_member) = context.membership.view.order.first() else {
+        return Route::Missing;
     };
-    !context.is_own_site(site)
-        && get_received_site_status(context, site)
-            .is_some_and(|(_, time_ms)| is_site_status_fresh(context, time_ms))
-}
-
-/// Returns the next hop toward an owner of `key`, from a node that is none.
-pub fn find_owner_link(
-    context: &mut Context,
-    gateway: &Gateway,
-    key: &Key,
-) -> Option<ConnectionId> {
-    let first_member = *context.membership.view.order.first()?;
     if is_vessel_node(&context.identity) {
-        get_uplink_site_status(context)
-            .filter(|(_, time_ms)| is_site_status_fresh(context, *time_ms))?;
-        return (gateway.get_uplink()).or_else(|| find_member_link(context, first_member));
+        return match parts.gateway.get_uplink() {
+            _ if !is_reporting(context, site) => classify_missing_link(context, site),
+            Some(uplink) => Route::Link(uplink),
+            None => find_member_route(context, first_member),
+        };
+    } else if parts.ring.get_ring_rank(key).is_some() {
+        return Route::Local;
     }
     let owners = Vec::from_iter(find_owners(context, key.get_partition()));
     if let Some(node) = owners.iter().find_map(|(_, node)| *node) {
-        return find_member_link(context, node);
+        return find_member_route(context, node);
+    } else if owners.is_empty() {
+        return Route::Unreachable;
     }
     // Only delegates have a link to every shore site.
     if !is_delegate(context) {
-        return find_member_link(context, first_member);
+        return find_member_route(context, first_member);
     }
-    owners.into_iter().find_map(|(site, _)| {
-        choose_link(
-            context,
-            rank_servers(context, site, context.identity.node.0),
-        )
-    })
+    let node = context.identity.node;
+    (owners.into_iter())
+        .find_map(|(site, _)| choose_link(context, rank_servers(context, site, node.0)))
+        .map_or(Route::Missing, Route::Link)
+}
+
+/// Whether `site` has evidence that has yet to reach its holders, or this owner.
+pub fn is_site_lagging(context: &Context, site: SiteId) -> bool {
+    context.is_site_lagging(site)
+        || !context.is_own_site(site)
+            && get_received_site_status(context, site).is_some_and(|(status, time_ms)| {
+                status.backlog_entries > 0 && is_site_status_fresh(context, time_ms)
+            })
+}
+
+/// Whether this holder of `site` is a mirror that asks the site itself. It spares only a satellite
+/// link on which nothing is known to wait.
+pub fn must_ask_site(parts: &CopyParts<'_>, site: SiteId) -> bool {
+    let context = &*parts.context;
+    let backlog_ms = (parts.replicas.get_replica(&site)).map(|replica| replica.backlog_active_ms);
+    !context.is_own_site(site)
+        && parts.can_ask_site(site)
+        && (!context.directory.is_vessel(site)
+            || is_site_lagging(context, site)
+            || backlog_ms.is_some_and(|time_ms| context.clock_ms - time_ms < BACKLOG_PAUSE_MS))
 }

@@ -119,6 +119,12 @@ impl WindowFacts {
         nodes
     }
 
+    pub fn iter_flood_facts(&self, node: NodeId) -> impl Iterator<Item = &Fact> {
+        (self.facts.iter()).filter(move |fact| {
+            fact.source.node == node.0 && fact.contribution.provenance.is_flooded()
+        })
+    }
+
     pub fn list_events_of(&self, node: NodeId) -> BTreeSet<EventId> {
         let facts = self.facts.iter().filter(|fact| fact.source.node == node.0);
         facts.map(|fact| fact.contribution.get_event_id()).collect()
