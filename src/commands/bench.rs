@@ -6,7 +6,8 @@ use std::time::Instant;
 use anyhow::Context;
 use hmesh_bench::ingest::{IngestOptions, run_ingest_benchmark};
 use hmesh_bench::load::{
-    LoadOptions, Plan, age_cluster, check_late_episodes, run_load, send_history,
+    LoadOptions, OutageOptions, Plan, UplinkOptions, age_cluster, check_late_episodes, run_load,
+    run_outage_benchmark, run_uplink_benchmark, send_history,
 };
 use hmesh_cluster::{ScopedCluster, Topology};
 
@@ -17,7 +18,7 @@ use super::load::ReportFormat;
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 pub struct Arguments {
     #[command(subcommand)]
-    node_scenario: Option<NodeScenario>,
+    special_scenario: Option<SpecialScenario>,
     /// A topology file, or a preset: 24, 100, 200, 1000 or 6000 nodes
     #[arg(long, default_value = "200")]
     topology: PathBuf,
@@ -35,19 +36,25 @@ pub struct Arguments {
 
 /// The scenarios that have options of their own.
 #[derive(clap::Subcommand)]
-enum NodeScenario {
+enum SpecialScenario {
     /// Measure the CPU cost and latency of one node's inputs, against syslog-ng, rsyslog and rsigma
     Ingest(IngestOptions),
     /// Measure a rule pack's recall and false alerts on a generated, labelled week of logs
     Detection(super::bench_detection::Arguments),
+    /// Measure the traffic and latency of one vessel's satellite link
+    Uplink(UplinkOptions),
+    /// Measure the late alerts of vessels that return from a long outage
+    Outage(OutageOptions),
 }
 
 impl Arguments {
     /// Runs the scenario, and fails if its check does.
     pub fn run(self) -> anyhow::Result<()> {
-        match self.node_scenario {
-            Some(NodeScenario::Ingest(options)) => return run_ingest_benchmark(&options),
-            Some(NodeScenario::Detection(arguments)) => return arguments.run(),
+        match self.special_scenario {
+            Some(SpecialScenario::Ingest(options)) => return run_ingest_benchmark(&options),
+            Some(SpecialScenario::Detection(arguments)) => return arguments.run(),
+            Some(SpecialScenario::Uplink(options)) => return run_uplink_benchmark(&options),
+            Some(SpecialScenario::Outage(options)) => return run_outage_benchmark(&options),
             None => {}
         }
         let mut options = self.options.context("name a scenario")?;

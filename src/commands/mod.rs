@@ -59,10 +59,6 @@ pub enum Command {
     Node(node::Arguments),
     /// Replay log files to a node
     Send(send::Arguments),
-    /// Measure the traffic and latency of one vessel's satellite link
-    BenchUplink(hmesh_bench::load::UplinkOptions),
-    /// Measure the late alerts of vessels that return from a long outage
-    BenchOutage(hmesh_bench::load::OutageOptions),
     /// Print each event of a log file as one line of JSON with ECS fields
     Parse(parse::Arguments),
     /// Check, test, publish and export Sigma rules
@@ -90,8 +86,6 @@ impl Command {
             Self::Bench(arguments) => arguments.run(),
             Self::Node(arguments) => node::run(arguments),
             Self::Send(arguments) => send::run(arguments),
-            Self::BenchUplink(options) => hmesh_bench::load::run_uplink_benchmark(&options),
-            Self::BenchOutage(options) => hmesh_bench::load::run_outage_benchmark(&options),
             Self::Parse(arguments) => parse::run(arguments),
             Self::Rules(command) => command.run(),
         }

@@ -88,7 +88,7 @@ fn an_aged_fleet_with_slow_role_holders_raises_exactly_the_required_alerts() {
 
 #[test]
 fn every_episode_of_a_drained_outage_has_its_alert() {
-    let command = "bench-outage --nodes 2 --outage-minutes 3 --duration-s 70";
+    let command = "bench outage --nodes 2 --outage-minutes 3 --duration-s 70";
     let report = expect_success(run_hmesh(&Vec::from_iter(command.split(' '))));
     assert!(
         report.contains("late, decided ashore") && report.contains(": 0 missed"),

@@ -343,3 +343,17 @@ fn spliced_samples_never_panic() {
     }
     assert!(recognised_count > 5000, "{recognised_count}");
 }
+
+#[test]
+#[should_panic(expected = "the parser has changed the event's identity")]
+fn a_parser_changes_no_identity_of_a_line_that_it_dates() {
+    let mut parser = build_parser(
+        "select: {tags: [app]}\nmatch: {message: '(?<time>[^ ]+) bad'}\nfields: {'@timestamp': '{time}'}",
+    );
+    let line = "Jan  8 09:00:07 h app[1]: 2027-01-08T09:00:00Z bad";
+    assert_eq!(
+        get_identity(&mut parser, line),
+        get_identity(&mut Parser::default(), line),
+        "the parser has changed the event's identity"
+    );
+}

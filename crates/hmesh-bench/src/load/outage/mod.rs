@@ -1,4 +1,4 @@
-//! `hmesh bench-outage`: vessels return from a long outage, and the oracle checks every late alert.
+//! `hmesh bench outage`: vessels return from a long outage, and the oracle checks every late alert.
 //!
 //! The load is a [`Plan`] of matching events only, which started when the outage did. While the
 //! vessels are cut off, the nodes get its past as fast as they accept it. It then continues in real
@@ -32,7 +32,7 @@ const MIN_CUT_MS: i64 = 40_000;
 /// The load runs in real time for at least this long before the heal.
 const WARM_UP_MS: i64 = 10_000;
 
-/// The arguments of `hmesh bench-outage`.
+/// The arguments of `hmesh bench outage`.
 #[derive(clap::Args)]
 pub struct OutageOptions {
     /// The events and rules

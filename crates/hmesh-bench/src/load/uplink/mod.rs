@@ -1,4 +1,4 @@
-//! `hmesh bench-uplink`: one vessel and three ports, with the satellite link under test.
+//! `hmesh bench uplink`: one vessel and three ports, with the satellite link under test.
 
 mod flood;
 mod probes;
@@ -46,7 +46,7 @@ enum Scenario {
     Storm,
 }
 
-/// The arguments of `hmesh bench-uplink`.
+/// The arguments of `hmesh bench uplink`.
 #[derive(clap::Args)]
 pub struct UplinkOptions {
     /// What happens on the link

@@ -25,7 +25,7 @@ pub(super) enum ProbePath {
     InsideVessel,
 }
 
-/// The probe arguments of `hmesh bench-uplink`.
+/// The probe arguments of `hmesh bench uplink`.
 #[derive(clap::Args)]
 pub(super) struct ProbeOptions {
     /// Timed attacks per second
