@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use super::hosts::{HostTable, SKEW_THRESHOLD_MS};
 
 const MAX_PROGRAMS: usize = 100;
+/// Spares most batches the growth of their tables.
+const INITIAL_NAME_COUNT: usize = 48;
 const MAX_NAME_BYTES: usize = 64;
 const MAX_SERIES_PER_METRIC: usize = MAX_PROGRAMS + 1;
 const UNKNOWN_NAME: &str = "unknown";
@@ -73,6 +75,9 @@ fn get_entry<'a, T: Default>(table: &'a mut NameTable<T>, name: &str) -> &'a mut
         "" => UNKNOWN_NAME,
         _ => &name[..name.floor_char_boundary(MAX_NAME_BYTES)],
     };
+    if table.capacity() == 0 {
+        table.reserve(INITIAL_NAME_COUNT);
+    }
     let index = (table.get_index_of(name))
         .unwrap_or_else(|| table.insert_full(name.into(), T::default()).0);
     &mut table[index]

@@ -72,7 +72,7 @@ fn hash_name(name: &str) -> HostHash {
 
 #[derive(Default)]
 pub struct HostTable {
-    hosts: HashMap<String, Host>,
+    hosts: HashMap<String, Host, foldhash::fast::RandomState>,
     /// Samples of hosts that did not fit in `hosts`.
     pub untracked_count: u64,
     pruned_at: Option<Instant>,
