@@ -23,6 +23,7 @@ mod plan;
 mod production;
 mod promises;
 mod record;
+mod recovery;
 mod report;
 mod resources;
 mod roles;

@@ -90,6 +90,9 @@ pub struct LoadOptions {
     /// have an episode on both sides of it
     #[arg(long, default_value_t = 0, requires = "aged_millions", value_parser = clap::value_parser!(u32).range(..=200_000))]
     pub(super) continuing_keys: u32,
+    /// After the history, time the restart of an archive, and its copy onto an empty disk
+    #[arg(long, requires = "aged_millions", conflicts_with = "continuing_keys")]
+    pub(super) recovery: bool,
     /// When the history of `aged_millions` ends.
     #[arg(skip)]
     pub(super) history_end_ms: Option<i64>,

@@ -41,7 +41,7 @@ pub(super) fn mark_absent_members(layout: &Layout) -> Vec<bool> {
     layout.members.iter().map(is_absent).collect()
 }
 
-fn read_metric(cluster: &Cluster, node: usize, name: &str) -> anyhow::Result<f64> {
+pub(super) fn read_metric(cluster: &Cluster, node: usize, name: &str) -> anyhow::Result<f64> {
     Ok(sum_metric(
         &cluster.get_client(node).get_text("/metrics")?,
         name,
