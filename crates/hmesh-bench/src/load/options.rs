@@ -49,6 +49,9 @@ pub struct LoadOptions {
     /// The same share on vessels [default: --match-percent]
     #[arg(long)]
     pub(super) vessel_match_percent: Option<f64>,
+    /// The share ashore for 10 s in the middle of the load, as further matching events
+    #[arg(long)]
+    pub(super) burst_percent: Option<f64>,
     /// This many nodes of each site get 90% of its matching events, as firewalls' collectors do
     #[arg(long, default_value_t = 0)]
     pub(super) heavy_nodes: usize,
@@ -135,6 +138,7 @@ impl LoadOptions {
                 self.aged_millions.unwrap_or(0.0),
                 100_000.0,
             ),
+            ("burst-percent", self.burst_percent.unwrap_or(0.0), 100.0),
             ("churn-percent", self.churn_percent, 100.0),
             (
                 "cut-s",

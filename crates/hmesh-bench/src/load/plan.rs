@@ -19,6 +19,8 @@ use super::{Workload, production};
 /// The standard deviation of the logarithm of a node's rate: the busiest of 250 nodes gets about
 /// 4.5 times the mean.
 const RATE_SIGMA: f64 = 0.6;
+/// The duration of `--burst-percent`.
+const BURST_MS: u64 = 10_000;
 /// The share of a site's matching events that its heavy nodes get.
 const HEAVY_SHARE: f64 = 0.9;
 /// The share of batches that repeat the matching events of an earlier batch.
@@ -310,7 +312,16 @@ impl Plan {
         let due_ms = self.get_due_ms(node, batch);
         let times_ms = due_ms - options.batch_ms + 1..due_ms + 1;
         let random = &mut self.get_random(Stream::Background, node, batch);
-        for _ in 0..draw_count(self.matching_counts[node], random) {
+        let mut matching_count = self.matching_counts[node];
+        let middle_ms = self.start_ms + options.get_duration_ms() / 2;
+        if let Some(percent) = options.burst_percent
+            && due_ms.abs_diff(middle_ms) <= BURST_MS / 2
+            && !self.layout.get_site(node).is_vessel()
+        {
+            let burst_count = (matching_count + self.filler_counts[node]) * percent / 100.0;
+            matching_count = matching_count.max(burst_count);
+        }
+        for _ in 0..draw_count(matching_count, random) {
             events.push(self.draw_background_event(node, times_ms.clone(), random));
         }
         let mut append_event = |signal, entity, random: &mut Xoshiro256PlusPlus| {
