@@ -49,8 +49,10 @@ pub(super) fn time_recovery(cluster: &Cluster, history_end: Instant) -> anyhow::
         layout.get_site_index(*node) == 0
             && read_metric(cluster, *node, "hmesh_archive").is_ok_and(|value| value > 0.0)
     };
-    let node =
-        (layout.get_nodes().filter(is_archive).last()).context("the first site has no archive")?;
+    let node = layout
+        .get_nodes()
+        .rfind(is_archive)
+        .context("the first site has no archive")?;
     std::thread::sleep(CHECKPOINT_TIME.saturating_sub(history_end.elapsed()));
     cluster.kill(&[node])?;
     time_start(cluster, node, "restarted")?;
