@@ -51,7 +51,7 @@ pub(super) struct Bound {
 /// The facts of one rule that no record counts.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Overflow {
-    /// The sketch of each channel, by period.
+    /// The sketch of each channel, by period. The buckets of a channel share one.
     sketches: BTreeMap<u32, BTreeMap<usize, BoundSketch>>,
     /// No fact in the sketches is later.
     newest_ms: i64,
@@ -180,7 +180,9 @@ impl Bounds {
         }
         estimates.sort_unstable();
         for estimates in estimates.chunk_by(|left, right| left.0 == right.0) {
-            visit(estimates[0].0, estimates.iter().map(|item| item.1).sum());
+            let step_count = estimates.iter().map(|item| item.1).sum();
+            let buckets = self.layout.channels[estimates[0].0].buckets.clone();
+            buckets.for_each(|index| visit(index, step_count));
         }
     }
 
@@ -191,6 +193,7 @@ impl Bounds {
             return;
         };
         let channel = &layout.channels[index];
+        let index = channel.buckets.start;
         let newest_ms = newest_ms.min(layout.get_slice_end_ms(cell.slice));
         overflow.newest_ms = overflow.newest_ms.max(newest_ms);
         for (slice, step_count) in cell.iter_steps(channel).filter(|steps| steps.1 > 0) {

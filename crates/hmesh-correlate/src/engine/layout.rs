@@ -2,13 +2,17 @@
 //!
 //! The rule's leaves are assigned to *channels*, each of which counts facts or distinct values. The
 //! bound at a time takes every fact that is late enough to matter then or at any later time, and
-//! ignores their order and their nested groups. All scores are shares of a stage's threshold, rounded up.
+//! ignores their order. The groups of a nested stage are hashed to *buckets*, each with its own copy of
+//! the stage and its channels. All scores are shares of a stage's threshold, rounded up.
+
+use std::ops::Range;
 
 use hmesh_rules::CorrelationKind as Kind;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::plan::{Plan, Stage};
+use crate::encoding::get_token;
+use crate::plan::{Leaf, Plan, Stage};
 
 /// The share that meets a condition.
 pub(super) const FULL_SHARE: u64 = 1 << 40;
@@ -18,20 +22,28 @@ pub(super) const SLICES_PER_HORIZON: u32 = 5;
 const MAX_STEPS: u64 = u8::MAX as u64;
 /// With this, a slice's number fits 32 bits until the year 2106.
 const MIN_SLICE_MS: i64 = 1000;
+/// The buckets of a nested stage that groups by more fields than the root.
+const GROUP_BUCKET_COUNT: usize = 16;
+/// A rule with more leaves has no buckets, which would exceed the number of channels in a record.
+const MAX_BUCKETED_LEAVES: usize = 64;
 /// The channel of flood markers, which add a source and a time, and no score.
 const MARKER_CHANNEL: usize = 0;
 
 /// Where a stage lists a channel or a nested stage.
 #[derive(Clone, Copy, Default)]
 struct Operand {
-    stage: usize,
+    /// The index in [`StageTotals`] of the stage, or of one of its buckets.
+    totals_index: usize,
     /// The bit of its input, for a stage with alternatives.
     input_bit: u64,
     /// The most that it supplies.
     max_share: u64,
 }
 
+#[derive(Clone)]
 pub(super) struct Channel {
+    /// The channels that differ from this one only in their bucket, and itself.
+    pub buckets: Range<usize>,
     operand: Operand,
     pub counts_values: bool,
     /// This many steps stand for any number.
@@ -61,8 +73,12 @@ impl Channel {
 
 #[derive(Default)]
 struct StageLayout {
+    /// The indexes of its buckets in [`StageTotals`].
+    buckets: Range<usize>,
     /// `None` for the root.
     operand: Option<Operand>,
+    /// Whether each bucket is an operand of the parent's bucket of the same number.
+    has_bucketed_parent: bool,
     /// Whether the condition holds without evidence.
     is_trivial: bool,
     /// The sets of inputs that meet the condition, each with the share of one input. Without any, the
@@ -81,13 +97,13 @@ pub(super) struct Increment {
     pub amount: u64,
 }
 
-/// For each stage, the sum of its operands' shares, and the bits of the inputs that have any.
-pub(super) struct StageTotals(SmallVec<[(u64, u64); 8]>);
+/// For each bucket of each stage, the sum of its operands' shares, and the bits of the inputs that have any.
+pub(super) struct StageTotals(SmallVec<[(u64, u64); 40]>);
 
 impl StageTotals {
     #[inline]
     fn add_operand(&mut self, operand: &Operand, share: u64) {
-        let (total_share, inputs) = &mut self.0[operand.stage];
+        let (total_share, inputs) = &mut self.0[operand.totals_index];
         *total_share += share;
         *inputs |= if share > 0 { operand.input_bit } else { 0 };
     }
@@ -102,7 +118,8 @@ impl StageTotals {
 pub(super) struct Layout {
     pub slice_ms: i64,
     pub channels: Vec<Channel>,
-    leaf_channels: Vec<usize>,
+    /// For each leaf, its first channel, and the index of the token that selects a bucket.
+    leaf_channels: Vec<(usize, Option<usize>)>,
     stages: Vec<StageLayout>,
 }
 
@@ -117,10 +134,9 @@ fn get_input_bit(input: usize) -> u64 {
     1u64.unbounded_shl(input as u32)
 }
 
-fn compile_operand(plan: &Plan, stage_index: usize, input: usize) -> Operand {
-    let stage = &plan.stages[stage_index];
+fn compile_operand(stage: &Stage, layout: &StageLayout, input: usize) -> Operand {
     Operand {
-        stage: stage_index,
+        totals_index: layout.buckets.start,
         input_bit: get_input_bit(input),
         max_share: match stage.kind {
             Kind::Temporal | Kind::TemporalOrdered => compute_share(1.0, stage),
@@ -151,29 +167,99 @@ fn compile_stage(stage: &Stage) -> StageLayout {
         (bits, FULL_SHARE.div_ceil(bits.count_ones().max(1).into()))
     });
     StageLayout {
-        operand: None,
         is_trivial: stage.required_units == 0,
         alternatives: alternatives.collect(),
         leading_inputs: (is_ordered && stage.parts.is_empty())
             .then(|| select_steps(stage, &all_inputs, 1)),
+        ..StageLayout::default()
+    }
+}
+
+fn compile_stages(plan: &Plan) -> Vec<StageLayout> {
+    let mut stages = Vec::from_iter(plan.stages.iter().map(compile_stage));
+    let mut bucket_counts = vec![1; stages.len()];
+    let mut totals_count = 0;
+    for (index, stage) in plan.stages.iter().enumerate() {
+        stages[index].buckets = totals_count..totals_count + bucket_counts[index];
+        totals_count += bucket_counts[index];
+        for (input, listed) in stage.inputs.iter().enumerate() {
+            if let Some(nested) = listed.nested_stage {
+                stages[nested].operand = Some(compile_operand(stage, &stages[index], input));
+                stages[nested].has_bucketed_parent = bucket_counts[index] > 1;
+                let has_buckets = listed.has_groups && plan.leaves.len() <= MAX_BUCKETED_LEAVES;
+                bucket_counts[nested] = match has_buckets {
+                    true => GROUP_BUCKET_COUNT,
+                    false => bucket_counts[index],
+                };
+            }
+        }
+    }
+    stages
+}
+
+fn count_slices(duration_ms: i64, slice_ms: i64) -> i64 {
+    (duration_ms + slice_ms - 1) / slice_ms
+}
+
+/// Appends the channel of `leaf` in each bucket of its stage to `channels`.
+fn compile_channels(
+    (plan, stages): (&Plan, &[StageLayout]),
+    leaf: &Leaf,
+    slice_ms: i64,
+    channels: &mut Vec<Channel>,
+) {
+    let edge = &leaf.path[leaf.path.len() - 1];
+    let (stage, layout) = (&plan.stages[edge.stage], &stages[edge.stage]);
+    let timespans_ms = (leaf.path.iter()).map(|edge| plan.stages[edge.stage].timespan_ms);
+    let max_age = count_slices(timespans_ms.sum(), slice_ms) as u32;
+    let step_units = (stage.kind == Kind::ValueSum)
+        .then(|| stage.required_units.div_ceil(MAX_STEPS.into()).max(1));
+    let units = step_units.unwrap_or_else(|| stage.get_units(edge.input, 0)) as f64;
+    // A nested stage may have held at an earlier time, when its facts had not decayed.
+    let half_life = stage.half_life.filter(|_| stage.depth == 0);
+    let step_shares = std::array::from_fn(|age| {
+        let half_lives = half_life.map_or(0.0, |half_life| {
+            (age.saturating_sub(1) as i64 * slice_ms) as f64 / half_life.get_duration_ms() as f64
+        });
+        compute_share(units * (-half_lives).exp2(), stage)
+    });
+    let operand = compile_operand(stage, layout, edge.input);
+    let buckets = channels.len()..channels.len() + layout.buckets.len();
+    channels.extend(layout.buckets.clone().map(|totals_index| Channel {
+        buckets: buckets.clone(),
+        operand: Operand {
+            totals_index,
+            ..operand
+        },
+        counts_values: stage.kind == Kind::ValueCount,
+        step_limit: (operand.max_share.div_ceil(step_shares[max_age as usize])).min(MAX_STEPS),
+        max_age,
+        step_shares,
+        step_units,
+    }));
+}
+
+impl StageLayout {
+    #[inline]
+    fn compute_share(&self, (total_share, inputs): (u64, u64)) -> u64 {
+        if self.is_trivial {
+            return FULL_SHARE;
+        }
+        if total_share == 0 || self.leading_inputs.is_some_and(|bits| inputs & bits == 0) {
+            return 0;
+        }
+        let alternatives = (self.alternatives.iter())
+            .map(|(bits, input_share)| u64::from((inputs & bits).count_ones()) * input_share);
+        alternatives.max().unwrap_or(total_share)
     }
 }
 
 impl Layout {
     pub fn new(plan: &Plan) -> Self {
-        let count_slices =
-            |duration_ms: i64, slice_ms: i64| (duration_ms + slice_ms - 1) / slice_ms;
         let slice_ms = count_slices(plan.root().horizon_ms, SLICES_PER_HORIZON.into());
-        let slice_ms = slice_ms.max(MIN_SLICE_MS);
-        let mut stages = Vec::from_iter(plan.stages.iter().map(compile_stage));
-        for (index, stage) in plan.stages.iter().enumerate() {
-            for (input, listed) in stage.inputs.iter().enumerate() {
-                if let Some(nested) = listed.nested_stage {
-                    stages[nested].operand = Some(compile_operand(plan, index, input));
-                }
-            }
-        }
+        let (slice_ms, stages) = (slice_ms.max(MIN_SLICE_MS), compile_stages(plan));
         let mut channels = vec![Channel {
+            buckets: MARKER_CHANNEL..MARKER_CHANNEL + 1,
             operand: Operand::default(),
             counts_values: false,
             step_limit: 1,
@@ -181,45 +267,21 @@ impl Layout {
             step_shares: Default::default(),
             step_units: None,
         }];
-        // The leaves of a count or a plain sum share one channel.
-        let mut shared_channels = vec![None; plan.stages.len()];
+        // The leaves of a count or a plain sum share their channels.
+        let mut shared_channels = vec![None; stages.len()];
         let leaf_channels = plan.leaves.iter().map(|leaf| {
-            let edge = &leaf.path[leaf.path.len() - 1];
-            let stage = &plan.stages[edge.stage];
-            if let Some(channel) = shared_channels[edge.stage] {
-                return channel;
+            let stage = leaf.path[leaf.path.len() - 1].stage;
+            let channel = shared_channels[stage].unwrap_or(channels.len());
+            if channel == channels.len() {
+                compile_channels((plan, &stages), leaf, slice_ms, &mut channels);
             }
-            if matches!(
-                stage.kind,
-                Kind::EventCount | Kind::ValueCount | Kind::ValueSum
-            ) {
-                shared_channels[edge.stage] = Some(channels.len());
+            if let Kind::EventCount | Kind::ValueCount | Kind::ValueSum = plan.stages[stage].kind {
+                shared_channels[stage] = Some(channel);
             }
-            let timespans_ms = (leaf.path.iter()).map(|edge| plan.stages[edge.stage].timespan_ms);
-            let max_age = count_slices(timespans_ms.sum(), slice_ms) as u32;
-            let step_units = (stage.kind == Kind::ValueSum)
-                .then(|| stage.required_units.div_ceil(MAX_STEPS.into()).max(1));
-            let units = step_units.unwrap_or_else(|| stage.get_units(edge.input, 0)) as f64;
-            // A nested stage may have held at an earlier time, when its facts had not decayed.
-            let half_life = stage.half_life.filter(|_| stage.depth == 0);
-            let step_shares = std::array::from_fn(|age| {
-                let half_lives = half_life.map_or(0.0, |half_life| {
-                    (age.saturating_sub(1) as i64 * slice_ms) as f64
-                        / half_life.get_duration_ms() as f64
-                });
-                compute_share(units * (-half_lives).exp2(), stage)
-            });
-            let operand = compile_operand(plan, edge.stage, edge.input);
-            channels.push(Channel {
-                operand,
-                counts_values: stage.kind == Kind::ValueCount,
-                step_limit: (operand.max_share.div_ceil(step_shares[max_age as usize]))
-                    .min(MAX_STEPS),
-                max_age,
-                step_shares,
-                step_units,
-            });
-            channels.len() - 1
+            // The outermost group selects the bucket of all stages below it.
+            let mut edges = leaf.path.iter();
+            let edge = edges.find(|edge| plan.stages[edge.stage].inputs[edge.input].has_groups);
+            (channel, edge.and_then(|edge| edge.group_token))
         });
         Self {
             slice_ms,
@@ -252,7 +314,12 @@ impl Layout {
         time_ms: i64,
         value: &[u8],
     ) -> Increment {
-        let channel = leaf.map_or(MARKER_CHANNEL, |leaf| self.leaf_channels[leaf]);
+        let (mut channel, group_token) =
+            leaf.map_or((MARKER_CHANNEL, None), |leaf| self.leaf_channels[leaf]);
+        if self.channels[channel].buckets.len() > 1 {
+            let group_hash = xxh3_64(&get_token(value, group_token).to_le_bytes());
+            channel += group_hash as usize % GROUP_BUCKET_COUNT;
+        }
         let amount = match (&self.channels[channel], leaf) {
             (channel, _) if channel.counts_values => xxh3_64(value),
             (
@@ -277,27 +344,36 @@ impl Layout {
 
     #[inline]
     pub fn create_totals(&self) -> StageTotals {
-        StageTotals(SmallVec::from_elem((0, 0), self.stages.len()))
+        let totals_count = self.stages[self.stages.len() - 1].buckets.end;
+        StageTotals(SmallVec::from_elem((0, 0), totals_count))
     }
 
     /// Returns the bound of the root's share. Below [`FULL_SHARE`], the condition cannot hold.
     #[inline]
     pub fn compute_root_share(&self, totals: &mut StageTotals) -> u64 {
-        let mut share = 0;
         // A nested stage follows its parent.
-        for (index, stage) in self.stages.iter().enumerate().rev() {
-            let (total_share, inputs) = totals.0[index];
-            let alternatives = (stage.alternatives.iter())
-                .map(|(bits, input_share)| u64::from((inputs & bits).count_ones()) * input_share);
-            share = match stage {
-                _ if stage.is_trivial => FULL_SHARE,
-                _ if stage.leading_inputs.is_some_and(|bits| inputs & bits == 0) => 0,
-                _ => alternatives.max().unwrap_or(total_share),
+        for stage in self.stages.iter().rev() {
+            let Some(operand) = stage.operand else {
+                continue;
             };
-            if let Some(operand) = stage.operand.as_ref().filter(|_| share >= FULL_SHARE) {
-                totals.add_operand(operand, operand.max_share);
+            for (bucket, index) in stage.buckets.clone().enumerate() {
+                if stage.compute_share(totals.0[index]) < FULL_SHARE {
+                    continue;
+                }
+                let offset = if stage.has_bucketed_parent { bucket } else { 0 };
+                let totals_index = operand.totals_index + offset;
+                totals.add_operand(
+                    &Operand {
+                        totals_index,
+                        ..operand
+                    },
+                    operand.max_share,
+                );
+                if !stage.has_bucketed_parent {
+                    break;
+                }
             }
         }
-        share
+        self.stages[0].compute_share(totals.0[0])
     }
 }

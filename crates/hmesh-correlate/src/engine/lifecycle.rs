@@ -19,7 +19,7 @@ use crate::encoding::serialize_value;
 use crate::{Episode, EvidenceIndex, Key, Rule, RuleId, RuleSet, Source, VALID_TIMES_MS};
 
 /// It also covers the layout of snapshots.
-const CHECKPOINT_VERSION: u8 = 7;
+const CHECKPOINT_VERSION: u8 = 8;
 /// The records of an index-only engine only nominate its top keys.
 const INDEX_ONLY_RECORD_BYTES: usize = 2 << 20;
 

@@ -13,7 +13,7 @@ const CHANNEL_BITS: u32 = 14;
 /// Stands for the channel in a cell of decided windows.
 const DECIDED_CHANNEL: usize = (1 << CHANNEL_BITS) - 1;
 /// The number of counts in a cell. The last also has all older slices.
-const BUCKET_COUNT: u32 = 8;
+const SLICES_PER_CELL: u32 = 8;
 const WINDOWS_PER_CELL: i64 = u32::BITS as i64;
 
 /// One of three things, by its channel:
@@ -62,22 +62,22 @@ impl Cell {
     pub fn iter_steps(&self, channel: &Channel) -> impl Iterator<Item = (u32, u64)> + use<> {
         let (newest, payload) = (self.slice, self.payload);
         let payload = if channel.counts_values { 1 } else { payload };
-        let bucket_count = BUCKET_COUNT - payload.leading_zeros() / 8;
-        (0..bucket_count).map(move |age| (newest.saturating_sub(age), payload >> (8 * age) & 255))
+        let slice_count = SLICES_PER_CELL - payload.leading_zeros() / 8;
+        (0..slice_count).map(move |age| (newest.saturating_sub(age), payload >> (8 * age) & 255))
     }
 
     #[inline]
     fn add_steps(&mut self, slice: u32, step_count: u64, step_limit: u64) {
-        const LAST_SHIFT: u32 = 8 * (BUCKET_COUNT - 1);
+        const LAST_SHIFT: u32 = 8 * (SLICES_PER_CELL - 1);
         if slice > self.slice {
-            let shift = 8 * (slice - self.slice).min(BUCKET_COUNT - 1);
+            let shift = 8 * (slice - self.slice).min(SLICES_PER_CELL - 1);
             let older = (self.payload >> (LAST_SHIFT - shift)).to_le_bytes();
             let older_count: u64 = older.into_iter().map(u64::from).sum();
             self.payload =
                 self.payload << shift & u64::MAX >> 8 | older_count.min(step_limit) << LAST_SHIFT;
             self.slice = slice;
         }
-        let shift = 8 * (self.slice - slice).min(BUCKET_COUNT - 1);
+        let shift = 8 * (self.slice - slice).min(SLICES_PER_CELL - 1);
         self.payload += step_count.min(step_limit - (self.payload >> shift & 255)) << shift;
     }
 }

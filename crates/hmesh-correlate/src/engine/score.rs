@@ -19,6 +19,8 @@ pub struct ScoreQuery {
     pub key: Key,
     /// The time of the score.
     pub at_ms: i64,
+    /// Earlier facts are not read, so a later time than the horizon gives a lower bound.
+    pub since_ms: i64,
     sweep: Option<Box<ScoreSweep>>,
 }
 
@@ -36,6 +38,7 @@ impl ScoreQuery {
         Self {
             key,
             at_ms,
+            since_ms: i64::MIN,
             sweep: None,
         }
     }
@@ -60,7 +63,11 @@ impl Engine {
         let mut sweep = resumed.unwrap_or_else(|| {
             Box::new(ScoreSweep {
                 plan: plan.clone(),
-                unread: round_down_to_second(at_ms + 1 - plan.root().horizon_ms)..at_ms + 1,
+                unread: round_down_to_second(
+                    query
+                        .since_ms
+                        .clamp(at_ms + 1 - plan.root().horizon_ms, at_ms),
+                )..at_ms + 1,
                 evaluator: Evaluator::new(plan, Precision::Score),
                 cover: SourceCover::default(),
                 is_episode: false,

@@ -143,6 +143,26 @@ fn keys_that_lack_a_capped_rule_or_an_alternative_are_never_candidates() {
 }
 
 #[test]
+fn steps_in_different_nested_groups_are_rarely_candidates() {
+    let inner = "type: temporal_ordered, rules: [a, b], group-by: [port, user], timespan: 1h";
+    let outer = "type: temporal, rules: [inner], group-by: [port], timespan: 1h";
+    let text = format_rule("main", outer) + &format_rule("inner", inner);
+    let rules = try_compile_rules(&text).unwrap();
+    let (mut origins, mut engine) = (Origins::new(&rules), create_engine(&rules, &[]));
+    for number in 0..2000 {
+        let (port, kind) = (number / 2, ["a", "b"][number as usize % 2]);
+        let fields = format!(r#""kind":"{kind}","port":{port},"user":"user-{number}""#);
+        engine.insert_facts(&origins.acknowledge_event(
+            number % 2,
+            START_MS + number as i64,
+            &fields,
+        ));
+    }
+    assert!(collect_witnesses(&mut engine).is_empty());
+    assert!(engine.get_statistics().candidates < 100);
+}
+
+#[test]
 fn a_lagging_source_does_not_make_a_nested_rule_read_a_scan_again() {
     const TOUCH_COUNT: i64 = 200_000;
     const LAG_MS: i64 = 2_400_000;

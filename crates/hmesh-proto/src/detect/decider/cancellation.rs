@@ -24,21 +24,31 @@ fn is_verdict_acceptable(context: &Context, verdict: &CheckedVerdict) -> bool {
 /// This node's scores at the times of an episode's sampled verdicts, during one [`poll_decided`].
 #[derive(Default)]
 pub struct SampleCheck {
-    scores: BTreeMap<i64, Score>,
+    /// By the first and the last time that was read.
+    scores: BTreeMap<(i64, i64), Score>,
     running: Option<ScoreQuery>,
 }
 
 impl SampleCheck {
     /// Returns `None` until a later call has read the rest of the evidence.
-    fn continue_score(&mut self, engine: &mut Engine, key: &Key, at_ms: i64) -> Option<&Score> {
-        if !self.scores.contains_key(&at_ms) {
+    fn continue_score(
+        &mut self,
+        engine: &mut Engine,
+        key: &Key,
+        times_ms: (i64, i64),
+    ) -> Option<&Score> {
+        if !self.scores.contains_key(&times_ms) {
             // Verdicts that arrive meanwhile do not restart the running query.
-            let query = (self.running).get_or_insert_with(|| ScoreQuery::new(key.clone(), at_ms));
+            let query = self.running.get_or_insert_with(|| {
+                let mut query = ScoreQuery::new(key.clone(), times_ms.1);
+                query.since_ms = times_ms.0;
+                query
+            });
             let score = engine.continue_score(query, &|_| true)?;
-            self.scores.insert(query.at_ms, score);
+            self.scores.insert((query.since_ms, query.at_ms), score);
             self.running = None;
         }
-        self.scores.get(&at_ms)
+        self.scores.get(&times_ms)
     }
 }
 
@@ -72,11 +82,15 @@ pub(super) fn poll_decided(
             if rule.is_some_and(|rule| *rule == body.rule)
                 && let Some(engine) = get_engine(context, replicas, ring, tier)
             {
-                let Some(score) = check.continue_score(engine, &body.key, body.time_ms) else {
-                    return Poll::Pending;
-                };
-                if score.is_episode && score.score >= body.score {
-                    return Poll::Ready(true);
+                // The times of the witness nearly always suffice, and a busy key has far more in its horizon.
+                for since_ms in [body.oldest_ms, i64::MIN] {
+                    let times_ms = (since_ms, body.time_ms);
+                    let Some(score) = check.continue_score(engine, &body.key, times_ms) else {
+                        return Poll::Pending;
+                    };
+                    if score.is_episode && score.score >= body.score {
+                        return Poll::Ready(true);
+                    }
                 }
             }
         }
