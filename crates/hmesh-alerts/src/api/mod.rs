@@ -59,7 +59,10 @@ pub fn build_router(store: AlertStore, mesh: Arc<dyn MeshView>) -> Router {
         .route("/v1/incidents/close", post(triage::close_incidents))
         .route("/v1/mutes", get(triage::list_mutes))
         .route("/v1/entity", get(entity::get_entity))
-        .route("/v1/watchlist", get(watchlist::get_watchlist))
+        .route(
+            "/v1/watchlist",
+            get(watchlist::get_watchlist).layer(Extension(watchlist::AnswerCache::default())),
+        )
         .route("/v1/observations", get(observations::get_observations))
         .route("/v1/fleet", get(fleet::get_fleet))
         .with_state(ApiState { store, mesh })

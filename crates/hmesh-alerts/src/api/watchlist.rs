@@ -2,13 +2,15 @@
 //! across sites, so both are asked and each key keeps its highest score.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
+use axum::{Extension, Json};
 use futures_util::future::{join, join_all};
 use hmesh_api::{EvidenceLookup, Lookup, LookupAnswer};
-use hmesh_correlate::{KeyScore, RuleSet};
+use hmesh_correlate::{KeyScore, RuleId, RuleSet};
 use rusqlite::Connection;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -25,6 +27,41 @@ use crate::store::{incidents, read_clock};
 const DEFAULT_LIMIT: u32 = 50;
 /// Requested beyond the limit, because the keys of older incidents are removed only here.
 const SPARE_KEY_COUNT: usize = 128;
+
+/// The sites' answers are reused for this many times as long as they took, which bounds the share of
+/// their time that readers can take.
+const REUSE_FACTOR: u32 = 20;
+const MAX_REUSE_DURATION: Duration = Duration::from_secs(10);
+const MAX_CACHED_REQUESTS: usize = 4;
+
+/// The result of [`fetch_scores`] for each site.
+type Answers = Arc<Vec<(Vec<KeyScore>, bool)>>;
+/// The sites, the rules and the limit.
+type Request = (Vec<String>, Vec<RuleId>, usize);
+
+/// Recent answers, each with its expiry. Concurrent readers wait for the lock, and then share one.
+#[derive(Clone, Default)]
+pub(super) struct AnswerCache(Arc<tokio::sync::Mutex<Vec<(Request, Instant, Answers)>>>);
+
+impl AnswerCache {
+    async fn get_or_fetch(
+        &self,
+        request: Request,
+        fetch: impl Future<Output = Result<Answers, ApiError>>,
+    ) -> Result<Answers, ApiError> {
+        let mut entries = self.0.lock().await;
+        let start = Instant::now();
+        entries.retain(|(_, expiry, _)| *expiry > start);
+        if let Some((_, _, answers)) = entries.iter().find(|entry| entry.0 == request) {
+            return Ok(answers.clone());
+        }
+        let answers = fetch.await?;
+        let expiry = Instant::now() + MAX_REUSE_DURATION.min(start.elapsed() * REUSE_FACTOR);
+        entries.truncate(MAX_CACHED_REQUESTS - 1);
+        entries.insert(0, (request, expiry, answers.clone()));
+        Ok(answers)
+    }
+}
 
 #[derive(Deserialize)]
 pub(super) struct WatchlistParameters {
@@ -78,6 +115,7 @@ fn hash_alerted_keys(connection: &Connection, rules: &RuleSet) -> rusqlite::Resu
 
 pub(super) async fn get_watchlist(
     State(ApiState { store, mesh }): State<ApiState>,
+    Extension(cache): Extension<AnswerCache>,
     parameters: Result<Query<WatchlistParameters>, QueryRejection>,
 ) -> Result<Json<Value>, ApiError> {
     let Query(parameters) = parameters?;
@@ -88,15 +126,21 @@ pub(super) async fn get_watchlist(
     let selected = Vec::from_iter(
         (rules.rules().iter()).filter(|rule| get_level_rank(rule.level()) >= Some(lowest_rank)),
     );
-    let all_rules = rules.clone();
-    let alerted_hashes = store.read(move |connection| hash_alerted_keys(connection, &all_rules));
-    let lookup = Lookup::TopKeys {
-        excluded_hashes: alerted_hashes.await?,
-        rules: selected.iter().map(|rule| rule.id()).collect(),
-        limit: limit + SPARE_KEY_COUNT,
+    let rule_ids = Vec::from_iter(selected.iter().map(|rule| rule.id()));
+    let site_names = Vec::from_iter(sites.iter().map(|report| report.site.clone()));
+    let request = (site_names.clone(), rule_ids.clone(), limit);
+    let fetch = async {
+        let all_rules = rules.clone();
+        let hashes = store.read(move |connection| hash_alerted_keys(connection, &all_rules));
+        let lookup = Lookup::TopKeys {
+            excluded_hashes: hashes.await?,
+            rules: rule_ids,
+            limit: limit + SPARE_KEY_COUNT,
+        };
+        let requests = (site_names.iter()).map(|site| fetch_scores(&*mesh, site, &lookup));
+        Ok(Arc::new(join_all(requests).await))
     };
-    let answers =
-        join_all((sites.iter()).map(|report| fetch_scores(&*mesh, &report.site, &lookup))).await;
+    let answers = cache.get_or_fetch(request, fetch).await?;
     let missing_sites = list_missing_sites(&*mesh, &sites, answers.iter().map(|answer| answer.1));
     let mut candidates: Vec<EntityScore> = (answers.iter().flat_map(|answer| &answer.0))
         .filter_map(|score| {
@@ -129,6 +173,30 @@ pub(super) async fn get_watchlist(
         "entities": entities[..limit.min(entities.len())],
         "has_more": entities.len() > limit,
         "missing_sites": missing_sites,
-        "searched_sites": Vec::from_iter(sites.iter().map(|report| &report.site)),
+        "searched_sites": site_names,
     })))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn concurrent_readers_share_one_slow_answer_only_for_the_same_request() {
+        let (cache, fetch_count) = (AnswerCache::default(), std::cell::Cell::new(0));
+        let read = |limit| {
+            cache.get_or_fetch((Vec::new(), Vec::new(), limit), async {
+                fetch_count.set(fetch_count.get() + 1);
+                tokio::time::sleep(Duration::from_millis(200)).await;
+                Ok(Answers::default())
+            })
+        };
+        assert!(
+            join_all([1, 1, 1, 2].map(read))
+                .await
+                .iter()
+                .all(Result::is_ok)
+        );
+        assert_eq!(fetch_count.get(), 2);
+    }
 }
