@@ -14,6 +14,9 @@ use serde_json::{Value, json};
 
 use crate::commands::alerts::format_json;
 
+/// One engine evaluates at least this many facts, and all of their last key.
+const FACTS_PER_ENGINE: usize = 4096;
+
 /// The episodes that some facts prove.
 pub struct Replay {
     rules: Arc<RuleSet>,
@@ -33,8 +36,14 @@ impl Replay {
 
     /// Evaluates `facts`, which must be all facts of their keys.
     pub fn evaluate_facts(&mut self, mut facts: Vec<Fact>) {
-        facts.par_sort_by(|left, right| left.contribution.key.cmp(&right.contribution.key));
-        let witnesses = find_witnesses(&self.rules, &facts);
+        // In time order, the engine's bounds are as tight as for live events.
+        facts.par_sort_unstable_by(|left, right| {
+            let (left, right) = (&left.contribution, &right.contribution);
+            (&left.key, left.time_ms).cmp(&(&right.key, right.time_ms))
+        });
+        let witnesses: BTreeMap<_, _> = (split_between_keys(&facts).into_par_iter())
+            .flat_map_iter(|facts| find_witnesses(&self.rules, facts))
+            .collect();
         if let Some(watchlist) = &mut self.watchlist {
             let alerted_keys =
                 BTreeSet::from_iter(witnesses.keys().map(|(_, episode)| &episode.key));
@@ -85,6 +94,21 @@ impl Replay {
         }
         Ok(objects)
     }
+}
+
+/// Splits the sorted `facts` into batches, so that the cost of an index does not grow with their number.
+fn split_between_keys(mut facts: &[Fact]) -> Vec<&[Fact]> {
+    let mut batches = Vec::new();
+    while !facts.is_empty() {
+        let last_key = &facts[facts.len().min(FACTS_PER_ENGINE) - 1]
+            .contribution
+            .key;
+        let batch;
+        (batch, facts) =
+            facts.split_at(facts.partition_point(|fact| fact.contribution.key <= *last_key));
+        batches.push(batch);
+    }
+    batches
 }
 
 /// Returns the witness of each episode by event time. It decides only after all `facts` are
