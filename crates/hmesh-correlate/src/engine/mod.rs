@@ -74,7 +74,7 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            record_bytes: 96 << 20,
+            record_bytes: 128 << 20,
             partial_bytes: 4 << 20,
             search_facts: 1 << 16,
             unsaved_facts: 1 << 25,

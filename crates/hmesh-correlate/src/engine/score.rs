@@ -21,6 +21,8 @@ pub struct ScoreQuery {
     pub at_ms: i64,
     /// Earlier facts are not read, so a later time than the horizon gives a lower bound.
     pub since_ms: i64,
+    /// Lowers the number of facts after which one call returns.
+    pub max_reads_per_call: u64,
     sweep: Option<Box<ScoreSweep>>,
 }
 
@@ -39,6 +41,7 @@ impl ScoreQuery {
             key,
             at_ms,
             since_ms: i64::MIN,
+            max_reads_per_call: u64::MAX,
             sweep: None,
         }
     }
@@ -73,7 +76,8 @@ impl Engine {
                 is_episode: false,
             })
         });
-        let read_limit = self.store.read_count + get_search_budget(plan, self.limits.search_facts);
+        let budget = get_search_budget(plan, self.limits.search_facts);
+        let read_limit = self.store.read_count + budget.min(query.max_reads_per_call);
         let page_size = self.store.page_size / 4;
         let mut reader = KeyReader {
             store: &mut self.store,

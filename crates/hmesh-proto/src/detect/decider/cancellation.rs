@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::task::Poll;
 
 use hmesh_correlate::{Engine, Episode, Key, Score, ScoreQuery};
-use hmesh_verdict::CheckedVerdict;
+use hmesh_verdict::{CheckedVerdict, VerdictBody};
 
 use super::candidate::{Decider, Tier};
 use super::get_engine;
@@ -14,11 +14,30 @@ use crate::fleet::ring::RingOwner;
 use crate::link::SubscriptionKey;
 use crate::log::Position;
 
+/// A sampled verdict whose check reads more facts is left to its candidate's next step.
+const MAX_IMMEDIATE_READS: u64 = 2048;
+
 /// Whether a console will accept `verdict`, given proof of its score.
 fn is_verdict_acceptable(context: &Context, verdict: &CheckedVerdict) -> bool {
     !verdict.has_revoked_evidence
         && !verdict.has_rule_summary
         && context.is_rule_known(&verdict.rule_digest)
+}
+
+/// Returns the engine whose evidence can confirm the sampled verdict `body`.
+fn find_checking_engine<'a>(
+    context: &Context,
+    replicas: &'a mut Replicas,
+    ring: &'a mut RingOwner,
+    tier: Tier,
+    body: &VerdictBody,
+) -> Option<&'a mut Engine> {
+    (context.rules.get_rule(body.key.rule)).filter(|rule| **rule == body.rule)?;
+    get_engine(context, replicas, ring, tier)
+}
+
+fn is_confirmed_by(body: &VerdictBody, score: &Score) -> bool {
+    score.is_episode && score.score >= body.score
 }
 
 /// This node's scores at the times of an episode's sampled verdicts, during one [`poll_decided`].
@@ -78,17 +97,14 @@ pub(super) fn poll_decided(
             if verdict.is_complete {
                 return Poll::Ready(true);
             }
-            let rule = context.rules.get_rule(body.key.rule);
-            if rule.is_some_and(|rule| *rule == body.rule)
-                && let Some(engine) = get_engine(context, replicas, ring, tier)
-            {
+            if let Some(engine) = find_checking_engine(context, replicas, ring, tier, body) {
                 // The times of the witness nearly always suffice, and a busy key has far more in its horizon.
                 for since_ms in [body.oldest_ms, i64::MIN] {
                     let times_ms = (since_ms, body.time_ms);
                     let Some(score) = check.continue_score(engine, &body.key, times_ms) else {
                         return Poll::Pending;
                     };
-                    if score.is_episode && score.score >= body.score {
+                    if is_confirmed_by(body, score) {
                         return Poll::Ready(true);
                     }
                 }
@@ -139,16 +155,18 @@ impl Decider {
         match context.check_verdict(&bytes) {
             Err(_) => context.count_drop("verdict_false"),
             Ok(verdict) if is_uncorroborated(&verdict) => {}
-            Ok(verdict) if verdict.is_complete => {
-                self.finish_proven_candidate(context, replicas, ring, Tier::Ring, &verdict)
+            Ok(verdict) => {
+                let is_finished =
+                    self.finish_proven_candidate(context, replicas, ring, Tier::Ring, &verdict);
+                if !is_finished && !verdict.is_complete {
+                    (replicas.verdicts).insert_from_feed(&verdict.body.get_episode(), bytes);
+                }
             }
-            Ok(verdict) => replicas
-                .verdicts
-                .insert_from_feed(&verdict.body.get_episode(), bytes),
         }
     }
 
-    /// Stops evaluating the episode of `verdict` if the verdict proves it.
+    /// Stops evaluating the episode of `verdict` if the verdict proves it, and returns whether it does.
+    /// A sample is checked now if it has a candidate, whose turn may come after thousands of others.
     pub fn finish_proven_candidate(
         &mut self,
         context: &Context,
@@ -156,12 +174,22 @@ impl Decider {
         ring: &mut RingOwner,
         tier: Tier,
         verdict: &CheckedVerdict,
-    ) {
-        if verdict.is_complete
-            && is_verdict_acceptable(context, verdict)
+    ) -> bool {
+        let (body, key) = (&verdict.body, (tier, verdict.body.get_episode()));
+        let mut check_sample = || {
+            self.candidates.get(&key)?;
+            let mut query = ScoreQuery::new(body.key.clone(), body.time_ms);
+            (query.since_ms, query.max_reads_per_call) = (body.oldest_ms, MAX_IMMEDIATE_READS);
+            find_checking_engine(context, replicas, ring, tier, body)?
+                .continue_score(&mut query, &|_| true)
+        };
+        let is_proven = is_verdict_acceptable(context, verdict)
             && !context.logs.trust.is_revoked(&verdict.decider)
-        {
-            self.finish_candidate(context, replicas, ring, tier, &verdict.body.get_episode());
+            && (verdict.is_complete
+                || check_sample().is_some_and(|score| is_confirmed_by(body, &score)));
+        if is_proven {
+            self.finish_candidate(context, replicas, ring, tier, &key.1);
         }
+        is_proven
     }
 }

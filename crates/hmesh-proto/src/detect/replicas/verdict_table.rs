@@ -41,6 +41,8 @@ pub struct VerdictTable {
     submitted: Coverage,
     committed: Coverage,
     logged: BTreeMap<EpisodeKey, Listing>,
+    /// The positions in `logged`.
+    listed: Coverage,
     /// The latest verdicts from feeds that carry only a sample.
     from_feeds: VecDeque<(EpisodeId, Vec<u8>)>,
 }
@@ -128,6 +130,7 @@ impl VerdictTable {
             });
         if !listing.positions.contains(&position) {
             listing.positions.push(position);
+            self.listed.insert_position(position);
         }
     }
 
@@ -181,7 +184,12 @@ impl VerdictTable {
             .collect()
     }
 
+    /// Visits every verdict, but only if one has been deleted.
     pub fn retain_held(&mut self, held: &Coverage) {
+        if held.is_superset(&self.listed) {
+            return;
+        }
+        self.listed = self.listed.select_common(held);
         self.logged.retain(|_, listing| {
             listing
                 .positions
