@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use hmesh_identity::Uplink;
 use serde::{Deserialize, Serialize};
 
-const MAX_SITE_NODE_COUNT: usize = 500;
+const MAX_SITE_NODE_COUNT: usize = 1000;
 const MAX_NODE_COUNT: usize = 20_000;
 /// Leaves room for the site and node numbers in a certificate's 64-byte name.
 const MAX_NAME_BYTES: usize = 48;

@@ -48,6 +48,15 @@ pub fn find_parent(order: &[NodeId], index: usize) -> Option<NodeId> {
         .min_by_key(|parent| compute_rank_key(order[index].0, parent.0))
 }
 
+/// Returns how many of the first nodes in a role order of `node_count` can have a child.
+pub fn count_parents(node_count: usize) -> usize {
+    let level_ends = std::iter::successors(Some(0), |end| Some(end * TREE_FANOUT + 1));
+    level_ends
+        .take_while(|end| *end < node_count)
+        .last()
+        .unwrap_or(0)
+}
+
 /// Sorts `nodes` by their rank for `subject`.
 pub fn rank_nodes(subject: u64, nodes: impl IntoIterator<Item = NodeId>) -> Vec<NodeId> {
     let mut nodes: Vec<NodeId> = nodes.into_iter().collect();
@@ -89,6 +98,11 @@ mod tests {
             })
             .collect();
             assert!(ancestors.len() <= 4);
+            assert!(
+                ancestors[1..]
+                    .iter()
+                    .all(|parent| *parent < count_parents(500))
+            );
             assert_eq!(ancestors.last(), Some(&0));
         }
     }

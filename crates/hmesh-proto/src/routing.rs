@@ -93,13 +93,12 @@ pub fn rank_servers(context: &Context, site: SiteId, subject: u64) -> Vec<Peer> 
 /// Returns the mirrors of `site` in rank order. A shore site is one of its own replicas.
 pub fn find_mirrors(context: &Context, site: SiteId) -> Vec<Peer> {
     let subject = get_mirror_subject(site);
-    let hosts: Vec<SiteId> = context
-        .directory
-        .live_shore_sites
-        .iter()
-        .copied()
-        .filter(|host| *host != site)
-        .collect();
+    let directory = &context.directory;
+    // A congested mirror is better than none.
+    let hosts = ([&directory.hosting_sites, &directory.live_shore_sites].into_iter())
+        .map(|hosts| Vec::from_iter(hosts.iter().copied().filter(|host| *host != site)))
+        .find(|hosts| !hosts.is_empty())
+        .unwrap_or_default();
     rank_replicas(subject, &hosts)
         .take(REPLICA_COUNT - usize::from(!context.directory.is_vessel(site)))
         .filter_map(|(host, rank)| rank_servers(context, host, subject).get(rank).copied())
@@ -208,7 +207,7 @@ pub fn find_owners(
     context: &Context,
     partition: u16,
 ) -> impl Iterator<Item = (SiteId, Option<NodeId>)> {
-    rank_replicas(partition.into(), &context.directory.live_shore_sites)
+    rank_replicas(partition.into(), &context.directory.hosting_sites)
         .take(REPLICA_COUNT)
         .map(move |(site, rank)| {
             let delegates = if context.is_own_site(site) {

@@ -28,6 +28,13 @@ pub enum Fault {
     /// Saturates the CPUs of these hosts, which still answer probes. The entries that they send,
     /// receive or both are late by this many milliseconds, and other messages by a twentieth of it.
     Saturate(BTreeSet<HostIndex>, CutDirection, i64),
+    /// Limits the link of a shore site in each direction. Its nodes still count as connected.
+    ThinLink {
+        /// The index of the site.
+        site: usize,
+        /// The rate.
+        kbit_s: i64,
+    },
 }
 
 /// Selects a host when the fault starts. A role selects a random node that has it, if any does.
@@ -74,6 +81,11 @@ pub enum HostFault {
     SlowProcessor {
         /// The speed. An entry has about 12 bytes.
         bytes_per_ms: usize,
+    },
+    /// The process is stopped again and again, and runs for 30 ms in between. It still counts as healthy.
+    Stutter {
+        /// The length of each stop.
+        stop_ms: i64,
     },
     /// Inverts one random byte of a random file. The end of the fault does not repair it.
     CorruptByte,
@@ -133,6 +145,9 @@ impl World<'_> {
             Fault::Impair(impairment) => {
                 self.network.paths.impairments.insert(id, *impairment);
             }
+            Fault::ThinLink { site, kbit_s } => {
+                self.network.paths.thin_links.insert(id, (*site, *kbit_s));
+            }
             Fault::Host(target, fault) => {
                 let Some(host) = self.select_host(*target) else {
                     return;
@@ -144,6 +159,9 @@ impl World<'_> {
                         self.crash_host(host, crash, replacement)
                     }
                     HostFault::CorruptByte => self.corrupt_disk(host),
+                    HostFault::SlowProcessor { .. } | HostFault::Stutter { .. } => {
+                        (self.history.slow_periods).push((id, host, self.now_ms..i64::MAX))
+                    }
                     _ => {}
                 }
                 self.apply_host_faults(host);
@@ -154,7 +172,12 @@ impl World<'_> {
 
     pub fn end_fault(&mut self, id: usize) {
         self.network.paths.cuts.remove(&id);
+        self.network.paths.thin_links.remove(&id);
         self.network.end_impairment(id);
+        for (_, _, period_ms) in (self.history.slow_periods.iter_mut()).filter(|slow| slow.0 == id)
+        {
+            period_ms.end = self.now_ms;
+        }
         if let Some(host) = self
             .hosts
             .iter_mut()

@@ -99,6 +99,8 @@ pub struct History {
     pub disk_losses: Vec<(i64, HostIndex)>,
     /// The times at which a byte of a host's log segments was inverted.
     pub corruptions: Vec<(i64, HostIndex)>,
+    /// The faults that make a process slow: the index of each action, its host, and when it lasted.
+    pub slow_periods: Vec<(usize, HostIndex, std::ops::Range<i64>)>,
     /// In order of time, like `publications`.
     pub commands: Vec<CommandRecord>,
     /// The first is the pack with which every process starts.

@@ -14,6 +14,9 @@ use crate::history::History;
 use crate::network::{ProcessState, TransportEvent};
 use crate::workload::EPOCH_MS;
 
+/// How long a process with [`HostFault::Stutter`] runs between two stops.
+const STUTTER_RUN_MS: i64 = 30;
+
 type SyncResult = (SyncToken, Result<(), String>);
 
 /// Something that wakes a process.
@@ -95,10 +98,18 @@ impl Host {
             HostFault::SlowProcessor { bytes_per_ms } => Some(*bytes_per_ms),
             _ => None,
         });
+        let resumed_ms = self.faults.values().find_map(|fault| match fault {
+            HostFault::Stutter { stop_ms } => {
+                let phase_ms = now_ms % (stop_ms + STUTTER_RUN_MS);
+                (phase_ms < *stop_ms).then_some(now_ms - phase_ms + stop_ms)
+            }
+            _ => None,
+        });
         let is_running = self.get_process_state() == ProcessState::Running;
         let Some(process) = self.process.as_mut().filter(|_| is_running) else {
             return Some(input);
         };
+        process.busy_until_ms = process.busy_until_ms.max(resumed_ms.unwrap_or(0));
         if !matches!(input, Input::Timeout) {
             process.queued_inputs.push_back(input);
         }

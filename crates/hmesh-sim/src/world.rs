@@ -323,8 +323,15 @@ impl<'a> World<'a> {
     }
 
     pub fn handle_input(&mut self, index: HostIndex, input: Input) {
+        let is_stuttering =
+            self.hosts[index].has_fault(|fault| matches!(fault, HostFault::Stutter { .. }));
         let _span = self.enter_span(index);
         let Some(input) = self.hosts[index].take_due_input(input, self.now_ms) else {
+            let process = self.hosts[index].process.as_mut().expect("it is busy");
+            let timer_ms = process.busy_until_ms;
+            if process.timer_ms.replace(timer_ms) != Some(timer_ms) {
+                (self.scheduler).schedule_event(timer_ms, WorldEvent::Timer(index));
+            }
             return;
         };
         let now = self.hosts[index].read_clocks(self.now_ms);
@@ -484,7 +491,9 @@ impl<'a> World<'a> {
                 true => mesh.poll_timeout().saturating_add(process.started_ms),
                 false => process.busy_until_ms,
             };
-        let timer_ms = timeout_ms.max(self.now_ms + 1);
+        // Between two stops, a process handles all that has queued.
+        let is_draining = is_stuttering && !process.queued_inputs.is_empty();
+        let timer_ms = timeout_ms.max(self.now_ms + i64::from(!is_draining));
         if process.timer_ms.replace(timer_ms) != Some(timer_ms) {
             self.scheduler
                 .schedule_event(timer_ms, WorldEvent::Timer(index));

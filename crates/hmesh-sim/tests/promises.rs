@@ -138,6 +138,12 @@ fn events_that_share_their_id_break_no_promise() {
 }
 
 #[test]
+fn slow_role_holders_and_thin_links_break_no_promise() {
+    assert_promises_with(Feature::SlowRoles, 8);
+    assert_promises_with(Feature::ThinLink, 3);
+}
+
+#[test]
 fn sequences_of_packs_break_no_promise() {
     assert_promises_with(Feature::PackSequences, 40);
 }

@@ -125,6 +125,10 @@ pub struct Directory {
     pub sites: BTreeMap<SiteId, Site>,
     /// Sorted.
     pub live_shore_sites: Vec<SiteId>,
+    /// The shore sites that take ring partitions and mirrors, sorted: those that are live and not avoided.
+    pub hosting_sites: Vec<SiteId>,
+    /// The shore sites with a congested link, unless all have one.
+    pub avoided_sites: Vec<SiteId>,
     /// The hash of the held control logs.
     pub control_hash: u64,
     retired: BTreeSet<SiteId>,

@@ -164,7 +164,9 @@ fn build_server_list(context: &Context) -> Option<ServerList> {
             .filter_map(|node| membership.get_public_address(*node))
             .collect(),
         contacts: Vec::new(),
-        is_sender_exhausted: membership.is_exhausted(),
+        is_sender_exhausted: membership.is_exhausted()
+            || membership.is_slow() && !get_own_servers(context).contains(&context.identity.node)
+            || (context.directory.avoided_sites).contains(&context.identity.site),
         sender_reach: get_reach(context),
         has_sender_console: !(context
             .links

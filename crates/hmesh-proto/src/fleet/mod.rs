@@ -1,5 +1,6 @@
 //! Between sites: spreading the directory, finding the live shore sites, and mirroring their logs.
 
+pub mod congestion;
 pub mod directory;
 mod exchange;
 mod liveness;

@@ -228,6 +228,17 @@ impl<'a> Generator<'a> {
             3 if self.generate_value() => {
                 Message::ReachedSites(self.generate_list(Self::generate_site))
             }
+            3 if self.generate_value() => {
+                Message::Congestion(match self.generate_value::<u8>() % 3 {
+                    0 => crate::wire::CongestionMessage::RequestEcho,
+                    1 => crate::wire::CongestionMessage::Echo {
+                        slack_ms: self.generate_value(),
+                    },
+                    _ => crate::wire::CongestionMessage::Sites(
+                        self.generate_list(Self::generate_site),
+                    ),
+                })
+            }
             3 => Message::NoticeStates {
                 site,
                 episodes: self.generate_list(Self::generate_value),

@@ -284,6 +284,9 @@ impl Mesh {
                     (self.notifier).handle_answer(&mut self.context, (site, connection), episodes)
                 }
             }
+            Message::Congestion(message) => {
+                (self.congestion).handle_message(&mut self.context, connection, message)
+            }
             Message::Clock(report) => {
                 self.retention
                     .handle_clock_report(&mut self.context, (connection, &peer), report)

@@ -26,6 +26,7 @@ use crate::detect::decider::{Decider, Tier, get_engine};
 use crate::detect::proof_server::ProofServer;
 use crate::detect::replicas::Replicas;
 use crate::detect::reporter::{Reporter, get_revocation_marker, reports_site};
+use crate::fleet::congestion::Congestion;
 use crate::fleet::directory::is_vessel_node;
 use crate::fleet::outline::{OutlineRelay, Outliner, WindowRequester};
 use crate::fleet::ring::{FeedServer, Notifier, Proposer, RingOwner};
@@ -45,6 +46,7 @@ use crate::query::lookup::{CopyFinder, CopyParts, Lookups};
 use crate::site::backpressure::Backpressure;
 use crate::site::flood_backup::{BackupHolder, BackupWriter};
 use crate::site::lag::LagMonitor;
+use crate::site::membership::MIN_LATENESS_MS;
 use crate::site::membership::probe::Demotion;
 use crate::site::origin::Origin;
 use crate::site::replication::Replicator;
@@ -84,6 +86,7 @@ pub struct Mesh {
     pub(crate) backup_holder: BackupHolder,
     pub(crate) route_check: RouteCheck,
     pub(crate) gateway: Gateway,
+    congestion: Congestion,
     pub(crate) shore_contact: ShoreContact,
     pub(crate) feed_server: FeedServer,
     pub(crate) ring: RingOwner,
@@ -151,6 +154,7 @@ impl Mesh {
             outline_relay: OutlineRelay::default(),
             window_requester: WindowRequester::default(),
             proof_server: ProofServer::default(),
+            congestion: Congestion::default(),
             decider: Decider::default(),
             reporter: Reporter::default(),
             lookups: Lookups::default(),
@@ -247,6 +251,11 @@ impl Mesh {
     /// Every input starts with this.
     pub(crate) fn advance_clock(&mut self, now: Now) {
         self.route_signals();
+        let last_input_ms = (self.context.clock).convert_to_monotonic(self.context.clock_ms);
+        if now.monotonic_ms - last_input_ms >= MIN_LATENESS_MS {
+            let lateness_ms = now.monotonic_ms - self.poll_timeout();
+            self.context.membership.record_lateness(lateness_ms);
+        }
         self.context
             .advance_clock(now, self.reconciled_ms + RECONCILE_DEADLINE_MS);
         self.bulk.observe_time(self.context.clock_ms);
@@ -422,6 +431,7 @@ impl Mesh {
         );
         announce_changes(&mut self.context);
         if is_vessel_node(&self.context.identity) {
+            self.congestion.reconcile_congestion(&mut self.context);
             self.gateway.reconcile_gateway(
                 &mut self.context,
                 &mut self.replicator,
@@ -437,6 +447,7 @@ impl Mesh {
             self.shore_contact.update_report(&mut self.context);
         } else {
             reconcile_shore_links(&mut self.context, &self.replicas);
+            self.congestion.reconcile_congestion(&mut self.context);
             announce_reached_sites(&mut self.context);
         }
         if self.context.identity.role == Role::Node {

@@ -88,7 +88,7 @@ pub struct ServerList {
     pub untested: Vec<SocketAddr>,
     /// Other members to fall back on.
     pub contacts: Vec<SocketAddr>,
-    /// Whether the sender has no room for evidence. It still relays verdicts and control records.
+    /// Whether the sender has no room for evidence, or delays it. It still relays verdicts and control records.
     pub is_sender_exhausted: bool,
     pub sender_reach: Reach,
     /// Whether the sender has a link to a console.
@@ -401,6 +401,18 @@ pub struct ClockReport {
     pub retention_ms: i64,
 }
 
+/// The measurement of a site's link, and its result.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum CongestionMessage {
+    RequestEcho,
+    Echo {
+        /// How much of the delay the sender's own overload can explain.
+        slack_ms: u16,
+    },
+    /// The sender's site if it is congested. To a vessel, all sites that it should avoid.
+    Sites(Vec<SiteId>),
+}
+
 /// The partition and the id of an episode.
 pub type EpisodeKey = (u16, [u8; 16]);
 
@@ -519,6 +531,7 @@ pub enum Message {
     SiteRetentions(Vec<(SiteId, i64)>),
     /// To a vessel, the shore sites that the sender reaches, its own included. Release 0.2.3 skips it.
     ReachedSites(Vec<SiteId>),
+    Congestion(CongestionMessage),
 }
 
 impl Message {
@@ -558,6 +571,9 @@ impl Message {
             | Message::FeedReply(_, FeedReply::Verdict(priority, _)) => Some(*priority),
             Message::FeedReply(_, FeedReply::Checkpoint(_))
             | Message::Urgent { is_copy: true, .. }
+            | Message::Congestion(
+                CongestionMessage::RequestEcho | CongestionMessage::Echo { .. },
+            )
             | Message::Sync(_, SyncMessage::EvidenceFollows(..) | SyncMessage::Expired(_)) => {
                 Some(Priority::Live)
             }

@@ -4,8 +4,11 @@
 //! it must include all surviving events of its site. A node may refuse the query at `end_ms`, but
 //! not the retry.
 
+use std::ops::Range;
+
 use super::survival::may_need_corrupt_chunk;
 use super::{Run, build_oracle, iter_copies};
+use crate::HostIndex;
 use crate::history::{ScoreReply, Submission};
 use crate::timeline::Period;
 use crate::workload::EPOCH_MS;
@@ -34,6 +37,15 @@ fn may_throttle(run: &Run, submission: &Submission) -> bool {
     count_events(2000) >= BURST_EVENTS || has_fault && count_events(NOTICE_MS) >= BUSY_EVENTS
 }
 
+/// Whether the process of `host` stutters or is slow at one of `times_ms`, or may still have a queue.
+fn is_slow(run: &Run, host: HostIndex, times_ms: Range<i64>) -> bool {
+    (run.history.slow_periods.iter()).any(|(_, slow_host, period_ms)| {
+        *slow_host == host
+            && period_ms.start <= times_ms.end
+            && times_ms.start <= period_ms.end.saturating_add(NOTICE_MS)
+    })
+}
+
 pub fn find_violations(run: &Run) -> Vec<String> {
     let mut violations = Vec::new();
     for submission in &run.history.submissions {
@@ -55,6 +67,7 @@ pub fn find_violations(run: &Run) -> Vec<String> {
                 .find_end_ms(sent_ms - NOTICE_MS, has_room))
                 <= sent_ms;
         if is_healthy
+            && !is_slow(run, host, sent_ms..deadline_ms)
             && !may_refuse
             && !(submission.is_throttled && may_throttle(run, submission))
             && submission

@@ -50,6 +50,8 @@ pub struct Report {
     pub last_episode_ms: i64,
     /// The latencies of the episodes to which P2 applies.
     pub latencies: Vec<LatencySample>,
+    /// The hosts that had a slow processor, or stuttered.
+    pub slow_hosts: Vec<HostIndex>,
     /// The virtual duration.
     pub duration_ms: i64,
     /// A hash of every message and its arrival time.
@@ -256,6 +258,11 @@ pub(crate) fn check_history(scenario: &Scenario, history: &History) -> Report {
         violations: violations.collect(),
         episode_count: run.console_episodes.len(),
         latencies: run.latencies,
+        slow_hosts: history
+            .slow_periods
+            .iter()
+            .map(|(_, host, _)| *host)
+            .collect(),
         duration_ms: history.end_ms,
         traffic_hash: history.traffic_hash,
     }

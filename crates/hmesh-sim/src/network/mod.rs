@@ -130,6 +130,7 @@ impl Network {
                 cuts: BTreeMap::new(),
                 impairments: BTreeMap::new(),
                 saturations: BTreeMap::new(),
+                thin_links: BTreeMap::new(),
                 rng,
             },
             delivered: VecDeque::new(),

@@ -63,6 +63,8 @@ pub struct Paths {
     pub cuts: BTreeMap<usize, Cut>,
     pub impairments: BTreeMap<usize, Impairment>,
     pub saturations: BTreeMap<usize, Saturation>,
+    /// The shore sites with a limited link, and its rate in kbit/s.
+    pub thin_links: BTreeMap<usize, (usize, i64)>,
     pub rng: ChaCha8Rng,
 }
 
@@ -77,13 +79,24 @@ impl Paths {
         self.topology.has_inbound_port(to) || self.topology.get_peers(to).contains(&from)
     }
 
-    /// Returns the index of the rate-limited link on the path. Each vessel has one per direction.
+    /// Returns the index of the satellite link on the path. Each vessel has one per direction.
     pub fn find_satellite_link(&self, from: HostIndex, to: HostIndex) -> Option<usize> {
         let sites = [from, to].map(|host| self.topology.get_site(host));
         let direction = [from, to]
             .iter()
             .position(|&host| self.topology.is_on_vessel(host))?;
         (sites[0] != sites[1]).then_some(2 * sites[direction] + direction)
+    }
+
+    /// Returns the index of the slowest link on the path and its rate in kbit/s, if any has a limit.
+    pub fn find_limited_link(&self, from: HostIndex, to: HostIndex) -> Option<(usize, i64)> {
+        let sites = [from, to].map(|host| self.topology.get_site(host));
+        let thin_links = self.thin_links.values().filter_map(|(site, kbit_s)| {
+            let direction = sites.iter().position(|end| end == site)?;
+            (sites[0] != sites[1]).then_some((2 * site + direction, *kbit_s))
+        });
+        let satellite = (self.find_satellite_link(from, to)).map(|index| (index, SATELLITE_KBIT_S));
+        (satellite.into_iter().chain(thin_links)).min_by_key(|(_, kbit_s)| *kbit_s)
     }
 
     pub fn get_round_trip_ms(&self, from: HostIndex, to: HostIndex) -> i64 {

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::{Endpoint, EndpointId, Network, NetworkEvent, SATELLITE_KBIT_S, State};
+use super::{Endpoint, EndpointId, Network, NetworkEvent, State};
 
 const PACKET_PAYLOAD_BYTES: usize = 1150;
 /// IP, UDP and QUIC headers.
@@ -55,7 +55,7 @@ impl Network {
             .unsent
             .push_back(payload);
         let Endpoint { host, peer, .. } = self.endpoints[&sender];
-        let Some(link_index) = self.paths.find_satellite_link(host, peer) else {
+        let Some((link_index, _)) = self.paths.find_limited_link(host, peer) else {
             while self.send_stream_packet(sender).is_some() {}
             return;
         };
@@ -79,12 +79,12 @@ impl Network {
 
     /// Returns the time at which a packet with `length` bytes of payload has left the sender's link.
     pub(super) fn occupy_link(&mut self, from: usize, to: usize, length: usize) -> i64 {
-        let Some(link_index) = self.paths.find_satellite_link(from, to) else {
+        let Some((link_index, kbit_s)) = self.paths.find_limited_link(from, to) else {
             return self.now_ms;
         };
         let link = self.links.entry(link_index).or_default();
         link.idle_us = link.idle_us.max(self.now_ms * 1000)
-            + (length + PACKET_OVERHEAD_BYTES) as i64 * 8000 / SATELLITE_KBIT_S;
+            + (length + PACKET_OVERHEAD_BYTES) as i64 * 8000 / kbit_s;
         link.idle_us / 1000
     }
 

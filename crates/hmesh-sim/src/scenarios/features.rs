@@ -92,6 +92,10 @@ pub enum Feature {
     CopiedBursts,
     /// Replication lags by up to 45 s at nodes that answer probes, while others get copies of their events
     Saturation,
+    /// Role holders are stopped again and again for up to 0.8 s
+    SlowRoles,
+    /// A shore site has a thin link, which the evidence of another fills
+    ThinLink,
 }
 
 impl Feature {
@@ -109,7 +113,8 @@ impl Feature {
             | Feature::ShortRetention
             | Feature::LateRestarts
             | Feature::CopiedBursts
-            | Feature::Saturation => SLOW_FEATURE_PROBABILITY,
+            | Feature::Saturation
+            | Feature::ThinLink => SLOW_FEATURE_PROBABILITY,
             _ => FEATURE_PROBABILITY,
         };
         (features.contains(&self) && rng.random_bool(probability)).then_some(rng)
@@ -191,6 +196,17 @@ pub fn add_features(scenario: &mut Scenario, features: &[Feature], end_ms: i64) 
             Feature::Overlaps => add_overlaps(scenario, rng),
             Feature::Hosts => assign_hosts(scenario, rng),
             Feature::Redundancy => add_redundant_collectors(scenario, rng),
+            Feature::SlowRoles => {
+                for _ in 0..choose_one(rng, &[1, 2, 4]) {
+                    let (start_ms, stop_ms) =
+                        (rng.random_range(0..end_ms), rng.random_range(200..800));
+                    let duration_ms = rng.random_range(3000..60_000).min(end_ms - start_ms);
+                    let target = choose_one(rng, &Target::ROLES);
+                    let fault = Fault::Host(target, HostFault::Stutter { stop_ms });
+                    scenario.add_fault(start_ms, duration_ms, fault);
+                }
+            }
+            Feature::ThinLink => add_thin_link(scenario, rng, end_ms),
             Feature::FullDisk => {
                 let target = choose_one(rng, &Target::ROLES);
                 let start_ms = rng.random_range(0..end_ms / 2);
@@ -203,6 +219,25 @@ pub fn add_features(scenario: &mut Scenario, features: &[Feature], end_ms: i64) 
         }
     }
     scenario.remove_events_of_omitted_rules();
+}
+
+fn add_thin_link(scenario: &mut Scenario, rng: &mut impl Rng, end_ms: i64) {
+    let [site, busy_site] = scenario.topology.get_shore_sites().choose_multiple(rng, 2)[..] else {
+        return;
+    };
+    let (start_ms, kbit_s) = (
+        rng.random_range(0..end_ms / 2),
+        choose_one(rng, &[256, 512]),
+    );
+    scenario.add_fault(
+        start_ms,
+        end_ms - start_ms,
+        Fault::ThinLink { site, kbit_s },
+    );
+    for sent_ms in (start_ms..).step_by(1000).take(4) {
+        let node = rng.random_range(scenario.topology.get_site_hosts(busy_site));
+        add_distinct_entities(scenario, rng, node, sent_ms);
+    }
 }
 
 fn add_firewalls(topology: &mut Topology, rng: &mut impl Rng) {

@@ -305,7 +305,7 @@ impl RingOwner {
             return;
         };
         let view_hash = compute_hash(&(
-            &context.directory.live_shore_sites,
+            &context.directory.hosting_sites,
             context.membership.view.get_delegates(),
         ));
         if std::mem::replace(&mut owner.view_hash, view_hash) != view_hash {

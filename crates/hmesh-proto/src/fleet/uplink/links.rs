@@ -88,7 +88,7 @@ impl Gateway {
 
     /// Returns the addresses of the best `count` mirrors that have not failed recently.
     fn select_mirror_addresses(&self, context: &Context, count: usize) -> Vec<SocketAddr> {
-        let mut sites = context.directory.list_shore_sites();
+        let mut sites = context.directory.hosting_sites.clone();
         sites.retain(|site| !self.is_site_backed_off(context, site));
         // If all that offer mirrors have failed, the cause may have been the vessel's own link.
         if (sites.iter()).all(|site| context.directory.sites[site].is_dial_out()) {

@@ -51,6 +51,8 @@ const STARTING_RANK_MS: i64 = 1500;
 const UNNOTICED_LOSS_MS: i64 = 2200;
 /// A demoted gateway uploads at most this long while its successor connects.
 const HANDOVER_TIMEOUT_MS: i64 = 15_000;
+/// A slow gateway may not notice its successor, and would then send everything a second time.
+const SLOW_HANDOVER_TIMEOUT_MS: i64 = 3 * SATELLITE_ROUND_TRIP_MS;
 /// A report that has crossed the tree looks up to this much newer than it is.
 const TREE_TRANSIT_MS: i64 = 200;
 
@@ -165,8 +167,11 @@ impl Gateway {
             return false;
         }
         let demoted_ms = *self.demoted_ms.get_or_insert(context.clock_ms);
-        context.clock_ms - demoted_ms < context.links.scale_delay(HANDOVER_TIMEOUT_MS)
-            && !self.has_successor
+        let timeout_ms = match context.membership.is_slow() {
+            true => SLOW_HANDOVER_TIMEOUT_MS,
+            false => HANDOVER_TIMEOUT_MS,
+        };
+        context.clock_ms - demoted_ms < context.links.scale_delay(timeout_ms) && !self.has_successor
     }
 
     /// Suspends a stalled uplink or resumes a suspended one, and returns the uplink that works.

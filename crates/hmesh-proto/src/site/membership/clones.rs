@@ -26,7 +26,7 @@ impl Membership {
         if last == Some(instance) {
             return None;
         }
-        member.instances = [Some(instance), last];
+        (member.instances, member.newest_ping_ms) = ([Some(instance), last], 0);
         let last_address = last.and(member.address).filter(|last| *last != address)?;
         if former != Some(instance) {
             return Some(last_address);

@@ -40,6 +40,7 @@ impl Membership {
         address: SocketAddr,
         status: MemberStatus,
         advertised: Option<SocketAddr>,
+        lag_ms: u16,
     ) {
         let Some(member) = self.members.get_mut(&node) else {
             return;
@@ -51,6 +52,8 @@ impl Membership {
             || member.status != status;
         member.address = Some(address);
         member.advertised = advertised;
+        member.lag_ms = lag_ms;
+        let has_become_slow = status.is_slow() && !member.status.is_slow();
         self.is_member_list_changed |= member.status.budget_mib != status.budget_mib;
         member.status = status;
         member.last_ack_ms = self.clock_ms.max(member.last_ping_ms);
@@ -66,7 +69,9 @@ impl Membership {
                 },
             );
         }
-        if is_view_changed {
+        if has_become_slow {
+            self.invalidate_view(0);
+        } else if is_view_changed {
             self.invalidate_view_lazily();
         }
         if former_liveness != Liveness::Responsive {
@@ -112,7 +117,7 @@ impl Membership {
         nodes
     }
 
-    fn select_at_random(
+    pub(super) fn select_at_random(
         &mut self,
         count: usize,
         predicate: impl Fn(&Member) -> bool,

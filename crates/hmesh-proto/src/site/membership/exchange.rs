@@ -113,9 +113,11 @@ impl Membership {
                     advertised: self.advertised,
                     instance: self.instance,
                     observed: address,
+                    lag_ms: self.get_lag_ms() as u16,
                 };
                 self.send_probe(address, &key, false, ack);
                 self.record_trailer(sender, None, trailer);
+                self.accept_slowness(sender, sent_ms, status);
                 // The interval ends the exchange if only pings get through. Other pings do not
                 // count, since they may have gone to a former address.
                 if let Some(member) = self.members.get_mut(&sender)
@@ -135,13 +137,15 @@ impl Membership {
                 advertised,
                 instance,
                 observed,
+                lag_ms,
             } if nonce == member.nonce
                 && self.clock_ms.saturating_sub(sent_ms) <= MAX_ROUND_TRIP_MS =>
             {
-                self.awareness
-                    .record_delay(self.clock_ms.saturating_sub(sent_ms).max(0));
+                let round_trip_ms = self.clock_ms.saturating_sub(sent_ms).max(0);
+                self.awareness.record_delay(round_trip_ms);
+                self.record_round_trip(sender, round_trip_ms);
                 let former_address = self.record_instance(sender, address, instance);
-                self.handle_ack(sender, address, status, advertised);
+                self.handle_ack(sender, address, status, advertised, lag_ms);
                 self.record_own_address(sender, observed);
                 self.record_trailer(sender, Some(sent_ms.min(self.clock_ms)), trailer);
                 if let Some(former_address) = former_address {

@@ -54,6 +54,10 @@ pub struct Member {
     pub instances: [Option<u32>; 2],
     /// When an earlier process last answered after its successor, and the addresses of both.
     pub clone: Option<(i64, [SocketAddr; 2])>,
+    /// The `lag_ms` of the last answer.
+    pub lag_ms: u16,
+    /// The highest `sent_ms` of the pings of the member's present process.
+    pub newest_ping_ms: i64,
     pub last_ack_ms: i64,
     pub last_ping_ms: i64,
     /// The time of the last ping that was sent to the source address of the member's own ping.
@@ -81,6 +85,8 @@ impl Member {
             status: MemberStatus::default(),
             instances: [None; 2],
             clone: None,
+            lag_ms: 0,
+            newest_ping_ms: 0,
             last_ack_ms: i64::MIN / 2,
             last_ping_ms: i64::MIN / 2,
             last_return_ping_ms: i64::MIN / 2,

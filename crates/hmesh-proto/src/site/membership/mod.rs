@@ -17,6 +17,7 @@ mod detector;
 mod exchange;
 mod member;
 pub mod probe;
+mod slowness;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -30,6 +31,7 @@ use rand_chacha::ChaCha8Rng;
 pub use self::awareness::{MAX_SLACK_MS, SLACK_PER_DELAY};
 use self::member::{Liveness, Member};
 use self::probe::{Demotion, MemberStatus};
+pub use self::slowness::{Hold, MIN_LATENESS_MS};
 use crate::config::MeshConfig;
 use crate::placement::{REPLICA_COUNT, TREE_FANOUT, compute_role_key, count_delegates, rank_nodes};
 
@@ -50,11 +52,15 @@ pub struct View {
     /// Whether a silent member that is not dead would precede `order`. Other nodes may still reach it.
     pub is_first_suspected: bool,
     /// The ready members that other sites can dial and that are not exhausted, in role order. Those whose
-    /// budget is too small for the history count only if there are no others.
+    /// budget is too small for the history, and slow ones, count only if there are no others.
     pub open: Vec<NodeId>,
     /// The number of ready members that are demoted no further than the first.
     pub capable_count: usize,
     pub unrouted: Vec<NodeId>,
+    /// The number of responsive members that are demoted as slow.
+    pub slow_count: usize,
+    /// Whether a responsive member has found the site's link to other sites congested.
+    pub is_congested: bool,
     /// The members that are not dead and this node, sorted.
     pub alive: Vec<NodeId>,
     /// The number of members that are not retired, and how many of those are in `alive`.
@@ -150,6 +156,7 @@ pub struct Membership {
     /// Limits the answers to pings that cannot be authenticated.
     hello_answers: hmesh_correlate::TokenBucket,
     status: MemberStatus,
+    slowness: slowness::Slowness,
     /// When `view` must next be recomputed.
     view_due_ms: i64,
     instance: u32,
@@ -199,6 +206,7 @@ impl Membership {
                 budget_mib: config.disk_budget_mib.unwrap_or(u32::MAX),
                 ..MemberStatus::default()
             },
+            slowness: Default::default(),
             view_due_ms: 0,
             instance: random.random(),
             clock_ms: 0,
@@ -230,9 +238,26 @@ impl Membership {
         });
     }
 
+    /// Announces `demotion`, or else whether this node is slow.
     pub fn announce_demotion(&mut self, demotion: Option<Demotion>) {
+        let demotion = demotion.or(self.review_slowness());
+        if demotion == Some(Demotion::Slow) && !self.is_slow() {
+            tracing::warn!("this node is much slower than its peers, and gives up its roles");
+            self.invalidate_view(0);
+        }
         self.announce_status(MemberStatus {
             demotion,
+            ..self.status
+        });
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.status.is_slow()
+    }
+
+    pub fn announce_congestion(&mut self, is_congested: bool) {
+        self.announce_status(MemberStatus {
+            is_congested,
             ..self.status
         });
     }
@@ -453,10 +478,14 @@ impl Membership {
                 .map(|(node, _)| *node)
                 .collect()
         };
-        let mut open: Vec<NodeId> = select_nodes(|status| status.can_serve() && !status.is_limited);
-        if open.is_empty() {
-            open = select_nodes(MemberStatus::can_serve);
-        }
+        let tiers: [fn(&MemberStatus) -> bool; 3] = [
+            |status| status.can_serve() && !status.is_limited && !status.is_slow(),
+            |status| status.can_serve() && !status.is_limited,
+            MemberStatus::can_serve,
+        ];
+        let open: Vec<NodeId> = (tiers.into_iter().map(select_nodes))
+            .find(|nodes: &Vec<NodeId>| !nodes.is_empty())
+            .unwrap_or_default();
         let count_enrolled = |nodes: &mut dyn Iterator<Item = NodeId>| {
             nodes.filter(|node| !self.retired.contains(node)).count()
         };
@@ -471,6 +500,8 @@ impl Membership {
                 status.is_ready && status.demotion == order[0].1.demotion
             }),
             unrouted: select_nodes(|status| status.demotion == Some(Demotion::Route)),
+            slow_count: order.iter().filter(|(_, status)| status.is_slow()).count(),
+            is_congested: order.iter().any(|(_, status)| status.is_congested),
             order: order.into_iter().map(|(node, _)| node).collect(),
             is_first_suspected,
             alive,

@@ -15,6 +15,8 @@ const TAG_BYTES: usize = 16;
 /// Why a node ranks after the others for every role. A later variant ranks later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Demotion {
+    /// It handles its inputs much later than its peers do.
+    Slow,
     /// Its disk has failed lately or is full, but it can still relay.
     Disk,
     /// It cannot connect to other sites.
@@ -34,12 +36,18 @@ pub struct MemberStatus {
     pub is_full: bool,
     /// Whether the budget has made the node delete evidence that has not expired.
     pub is_limited: bool,
+    /// Whether the node has found its site's link to other sites congested.
+    pub is_congested: bool,
 }
 
 impl MemberStatus {
     /// Whether the node may lack the room for its peers' evidence too.
     pub fn is_exhausted(&self) -> bool {
-        self.is_full && self.demotion.is_some()
+        self.is_full && self.demotion >= Some(Demotion::Disk)
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.demotion == Some(Demotion::Slow)
     }
 
     pub fn can_serve(&self) -> bool {
@@ -67,6 +75,8 @@ pub enum ProbeKind {
         instance: u32,
         /// The source address of the ping.
         observed: SocketAddr,
+        /// The time that the sender has lately lost.
+        lag_ms: u16,
     },
     /// Asks the receiver to ping `target`.
     IndirectPing {

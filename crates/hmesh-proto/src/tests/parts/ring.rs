@@ -20,6 +20,7 @@ impl RingNode {
         let (mut context, mut replicas) = create_node("port");
         context.directory.sites.remove(&SiteId::from_name("vessel"));
         context.directory.live_shore_sites = vec![context.identity.site];
+        context.directory.hosting_sites = vec![context.identity.site];
         index_events(
             &mut context,
             &mut replicas,
