@@ -25,7 +25,7 @@ use crate::{CongestionControl, NetworkConfig, TransportError, TransportMetrics};
 
 /// The first byte of a probe is the index of its scope here. That of a QUIC packet is at least 0x40.
 const PROBE_SCOPES: [Scope; 2] = [Scope::Site, Scope::Wan];
-/// Above a site of 500 nodes and every delegate and gateway of the fleet dialling one seed at once.
+/// Above a site of 1,000 nodes and every delegate and gateway of the fleet dialling one seed at once.
 const MAX_CONNECTIONS: usize = 2048;
 /// The limit on [`Handshakes`], which do not count toward [`MAX_CONNECTIONS`].
 const MAX_HANDSHAKES: usize = 2048;

@@ -10,7 +10,7 @@ use hmesh_api::Scope;
 use crate::emulation::Shaper;
 use crate::{NetworkConfig, TransportError, TransportMetrics};
 
-/// A site has at most 500 nodes, but the source address of a probe is not authenticated.
+/// A site has at most 1,000 nodes, but the source address of a probe is not authenticated.
 const MAX_SITE_ADDRESSES: usize = 4096;
 
 /// One UDP datagram, sent or received.

@@ -192,13 +192,7 @@ pub fn rank_holders(context: &Context, site: SiteId) -> Vec<Peer> {
 }
 
 pub fn get_role_index(context: &Context) -> usize {
-    context
-        .membership
-        .view
-        .order
-        .iter()
-        .position(|node| *node == context.identity.node)
-        .unwrap_or(0)
+    context.membership.view.own_index
 }
 
 /// Iterates over the owners of `partition` in rank order: each one's site, and the node if

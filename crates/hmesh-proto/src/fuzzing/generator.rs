@@ -432,6 +432,22 @@ impl<'a> Generator<'a> {
                     this.generate_address(),
                 )
             })),
+            3 if self.generate_value() => SiteMessage::CompareMembers(self.generate_value()),
+            3 if self.generate_value() => SiteMessage::MembersDiffer,
+            4 if self.generate_value() => {
+                SiteMessage::Roster(self.generate_list(|this| crate::wire::MemberRecord {
+                    node: this.generate_node(),
+                    instance: this.generate_value(),
+                    status: crate::wire::MemberStatus {
+                        version: this.generate_value(),
+                        is_ready: this.generate_value(),
+                        budget_mib: this.generate_value(),
+                        ..Default::default()
+                    },
+                    address: None,
+                    advertised: None,
+                }))
+            }
             3 => SiteMessage::RequestSummary,
             4 => SiteMessage::Floor(self.generate_time()),
             5 => SiteMessage::RequestAddresses {

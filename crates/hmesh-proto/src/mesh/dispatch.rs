@@ -18,7 +18,8 @@ use crate::site::lag::broadcast_lag;
 use crate::site::replication::{handle_page_request, send_partial_expiry};
 use crate::site::retention::{handle_receipt_request, handle_site_retentions};
 use crate::site::tree::{
-    broadcast_suspicion, handle_addresses_request, handle_members_request, handle_summary_request,
+    broadcast_suspicion, handle_addresses_request, handle_members_hash, handle_members_request,
+    handle_summary_request, request_members,
 };
 use crate::wire::{
     Decoder, FeedReply, Fragment, Message, OutlineMessage, Priority, SiteMessage, SyncMessage,
@@ -386,6 +387,15 @@ impl Mesh {
             ),
             SiteMessage::RequestMembers { known } => {
                 handle_members_request(&mut self.context, connection, known)
+            }
+            SiteMessage::CompareMembers(hash) => {
+                handle_members_hash(&mut self.context, connection, hash)
+            }
+            SiteMessage::MembersDiffer => request_members(&mut self.context, connection),
+            SiteMessage::Roster(records) => {
+                if let Some(address) = site_link.map(|link| link.address) {
+                    self.context.membership.merge_records(address, records)
+                }
             }
             SiteMessage::RequestAddresses { silent } => {
                 handle_addresses_request(&mut self.context, connection, silent)

@@ -224,7 +224,7 @@ impl Mesh {
             self.shore_contact.load_report(&mut self.context);
         }
         if self.context.identity.role == Role::Node {
-            self.context.membership.ping_all();
+            self.context.membership.ping_contacts();
             let members = self.context.load_state(MEMBERS_STATE);
             self.context
                 .membership

@@ -17,6 +17,7 @@ mod flood_backup;
 mod flood_summaries;
 mod keys;
 mod known_bugs;
+mod large_sites;
 mod later_release;
 mod messages;
 mod monitoring;

@@ -221,6 +221,11 @@ pub enum SiteMessage {
     FoundHosts(Vec<HostHash>),
     /// Broadcasts that some node lacks evidence that a member has acknowledged seconds ago.
     Lagging,
+    /// A hash of the sender's enrolled members. A receiver with another one answers `MembersDiffer`.
+    CompareMembers(u64),
+    MembersDiffer,
+    /// Members that run, as far as the sender knows.
+    Roster(Vec<super::MemberRecord>),
 }
 
 /// Selects the verdicts of `site` outside `covered` that a subscription carries in one direction.

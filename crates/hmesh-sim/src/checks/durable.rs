@@ -55,7 +55,8 @@ pub fn find_violations(run: &Run) -> Vec<String> {
             .history
             .timeline
             .find_disconnection_ms(host, host, sent_ms)
-            > deadline_ms;
+            > deadline_ms
+            && !is_slow(run, host, sent_ms..deadline_ms);
         let has_room = |period: &Period| {
             let mut peers = run.topology.get_peers(host);
             peers.all(|peer| !period.hosts[peer].is_over_budget)
@@ -67,7 +68,6 @@ pub fn find_violations(run: &Run) -> Vec<String> {
                 .find_end_ms(sent_ms - NOTICE_MS, has_room))
                 <= sent_ms;
         if is_healthy
-            && !is_slow(run, host, sent_ms..deadline_ms)
             && !may_refuse
             && !(submission.is_throttled && may_throttle(run, submission))
             && submission

@@ -11,7 +11,7 @@ use super::Membership;
 use crate::timing::PROBE_INTERVAL_MS;
 
 /// Longer than a process takes to probe every member of the largest site.
-const REPORT_DURATION_MS: i64 = 600 * PROBE_INTERVAL_MS;
+const REPORT_DURATION_MS: i64 = 1200 * PROBE_INTERVAL_MS;
 
 impl Membership {
     /// Records an answer of `node`. Returns the address of a former process that may still run.
@@ -26,6 +26,8 @@ impl Membership {
         if last == Some(instance) {
             return None;
         }
+        self.revision += 1;
+        member.revision = self.revision;
         (member.instances, member.newest_ping_ms) = ([Some(instance), last], 0);
         let last_address = last.and(member.address).filter(|last| *last != address)?;
         if former != Some(instance) {

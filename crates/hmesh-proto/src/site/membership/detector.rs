@@ -7,7 +7,7 @@ use hmesh_identity::NodeId;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use super::member::{Check, EXPECTED_ACCUSERS, Liveness, Member};
+use super::member::{Check, EXPECTED_ACCUSERS, Knowledge, Liveness, Member};
 use super::probe::{MemberStatus, ProbeKind};
 use super::{FANOUT, Membership};
 use crate::placement::compute_role_key;
@@ -18,6 +18,11 @@ pub(super) const PING_INTERVAL_MS: i64 = 120;
 const CONFIRMATION_PINGS: u8 = 3;
 /// Pings of a periodic probe, which has no such evidence.
 const PERIODIC_PINGS: u8 = 7;
+const FIRST_CONTACT_PINGS: u8 = 3;
+/// The members that it has never heard of, which a node pings in an interval while it gets no roster.
+const SEARCH_COUNT: usize = 16 * FANOUT;
+/// The time in which a live member's refutation crosses the tree.
+const REFUTATION_TIMEOUT_MS: i64 = 1500;
 const INDIRECT_PROBE_COUNT: usize = 3;
 /// Unresponsive members pinged per interval.
 const RETRY_COUNT: usize = 2;
@@ -32,6 +37,17 @@ const LONG_STALL_MS: i64 = 10_000;
 const REFUTATION_MS: i64 = 3 * PING_INTERVAL_MS;
 /// The timeout extension at which probes typically take 150 ms.
 const OVERLOAD_SLACK_MS: i64 = 1000;
+
+/// Returns the first [`FANOUT`] of `nodes` in role order, where failures matter most.
+pub(super) fn select_by_role(nodes: Vec<NodeId>) -> Vec<NodeId> {
+    let mut keyed = Vec::from_iter(nodes.into_iter().map(|node| (compute_role_key(node), node)));
+    if keyed.len() > FANOUT {
+        keyed.select_nth_unstable(FANOUT);
+        keyed.truncate(FANOUT);
+    }
+    keyed.sort_unstable();
+    keyed.into_iter().map(|(_, node)| node).collect()
+}
 
 impl Membership {
     pub(super) fn handle_ack(
@@ -50,12 +66,19 @@ impl Membership {
         let is_view_changed = std::mem::take(&mut member.is_unconfirmed)
             || former_liveness != Liveness::Responsive
             || member.status != status;
+        member.knowledge = Knowledge::FirstHand;
+        if is_view_changed || member.address != Some(address) {
+            self.revision += 1;
+            member.revision = self.revision;
+        }
         member.address = Some(address);
         member.advertised = advertised;
         member.lag_ms = lag_ms;
         let has_become_slow = status.is_slow() && !member.status.is_slow();
         self.is_member_list_changed |= member.status.budget_mib != status.budget_mib;
         member.status = status;
+        self.unsettled
+            .extend((!member.is_settled()).then_some(node));
         member.last_ack_ms = self.clock_ms.max(member.last_ping_ms);
         member.nonce = self.random.random();
         member.check = None;
@@ -69,16 +92,16 @@ impl Membership {
                 },
             );
         }
-        if has_become_slow {
-            self.invalidate_view(0);
-        } else if is_view_changed {
-            self.invalidate_view_lazily();
+        if is_view_changed {
+            self.invalidate_view_after_change(has_become_slow);
         }
         if former_liveness != Liveness::Responsive {
-            let is_retry_due = |member: &Member| {
-                !member.is_responsive() && self.clock_ms - member.last_ping_ms > RECENT_PING_MS
+            let is_retry_due = |node, member: &Member| {
+                !member.is_responsive()
+                    && self.clock_ms - member.last_ping_ms > RECENT_PING_MS
+                    && self.is_contact(node, member)
             };
-            for other in self.select_by_role(is_retry_due) {
+            for other in select_by_role(self.select_unsettled(is_retry_due)) {
                 self.ping_member(other);
             }
         }
@@ -92,6 +115,7 @@ impl Membership {
         {
             let was_dead =
                 std::mem::take(&mut member.is_unconfirmed) || member.liveness == Liveness::Dead;
+            member.knowledge = Knowledge::FirstHand;
             member.liveness = Liveness::Suspect {
                 since_ms: self.clock_ms,
             };
@@ -109,12 +133,22 @@ impl Membership {
             .collect()
     }
 
-    /// Returns the first [`FANOUT`] matching members in role order, where failures matter most.
-    fn select_by_role(&self, predicate: impl Fn(&Member) -> bool) -> Vec<NodeId> {
-        let mut nodes = self.select_members(predicate);
-        nodes.sort_by_cached_key(|node| compute_role_key(*node));
-        nodes.truncate(FANOUT);
+    /// Like [`Self::select_members`], for a `predicate` that no settled member satisfies.
+    pub(super) fn select_unsettled(
+        &self,
+        predicate: impl Fn(NodeId, &Member) -> bool,
+    ) -> Vec<NodeId> {
+        (self.unsettled.iter().copied())
+            .filter(|node| (self.members.get(node)).is_some_and(|member| predicate(*node, member)))
+            .collect()
+    }
+
+    fn draw_unsettled(&mut self, count: usize, predicate: impl Fn(&Member) -> bool) -> Vec<NodeId> {
+        let nodes = self.select_unsettled(|_, member| predicate(member));
         nodes
+            .choose_multiple(&mut self.random, count)
+            .copied()
+            .collect()
     }
 
     pub(super) fn select_at_random(
@@ -126,12 +160,6 @@ impl Membership {
             .choose_multiple(&mut self.random, count)
             .copied()
             .collect()
-    }
-
-    pub fn ping_all(&mut self) {
-        for node in self.select_members(|_| true) {
-            self.ping_member(node);
-        }
     }
 
     /// After a long stall, counts each member as alive again only when it has answered a new ping.
@@ -196,8 +224,10 @@ impl Membership {
         else {
             return;
         };
-        let remaining_pings = ping_count - 1;
-        if let Some(check) = &mut member.check {
+        // A first contact takes two round trips, and a key exchange at both ends.
+        let remaining_pings =
+            ping_count - 1 + u8::from(!member.is_confirmed()) * FIRST_CONTACT_PINGS;
+        if let Some(check) = (member.check.as_mut()).filter(|check| !check.awaits_refutation) {
             check.remaining_pings = check.remaining_pings.min(remaining_pings);
             return;
         }
@@ -206,24 +236,48 @@ impl Membership {
             next_ping_ms: self.clock_ms + PING_INTERVAL_MS,
             remaining_pings,
             is_announced,
+            awaits_refutation: false,
         });
-        self.pending_checks.insert(node);
-        self.next_check_ms
-            .get_or_insert(self.clock_ms + PING_INTERVAL_MS);
+        self.schedule_check(node, self.clock_ms + PING_INTERVAL_MS);
         self.ping_member(node);
+    }
+
+    fn schedule_check(&mut self, node: NodeId, due_ms: i64) {
+        self.pending_checks.insert(node);
+        self.next_check_ms = Some(
+            self.next_check_ms
+                .map_or(due_ms, |next_ms| next_ms.min(due_ms)),
+        );
     }
 
     /// Handles a gossiped suspicion. Returns whether it is new, so that the tree must forward it.
     pub fn handle_accusation(&mut self, suspect: NodeId, accuser: NodeId) -> bool {
         let Some(member) = self.members.get_mut(&suspect) else {
+            if suspect == self.credentials.identity().node {
+                self.refute_accusation();
+            }
             return false;
         };
         let is_new_accuser = member.accusers.len() < EXPECTED_ACCUSERS
             && member.accusers.iter().all(|(known, _)| *known != accuser);
         if is_new_accuser {
             member.accusers.push((accuser, self.clock_ms));
+            self.unsettled.insert(suspect);
         }
-        self.check_member(suspect, false);
+        // If all members checked a live suspect at once, each would exchange a key with it.
+        if member.knowledge == Knowledge::Hearsay && member.check.is_none() {
+            let due_ms = self.clock_ms + REFUTATION_TIMEOUT_MS + self.awareness.get_slack_ms() / 2;
+            member.check = Some(Check {
+                last_ping_ms: due_ms,
+                next_ping_ms: due_ms,
+                remaining_pings: CONFIRMATION_PINGS + FIRST_CONTACT_PINGS,
+                is_announced: false,
+                awaits_refutation: true,
+            });
+            self.schedule_check(suspect, due_ms);
+        } else if member.knowledge != Knowledge::Hearsay {
+            self.check_member(suspect, false);
+        }
         is_new_accuser
     }
 
@@ -237,8 +291,11 @@ impl Membership {
             return;
         };
         // The slack that a check has waited is part of the suspicion, or overload would exceed P3's 30 s.
-        let since_ms = (member.check.take()).map_or(self.clock_ms, |check| check.last_ping_ms);
-        member.liveness = Liveness::Suspect { since_ms };
+        let since_ms = (member.check.take())
+            .map_or(self.clock_ms, |check| check.last_ping_ms.min(self.clock_ms));
+        (member.liveness, member.knowledge) =
+            (Liveness::Suspect { since_ms }, Knowledge::FirstHand);
+        self.unsettled.insert(node);
         self.pending_checks.remove(&node);
         self.invalidate_view(0);
         self.suspicion_count += 1;
@@ -249,7 +306,7 @@ impl Membership {
                 && member.check.is_none()
                 && self.clock_ms - member.last_ack_ms > RECENT_ACK_MS
         };
-        for other in self.select_by_role(is_unchecked) {
+        for other in select_by_role(self.select_members(is_unchecked)) {
             self.check_member(other, false);
         }
     }
@@ -277,6 +334,7 @@ impl Membership {
                 self.suspect_member(node, is_announced);
             } else {
                 check.remaining_pings -= 1;
+                check.awaits_refutation = false;
                 check.last_ping_ms = self.clock_ms;
                 check.next_ping_ms = self.clock_ms + PING_INTERVAL_MS;
                 self.ping_member(node);
@@ -306,7 +364,10 @@ impl Membership {
     }
 
     fn expire_suspicions(&mut self) {
-        for member in self.members.values_mut() {
+        self.unsettled.retain(|node| {
+            let Some(member) = self.members.get_mut(node) else {
+                return false;
+            };
             match member.liveness {
                 Liveness::Suspect { since_ms }
                     if self.clock_ms - since_ms > member.get_suspicion_timeout_ms() =>
@@ -322,7 +383,8 @@ impl Membership {
                     .accusers
                     .retain(|(_, time_ms)| self.clock_ms - time_ms < ACCUSATION_LIFETIME_MS),
             }
-        }
+            !member.is_settled()
+        });
     }
 
     fn probe_members(&mut self) {
@@ -337,17 +399,26 @@ impl Membership {
             self.awareness.record_delay(0);
         }
         // A member that is catching up is asked again, in case its announcement was lost.
-        let mut retried = self.select_at_random(FANOUT, |member| {
-            member.is_responsive() && !member.status.is_ready
+        let mut retried = self.draw_unsettled(FANOUT, |member| {
+            member.is_confirmed() && !member.status.is_ready
         });
         // The fewer nodes a side has, the more each must do to find the others after a heal.
         let retry_count =
             (RETRY_COUNT * (self.members.len() + 1) / self.view.order.len().max(1)).min(4 * FANOUT);
-        retried.extend(self.select_at_random(retry_count, |member| !member.is_responsive()));
+        let (contacts, strangers): (Vec<_>, Vec<_>) = (self
+            .select_unsettled(|_, member| !member.is_responsive())
+            .into_iter())
+        .partition(|node| self.is_contact(*node, &self.members[node]));
+        retried.extend(contacts.choose_multiple(&mut self.random, retry_count));
+        let search_count = match self.is_roster_expected() {
+            true => 1,
+            false => SEARCH_COUNT,
+        };
+        retried.extend(strangers.choose_multiple(&mut self.random, search_count));
         for node in retried {
             self.ping_member(node);
         }
-        for target in self.select_at_random(RETRY_COUNT, |member| {
+        for target in self.draw_unsettled(RETRY_COUNT, |member| {
             matches!(member.liveness, Liveness::Suspect { .. })
         }) {
             self.ping_member(target);

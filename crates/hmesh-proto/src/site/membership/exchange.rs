@@ -19,7 +19,7 @@ const MOVE_ANNOUNCEMENT_INTERVAL_MS: i64 = 3000;
 /// the largest site.
 const HELLO_ANSWER_RATE: Rate = Rate {
     interval_ms: 100,
-    burst: 512,
+    burst: 1024,
 };
 
 impl Membership {
@@ -48,10 +48,8 @@ impl Membership {
         if self.credentials.identity().role != Role::Node {
             return Err("probe_unauthorized");
         }
-        let known = self
-            .members
-            .get(&sender)
-            .and_then(|member| member.authentication.clone());
+        let known = (self.derive_key(sender))
+            .and_then(|key| Some((self.members[&sender].identity.clone()?, key)));
         let has_certificate = certificate.is_some();
         let offered = certificate.filter(|certificate| {
             known
@@ -90,9 +88,9 @@ impl Membership {
         }
         // Anybody can replay a `Hello`, so it never replaces the key of a responsive member.
         if offered.is_some()
-            && !(is_hello && self.members.get(&sender).is_some_and(Member::is_responsive))
+            && !(is_hello && self.members.get(&sender).is_some_and(Member::is_confirmed))
         {
-            self.enrol_member(identity, key, address);
+            self.enrol_member(identity, Some(key), address);
         }
         let member = &self.members[&sender];
         let ping = self.build_ping(sender);
@@ -103,7 +101,7 @@ impl Membership {
                 sent_ms,
                 status,
             } => {
-                let is_state_stale = !member.is_responsive()
+                let is_state_stale = !member.is_confirmed()
                     || member.status != status
                     || member.address != Some(address);
                 let ack = ProbeKind::Ack {
@@ -176,7 +174,7 @@ impl Membership {
         }
     }
 
-    /// Pings every member if `observer` sees this node at a new address. The periodic probes would
+    /// Pings every contact if `observer` sees this node at a new address. The periodic probes would
     /// take a whole round, and miss each member that moves meanwhile.
     fn record_own_address(&mut self, observer: NodeId, observed: SocketAddr) {
         let has_moved = (self.members.get_mut(&observer))
@@ -185,7 +183,7 @@ impl Membership {
         if has_moved && self.clock_ms >= self.next_move_announcement_ms {
             tracing::info!(address = %observed, "this node has a new address");
             self.next_move_announcement_ms = self.clock_ms + MOVE_ANNOUNCEMENT_INTERVAL_MS;
-            self.ping_all();
+            self.ping_contacts();
         }
     }
 
@@ -218,15 +216,30 @@ impl Membership {
         self.send_probe(address, &[0; 32], true, ProbeKind::Hello);
     }
 
+    /// Returns the key that this node shares with the member `node`, if its certificate is known.
+    fn derive_key(&mut self, node: NodeId) -> Option<[u8; 32]> {
+        let member = self.members.get_mut(&node)?;
+        let public_key = &member.identity.as_ref()?.public_key;
+        member.key = (member.key).or_else(|| self.credentials.derive_shared_key(public_key));
+        member.key
+    }
+
     pub fn send_to_member(&mut self, node: NodeId, kind: ProbeKind) {
+        self.send_to_addresses(node, None, kind);
+    }
+
+    /// Sends a probe to the known addresses of the member `node`, and to `reported`.
+    fn send_to_addresses(&mut self, node: NodeId, reported: Option<SocketAddr>, kind: ProbeKind) {
+        let key = self.derive_key(node);
         let Some(member) = self.members.get(&node) else {
             return;
         };
-        let key = member.authentication.as_ref().map(|(_, key)| *key);
         // A renewal keeps the key, so only this tells the member of it.
-        let with_certificate = !member.is_responsive();
+        let with_certificate = !member.is_confirmed() || reported.is_some();
         let alternatives = (member.candidates.iter().copied())
-            .filter(|address| !member.is_responsive() && Some(*address) != member.address);
+            .filter(|_| !member.is_responsive())
+            .chain(reported)
+            .filter(|address| Some(*address) != member.address);
         for address in Vec::from_iter(member.address.into_iter().chain(alternatives)) {
             match key {
                 Some(key) => self.send_probe(address, &key, with_certificate, kind.clone()),
@@ -240,6 +253,11 @@ impl Membership {
             member.last_ping_ms = self.clock_ms;
             self.send_to_member(node, self.build_ping(node));
         }
+    }
+
+    /// Pings the member `node`, also at the `address` that another has reported.
+    pub(super) fn ping_at_address(&mut self, node: NodeId, address: SocketAddr) {
+        self.send_to_addresses(node, Some(address), self.build_ping(node));
     }
 
     fn build_ping(&self, member: NodeId) -> ProbeKind {

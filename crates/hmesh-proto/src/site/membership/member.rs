@@ -16,13 +16,24 @@ pub const EXPECTED_ACCUSERS: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Liveness {
-    /// Answers this node directly. Only such members have roles.
+    /// Answers this node directly, or is said to run and has not been asked. Only such members have roles.
     Responsive,
     /// Silent, but alive as of this time: it went silent then, or answered an indirect ping.
     Suspect {
         since_ms: i64,
     },
     Dead,
+}
+
+/// What a member's liveness and status rest on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Knowledge {
+    /// This process has heard nothing of it, and takes it for dead.
+    None,
+    /// Another member's word.
+    Hearsay,
+    /// It has answered this process, or failed to.
+    FirstHand,
 }
 
 /// Pings that are repeated until the member answers or the attempts run out.
@@ -32,6 +43,8 @@ pub struct Check {
     pub remaining_pings: u8,
     /// Whether a failure is announced to the site.
     pub is_announced: bool,
+    /// Whether no ping is sent yet, and a newer record of the member ends the check.
+    pub awaits_refutation: bool,
 }
 
 pub struct Member {
@@ -44,8 +57,12 @@ pub struct Member {
     pub advertised: Option<SocketAddr>,
     /// This node's address, as the member saw it last.
     pub observed: Option<SocketAddr>,
-    /// The member's identity and the key of the probes exchanged with it.
-    pub authentication: Option<(Arc<Identity>, [u8; 32])>,
+    pub identity: Option<Arc<Identity>>,
+    /// The key of the probes exchanged with it. It is derived from `identity` for the first one.
+    pub key: Option<[u8; 32]>,
+    pub knowledge: Knowledge,
+    /// The membership's revision at the last change of what the tree is told of it.
+    pub revision: u64,
     pub liveness: Liveness,
     /// Whether it has not answered since a long stall of this process, during which it may have left.
     pub is_unconfirmed: bool,
@@ -79,7 +96,10 @@ impl Member {
             candidates: Vec::from_iter(address),
             advertised: None,
             observed: None,
-            authentication: None,
+            identity: None,
+            key: None,
+            knowledge: Knowledge::None,
+            revision: 0,
             liveness: Liveness::Dead,
             is_unconfirmed: false,
             status: MemberStatus::default(),
@@ -99,6 +119,16 @@ impl Member {
 
     pub fn is_responsive(&self) -> bool {
         self.liveness == Liveness::Responsive
+    }
+
+    /// Whether it answers this node's own probes.
+    pub fn is_confirmed(&self) -> bool {
+        self.is_responsive() && self.knowledge == Knowledge::FirstHand
+    }
+
+    /// Whether only the periodic probe concerns it.
+    pub fn is_settled(&self) -> bool {
+        self.is_responsive() && self.status.is_ready && self.accusers.is_empty()
     }
 
     pub fn get_suspicion_timeout_ms(&self) -> i64 {

@@ -2,13 +2,14 @@
 //!
 //! Departures from the papers:
 //!
-//! - A node believes only what it has checked. A gossiped suspicion makes it ping the suspect, and
+//! - A node believes a failure only if it has checked that. A gossiped suspicion makes it ping the suspect, and
 //!   the suspect refutes by answering. So there are no incarnation numbers, and neither a healed
 //!   minority nor a compromised node can declare others dead.
 //! - A member loses its roles as soon as it is suspect. Death only affects counts and masking.
 //! - Each member that goes silent, or returns, triggers pings to [`FANOUT`] others in the same
 //!   former state. A network partition or a heal is therefore mapped in two or three rounds.
 //! - The dead are pinged for ever.
+//! - Arrivals spread over the tree (`roster`), and not in probes.
 
 mod archives;
 mod awareness;
@@ -17,6 +18,7 @@ mod detector;
 mod exchange;
 mod member;
 pub mod probe;
+mod roster;
 mod slowness;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,11 +38,14 @@ use crate::config::MeshConfig;
 use crate::placement::{REPLICA_COUNT, TREE_FANOUT, compute_role_key, count_delegates, rank_nodes};
 
 /// Four times the largest supported site.
-const MAX_MEMBERS: usize = 2000;
+const MAX_MEMBERS: usize = 4000;
 const FANOUT: usize = 16;
 /// A failure changes the view at once, but arrivals are collected for this long. Otherwise a start
 /// or a heal would pass through many views, each with its own tree and delegates.
 const JOIN_DELAY_MS: i64 = 700;
+
+/// The members of a site that starts as a whole have heard of each other after this long.
+const STARTUP_MS: i64 = 30_000;
 
 /// The membership as the roles use it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -48,6 +53,8 @@ pub struct View {
     /// The responsive members and this node, in role order: ready, then demoted, then starting, and in
     /// each group the larger disk budget first.
     pub order: Vec<NodeId>,
+    /// This node's index in `order`.
+    pub own_index: usize,
     pub ready_count: usize,
     /// Whether a silent member that is not dead would precede `order`. Other nodes may still reach it.
     pub is_first_suspected: bool,
@@ -145,6 +152,14 @@ pub struct Membership {
     credentials: Credentials,
     advertised: Option<SocketAddr>,
     members: BTreeMap<NodeId, Member>,
+    /// Includes every member that is not settled, so that no periodic task reads all members.
+    unsettled: BTreeSet<NodeId>,
+    /// The last revision of any member or of this node, and that of this node.
+    revision: u64,
+    own_revision: u64,
+    enrolment_hash: u64,
+    /// The first [`FANOUT`] members in role order, alive or not, if all budgets were equal.
+    first_members: Vec<NodeId>,
     retired: BTreeSet<NodeId>,
     /// The members that have a check in progress.
     pending_checks: BTreeSet<NodeId>,
@@ -168,7 +183,7 @@ pub struct Membership {
 impl Membership {
     pub fn new(config: &MeshConfig, credentials: Credentials, mut random: ChaCha8Rng) -> Self {
         let identity = credentials.identity();
-        let members = config
+        let members: BTreeMap<_, _> = config
             .peers
             .iter()
             .filter(|peer| peer.name != identity.name && identity.role == Role::Node)
@@ -181,7 +196,7 @@ impl Membership {
                 (NodeId::from_names(&identity.site_name, &peer.name), member)
             })
             .collect();
-        Membership {
+        let mut membership = Membership {
             view: View::default(),
             trailer: Vec::new(),
             received_trailers: Vec::new(),
@@ -193,6 +208,11 @@ impl Membership {
                 .advertise
                 .filter(|address| !address.ip().is_unspecified()),
             credentials,
+            unsettled: members.keys().copied().collect(),
+            revision: 1,
+            own_revision: 1,
+            enrolment_hash: 0,
+            first_members: Vec::new(),
             members,
             retired: BTreeSet::new(),
             pending_checks: BTreeSet::new(),
@@ -212,7 +232,9 @@ impl Membership {
             clock_ms: 0,
             unix_ms: 0,
             random,
-        }
+        };
+        membership.refresh_enrolment();
+        membership
     }
 
     pub fn set_clock(&mut self, clock_ms: i64, unix_ms: i64) {
@@ -225,9 +247,7 @@ impl Membership {
 
     /// Whether this node is in [`View::get_core`].
     pub fn is_in_core(&self) -> bool {
-        self.view
-            .get_core()
-            .contains(&self.credentials.identity().node)
+        self.view.own_index < self.view.get_core().len()
     }
 
     /// Makes this node eligible for roles, and tells every member.
@@ -272,9 +292,11 @@ impl Membership {
     }
 
     fn announce_status(&mut self, status: MemberStatus) {
-        if std::mem::replace(&mut self.status, status) != status {
+        if self.status != status {
+            self.status = status;
+            self.advance_version();
             self.invalidate_view_lazily();
-            self.ping_all();
+            self.ping_contacts();
         }
     }
 
@@ -282,13 +304,27 @@ impl Membership {
         self.members.get(&node)?.address
     }
 
+    /// Returns the number of members with which this process has derived a key.
+    #[cfg(test)]
+    pub fn count_keys(&self) -> usize {
+        (self.members.values().filter(|member| member.key.is_some())).count()
+    }
+
+    pub fn is_responsive(&self, node: NodeId) -> bool {
+        self.members.get(&node).is_some_and(Member::is_responsive)
+    }
+
     /// Whether `node` is an enrolled member that does not answer.
     pub fn is_silent(&self, node: NodeId) -> bool {
         (self.members.get(&node)).is_some_and(|member| !member.is_responsive())
     }
 
+    /// Returns the members that do not answer. While this node starts, it has not asked all of them.
     pub fn list_silent_members(&self) -> Vec<NodeId> {
-        self.select_members(|member| !member.is_responsive())
+        self.select_unsettled(|node, member| {
+            !member.is_responsive()
+                && (self.clock_ms >= STARTUP_MS || self.is_contact(node, member))
+        })
     }
 
     /// Replaces the configured addresses of `node`.
@@ -318,7 +354,7 @@ impl Membership {
     /// Iterates over the members whose certificate is known, for the full-state exchange.
     pub fn list_members(&self) -> impl Iterator<Item = (NodeId, (Certificate, SocketAddr))> {
         self.members.iter().filter_map(|(node, member)| {
-            let (identity, _) = member.authentication.as_ref()?;
+            let identity = member.identity.as_ref()?;
             Some((*node, (identity.certificate.clone(), member.address?)))
         })
     }
@@ -328,15 +364,16 @@ impl Membership {
         (self.members.iter())
             .filter(|(node, _)| self.view.alive.binary_search(node).is_err())
             .map(|(_, member)| {
-                let is_expired = (member.authentication.as_ref())
-                    .is_some_and(|(identity, _)| identity.expires_ms < self.unix_ms);
+                let is_expired = (member.identity.as_ref())
+                    .is_some_and(|identity| identity.expires_ms < self.unix_ms);
                 (member.name.as_str(), is_expired)
             })
     }
 
     /// Enrols the unknown members of a stored or received list, takes the addresses of silent ones
-    /// from it, and pings both.
+    /// from it, and pings those of both that are contacts.
     pub fn merge_members(&mut self, members: Vec<(Certificate, SocketAddr)>, trust: &mut Trust) {
+        let mut silent = Vec::new();
         for (certificate, address) in members.into_iter().take(MAX_MEMBERS) {
             let Some(identity) = self.verify_member(&certificate, trust) else {
                 continue;
@@ -346,21 +383,19 @@ impl Membership {
             if self.retired.contains(&node) && !self.members.contains_key(&node) {
                 continue;
             }
-            if self
-                .members
-                .get(&node)
-                .is_none_or(|member| member.authentication.is_none())
-                && let Some(key) = self.credentials.derive_shared_key(&identity.public_key)
-            {
-                self.enrol_member(identity, key, address);
+            if (self.members.get(&node)).is_none_or(|member| member.identity.is_none()) {
+                self.enrol_member(identity, None, address);
             }
             if let Some(member) = self.members.get_mut(&node)
                 && !member.is_responsive()
             {
                 self.is_member_list_changed |= member.address.replace(address) != Some(address);
-                self.ping_member(node);
+                silent.push(node);
             }
         }
+        self.refresh_enrolment();
+        silent.retain(|node| self.is_contact(*node, &self.members[node]));
+        silent.into_iter().for_each(|node| self.ping_member(node));
     }
 
     fn verify_member(&self, certificate: &Certificate, trust: &mut Trust) -> Option<Arc<Identity>> {
@@ -374,12 +409,18 @@ impl Membership {
         })
     }
 
-    fn enrol_member(&mut self, identity: Arc<Identity>, key: [u8; 32], address: SocketAddr) {
+    fn enrol_member(
+        &mut self,
+        identity: Arc<Identity>,
+        key: Option<[u8; 32]>,
+        address: SocketAddr,
+    ) {
         let member = self.members.entry(identity.node).or_insert_with(|| {
             Member::new(identity.name.clone(), Some(address), self.random.random())
         });
         member.address.get_or_insert(address);
-        member.authentication = Some((identity, key));
+        self.unsettled.insert(identity.node);
+        (member.identity, member.key) = (Some(identity), key);
         self.is_member_list_changed = true;
         self.invalidate_view_lazily();
     }
@@ -409,9 +450,9 @@ impl Membership {
     pub fn remove_revoked(&mut self, owner: NodeId, trust: &Trust) {
         self.remove_members(|node, member| {
             member
-                .authentication
+                .identity
                 .as_ref()
-                .map_or(node == owner, |(identity, _)| trust.is_revoked(identity))
+                .map_or(node == owner, |identity| trust.is_revoked(identity))
         });
     }
 
@@ -430,6 +471,14 @@ impl Membership {
 
     fn invalidate_view_lazily(&mut self) {
         self.invalidate_view(JOIN_DELAY_MS + self.awareness.get_slack_ms() / 2);
+    }
+
+    /// A member that has become slow loses its roles at once, like one that has failed.
+    fn invalidate_view_after_change(&mut self, has_become_slow: bool) {
+        match has_become_slow {
+            true => self.invalidate_view(0),
+            false => self.invalidate_view_lazily(),
+        }
     }
 
     pub fn is_view_stale(&self) -> bool {
@@ -495,6 +544,7 @@ impl Membership {
             alive_count: count_enrolled(&mut alive.iter().copied()),
             has_responsive_majority: responsive_count * 2 > enrolled_count,
             ready_count: order.partition_point(|(_, status)| status.is_ready),
+            own_index: (order.iter().position(|(node, _)| *node == own_node)).unwrap_or(0),
             open,
             capable_count: order.partition_point(|(_, status)| {
                 status.is_ready && status.demotion == order[0].1.demotion
@@ -509,5 +559,9 @@ impl Membership {
             ..View::default()
         };
         self.refresh_archives();
+        self.refresh_enrolment();
+        // No role at the top of the tree rests on another member's word.
+        let first = Vec::from_iter(self.view.get_ready().iter().copied().take(FANOUT));
+        self.check_hearsay(&first);
     }
 }

@@ -1,4 +1,6 @@
-//! Membership messages on a site's links: suspicions and member lists.
+//! Membership messages on a site's links: suspicions, member lists and rosters.
+
+use std::collections::BTreeMap;
 
 use hmesh_api::ConnectionId;
 use hmesh_identity::NodeId;
@@ -6,6 +8,40 @@ use hmesh_identity::NodeId;
 use crate::context::Context;
 use crate::site::replication::Replicator;
 use crate::wire::{Message, Purpose, SiteMessage};
+
+/// Sends each neighbour in the tree the records of the members that have changed.
+#[derive(Default)]
+pub(super) struct RosterRelay {
+    /// The revision of the membership that each link has got.
+    revisions: BTreeMap<ConnectionId, u64>,
+}
+
+impl RosterRelay {
+    pub fn send_changes(&mut self, context: &mut Context, replicator: &Replicator) {
+        if !context.membership.needs_roster() {
+            return;
+        }
+        (self.revisions).retain(|connection, _| context.links.get(*connection).is_some());
+        let revision = context.membership.get_revision();
+        for connection in replicator.find_inbound(context.identity.site, Purpose::Tree) {
+            let sent_revision = self.revisions.insert(connection, revision).unwrap_or(0);
+            if sent_revision < revision {
+                send_roster(context, connection, |_, changed| changed > sent_revision);
+            }
+        }
+    }
+}
+
+fn send_roster(
+    context: &mut Context,
+    connection: ConnectionId,
+    is_selected: impl Fn(NodeId, u64) -> bool,
+) {
+    let records = context.membership.list_records(is_selected);
+    if !records.is_empty() {
+        (context.links).send(connection, Message::Site(SiteMessage::Roster(records)));
+    }
+}
 
 /// Sends a suspicion along the tree, except back to `source`.
 pub fn broadcast_suspicion(
@@ -28,10 +64,25 @@ pub fn broadcast_suspicion(
     }
 }
 
+/// Asks whether the peer on `connection` knows other members than this node.
+pub(super) fn compare_members(context: &mut Context, connection: ConnectionId) {
+    let request = SiteMessage::CompareMembers(context.membership.get_enrolment_hash());
+    context.links.send(connection, Message::Site(request));
+}
+
+pub fn handle_members_hash(context: &mut Context, connection: ConnectionId, hash: u64) {
+    // Each new choice of this node as a lazy peer starts with a whole summary.
+    if let Some(link) = context.links.get_mut(connection) {
+        link.summary_cursor = 0;
+    }
+    if hash != context.membership.get_enrolment_hash() {
+        (context.links).send(connection, Message::Site(SiteMessage::MembersDiffer));
+    }
+}
+
 /// Requests the members that the peer on `connection` knows, and this node does not.
-pub(super) fn request_members(context: &mut Context, connection: ConnectionId) {
-    let members = context.membership.list_members().map(|(node, _)| node);
-    let known = members.chain([context.identity.node]).collect();
+pub fn request_members(context: &mut Context, connection: ConnectionId) {
+    let known = context.membership.iter_enrolled().collect();
     let request = SiteMessage::RequestMembers { known };
     context.links.send(connection, Message::Site(request));
 }
@@ -67,15 +118,13 @@ pub fn handle_members_request(
     connection: ConnectionId,
     mut known: Vec<NodeId>,
 ) {
-    let Some(link) = context.links.get_mut(connection) else {
-        return;
-    };
-    // Each new choice of this node as a lazy peer starts with a whole summary.
-    link.summary_cursor = 0;
     known.sort();
-    send_members(context, connection, |node| {
-        known.binary_search(node).is_err()
-    });
+    let is_unknown = |node: &NodeId| known.binary_search(node).is_err();
+    send_members(context, connection, is_unknown);
+    // The requester has discarded their records, and will not contact them.
+    if context.membership.needs_roster() {
+        send_roster(context, connection, |node, _| is_unknown(&node));
+    }
 }
 
 /// Sends the members of `silent` that answer this node.
@@ -84,9 +133,15 @@ pub fn handle_addresses_request(
     connection: ConnectionId,
     mut silent: Vec<NodeId>,
 ) {
+    context.membership.check_hearsay(&silent);
     silent.retain(|node| !context.membership.is_silent(*node));
     silent.sort();
     send_members(context, connection, |node| {
         silent.binary_search(node).is_ok()
     });
+    if context.membership.needs_roster() && !silent.is_empty() {
+        send_roster(context, connection, |node, _| {
+            silent.binary_search(&node).is_ok()
+        });
+    }
 }

@@ -10,7 +10,10 @@ mod repair;
 use hmesh_api::ConnectionId;
 use hmesh_identity::NodeId;
 
-pub use self::members::{broadcast_suspicion, handle_addresses_request, handle_members_request};
+pub use self::members::{
+    broadcast_suspicion, handle_addresses_request, handle_members_hash, handle_members_request,
+    request_members,
+};
 use self::repair::LazyPeer;
 pub use self::repair::handle_summary_request;
 use crate::context::Context;
@@ -40,6 +43,7 @@ pub struct Tree {
     /// The parent, and when the link to it was last established or first needed.
     parent: Option<(NodeId, i64)>,
     lazy_peer: Option<LazyPeer>,
+    roster_relay: members::RosterRelay,
     /// Since when grafts have waited for an announced backlog.
     graft_deferred_ms: Option<i64>,
     /// Whether this run has ever caught up with a ready peer. A node that started alone has not.
@@ -193,6 +197,7 @@ impl Tree {
             replicator.require_subscription(context, (site, connection), Purpose::Tree);
         }
         pace_children(context, replicator);
+        self.roster_relay.send_changes(context, replicator);
         self.reconcile_lazy_peer(context, replicator);
         self.has_synchronized |= has_caught_up_with_ready_peer(context, replicator);
         if !context.membership.is_ready() && self.has_caught_up(context, replicas, replicator) {

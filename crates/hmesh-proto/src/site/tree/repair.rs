@@ -8,7 +8,7 @@ use hmesh_api::ConnectionId;
 use hmesh_identity::NodeId;
 use rand::seq::IndexedRandom;
 
-use super::members::{request_addresses, request_members};
+use super::members::{compare_members, request_addresses};
 use super::{Tree, get_batch_delay_ms, require_member_link};
 use crate::context::Context;
 use crate::log::Coverage;
@@ -67,7 +67,8 @@ impl Tree {
             } else {
                 LAZY_PEER_LIFETIME_MS
             };
-            context.clock_ms - peer.chosen_ms < lifetime_ms && view.order.contains(&peer.node)
+            context.clock_ms - peer.chosen_ms < lifetime_ms
+                && context.membership.is_responsive(peer.node)
         });
         kept.or_else(|| {
             let parent = self.parent.map(|(parent, _)| parent);
@@ -116,7 +117,7 @@ impl Tree {
         };
         if let Some(connection) = require_member_link(context, peer.node) {
             if peer.connection.replace(connection) != Some(connection) {
-                request_members(context, connection);
+                compare_members(context, connection);
             }
             if context.clock_ms >= peer.next_address_request_ms {
                 peer.next_address_request_ms = context.clock_ms + SUMMARY_INTERVAL_MS;

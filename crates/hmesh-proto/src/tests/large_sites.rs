@@ -1,0 +1,93 @@
+//! Sites whose members learn of each other through the tree.
+
+use std::ops::Range;
+
+use super::*;
+use crate::wire::{MemberRecord, MemberStatus, SiteMessage};
+
+const NODE_COUNT: usize = 100;
+
+fn has_members(fleet: &mut Fleet, mut hosts: Range<HostIndex>, expected_count: usize) -> bool {
+    hosts.all(|host| {
+        let view = &fleet.get_mesh(host).context.membership.view;
+        (view.ready_count, view.alive_count) == (expected_count, expected_count)
+    })
+}
+
+fn count_median_keys(fleet: &mut Fleet) -> usize {
+    let count_keys = |host| fleet.get_mesh(host).context.membership.count_keys();
+    let mut counts = Vec::from_iter((0..NODE_COUNT).map(count_keys));
+    *counts.select_nth_unstable(NODE_COUNT / 2).1
+}
+
+#[test]
+fn a_site_starts_with_few_keys_on_each_node_whether_its_members_or_only_seeds_are_configured() {
+    for peer_count in [NODE_COUNT, 2] {
+        let mut fleet = Fleet::create(&[("port", NODE_COUNT)]);
+        for host in &mut fleet.hosts[..NODE_COUNT] {
+            host.config.peers.drain(..NODE_COUNT - peer_count);
+        }
+        fleet.start_hosts();
+        fleet.run_until(10_000, |fleet| {
+            has_members(fleet, 0..NODE_COUNT, NODE_COUNT)
+        });
+        // The periodic probes add two a second.
+        let key_count = count_median_keys(&mut fleet);
+        assert!(
+            key_count <= 50,
+            "peer_count={peer_count} key_count={key_count}"
+        );
+    }
+}
+
+#[test]
+fn members_that_know_each_other_from_hearsay_notice_a_failure_a_restart_and_a_cut() {
+    let mut fleet = Fleet::start(&[("port", NODE_COUNT)]);
+    let last = NODE_COUNT - 1;
+    fleet.stop_host(last);
+    fleet.run_until(20_000, |fleet| has_members(fleet, 0..last, last));
+    fleet.restart_host(last);
+    fleet.run_until(5000, |fleet| has_members(fleet, 0..NODE_COUNT, NODE_COUNT));
+    fleet.network.cut_groups = [(0..90).collect(), (90..NODE_COUNT).collect()];
+    fleet.run_until(25_000, |fleet| {
+        has_members(fleet, 0..90, 90) && has_members(fleet, 90..NODE_COUNT, 10)
+    });
+    fleet.network.cut_groups = Default::default();
+    fleet.run_until(10_000, |fleet| {
+        has_members(fleet, 0..NODE_COUNT, NODE_COUNT)
+    });
+}
+
+#[test]
+fn two_nodes_find_each_other_without_any_of_the_first_members() {
+    let mut fleet = Fleet::create(&[("port", NODE_COUNT)]);
+    (70..72).for_each(|host| fleet.restart_host(host));
+    fleet.run_until(10_000, |fleet| has_members(fleet, 70..72, 2));
+}
+
+#[test]
+fn a_false_record_gives_no_role_and_changes_no_member_that_was_checked() {
+    let mut fleet = Fleet::create(&[("port", 20)]);
+    (0..19).for_each(|host| fleet.restart_host(host));
+    fleet.run_for(8000);
+    let order = fleet.get_mesh(1).context.membership.view.order.clone();
+    let build_record = |host, is_ready| MemberRecord {
+        node: fleet.get_identity(host).node,
+        instance: 1,
+        status: MemberStatus {
+            version: u32::MAX,
+            is_ready,
+            budget_mib: u32::MAX,
+            ..Default::default()
+        },
+        address: Some(get_address(host)),
+        advertised: None,
+    };
+    let roster = SiteMessage::Roster(vec![build_record(2, false), build_record(19, true)]);
+    fleet.inject_payload(0, 1, Payload::Message(Message::Site(roster)));
+    for _ in 0..10 {
+        fleet.run_for(1000);
+        assert_eq!(fleet.get_mesh(1).context.membership.view.order[..19], order);
+    }
+    fleet.run_until(REPAIR_MS, |fleet| has_members(fleet, 0..19, 19));
+}

@@ -1,0 +1,63 @@
+//! What members say of themselves and of each other.
+
+use std::net::SocketAddr;
+
+use hmesh_identity::NodeId;
+use serde::{Deserialize, Serialize};
+
+/// Why a node ranks after the others for every role. A later variant ranks later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Demotion {
+    /// It handles its inputs much later than its peers do.
+    Slow,
+    /// Its disk has failed lately or is full, but it can still relay.
+    Disk,
+    /// It cannot connect to other sites.
+    Route,
+}
+
+/// What a node says of itself. Only its budget can raise its rank.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MemberStatus {
+    /// Counts the changes since the start of the process.
+    pub version: u32,
+    pub is_ready: bool,
+    pub demotion: Option<Demotion>,
+    /// Whether a process outside the site has dialled the node.
+    pub is_open: bool,
+    /// `disk_budget_mib`, by which nodes rank. Unlimited is `u32::MAX`, and unknown 0.
+    pub budget_mib: u32,
+    /// Whether the node has no room for further events.
+    pub is_full: bool,
+    /// Whether the budget has made the node delete evidence that has not expired.
+    pub is_limited: bool,
+    /// Whether the node has found its site's link to other sites congested.
+    pub is_congested: bool,
+}
+
+impl MemberStatus {
+    /// Whether the node may lack the room for its peers' evidence too.
+    pub fn is_exhausted(&self) -> bool {
+        self.is_full && self.demotion >= Some(Demotion::Disk)
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.demotion == Some(Demotion::Slow)
+    }
+
+    pub fn can_serve(&self) -> bool {
+        self.is_ready && self.is_open && !self.is_exhausted()
+    }
+}
+
+/// One running member.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MemberRecord {
+    pub node: NodeId,
+    /// Random at each start.
+    pub instance: u32,
+    pub status: MemberStatus,
+    /// `None` for the sender.
+    pub address: Option<SocketAddr>,
+    pub advertised: Option<SocketAddr>,
+}
