@@ -77,6 +77,11 @@ impl Decimal {
         }
     }
 
+    /// Returns the nearest `f64`, or infinity.
+    pub fn to_f64(self) -> f64 {
+        convert_units_to_f64(self.mantissa, -self.exponent)
+    }
+
     /// Returns `floor(log10(self))`, or 0 for zero.
     pub fn get_magnitude(self) -> i32 {
         self.mantissa
@@ -98,7 +103,7 @@ impl Decimal {
 
 impl std::fmt::Display for Decimal {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let nearest = convert_units_to_f64(self.mantissa, -self.exponent);
+        let nearest = self.to_f64();
         match Self::from_f64(nearest) == Some(*self) {
             true => nearest.fmt(formatter),
             false => write!(formatter, "{}e{}", self.mantissa, self.exponent),

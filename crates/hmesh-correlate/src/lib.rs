@@ -28,6 +28,7 @@ mod rule_set;
 mod scope;
 mod site_local_cache;
 mod sources;
+mod summary;
 mod terms;
 mod thinning;
 mod token_bucket;
@@ -55,6 +56,7 @@ pub use provenance::{HostId, Provenance};
 pub use rule::{KeyError, Rule};
 pub use rule_set::{RuleSet, RuleSetError};
 pub use scope::{EpisodeEvidence, RuleVersions, Timing};
+pub use summary::*;
 pub use thinning::{
     Admission, FLOOD_EVENT_COUNT, MAX_UNRELEASED_BYTES, ObservationThinner, UnreleasedHandle,
 };

@@ -160,6 +160,12 @@ impl Rule {
         }
     }
 
+    /// Returns the event times that `episode` can use.
+    pub fn get_evidence_times(&self, episode: &Episode) -> std::ops::Range<i64> {
+        let window = episode.get_time_range();
+        window.start.saturating_sub(self.horizon_ms())..window.end
+    }
+
     /// Returns the share of the threshold that `contribution` supplies, from 0 to 1.
     pub fn get_significance(&self, contribution: &Contribution) -> f64 {
         let plan = &*self.plan;

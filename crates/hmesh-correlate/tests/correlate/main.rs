@@ -12,6 +12,7 @@ mod properties;
 mod repeats;
 mod shared_terms;
 mod sources;
+mod summaries;
 mod support;
 mod thinning;
 mod top_keys;

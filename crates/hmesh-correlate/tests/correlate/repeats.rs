@@ -5,7 +5,7 @@ use hmesh_event::{Parser, ParserOptions, RecentHostNames, RepeatSummaries, Sourc
 
 use crate::support::*;
 
-const RULES: &str = "
+pub const RULES: &str = "
 title: failure
 name: failure
 logsource: {product: test}
@@ -17,11 +17,11 @@ correlation: {type: event_count, rules: [failure], group-by: [source.ip], timesp
 ";
 const MESSAGE: &str = "Failed password for ops from 203.0.113.9 port 4022 ssh2";
 
-fn format_failure(second: u32) -> String {
+pub fn format_failure(second: u32) -> String {
     format!("Jan  8 00:00:{second:02} crane-7 sshd[41]: {MESSAGE}")
 }
 
-fn format_summary(second: u32, repeat_count: u32) -> String {
+pub fn format_summary(second: u32, repeat_count: u32) -> String {
     let summary = format!("message repeated {repeat_count} times: [ {MESSAGE}]");
     format_failure(second).replace(MESSAGE, &summary)
 }

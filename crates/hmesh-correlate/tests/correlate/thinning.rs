@@ -9,6 +9,7 @@ use rand::prelude::*;
 
 use crate::generator::*;
 use crate::naive::Event;
+use crate::summaries::assert_episodes_are_candidates;
 use crate::support::*;
 
 /// Every flood has paused after this long.
@@ -246,6 +247,10 @@ fn thinning_loses_no_required_episode_and_adds_none() {
                 "seed {seed}"
             );
             episode_count += found.len();
+            if !found.is_empty() && seed % 4 == 0 {
+                let published = [&origin.published[..], &other.published].concat();
+                assert_episodes_are_candidates(&rules, &published, (seed, &mut random.clone()));
+            }
         }
     }
     assert_eq!(thinned_cases, KINDS.into_iter().chain(["nested"]).collect());
