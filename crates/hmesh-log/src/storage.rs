@@ -210,6 +210,12 @@ pub trait Storage: Send {
     /// Returns the value of `name`.
     fn load_state(&mut self, name: &str) -> Option<Vec<u8>>;
 
+    /// Replaces the derived data `name`, of any size, or removes it if `bytes` is empty.
+    fn store_cache(&mut self, name: &str, bytes: &[u8]);
+
+    /// Returns the cache `name`. After a restart or a write error it may be missing, outdated or damaged.
+    fn load_cache(&mut self, name: &str) -> Option<Vec<u8>>;
+
     /// Starts making all earlier writes durable. At most one sync is in progress. After a failed
     /// sync, the next successful one also covers the writes that the failed one was to cover.
     fn begin_sync(&mut self, token: SyncToken);

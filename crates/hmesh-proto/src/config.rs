@@ -30,6 +30,15 @@ pub struct SiteConfig {
     pub seeds: Vec<Address>,
 }
 
+/// When a ring owner starts to fetch the facts of a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WatchStart {
+    /// When its summaries may meet the condition.
+    OnDemand,
+    /// When they may do so after one more event.
+    Early,
+}
+
 /// Settings of one node or console.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -49,6 +58,11 @@ pub struct MeshConfig {
     /// The longest time for which a gateway defers a 64-byte signature over the satellite.
     /// With 0, every record carries one.
     pub uplink_signature_interval_ms: u32,
+    /// Runs the ring on summaries beside the ring on facts, and checks that it would have found every
+    /// verdict. It decides nothing and only adds cost, so no configuration file can turn it on. The
+    /// simulator and the protocol's tests do. See journal/summaries.md.
+    #[serde(skip)]
+    pub summary_shadow: Option<WatchStart>,
 }
 
 impl Default for MeshConfig {
@@ -60,6 +74,7 @@ impl Default for MeshConfig {
             retention_days: 21.0,
             disk_budget_mib: None,
             uplink_signature_interval_ms: 8000,
+            summary_shadow: None,
         }
     }
 }

@@ -19,6 +19,7 @@
 //! | `site::retention` | expiry, floors and the disk budget |
 //! | `fleet`, `fleet::directory`, `fleet::site_status` | links to shore sites, and the subscriptions of mirrors and consoles; the known sites and their reports |
 //! | `fleet::route_check`, `fleet::uplink`, `fleet::outline` | whether other sites answer; a vessel's gateway; the order of its long backlog |
+//! | `fleet::summaries` | the ring on summaries, in shadow mode |
 //! | `fleet::ring` | owners, feeds and settlement |
 //! | `detect::replicas` | the index of each held site |
 //! | `detect::proof_server`, `detect::decider`, `detect::reporter` | from a candidate to a verdict, and from a verdict to an alert |
@@ -74,6 +75,7 @@ pub use control::{
     ControlCommand, ControlError, ControlStatus, SignedPack, import_pack, import_revocations,
     sign_control,
 };
+pub use fleet::summaries::ShadowReport;
 pub use hmesh_api::*;
 pub use hmesh_log::encoding;
 use hmesh_log::storage;

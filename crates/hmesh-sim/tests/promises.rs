@@ -56,7 +56,13 @@ fn random_faults_break_no_promise() {
     let reports = (0..60)
         .into_par_iter()
         .map(|seed| run_without_violations(&generate_random(seed, &list_default_features())));
-    let samples: Vec<_> = reports.flat_map(|report| report.latencies).collect();
+    let (mut samples, mut shadow) = (Vec::new(), hmesh_proto::ShadowReport::default());
+    for report in reports.collect::<Vec<_>>() {
+        samples.extend(report.latencies);
+        shadow.merge(report.shadow);
+    }
+    // A fault may excuse a check of shadow mode, but not many.
+    assert!(shadow.verdict_count > 500 && shadow.confirmed_count * 100 > shadow.verdict_count * 97);
     let summaries = summarize_latencies(&samples);
     let usual_classes = summaries.range(..LatencyClass::Withheld);
     assert_eq!(usual_classes.count(), 4, "every usual class has samples");

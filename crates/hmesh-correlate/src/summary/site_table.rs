@@ -334,22 +334,27 @@ impl SiteTable {
         self.days = self.days.split_off(&self.first_day);
     }
 
-    /// Merges the slices of one open bucket before `end_day`, and packs it. Returns whether there was one.
-    pub fn pack_bucket(&mut self, end_day: i32) -> bool {
+    /// Merges the slices of some open buckets before `end_day`, and packs them. Returns whether there were any.
+    pub fn pack_buckets(&mut self, end_day: i32) -> bool {
+        /// A few milliseconds.
+        const RECORDS_PER_CALL: usize = 4096;
         let get_counter =
             |slot: u32| Some(&self.plan.counters[self.counters_by_slot[slot as usize]?]);
+        let mut record_count = 0;
         for (day, state) in (self.days.range_mut(..end_day)).filter(|(_, state)| state.is_open) {
-            let mut buckets = state.buckets.values_mut();
-            if let Some(bucket) = buckets.find(|bucket| matches!(bucket, Bucket::Open(_))) {
-                (bucket.open_records().values_mut())
-                    .for_each(|record| record.merge_slices(get_counter));
-                *bucket = Bucket::Packed(bucket.encode_records(*day));
-                state.is_unsaved = true;
-                return true;
+            for bucket in state.buckets.values_mut() {
+                if record_count >= RECORDS_PER_CALL {
+                    return true;
+                } else if let Bucket::Open(records) = bucket {
+                    record_count += records.len();
+                    (records.values_mut()).for_each(|record| record.merge_slices(get_counter));
+                    *bucket = Bucket::Packed(bucket.encode_records(*day));
+                    state.is_unsaved = true;
+                }
             }
             state.is_open = false;
         }
-        false
+        record_count > 0
     }
 
     /// Returns the days that have changed since they were saved or restored.

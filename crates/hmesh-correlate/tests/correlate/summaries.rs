@@ -134,7 +134,7 @@ impl Ring {
             return;
         };
         match random.random_range(0..8) {
-            0 | 1 => while holder.table.pack_bucket(i32::MAX) {},
+            0 | 1 => while holder.table.pack_buckets(i32::MAX) {},
             2 | 3 => while self.owner.sweep_shard(i32::MIN..i32::MAX) {},
             4 => holder.send_all_records(),
             5 => self.reconnect_holder(node),

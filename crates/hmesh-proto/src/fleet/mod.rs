@@ -10,6 +10,7 @@ pub mod outline;
 pub mod ring;
 pub mod route_check;
 pub mod site_status;
+pub mod summaries;
 pub mod uplink;
 
 pub use self::exchange::{

@@ -34,6 +34,7 @@ impl<'a> Generator<'a> {
                 let endpoints = self.fleet.network.find_endpoints(self.sender, host);
                 if let Ok(endpoint) = self.input.choose(&endpoints) {
                     let payload = self.generate_payload();
+                    self.fleet.has_liar = true;
                     self.fleet.send_payload(*endpoint, payload);
                 }
             }
@@ -535,6 +536,48 @@ impl<'a> Generator<'a> {
         }
     }
 
+    fn generate_summary_message(&mut self, site: SiteId, id: u64, priority: Priority) -> Message {
+        let (key, bytes) = (self.generate_key(), self.generate_value::<Vec<u8>>().into());
+        let request = |request| Message::SummaryRequest(site, request);
+        let reply = |reply| Message::SummaryReply(site, id, reply);
+        match self.generate_value::<u8>() % 10 {
+            0 => request(SummaryRequest::Subscribe {
+                feed: id,
+                partitions: self.generate_partitions(),
+                counters: hmesh_correlate::SummaryPlan::new(RULES.clone()).list_counters(),
+            }),
+            1 => request(SummaryRequest::Unsubscribe),
+            2 => {
+                let selector = KeySelector {
+                    derivation_id: RULES
+                        .get_rule(key.rule)
+                        .map_or(0, |rule| rule.derivation_id()),
+                    key,
+                    times_ms: self.generate_time()..self.generate_time(),
+                    priority,
+                };
+                request(SummaryRequest::Watch { id, selector })
+            }
+            3 => request(SummaryRequest::RequestPage { id }),
+            4 => request(SummaryRequest::Unwatch { id }),
+            5 => request(SummaryRequest::RequestVerdict(hmesh_correlate::Episode {
+                key,
+                window: self.generate_time(),
+                timespan_ms: self.generate_time(),
+            })),
+            6 => reply(SummaryReply::Records(priority, bytes)),
+            7 => reply(SummaryReply::Decided(
+                self.generate_list(Self::generate_value),
+            )),
+            8 => reply(SummaryReply::Complete(self.generate_value())),
+            _ => reply(SummaryReply::Facts {
+                priority,
+                facts: bytes,
+                page: Some((self.generate_number(), PageEnd::Unfinished)),
+            }),
+        }
+    }
+
     fn generate_site_status(&mut self) -> SiteStatus {
         SiteStatus {
             uplink_bytes_per_second: self.generate_number() as u32,
@@ -695,6 +738,7 @@ impl<'a> Generator<'a> {
             24 if self.generate_value() => {
                 Message::Revocation(self.generate_value::<Vec<u8>>().into())
             }
+            27 => self.generate_summary_message(site, id, priority),
             26 => Message::Outline(site, self.generate_outline_message()),
             24 => Message::Dialled {
                 address: self.generate_address(),

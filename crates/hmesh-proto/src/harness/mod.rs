@@ -53,6 +53,8 @@ pub struct Fleet {
     pub console: HostIndex,
     pub network: Network,
     pub now: Now,
+    /// Whether a host may send false summaries or withhold them, so that shadow mode can miss a verdict.
+    pub has_liar: bool,
 }
 
 impl Fleet {
@@ -100,6 +102,7 @@ impl Fleet {
             console: hosts.len() - 1,
             hosts,
             network: Network::default(),
+            has_liar: false,
             now: Now {
                 monotonic_ms: 0,
                 unix_ms: START_MS,
@@ -117,7 +120,10 @@ impl Fleet {
     }
 
     fn build_config(&self, host: HostIndex) -> MeshConfig {
-        let mut config = MeshConfig::default();
+        let mut config = MeshConfig {
+            summary_shadow: Some(crate::WatchStart::Early),
+            ..MeshConfig::default()
+        };
         for peer in 0..self.console {
             let (identity, interface) = (self.get_identity(peer), &self.hosts[peer].interface);
             let address = interface.site_address.into();
@@ -212,6 +218,10 @@ impl Fleet {
                 }
                 Output::RulesChanged(_) => {}
             }
+        }
+        if !self.has_liar {
+            let violation = self.get_mesh(host).ring.find_shadow_violation();
+            assert_eq!(violation, None, "on host {host}");
         }
         if !self.hosts[host].is_disk_stalled {
             self.get_mesh(host).handle_verdicts_committed();

@@ -32,6 +32,7 @@ pub struct Content {
     floors: Option<Floors>,
     pub certificates: BTreeMap<LogId, Certificate>,
     states: BTreeMap<String, Vec<u8>>,
+    pub caches: BTreeMap<String, Vec<u8>>,
 }
 
 #[derive(Clone, Default)]
@@ -162,6 +163,16 @@ impl Storage for MemoryStorage {
 
     fn load_state(&mut self, name: &str) -> Option<Vec<u8>> {
         self.lock_content().states.get(name).cloned()
+    }
+
+    fn store_cache(&mut self, name: &str, bytes: &[u8]) {
+        let caches = &mut self.lock_content().caches;
+        caches.remove(name);
+        caches.extend((!bytes.is_empty()).then(|| (name.to_owned(), bytes.to_vec())));
+    }
+
+    fn load_cache(&mut self, name: &str) -> Option<Vec<u8>> {
+        self.lock_content().caches.get(name).cloned()
     }
 
     fn begin_sync(&mut self, token: SyncToken) {

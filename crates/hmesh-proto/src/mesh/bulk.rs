@@ -196,7 +196,12 @@ impl Mesh {
                     1 => self
                         .feed_server
                         .run_feed_work(&mut self.context, &mut self.replicas),
-                    2 => !is_copying && self.replicas.run_rebuild_work(&mut self.context),
+                    2 if is_copying => false,
+                    2 => {
+                        self.replicas.run_rebuild_work(&mut self.context)
+                            | (self.feed_server.summaries)
+                                .run_site_slice(&mut self.context, &self.replicas)
+                    }
                     3 => self.origin.run_thinning_work(&mut self.context),
                     4 => self.outliner.run_slice(
                         &mut self.context,

@@ -273,6 +273,15 @@ impl Mesh {
                 self.ring
                     .handle_feed_reply(&mut self.context, connection, site, reply)
             }
+            Message::SummaryRequest(site, request) if is_shore_link => {
+                let (server, key) = (&mut self.feed_server.summaries, (site, connection));
+                server.handle_request(&mut self.context, &mut self.replicas, key, request)
+            }
+            Message::SummaryReply(site, feed, reply) if is_shore_link => {
+                if let Some(owner) = self.ring.get_summaries() {
+                    owner.handle_reply(&mut self.context, (site, connection), feed, reply)
+                }
+            }
             Message::Notice { site, verdict } if is_shore_link => {
                 self.replicas
                     .handle_notice(&mut self.context, site, verdict.into_vec())

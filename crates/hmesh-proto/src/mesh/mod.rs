@@ -277,6 +277,7 @@ impl Mesh {
         let deadlines = [
             (self.has_unfinished_work || self.has_new_input).then_some(self.context.clock_ms),
             self.bulk.poll_timeout(),
+            self.ring.poll_timeout(),
             self.backpressure.poll_timeout(),
             self.context.links.get_next_flush_ms(),
             self.context.membership.poll_timeout(),
@@ -547,6 +548,7 @@ impl Mesh {
                     &self.replicator,
                     &mut self.ring,
                 );
+                (self.feed_server.summaries).maintain_sites(&mut self.context, &self.replicas);
                 store_directory(&mut self.context);
             }
             Timer::Verification if self.context.membership.is_in_core() => {

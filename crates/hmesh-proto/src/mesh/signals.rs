@@ -144,6 +144,7 @@ impl Mesh {
             let pending_count = facts.len();
             let is_postponed = priority == Priority::Backlog
                 && self.feed_server.iter_feeds(..).next().is_none()
+                && !self.feed_server.summaries.has_site(change.chunk.log.site)
                 && self.replicas.postpone_indexing(&mut self.context, change);
             if is_postponed {
                 self.tree.record_history(self.context.clock_ms);
@@ -161,6 +162,11 @@ impl Mesh {
                 && (self.context.membership.is_in_core()
                     || is_vessel_node(&self.context.identity)
                     || self.feed_server.iter_feeds(..).next().is_some());
+            let feed_priority = match stream {
+                Stream::Flood => Priority::Backlog,
+                _ => priority,
+            };
+            let mut highest_urgency = Urgency::Routine;
             for fact in &facts[pending_count..] {
                 let urgency = match may_be_urgent {
                     true => self
@@ -168,21 +174,20 @@ impl Mesh {
                         .classify_fact(&self.context, fact, &mut class),
                     false => Urgency::Routine,
                 };
-                self.feed_server.feed_fact(
-                    &mut self.context,
-                    fact,
-                    if stream == Stream::Flood {
-                        Priority::Backlog
-                    } else {
-                        priority
-                    },
-                    urgency,
-                );
+                (self.feed_server).feed_fact(&mut self.context, fact, feed_priority, urgency);
+                highest_urgency = highest_urgency.max(urgency);
                 if self.context.is_own_site(change.chunk.log.site) {
                     self.decider
                         .record_arrival(fact, priority, self.context.unix_ms);
                 }
             }
+            self.feed_server.summaries.feed_facts(
+                &mut self.context,
+                change.chunk.log.site,
+                &facts[pending_count..],
+                feed_priority,
+                highest_urgency,
+            );
             self.context.logs.pending_facts = facts;
             if class.fleet_urgency == Urgency::Urgent && is_vessel_node(&self.context.identity) {
                 self.replicator.record_urgent_chunk(change.chunk);

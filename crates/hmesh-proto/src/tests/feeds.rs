@@ -66,6 +66,7 @@ fn facts_that_share_the_position_of_an_authentic_one_are_harmless() {
 /// Makes the server add the events of `key` from the third up to `event_count` to its feeds.
 fn feed_invented_facts(fleet: &mut Fleet, key: &Key, event_count: u32) {
     let invented = build_contributions(key, 2..event_count);
+    fleet.has_liar = true;
     fleet.add_filter(SERVER, move |_, payload| {
         if let Payload::Facts(_, facts) = payload {
             let source = facts[0].source;

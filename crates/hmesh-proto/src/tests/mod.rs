@@ -43,6 +43,7 @@ mod slow_backlog;
 mod small_servers;
 mod split_sites;
 mod storms;
+mod summaries;
 mod thinning_passes;
 mod tree;
 mod uplink;

@@ -12,7 +12,7 @@ use hmesh_identity::{Certificate, NodeId, Signature, SiteId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::{FactBatch, Sketch};
+use super::{FactBatch, Sketch, SummaryReply, SummaryRequest};
 use crate::encoding::encode;
 use crate::log::{ChunkId, Coverage, LogId, PartialExpiry, Position, Proof};
 
@@ -537,6 +537,9 @@ pub enum Message {
     /// To a vessel, the shore sites that the sender reaches, its own included. Release 0.2.3 skips it.
     ReachedSites(Vec<SiteId>),
     Congestion(CongestionMessage),
+    SummaryRequest(SiteId, SummaryRequest),
+    /// The number is the `feed` of the subscription.
+    SummaryReply(SiteId, u64, SummaryReply),
 }
 
 impl Message {
@@ -567,6 +570,7 @@ impl Message {
     pub fn get_priority(&self) -> Option<Priority> {
         match self {
             Message::Unknown(priority) => *priority,
+            Message::SummaryReply(_, _, reply) => Some(reply.get_priority()),
             Message::Control(ControlMessage::Fragment { id, .. }) => Some(id.get_priority()),
             Message::Control(ControlMessage::PublicationTimes(priority, _))
             | Message::Pieces(priority, _)

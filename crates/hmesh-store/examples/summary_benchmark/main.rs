@@ -123,7 +123,7 @@ fn measure_handoff(
         table, counters, ..
     } in holders.values_mut()
     {
-        while table.pack_bucket(last_day) {}
+        while table.pack_buckets(last_day) {}
         heap_bytes += table.measure_heap_bytes();
         let mut restored = SiteTable::new(plan.clone(), table.list_slots().to_vec(), true);
         let feeds = Vec::from_iter((0..copies).map(|_| owner.open_feed()));

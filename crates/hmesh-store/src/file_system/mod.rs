@@ -86,6 +86,16 @@ pub trait FileSystem: Send + Sync {
         handle
     }
 
+    /// Replaces `name` with `bytes`, or removes it if they are empty. Errors are ignored, so the reader
+    /// must check the content.
+    fn replace_cache_file(&self, name: &str, bytes: &[u8]) {
+        let _ = self.remove_file(name);
+        if !bytes.is_empty() && self.create_file(name).is_ok() {
+            let _ = self.append(name, bytes);
+            self.start_sync(&[name.to_owned()]);
+        }
+    }
+
     /// Returns the whole content of `name`.
     fn read_file(&self, name: &str) -> io::Result<Vec<u8>> {
         let mut content = vec![0; self.get_length(name)? as usize];

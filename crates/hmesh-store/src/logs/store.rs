@@ -350,6 +350,11 @@ impl Store {
     }
 }
 
+/// Caches count as a part of the indexes.
+fn format_cache_name(name: &str) -> String {
+    format!("{INDEX_PREFIX}cache-{name}")
+}
+
 impl Storage for Store {
     fn load_coverage(&mut self) -> Coverage {
         self.coverage.clone()
@@ -457,6 +462,14 @@ impl Storage for Store {
 
     fn load_state(&mut self, name: &str) -> Option<Vec<u8>> {
         self.memtable.get_state(name).cloned()
+    }
+
+    fn store_cache(&mut self, name: &str, bytes: &[u8]) {
+        (self.catalog.file_system).replace_cache_file(&format_cache_name(name), bytes);
+    }
+
+    fn load_cache(&mut self, name: &str) -> Option<Vec<u8>> {
+        (self.catalog.file_system.read_file(&format_cache_name(name))).ok()
     }
 
     fn begin_sync(&mut self, token: SyncToken) {

@@ -250,6 +250,9 @@ impl Decider {
         if let Some(engine) = get_engine(context, replicas, ring, tier) {
             engine.mark_decided(episode);
         }
+        if let Some(summaries) = ring.get_summaries().filter(|_| tier == Tier::Ring) {
+            summaries.mark_decided(episode);
+        }
     }
 
     /// Evaluates the masked candidates again if the view has changed.

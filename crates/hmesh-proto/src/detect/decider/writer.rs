@@ -6,7 +6,7 @@ use hmesh_identity::SiteId;
 use hmesh_verdict::VerdictBody;
 use hmesh_verdict::trust::Trust;
 
-use super::candidate::{CandidateKey, Decider};
+use super::candidate::{CandidateKey, Decider, Tier};
 use super::prover::Proving;
 use super::rule_changes::select_signed_flag;
 use crate::context::Context;
@@ -110,6 +110,9 @@ impl Decider {
                     },
                 );
             }
+        }
+        if let Some(summaries) = ring.get_summaries().filter(|_| *tier == Tier::Ring) {
+            summaries.expect_witness(context, (&rule, episode), &witness.facts);
         }
         context.counters.verdicts += 1;
         tracing::debug!(

@@ -157,6 +157,14 @@ impl VerdictTable {
             .collect()
     }
 
+    /// Iterates over the ids of the episodes of `partition` that have a verdict in the logs of `site`.
+    pub fn iter_decided(&self, site: SiteId, partition: u16) -> impl Iterator<Item = &EpisodeId> {
+        (self.logged)
+            .range((partition, [0; 16])..=(partition, [u8::MAX; 16]))
+            .filter(move |(episode, _)| self.is_logged(site, episode))
+            .map(|((_, id), _)| id)
+    }
+
     /// Returns the verdicts of `site` for the episodes that the facts of `selector` can be part of.
     pub fn select_positions(&self, site: SiteId, selector: &Selector) -> Vec<Position> {
         let horizon_ms = selector

@@ -346,7 +346,7 @@ impl RingOwner {
         facts: &mut Vec<Fact>,
         candidate_count: usize,
     ) -> bool {
-        let mut is_scan = false;
+        let (mut is_scan, byte_count) = (false, batch.len());
         while !batch.is_empty()
             && let Some(link) = context.links.get_mut(connection)
         {
@@ -379,6 +379,9 @@ impl RingOwner {
             context.counters.feed_facts[priority as usize] += 1;
         }
         if let Some(owner) = &mut self.owner {
+            if let Some(summaries) = &mut owner.summaries {
+                summaries.record_fed_facts(context, connection, (priority, byte_count), facts);
+            }
             if is_scan {
                 owner.insert_in_bulk(context, facts);
                 owner.record_scan_progress(context, facts.len());

@@ -12,6 +12,7 @@ use super::loading::Loading;
 use super::settlement::{Confirmation, Confirmations};
 use crate::context::Context;
 use crate::encoding::compute_hash;
+use crate::fleet::summaries::SummaryOwner;
 use crate::placement::REPLICA_COUNT;
 use crate::routing::{find_owners, is_delegate};
 use crate::storage::IndexName;
@@ -34,8 +35,16 @@ pub(super) struct Partition {
     lost_ms: Option<i64>,
 }
 
+impl Partition {
+    fn get_rank(&self) -> usize {
+        self.lost_ms.map_or(self.rank, |_| REPLICA_COUNT)
+    }
+}
+
 pub struct Owner {
     pub engine: Engine,
+    /// Set in shadow mode.
+    pub(super) summaries: Option<SummaryOwner>,
     pub(super) feeds: BTreeMap<SiteId, Feed>,
     pub(super) confirmations: Confirmations,
     pub(super) partitions: BTreeMap<u16, Partition>,
@@ -55,9 +64,7 @@ impl Owner {
 
     /// Returns this node's rank among the owners of `partition`; last while handing it off.
     pub fn get_rank(&self, partition: u16) -> Option<usize> {
-        self.partitions
-            .get(&partition)
-            .map(|state| state.lost_ms.map_or(state.rank, |_| REPLICA_COUNT))
+        self.partitions.get(&partition).map(Partition::get_rank)
     }
 
     pub fn get_acquired_ms(&self, partition: u16) -> Option<i64> {
@@ -179,6 +186,7 @@ fn create_owner(context: &mut Context) -> Owner {
     engine.clear();
     Owner {
         engine,
+        summaries: (context.config.summary_shadow).map(|_| SummaryOwner::new(context)),
         feeds: BTreeMap::new(),
         confirmations: BTreeMap::new(),
         partitions: BTreeMap::new(),
@@ -197,6 +205,18 @@ impl RingOwner {
 
     pub fn get_engine(&mut self) -> Option<&mut Engine> {
         Some(&mut self.owner.as_mut()?.engine)
+    }
+
+    pub fn get_summaries(&mut self) -> Option<&mut SummaryOwner> {
+        self.owner.as_mut()?.summaries.as_mut()
+    }
+
+    pub fn find_shadow_violation(&self) -> Option<&'static str> {
+        self.owner.as_ref()?.summaries.as_ref()?.get_violation()
+    }
+
+    pub fn poll_timeout(&self) -> Option<i64> {
+        self.owner.as_ref()?.summaries.as_ref()?.poll_timeout()
     }
 
     pub fn remove_link_state(&mut self, connection: ConnectionId) {
@@ -223,6 +243,7 @@ impl RingOwner {
         let Some(owner) = &mut self.owner else { return };
         owner.engine.set_rules(context.rules.clone());
         owner.confirmations.clear();
+        (owner.summaries.iter_mut()).for_each(|summaries| summaries.reset_feeds(context));
         let former_rules = std::mem::replace(&mut owner.rules, select_rules(context));
         if owner.rules == former_rules {
             return;
@@ -267,6 +288,7 @@ impl RingOwner {
     pub fn reset_owner(&mut self, context: &mut Context) {
         let mut owner = self.owner.take().unwrap_or_else(|| create_owner(context));
         owner.engine.clear();
+        (owner.summaries.iter_mut()).for_each(|summaries| summaries.reset_feeds(context));
         for (site, feed) in owner.feeds {
             if let Some(connection) = feed.connection {
                 context.links.send(
@@ -290,10 +312,11 @@ impl RingOwner {
             self.reset_owner(context);
             return false;
         }
-        owner.engine.has_work() && {
+        if owner.engine.has_work() {
             owner.engine.run_work();
-            owner.engine.has_work()
         }
+        (owner.summaries.as_mut()).is_some_and(|summaries| summaries.run_slice(context))
+            || owner.engine.has_work()
     }
 
     pub fn reconcile_owner(&mut self, context: &mut Context) {
@@ -342,6 +365,13 @@ impl RingOwner {
                 feed.change_selector(&mut requester, &live, loads.clone());
             }
             feed.advance_checkpoints(&mut requester, is_for_settlement);
+        }
+        if let Some(summaries) = &mut owner.summaries {
+            let ranks =
+                (owner.partitions.iter()).map(|(partition, state)| (*partition, state.get_rank()));
+            let links =
+                (owner.feeds.iter()).filter_map(|(site, feed)| Some((*site, feed.connection?)));
+            summaries.reconcile_feeds(context, ranks, links);
         }
         let is_finished = owner.partitions.is_empty() && !is_delegate(context);
         self.owner = Some(owner);

@@ -17,6 +17,7 @@ use self::scan::Scan;
 use crate::context::{Context, is_served_by_mirrors};
 use crate::detect::replicas::{Replica, Replicas, may_hold_site};
 use crate::fleet::ring::selector::is_ring_fact;
+use crate::fleet::summaries::SummaryServer;
 use crate::link::{Links, SiteStatusCursor, SubscriptionKey, Urgency, get_site_keys};
 use crate::log::{Coverage, LogId, LogStore, Position, Stream};
 use crate::site::replication::send_partial_expiry;
@@ -158,6 +159,7 @@ fn send_facts(links: &mut Links, connection: ConnectionId, priority: Priority, f
 
 #[derive(Default)]
 pub struct FeedServer {
+    pub summaries: SummaryServer,
     feeds: BTreeMap<SubscriptionKey, ServedFeed>,
     /// A cache of the links that may subscribe to a site's partition. A server has thousands of feeds.
     subscribers: FxHashMap<(SiteId, u16), Vec<ConnectionId>>,
@@ -195,6 +197,7 @@ impl FeedServer {
 
     pub fn remove_link_state(&mut self, connection: ConnectionId) {
         self.feeds.retain(|key, _| key.1 != connection);
+        self.summaries.remove_link_state(connection);
     }
 
     pub fn handle_feed_request(
@@ -271,6 +274,7 @@ impl FeedServer {
     }
 
     pub fn handle_new_rules(&mut self, context: &Context) {
+        self.summaries.handle_new_rules(context);
         self.scanning.extend(self.feeds.keys());
         for feed in self.feeds.values_mut() {
             let suspended = feed.apply_rules(&context.rules);
@@ -363,7 +367,9 @@ impl FeedServer {
         connection: ConnectionId,
         priority: Priority,
     ) -> bool {
-        let mut has_sent = false;
+        let mut has_sent = self
+            .summaries
+            .flush_feeds(context, replicas, connection, priority);
         let mut completed_sites = Vec::new();
         for (site, replica) in replicas.iter_replicas() {
             let has_window = context

@@ -49,8 +49,9 @@ impl Scan {
 impl FeedServer {
     /// Advances one scan, taking the feeds in turn. Returns whether it found one to advance.
     pub fn run_feed_work(&mut self, context: &mut Context, replicas: &mut Replicas) -> bool {
+        let has_summary_work = self.summaries.run_feed_slice(context, replicas);
         let Some(key) = self.find_runnable_feed(context, replicas) else {
-            return false;
+            return has_summary_work;
         };
         self.last_scanned_feed = Some(key);
         for _ in 0..MESSAGES_PER_SLICE {

@@ -1,0 +1,226 @@
+//! A holder's side of the watches of one feed.
+//!
+//! A watch selects new facts from its first moment, and its pages read the index later. So a fact may
+//! be sent twice, but none is missed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hmesh_correlate::{Fact, Key, RuleSet, Source};
+use hmesh_identity::SiteId;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use crate::context::Context;
+use crate::detect::replicas::Replicas;
+use crate::wire::{Encoder, KeySelector, PageEnd, Priority, SummaryReply};
+
+/// Most witnesses need no more of one site. Each further page is four times as long.
+const FIRST_PAGE_FACTS: usize = 32;
+const MAX_PAGE_FACTS: usize = 2048;
+/// With more new facts waiting for the link, every watch starts again from the index.
+const MAX_QUEUED_FACTS: usize = 16_384;
+
+struct ServedWatch {
+    selector: KeySelector,
+    /// The time and the source of the oldest fact that a page has had.
+    cursor: Option<(i64, Source)>,
+    page_length: usize,
+    /// Whether the owner has been told that the requested page must wait.
+    is_postponed: bool,
+}
+
+impl ServedWatch {
+    fn is_derived_by(&self, rules: &RuleSet) -> bool {
+        let rule = rules.get_rule(self.selector.key.rule);
+        rule.is_some_and(|rule| rule.derivation_id() == self.selector.derivation_id)
+    }
+
+    /// Returns `None` until the index has the selected facts.
+    fn read_page(
+        &mut self,
+        context: &Context,
+        replicas: &mut Replicas,
+        site: SiteId,
+    ) -> Option<(Vec<Fact>, PageEnd)> {
+        let KeySelector { key, times_ms, .. } = &self.selector;
+        let derivation = &replicas.get_replica(&site)?.derivation;
+        if !(self.is_derived_by(&context.rules)
+            && derivation.is_derived(key.rule, times_ms.start)
+            && replicas.is_serving(site))
+        {
+            return None;
+        }
+        // The last page may have ended within the facts of one entry, so that entry is repeated.
+        let (end_ms, end_source) = match self.cursor {
+            None => (times_ms.end, None),
+            Some((time_ms, source)) => {
+                let sequence = source.sequence + 1;
+                (time_ms + 1, Some(Source { sequence, ..source }))
+            }
+        };
+        let engine = replicas.get_engine(&site)?;
+        let facts =
+            engine.load_facts_before(key, times_ms.start..end_ms, end_source, self.page_length);
+        if engine.is_damaged() {
+            return None;
+        }
+        let has_history = context.logs.has_history_from(times_ms.start)
+            && times_ms.start >= context.logs.get_retention_start_ms();
+        let end = match facts.len() < self.page_length {
+            false => PageEnd::Unfinished,
+            true if has_history => PageEnd::Complete,
+            true => PageEnd::Partial,
+        };
+        let cursor = (facts.last()).map(|fact| (fact.contribution.time_ms, fact.source));
+        // An entry with arrays can have more facts of one key than a page.
+        let is_stalled = end == PageEnd::Unfinished && cursor == self.cursor;
+        self.cursor = cursor.or(self.cursor);
+        self.page_length = (4 * self.page_length).min(if is_stalled {
+            usize::MAX
+        } else {
+            MAX_PAGE_FACTS
+        });
+        Some((facts, end))
+    }
+}
+
+#[derive(Default)]
+pub struct KeyServer {
+    watches: BTreeMap<u64, ServedWatch>,
+    ids_by_key: FxHashMap<Key, SmallVec<[u64; 2]>>,
+    /// The watches that are owed a page, by [`Priority`].
+    requested_pages: [BTreeSet<u64>; 2],
+    /// The watch from which the next search of `requested_pages` starts.
+    next_id: u64,
+    /// New facts, by [`Priority`].
+    queues: [Vec<Fact>; 2],
+    encoders: [Encoder; 2],
+}
+
+impl KeyServer {
+    pub fn count_watches(&self) -> usize {
+        self.watches.len()
+    }
+
+    pub fn add_watch(&mut self, id: u64, selector: KeySelector) {
+        self.remove_watch(id);
+        (self.ids_by_key.entry(selector.key.clone()).or_default()).push(id);
+        let watch = ServedWatch {
+            selector,
+            cursor: None,
+            page_length: FIRST_PAGE_FACTS,
+            is_postponed: false,
+        };
+        self.watches.insert(id, watch);
+        self.request_page(id);
+    }
+
+    pub fn remove_watch(&mut self, id: u64) {
+        let Some(ServedWatch { selector, .. }) = self.watches.remove(&id) else {
+            return;
+        };
+        self.requested_pages[selector.priority as usize].remove(&id);
+        if let Some(mut ids) = self.ids_by_key.remove(&selector.key) {
+            ids.retain(|other| *other != id);
+            self.ids_by_key
+                .extend((!ids.is_empty()).then_some((selector.key, ids)));
+        }
+    }
+
+    pub fn request_page(&mut self, id: u64) {
+        if let Some(watch) = self.watches.get(&id) {
+            self.requested_pages[watch.selector.priority as usize].insert(id);
+            self.next_id = id;
+        }
+    }
+
+    fn restart_watches(&mut self, is_selected: impl Fn(&ServedWatch) -> bool) {
+        for (id, watch) in self
+            .watches
+            .iter_mut()
+            .filter(|(_, watch)| is_selected(watch))
+        {
+            watch.cursor = None;
+            self.requested_pages[watch.selector.priority as usize].insert(*id);
+        }
+    }
+
+    /// A watch whose facts `rules` do not derive misses new ones, so it starts again when that changes.
+    pub fn handle_new_rules(&mut self, rules: &RuleSet) {
+        self.restart_watches(|watch| !watch.is_derived_by(rules));
+    }
+
+    /// Queues a new `fact` if it is watched, and returns whether it is.
+    pub fn feed_fact(&mut self, rules: &RuleSet, fact: &Fact, priority: Priority) -> bool {
+        let ids = self
+            .ids_by_key
+            .get(&fact.contribution.key)
+            .into_iter()
+            .flatten();
+        let is_watched = ids.map(|id| &self.watches[id]).any(|watch| {
+            watch.selector.times_ms.contains(&fact.contribution.time_ms)
+                && watch.is_derived_by(rules)
+        });
+        let queue = &mut self.queues[priority as usize];
+        queue.extend(is_watched.then(|| fact.clone()));
+        if queue.len() > MAX_QUEUED_FACTS {
+            let keys = BTreeSet::from_iter(queue.drain(..).map(|fact| fact.contribution.key));
+            self.restart_watches(|watch| keys.contains(&watch.selector.key));
+        }
+        is_watched
+    }
+
+    fn build_reply(
+        &mut self,
+        priority: Priority,
+        facts: &[Fact],
+        page: Option<(u64, PageEnd)>,
+    ) -> SummaryReply {
+        let (encoder, mut bytes) = (&mut self.encoders[priority as usize], Vec::new());
+        (facts.iter()).for_each(|fact| encoder.put_fact(fact, &mut bytes));
+        let facts = bytes.into();
+        SummaryReply::Facts {
+            priority,
+            facts,
+            page,
+        }
+    }
+
+    /// Returns some of the queued new facts.
+    pub fn poll_new_facts(&mut self, priority: Priority) -> Option<SummaryReply> {
+        let queue = &mut self.queues[priority as usize];
+        let facts = Vec::from_iter(queue.drain(..queue.len().min(MAX_PAGE_FACTS)));
+        (!facts.is_empty()).then(|| self.build_reply(priority, &facts, None))
+    }
+
+    pub fn has_requested_pages(&self) -> bool {
+        !self.requested_pages.iter().all(BTreeSet::is_empty)
+    }
+
+    /// Returns a requested page, unless the next few watches all wait for their rule or the index.
+    pub fn poll_page(
+        &mut self,
+        context: &Context,
+        replicas: &mut Replicas,
+        site: SiteId,
+        priority: Priority,
+    ) -> Option<SummaryReply> {
+        const MAX_TRIED_WATCHES: usize = 64;
+        let requested = &self.requested_pages[priority as usize];
+        let ids = (requested.range(self.next_id..)).chain(requested.range(..self.next_id));
+        let (id, (facts, end)) = ids.take(MAX_TRIED_WATCHES).find_map(|id| {
+            self.next_id = id.wrapping_add(1);
+            let watch = self.watches.get_mut(id)?;
+            let page = watch.read_page(context, replicas, site);
+            let was_postponed = std::mem::replace(&mut watch.is_postponed, page.is_none());
+            Some((
+                *id,
+                page.or((!was_postponed).then_some((Vec::new(), PageEnd::Postponed)))?,
+            ))
+        })?;
+        if end != PageEnd::Postponed {
+            self.requested_pages[priority as usize].remove(&id);
+        }
+        Some(self.build_reply(priority, &facts, Some((id, end))))
+    }
+}

@@ -1,0 +1,40 @@
+//! The ring on summaries: sites export counters, and an owner fetches only the facts of the keys that
+//! those do not rule out. See `hmesh_correlate::FleetTable` for the counters.
+//!
+//! It runs only in *shadow mode*, beside the feeds of facts and on the same links, and decides nothing.
+//! `shadow` checks that it would have supplied the witness of each of the ring's verdicts.
+//!
+//! | holder | owner | job |
+//! | --- | --- | --- |
+//! | `held` | | a site's summaries, kept up to date and saved |
+//! | `server` | `owner` | the feed of summaries: all records, newest first, and then their changes |
+//! | `key_server` | `watches` | a *watch*: the stored and the new facts of one candidate |
+
+mod held;
+mod key_server;
+mod owner;
+mod server;
+mod shadow;
+mod watches;
+
+#[cfg(test)]
+pub use self::held::HeldSummaries;
+pub use self::owner::SummaryOwner;
+pub use self::server::SummaryServer;
+pub use self::shadow::ShadowReport;
+
+use hmesh_correlate::get_day;
+
+use crate::context::Context;
+
+/// Returns the first day whose slices stay unmerged: the one in which the timespans that use slices
+/// may still begin.
+fn get_first_open_day(context: &Context) -> i32 {
+    const LONGEST_SLICED_TIMESPAN_MS: i64 = 8 * 3_600_000;
+    get_day(context.unix_ms - LONGEST_SLICED_TIMESPAN_MS)
+}
+
+/// Returns the first day whose summaries are kept. Expired evidence may stay on disk a little longer.
+fn get_first_retained_day(context: &Context) -> i32 {
+    get_day(context.logs.get_retention_start_ms()).saturating_sub(1)
+}
