@@ -102,6 +102,12 @@ impl RecheckSchedule {
         self.marks.contains_key(&alert.1)
     }
 
+    /// Whether `alert` is marked, and is checked again soon.
+    pub fn is_mark_check_near(&self, alert: &AlertKey, clock_ms: i64) -> bool {
+        (self.marks.get(&alert.1))
+            .is_some_and(|due_ms| (0..=MAX_OPEN_WINDOW_DELAY_MS).contains(&(due_ms - clock_ms)))
+    }
+
     /// Records that `alert` is marked, and replaces its next check.
     pub fn schedule_mark_check(&mut self, alert: AlertKey, clock_ms: i64, is_window_open: bool) {
         if !self.alerts.contains(&alert) {

@@ -283,6 +283,10 @@ impl SourceChecks {
 
     fn start_check(&mut self, context: &mut Context, replicator: &Replicator) -> Option<()> {
         let (alert, site) = self.schedule.pop_due_check(context.clock_ms)?;
+        // Each site's return would repeat the whole check, and delay the alerts without a mark.
+        if site.is_some() && self.schedule.is_mark_check_near(&alert, context.clock_ms) {
+            return Some(());
+        }
         let bytes = context.logs.read_entry(alert.1).unwrap_or_default();
         let Some(verdict) = context
             .check_verdict(&bytes)

@@ -10,6 +10,7 @@ use super::step::{EXTENSION_LEAD_MS, Step};
 use super::suspects::{SiteNode, WindowFacts, get_site_node, get_window_start_ms};
 use super::task::{MAX_ASKED_NODES, Task};
 use super::{CopyParts, Search};
+use crate::context::Context;
 use crate::log::Stream;
 use crate::site::origin::{SummaryBuilder, WithheldSearch};
 use crate::timing::BACKLOG_PAUSE_MS;
@@ -29,6 +30,11 @@ pub struct FanOut<'a, 'b> {
     pub is_rule_new: bool,
     /// Whether the key's owner has lately found copies for this node. More are then likely.
     pub has_recent_copies: bool,
+}
+
+/// A node that has just started has not heard of a lag yet.
+fn may_own_site_lag(context: &Context) -> bool {
+    context.is_site_lagging(context.identity.site) || context.clock_ms < STARTUP_MS
 }
 
 impl FanOut<'_, '_> {
@@ -84,7 +90,7 @@ impl FanOut<'_, '_> {
                 let site = context.identity.site;
                 // The first pass has only sent the pings.
                 let has_reports = nodes.is_empty() || clock_ms > step.sent_ms;
-                if has_reports && nodes.len() <= MAX_ASKED_NODES || !context.is_site_lagging(site) {
+                if has_reports && nodes.len() <= MAX_ASKED_NODES || !may_own_site_lag(context) {
                     let nodes = nodes.into_iter().take(MAX_ASKED_NODES);
                     return self.search_index(site, nodes.map(|node| (site, node)).collect());
                 }
@@ -149,7 +155,7 @@ impl FanOut<'_, '_> {
     /// As a holder of `site`, finds its copies.
     pub fn search_site(&mut self, site: SiteId) {
         let context = &*self.parts.context;
-        if context.is_own_site(site) && context.is_site_lagging(site) {
+        if context.is_own_site(site) && may_own_site_lag(context) {
             self.open_step(Destination::Members, true);
         } else {
             self.search_index(site, Vec::new());
@@ -182,7 +188,8 @@ impl FanOut<'_, '_> {
             return;
         }
         let has_copies = facts.iter_copies(&task.query.events).next().is_some();
-        task.answer.is_partial |= !self.parts.replicas.is_indexed(site);
+        task.answer.is_partial |= !self.parts.replicas.is_indexed(site)
+            || context.is_own_site(site) && !context.membership.is_ready();
         if must_ask_site(self.parts, site) {
             let is_required =
                 has_copies || self.is_rule_new || !facts.list_flooded_nodes().is_empty();
@@ -197,7 +204,7 @@ impl FanOut<'_, '_> {
     pub fn ask_own_site(&mut self, facts: &WindowFacts) {
         let (context, start_ms) = (&*self.parts.context, self.get_window_start_ms());
         let site = context.identity.site;
-        let is_complete = !context.is_site_lagging(site) && self.parts.replicas.is_indexed(site);
+        let is_complete = !may_own_site_lag(context) && self.parts.replicas.is_indexed(site);
         // An archive has the flood entries that this node may have deleted, and can tell what is missing.
         let needed_ms = if is_complete { start_ms } else { i64::MIN };
         if !context.logs.has_history_from(needed_ms) && find_archive(context).is_some() {
