@@ -136,7 +136,10 @@ fn find_owner_route(parts: &mut CopyParts<'_>, key: &Key) -> Route {
             Some(uplink) => Route::Link(uplink),
             None => find_member_route(context, first_member),
         };
-    } else if parts.ring.get_ring_rank(key).is_some() {
+    } else if parts.ring.get_ring_rank(key).is_some()
+        && (is_delegate(context) || first_member == context.identity.node)
+    {
+        // A former delegate keeps its partitions for a while, although it may have no route to other sites.
         return Route::Local;
     }
     let owners = Vec::from_iter(find_owners(context, key.get_partition()));
