@@ -105,7 +105,7 @@ impl RecheckSchedule {
     /// Whether `alert` is marked, and is checked again soon.
     pub fn is_mark_check_near(&self, alert: &AlertKey, clock_ms: i64) -> bool {
         (self.marks.get(&alert.1))
-            .is_some_and(|due_ms| (0..=MAX_OPEN_WINDOW_DELAY_MS).contains(&(due_ms - clock_ms)))
+            .is_some_and(|due_ms| (0..=ROUND_DELAYS_MS[0]).contains(&(due_ms - clock_ms)))
     }
 
     /// Records that `alert` is marked, and replaces its next check.
