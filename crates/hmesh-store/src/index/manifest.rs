@@ -32,6 +32,11 @@ impl DiskIndex {
         let verified = bytes
             .split_first_chunk()
             .filter(|(checksum, payload)| **checksum == xxh3_64(payload).to_le_bytes());
+        if verified.is_some_and(|(_, payload)| payload.first() != Some(&FORMAT_VERSION)) {
+            let prefix = &self.files.prefix;
+            tracing::info!("the evidence index {prefix}* is from another release, and is rebuilt");
+            return Ok(());
+        }
         let content =
             verified.and_then(|(_, payload)| decode(payload.strip_prefix(&[FORMAT_VERSION])?));
         (
