@@ -15,6 +15,7 @@ Each `bug-*.md` file records one [bug](#bugs). The other files record design dec
 |  | [counter](counter.md) | a score that is equal in any order of merging |
 |  | [episode-identity](episode-identity.md) | one id for an episode, whoever decides it |
 |  | [evidence-index](evidence-index.md) | reading one key's facts from logs that are ordered by origin |
+|  | [postings](postings.md) | one index entry for each entity, runs by day, and a rebuild that does not stop detection |
 |  | [engine-under-the-built-in-pack](engine-under-the-built-in-pack.md) | the engine under caps, alternatives and nesting |
 |  | [ring-and-handoff](ring-and-handoff.md) | owners, proofs and settlement |
 |  | [aged-fleet](aged-fleet.md) | a new owner of a long history |

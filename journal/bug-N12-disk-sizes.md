@@ -5,6 +5,8 @@
 - Test: none; `docs/operations.md` has the measurement. `crates/hmesh-proto/src/site/retention/budget.rs`: `only_steady_growth_of_a_sufficient_duration_predicts_a_full_archive` covers the warning
 - Cost: none
 
+The figures below precede [postings](postings.md), which has the current ones.
+
 The table assumed about 30 bytes for each matching event, and a timespan of hours. The built-in pack has rules of 7 days, and derives 4.4 facts from an event.
 
 One site of 14 nodes ran `hmesh load run --workload production --duration-s 200 --rate 300 --match-percent 80 steady`. Of 746,063 matching events, 136,184 were

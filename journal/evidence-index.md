@@ -1,5 +1,7 @@
 # The evidence index
 
+[Postings](postings.md) replaced the layout and the merge policy that this entry describes.
+
 ## Problem
 
 The logs are ordered by origin. An exact evaluation needs one key's facts, and a handoff one partition's, out of up to

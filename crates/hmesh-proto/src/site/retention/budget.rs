@@ -15,7 +15,7 @@ pub(super) const PRESSURE_PERCENT: u64 = 80;
 pub(super) const FULL_PERCENT: u64 = 90;
 /// A state ends this far below the share at which it began.
 const HYSTERESIS_PERCENT: u64 = 3;
-/// About twice the space of an observation in the logs and the index, with the built-in pack.
+/// About twice the space of an observation in the logs, the indexes and the matched lines, with the built-in pack.
 const CONTRIBUTION_BYTES: u64 = 192;
 const SAMPLE_INTERVAL_MS: i64 = 600_000;
 /// A day, so that the estimate covers the daily cycle of a load.
