@@ -2,6 +2,7 @@
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Ipv4Addr, TcpListener, TcpStream, UdpSocket};
+use std::os::linux::net::TcpStreamExt;
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
@@ -60,6 +61,8 @@ impl Ports {
                 let (mut sender, mut responses) = open_relp_session(self.relp)?;
                 lines.chunks(RELP_WINDOW).try_for_each(|window| {
                     sender.send_frames("syslog", window)?;
+                    // rsyslog holds its later responses until the first is acknowledged, which takes 40 ms.
+                    sender.stream.set_quickack(true)?;
                     read_relp_responses(&mut responses, window.len())
                 })
             }

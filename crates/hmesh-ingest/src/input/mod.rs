@@ -7,6 +7,7 @@ pub mod framing;
 mod pacer;
 mod relp;
 mod syslog;
+mod window_detector;
 
 use std::net::SocketAddr;
 use std::path::Path;

@@ -2,7 +2,6 @@
 
 use std::io::Write;
 use std::pin::pin;
-use std::time::Duration;
 
 use anyhow::{Context, bail};
 use bytes::Buf;
@@ -12,6 +11,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::framing::{RelpError, RelpFrame, decode_relp_frame};
 use super::pacer::{MESSAGE_OVERHEAD_BYTES, ReadPacer};
+use super::window_detector::WindowDetector;
 use super::{BufferedConnection, Input};
 use crate::pipeline::{BatchBuilder, DropReason, Ingestor, Protocol};
 
@@ -21,37 +21,6 @@ const HINT_TRANSACTION: usize = 0;
 const SUCCESS: &str = "200 OK";
 /// librelp reports an error response to its user, and does not send that message again.
 const TOO_LONG: &str = "500 message too long";
-
-/// This many batches in a row of a client's largest size show that its window is full.
-const FULL_WINDOW_BATCH_COUNT: u32 = 4;
-/// For this long, such a client's messages are then read at once.
-const FULL_WINDOW_TIMEOUT: Duration = Duration::from_secs(60);
-
-/// Detects a client with a small window, which would send only one window in each pause of the input.
-#[derive(Default)]
-struct WindowDetector {
-    max_message_count: usize,
-    full_batch_count: u32,
-    last_batch_at: Option<Instant>,
-    unpaced_until: Option<Instant>,
-}
-
-impl WindowDetector {
-    /// Records a batch of `message_count`. Returns whether the input must not pause after it.
-    fn record_batch(&mut self, message_count: usize, now: Instant, max_pause: Duration) -> bool {
-        let gap = self.last_batch_at.replace(now).map(|last| now - last);
-        let was_paused = gap.is_some_and(|gap| (max_pause / 2..max_pause * 3 / 2).contains(&gap));
-        self.full_batch_count = match was_paused && message_count == self.max_message_count {
-            true => self.full_batch_count + 1,
-            false => 0,
-        };
-        self.max_message_count = self.max_message_count.max(message_count);
-        if self.full_batch_count >= FULL_WINDOW_BATCH_COUNT {
-            self.unpaced_until = Some(now + FULL_WINDOW_TIMEOUT);
-        }
-        self.unpaced_until.is_some_and(|until| now < until)
-    }
-}
 
 #[derive(Default)]
 struct Session {
@@ -187,32 +156,4 @@ pub async fn serve_session(
     _ = client.connection.write_all(b"0 serverclose 0\n").await;
     _ = client.connection.shutdown().await;
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Returns how many of the batches with `message_counts`, one in each pause, prevent the next pause.
-    fn count_skipped_pauses(message_counts: impl Iterator<Item = usize>) -> usize {
-        let (mut window, start, pause) = (
-            WindowDetector::default(),
-            Instant::now(),
-            Duration::from_millis(40),
-        );
-        (message_counts.zip(0..))
-            .filter(|&(count, index)| window.record_batch(count, start + pause * index, pause))
-            .count()
-    }
-
-    #[test]
-    fn only_a_client_whose_window_is_full_is_read_at_once() {
-        for window_size in [1, 8] {
-            assert_eq!(count_skipped_pauses([window_size; 100].into_iter()), 96);
-        }
-        assert_eq!(
-            count_skipped_pauses([13, 14, 13].into_iter().cycle().take(100)),
-            0
-        );
-    }
 }
