@@ -25,7 +25,7 @@ const MAX_GENERATED_FACTS: usize = 1024;
 /// Sends a fleet's observations through its holders' summaries to one owner of all partitions.
 #[derive(Parser)]
 struct Arguments {
-    /// A directory of `hmesh bench-detection --dir`. Its episodes are checked against all facts.
+    /// A directory of `hmesh bench detection --dir`. Its episodes are checked against all facts.
     #[arg(long)]
     logs: Option<PathBuf>,
     /// Without `--logs`, the observations a second of all 200,000 addresses in 15 sites.
