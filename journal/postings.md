@@ -90,3 +90,9 @@ The roofline's posting has no fingerprint, one entity, and a position in the ord
 - Derivation builds 4.2 facts that the index turns back into terms. Once feeds and urgency take postings, it can emit terms directly.
 - The cost of a line on day 21 is 1.6 to 2.3 times that of hour 2 at 2 lines a second, and more on the day on which the weekly windows end. Derivation is flat, and
   merges and commits stay at 0.2 µs. The growth is in the records of entities, which outgrow the processor's caches, and in the evaluation of searches.
+
+## The prediction of a full disk
+
+One node with a budget of 128 MiB got 200 matching lines a second, under a clock that ran 50 times as fast. At minute 140 it had 92 MB, about 16 of them in the ring's
+index, which the prediction leaves out. `hmesh_storage_filling_seconds` then predicted minute 225, and the documented 40 bytes for each event give minute 233. At minute 30
+it predicted 127, because the original lines were still growing toward their eighth of the budget. The run ended before the disk was full.
