@@ -72,7 +72,7 @@ The current figures are in [performance](../docs/performance.md#summaries).
 
 - **Bytes.** The goal of 60 includes about 20 for the mirrors. The dense load meets it with a wide margin. The week misses it: 69 and the mirrors. A third of the summaries' bytes there
   are the header that the model charges, and the week has only 3 observations a second.
-- **A holder's time.** About 0.37 µs an observation while the records are in the cache, and 0.9 to 1.3 µs when one process has the tables of all sites and half of the
+- **A holder's time.** About 0.39 µs an observation while the records are in the cache, and 0.9 to 1.4 µs when one process has the tables of all sites and half of the
   observations insert. The roofline for a cold record is two cache misses, about 0.2 µs; the table has up to five (day, bucket, control bytes, slot, entries).
   One flat table with prefetching is the next step.
 - **Watches in vain** are mostly `noisy_address` keys that come close to its 50 events, where whole days and rounding tip the bound.
@@ -85,6 +85,9 @@ The bound itself missed nothing, in the property tests or in the simulator. The 
    watch does not. The holder now answers `Postponed`. **After the switch the owner must then take another holder.**
 2. A holder with a shorter retention period called a page complete although its facts had expired. It now says `Partial`.
 3. An owner wrote a verdict under a rule that had been replaced meanwhile. That is the check's business, and it now skips those.
+
+With those fixed, 300 seeds with all features broke no invariant. The watches supplied 5,652 of 5,657 witnesses, and the other checks were void or unfinished. Their delay was 0, 42 and 3,219 ms
+(median, p90, p99). That tail was not examined. Rule changes, which restart the feeds, and thin links are the suspects. Shadow mode costs the simulator about 15% more CPU time.
 
 A scripted test showed a fourth: an outline's answers bring facts that the mirror does not hold yet, so its summaries lack them. A mirror with an outlined backlog
 reports itself as incomplete. The gateway must send summaries before outlines can go.

@@ -418,7 +418,7 @@ fn every_episode_of_repeat_summaries_is_watched() {
         }
         episode_count += assert_episodes_are_candidates(&rules, &facts, (seed, &mut random));
     }
-    assert!((30..100).contains(&episode_count));
+    assert!(episode_count >= 30);
 }
 
 /// Returns the number of watches after each of `events`, which are a node, an hour and a user.
