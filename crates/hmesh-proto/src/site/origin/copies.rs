@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hmesh_correlate::{EventId, Fact, Key};
+use rustc_hash::FxHashMap;
 
 use super::SummaryBuilder;
 use crate::context::Context;
@@ -13,13 +14,20 @@ use crate::storage::TimeRange;
 const BLOCK_ENTRIES: u64 = 1024;
 /// A power loss can take the end of a log, which peers may have. Its event times span less than this.
 const MAX_UNSYNCED_MS: i64 = 10_000;
-/// A slice reads this many blocks.
-const BLOCKS_PER_SLICE: usize = 4;
+/// A slice ends with the block in which it has read this many chunks.
+const CHUNKS_PER_SLICE: usize = 64;
+/// About 2 MB.
+const MAX_DATED_CHUNKS: usize = 28_672;
 
 /// The event times of the blocks of withheld logs, so that a search reads only a few blocks. It is
 /// a cache: a block of an earlier run gets its item when it is first read.
 #[derive(Default)]
-pub struct WithheldTimes(BTreeMap<Position, TimeRange>);
+pub struct WithheldTimes {
+    blocks: BTreeMap<Position, TimeRange>,
+    /// The same for the full chunks that searches have read. Those of a heal read the same blocks
+    /// for hundreds of keys, and need one chunk of each.
+    chunks: FxHashMap<ChunkId, TimeRange>,
+}
 
 fn get_block_start(position: Position) -> Position {
     Position {
@@ -31,12 +39,20 @@ fn get_block_start(position: Position) -> Position {
 impl WithheldTimes {
     /// Records that the entry at `position` is dated `time_ms`.
     pub fn record_entry(&mut self, position: Position, time_ms: i64) {
-        let times = (self.0.entry(get_block_start(position))).or_insert(TimeRange::EMPTY);
+        let times = (self.blocks.entry(get_block_start(position))).or_insert(TimeRange::EMPTY);
         *times = times.merge(TimeRange::from_time(time_ms));
     }
 
     pub fn retain_logs(&mut self, is_held: impl Fn(LogId) -> bool) {
-        self.0.retain(|start, _| is_held(start.log));
+        self.blocks.retain(|start, _| is_held(start.log));
+        self.chunks.retain(|chunk, _| is_held(chunk.log));
+    }
+
+    fn record_full_chunk(&mut self, chunk: ChunkId, times: TimeRange) {
+        if self.chunks.len() >= MAX_DATED_CHUNKS {
+            self.chunks.clear();
+        }
+        self.chunks.insert(chunk, times);
     }
 }
 
@@ -145,66 +161,93 @@ impl WithheldSearch {
     /// Reads some blocks. Returns whether the search is finished.
     pub fn run_slice(&mut self, context: &mut Context, block_times: &mut WithheldTimes) -> bool {
         let mut read_count = 0;
-        while read_count < BLOCKS_PER_SLICE
+        while read_count < CHUNKS_PER_SLICE
             && let Some(position) = self.unread.pop_position()
         {
             let start = get_block_start(position);
             (self.unread).remove(start.log, start.sequence..start.sequence + BLOCK_ENTRIES);
             // A former key of this name is another source, so this one must not sign its events.
             let own_key = context.identity.public_key;
-            if (block_times.0.get(&start)).is_none_or(|times| self.has_event_in(*times))
+            if (block_times.blocks.get(&start)).is_none_or(|times| self.has_event_in(*times))
                 && (context.logs.get_origin(start.log))
                     .is_some_and(|origin| origin.public_key == own_key)
             {
-                read_count += 1;
-                let times = self.read_block(context, start);
+                let (times, chunk_count) = self.read_block(context, start, block_times);
+                read_count += chunk_count.max(1);
                 if !context.logs.has_unreadable(|log| log == start.log) {
-                    block_times.0.insert(start, times);
+                    block_times.blocks.insert(start, times);
                 }
             }
         }
         self.unread.is_empty()
     }
 
-    /// Collects the copies in the block at `start`, and returns its event times.
-    fn read_block(&mut self, context: &mut Context, start: Position) -> TimeRange {
-        let (log, mut times) = (start.log, TimeRange::EMPTY);
-        let rule = context.rules.get_rule(self.key.rule);
+    /// Collects the copies in the block at `start`. Returns its event times, and how many chunks were read.
+    fn read_block(
+        &mut self,
+        context: &mut Context,
+        start: Position,
+        known_times: &mut WithheldTimes,
+    ) -> (TimeRange, usize) {
+        let (log, mut block_times, mut read_count) = (start.log, TimeRange::EMPTY, 0);
         let indexes = log.get_chunk_index(start.sequence)
             ..log.get_chunk_index(start.sequence + BLOCK_ENTRIES);
-        for index in indexes {
-            let (chunk, offsets) = (ChunkId { log, index }, 0..log.get_chunk_length());
-            context
-                .logs
-                .visit_entries(chunk, offsets, |position, entry| {
-                    let Some(entry_times) = get_event_time(entry).map(TimeRange::from_time) else {
-                        return;
-                    };
-                    times = times.merge(entry_times);
-                    let Some(rule) = rule.filter(|_| self.has_event_in(entry_times)) else {
-                        return;
-                    };
-                    let mut facts = Vec::new();
-                    derive_facts(
-                        entry,
-                        position,
-                        &context.identity,
-                        |observation, origin, facts| rule.derive_facts(observation, origin, facts),
-                        &mut facts,
-                    );
-                    facts.retain(|fact| fact.contribution.key == self.key);
-                    let mut events = facts.iter().map(|fact| fact.contribution.get_event_id());
-                    if let Some(summary) = &mut self.summary {
-                        BTreeSet::from_iter(events)
-                            .into_iter()
-                            .for_each(|event| summary.add_event(event));
-                    } else if let Some(event) = events.find(|event| self.events.contains(event))
-                        && self.unconfirmed.take_if(|other| *other == event).is_none()
+        for chunk in indexes.map(|index| ChunkId { log, index }) {
+            let known = known_times.chunks.get(&chunk).copied();
+            let times = known
+                .filter(|times| !self.has_event_in(*times))
+                .unwrap_or_else(|| {
+                    read_count += 1;
+                    let times = self.read_chunk(context, chunk);
+                    // A failed read removes the chunk from `held`.
+                    if context
+                        .logs
+                        .held
+                        .contains_range(log, &chunk.get_range_from(0))
                     {
-                        self.found_entries.insert(entry.to_vec());
+                        known_times.record_full_chunk(chunk, times);
                     }
+                    times
                 });
+            block_times = block_times.merge(times);
         }
+        (block_times, read_count)
+    }
+
+    /// Collects the copies in `chunk`, and returns its event times.
+    fn read_chunk(&mut self, context: &mut Context, chunk: ChunkId) -> TimeRange {
+        let (offsets, mut times) = (0..chunk.log.get_chunk_length(), TimeRange::EMPTY);
+        let rule = context.rules.get_rule(self.key.rule);
+        context
+            .logs
+            .visit_entries(chunk, offsets, |position, entry| {
+                let Some(entry_times) = get_event_time(entry).map(TimeRange::from_time) else {
+                    return;
+                };
+                times = times.merge(entry_times);
+                let Some(rule) = rule.filter(|_| self.has_event_in(entry_times)) else {
+                    return;
+                };
+                let mut facts = Vec::new();
+                derive_facts(
+                    entry,
+                    position,
+                    &context.identity,
+                    |observation, origin, facts| rule.derive_facts(observation, origin, facts),
+                    &mut facts,
+                );
+                facts.retain(|fact| fact.contribution.key == self.key);
+                let mut events = facts.iter().map(|fact| fact.contribution.get_event_id());
+                if let Some(summary) = &mut self.summary {
+                    BTreeSet::from_iter(events)
+                        .into_iter()
+                        .for_each(|event| summary.add_event(event));
+                } else if let Some(event) = events.find(|event| self.events.contains(event))
+                    && self.unconfirmed.take_if(|other| *other == event).is_none()
+                {
+                    self.found_entries.insert(entry.to_vec());
+                }
+            });
         times
     }
 
