@@ -30,6 +30,7 @@ Unless stated, figures are from `perf` with DWARF stacks, on a machine of 32 cor
 | Segment totals and file lengths are cached | Each message summed all segments, and each second listed all files twice: 3% of an idle node with an empty disk, and growing with age |
 | A node that is catching up indexes old chunks after the copy | 868,000 entries were held after 2.1 s of CPU instead of 9.3. It is ready no sooner |
 | A backlog starts a sync at 4 MB, and waits at 32 MB | At the new rate, two seconds of a copy came near the 96 MB at which a link is closed |
+| A search of the withheld logs skips the chunks that it has dated before | With the cancellation of candidates by sampled verdicts, an origin used 14.7 s of CPU after the heal instead of 20.9. The last alert came no sooner |
 | Holders pause once for the time descheduled, other nodes four times | Not measured. Holders had paused as long as the nodes that yield to them |
 
 Together with the new index and engine, alternately on an idle machine, the last late alert took 7, 7 and 10 s against 0.2.3's 26, 28 and 29.
@@ -57,4 +58,5 @@ with a cached key would take 8 µs instead of 22, and the copy about 1 µs.
 Live traffic is far from that. At 4,400 observations a second in a tree, a core node spent about 14 µs on each outside the engine and the index. Over
 half is packets and wake-ups, 400 to 800 a second, and much of that is the ring's feeds. It falls with the rate, because links are paced.
 
-After a heal, a quarter of an origin's time goes to searching its withheld log, which it reads again for each key, and a sixth to proofs, whose chunks it hashes twice.
+After a heal, a sixth of an origin's time goes to proofs, whose chunks it hashes twice. With 1,000 nodes on one host, none of this helps
+([N23](bug-N23-acknowledgements-in-a-burst.md)).
