@@ -355,6 +355,38 @@ fn a_refill_ends_although_a_revocation_on_board_voids_what_the_mirror_has_offere
 }
 
 #[test]
+fn an_interrupted_refill_ends_although_its_mirror_has_since_learned_of_a_revocation() {
+    let mut scenario = Scenario::new(0, Topology::new(&[1], &[3]));
+    add_episode(&mut scenario, [1, 1, 1, 2, 2].map(|node| (12_000, node)));
+    let events = (100..6000).map(|entity| Event {
+        rule: RuleKind::EventCount,
+        entity,
+        time_ms: 0,
+        id: 0,
+        step: 0,
+        value: 0,
+        host: Default::default(),
+    });
+    (scenario.actions).push((12_000, Action::Send(3, events.collect())));
+    for (node, duration_ms) in [(1, 1000), (2, 1000), (3, 20_000)] {
+        let wipe = HostFault::Crash(Crash::Kill, Some(DiskReplacement::Empty));
+        scenario.add_fault(30_000, duration_ms, Fault::Host(Target::Host(node), wipe));
+    }
+    let revocation = Command::Revoke {
+        key: RevokedKey::RemovedHost(3),
+        is_history_void: true,
+    };
+    // The command must fall between the gateway's request and the arrival of the entries.
+    (0..40).into_par_iter().for_each(|index| {
+        let (mut scenario, time_ms) = (scenario.clone(), 33_000 + 300 * index);
+        scenario.add_command(time_ms, 1, revocation);
+        let crash = Fault::Host(Target::Host(0), HostFault::Crash(Crash::Kill, None));
+        scenario.add_fault(time_ms + 700, 1000, crash);
+        run_without_violations(&scenario);
+    });
+}
+
+#[test]
 fn a_node_that_resumes_in_a_minority_does_not_count_what_it_received_before_its_pause() {
     let mut scenario = Scenario::new(0, Topology::new(&[3], &[]));
     scenario.add_fault(

@@ -14,9 +14,17 @@ pub struct Lag {
     pub sites_until_ms: BTreeMap<SiteId, i64>,
     /// The links whose peers acknowledge live messages seconds late.
     pub links: BTreeSet<ConnectionId>,
+    /// When a node of each site was last heard on any link. An overloaded site may keep none for long.
+    pub heard_ms: BTreeMap<SiteId, i64>,
 }
 
 impl super::Context {
+    /// Whether `site` is another one, of which a node has lately been heard.
+    pub fn is_site_heard(&self, site: SiteId) -> bool {
+        !self.is_own_site(site)
+            && self.lag.heard_ms.get(&site) > Some(&(self.clock_ms - LAG_DURATION_MS))
+    }
+
     pub fn is_site_lagging(&self, site: SiteId) -> bool {
         self.lag.sites_until_ms.get(&site) > Some(&self.clock_ms)
     }

@@ -86,12 +86,7 @@ impl LogStore {
 
     /// Returns those of `positions` whose chunks have been refused as revoked.
     pub fn select_refused(&self, positions: &Coverage) -> Coverage {
-        let chunks = self.refused_chunks.iter();
-        positions.select_common(
-            &chunks
-                .map(|chunk| (chunk.log, chunk.get_range_from(0)))
-                .collect(),
-        )
+        positions.select_common(&self.refused_positions)
     }
 
     /// Adds a control record although its position is revoked, within the limits of a node's records.
@@ -144,6 +139,7 @@ impl LogStore {
             if start <= piece.chunk.get_position(0).sequence && !is_revoked_record {
                 if self.refused_chunks.len() < MAX_REFUSED_CHUNKS {
                     self.refused_chunks.insert(piece.chunk);
+                    self.refused_positions.insert(log, start..u64::MAX);
                 }
                 return Err(Refusal::Revoked);
             }

@@ -63,6 +63,8 @@ pub struct LogStore {
     pub newly_retained: Coverage,
     /// Chunks refused as revoked. They are requested again when more history is retained.
     pub(super) refused_chunks: BTreeSet<ChunkId>,
+    /// The revoked part of their logs. Only the first piece of a log has the certificate that shows it.
+    pub(super) refused_positions: Coverage,
     pub(super) logs_with_invalid_head: FxHashSet<LogId>,
     /// The chunks that were sealed since the last batch of checks.
     pub(super) newly_sealed: Vec<ChunkId>,
@@ -102,6 +104,7 @@ impl LogStore {
             revoked: Coverage::default(),
             newly_retained: Coverage::default(),
             refused_chunks: BTreeSet::new(),
+            refused_positions: Coverage::default(),
             logs_with_invalid_head: FxHashSet::default(),
             newly_sealed: Vec::new(),
             unstored: BTreeSet::new(),

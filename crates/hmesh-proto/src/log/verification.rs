@@ -162,6 +162,7 @@ impl LogStore {
     pub fn apply_revocations(&mut self) -> Coverage {
         self.truncated_chunks
             .extend(std::mem::take(&mut self.refused_chunks));
+        self.refused_positions = Coverage::default();
         let mut newly_revoked = self.find_revoked();
         let formerly_revoked = std::mem::replace(&mut self.revoked, newly_revoked.clone());
         for (log, range) in formerly_revoked.iter() {

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use hmesh_api::ConnectionId;
-use hmesh_identity::NodeId;
+use hmesh_identity::{NodeId, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::context::{Context, LAG_DURATION_MS};
@@ -151,7 +151,11 @@ impl LagMonitor {
         let (links, clock_ms) = (&context.links, context.clock_ms);
         let former_samples = std::mem::take(&mut self.link_samples);
         let former_links = std::mem::take(&mut context.lag.links);
-        for connection in links.find_links(|_, _| true) {
+        for connection in links.find_links(|_, peer| peer.role == Role::Node) {
+            if let Some((link, peer)) = links.get(connection).zip(links.get_peer(connection)) {
+                let heard_ms = context.lag.heard_ms.entry(peer.site).or_default();
+                *heard_ms = link.last_received_ms.max(*heard_ms);
+            }
             let Some(flow) = (links.get(connection))
                 .map(|link| &link.flows[Priority::Live as usize])
                 .filter(|flow| flow.get_acknowledged_bytes() < flow.get_sent_bytes())
@@ -245,7 +249,13 @@ impl LagMonitor {
     /// lacks, and pings them for their reports.
     pub fn poll_lagging_members(&mut self, context: &mut Context, time_ms: i64) -> Vec<NodeId> {
         let mut nodes = context.membership.list_reachable_members();
+        let reachable_count = nodes.len();
         nodes.retain(|node| self.members.entry(*node).or_default().complete_ms < Some(time_ms));
+        tracing::debug!(
+            reachable_count,
+            ?nodes,
+            "polling the members whose evidence may lag"
+        );
         let due_ms = context.clock_ms - POLL_INTERVAL_MS - context.links.slack_ms;
         for node in &nodes {
             let member = self.members.entry(*node).or_default();

@@ -61,6 +61,8 @@ fn select_offer(
             offer.remove(log, last_chunk.get_range_from(0));
         }
     }
+    // A vessel that holds nothing of a log lacks its certificate, and cannot tell that it is revoked.
+    expired.extend(logs.revoked.select_common(requested).iter());
     expired.subtract(&offer);
     (offer, expired)
 }

@@ -189,7 +189,8 @@ impl FanOut<'_, '_> {
         }
         let has_copies = facts.iter_copies(&task.query.events).next().is_some();
         task.answer.is_partial |= !self.parts.replicas.is_indexed(site)
-            || context.is_own_site(site) && !context.membership.is_ready();
+            || context.is_own_site(site)
+                && (!context.membership.is_ready() || context.is_excluded());
         if must_ask_site(self.parts, site) {
             let is_required =
                 has_copies || self.is_rule_new || !facts.list_flooded_nodes().is_empty();

@@ -99,7 +99,11 @@ fn is_reporting(context: &Context, site: SiteId) -> bool {
 
 fn classify_missing_link(context: &Context, site: SiteId) -> Route {
     let is_live = !context.is_own_site(site) && context.directory.live_shore_sites.contains(&site);
-    match is_live || is_reporting(context, site) || context.clock_ms < STARTUP_MS {
+    match is_live
+        || context.is_site_heard(site)
+        || is_reporting(context, site)
+        || context.clock_ms < STARTUP_MS
+    {
         true => Route::Missing,
         false => Route::Unreachable,
     }
@@ -161,6 +165,7 @@ fn find_owner_route(parts: &mut CopyParts<'_>, key: &Key) -> Route {
 /// Whether `site` has evidence that has yet to reach its holders, or this owner.
 pub fn is_site_lagging(context: &Context, site: SiteId) -> bool {
     context.is_site_lagging(site)
+        || context.is_site_heard(site) && !is_reporting(context, site)
         || !context.is_own_site(site)
             && get_received_site_status(context, site).is_some_and(|(status, time_ms)| {
                 status.backlog_entries > 0 && is_site_status_fresh(context, time_ms)
