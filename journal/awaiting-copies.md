@@ -54,3 +54,6 @@ Default seeds showed two more. A witness that had waited 15 s ignored the copy t
 look silent, so an owner that has just found copies is now required.
 
 Taking the flag for an unfinished upload made the ring wait for a heal, which failed two tests.
+
+A run of 2,000 default seeds then found four nodes that answered "no copies" without knowing: an archive that had just started and not heard of the lag, a former delegate without a route to other sites,
+a revoked server whom its members no longer answered, and an owner between two connections to a saturated site. Each now waits or passes the request on.

@@ -5,7 +5,7 @@
 - Test: `crates/hmesh-bench/src/load/tests.rs`: `each_promise_check_fails_on_a_record_that_violates_it`, `an_alert_on_the_events_of_one_node_fails_the_check`; `crates/hmesh-oracle/src/tests.rs`: `floods_excuse_an_episode_by_node_only_if_all_its_nodes_differ_only_in_withheld_events`, `an_inner_correlations_sources_count_for_as_long_as_its_match`
 - Rerun: the production load, with 200 nodes for 600 s, passes P3 for 5,309 verdicts. On a busy host, that dev build failed P4's and P9's latency and P6's deadline. 700 `random` and 150 `extended` seeds of the simulator pass with the new oracle
 - Cost: a load's record file has version 6, so `hmesh load check` reads no record of 0.2.0
-- Remaining: [five narrow excuses](widened-simulator.md#excuses-that-remain-wider-than-the-guarantees) of the oracle and the simulator
+- Remaining: [six narrow excuses](widened-simulator.md#excuses-that-remain-wider-than-the-guarantees) of the oracle and the simulator
 
 The request limit of 0d84ac1 and a4451ac belonged to the copy lookups, which 0.2 removed. Nobody restored the probe wait of 9c11161, or
 reviewed the simulator's P3 check of 59fe1dc and 1e63706 again.

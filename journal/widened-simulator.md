@@ -84,6 +84,7 @@ Each of these failed seeds, and the fault was the check's.
 - An inner match that needs several events of one millisecond takes all that other steps could use, as in the evaluator.
 - Two names of one event's copies are aliases (T80). No workload has them.
 - A site that has lost all its disks learns of a revocation anew, and retains what the revoked node gave it meanwhile (1 seed in 1,100). Its nodes have the inputs of a site that was cut off all the time, and that must keep its history.
+- An episode by node that is dated within a flood whose disk is lost need not alert ([N42](bug-N42-replay-of-a-flood-after-the-loss-of-its-disk.md); 1 seed in 2,000).
 - With a short retention, one wrong clock may expire data once the run is longer than the period.
 
 ## Runs

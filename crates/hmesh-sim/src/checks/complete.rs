@@ -7,7 +7,9 @@ use hmesh_oracle::RequiredEpisode;
 use super::connectivity::{find_healthy_end_ms, list_scopes};
 use super::rule_changes::{get_final_index, select_required};
 use super::{Run, build_surviving_oracle};
-use crate::workload::{EPOCH_MS, Entity, describe_episode, get_identity, parse_episode};
+use crate::workload::{
+    EPOCH_MS, Entity, describe_episode, get_identity, get_rule_kind, parse_episode,
+};
 
 pub fn find_violations(run: &Run) -> Vec<String> {
     // Without a shore site, a vessel's own nodes must list its episodes.
@@ -29,7 +31,7 @@ pub fn find_violations(run: &Run) -> Vec<String> {
     });
     required
         .filter(|required| !listed.contains(&get_identity(required.episode)))
-        .filter(|required| !may_expire_unlisted(run, required))
+        .filter(|required| !may_expire_unlisted(run, required) && !is_in_lost_flood(run, required))
         .map(|required| {
             format!(
                 "no alert for {} at {} ms, completed at {} ms by {:?}; withheld: {}, only by node: {}, needs_flood_comparison: {}",
@@ -43,6 +45,23 @@ pub fn find_violations(run: &Run) -> Vec<String> {
             )
         })
         .collect()
+}
+
+/// Whether the episode has two sources only by node, and is dated within a flood whose withheld events are lost.
+fn is_in_lost_flood(run: &Run, required: &RequiredEpisode<Entity>) -> bool {
+    let key = (
+        get_rule_kind(required.episode.rule),
+        required.episode.entity.0,
+    );
+    required.is_only_by_node
+        && run.iter_submissions(key).any(|index| {
+            let submission = &run.history.submissions[index];
+            run.may_be_withheld(index, key)
+                && (run.history).is_disk_lost(submission.host, submission.sent_ms, i64::MAX)
+                && (submission.events.iter()).any(|event| {
+                    event.get_key() == key && EPOCH_MS + event.time_ms >= required.event_time_ms
+                })
+        })
 }
 
 /// Whether the episode may have expired before its first deadline that the console's last disk saw.
