@@ -199,9 +199,10 @@ impl Cluster {
             http,
             ..NodeConfig::new(data_directory, credentials_directory)
         })?;
+        // It has only defaults, some of which an earlier release would refuse.
+        table.remove("ingest");
         if member.site.is_none() {
             // The console has all of a node's other settings.
-            table.remove("ingest");
             table.remove("shared_host");
         }
         write_private_file(&self.get_config_path(index), table.to_string().as_bytes())
