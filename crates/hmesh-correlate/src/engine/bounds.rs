@@ -124,7 +124,7 @@ impl Bounds {
     #[inline]
     pub fn compute_bound(
         &self,
-        (slot, record): (usize, &Record),
+        (slot, record): (usize, &mut Record),
         entity_hash: u64,
         (time_ms, slice): (i64, u32),
     ) -> Bound {
@@ -133,8 +133,8 @@ impl Bounds {
         let mut totals = sum_cells(layout, record.get_rule_cells(slot), slice);
         let mut newest_ms = record.activity.newest_ms;
         let mut may_have_two_sources = record.activity.other_log_ms > after_ms;
-        if overflow.newest_ms > after_ms {
-            self.visit_evicted_steps(entity_hash, slice, |index, step_count| {
+        if overflow.newest_ms > after_ms && !record.unevicted_slots.contains(slot) {
+            let is_evicted = self.visit_evicted_steps(entity_hash, slice, |index, step_count| {
                 let channel = &layout.channels[index];
                 let share =
                     compute_channel_share(channel, record.get_channel_cells(slot, index), slice);
@@ -142,6 +142,9 @@ impl Bounds {
                 totals.add_share(channel, evicted_share.min(channel.get_max_share() - share));
                 (newest_ms, may_have_two_sources) = (newest_ms.max(overflow.newest_ms), true);
             });
+            if !is_evicted {
+                record.unevicted_slots = record.unevicted_slots.with(slot);
+            }
         }
         let share = layout.compute_root_share(&mut totals);
         let mut assessment = Assessment::Impossible;
@@ -168,14 +171,27 @@ impl Bounds {
     }
 
     /// Visits each channel that has evicted steps of the entity within a horizon before `slice`, or later.
-    fn visit_evicted_steps(&self, entity_hash: u64, slice: u32, mut visit: impl FnMut(usize, u64)) {
+    /// Returns whether the entity has any at all.
+    fn visit_evicted_steps(
+        &self,
+        entity_hash: u64,
+        slice: u32,
+        mut visit: impl FnMut(usize, u64),
+    ) -> bool {
         let first_period = (slice / SLICES_PER_HORIZON).saturating_sub(1);
         let mut estimates = smallvec::SmallVec::<[(usize, u64); 16]>::new();
-        for (_, sketches) in self.overflow.sketches.range(first_period..) {
+        let mut is_evicted = false;
+        for (&period, sketches) in self.overflow.sketches.iter().rev() {
+            if is_evicted && period < first_period {
+                break;
+            }
             for (&index, sketch) in sketches {
                 let format = get_cell_format(&self.layout.channels[index]);
                 let step_count = sketch.estimate(&format, entity_hash);
-                estimates.extend((step_count > 0).then_some((index, step_count)));
+                is_evicted |= step_count > 0;
+                if step_count > 0 && period >= first_period {
+                    estimates.push((index, step_count));
+                }
             }
         }
         estimates.sort_unstable();
@@ -184,6 +200,7 @@ impl Bounds {
             let buckets = self.layout.channels[estimates[0].0].buckets.clone();
             buckets.for_each(|index| visit(index, step_count));
         }
+        is_evicted
     }
 
     /// Moves `cell` of a record whose newest fact is at `newest_ms` to the sketches.

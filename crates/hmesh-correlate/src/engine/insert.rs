@@ -104,6 +104,11 @@ impl Engine {
         if evaluation != Evaluation::Immediate {
             return None;
         }
+        let latest_ms = last_ms.min(bounds.newest_ms);
+        let window = time_ms.div_euclid(timespan_ms);
+        if latest_ms < (window + 1) * timespan_ms && record.is_decided(slot, window) {
+            return None;
+        }
         let bound = bounds.compute_bound((slot, record), entity_hash, (time_ms, increment.slice));
         let strength = bound.share.min(FULL_SHARE) / (FULL_SHARE / 16);
         record.strength = record.strength.max(strength as u8);

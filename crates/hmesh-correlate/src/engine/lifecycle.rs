@@ -197,6 +197,7 @@ impl Engine {
             return;
         }
         self.entities.update_records(|record| {
+            record.unevicted_slots = Default::default();
             edit_slice(&mut record.cells, |cells| {
                 cells.retain_mut(|cell| {
                     let change = changes[cell.get_slot()]

@@ -14,6 +14,7 @@ mod flooded_repeats;
 mod insert;
 mod layout;
 mod lifecycle;
+mod lookback;
 mod partial;
 mod reader;
 mod record;

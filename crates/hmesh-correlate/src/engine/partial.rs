@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 
+use super::lookback::Lookback;
 use super::reader::KeyReader;
 use super::shortfall::{Shortfall, SweepProfile};
 use super::witness::SupportPass;
@@ -13,14 +14,9 @@ use crate::Direction;
 use crate::counter::Precision;
 use crate::evaluator::{Evaluator, KeyFact, split_by_time};
 use crate::plan::Plan;
-use crate::versions::{SECOND_MS, round_down_to_second};
 
 /// Covers batching and transit, so that live inserts land after the snapshot.
 const INITIAL_LAG_MS: i64 = 3000;
-/// A busy key usually crosses at the window's first event, on a fraction of its history. So its
-/// lookback starts with about this many facts, and grows until that event is settled.
-const INITIAL_LOOKBACK_FACTS: usize = 96;
-const LOOKBACK_GROWTH: i64 = 8;
 
 /// A time at which the episode exists.
 #[derive(Debug)]
@@ -97,46 +93,9 @@ pub(super) fn is_refuted_across_sites(
         && evaluator.get_units() >= plan.root().required_units
 }
 
-fn get_full_lookback_ms(plan: &Plan) -> i64 {
-    plan.root().horizon_ms - 1
-}
-
-/// A sweep with a partial lookback may be wasted, so it must cost far less than a full one.
-fn round_lookback_ms(plan: &Plan, lookback_ms: i64) -> i64 {
-    let full_ms = get_full_lookback_ms(plan);
-    if lookback_ms > full_ms / 3 {
-        full_ms
-    } else {
-        lookback_ms
-    }
-}
-
-/// Returns how long before `window` its last [`INITIAL_LOOKBACK_FACTS`] start. For a key with few
-/// facts, this is the only read of the index that its search needs.
-fn find_initial_lookback_ms(reader: &mut KeyReader<'_>, window: &Range<i64>) -> i64 {
-    let full_ms = get_full_lookback_ms(reader.plan);
-    let page_size = INITIAL_LOOKBACK_FACTS.min(reader.store.page_size);
-    let mut unread = round_down_to_second(window.start - full_ms)..window.end;
-    let mut entry_count = 0;
-    // Hidden facts are read and not returned, so the pages are limited too.
-    for _ in 0..3 {
-        let page = reader.read_entries(&mut unread, Direction::Descending, page_size);
-        entry_count += page.partition_point(|entry| entry.time_ms < window.start);
-        unread.end = unread.end.min(window.start);
-        if unread.is_empty() {
-            return full_ms;
-        } else if entry_count >= page_size {
-            break;
-        }
-    }
-    // A sweep starts at a whole second, which must be in the cache.
-    let origin_ms = round_down_to_second(unread.end + SECOND_MS - 1);
-    round_lookback_ms(reader.plan, (window.start - origin_ms).max(0))
-}
-
 impl Sweep {
-    fn new(plan: &Plan, window: &Range<i64>, lookback_ms: i64) -> Box<Self> {
-        let origin_ms = round_down_to_second(window.start - lookback_ms);
+    fn new(plan: &Plan, window: &Range<i64>, lookback: &Lookback) -> Box<Self> {
+        let origin_ms = lookback.get_origin_ms(plan, window);
         Box::new(Self {
             evaluator: Evaluator::new(plan, Precision::Condition),
             origin_ms,
@@ -188,8 +147,7 @@ pub(super) struct Partial {
     earliest_insert_ms: Option<i64>,
     /// How often an insert fell behind the snapshot.
     invalidation_count: u32,
-    /// How long before the window a new sweep starts. `None` before the first.
-    lookback_ms: Option<i64>,
+    lookback: Lookback,
     /// Whether the condition has held on facts of several sites that had a sole source.
     is_copied: bool,
     /// The same for facts of several nodes.
@@ -233,9 +191,7 @@ impl Partial {
             return Outcome::Found(crossing);
         }
         let (plan, is_resumed) = (reader.plan, self.suspended.is_some());
-        if self.lookback_ms.is_none() {
-            self.lookback_ms = Some(find_initial_lookback_ms(reader, window));
-        }
+        self.lookback.initialize(reader, window);
         let mut sweep = self
             .suspended
             .take()
@@ -250,11 +206,9 @@ impl Partial {
                 return Outcome::Found(crossing);
             }
             let is_finished = sweep.next_ms == window.end;
-            if !self.has_full_lookback(plan) && (is_finished || sweep.is_in_window) {
-                let lookback_ms = self.get_lookback_ms(plan).max(1) * LOOKBACK_GROWTH;
-                let lookback_ms = round_lookback_ms(plan, lookback_ms);
-                self.lookback_ms = Some(lookback_ms);
-                sweep = Sweep::new(plan, window, lookback_ms);
+            if !self.lookback.is_complete(plan) && (is_finished || sweep.is_in_window) {
+                self.lookback.extend(plan);
+                sweep = Sweep::new(plan, window, &self.lookback);
             } else if is_finished {
                 self.run_due_steps(plan, window, &mut sweep, window.end);
                 if self.earliest_insert_ms.is_none() {
@@ -263,14 +217,6 @@ impl Partial {
                 sweep = self.start_sweep(plan, window);
             }
         }
-    }
-
-    fn get_lookback_ms(&self, plan: &Plan) -> i64 {
-        self.lookback_ms.unwrap_or(get_full_lookback_ms(plan))
-    }
-
-    fn has_full_lookback(&self, plan: &Plan) -> bool {
-        self.get_lookback_ms(plan) == get_full_lookback_ms(plan)
     }
 
     fn start_sweep(&mut self, plan: &Plan, window: &Range<i64>) -> Box<Sweep> {
@@ -288,7 +234,7 @@ impl Partial {
         self.recent_due_ms = earliest_ms.map(|time_ms| time_ms - lag_ms.min(INITIAL_LAG_MS));
         self.snapshot
             .clone()
-            .unwrap_or_else(|| Sweep::new(plan, window, self.get_lookback_ms(plan)))
+            .unwrap_or_else(|| Sweep::new(plan, window, &self.lookback))
     }
 
     fn sweep_page(
@@ -298,9 +244,10 @@ impl Partial {
         window: &Range<i64>,
     ) -> Option<Crossing> {
         let plan = reader.plan;
-        let has_full_lookback = self.has_full_lookback(plan);
+        let has_full_lookback = self.lookback.is_complete(plan);
         let mut times = sweep.next_ms..window.end;
         let page = reader.read_entries(&mut times, Direction::Ascending, reader.store.page_size);
+        let page = self.lookback.thin_entries(plan, window, page);
         for entries in split_by_time(&page) {
             let time_ms = entries[0].time_ms;
             if has_full_lookback {

@@ -19,7 +19,7 @@ use crate::{
 const SKIPPED_POSTINGS_PER_FACT: u64 = 8;
 
 /// A key with more facts in the times of a search is read from the index each time.
-const MAX_CACHED_ENTRIES: usize = 512;
+const MAX_CACHED_ENTRIES: usize = 4096;
 
 /// Names one fact by its time, its position in its log, and a hash of its content. Facts that share a
 /// term have the same id.

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::layout::{Channel, Increment, Layout, StageTotals};
 use super::watch::Watch;
 use crate::Source;
+use crate::plan::IndexSet;
 
 /// A rule has a channel for at most each of its 8,192 leaves, and one for flood markers.
 const CHANNEL_BITS: u32 = 14;
@@ -153,6 +154,8 @@ pub(super) struct Record {
     /// Sorted by slot and window.
     pub watches: Box<[Watch]>,
     pub activity: Activity,
+    /// The slots whose sketches were found to have nothing of the entity, which lasts while it has a record.
+    pub unevicted_slots: IndexSet,
     /// The low bits of the engine's insert count at the last use.
     pub last_use: u32,
     /// The highest bound so far, in sixteenths of its threshold, up to 16.
