@@ -17,6 +17,7 @@ Each `bug-*.md` file records one [bug](#bugs). The other files record design dec
 |  | [evidence-index](evidence-index.md) | reading one key's facts from logs that are ordered by origin |
 |  | [postings](postings.md) | one index entry for each entity, runs by day, and a rebuild that does not stop detection |
 |  | [engine-under-the-built-in-pack](engine-under-the-built-in-pack.md) | the engine under caps, alternatives and nesting |
+|  | [entity-records](entity-records.md) | one record for each entity, at a cost that does not grow with age |
 |  | [ring-and-handoff](ring-and-handoff.md) | owners, proofs and settlement |
 |  | [aged-fleet](aged-fleet.md) | a new owner of a long history |
 |  | [alert-storms](alert-storms.md) | a storm of one rule delays no other |

@@ -1,5 +1,7 @@
 # The engine under the built-in pack
 
+[Entity records](entity-records.md) have since replaced the sketches and watches described here, and the benchmark has other options.
+
 ## Problem
 
 The engine was tuned on one uncapped `risk_score` of one hour. The built-in pack has caps, alternatives, nested sequences
