@@ -8,6 +8,7 @@ Each `bug-*.md` file records one [bug](#bugs). The other files record design dec
 | --- | --- | --- |
 | Detection | [gaps](gaps.md) | one treatment of the copies that a decider lacks |
 |  | [asking-for-copies](asking-for-copies.md) | a decider asks flooded nodes, and no longer guesses |
+|  | [awaiting-copies](awaiting-copies.md) | no timeout counts as "no copies", and a lag becomes visible |
 |  | [flood-backups](flood-backups.md) | many small backups, or following the whole withheld log |
 |  | [thinning](thinning.md) | which events of a flood an origin may withhold |
 |  | [sources-by-host](sources-by-host.md) | two sources by host, and across two releases |
@@ -19,6 +20,7 @@ Each `bug-*.md` file records one [bug](#bugs). The other files record design dec
 |  | [engine-under-the-built-in-pack](engine-under-the-built-in-pack.md) | the engine under caps, alternatives and nesting |
 |  | [entity-records](entity-records.md) | one record for each entity, at a cost that does not grow with age |
 |  | [ring-and-handoff](ring-and-handoff.md) | owners, proofs and settlement |
+|  | [summaries](summaries.md) | a ring that exchanges counters, in shadow mode |
 |  | [aged-fleet](aged-fleet.md) | a new owner of a long history |
 |  | [alert-storms](alert-storms.md) | a storm of one rule delays no other |
 |  | [misbehaving-peers](misbehaving-peers.md) | what one compromised node can do |
@@ -26,12 +28,14 @@ Each `bug-*.md` file records one [bug](#bugs). The other files record design dec
 |  | [rule-scope](rule-scope.md) | which earlier episodes alert after a change |
 |  | [rule-matcher](rule-matcher.md) | the Sigma loader and the matcher |
 |  | [careful-intruder](careful-intruder.md) | the built-in pack |
+|  | [selectors-and-sweeps](selectors-and-sweeps.md) | selecting rules by metadata, and sweeps of one port |
 |  | [default-rules](default-rules.md) | the pack of release 0.1 |
 |  | [backtest](backtest.md) | where a backtest runs |
 |  | [pack-transfer](pack-transfer.md) | a pack crosses an uplink once |
 | Inputs | [file-input](file-input.md) | a file input for which reading twice is harmless |
 |  | [declared-host](declared-host.md) | counting the equal lines of several servers |
 |  | [declared-format](declared-format.md) | one parser for a source, in place of guesses |
+|  | [pack-parsers](pack-parsers.md) | a new log format without a release |
 |  | [shipper-times](shipper-times.md) | the times, zones and identities that shippers state |
 |  | [backpressure](backpressure.md) | slow peers, and clients that retry |
 |  | [inputs](inputs.md) | the first choices for inputs |
@@ -40,6 +44,7 @@ Each `bug-*.md` file records one [bug](#bugs). The other files record design dec
 |  | [wrong-clock](wrong-clock.md) | lines that a wrong clock rejects |
 |  | [log-parsing](log-parsing.md) | the speed of parsing |
 |  | [ingest-profile](ingest-profile.md) | where a node's ingest time goes |
+|  | [collector-cost](collector-cost.md) | a collector against syslog-ng, rsyslog and rsigma |
 |  | [node-runtime](node-runtime.md) | the node's threads |
 |  | [assumptions-inputs-rules](assumptions-inputs-rules.md) | inputs and rules against their specifications |
 | Console | [console-state](console-state.md) | cursors, ids, tombstones and deliveries |
@@ -51,11 +56,14 @@ Each `bug-*.md` file records one [bug](#bugs). The other files record design dec
 |  | [broadcast-or-owners](broadcast-or-owners.md) | broadcast to the site, or send to a key's owners |
 |  | [replication-cost](replication-cost.md) | the cost of replicating a contribution |
 |  | [contribution-cost](contribution-cost.md) | that cost at the stress load |
+|  | [cost-of-a-holder](cost-of-a-holder.md) | what a holder pays outside its index, and the speed of backlogs |
 |  | [roles-follow-capability](roles-follow-capability.md) | a role goes to a node that can do it |
+|  | [slow-roles](slow-roles.md) | slow nodes and congested sites give up their roles |
 |  | [overload](overload.md) | overload must not look like failure |
 |  | [split-site-heal](split-site-heal.md) | the heal of a split site |
 |  | [verdict-relay](verdict-relay.md) | verdicts behind a small server |
 |  | [revocation](revocation.md) | what a revocation keeps |
+|  | [join-tokens](join-tokens.md) | enrolling a node with one command |
 |  | [transport](transport.md) | the cost of QUIC on an idle node |
 |  | [protocol-structure](protocol-structure.md) | the protocol's parts |
 | Uplinks | [uplink](uplink.md) | the uplink's bytes on real processes |

@@ -1,6 +1,6 @@
 # T88: attempts count twice if only one path reduces repeated messages
 - Class: W
-- State: fixed; a limit for copies under another host name, and for a summary without its previous line
+- State: partly fixed
 - Found by: the clients tester, a model
 - Test: `crates/hmesh-correlate/tests/correlate/repeats.rs`: `full_copies_add_nothing_to_an_earlier_repeat_summary`, `a_repeat_summary_stands_for_no_other_event_that_arrives_later`, `a_repeat_summary_stands_for_no_other_event`, `a_repeat_summary_adds_nothing_to_earlier_full_copies`; `crates/hmesh-proto/src/tests/flood_summaries.rs`: `full_copies_add_nothing_to_a_repeat_summary_in_any_order_or_site`, `later_full_copies_of_a_repeat_summary_are_no_second_source`
 - Cost: about 40 bytes for each unmatched repeat. A witness with such a repeat costs up to two reads of 2,048 facts, and a second search if it has a surplus
