@@ -41,7 +41,7 @@ What a pause can break, and the answer to each:
 | p99 from the line to the alert, 3 nodes, ms | 158 | 174 | 189 | 249 | 395 |
 
 The delay adds to the p99 almost in full. A large fleet's p99 is 250 ms without it, against a goal of 300, so the default is 40, although 100 would meet
-the goal of a third of rsyslog's cost. The research had proposed 250. `ingest.max_read_delay_ms` keeps the choice.
+the goal of a third of rsyslog's cost. The first proposal was 250. `ingest.max_read_delay_ms` keeps the choice.
 
 ## The matcher
 
@@ -105,7 +105,7 @@ that it has read for 10 s. For 200 lines among 10,000, and 2,000 among 100,000: 
 | a line that matches nothing | 2.5 µs | 1.9 | 0.5 |
 | one that matches, from the runs at 0 and 10% | 37 µs | 23 | 10 |
 
-The research had measured 5 to 6 µs and 66 on a noisier host, and its prototype's gain of 4 to 5 times probably came from skipping parsers by tag, and from having no engine. So most goals are missed.
+An earlier measurement gave 5 to 6 µs and 66 on a noisier host, and an early prototype's gain of 4 to 5 times probably came from skipping parsers by tag, and from having no engine. So most goals are missed.
 A line takes about 8,100 instructions, and the profile is flat: 1,700 in the matcher, 2,000 in the header, time and dispatch, and the rest in the formats and the patterns.
 Halving that needs a parser that scans each line once, with the exact behaviour of today's. Over RELP, each sync's cycle of wake-ups, signature and
 broadcast costs about 0.8 ms, which is three times its 128 lines. The batches of 1 MiB have a cost too: their two buffers are allocated anew, and the page faults

@@ -17,7 +17,7 @@ Only the last was built. The others were rejected on paper.
 
 | option | finding |
 | --- | --- |
-| a larger budget for watches | The research measured 34 µs at hour 8. The sketches of 300,000 busy keys still fill their 4 MB |
+| a larger budget for watches | A trial measured 34 µs at hour 8. The sketches of 300,000 busy keys still fill their 4 MB |
 | exact records only for keys that pass the sketches | It keeps spilling, per-period rebuilds and the separate top keys, and adds a tier |
 | exact counts for each entity and period | Exact for late events too, but 2 to 3 times the memory, and 504 periods for a busy key of a one-hour rule |
 | counts shared by all rules of a detection rule | A ring owner gets facts, not observations, and a rule's fields or aliases may differ |
@@ -37,7 +37,7 @@ record moves to sketches, and a restart or a changed rule leaves facts *uncounte
 | a lookback by count, thinned by leaf, and a cache of one search's reads | 3 lines/s, the day of a weekly boundary: reads; searching | 15.2; 7.6 µs | 5.3; 3.3 µs |
 | a budget of 128 MB, which ends the evictions; a decided window skips the bound | 100 lines/s, days 7 to 9: inserts | 4.7 to 6.6 µs | 1.9 to 2.1 µs |
 
-The boundary's "before" includes futile searches that the buckets removed: 11.2 reads and 4.7 µs were left for the lookback. The new index landed between
+The boundary's "before" includes futile searches that the buckets removed: 11.2 reads and 4.7 µs were left for the lookback. The new index was added between
 the first two rows, and its gain is not in this table. A record also remembers that the sketches lack its entity; that was not measured by itself.
 
 ## Costs
