@@ -130,6 +130,8 @@ pub struct Network {
     pub cut_pair: Option<[HostIndex; 2]>,
     /// Two groups of hosts that reach all others, but not each other.
     pub cut_groups: [BTreeSet<HostIndex>; 2],
+    /// The side of each host in a network partition. Those that are not listed form one more side.
+    pub sides: BTreeMap<HostIndex, usize>,
     /// The last probes, each with its sender and recipient.
     pub recent_probes: Vec<(HostIndex, HostIndex, Vec<u8>)>,
     /// Inputs in flight, by arrival time and sending order.
@@ -191,6 +193,7 @@ impl Fleet {
         self.hosts
             .get(recipient)
             .is_some_and(|host| host.mesh.is_some())
+            && self.network.sides.get(&sender) == self.network.sides.get(&recipient)
             && (self.is_same_site(sender, recipient)
                 || self.hosts[sender].interface.has_route
                     && self.hosts[recipient].interface.has_route)

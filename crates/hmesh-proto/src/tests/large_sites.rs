@@ -91,3 +91,52 @@ fn a_false_record_gives_no_role_and_changes_no_member_that_was_checked() {
     }
     fleet.run_until(REPAIR_MS, |fleet| has_members(fleet, 0..19, 19));
 }
+
+#[test]
+fn a_site_whose_first_members_are_silent_starts_without_a_key_for_each_pair() {
+    let mut fleet = Fleet::create(&[("port", NODE_COUNT + 16)]);
+    (16..NODE_COUNT + 16).for_each(|host| fleet.restart_host(host));
+    fleet.run_until(15_000, |fleet| {
+        has_members(fleet, 16..NODE_COUNT + 16, NODE_COUNT)
+    });
+    let key_count = fleet.get_mesh(NODE_COUNT).context.membership.count_keys();
+    assert!(key_count <= 60, "key_count={key_count}");
+}
+
+/// Runs for `duration_ms` while each of `node_count` nodes acknowledges two events a second.
+fn run_under_load(fleet: &mut Fleet, node_count: usize, duration_ms: i64) {
+    for _ in 0..duration_ms / 100 {
+        let tick = fleet.now.monotonic_ms as usize / 100;
+        for host in (tick % 5..node_count).step_by(5) {
+            fleet.submit_events(
+                host,
+                &build_key(LARGE_RULE, &format!("{tick}-{host}")),
+                0..1,
+            );
+        }
+        fleet.run_for(100);
+    }
+}
+
+#[test]
+fn every_node_of_a_small_side_lists_its_alert_in_time() {
+    for (side_count, delay_ms) in [(4, 1000), (10, 0)] {
+        let mut fleet = Fleet::start(&[("port", 60)]);
+        run_under_load(&mut fleet, 60, 3000);
+        fleet.network.sides = (0..60).map(|host| (host, host % side_count)).collect();
+        run_under_load(&mut fleet, 60, delay_ms);
+        let get_key = |host: usize| build_key(SMALL_RULE, &format!("user-{}", host % side_count));
+        for host in 60 - side_count..60 {
+            fleet.submit_events(host, &get_key(host), 0..2);
+            fleet.submit_events(host - side_count, &get_key(host), 2..3);
+        }
+        run_under_load(&mut fleet, 60, TIMELY_MS);
+        let late_hosts =
+            (0..60).filter(|host| fleet.list_alerts(*host, &get_key(*host)).is_empty());
+        assert_eq!(
+            Vec::from_iter(late_hosts),
+            [0; 0],
+            "side_count={side_count} delay_ms={delay_ms}"
+        );
+    }
+}

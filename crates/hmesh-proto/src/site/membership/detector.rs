@@ -19,8 +19,9 @@ const CONFIRMATION_PINGS: u8 = 3;
 /// Pings of a periodic probe, which has no such evidence.
 const PERIODIC_PINGS: u8 = 7;
 const FIRST_CONTACT_PINGS: u8 = 3;
-/// The members that it has never heard of, which a node pings in an interval while it gets no roster.
-const SEARCH_COUNT: usize = 16 * FANOUT;
+/// The most members that it has never heard of, which a node pings in an interval while it gets no roster.
+const MAX_SEARCH_COUNT: usize = 16 * FANOUT;
+const SEARCH_GROWTH: usize = 4;
 /// The time in which a live member's refutation crosses the tree.
 const REFUTATION_TIMEOUT_MS: i64 = 1500;
 const INDIRECT_PROBE_COUNT: usize = 3;
@@ -410,11 +411,12 @@ impl Membership {
             .into_iter())
         .partition(|node| self.is_contact(*node, &self.members[node]));
         retried.extend(contacts.choose_multiple(&mut self.random, retry_count));
-        let search_count = match self.is_roster_expected() {
+        // Each live one costs a key exchange, so the search speeds up only while it finds few.
+        self.search_count = match self.is_roster_expected() {
             true => 1,
-            false => SEARCH_COUNT,
+            false => (SEARCH_GROWTH * self.search_count).clamp(FANOUT, MAX_SEARCH_COUNT),
         };
-        retried.extend(strangers.choose_multiple(&mut self.random, search_count));
+        retried.extend(strangers.choose_multiple(&mut self.random, self.search_count));
         for node in retried {
             self.ping_member(node);
         }

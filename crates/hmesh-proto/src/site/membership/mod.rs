@@ -160,6 +160,8 @@ pub struct Membership {
     enrolment_hash: u64,
     /// The first [`FANOUT`] members in role order, alive or not, if all budgets were equal.
     first_members: Vec<NodeId>,
+    /// How many of the members that it has never heard of this node pinged in the last interval.
+    search_count: usize,
     retired: BTreeSet<NodeId>,
     /// The members that have a check in progress.
     pending_checks: BTreeSet<NodeId>,
@@ -213,6 +215,7 @@ impl Membership {
             own_revision: 1,
             enrolment_hash: 0,
             first_members: Vec::new(),
+            search_count: 0,
             members,
             retired: BTreeSet::new(),
             pending_checks: BTreeSet::new(),

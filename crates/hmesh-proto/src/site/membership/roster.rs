@@ -109,13 +109,19 @@ impl Membership {
         self.own_revision = self.revision;
     }
 
-    /// Whether one of the first members answers or may yet do so. All that reach it hear of each other.
+    /// Whether this node knows many members, or one of the first members answers or may yet do so. All
+    /// that reach such a member hear of each other.
     pub(super) fn is_roster_expected(&self) -> bool {
         let own_node = self.credentials.identity().node;
         self.clock_ms < CONTACT_TIMEOUT_MS + self.awareness.get_slack_ms()
+            || self.members.len().saturating_sub(self.list_unheard().len()) >= 2 * FANOUT
             || (self.first_members.last())
                 .is_none_or(|last| compute_role_key(own_node) < compute_role_key(*last))
             || (self.first_members.iter()).any(|node| self.is_responsive(*node))
+    }
+
+    fn list_unheard(&self) -> Vec<NodeId> {
+        self.select_unsettled(|_, member| member.knowledge == Knowledge::None)
     }
 
     /// Chooses the members that this node contacts without having heard of them.
