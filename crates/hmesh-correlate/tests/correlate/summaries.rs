@@ -458,6 +458,34 @@ fn the_bound_applies_the_window_decay_and_shared_values() {
 }
 
 #[test]
+fn merged_slices_count_exactly_the_fullest_timespan() {
+    // Three hours are 16 slices. A timespan has four of the events, and they span 17 slices.
+    let times_ms =
+        [1, 2, 3, 4, 9, 15, 21].map(|hour| START_MS + hour * HOUR_MS - i64::from(hour == 4));
+    for (threshold, watch_count) in [(4, 8), (5, 0)] {
+        let rules = compile_rule(&format!(
+            "type: event_count, rules: [a], group-by: [source.ip], timespan: 3h, condition: {{gte: {threshold}}}"
+        ));
+        let (mut ring, mut origins) = (Ring::new(&rules), Origins::new(&rules));
+        for time_ms in times_ms {
+            let facts =
+                origins.acknowledge_event(1, time_ms, r#""kind":"a","source.ip":"10.0.0.1""#);
+            ring.add_facts(&facts, ALL_SLOTS);
+        }
+        assert!(
+            ring.holders
+                .get_mut(&1)
+                .unwrap()
+                .table
+                .pack_buckets(i32::MAX)
+        );
+        ring.replace_owner();
+        ring.deliver_batches(&mut ChaCha8Rng::seed_from_u64(0));
+        assert_eq!(ring.watches.len(), watch_count);
+    }
+}
+
+#[test]
 fn only_a_current_key_is_watched_one_event_early() {
     let rule = "type: event_count, timespan: 1d, condition: {gte: 4}";
     let events = [(1, 0, ""), (2, 1, ""), (3, 2, ""), (4, 3, "")];
