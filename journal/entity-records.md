@@ -71,10 +71,14 @@ The rest of the duplicates are races: an owner that has finished its own episode
 fifth of the CPU, but `a_storm_s_unacknowledged_verdicts_leave_room_for_another_rule` failed with it, and one run stalled for 20 s. Neither cause was found.
 Taking the other ranks' episodes from the end of the queue would need no waiting.
 
+100,000 episodes took 324 s on a host with a load average over 100: 140,820 verdicts, 1.7 to 2.2 ms on each node for an alert, and at most 202 MB. The last tenth
+took 150 s, and 42 of another rule's 335 alerts took over 5 s. That run was not profiled. The goal of 60 s is missed.
+
 ## The watchlist and the backtest
 
 Nominating keys no longer costs inserts anything. Evaluating the nominees still takes 0.2 s of CPU in six nodes, so the API reuses an answer for 20 times as long as it took.
-The backtest sorts each key's facts by time, and evaluates batches of keys in parallel with a small index each.
+The backtest sorts each key's facts by time, and evaluates batches of keys in parallel with a small index each. 98,000 observations took 3.8 s and
+0.7 s of CPU, and 980,000 took 24.7 and 6.1. Neither had an alert, and the former code used as much CPU at 490,000, so the reported 16 times for 10 was not reproduced.
 
 ## Distance to the roofline
 
