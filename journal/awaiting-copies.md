@@ -56,4 +56,5 @@ look silent, so an owner that has just found copies is now required.
 Taking the flag for an unfinished upload made the ring wait for a heal, which failed two tests.
 
 A run of 2,000 default seeds then found four nodes that answered "no copies" without knowing: an archive that had just started and not heard of the lag, a former delegate without a route to other sites,
-a revoked server whom its members no longer answered, and an owner between two connections to a saturated site. Each now waits or passes the request on.
+a revoked server whom its members no longer answered, and an owner between two connections to a saturated site. Each now waits or passes the request on, except a server that does not know of its revocation yet.
+A void copy also ended the search of its holder. And a holder with a failing disk answered partially for 40 s, so it now passes the request on.

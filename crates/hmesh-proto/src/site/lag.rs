@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::context::{Context, LAG_DURATION_MS};
 use crate::encoding::{encode, take_value};
+use crate::link::LinkKind;
 use crate::log::{Coverage, LogId, Position, Stream};
 use crate::site::membership::ProbeTrailer;
 use crate::site::replication::Replicator;
@@ -132,7 +133,9 @@ impl LagMonitor {
         }
         let clock_ms = context.clock_ms;
         let overdue_ms = clock_ms - MAX_DELAY_MS - get_batch_delay_ms(context);
-        let mut is_lagging = replicator.lacks_announced_evidence();
+        let mut links = (context.lag.links.iter()).filter_map(|link| context.links.get(*link));
+        let mut is_lagging =
+            replicator.lacks_announced_evidence() || links.any(|link| link.kind == LinkKind::Site);
         for (node, member) in &mut self.members {
             member.remove_received(context);
             is_lagging |= (member.missing.as_ref())

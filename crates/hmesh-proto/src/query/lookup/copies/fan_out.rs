@@ -41,9 +41,13 @@ impl FanOut<'_, '_> {
     /// Reads the index of `site`, or with `None` that of the ring.
     pub fn load_facts(&mut self, site: Option<SiteId>) -> WindowFacts {
         let Task { rule, query, .. } = &self.task;
-        (self.parts.get_engine(site))
+        let mut facts = (self.parts.get_engine(site))
             .map(|engine| WindowFacts::load(engine, rule, &query.key, &query.events))
-            .unwrap_or_default()
+            .unwrap_or_default();
+        // A void copy refutes nothing, so it must not end the search.
+        let logs = &self.parts.context.logs;
+        facts.retain_facts(|fact| !logs.is_invalid_or_revoked(fact.source.into()));
+        facts
     }
 
     fn get_window_start_ms(&self) -> i64 {
@@ -188,15 +192,27 @@ impl FanOut<'_, '_> {
             return;
         }
         let has_copies = facts.iter_copies(&task.query.events).next().is_some();
-        task.answer.is_partial |= !self.parts.replicas.is_indexed(site)
-            || context.is_own_site(site)
-                && (!context.membership.is_ready() || context.is_excluded());
-        if must_ask_site(self.parts, site) {
+        let is_indexed = self.parts.replicas.is_indexed(site);
+        let is_own_site = context.is_own_site(site);
+        if is_own_site
+            && !is_indexed
+            && context.durability.failure.is_some()
+            && find_archive(context).is_some()
+        {
+            // Its index stays incomplete until the disk works.
+            self.open_step(Destination::Archive, true);
+            return;
+        } else if must_ask_site(self.parts, site)
+            || !is_indexed && !is_own_site && self.parts.can_ask_site(site)
+        {
             let is_required =
                 has_copies || self.is_rule_new || !facts.list_flooded_nodes().is_empty();
             self.open_step(Destination::Site(site), is_required);
             return;
         }
+        let context = &*self.parts.context;
+        self.task.answer.is_partial |=
+            !is_indexed || is_own_site && (!context.membership.is_ready() || context.is_excluded());
         others.extend(lagging);
         self.ask_nodes(site, &facts, others);
     }

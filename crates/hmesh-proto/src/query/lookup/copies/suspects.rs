@@ -59,6 +59,10 @@ impl WindowFacts {
         loaded
     }
 
+    pub fn retain_facts(&mut self, is_kept: impl Fn(&Fact) -> bool) {
+        self.facts.retain(is_kept);
+    }
+
     pub fn iter_copies<'a>(
         &'a self,
         events: &'a BTreeSet<EventId>,
