@@ -28,7 +28,9 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
     let line_count = MIN_LINE_COUNT + 2 * log.lines().count();
     for line in log.lines().cycle().take(line_count) {
         if let Ok(Some(event)) = parser.parse_line(line.as_bytes(), 0) {
-            let expected = pack.match_event(&event, &mut MatchState::default()).to_vec();
+            let expected = pack
+                .match_event(&event, &mut MatchState::default())
+                .to_vec();
             assert_eq!(pack.match_event(&event, &mut state), expected, "{line}");
         }
     }
