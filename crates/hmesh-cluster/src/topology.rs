@@ -236,8 +236,8 @@ mod tests {
                 "topology.toml:3: unknown field `node`",
             ),
             (
-                "name = 'a'\nnodes = 501",
-                "topology.toml: site \"a\": nodes is 501",
+                "name = 'a'\nnodes = 1001",
+                "topology.toml: site \"a\": nodes is 1001",
             ),
             ("name = '../a'\nnodes = 1", "name must be"),
             ("name = 'a'\nnodes = 1\ncount = 0", "has no site"),
