@@ -59,6 +59,7 @@ Each `bug-*.md` file records one [bug](#bugs). The other files record design dec
 |  | [cost-of-a-holder](cost-of-a-holder.md) | what a holder pays outside its index, and the speed of backlogs |
 |  | [roles-follow-capability](roles-follow-capability.md) | a role goes to a node that can do it |
 |  | [slow-roles](slow-roles.md) | slow nodes and congested sites give up their roles |
+|  | [linear-membership](linear-membership.md) | a start without a key exchange for each pair, and a site of 1,000 that did not settle |
 |  | [overload](overload.md) | overload must not look like failure |
 |  | [split-site-heal](split-site-heal.md) | the heal of a split site |
 |  | [verdict-relay](verdict-relay.md) | verdicts behind a small server |

@@ -78,7 +78,7 @@ took 150 s, and 42 of another rule's 335 alerts took over 5 s. That run was not 
 
 Nominating keys no longer costs inserts anything. Evaluating the nominees still takes 0.2 s of CPU in six nodes, so the API reuses an answer for 20 times as long as it took.
 The backtest sorts each key's facts by time, and evaluates batches of keys in parallel with a small index each. 98,000 observations took 3.8 s and
-0.7 s of CPU, and 980,000 took 24.7 and 6.1. Neither had an alert, and the former code used as much CPU at 490,000, so the reported 16 times for 10 was not reproduced.
+0.7 s of CPU, and 980,000 took 24.7 and 6.1. Neither had an alert, and the former code used as much CPU at 490,000, so an earlier finding of 16 times the time for 10 times the data was not reproduced.
 
 ## Distance to the roofline
 
