@@ -82,6 +82,29 @@ fn the_events_of_an_inner_match_serve_a_chain_that_does_not_use_it() {
     assert!(!has_episode(outer, &[&burst[..], &later[1..]].concat()));
 }
 
+/// Bug N71.
+#[test]
+#[should_panic(expected = "a further event removes the episode")]
+fn a_further_event_in_the_millisecond_of_two_inner_matches_removes_no_episode() {
+    let outer = "type: temporal_ordered, rules: [probe, probe, b], timespan: 1h";
+    let inner =
+        "type: event_count, rules: [a], group-by: [port], timespan: 1h, condition: {gte: 1}";
+    let text = format_rule("main", outer) + &format_rule("probe", inner);
+    let rules = try_compile_rules(&text).unwrap();
+    let count_episodes = |ports: &[u16]| {
+        let mut origins = Origins::new(&rules);
+        let mut facts = origins.acknowledge_event(2, START_MS + 1000, r#""kind":"b""#);
+        for (id, port) in ports.iter().enumerate() {
+            let fields = format!(r#""kind":"ab","port":{port},"event.id":"{id}""#);
+            facts.extend(origins.acknowledge_event(1, START_MS, &fields));
+        }
+        collect_witnesses(&mut create_engine(&rules, &facts)).len()
+    };
+    assert_eq!(count_episodes(&[21, 21, 22]), 1);
+    let episode_count = count_episodes(&[21, 21, 22, 22]);
+    assert_eq!(episode_count, 1, "a further event removes the episode");
+}
+
 #[test]
 fn the_sources_of_an_inner_match_count_beyond_the_outer_timespan() {
     let outer = "type: temporal_ordered, rules: [scan, b], timespan: 10m";

@@ -254,7 +254,7 @@ fn hidden_facts_count_only_after_they_become_visible() {
     let mut unmasked_count = 0;
     for (seed, mut random) in iterate_seeds(300) {
         let (definition, mut events) = generate_case(&mut random);
-        // Without copies and floods, more evidence never removes an episode.
+        // A later copy could remove an episode's second source.
         for event in &mut events {
             event.nodes = event.nodes.pop_first().into_iter().collect();
             event.flooded_nodes.clear();
@@ -262,7 +262,8 @@ fn hidden_facts_count_only_after_they_become_visible() {
         let rules = compile_definition(&definition);
         let mut engine = create_limited_engine(&mut random, &rules);
         let mut findings = BTreeMap::new();
-        let mut expected_found = BTreeSet::new();
+        // Both sets are cumulative: a finding stays when a later event removes its episode (N71).
+        let (mut expected, mut expected_found) = (BTreeSet::new(), BTreeSet::new());
         let mut hidden_node = 2;
         for batch in schedule_deliveries(&mut random, &rules, &mut events) {
             insert_batch(&mut engine, &mut events, batch);
@@ -296,11 +297,11 @@ fn hidden_facts_count_only_after_they_become_visible() {
                 .collect();
             expected_found
                 .extend(find_expected_episodes(&rules, &definition, &visible).into_keys());
-            let expected = find_expected_episodes(&rules, &definition, &events).into_keys();
+            expected.extend(find_expected_episodes(&rules, &definition, &events).into_keys());
             assert_eq!(
                 findings,
-                expected
-                    .map(|episode| (episode.clone(), expected_found.contains(&episode)))
+                (expected.iter())
+                    .map(|episode| (episode.clone(), expected_found.contains(episode)))
                     .collect(),
                 "seed {seed}"
             );
@@ -447,6 +448,30 @@ fn copies_that_release_0_1_acknowledged_add_neither_score_nor_a_source() {
         episode_count += witnesses.len();
     }
     assert!(episode_count > 100, "{episode_count}");
+}
+
+/// Bug N70.
+#[test]
+#[should_panic(expected = "two events serve three steps, with the verified score Some(4.0)")]
+fn copies_that_release_0_1_acknowledged_serve_no_further_step() {
+    let rules = compile_rule("type: temporal_ordered, rules: [a, b, c, a], timespan: 1h");
+    // The ids vary the order of the fingerprints.
+    for id in 0..16 {
+        let mut origins = Origins::new(&rules);
+        let mut acknowledge = |node, offset_ms, kinds| {
+            let fields = format!(r#""kind":"{kinds}","event.id":"{kinds}-{id}""#);
+            origins.acknowledge_event(node, START_MS + offset_ms, &fields)
+        };
+        let originals = [acknowledge(1, 0, "ab"), acknowledge(1, 0, "ac")].concat();
+        let mut engine = create_engine(&rules, &originals);
+        engine.insert_facts(&acknowledge(3, 5000, "a"));
+        assert!(collect_witnesses(&mut engine).is_empty(), "id {id}");
+        engine.insert_facts(&convert_to_version_1(originals, 2, 0));
+        if let Some((episode, witness)) = collect_witnesses(&mut engine).pop_first() {
+            let score = rules.rules()[0].evaluate_at(&episode.key, witness.time_ms, &witness.facts);
+            panic!("id {id}: two events serve three steps, with the verified score {score:?}");
+        }
+    }
 }
 
 #[test]
