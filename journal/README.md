@@ -102,9 +102,9 @@ Each `bug-*.md` file records one [bug](#bugs). The other files record design dec
 
 | entries | fixed | limit | partly fixed | open | total |
 | --- | --- | --- | --- | --- | --- |
-| all | 398 | 42 | 19 | 8 | 467 |
+| all | 399 | 42 | 19 | 10 | 470 |
 | open or partly fixed in release 0.2.3 | 47 | 41 | 11 | 1 | 100 |
-| added since | 27 | 1 | 7 | 7 | 42 |
+| added since | 28 | 1 | 7 | 9 | 45 |
 
 The [known issues](../docs/known-issues.md) say what a user still sees of the open and partly fixed ones.
 
@@ -571,6 +571,9 @@ The [known issues](../docs/known-issues.md) say what a user still sees of the op
 | [S6](bug-S6-refill-awaits-void-entries.md) | a refill awaits void entries, and the vessel serves no scores | P | partly fixed | `a_refill_ends_although_a_revocation_on_board_voids_what_the_mirror_has_offered`; no failing test | none known |
 | [S7](bug-S7-missed-single-source-marks.md) | some alerts with one source are not marked in time | P | partly fixed | none. `hmesh-sim`'s check `single_source.rs` reports it | none |
 | [S8](bug-S8-uplink-change-ends-request-for-copies.md) | a vessel takes copies for a second source if its uplink changes while it asks for the originals | W | partly fixed | fails: `copies_of_many_entities_at_once_break_no_promise` | after a link has failed under a slow request, alerts by node wait 7 s for its successor |
+| [S10](bug-S10-revoked-holder-answers-for-its-site.md) | a holder that has just been revoked answers for its site without the members that refuse it | W | open | fails: `a_revoked_holder_does_not_answer_without_the_members_that_refuse_it` | none |
+| [S11](bug-S11-replay-after-a-longer-retention.md) | a replay of expired events alerts while a vessel's retention period is being raised | W | open | fails: `a_replay_of_expired_events_raises_no_alert_after_the_retention_period_grows` | none |
+| [S12](bug-S12-late-report-ends-a-lag.md) | the first report on a new uplink ends a vessel's lag | W | fixed | `a_late_report_on_a_new_uplink_does_not_end_the_lag_of_a_vessel` | a site counts as lagging for 7 s after its first report without a backlog |
 | [Leads](bug-lead-doubled-logs.md) | logs were doubled under `nocreate` with `compress`, and under rsync, with changes of the zone | W | fixed | `each_line_counts_once_under_logrotate` | see [file-input.md](file-input.md) |
 | [Lead](bug-lead-file-read-errors.md) | a read error drops an archive, and zeros after half a line join two lines | L | fixed | `a_read_error_at_any_step_drops_no_rotation` | an archive is tried again 30 s after a read error |
 | [Lead](bug-lead-handoff-confirmation.md) | a backlog toward any neighbour delays a handoff | P | fixed | `a_backlog_toward_another_node_does_not_delay_a_handoff` | during a handoff, a node sends the archive its unconfirmed ranges once a second |

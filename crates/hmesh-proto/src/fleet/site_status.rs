@@ -164,8 +164,10 @@ pub fn handle_site_status(
 ) {
     let is_subscribed = replicator.get_inbound(&(id, connection)).is_some()
         || ring.get_feed_link(id) == Some(connection);
-    let was_stale = get_received_site_status(context, id)
-        .is_some_and(|(_, known_ms)| !is_site_status_fresh(context, known_ms));
+    let known = get_received_site_status(context, id);
+    let was_stale =
+        (known.as_ref()).is_some_and(|(_, known_ms)| !is_site_status_fresh(context, *known_ms));
+    let had_backlog = known.is_some_and(|(known, _)| known.backlog_entries > 0);
     let Some(site) = context
         .directory
         .sites
@@ -177,7 +179,9 @@ pub fn handle_site_status(
     // The message may have waited in the socket while this process was paused.
     let time_ms = context.clock_ms - i64::from(age_ms) - context.clock.get_recent_stall_ms();
     gateway.record_successor(time_ms);
-    if site_status.backlog_entries > 0 && id != context.identity.site {
+    // A new link reports no lag until it has measured one, and that report can itself be late. So the
+    // lag lasts for `LAG_DURATION_MS` after the first report without a backlog.
+    if (site_status.backlog_entries > 0 || had_backlog) && id != context.identity.site {
         let until_ms = context.lag.sites_until_ms.entry(id).or_default();
         *until_ms = (time_ms + LAG_DURATION_MS).max(*until_ms);
     }
