@@ -4,7 +4,7 @@
 - Found by: the simulator, in 3 of 2,000 seeds
 - Test: `crates/hmesh-proto/src/tests/single_source.rs`: `an_alert_is_marked_although_a_pack_has_removed_its_rule`, `an_alert_is_marked_while_its_stream_reaches_the_other_collector_first`
 - Cost: for an alert by node whose rule is removed, each check reads the logs of its window at one holder of each site
-- Remaining: the alert of a removed rule is not marked if the originals are withheld, or if a site has over 1,024 of its facts. In default seed 5040, 37 alerts of a burst are not marked, for an unknown reason
+- Remaining: the alert of a removed rule is not marked if the originals are withheld, or if a site has over 1,024 of its facts
 
 The logs of three seeds show these circumstances. The causes are from reading.
 

@@ -62,7 +62,8 @@ pub struct RecheckSchedule {
     /// The due time and the round of the checks in the whole fleet.
     fleet_checks: BTreeSet<(i64, AlertKey, usize)>,
     sites: BTreeMap<SiteId, SiteState>,
-    is_loaded: bool,
+    /// When the stored alerts were loaded, which schedules their checks in the whole fleet.
+    loaded_ms: Option<i64>,
     is_changed: bool,
     next_store_ms: i64,
 }
@@ -132,7 +133,8 @@ impl RecheckSchedule {
     /// Keeps the alerts across restarts, and starts a sweep of each site that has regained something.
     pub fn reconcile_schedule(&mut self, context: &mut Context) {
         let clock_ms = context.clock_ms;
-        if !std::mem::replace(&mut self.is_loaded, true) {
+        if self.loaded_ms.is_none() {
+            self.loaded_ms = Some(clock_ms);
             let (positions, examined, marks): (BTreeSet<Position>, Coverage, _) =
                 context.load_state(STATE_NAME);
             self.marks = marks;
@@ -165,9 +167,11 @@ impl RecheckSchedule {
                 has_uploaded.into(),
                 status.members_alive,
             ];
-            // The checks in the whole fleet cover what has returned before this process started.
+            // The first checks in the whole fleet cover the sites that report before those start.
+            // The first report of any other site is a return.
+            let is_covered = (self.loaded_ms).is_some_and(|ms| clock_ms < ms + ROUND_DELAYS_MS[0]);
             let state = self.sites.entry(site).or_insert(SiteState {
-                presence,
+                presence: if is_covered { presence } else { [0; 3] },
                 degraded_ms: Some(i64::MIN),
                 sweep: None,
             });
