@@ -54,6 +54,8 @@ pub struct SummaryOwner {
     watches: Watches,
     shadow: Shadow,
     first_day: i32,
+    /// Candidates whose windows end by this time may have been discarded as expired.
+    discarded_end_ms: i64,
     next_sweep_ms: i64,
 }
 
@@ -73,6 +75,7 @@ impl SummaryOwner {
             watches: Watches::default(),
             shadow: Shadow::default(),
             first_day: i32::MIN,
+            discarded_end_ms: i64::MIN,
             next_sweep_ms: context.clock_ms + SWEEP_INTERVAL_MS,
         }
     }
@@ -105,6 +108,7 @@ impl SummaryOwner {
         self.send_requests(context);
         self.feeds.clear();
         self.ranks.clear();
+        self.discarded_end_ms = i64::MIN;
         self.shadow.excuse_verdicts();
         (self.table, self.counters) = create_table(context);
         context.request_reconciliation();
@@ -118,7 +122,10 @@ impl SummaryOwner {
         links: impl Iterator<Item = SubscriptionKey>,
     ) {
         let first_day = get_first_retained_day(context);
-        if std::mem::replace(&mut self.first_day, first_day) > first_day {
+        if std::mem::replace(&mut self.first_day, first_day) > first_day
+            || self.discarded_end_ms > context.logs.get_retention_start_ms()
+        {
+            tracing::debug!("reloading the summaries, since the retention start has moved back");
             self.reset_feeds(context);
         }
         let is_changed = !(ranks.clone().map(|rank| rank.0)).eq(self.ranks.keys().copied());
@@ -183,6 +190,7 @@ impl SummaryOwner {
 
     fn forget_other_episodes(&mut self, context: &Context) {
         let start_ms = context.logs.get_retention_start_ms();
+        self.discarded_end_ms = self.discarded_end_ms.max(start_ms);
         let is_kept = |episode: &Episode| {
             self.ranks.contains_key(&episode.key.get_partition())
                 && episode.get_time_range().end > start_ms
@@ -268,7 +276,11 @@ impl SummaryOwner {
     ) -> Option<()> {
         let SummaryCandidate { episode, feeds } = candidate;
         let end_ms = episode.get_time_range().end;
-        if self.watches.is_decided(&episode) || end_ms <= context.logs.get_retention_start_ms() {
+        if self.watches.is_decided(&episode) {
+            return None;
+        }
+        if end_ms <= context.logs.get_retention_start_ms() {
+            self.discarded_end_ms = self.discarded_end_ms.max(end_ms);
             return None;
         }
         let rule = context.rules.get_rule(episode.key.rule)?;
@@ -347,6 +359,10 @@ impl SummaryOwner {
         (rule, episode): (&Rule, &Episode),
         facts: &[Fact],
     ) {
+        // The ring may still have the facts of an expired window, which is no candidate.
+        if episode.get_time_range().end <= context.logs.get_retention_start_ms() {
+            return tracing::debug!(?episode, "expecting no watch of an expired window");
+        }
         // A witness that was found before a change of rules may be none afterwards.
         let is_current = context
             .rules
