@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hmesh_proto::Alert;
 
-use super::rule_changes::may_be_void_rule;
+use super::rule_changes::{may_be_lost_rule, may_be_void_rule};
 use super::{Run, TIMELY_MS};
 use crate::history::ServedAlert;
 use crate::workload::{EPOCH_MS, parse_episode, parse_versioned_episode};
@@ -39,8 +39,17 @@ pub fn find_violations(run: &Run) -> Vec<String> {
         parse_versioned_episode(alert)
             .is_some_and(|episode| may_be_void_rule(run.history, episode.rule))
     };
+    // Nor does anything prove a rule whose pack no disk has any more.
+    let has_lost_rule = |alert: &Alert| {
+        let first = (run.history.alerts.iter()).find(|served| served.alert.id == alert.id);
+        (parse_versioned_episode(alert).zip(first))
+            .is_some_and(|(episode, first)| may_be_lost_rule(run, episode.rule, first.time_ms))
+    };
     let listed = (run.history.iter_console_alerts()).filter(|alert| {
-        alert.verified || alert.revoked && has_lost_entries || has_void_rule(alert)
+        alert.verified
+            || alert.revoked && has_lost_entries
+            || has_void_rule(alert)
+            || has_lost_rule(alert)
     });
     let mut accounted_ids: BTreeSet<_> = listed.map(|alert| &alert.id).collect();
     for served in &run.history.alerts {

@@ -62,6 +62,19 @@ pub fn may_be_void_rule(history: &History, rule_index: usize) -> bool {
     })
 }
 
+/// Whether a pack with the rule of the oracle's `rule_index` was published by `time_ms`, and was lost
+/// with its server's disk before it reached a surviving one.
+pub fn may_be_lost_rule(run: &Run, rule_index: usize, time_ms: i64) -> bool {
+    let history = run.history;
+    let final_index = get_final_index(history, run.topology.get_hosts());
+    history.iter_publications().any(|(index, pack, record)| {
+        index > final_index
+            && record.time_ms <= time_ms
+            && pack.find_rule_index(get_rule_kind(rule_index)) == Some(rule_index)
+            && history.is_disk_lost(record.server, time_ms, i64::MAX)
+    })
+}
+
 fn check_final_pack(run: &Run, hosts: Range<HostIndex>) -> Result<(), String> {
     let history = run.history;
     let final_index = get_final_index(history, hosts.clone());
