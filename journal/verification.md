@@ -2,11 +2,10 @@
 
 ## Unconfirmed leads
 
-None was traced. The first six were seen during the work on release 0.3, and the other observations in 0.2.
+None was traced. The first five were seen during the work on release 0.3, and the other observations in 0.2.
 
 - Default seed 5030 raises a false alert by node at the ring. Its retention period is 60 s, the events are 6 minutes old, and every node has just restarted.
 - Default seed 5375 raises two false alerts by node. It combines a saturation with slow role holders, a revocation and a short retention period.
-- Default seed 1464 breaks P5: a revoked console lists an alert as unverified, and the only site then loses its disks.
 - On one build with the fix of N24 and without that of N30, default seed 42 raised a false alert by node in the ring, 12 s after the vessel's mirror had recovered from a full disk, and apparently as a pack arrived.
   The mirror answered the request for copies from its own index. The release passes that seed, possibly only through other timing.
 - In one random run before the last fixes, 10 verdicts counted copies without an excuse that the tester's oracle knew, and 12 alerts were not marked. Some of those 12 were that oracle's error.
