@@ -28,5 +28,5 @@ The changes were not measured one by one. These tests require every alert of the
 
 | test | load |
 | --- | --- |
-| `hmesh-sim/tests/overload.rs` (simulated) | 1,300 alerts a second on a vessel, ten times its link; or 10,000 new entities a second |
+| `hmesh-sim/tests/simulation/overload.rs` (simulated) | 1,300 alerts a second on a vessel, ten times its link; or 10,000 new entities a second |
 | `tests/system/storm.rs` (real processes) | 100,000 alerts ashore |

@@ -2,7 +2,7 @@
 - Class: P
 - State: partly fixed
 - Found by: a reading of the journal, by a model
-- Test: `crates/hmesh-proto/src/tests/notices.rs`: `the_sites_of_an_episode_serve_it_if_its_decider_cannot_sync`; `crates/hmesh-sim/tests/failover.rs`: `alerts_stay_timely_when_the_uplinks_mirror_sends_but_receives_nothing`; expected to fail: `alerts_stay_timely_when_any_mirror_sends_but_receives_nothing`
+- Test: `crates/hmesh-proto/src/tests/notices.rs`: `the_sites_of_an_episode_serve_it_if_its_decider_cannot_sync`; `crates/hmesh-sim/tests/simulation/failover.rs`: `alerts_stay_timely_when_the_uplinks_mirror_sends_but_receives_nothing`; expected to fail: `alerts_stay_timely_when_any_mirror_sends_but_receives_nothing`
 - Rerun: as T33
 - Cost: as T33
 - Remaining: if one of a vessel's mirrors stops receiving, an alert took up to 5.9 s in 60 runs of the simulator. Two simulated delays of 14.5 and 19.8 s are unexplained

@@ -2,7 +2,7 @@
 - Class: P
 - State: partly fixed
 - Found by: a model that read the journal
-- Test: `crates/hmesh-proto/src/tests/backlog_wait.rs`: `a_site_detects_new_events_in_time_while_a_mirror_restores_it`; `crates/hmesh-sim/tests/failover.rs`: `alerts_stay_timely_when_all_mirrors_fail`
+- Test: `crates/hmesh-proto/src/tests/backlog_wait.rs`: `a_site_detects_new_events_in_time_while_a_mirror_restores_it`; `crates/hmesh-sim/tests/simulation/failover.rs`: `alerts_stay_timely_when_all_mirrors_fail`
 - Cost: as [T552](bug-T552-refill-delays-alerts-on-board.md)
 - Remaining: an episode that needs lost events waits until the restore brings them. The latencies at 64 kbit/s (p99 4.2 to 6.4 s, and 13 to 16 s under 20 scanners) and after the failure of all mirrors (up to 5.9 s) were measured on 0.2, and nothing has changed them
 

@@ -2,7 +2,7 @@
 - Class: P
 - State: fixed
 - Found by: the independent tests of release 0.1, by models
-- Test: `crates/hmesh-sim/tests/overload.rs`: `a_flood_of_distinct_entities_leaves_other_attacks_timely`
+- Test: `crates/hmesh-sim/tests/simulation/overload.rs`: `a_flood_of_distinct_entities_leaves_other_attacks_timely`
 - Rerun: `stress_cardinality_flood` passes; the slowest alert took 1.2 s
 - Cost: none known
 

@@ -2,7 +2,7 @@
 - Class: P
 - State: fixed
 - Found by: a tester of 0.2.3, a model
-- Test: `crates/hmesh-sim/tests/slow_roles.rs`: `a_congested_shore_site_delays_no_alert_that_does_not_involve_it`
+- Test: `crates/hmesh-sim/tests/simulation/slow_roles.rs`: `a_congested_shore_site_delays_no_alert_that_does_not_involve_it`
 - Cost: two echoes a second on up to seven sites' links, from three delegates of each shore site
 - Remaining: alerts take up to 4 s while the duties move. That recurs when the site tries them again: after 10 minutes, and then after twice as long each time
 

@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: a tester of 0.2.3, a model
-- Test: `crates/hmesh-correlate/tests/correlate/sources.rs`: `events_with_one_id_and_different_counted_values_are_two_sources`; `crates/hmesh-sim/tests/promises.rs`: `events_that_share_their_id_break_no_promise`
+- Test: `crates/hmesh-correlate/tests/correlate/sources.rs`: `events_with_one_id_and_different_counted_values_are_two_sources`; `crates/hmesh-sim/tests/simulation/promises.rs`: `events_that_share_their_id_break_no_promise`
 - Rerun: `flood_sources` passes once its events of this case have `user.exists: true`. Without that, no built-in rule counts them, even with distinct ids. With it, `rules test` gives no alert on 0.2.3, and one now
 - Cost: one comparison for each further entry of an event
 

@@ -2,7 +2,7 @@
 - Class: P
 - State: fixed
 - Found by: a tester of 0.2.3, a model
-- Test: `crates/hmesh-sim/tests/slow_roles.rs`: `a_stuttering_mirror_loses_the_uplink`, `a_stuttering_gateway_loses_its_role`, `tree_roots_with_slow_processors_lose_their_roles`
+- Test: `crates/hmesh-sim/tests/simulation/slow_roles.rs`: `a_stuttering_mirror_loses_the_uplink`, `a_stuttering_gateway_loses_its_role`, `tree_roots_with_slow_processors_lose_their_roles`
 - Cost: a role moves twice for each slow period, as for a failure
 - Remaining: a slow node keeps a role that no other can take, such as that of the only open node of the only shore site. So it does once a third of its site, or 16 nodes, are demoted
 

@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: an independent test on real processes, and the simulator
-- Test: `crates/hmesh-proto/src/tests/withheld_copies.rs`: `an_answer_proves_no_entry_of_the_witness`; `crates/hmesh-sim/tests/promises.rs`: `a_failover_during_a_request_for_copies_raises_no_alert`
+- Test: `crates/hmesh-proto/src/tests/withheld_copies.rs`: `an_answer_proves_no_entry_of_the_witness`; `crates/hmesh-sim/tests/simulation/promises.rs`: `a_failover_during_a_request_for_copies_raises_no_alert`
 - Rerun: none; it has no check
 - Cost: an alert by node waits for a flooded site that has just been cut off until its last report is stale, which takes under 20 s
 - Remaining: none

@@ -2,7 +2,7 @@
 - Class: P
 - State: fixed
 - Found by: the simulator, default seed 1464
-- Test: `crates/hmesh-sim/tests/regressions.rs`: `an_alert_whose_pack_is_lost_is_listed_as_unverified`
+- Test: `crates/hmesh-sim/tests/simulation/regressions.rs`: `an_alert_whose_pack_is_lost_is_listed_as_unverified`
 - Cost: the check of P5 accepts an unverified alert if a pack with its rule was lost with its server's disk, after the alert, and is newer than the fleet's final pack
 
 The error was the check's. A node published a pack at 53,145 ms, and the console listed three alerts of its changed rule 30 ms later, as unverified. At 53,830 ms the only site lost all its disks, before the console had fetched the pack.

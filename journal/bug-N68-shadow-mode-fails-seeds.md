@@ -2,7 +2,7 @@
 - Class: P
 - State: partly fixed
 - Found by: the simulator
-- Test: `crates/hmesh-sim/tests/regressions.rs`: `shadow_mode_expects_no_watch_of_an_expired_window`
+- Test: `crates/hmesh-sim/tests/simulation/regressions.rs`: `shadow_mode_expects_no_watch_of_an_expired_window`
 - Cost: an owner loads all summaries again if its retention start moves back past a discarded candidate
 - Remaining: the messages of the [ring on summaries](summaries.md) may delay simulated alerts. Nodes do not run it
 

@@ -2,7 +2,7 @@
 - Class: W
 - State: open
 - Found by: the simulator, default seed 249
-- Test: fails: `crates/hmesh-sim/tests/false_alerts.rs`: `a_revoked_holder_does_not_answer_without_the_members_that_refuse_it`
+- Test: fails: `crates/hmesh-sim/tests/simulation/false_alerts.rs`: `a_revoked_holder_does_not_answer_without_the_members_that_refuse_it`
 - Cost: none, since nothing has changed
 - Remaining: a copy counts as a second source if its original's node lags, and a revocation of that site's holder has reached this node but neither the holder nor the decider
 

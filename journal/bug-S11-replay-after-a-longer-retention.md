@@ -2,7 +2,7 @@
 - Class: W
 - State: open
 - Found by: the simulator, default seed 5030
-- Test: fails: `crates/hmesh-sim/tests/false_alerts.rs`: `a_replay_of_expired_events_raises_no_alert_after_the_retention_period_grows`
+- Test: fails: `crates/hmesh-sim/tests/simulation/false_alerts.rs`: `a_replay_of_expired_events_raises_no_alert_after_the_retention_period_grows`
 - Cost: none, since nothing has changed
 - Remaining: the replay and an entry that has outlived the originals count as two sources, if the mirror got that entry while the vessel still had the shorter period
 

@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: the simulator, default seed 5375
-- Test: `crates/hmesh-sim/tests/false_alerts.rs`: `a_late_report_on_a_new_uplink_does_not_end_the_lag_of_a_vessel`
+- Test: `crates/hmesh-sim/tests/simulation/false_alerts.rs`: `a_late_report_on_a_new_uplink_does_not_end_the_lag_of_a_vessel`
 - Cost: a site counts as lagging for 7 s after its first report without a backlog. An alert by node can then take one more round trip to it
 
 A saturated vessel had reported a backlog at 52 s, and a request for copies was waiting for it. At 55 s it changed its uplink. A lag is [measured for each link](awaiting-copies.md#making-a-lag-visible),

@@ -2,7 +2,7 @@
 - Class: P
 - State: fixed
 - Found by: the simulator, in 1 of 2,000 seeds
-- Test: `crates/hmesh-sim/tests/promises.rs`: `a_refill_ends_although_a_revocation_on_board_voids_what_the_mirror_has_offered`, `an_interrupted_refill_ends_although_its_mirror_has_since_learned_of_a_revocation`
+- Test: `crates/hmesh-sim/tests/simulation/promises.rs`: `a_refill_ends_although_a_revocation_on_board_voids_what_the_mirror_has_offered`, `an_interrupted_refill_ends_although_its_mirror_has_since_learned_of_a_revocation`
 - Cost: none known
 
 A mirror offered an emptied gateway the log of a node whose revocation it did not know yet. In the test the gateway knows it, and refuses the entries. It then held no certificate of that log, so it could not tell

@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: the simulator, seeds 134 and 139 of `--features copied-bursts`
-- Test: `crates/hmesh-sim/tests/promises.rs`: `copies_of_many_entities_at_once_break_no_promise`
+- Test: `crates/hmesh-sim/tests/simulation/promises.rs`: `copies_of_many_entities_at_once_break_no_promise`
 - Cost: for 10 s after an owner has found copies, a vessel that is cut off delays its alerts by node by up to 20 s
 
 A shore node has all events of 150 entities, and two nodes of a vessel later get half of them each. The requests for copies take over 10 s of the link. The uplink changes meanwhile, and all 150 entities alert

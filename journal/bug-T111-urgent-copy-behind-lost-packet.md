@@ -2,7 +2,7 @@
 - Class: P
 - State: fixed
 - Found by: the simulator
-- Test: `crates/hmesh-sim/tests/satellite.rs`: `the_p99_of_attacks_that_involve_a_vessel_is_below_one_round_trip`
+- Test: `crates/hmesh-sim/tests/simulation/satellite.rs`: `the_p99_of_attacks_that_involve_a_vessel_is_below_one_round_trip`
 - Rerun: that test failed with 11 of 600 alerts over 600 ms, and passes unchanged. With its seeds 1 to 16, 61 of 9,600 simulated alerts were late before, and none now
 - Cost: urgent fragments cross an uncongested uplink three times instead of twice. With all fixes, a vessel under four attacks a second sends 124 kbit/s instead of 98 ([verification](verification.md))
 

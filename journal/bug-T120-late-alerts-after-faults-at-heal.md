@@ -2,7 +2,7 @@
 - Class: P
 - State: fixed
 - Found by: the promise check
-- Test: `crates/hmesh-sim/tests/heal.rs`: `a_gateway_that_resumes_does_not_repeat_the_upload_of_its_successor`; `crates/hmesh-bench/src/load/tests.rs`: `the_deadline_of_a_late_alert_includes_the_backlog_of_its_vessel`
+- Test: `crates/hmesh-sim/tests/simulation/heal.rs`: `a_gateway_that_resumes_does_not_repeat_the_upload_of_its_successor`; `crates/hmesh-bench/src/load/tests.rs`: `the_deadline_of_a_late_alert_includes_the_backlog_of_its_vessel`
 - Rerun: `hmesh bench promises --topology 200 --duration-s 600 --seed 1799503255808` was not run on this build. Side by side on a saturated machine, ed030bc had 108 late alerts over 30 s (the last at 52.5 s) and 0.2.0 had 107 (58.3 s), so the 84 s were no regression
 - Cost: none known
 

@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed for declared hosts; a limit without them
 - Found by: the inputs tester, a model
-- Test: `tests/system/node/declarations.rs`: `equal_lines_in_the_files_of_two_web_servers_are_two_events`, `a_file_without_host_names_and_an_error_log_are_named_problems`; `crates/hmesh-correlate/tests/correlate/declared_hosts.rs`; `crates/hmesh-sim/tests/promises.rs`: `equal_lines_of_declared_hosts_break_no_promise`; the limit: `crates/hmesh-event/tests/parsing/identity.rs`: `undeclared_equal_lines_count_once_because_they_may_be_copies`
+- Test: `tests/system/node/declarations.rs`: `equal_lines_in_the_files_of_two_web_servers_are_two_events`, `a_file_without_host_names_and_an_error_log_are_named_problems`; `crates/hmesh-correlate/tests/correlate/declared_hosts.rs`; `crates/hmesh-sim/tests/simulation/promises.rs`: `equal_lines_of_declared_hosts_break_no_promise`; the limit: `crates/hmesh-event/tests/parsing/identity.rs`: `undeclared_equal_lines_count_once_because_they_may_be_copies`
 - Cost: one more field in each observation of a declared input. A wrong declaration counts a copy as an event
 - Remaining: undeclared equal lines of one second count once. A file input whose matching lines name no host is reported as `undeclared_host`
 - Upgrade to 0.3: set `host` in each input

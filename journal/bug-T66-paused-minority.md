@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: the ring tester, a model
-- Test: `crates/hmesh-sim/tests/promises.rs`: `a_paused_member_s_late_answer_makes_no_majority`
+- Test: `crates/hmesh-sim/tests/simulation/promises.rs`: `a_paused_member_s_late_answer_makes_no_majority`
 - Rerun: `paused_minority` already passed on 0.2
 - Cost: none known
 

@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: the core tester and, as T96, the operator tester, both models
-- Test: `crates/hmesh-proto/src/tests/rule_changes/`: `a_vessel_that_loses_every_disk_keeps_its_site_local_episodes`; `read_errors.rs`: `a_vessel_that_loses_every_disk_serves_its_full_score_or_none`; `refill.rs`; `crates/hmesh-sim/tests/heal.rs`: `alerts_stay_timely_while_a_vessel_is_refilled`
+- Test: `crates/hmesh-proto/src/tests/rule_changes/`: `a_vessel_that_loses_every_disk_keeps_its_site_local_episodes`; `read_errors.rs`: `a_vessel_that_loses_every_disk_serves_its_full_score_or_none`; `refill.rs`; `crates/hmesh-sim/tests/simulation/heal.rs`: `alerts_stay_timely_while_a_vessel_is_refilled`
 - Rerun: `vessel_refill` passes, and the vessel now counts 6 of 6 events. `mixed_refill` runs 0.2.0 on either end of the uplink: nothing is refilled, and no alert is lost
 - Cost: ring owners also index the facts of vessels' site-local keys. A refill sends the retention period's evidence and verdicts down the satellite link, and `/v1/score` answers 503 meanwhile. `RequestRefill` is a new message, which 0.2.0 skips
 - Upgrade: a vessel that lost its disks within the retention period is refilled once its gateway and mirror are upgraded

@@ -2,7 +2,7 @@
 - Class: W
 - State: fixed
 - Found by: a model that read the refused work
-- Test: `crates/hmesh-event/tests/parsing/envelope.rs`: `a_wrapped_line_keeps_its_own_time_host_and_identity`; `crates/hmesh-correlate/tests/correlate/properties.rs`: `each_batch_yields_exactly_the_episodes_that_it_completes`, `a_site_local_entity_has_the_episodes_of_each_site_alone`; `crates/hmesh-sim/tests/floods.rs`
+- Test: `crates/hmesh-event/tests/parsing/envelope.rs`: `a_wrapped_line_keeps_its_own_time_host_and_identity`; `crates/hmesh-correlate/tests/correlate/properties.rs`: `each_batch_yields_exactly_the_episodes_that_it_completes`, `a_site_local_entity_has_the_episodes_of_each_site_alone`; `crates/hmesh-sim/tests/simulation/floods.rs`
 - Rerun: `identity` passes on 0.2, and so do the tests above
 - Cost: none known
 

@@ -207,6 +207,7 @@ fn each_refusal_names_its_cause_and_spends_no_use() {
         ),
         (&token, &other_server, "new", "which is of the fleet rival"),
         (&token[..100], &server, "new", "invalid join token"),
+        (&token, &server, "new --address 0.0.0.0:7400", "cannot dial"),
         (&token, &server, "new+1", "invalid name"),
     ] {
         expect_failure(

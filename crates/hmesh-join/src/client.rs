@@ -78,6 +78,12 @@ pub fn join_fleet(options: &JoinOptions) -> anyhow::Result<JoinOutcome> {
         Some(address) => address.clone(),
         None => SocketAddr::new(find_local_ip(&server)?, DEFAULT_MESH_PORT).into(),
     };
+    let is_undialable = |address: SocketAddr| address.ip().is_unspecified() || address.port() == 0;
+    ensure!(
+        !address.get_socket_address().is_some_and(is_undialable),
+        "peers cannot dial the address {}",
+        String::from(address.clone())
+    );
     let grant = request_grant(options, &server, &private_key, address.clone())?;
     let credentials = Credentials::new(
         TrustRoot::new(grant.fleet_certificate)?,

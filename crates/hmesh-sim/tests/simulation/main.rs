@@ -1,0 +1,12 @@
+//! The simulated scenarios, in one executable so that they run in parallel.
+
+mod failover;
+mod false_alerts;
+mod floods;
+mod heal;
+mod outage;
+mod overload;
+mod promises;
+mod regressions;
+mod satellite;
+mod slow_roles;
