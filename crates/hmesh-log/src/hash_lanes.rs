@@ -1,7 +1,7 @@
 //! BLAKE3 of many short inputs, eight at a time in SIMD lanes.
 //!
 //! The `blake3` crate vectorizes only within one input of several KiB, and a Merkle tree consists of
-//! inputs of one or two blocks. The results equal the crate's (journal/cost-of-a-holder.md).
+//! inputs of one or two blocks. The results equal the crate's (journal/design/cost-of-a-holder.md).
 
 use std::array::from_fn;
 

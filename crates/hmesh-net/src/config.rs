@@ -21,7 +21,7 @@ pub struct NetworkConfig {
     pub satellite_congestion_control: CongestionControl,
     /// On a vessel, sends each packet of live data twice, so that a loss costs no round trip. Off by
     /// default because it doubles the live bytes; turn it on for an unmetered link. See
-    /// journal/congestion-control.md.
+    /// journal/design/congestion-control.md.
     pub duplicate_live_packets: bool,
     /// The control file of [`crate::LinkEmulation`], for test clusters. Without it nothing is emulated.
     pub emulation_file: Option<PathBuf>,
@@ -39,7 +39,7 @@ impl Default for NetworkConfig {
     }
 }
 
-/// A congestion controller. journal/congestion-control.md compares them.
+/// A congestion controller. journal/design/congestion-control.md compares them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum CongestionControl {

@@ -1,4 +1,4 @@
-//! The scheduling of a node on a host that runs hundreds of them (journal/shared-disk.md).
+//! The scheduling of a node on a host that runs hundreds of them (journal/design/shared-disk.md).
 
 use std::time::Duration;
 

@@ -60,7 +60,7 @@ pub struct MeshConfig {
     pub uplink_signature_interval_ms: u32,
     /// Runs the ring on summaries beside the ring on facts, and checks that it would have found every
     /// verdict. It decides nothing and only adds cost, so no configuration file can turn it on. The
-    /// simulator and the protocol's tests do. See journal/summaries.md.
+    /// simulator and the protocol's tests do. See journal/design/summaries.md.
     #[serde(skip)]
     pub summary_shadow: Option<WatchStart>,
 }

@@ -1,7 +1,7 @@
 //! `POST /v1/events` on one persistent HTTP/1.1 connection.
 //!
 //! The generator shares its cores with the nodes that it measures, and a general client costs more
-//! than generating the events (journal/replication-cost.md).
+//! than generating the events (journal/measurements/replication-cost.md).
 
 use std::net::SocketAddr;
 

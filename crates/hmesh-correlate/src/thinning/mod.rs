@@ -5,7 +5,7 @@
 //! the rule's cap, for as long as its oldest member matters. The origin publishes the first such set,
 //! which lasts until the slice ends, and the newest, which lasts as long as any event of the slice
 //! matters. All between are redundant, whatever other nodes hold. The same goes for the first and
-//! newest event of each counted value, and of two hosts. journal/thinning.md has the argument.
+//! newest event of each counted value, and of two hosts. journal/design/thinning.md has the argument.
 //!
 //! The newest set matters only after its slice, so it is released then, or when the flood pauses. A
 //! later step of an ordered rule may matter at any time, so its newest events are released at short

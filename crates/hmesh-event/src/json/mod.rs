@@ -1,7 +1,7 @@
 //! Validates a JSON object and flattens it to dotted fields, in one pass.
 //!
 //! Values borrow from the line. Only nested names and strings with escapes are copied, into the
-//! arena. journal/log-parsing.md compares this with the JSON libraries.
+//! arena. journal/design/log-parsing.md compares this with the JSON libraries.
 
 mod layout;
 

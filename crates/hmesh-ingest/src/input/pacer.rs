@@ -3,7 +3,7 @@
 //! Waking the process costs about fifty times as much as parsing a line, and a sender of a few hundred
 //! lines a second writes each to its own segment. So these sockets are not in the runtime's reactor,
 //! but in one of their own, which the runtime stops watching between two batches. Lines that follow
-//! silence, and bulk traffic, are read at once. journal/collector-cost.md has the measurements.
+//! silence, and bulk traffic, are read at once. journal/design/collector-cost.md has the measurements.
 
 use std::io::{self, Write};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};

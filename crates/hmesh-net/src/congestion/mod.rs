@@ -1,4 +1,4 @@
-//! Congestion controllers. journal/congestion-control.md has the measurements behind them.
+//! Congestion controllers. journal/design/congestion-control.md has the measurements behind them.
 
 mod paced;
 mod terrestrial;

@@ -1,4 +1,4 @@
-//! A shore site whose link delays live data hosts no ring partitions and no mirrors (journal/slow-roles.md).
+//! A shore site whose link delays live data hosts no ring partitions and no mirrors (journal/design/slow-roles.md).
 //!
 //! The site's first delegates time echoes on the live streams of their links. A site that is slow toward
 //! most of the others has the slow link, and says so. It still serves its own evidence.

@@ -12,7 +12,7 @@ const MAX_SAMPLES: usize = 64;
 /// Acknowledgements pause while a lost packet is repaired, which must not shrink the window.
 const PEAK_LIFETIME_MS: i64 = 5000;
 /// A gateway keeps the live data of one round trip and this much more in flight, which covers the
-/// interval between acknowledgements and lets the window grow (journal/uplink.md).
+/// interval between acknowledgements and lets the window grow (journal/design/uplink.md).
 const LIVE_QUEUE_MS: i64 = 1500;
 /// Data that is unacknowledged after a round trip and this much more has waited in a queue.
 const QUEUE_TOLERANCE_MS: i64 = 500;

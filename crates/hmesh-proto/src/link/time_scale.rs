@@ -1,7 +1,7 @@
 //! How much slower than VSAT a vessel's link is.
 //!
 //! Timeouts over the satellite are tuned for a round trip of 700 ms. On a slower link they would
-//! expire before any answer, and the handshakes that follow would fill it (journal/slow-links.md).
+//! expire before any answer, and the handshakes that follow would fill it (journal/design/slow-links.md).
 
 /// A round trip that exceeds each of these adds 1 to the scale. A queue counts too.
 const THRESHOLDS_MS: [i64; 4] = [1300, 1900, 3000, 4000];

@@ -3,7 +3,7 @@
 //! Each fragment is sent twice: at once as a datagram, and with the next flush of the live stream.
 //! An earlier loss may hold up that stream, so a link with room repeats the datagram at that flush.
 //! The receiver takes the first copy, in the order of the indexes. So the sequence is reliable and
-//! ordered, and has dictionaries and a compressor like a stream (journal/urgency.md).
+//! ordered, and has dictionaries and a compressor like a stream (journal/design/urgency.md).
 
 use std::collections::BTreeMap;
 

@@ -1,7 +1,7 @@
 //! Work that nobody waits for in real time: backlogs, scans and rebuilds.
 //!
 //! After a heal every node has such work at once. Done eagerly, it delays probes and heartbeats,
-//! and each false failure adds more of it (journal/overload.md). So it runs in slices, with pauses
+//! and each false failure adds more of it (journal/design/overload.md). So it runs in slices, with pauses
 //! that grow with the time for which the host has descheduled the process. The driver measures that,
 //! and also decides how many slices fit one turn.
 

@@ -6,7 +6,7 @@
 //! [`WINDOW_MS`], and nothing older than [`MAX_LAG_MS`]. While it is full, inputs wait.
 //!
 //! A peer that is silent, has no working disk or makes no progress is not waited for, and the next
-//! node of the core is asked. A quiet origin sends nothing. journal/backpressure.md has the reasons.
+//! node of the core is asked. A quiet origin sends nothing. journal/design/backpressure.md has the reasons.
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -4,7 +4,7 @@
 //! sender's evidence logs, and takes another path than those. A node that still lacks them after
 //! [`MAX_DELAY_MS`] tells the whole site, which then reports a backlog to the others. So does a holder
 //! on each link whose live messages are late. A node probes one
-//! member a second, so this adds no packet while replication keeps up. journal/awaiting-copies.md
+//! member a second, so this adds no packet while replication keeps up. journal/design/awaiting-copies.md
 //! has the alternatives.
 
 use std::collections::BTreeMap;

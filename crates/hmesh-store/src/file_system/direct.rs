@@ -1,7 +1,7 @@
 //! Appends that bypass the page cache, for files that are synced many times a second.
 //!
 //! Linux exempts direct writes from its write-back throttle, so they do not queue behind bulk
-//! writes (journal/shared-disk.md). They must cover whole blocks: each write repeats the start of
+//! writes (journal/design/shared-disk.md). They must cover whole blocks: each write repeats the start of
 //! the last block, as the page cache would, and pads the end with zeros.
 
 use std::fs::File;

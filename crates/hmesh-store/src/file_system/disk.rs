@@ -27,7 +27,7 @@ const IDLE_WRITE_DELAY: Duration = Duration::from_secs(3);
 /// A directory on disk, locked against other processes until this value is dropped.
 pub struct DiskFileSystem {
     /// Writes WAL files with direct I/O, which sustains more syncs on a disk that hundreds of
-    /// processes share (journal/shared-disk.md). Off, because a crash can then lose the last sync's
+    /// processes share (journal/design/shared-disk.md). Off, because a crash can then lose the last sync's
     /// marker, without which a zeroed sector in that batch looks like a torn write.
     pub uses_direct_io: bool,
     directory: PathBuf,

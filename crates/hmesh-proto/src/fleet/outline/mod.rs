@@ -7,7 +7,7 @@
 //! 5. If an owner finds an episode, its request for proofs makes the gateway send those chunks next.
 //!
 //! This only changes the order. The whole backlog follows, so a lost message costs only time.
-//! journal/backlog-outlines.md has the measurements.
+//! journal/design/backlog-outlines.md has the measurements.
 
 mod outliner;
 mod relay;

@@ -1,7 +1,7 @@
 //! When a vessel's gateway and its standby may dial the shore.
 //!
 //! A handshake takes half a second of a 64 kbit/s link. Concurrent ones delay each other beyond
-//! their retransmission timeout, and the uplink with them (journal/uplink.md). So links are dialled
+//! their retransmission timeout, and the uplink with them (journal/design/uplink.md). So links are dialled
 //! one at a time, unless the gateway is searching for a shore node that answers.
 
 use crate::timing::SATELLITE_HANDSHAKE_MS;

@@ -2,7 +2,7 @@
 //!
 //! When a host or a network is overloaded, fixed timeouts expire on live peers. Each false failure
 //! causes handshakes and handoffs, which add load, and the mesh never recovers. So every timeout
-//! grows with the delay that this node sees (journal/overload.md).
+//! grows with the delay that this node sees (journal/design/overload.md).
 
 const SAMPLE_COUNT: usize = 16;
 /// A few slow samples say more about a few paused peers than about this node.

@@ -1,5 +1,5 @@
 //! What members tell each other of third members, so that a start costs each node a constant number of
-//! key exchanges (journal/linear-membership.md).
+//! key exchanges (journal/design/linear-membership.md).
 //!
 //! A node contacts only the first [`FANOUT`] members in role order, and learns of the others from its
 //! neighbours in the tree. Such *hearsay* can only say that a member runs, and with which status. It counts

@@ -1,4 +1,4 @@
-//! A node that is alive but slow gives up its roles (journal/slow-roles.md).
+//! A node that is alive but slow gives up its roles (journal/design/slow-roles.md).
 //!
 //! Its *lag* is a leaky bucket of the time by which its event loop and its probes were late. A role holder
 //! with a high lag compares it with that of a few random members. If most of those are prompt, it demotes

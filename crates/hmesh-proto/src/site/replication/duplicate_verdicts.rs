@@ -1,6 +1,6 @@
 //! Orders an uplink's backlog so that the first verdict of each episode has priority.
 //!
-//! Overloaded nodes decide an episode several times (journal/uplink.md). The duplicates still
+//! Overloaded nodes decide an episode several times (journal/design/uplink.md). The duplicates still
 //! precede the evidence, because the first verdict has not been checked and may be false.
 
 use std::collections::{BTreeSet, VecDeque};

@@ -1,7 +1,7 @@
 //! What a gateway sends on a new uplink before the mirror has answered.
 //!
 //! The answer takes a round trip. Meanwhile the urgent entries of the last seconds, which the failed
-//! uplink has probably lost, follow the `Subscribe` (journal/uplink-failover.md).
+//! uplink has probably lost, follow the `Subscribe` (journal/design/uplink-failover.md).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

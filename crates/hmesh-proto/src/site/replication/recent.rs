@@ -1,7 +1,7 @@
 //! Keeps a vessel's recent entries on the live channel of its uplink.
 //!
 //! A heal or a change of gateway puts them into a backlog. There they would wait behind the late
-//! verdicts of the heal, which can occupy a satellite link for over 10 s (journal/uplink.md).
+//! verdicts of the heal, which can occupy a satellite link for over 10 s (journal/design/uplink.md).
 
 use std::collections::VecDeque;
 

@@ -4,7 +4,7 @@
 //! its site gives to its key and window. It then falls into a *rank* by its rule, its listed rule
 //! and that score. A rank is urgent as a whole while its rate is low, so an abundant one costs
 //! nothing and displaces no other. On a vessel, where an urgent fact costs 400 bytes of the uplink,
-//! a rank earns most of its rate from the alerts that its facts lead to (journal/urgency.md).
+//! a rank earns most of its rate from the alerts that its facts lead to (journal/design/urgency.md).
 
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, Hash};

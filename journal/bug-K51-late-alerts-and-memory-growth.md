@@ -1,14 +1,0 @@
-# K51: late alerts take hours after a long outage, and memory keeps growing
-- Class: P
-- State: partly fixed
-- Found by: the independent tests of release 0.1, by models
-- Test: `crates/hmesh-proto/src/tests/outlines.rs`. Expected to fail: `known_bugs.rs`: `an_episode_of_low_ranking_keys_on_three_vessels_precedes_their_backlogs`. The growth of memory cannot be shown in CI: it needs a run of hours
-- Rerun: none; it has no check. The figures below were measured on 0.2 before its last correctness fixes
-- Cost: outlines are new messages on the uplink
-- Remaining: an episode that the outlines miss waits for the backlog, which may take hours. In a run of two hours, the median node's memory and alert store were still growing
-
-Release 0.2 sends an [outline](backlog-outlines.md) of the backlog first. After three days at 512 kbit/s, the last late alert took 81 to 194 s,
-where 0.1 was extrapolated to 220 minutes.
-
-In the [soak run](soak.md), the median node grew from 34 to 39 MB between minutes 30 and 120. Two causes were fixed afterwards. A shorter run
-showed no difference, and two hours have not been run since.

@@ -1,9 +1,0 @@
-# N43: a site of 1,000 nodes on one saturated host does not settle
-- Class: H
-- State: open
-- Found by: a run on real processes
-- Test: none. The simulator and the harness charge no CPU for probes
-- Cost: none
-- Remaining: if the site's nodes lack CPU at their start, false suspicions and the key exchanges that follow can keep the host saturated. The largest site that has started on real processes since the change has 400 nodes
-
-See [linear membership](linear-membership.md#results).

@@ -1,0 +1,545 @@
+# Bugs
+
+Each file has a bug's cause, its tests and the cost of its fix. The [known issues](../../docs/known-issues.md) say what a user still sees of the open and partly fixed ones.
+
+| area | fixed | limit | partly fixed | open |
+| --- | --- | --- | --- | --- |
+| [Console](#console) | 42 | 7 | 0 | 0 |
+| [Detection](#detection) | 64 | 11 | 10 | 13 |
+| [Inputs](#inputs) | 125 | 13 | 2 | 0 |
+| [Network](#network) | 34 | 1 | 1 | 0 |
+| [Rules](#rules) | 50 | 3 | 0 | 1 |
+| [Storage](#storage) | 70 | 3 | 1 | 0 |
+| [Test tools](#test-tools) | 0 | 0 | 1 | 0 |
+| [Trust](#trust) | 28 | 3 | 0 | 0 |
+| all | 413 | 41 | 15 | 14 |
+
+- **Ids:** T was found by a tester, K was known in release 0.1, J and P were admitted in the journal or the documents, and U concerns
+  the first attempt at release 0.2. N was found in release 0.2.3 or during the work on 0.3, and S by the simulator. A lead came from reading the code. All testers were models.
+- **Classes:** L loses confirmed data or an alert, W is a wrong answer, S is security, H is a crash or hang, and P is another broken promise.
+- **States:** an entry is a *limit* if, for all that remains of it, two histories with equal inputs need different results. Many of those are fixed
+  in their other cases, or for an input that declares its host or format. The [guarantees](../../docs/guarantees.md#limits-without-a-fix) list them.
+- **Tests:** an expected-failure test asserts the correct behaviour, and is marked `#[should_panic]` with the message of that one assertion. A fix removes the mark.
+
+## Console
+
+| id | bug | class | state |
+| --- | --- | --- | --- |
+| [J2](console/J2-alert-store-repair.md) | a damaged alert store loses triage, and outputs send everything again | L | limit |
+| [J3](console/J3-lost-udp-alert.md) | a lost `syslog+udp` alert is recorded as delivered | L | limit |
+| [T318](console/T318-stable-id-changes-after-refill.md) | an incident's `stable_id` can change after a refill | P | limit |
+| [T470](console/T470-syslog-output-behind-proxy.md) | a `syslog+tcp` output loses alerts while its receiver is down behind a TCP proxy | L | limit |
+| [T495](console/T495-voided-console-keeps-mutes.md) | `--void-history` of a console leaves its mutes and closes in force | S | limit |
+| [T498](console/T498-zero-page-checksum.md) | a restored backup has no page checksums, and a zeroed last sector passes its check | W | limit |
+| [Lead](console/lead-second-upgrade.md) | a console that goes back to 0.1 and is upgraded again revives old states | W | limit |
+| [K37](console/K37-alert-store-damage.md) | one flipped bit in the alert store stops or falsifies alerts | L | fixed |
+| [K38](console/K38-clock-step.md) | a clock step deletes a node's alerts and triage state | L | fixed |
+| [K41](console/K41-sampled-alert-at-output.md) | an output gets a sampled alert as unverified, and no update | W | fixed |
+| [K47](console/K47-shared-private-entities.md) | one private address on 40 vessels is one entity | W | fixed |
+| [K49](console/K49-page-defects.md) | eight defects of the page | W | fixed |
+| [K50](console/K50-retry-after-and-package.md) | ignored `Retry-After`, a request storm, missing dependencies and an impossible `group-by` | P | fixed |
+| [N15](console/N15-output-limits.md) | outputs exceed the limits of Teams, Splunk and CEF | L | fixed |
+| [N19](console/N19-page-answers.md) | the page gives wrong answers | W | fixed |
+| [T21](console/T21-read-error-replaces-store.md) | a transient read error replaces an intact alert store | L | fixed |
+| [T60](console/T60-store-id-after-rollback.md) | a restored disk reuses sequence numbers under one store_id | L | fixed |
+| [T61](console/T61-verification-reopens-incident.md) | verifying a sampled alert reopens its closed incident | W | fixed |
+| [T62](console/T62-failing-alerts-block-output.md) | alerts that a receiver fails on block the others | H | fixed |
+| [T67](console/T67-long-poll-after-full-disk.md) | after a full disk, a long poll sleeps through stored alerts | W | fixed |
+| [T68, J7](console/T68-withdrawal-reaches-no-output.md) | a withdrawal never reaches an output | W | fixed |
+| [T81](console/T81-expired-mute.md) | a mute that has ended hides later alerts about earlier events | L | fixed |
+| [T82](console/T82-watchlist-filled-by-alerts.md) | entities with alerts push a one-source attacker off the watchlist | W | fixed |
+| [T83](console/T83-rename-undoes-triage.md) | renaming a rule reopens closed incidents and ends mutes | W | fixed |
+| [T84](console/T84-refill-sends-muted-alerts.md) | a refilled console sends muted alerts to its outputs | W | fixed |
+| [T85](console/T85-merge-opens-acknowledged-incident.md) | an acknowledged incident opens when it joins a closed one | W | fixed |
+| [T86](console/T86-triage-of-long-incident.md) | a refill loses the triage of an incident that outlasts the retention period | L | fixed |
+| [T93](console/T93-console-leads.md) | log text matches search filters, reaches the terminal, and shows another entity's lines | W | fixed |
+| [T94](console/T94-bulk-close-unseen-alert.md) | a bulk close closes an alert that arrived after the selection | W | fixed |
+| [T102](console/T102-retired-site-missing-from-lookups.md) | the entity page and the backtest omit a retired site's evidence | W | fixed |
+| [T181](console/T181-failed-alerts-starve.md) | alerts that failed once are never retried while new alerts keep arriving | H | fixed |
+| [T183](console/T183-later-close-loses.md) | a later close loses to an earlier acknowledgement from another console | W | fixed |
+| [T184](console/T184-refill-reopens-incident-closed-twice.md) | a refill reopens a long incident that was closed twice | W | fixed |
+| [T261](console/T261-second-close-omits-closed-alerts.md) | a refill reopens an incident whose second close omitted the closed alerts | W | fixed |
+| [T292](console/T292-muted-alert-closes-reopened-incident.md) | a muted alert closes an incident that a new site had reopened | W | fixed |
+| [T328](console/T328-refill-loses-single-close.md) | a refill loses a single close whose anchor alert has expired | W | fixed |
+| [T492](console/T492-repair-drops-intact-alerts.md) | one bad page in `alerts.sqlite` deletes intact alerts that have expired in the mesh | L | fixed |
+| [T560](console/T560-domain-with-two-dots.md) | a domain that ends in `..` has an empty entity page | W | fixed |
+| [T581](console/T581-syslog-output-stays-in-long-hold.md) | after one slow delivery, a syslog output behind a proxy with an idle timeout under 4 s confirms nothing | H | fixed |
+| [T582](console/T582-quarantine-outlasts-upgrade.md) | a verdict that an earlier release quarantined stays quarantined after the upgrade | L | fixed |
+| [T612](console/T612-restart-lists-deleted-alerts.md) | after a revocation, a node's restart lists its deleted alerts again | W | fixed |
+| [T650](console/T650-late-reply-undoes-move.md) | a late reply for the previous incident undoes a move on the analysts' page | P | fixed |
+| [T651](console/T651-double-click-test.md) | the browser test of a double click fails if the fleet's warning ends during the click | P | fixed |
+| [T696](console/T696-mute-is-dated-in-the-future.md) | a mute has no effect if its incident was annotated while a console's clock was ahead | W | fixed |
+| [T740](console/T740-restart-lists-deleted-unverified-alerts.md) | a node's restart lists its deleted unverified alerts again | W | fixed |
+| [Lead](console/lead-old-incident-id.md) | after a refill, an old incident id closes another entity's incident | W | fixed |
+| [Lead](console/lead-output-first-address.md) | a UDP output tries only the first address of its host | L | fixed |
+| [Lead](console/lead-retroactive-after-refill.md) | `retroactive` changes after a console's refill | W | fixed |
+| [Lead](console/lead-sigbus-on-full-disk.md) | a start on a full disk with 1 KiB blocks dies without a log line | H | fixed |
+
+## Detection
+
+| id | bug | class | state |
+| --- | --- | --- | --- |
+| [N13](detection/N13-rolling-restart.md) | a rolling restart of the shore delays alerts that need old evidence | P | open |
+| [N21](detection/N21-small-sides.md) | nodes on a small side of a cut list their side's alerts late | P | open |
+| [N23](detection/N23-acknowledgements-in-a-burst.md) | acknowledgements exceed 250 ms with 1,000 nodes, faults and a burst | P | open |
+| [N43](detection/N43-large-site-collapses-on-a-saturated-host.md) | a site of 1,000 nodes on one saturated host does not settle | H | open |
+| [N61](detection/N61-rebuild-delays-alerts-by-node.md) | alerts by node wait for the end of an index's rebuild | P | open |
+| [N62](detection/N62-flood-on-an-old-vessel-hides-a-second-node.md) | on a vessel with release 0.2.3, a flood hides a second node's event | L | open |
+| [N63](detection/N63-silent-member-holds-alerts-by-node.md) | a member that answers probes but no request holds alerts by node back | P | open |
+| [N64](detection/N64-lag-that-few-nodes-see.md) | a lag that few nodes of a large site see can be noticed too late | W | open |
+| [N65](detection/N65-simulated-p99-near-faults.md) | in the simulator, the p99 of alerts in a site or just after a fault can exceed 5 s | P | open |
+| [N70](detection/N70-copies-of-release-0-1-serve-further-steps.md) | copies that release 0.1 acknowledged serve further steps of an ordered rule | W | open |
+| [N71](detection/N71-further-event-removes-an-ordered-episode.md) | a further event of the same millisecond removes an episode of a nested ordered rule | W | open |
+| [S10](detection/S10-revoked-holder-answers-for-its-site.md) | a holder that has just been revoked answers for its site without the members that refuse it | W | open |
+| [S11](detection/S11-replay-after-a-longer-retention.md) | a replay of expired events alerts while a vessel's retention period is being raised | W | open |
+| [J15](detection/J15-unserved-alert.md) | with the decider's disk full and the console down, nobody serves the alert | P | partly fixed |
+| [J16](detection/J16-slow-alerts-on-the-uplink.md) | alerts are late during a restore, after all mirrors fail, and at 64 kbit/s | P | partly fixed |
+| [J17](detection/J17-slow-acknowledgements-and-unthinned-floods.md) | acknowledgements are slow on a shared disk, and some floods are not thinned | P | partly fixed |
+| [N10](detection/N10-alert-storm.md) | an alert storm takes up to 1.4 GB, and slows the decider | H | partly fixed |
+| [N24](detection/N24-single-source-that-lacks-withheld-events.md) | a node that lacks only withheld events passes for the single source | L | partly fixed |
+| [N30](detection/N30-copy-during-replication-lag.md) | a copy is a second source while replication lags | W | partly fixed |
+| [N68](detection/N68-shadow-mode-fails-seeds.md) | shadow mode fails a few simulator seeds | P | partly fixed |
+| [S7](detection/S7-missed-single-source-marks.md) | some alerts with one source are not marked in time | P | partly fixed |
+| [T661](detection/T661-flood-delays-ordered-alert.md) | a flood of a later step delays an ordered rule's alert for minutes | P | partly fixed |
+| [U2](detection/U2-late-alerts-after-a-large-heal.md) | after a cut of 6,000 nodes, late alerts take up to 168 s | P | partly fixed |
+| [J6](detection/J6-compromised-feed-server.md) | a compromised feed server or gateway withholds or invents evidence | S | limit |
+| [J14](detection/J14-unbounded-reads-and-expiry.md) | whole-key reads stall a node, and some data never expires or is loaded again | H | limit |
+| [K52](detection/K52-feigned-backlog-and-signed-copies.md) | a compromised node delays decisions without bound, and hides episodes with copies | S | limit |
+| [N42](detection/N42-replay-of-a-flood-after-the-loss-of-its-disk.md) | a replay alerts after the flooded node has lost its disk | W | limit |
+| [T70](detection/T70-withheld-deleted-before-pack.md) | a cut-off site deletes withheld events that a later pack needs | L | limit |
+| [T76](detection/T76-interrupted-backlog.md) | an interrupted backlog makes one host two sources | W | limit |
+| [T77](detection/T77-redundant-pair-race.md) | one host alerts when the collector that missed events gets the last one first | W | limit |
+| [T271](detection/T271-site-ignores-copies-in-other-site.md) | one host alerts if the node that has all its events is in another site | W | limit |
+| [T309](detection/T309-upgrade-within-one-second.md) | one host alerts if the upgrade from 0.1 splits one second's events, and a second collector gets the first part | W | limit |
+| [T770](detection/T770-copies-derived-before-the-thinned-logs.md) | a new rule derives copies from a time whose withheld originals stay unpublished | W | limit |
+| [U5](detection/U5b-copy-as-second-source.md) | a copy can pass for a second source | W | limit |
+| [J13](detection/J13-resumed-feed-marks-evidence-late.md) | a resumed feed marks punctual evidence as late, and three mistakes in rules | W | fixed |
+| [K11](detection/K11-withheld-log-deleted.md) | a raised threshold finds the withheld events deleted | L | fixed |
+| [K12](detection/K12-unthinned-scanner.md) | a scanner fills a vessel's link under the built-in pack | P | fixed |
+| [K13](detection/K13-hot-key.md) | a hot key with a lagging source saturates every node | H | fixed |
+| [K21](detection/K21-alert-storm.md) | a storm of alerts delays unrelated ones | P | fixed |
+| [N1](detection/N1-hostless-flood-replayed.md) | a flood without host names alerts when it is replayed to a second node | W | fixed |
+| [N2](detection/N2-one-id-with-different-values.md) | events with one id and different counted values are one source | L | fixed |
+| [N3](detection/N3-many-floods-not-thinned.md) | 250 addresses that guess one account are not thinned at all | P | fixed |
+| [N4](detection/N4-evidence-rows.md) | a nested rule's alert lists 11 events as 32 | W | fixed |
+| [N11](detection/N11-late-alerts-after-a-long-split.md) | after a long split of a small port, late alerts miss their deadline | P | fixed |
+| [N33](detection/N33-stale-single-source-mark.md) | an alert stays marked as single-source after its episode has gained two sources | W | fixed |
+| [N40](detection/N40-slow-answer-passes-for-no-copies.md) | a slow answer passes for "no copies" | W | fixed |
+| [N41](detection/N41-missing-link-passes-for-no-copies.md) | an uplink's failover passes for "no copies" | W | fixed |
+| [N66](detection/N66-untraced-simulator-seeds.md) | the simulator demands a verified alert although no disk has its pack | P | fixed |
+| [S3](detection/S3-undeclared-copies-start-thinning.md) | a declared line and its undeclared copy count as two toward a flood | W | fixed |
+| [S5](detection/S5-proven-copies-outlive-a-revocation.md) | a voided node's copies go on hiding a cross-site episode | L | fixed |
+| [S6](detection/S6-refill-awaits-void-entries.md) | a refill awaits void entries, and the vessel serves no scores | P | fixed |
+| [S8](detection/S8-uplink-change-ends-request-for-copies.md) | a vessel takes copies for a second source if its uplink changes while it asks for the originals | W | fixed |
+| [S12](detection/S12-late-report-ends-a-lag.md) | the first report on a new uplink ends a vessel's lag | W | fixed |
+| [S15](detection/S15-first-report-starts-no-check.md) | a site's first report to a console starts no check for a single source | P | fixed |
+| [T1](detection/T1-oversized-verdict.md) | a verdict over 96 KiB is dropped | L | fixed |
+| [T2](detection/T2-short-timespan-backlog.md) | old logs under one-minute rules stop all detection | H | fixed |
+| [T5](detection/T5-candidate-backlog.md) | a burst of episodes makes proof handling quadratic | H | fixed |
+| [T8](detection/T8-nested-backlog.md) | a day's backlog under a nested rule stalls a site | H | fixed |
+| [T9](detection/T9-nested-groups.md) | many inner groups keep every node busy | H | fixed |
+| [T10](detection/T10-hot-key-stall.md) | a score query or a login of a scanner blocks the event loop | H | fixed |
+| [T12](detection/T12-many-correlations.md) | hundreds of correlations delay late cross-site alerts, and a short half-life disables thinning | P | fixed |
+| [T13](detection/T13-settled-without-mirrors.md) | the ring settles while a vessel's three mirrors are down | L | fixed |
+| [T16](detection/T16-unlisted-sites.md) | two ports that do not list each other settle the two halves of an episode | L | fixed |
+| [T18](detection/T18-lost-notice.md) | a vessel never lists an alert whose notice was lost | L | fixed |
+| [T32](detection/T32-retired-port.md) | a port that is retired during an outage never delivers its alerts and evidence | L | fixed |
+| [T33](detection/T33-full-decider.md) | with the console down, one site's full disk hides alerts between two healthy sites | P | fixed |
+| [T45](detection/T45-inherited-withheld-log.md) | replacement hardware signs the withheld events of the old data directory | W | fixed |
+| [T57](detection/T57-nested-rules.md) | nested rules give false and missed alerts | W | fixed |
+| [T63, J8](detection/T63-large-proofs.md) | `hmesh verify` refuses large proofs, and one of a single timestamp is never verified | W | fixed |
+| [T66](detection/T66-paused-minority.md) | a node that was paused during a cut decides on its old view | W | fixed |
+| [T72](detection/T72-flood-hides-inner-matches.md) | thinning hides the episode of an outer rule that counts an inner one's matches | L | fixed |
+| [T73, T100](detection/T73-verify-after-rename.md) | `hmesh verify` refuses the proofs of a renamed rule | W | fixed |
+| [T78](detection/T78-removed-rule-leaves-sample-unverified.md) | a sampled alert cannot be verified once its rule has left the pack | P | fixed |
+| [T79, T573, T574](detection/T79-flood-hides-host-with-same-label.md) | a flood hides an attack on another host with the same first label, or with an address | L | fixed |
+| [T79b](detection/T79b-value-sum-lines.md) | the original lines of a `value_sum` alert are reported as not kept | W | fixed |
+| [T80](detection/T80-relay-renames-host.md) | one host that logs to two collectors raises an alert when a relay changes its host | W | fixed |
+| [T140](detection/T140-unsigned-entry-blocks-settlement.md) | a departed vessel's unsigned entry stops all settlement | P | fixed |
+| [T168](detection/T168-settlement-under-clock-skew.md) | T13 returns if the mirrors' clocks were ahead of their successors' | L | fixed |
+| [T195](detection/T195-one-host-witness-hides-attack.md) | an unreachable site's witness of one host hides an attack on two connected ports | L | fixed |
+| [T197](detection/T197-ring-drops-emptied-vessel-episodes.md) | after a heal, the ring drops an emptied vessel's episodes of one host | L | fixed |
+| [T263](detection/T263-advice-to-repeat-revocations.md) | the upgrade guide advises a repeated revocation under 0.1, which can void history | L | fixed |
+| [T270](detection/T270-disk-loss-during-a-flood.md) | a disk that is lost during a flood takes acknowledged events that an episode needs | L | fixed |
+| [T338](detection/T338-array-sum-across-upgrade.md) | an event with a summed array counts twice across the upgrade | W | fixed |
+| [T455](detection/T455-withheld-events-kept-above-three-quarters.md) | withheld events stay for the retention period although over three quarters of the budget are used | P | fixed |
+| [T491](detection/T491-new-key-signs-withheld-events.md) | a new key under the old name signs the old key's withheld events | W | fixed |
+| [T550](detection/T550-ordered-alternative-reuses-episode.md) | an ordered rule with `or` takes one inner episode for two steps | W | fixed |
+| [T572](detection/T572-backup-limit-undoes-thinning.md) | above 2 MiB of unreleased entries, a flood is no longer thinned | P | fixed |
+| [T660](detection/T660-boot-clock-deletes-withheld-events.md) | a node that starts with its clock ahead deletes its withheld events | L | fixed |
+| [T664](detection/T664-heal-decides-before-flood-logs.md) | after a cut, a node raises false alerts before the flood logs have reached it | W | fixed |
+| [T665](detection/T665-returning-rule-omits-withheld-events.md) | a rule that returns is not evaluated on the floods of its absence | L | fixed |
+| [T666](detection/T666-new-rule-decided-before-withheld-events.md) | a new rule raises false alerts before the origin has thinned its withheld events again | W | fixed |
+| [T667](detection/T667-new-rule-inherits-flood-of-other-entity.md) | after a publication, a flood of one entity hides the by-node episodes of others | L | fixed |
+| [T692](detection/T692-revocation-discards-flood-backup.md) | a plain revocation during a flood voids the node's flood backup | L | fixed |
+| [T724](detection/T724-notice-of-a-lost-verdict.md) | a vessel never lists an alert whose verdict has survived only as another vessel's notice | L | fixed |
+| [T840](detection/T840-wait-hides-real-episode.md) | the wait of a new rule lets a long pass hide a real episode | L | fixed |
+| [T842](detection/T842-second-host-waits-for-pass.md) | on a cut-off vessel, a new rule's episode of two hosts waits 30 s | P | fixed |
+| [U3](detection/U3-limit-on-proof-requests.md) | the limit on a storm's open proof requests had run only in the simulator | P | fixed |
+| [Leads on rules](detection/lead-rules.md) | floods, arrays in sums, and large nested witnesses | W | fixed |
+
+## Inputs
+
+| id | bug | class | state |
+| --- | --- | --- | --- |
+| [T88](inputs/T88-repeat-summary-beside-full-copy.md) | attempts count twice if only one path reduces repeated messages | W | partly fixed |
+| [T98](inputs/T98-resent-line-after-upgrade.md) | a line that is sent again after the upgrade counts twice if 0.2 reads another time in it | W | partly fixed |
+| [J10](inputs/J10-equal-lines-and-caps.md) | equal lines count once, and caps undercount silently | W | limit |
+| [J11](inputs/J11-repeated-hour.md) | times in autumn's repeated hour are an hour off | W | limit |
+| [T43](inputs/T43-sshd-truncation.md) | a truncated sshd line blames an address in the user name | S | limit |
+| [T44](inputs/T44-client-text-chooses-format.md) | a client's text chooses the log format | S | limit |
+| [T49](inputs/T49-partial-lines.md) | half a line blames another address, and 22.0 is not 22 | W | limit |
+| [T50](inputs/T50-equal-lines-of-several-servers.md) | equal lines of several servers count as one event | W | limit |
+| [T52](inputs/T52-rsyslog-restart.md) | an rsyslog restart during an outage loses messages | L | limit |
+| [T151](inputs/T151-nginx-access-lines.md) | access lines after an nginx error entry give no evidence | W | limit |
+| [T288](inputs/T288-truncated-nginx-entry.md) | a truncated nginx entry hides the next entries of every client | W | limit |
+| [T335](inputs/T335-summary-of-another-host.md) | a repeat summary is matched with another host's events | W | limit |
+| [T850](inputs/T850-replaced-export-loses-last-line.md) | a file without a last newline that replaces a shorter copy can lose its last line | L | limit |
+| [U5](inputs/U5-equal-messages-of-different-hosts.md) | equal messages of different hosts are merged | W | limit |
+| [Lead](inputs/lead-syslog-ng-escapes.md) | syslog-ng's JSON doubles a line that is not UTF-8 | W | limit |
+| [J3](inputs/J3-oversized-relp-message.md) | an oversized RELP message is answered OK | L | fixed |
+| [J12](inputs/J12-half-written-line.md) | a half-written last line counts after a delay | W | fixed |
+| [K1](inputs/K1-copy-counts-twice.md) | a line counts twice if it arrives by two paths | W | fixed |
+| [K2](inputs/K2-undated-copies.md) | undated or relayed lines count twice | W | fixed |
+| [K3](inputs/K3-redundant-pair.md) | hosts behind a redundant pair of collectors never alert | W | fixed |
+| [K4](inputs/K4-aggregator-copy.md) | a node with a copy of every line hides an attack | W | fixed |
+| [K5](inputs/K5-flood-at-two-nodes.md) | one host's flood at two nodes raises a false alert | W | fixed |
+| [K17](inputs/K17-rotation-while-down.md) | rotation while a node is down loses lines | L | fixed |
+| [K18](inputs/K18-wrong-clock-rejects-lines.md) | a wrong clock rejects acknowledged lines | L | fixed |
+| [K19](inputs/K19-connection-limit-and-slow-uploads.md) | clients past 2,048 are never read, and slow uploads block others | L | fixed |
+| [K39](inputs/K39-one-attempt-counts-twice.md) | one attempt counts twice | W | fixed |
+| [K40](inputs/K40-revoked-and-expired-keys.md) | edited lines, revoked proofs and expired certificates pass as valid | S | fixed |
+| [K42](inputs/K42-blocked-standard-error.md) | a blocked standard error freezes the node | H | fixed |
+| [K43](inputs/K43-sighup-and-descriptors.md) | SIGHUP kills the process, and 1,024 descriptors run out | H | fixed |
+| [K45](inputs/K45-wrong-attribution.md) | events are attributed to the wrong entity or time | W | fixed |
+| [K46](inputs/K46-silent-misses.md) | documented formats are silently missed | W | fixed |
+| [N5](inputs/N5-time-of-reading.md) | a record is dated and identified by the time at which its shipper read it | W | fixed |
+| [N6](inputs/N6-unmapped-shipper-records.md) | records of supported sources give no evidence through some shippers | L | fixed |
+| [N7](inputs/N7-stated-zone.md) | a zone or time that a shipper states loses to the input's zone | L | fixed |
+| [N9](inputs/N9-retry-collapse.md) | clients that time out and resend get no acknowledgement | H | fixed |
+| [N16](inputs/N16-otlp-refusals.md) | OTLP refuses a whole request for one byte or one null | L | fixed |
+| [N20](inputs/N20-monitoring.md) | monitoring gives wrong answers | W | fixed |
+| [N25](inputs/N25-beats-timeouts-under-backpressure.md) | under backpressure, queued Beats clients time out and send their windows again | P | fixed |
+| [T6](inputs/T6-connection-memory.md) | thousands of busy syslog clients exhaust the memory | H | fixed |
+| [T7](inputs/T7-many-file-inputs.md) | 520 file inputs exhaust the blocking pool | H | fixed |
+| [T46](inputs/T46-escaped-user-names.md) | accounts with escaped bytes become one user | W | fixed |
+| [T47](inputs/T47-shipper-restart.md) | a restarted shipper doubles its evidence | W | fixed |
+| [T51](inputs/T51-rsyslog-queue.md) | the printed rsyslog configuration discards messages in an outage | L | fixed |
+| [T53](inputs/T53-missed-rotations.md) | a stalled node or a symbolic link misses a rotated file | L | fixed |
+| [T54](inputs/T54-nested-json.md) | JSON inside a journal entry or an envelope scores 0 | W | fixed |
+| [T55](inputs/T55-send-shift.md) | `hmesh send --shift` sends nothing or half, and exits 0 | W | fixed |
+| [T56](inputs/T56-octet-count-without-priority.md) | octet-counted syslog without a priority gives no evidence | W | fixed |
+| [T64](inputs/T64-false-line-statuses.md) | lines that a node holds are reported as not kept, or as unreachable | W | fixed |
+| [T67](inputs/T67-no-events-rule.md) | `HmeshNoEvents` never fires for a node that has had no event | W | fixed |
+| [T87](inputs/T87-repeat-summary-of-another-log.md) | `last message repeated` multiplies another log's line | W | fixed |
+| [T89](inputs/T89-otlp-invalid-record.md) | one invalid OTLP record discards the request | L | fixed |
+| [T90](inputs/T90-parsed-envelopes.md) | lines that a shipper has parsed count twice or not at all | W | fixed |
+| [T91](inputs/T91-otlp-attributes.md) | OTLP drops the attributes of an ECS body | W | fixed |
+| [T92](inputs/T92-bind-update-and-numeric-host.md) | BIND's denied update is a zone transfer, and the host `2041` is a year | W | fixed |
+| [T150](inputs/T150-retargeted-link.md) | a symbolic link that moves twice loses the middle file | L | fixed |
+| [T152](inputs/T152-compressed-rotation-read-again.md) | a rotation that is compressed at once is read again | W | fixed |
+| [T153](inputs/T153-cisco-origin-and-uptime.md) | Cisco IOS lines with an origin id and an uptime give no evidence | W | fixed |
+| [T154](inputs/T154-numeric-account.md) | a numeric account after a domain is decoded as an escape | W | fixed |
+| [T155](inputs/T155-stalled-clients.md) | 64 stalled clients block every other long message | H | fixed |
+| [T156](inputs/T156-relay-copies.md) | two relays' copies of one event count twice in one session | W | fixed |
+| [T210](inputs/T210-nginx-udp-entry.md) | an entry of nginx's UDP proxy hides the next entries | W | fixed |
+| [T212](inputs/T212-rotation-read-again.md) | two kinds of rotation are read again | W | fixed |
+| [T240](inputs/T240-sshd-account-decoded-twice.md) | a numeric account in sshd's `[preauth]` lines is decoded twice | W | fixed |
+| [T285](inputs/T285-apache-peer.md) | Apache's failed logins over HTTP/2 are missed, and a user name forges their address | S | fixed |
+| [T287](inputs/T287-nginx-host-name-as-tag.md) | through RELP, nginx's syslog errors are missed and its access lines count twice | W | fixed |
+| [T289](inputs/T289-unbound-thread.md) | Unbound's queries are missed on threads 10 to 15 | W | fixed |
+| [T290](inputs/T290-copytruncate-at-offset-zero.md) | a `copytruncate` while the node is behind loses a rotation, if the file was empty before | L | fixed |
+| [T291](inputs/T291-late-mount.md) | a log directory that appears after the start loses the rotations since the stop | L | fixed |
+| [T293](inputs/T293-log-without-checkpoint.md) | a log that did not exist at the stop loses its rotations | L | fixed |
+| [T294](inputs/T294-client-chosen-address.md) | a Host header or an NTLM workstation name becomes the client's address | S | fixed |
+| [T295](inputs/T295-zeek-log-name.md) | Zeek records are given to the wrong log, or to none | W | fixed |
+| [T296](inputs/T296-syslog-ng-json-time-ignored.md) | syslog-ng's JSON envelope gets the time of receipt, so its copies count twice | W | fixed |
+| [T315](inputs/T315-otlp-user-name-attribute.md) | an OTLP `user.name` attribute stops the body from being parsed | W | fixed |
+| [T316](inputs/T316-copytruncate-false-missing-file.md) | `auth.log*` with `copytruncate` gives false missing-file warnings | P | fixed |
+| [T317](inputs/T317-c-uri-extension-never-matches.md) | Sigma's `c-uri-extension` maps to a field that no parser fills | W | fixed |
+| [T336](inputs/T336-burst-evicts-original-lines.md) | a burst deletes original lines that fit the budget | L | fixed |
+| [T337](inputs/T337-rotation-of-absent-log.md) | a log that is created and rotated while the node is behind is lost | L | fixed |
+| [T339](inputs/T339-summary-after-pause.md) | a node that resumes from a pause counts a repeat summary beside its site's full copies | W | fixed |
+| [T340](inputs/T340-matched-rotation-compressed.md) | a rotation that the pattern matched is read again after its compression | W | fixed |
+| [T341](inputs/T341-extra-column-status-400.md) | an access line with an extra column and status 400 has no address | W | fixed |
+| [T410](inputs/T410-kill-in-burst-evicts-lines.md) | a kill during a burst deletes original lines that fit the budget | L | fixed |
+| [T411](inputs/T411-syslog-file-taken-for-access-log.md) | one line makes a syslog file an access log | W | fixed |
+| [T412](inputs/T412-host-header-forges-public-client.md) | a public client chooses its address in a file that starts with `$http_host` | S | fixed |
+| [T413](inputs/T413-stop-during-file-read.md) | SIGTERM during a file read saves an offset before stored lines | W | fixed |
+| [T414](inputs/T414-empty-numbered-log.md) | an empty log that is named like a rotation of another log loses its own rotation | L | fixed |
+| [T440, T441, T442, T443](inputs/T440-unopened-empty-log.md) | an empty log that is named like a rotation stays unopened | L | fixed |
+| [T456](inputs/T456-deferred-lines-ignore-the-budget.md) | deferred lines ignore the disk budget | P | fixed |
+| [T471](inputs/T471-shipped-json-line.md) | an application's JSON line has no fields if it comes through Beats or OTLP | W | fixed |
+| [T472](inputs/T472-message-keeps-header.md) | through Beats or OTLP, `message` keeps its syslog header | W | fixed |
+| [T473](inputs/T473-json-with-tag-collapses.md) | JSON events with a field such as `appname` count once a second | W | fixed |
+| [T474](inputs/T474-false-octet-count.md) | a line that looks like an octet count discards the rest of a TCP syslog connection | S | fixed |
+| [T475](inputs/T475-own-cef-alert-counts.md) | a console's own CEF alert counts as a login when it returns through the log pipeline | W | fixed |
+| [T477](inputs/T477-tag-without-colon.md) | RFC 5424 messages without a process id are not recognised in rsyslog's files | W | fixed |
+| [T479](inputs/T479-reload-of-invalid-file.md) | SIGHUP accepts a configuration that a start refuses, and drops its tokens | P | fixed |
+| [T510](inputs/T510-finished-rotations-forgotten.md) | a restart reads the rotation of an absent or numbered log again | W | fixed |
+| [T511](inputs/T511-stop-while-behind.md) | a stop while the file input is blocked loses the rotations of a new log | L | fixed |
+| [T512](inputs/T512-rotation-during-scan.md) | a rotation that is compressed or renamed during a scan is lost | L | fixed |
+| [T513](inputs/T513-stop-before-first-read.md) | a stop between a scan and a read loses the first lines of a compressed log | L | fixed |
+| [T514](inputs/T514-time-with-exponent.md) | a time such as `"ts":1.79e+09` is ignored | W | fixed |
+| [T515](inputs/T515-repeated-host-after-relay.md) | UniFi's sshd line is not recognised after a relay replaces its host | W | fixed |
+| [T561](inputs/T561-send-stops-at-gateway-errors.md) | `hmesh send` does not retry 502 or 504 | P | fixed |
+| [T570](inputs/T570-summary-of-withheld-events.md) | a repeat summary of withheld events makes one host two sources | W | fixed |
+| [T590](inputs/T590-text-after-two-words.md) | a client's text after a timestamp and two words forges events | S | fixed |
+| [T591](inputs/T591-equal-json-lines-of-a-container.md) | equal JSON lines in a followed Docker or Kubernetes file count once | W | fixed |
+| [T592](inputs/T592-shipped-kubernetes-json-line.md) | a JSON line with Kubernetes' prefix has no fields through Beats or OTLP | W | fixed |
+| [T593](inputs/T593-log-compressed-between-scans.md) | a log that is created and compressed while the node is down or paused is lost | L | fixed |
+| [T594](inputs/T594-address-named-logs-stall-input.md) | rotating 1,000 logs that are named by address stalls the file input | H | fixed |
+| [T630](inputs/T630-original-overrides-pipeline.md) | raw JSON in `event.original` overrides the fields that Logstash has normalised | W | fixed |
+| [T631](inputs/T631-renamed-archive-is-read-again.md) | a log that is renamed and compressed under a name that is no known rotation is read again | W | fixed |
+| [T632](inputs/T632-pending-archives-hold-descriptors.md) | after a rotation over the descriptor budget, pending archives hold the descriptors, and no new file is opened | H | fixed |
+| [T641](inputs/T641-renamed-archives-stall-input.md) | renaming and compressing 1,000 logs of one directory stalls the file input | P | fixed |
+| [T670](inputs/T670-old-rotation-hides-archive.md) | an old `auth.log.2` hides every later `auth.log.2.gz` | L | fixed |
+| [T671](inputs/T671-slowly-written-archive.md) | an archive that takes over 2 s to write is read in part | L | fixed |
+| [T672](inputs/T672-log-hides-dated-archives.md) | an `auth.log` hides the dated logs that are created and compressed during an outage | L | fixed |
+| [T673](inputs/T673-recursive-pattern-skips-top-directory.md) | `DIR/**/*.log` misses the logs of DIR that are created and compressed during an outage | L | fixed |
+| [T674](inputs/T674-pzstd-rotation.md) | a rotation from pzstd is taken for plain text | L | fixed |
+| [T675](inputs/T675-log-rotated-while-unreadable.md) | a log that is rotated while the node may not read it is never read | L | fixed |
+| [T676](inputs/T676-rotation-arrives-after-its-log.md) | a rotation that arrives after its new log, as from rsync, is never read | L | fixed |
+| [T677](inputs/T677-cut-line-of-replaced-file.md) | a half-written last line of a copied log counts again in the next copy | W | fixed |
+| [T678](inputs/T678-dated-archives-stall-input.md) | after `copytruncate` with `dateext`, every old archive is decompressed before a new line is read | P | fixed |
+| [T679](inputs/T679-replaced-or-shortened-log-read-again.md) | a log is read again after a replacement, the loss of its end, or a change of `path` | W | fixed |
+| [T680](inputs/T680-growing-rotation-closed-after-pause.md) | a renamed log that still grows is closed after a pause of 5 minutes | L | fixed |
+| [T681](inputs/T681-archive-backlog-memory.md) | catching up on compressed rotations takes 1.4 MiB for each | H | fixed |
+| [T682](inputs/T682-rotation-of-another-input.md) | the input of `10.0.0.1` reads `10.0.0.2.1`, the rotation of another log | W | fixed |
+| [T730](inputs/T730-otlp-resource-times-records.md) | an OTLP request takes time in proportion to its resource's size times its records | P | fixed |
+| [T731](inputs/T731-kubernetes-prefix-in-application-message.md) | a `message` of the form `TIME stdout F {…}` overrides an application's own fields | W | fixed |
+| [T732](inputs/T732-message-imitates-log-line.md) | a client that chooses an application's whole `message` can choose the event's fields | W | fixed |
+| [T733](inputs/T733-compressed-copy-is-read-again.md) | the archives of logrotate's `copy` are read again | W | fixed |
+| [T800](inputs/T800-old-archives-hide-dated-logs.md) | over 65,536 old dated archives hide the logs that are compressed during an outage | L | fixed |
+| [T801](inputs/T801-unreadable-logs-stall-restart.md) | unreadable logs stall their input at a restart | P | fixed |
+| [T802](inputs/T802-cut-line-loses-its-rest.md) | a line that rsync copies in two parts loses the evidence of its second part | L | fixed |
+| [T803](inputs/T803-replaced-log-read-again-after-restart.md) | a log that rsync has replaced is read again after a restart | W | fixed |
+| [T804](inputs/T804-incomplete-archive-read-again.md) | an archive that is found while it is being written is read from its start | W | fixed |
+| [T805](inputs/T805-logstash-kubernetes-line-loses-fields.md) | Kubernetes JSON lines from Logstash or Fluentd have no fields | W | fixed |
+| [T851](inputs/T851-filebeat-logstash-kubernetes-line-loses-fields.md) | Kubernetes JSON lines from Filebeat through Logstash have no fields | W | fixed |
+| [T852](inputs/T852-mirrored-rotation-read-again-after-restart.md) | a rotation that rsync has delivered is read again after a restart | W | fixed |
+| [T853](inputs/T853-cut-copy-loses-line-of-archive.md) | the line in which a log's last copy ends is not read from its compressed rotation | L | fixed |
+| [U4](inputs/U4-refused-commit.md) | faults of an earlier refused commit | W | fixed |
+| [Leads](inputs/lead-doubled-logs.md) | logs were doubled under `nocreate` with `compress`, and under rsync, with changes of the zone | W | fixed |
+| [Lead](inputs/lead-file-read-errors.md) | a read error drops an archive, and zeros after half a line join two lines | L | fixed |
+
+## Network
+
+| id | bug | class | state |
+| --- | --- | --- | --- |
+| [K51](network/K51-late-alerts-and-memory-growth.md) | late alerts take hours after a long outage, and memory keeps growing | P | partly fixed |
+| [K32](network/K32-cloned-key.md) | two processes with one key hide the attacks that span them | W | limit |
+| [J9](network/J9-low-score-after-heal.md) | `/v1/score` serves a low score while a backlog arrives | W | fixed |
+| [K24](network/K24-gateway-without-route.md) | a node without a route to the shore keeps its role | L | fixed |
+| [K25](network/K25-expired-gateway.md) | a gateway with an expired certificate keeps its role | L | fixed |
+| [K26](network/K26-failed-disk.md) | a gateway with a full disk keeps its roles | H | fixed |
+| [K27](network/K27-firewalls-and-nat.md) | ports behind a firewall or NAT lose alerts | L | fixed |
+| [K28](network/K28-dial-out-plants.md) | plants that only dial out lose episodes | L | fixed |
+| [K29](network/K29-stale-peers.md) | a site splits for good after new addresses and a restart | L | fixed |
+| [K30](network/K30-slow-link.md) | a backlog never crosses a slow, lossy link | H | fixed |
+| [K31](network/K31-ipv6-and-host-names.md) | IPv6 seeds never connect, and host names are refused | H | fixed |
+| [K33](network/K33-outage-metrics.md) | the backlog metric is 0 during an outage, and an excluded node says it is ready | W | fixed |
+| [K44](network/K44-cardinality-flood.md) | a flood of distinct addresses delays a vessel's quiet attacks | P | fixed |
+| [N8](network/N8-replication-without-backpressure.md) | an origin acknowledges faster than its peers replicate | L | fixed |
+| [N14](network/N14-congested-mirror.md) | a congested shore site delays alerts that do not involve it | P | fixed |
+| [N22](network/N22-slow-role-holders.md) | slow role holders keep their roles | P | fixed |
+| [T3](network/T3-rate-cap-outage.md) | an outage builds up a pacer debt that blocks a capped uplink | H | fixed |
+| [T4](network/T4-incomplete-handshakes.md) | unfinished handshakes lock new peers out | S | fixed |
+| [T11](network/T11-line-fetch-blocks-uplink.md) | fetching log lines delays a vessel's alerts, and calls its nodes unreachable | W | fixed |
+| [T23](network/T23-mirror-repair.md) | a mirror never fetches a corrupt chunk again | L | fixed |
+| [T28](network/T28-minority-replaces-site.md) | a retired or isolated node replaces its site's servers | L | fixed |
+| [T30](network/T30-uplink-at-isolated-port.md) | a vessel keeps its uplink at a port that has lost the shore | L | fixed |
+| [T31](network/T31-expired-root.md) | no node becomes ready after a port's first node has expired | H | fixed |
+| [T65](network/T65-ready-before-catching-up.md) | an empty console says that it is ready, and a restarted node serves a low score | W | fixed |
+| [T101](network/T101-two-authorities-issue-one-name.md) | two authorities issue one name, and its two nodes count as one source | L | fixed |
+| [T111](network/T111-urgent-copy-behind-lost-packet.md) | one lost datagram can delay several of a vessel's alerts by a second | P | fixed |
+| [T112](network/T112-closed-minority-keeps-site-live.md) | a minority that nobody can dial keeps its site live | L | fixed |
+| [T120](network/T120-late-alerts-after-faults-at-heal.md) | late alerts miss the promise check's deadline when a vessel's uplink fails during its backlog | P | fixed |
+| [T166](network/T166-uplink-leaves-the-console.md) | a vessel leaves the only port that reaches the console | L | fixed |
+| [T211](network/T211-vessel-serves-one-side.md) | a vessel detects with only one side of a split shore | P | fixed |
+| [T262](network/T262-restart-during-refill-is-ready.md) | a console that restarts during its refill is ready at once | W | fixed |
+| [T273](network/T273-cut-between-root-and-successor.md) | one broken link inside a site leaves the second node's events on a single disk | L | fixed |
+| [T452](network/T452-entity-exact-during-backlog.md) | `/v1/entity` reports "no events" as exact while a backlog arrives | W | fixed |
+| [T497](network/T497-two-broken-links.md) | if the root cannot reach its next two nodes, their events stay on those two disks | L | fixed |
+| [U1](network/U1-site-splits-after-new-addresses.md) | a site splits when its nodes change their addresses | L | fixed |
+| [Lead](network/lead-ping-amplification.md) | an unauthenticated ping gets twelve times its size back | S | fixed |
+
+## Rules
+
+| id | bug | class | state |
+| --- | --- | --- | --- |
+| [N60](rules/N60-parser-dates-a-resent-line.md) | a line that a new parser dates counts again when it is resent | W | open |
+| [T300](rules/T300-future-dated-pack-suppresses-alerts.md) | a pack from a clock that is ahead suppresses alerts after the clock is corrected | L | limit |
+| [T532](rules/T532-slow-publisher-reopens-incidents.md) | a pack that is published with a slow clock reopens closed incidents | W | limit |
+| [T712](rules/T712-resend-after-change-is-not-retroactive.md) | events that are sent again after a rule change raise an alert that is not `retroactive` | W | limit |
+| [K6](rules/K6-rename-loses-episodes.md) | a rename loses every open episode | L | fixed |
+| [K7](rules/K7-new-correlation.md) | a correlation published during an outage misses the vessel's attack | L | fixed |
+| [K8](rules/K8-late-rule.md) | a ring owner that gets a rule late settles its facts unevaluated | L | fixed |
+| [K9](rules/K9-replay-after-publication.md) | events sent again after a publication count twice | W | fixed |
+| [K10](rules/K10-timespan-change.md) | a new timespan repeats old alerts and reopens incidents | W | fixed |
+| [K22](rules/K22-large-rule-pack.md) | a large rule pack fills a vessel's link | H | fixed |
+| [K34](rules/K34-new-node-pack.md) | a new node reads its files under the built-in pack | W | fixed |
+| [K48](rules/K48-built-in-pack.md) | the built-in pack alerts on innocent entities, and misses slow intruders | W | fixed |
+| [K50](rules/K50-unknown-group-by-field.md) | `rules check` accepts a `group-by` field that no event can have | P | fixed |
+| [N17](rules/N17-proof-after-rule-change.md) | after a rule changes, its earlier proofs no longer verify | L | fixed |
+| [N18](rules/N18-pack-size-and-closed-pipe.md) | a pack that is too large passes the checks, and commands panic on a closed pipe | W | fixed |
+| [S4](rules/S4-unknown-pack-is-live.md) | an episode from before a new rule is not retroactive if its events' pack is still in transit | W | fixed |
+| [T58](rules/T58-field-mapping-and-rule-scope.md) | standard field names, a misplaced `group-by`, empty values and a filter's `logsource` | W | fixed |
+| [T59](rules/T59-time-modifiers-and-values.md) | time modifiers test the wrong time, and three values match wrongly | W | fixed |
+| [T69](rules/T69-skipped-pack-loses-episodes.md) | two publications during one outage lose the cut-off site's site-local episodes | L | fixed |
+| [T71](rules/T71-rollback-forgets-renames.md) | publishing a former pack again loses a renamed rule's evidence, and repeats its alerts | L | fixed |
+| [T74](rules/T74-emptied-vessel-site-local-episodes.md) | a vessel that loses every disk misses its site-local episodes | L | fixed |
+| [T75](rules/T75-new-disks-drop-earlier-episodes.md) | ring owners with new disks drop by-node episodes from before a rule's last change | L | fixed |
+| [T95](rules/T95-stale-server-forgets-renames.md) | a rollback, or a publication at a cut-off server, forgets renames | L | fixed |
+| [T97](rules/T97-upgrade-ignores-site-local.md) | evidence of 0.1 ignores a `site-local` that is published after the upgrade | W | fixed |
+| [T103](rules/T103-settled-under-losing-pack.md) | evidence that settled under a losing pack is never evaluated under the winning one | L | fixed |
+| [T272](rules/T272-score-before-a-new-rule.md) | a new correlation's score is 0 for events from before its publication | W | fixed |
+| [T286](rules/T286-logsource-of-new-formats.md) | Dropbear, `su`, Cisco IOS and Unbound events match the rules of every `logsource` | W | fixed |
+| [T310](rules/T310-score-on-an-emptied-node.md) | an emptied node scores 0 for old events that arrived before the rule pack | W | fixed |
+| [T327](rules/T327-revocation-under-future-dated-pack.md) | under a future-dated pack, a revocation evaluates nothing again | L | fixed |
+| [T350](rules/T350-slow-clock-reopens-incidents.md) | a rule change reopens closed incidents if the decider's clock is over a minute slow | W | fixed |
+| [T351](rules/T351-score-before-a-rule-is-503.md) | a ready node answers 503 for ever for a score from before a new correlation | P | fixed |
+| [T352](rules/T352-future-pack-vessel-lists-no-own-alert.md) | after a future-dated pack, a vessel that was cut off does not list its own episodes of the outage | P | fixed |
+| [T390](rules/T390-console-clock-ahead-suppresses-alerts.md) | a pack published on a console whose clock stays ahead suppresses alerts | L | fixed |
+| [T391](rules/T391-slow-site-reopens-on-board.md) | a rule change reopens closed incidents on the nodes of a site whose clocks are over a minute slow | W | fixed |
+| [T401](rules/T401-republished-pack-takes-reused-name.md) | an old pack that a stale server publishes again gives a rule the evidence of its name's later holder | W | fixed |
+| [T430](rules/T430-slow-peers-outvote-the-console.md) | a rule change reopens closed incidents at the console if most of its peers' clocks are slow | W | fixed |
+| [T476](rules/T476-list-comment-and-empty-filter.md) | a comment after a list's value, or a filter with `rules: []`, disables detection | W | fixed |
+| [T478](rules/T478-commands-print-c1-controls.md) | four commands print a log's C1 control characters raw | S | fixed |
+| [T499](rules/T499-rollback-loses-old-evidence.md) | the rollback of a rule's removal loses the by-node episodes of a vessel's outage | L | fixed |
+| [T530](rules/T530-slow-source-is-retroactive.md) | after a rule change, live alerts from sources with slow clocks go to no output | L | fixed |
+| [T531](rules/T531-slow-start-dates-pack.md) | a node that starts with a slow clock stores a wrong time of a pack for good | P | fixed |
+| [T533](rules/T533-verify-proof-before-rename.md) | the published pack does not verify a proof from before a rename | W | fixed |
+| [T580](rules/T580-slow-pack-transfer.md) | a pack that takes over a minute to cross an uplink makes live alerts `retroactive` | L | fixed |
+| [T610](rules/T610-returning-rule-evaluates-history.md) | a rule that returns evaluates the whole retention period | W | fixed |
+| [T611](rules/T611-three-day-limit-restarts.md) | each publication restarts the three days in which a removed rule counts as rolled back | W | fixed |
+| [T693](rules/T693-voided-operator-loses-rule-lineage.md) | after `--void-history` of an operator, publishing the same rules again loses open episodes and repeats alerts | L | fixed |
+| [T695](rules/T695-verdict-before-pack-reaches-no-output.md) | an alert that reaches the console before its rule pack never goes to the outputs | L | fixed |
+| [T710](rules/T710-ring-skips-a-rules-absence.md) | a rollback of a rule's removal misses the cross-site episodes of its absence | L | fixed |
+| [T711](rules/T711-empty-disk-evaluates-history.md) | after a threshold is lowered, an empty disk or late evidence alerts on old activity | W | fixed |
+| [T713](rules/T713-slow-peer-delays-a-publication.md) | a peer whose clock has stepped back passes on a later time of a publication | L | fixed |
+| [T741, T792](rules/T741-verdict-before-later-pack.md) | an alert that reaches the console before the pack of its events stays retroactive | L | fixed |
+| [T790](rules/T790-late-return-raises-old-alerts.md) | after a rule's late return, one late event raises the cross-site alerts of its whole absence | W | fixed |
+| [T791](rules/T791-rollback-evaluates-other-rules.md) | the rollback of one rule raises old alerts of another, whose threshold was lowered | W | fixed |
+| [T860](rules/T860-second-rollback.md) | a second rollback evaluates the late events of the first absence again | W | fixed |
+
+## Storage
+
+| id | bug | class | state |
+| --- | --- | --- | --- |
+| [J5](storage/J5-false-records.md) | one compromised shore node records a false delivery or a false settlement | S | partly fixed |
+| [J4](storage/J4-last-batch.md) | damage in the last acknowledged batch passes for a torn write | L | limit |
+| [T250](storage/T250-unsigned-entries-of-emptied-vessel.md) | a vessel that loses its disks loses what it uploaded in the last 9 s | L | limit |
+| [T551](storage/T551-emptied-vessel-serves-partial-scores.md) | an emptied vessel without an uplink serves scores that lack its earlier evidence | W | limit |
+| [J1](storage/J1-trusted-after-a-day.md) | a node trusts its own wrong clock after 24 hours | L | fixed |
+| [K14](storage/K14-later-formats.md) | records of a later format are quarantined or skipped | L | fixed |
+| [K15](storage/K15-early-expiry.md) | a shore at its disk budget expires evidence that a cut-off vessel needs | L | fixed |
+| [K20](storage/K20-aged-handoff.md) | with 20 days of history, killing a key's three owners delays its alerts | P | fixed |
+| [K23](storage/K23-small-budget.md) | the disk budget bounds nothing, yet a node at its budget answers 503 for good | H | fixed |
+| [K36](storage/K36-foreign-data-directory.md) | a process applies the data directory of another fleet | S | fixed |
+| [N12](storage/N12-disk-sizes.md) | the documented disk sizes are 4 to 18 times too low | W | fixed |
+| [P4](storage/P4-acknowledged-into-damaged-chunk.md) | a node acknowledges events into a damaged chunk | L | fixed |
+| [T14](storage/T14-full-disk-expiry.md) | expiry on a full disk unlinks unsynced chunks | L | fixed |
+| [T15](storage/T15-unsynced-delivery.md) | a verdict counts as delivered once it is in the console's memory | L | fixed |
+| [T17](storage/T17-mixed-retention.md) | a shorter `retention_days` at one port discards the backlogs that pass through it | L | fixed |
+| [T19](storage/T19-expired-reupload.md) | a restarted mirror downloads again what its budget had deleted | P | fixed |
+| [T20](storage/T20-read-error.md) | a read error drops chunks until the next restart | L | fixed |
+| [T22](storage/T22-certificate-frame.md) | a damaged certificate frame keeps a log off the shore | L | fixed |
+| [T24](storage/T24-missing-segment.md) | a missing segment, or damage in the last batch, is not reported | P | fixed |
+| [T25](storage/T25-boot-clock.md) | a vessel that boots 30 days ahead deletes its acknowledged evidence | L | fixed |
+| [T26](storage/T26-slow-boot-clock.md) | a node that starts before its clock is set never expires anything | H | fixed |
+| [T48](storage/T48-expired-originals.md) | originals expire before their copies, and a replaced disk raises false alerts | W | fixed |
+| [T110](storage/T110-readable-data-files.md) | two files of the data directory are readable by everyone | S | fixed |
+| [T165](storage/T165-retention-known-only-from-links.md) | ports with a short `retention_days` lose the vessels' older episodes | L | fixed |
+| [T167](storage/T167-console-confirms-own-site.md) | a console confirms its own site's wrong clock | L | fixed |
+| [T169](storage/T169-emptied-vessel-lacks-alert.md) | an emptied vessel does not list an alert that only the ring could decide | P | fixed |
+| [T196](storage/T196-upgrade-drops-nested-verdicts.md) | after the upgrade, verdicts that 0.1 served under an outer sum are dropped as false | L | fixed |
+| [T220](storage/T220-fixture-fleets-join.md) | the two fixture tests can join each other's fleet | P | fixed |
+| [T251](storage/T251-longer-retention-not-applied.md) | a mirror that learns of a longer retention period does not fetch what it has refused | L | fixed |
+| [T274](storage/T274-expired-evidence-is-announced.md) | restarted nodes wait for expired evidence that is announced and never sent | P | fixed |
+| [T308](storage/T308-retired-sites-keep-retention.md) | retired sites keep their retention period in force | H | fixed |
+| [T311](storage/T311-archive-ready-without-history.md) | an emptied archive is ready before it has copied the history | P | fixed |
+| [T325](storage/T325-former-archive-deletes-history.md) | former archives delete the history while their successors still copy it | L | fixed |
+| [T326](storage/T326-floor-rises-before-handoff.md) | a node deletes old evidence before it has sent it to the returning archives | L | fixed |
+| [T365](storage/T365-refill-makes-one-host-two-sources.md) | the refill of a vessel raises false alerts for one host that logs to two collectors | W | fixed |
+| [T366](storage/T366-refill-omits-log-with-old-last-chunk.md) | a refill omits a whole log if its last chunk has only expired events | W | fixed |
+| [T367](storage/T367-stale-mirror-prevents-refill.md) | an emptied vessel whose first mirror is behind is not refilled while that uplink lasts | W | fixed |
+| [T431](storage/T431-refill-never-completes.md) | a refill that includes expired chunks never completes | L | fixed |
+| [T450](storage/T450-future-events-fill-small-nodes.md) | one host whose clock is ahead makes every small node refuse events for hours | H | fixed |
+| [T451](storage/T451-refused-requests-store-lines.md) | refused requests delete the original lines of acknowledged events, and take a full site to 100% | L | fixed |
+| [T453](storage/T453-full-archive-gets-all-lookups.md) | one full archive makes other nodes answer 503 to old scores | P | fixed |
+| [T454](storage/T454-full-node-stays-a-tree-parent.md) | a full small node stays a parent in the tree and drops its children's evidence | P | fixed |
+| [T457](storage/T457-feed-without-history.md) | a ring owner raises false alerts from the feed of a node that has deleted history | W | fixed |
+| [T494](storage/T494-raised-retention-period.md) | after `retention_days` is lowered and raised again, stored evidence counts 0 | L | fixed |
+| [T520](storage/T520-burst-exhausts-archive.md) | a burst takes an archive past 100% of its budget, so that it refuses the backlog of a vessel | P | fixed |
+| [T521](storage/T521-handoff-to-exhausted-node.md) | a node deletes the last copy of evidence after a handoff that the receiver refused | L | fixed |
+| [T522](storage/T522-expired-reads-block-event-loop.md) | a subscription reads all expired chunks of a segment in one turn of the event loop | P | fixed |
+| [T552](storage/T552-refill-delays-alerts-on-board.md) | a refill delays the alerts on board of new events that name no two hosts | P | fixed |
+| [T562](storage/T562-entity-pages-end-early.md) | the pages of an entity end early if a key's share of the budget is below `limit` | W | fixed |
+| [T571, T601](storage/T571-restored-copies.md) | after `retention_days` is raised, copies that outlived their originals raise false alerts | W | fixed |
+| [T600, T620](storage/T600-clock-step-stops-alerts.md) | after a corrected clock step, a site decides no episode without two hosts until the wrong date | L | fixed |
+| [T602](storage/T602-emptied-node-forgets-expiry.md) | a replaced disk forgets that a shorter period had expired the originals | W | fixed |
+| [T603](storage/T603-small-mirror-feeds-copies.md) | a ring owner raises false alerts from the feed of a mirror that has deleted history | W | fixed |
+| [T604](storage/T604-future-floor-stops-detection.md) | small nodes with a floor in the future decide no episode without hosts when cut off from the archives | P | fixed |
+| [T609](storage/T609-short-pack-expires-evidence.md) | a pack with short timespans expires evidence that its rollback needs | L | fixed |
+| [T640](storage/T640-partial-feed-hides-episode.md) | a ring owner that waits for a partial feed misses an episode of a vessel and a port | L | fixed |
+| [T662](storage/T662-small-servers-delete-verdicts.md) | a site whose dialable nodes are small never delivers the alerts of a console outage | L | fixed |
+| [T663](storage/T663-refill-omits-flood-logs.md) | a vessel's refill raises false alerts for one flooding host that logs to two collectors | W | fixed |
+| [T694](storage/T694-events-after-clock-correction.md) | after a corrected clock step, peers refuse new evidence as expired | L | fixed |
+| [T720](storage/T720-refill-keeps-scores-unavailable.md) | after a refill, a node that is no archive answers scores with 503 for a day | P | fixed |
+| [T721](storage/T721-floor-of-a-wrong-clock.md) | a small node keeps a floor in the future after its clock steps back | P | fixed |
+| [T722](storage/T722-new-archive-skips-exhausted-one.md) | new archives take their history for complete without asking an exhausted archive | W | fixed |
+| [T723](storage/T723-refill-from-short-mirror.md) | a refill from a mirror with a shorter retention period raises false alerts | W | fixed |
+| [T725](storage/T725-forwarded-score-omits-own-event.md) | a score that an archive answers can omit the event that the asking node has just acknowledged | P | fixed |
+| [T760](storage/T760-small-mirror-refills-no-vessel-alerts.md) | small mirrors do not refill a console with a vessel's alerts | L | fixed |
+| [T780](storage/T780-slow-clock-drops-floor.md) | a small node whose clock steps back exceeds its budget, and refuses events | P | fixed |
+| [T781](storage/T781-clock-step-restores-copies.md) | after a corrected clock step, a mirror's surviving copies raise false alerts | W | fixed |
+| [T841](storage/T841-cut-refill-awaits-flood-logs.md) | a cut during a refill's flood logs delays the refilled episodes until the heal | P | fixed |
+| [T843](storage/T843-small-server-delivers-slowly.md) | a small server delivers deleted verdicts at 10 to 20 a second | P | fixed |
+| [T861](storage/T861-clock-step-refetches-copies.md) | after a corrected clock step ashore, a mirror's copies raise false alerts | W | fixed |
+| [Lead](storage/lead-handoff-confirmation.md) | a backlog toward any neighbour delays a handoff | P | fixed |
+| [Lead](storage/lead-hung-sync.md) | a sync that hangs has no timeout | H | fixed |
+| [Lead](storage/lead-pending-verdicts.md) | a slow alert store stops the process | H | fixed |
+| [Lead](storage/lead-stale-wal-blocks.md) | blocks of an older WAL pass the checksums | L | fixed |
+
+## Test tools
+
+| id | bug | class | state |
+| --- | --- | --- | --- |
+| [J18](test-tools/J18-loosened-checks.md) | checks were loosened after failures | P | partly fixed |
+
+## Trust
+
+| id | bug | class | state |
+| --- | --- | --- | --- |
+| [T40](trust/T40-revoked-server.md) | a revoked server confirms commands that never leave it | S | limit |
+| [T301](trust/T301-revocation-after-restart-voids-history.md) | revoking a cut-off vessel's gateway voids its history if the remaining node has restarted | L | limit |
+| [T303](trust/T303-repeated-self-revocation-undoes-commands.md) | repeating an operator's self-revocation on a cut-off vessel undoes its commands | S | limit |
+| [K16](trust/K16-revocation-at-console.md) | revoking a node at the console loses its earlier evidence and alerts | L | fixed |
+| [K35](trust/K35-revoked-operator.md) | a revoked operator's pack stays in force after the heal | S | fixed |
+| [S1](trust/S1-new-key-retains-revoked-entries.md) | a new key on the same disk makes valid what the former key signed after its revocation | W | fixed |
+| [T27](trust/T27-future-rule-pack.md) | a pack from a clock that is ahead blocks every later one | H | fixed |
+| [T29](trust/T29-revoked-gateways.md) | revoking a vessel's gateway and standby cuts the vessel off | L | fixed |
+| [T34](trust/T34-repeated-revocation.md) | a second revocation of a key voids what the first kept | L | fixed |
+| [T35](trust/T35-operator-revokes-own-key.md) | an operator's revocation of its own key stays on one server | S | fixed |
+| [T36](trust/T36-revocation-after-wipe.md) | a revocation at a console that was just wiped destroys alerts | L | fixed |
+| [T37](trust/T37-voided-ring-owner.md) | the settled episodes of a voided ring owner are never decided again | L | fixed |
+| [T38](trust/T38-voided-copies.md) | a voided node's copies go on hiding attacks | L | fixed |
+| [T39](trust/T39-voided-operator.md) | a voided operator's revocations apply on some nodes only | S | fixed |
+| [T41](trust/T41-revoked-history-upload.md) | a revoked node's history is uploaded at every reconnect | P | fixed |
+| [T42](trust/T42-expired-site-authority.md) | an expired site authority issues an expired certificate | P | fixed |
+| [T180](trust/T180-repeated-revocation-of-0.1.md) | repeating a revocation of release 0.1 voids the history that it kept | L | fixed |
+| [T182](trust/T182-revocations-on-cut-off-vessel.md) | a revoked operator's revocations on a cut-off vessel stay in force after the heal | S | fixed |
+| [T260](trust/T260-stolen-key-revokes-operator-on-board.md) | a vessel stays cut off if a stolen key has also revoked the real operator on board | S | fixed |
+| [T302](trust/T302-upgrade-leaves-superseded-pack-unknown.md) | after the upgrade, alerts under a pack that 0.1 had superseded stay unverified | W | fixed |
+| [T304](trust/T304-site-authority-revocation-loses-settled-episodes.md) | after a site authority's revocation, its ring owners' settled episodes are never decided again | L | fixed |
+| [T305](trust/T305-revocation-limit-voids-history.md) | after 256 answers to revocations, a node retains no more history | L | fixed |
+| [T307](trust/T307-voided-source-episodes-not-decided-again.md) | after `--void-history` of a source, a port does not decide again the episodes that hold without it | L | fixed |
+| [T400](trust/T400-retained-commands-not-synced.md) | a power loss can empty the file of retained commands, which blocks `hmesh revoke` | P | fixed |
+| [T490](trust/T490-repeated-void-readmits-keys.md) | repeating an operator's `--void-history` on a cut-off vessel readmits the keys that it had revoked | S | fixed |
+| [T493](trust/T493-restore-loses-revoked-mark.md) | after a restore of `alerts.sqlite`, the alerts of a revoked key are not marked | W | fixed |
+| [T496](trust/T496-voided-copies-before-rule-change.md) | a port never finds the episodes that voided copies hid, if the rule has changed since | L | fixed |
+| [T500](trust/T500-restart-forgets-reopened-episodes.md) | a restart forgets the episodes that `--void-history` of another site's node had reopened | L | fixed |
+| [T690](trust/T690-resent-events-match-void-entries.md) | a renewed node drops resent events whose first copies are void | L | fixed |
+| [T691](trust/T691-authority-revocation-splits-renewed-site.md) | revoking a site authority splits a site of renewed nodes | L | fixed |
+| [Lead](trust/lead-renewal-of-revoked-key.md) | `ca renew` readmits a key that was revoked through its site authority | S | fixed |

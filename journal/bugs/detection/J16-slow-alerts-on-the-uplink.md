@@ -1,0 +1,16 @@
+# J16: alerts are late during a restore, after all mirrors fail, and at 64 kbit/s
+- Class: P
+- State: partly fixed
+- Found by: a model that read the journal
+- Test: `crates/hmesh-proto/src/tests/backlog_wait.rs`: `a_site_detects_new_events_in_time_while_a_mirror_restores_it`; `crates/hmesh-sim/tests/simulation/failover.rs`: `alerts_stay_timely_when_all_mirrors_fail`
+- Cost: as [T552](../storage/T552-refill-delays-alerts-on-board.md)
+- Remaining: an episode that needs lost events waits until the restore brings them. The latencies at 64 kbit/s (p99 4.2 to 6.4 s, and 13 to 16 s under 20 scanners) and after the failure of all mirrors (up to 5.9 s) were measured on 0.2, and nothing has changed them
+
+A restore no longer delays episodes of newer events ([gaps](../../design/gaps.md)). The former test needed two lost events within 5 s, while a throttled restore brought them after about 80 s. Its replacement requires that alert after the restore.
+
+## Until 0.2.3
+
+Release 0.2 reduced the slowest alert after the failure of all mirrors from 8.7 to 5.9 s (docs/uplink-performance.md).
+
+Nobody worked on the rest. The wait for a restore prevents false alerts from events that are sent again ([partial views](../../design/partial-views.md)).
+The pacer still counts packets that only acknowledge as in flight ([assumptions](../../design/assumptions-storage-transport.md)); its effect is not measured.

@@ -1,0 +1,57 @@
+# A role goes to a node that can do it
+
+## Problem
+
+Roles went by hash among the nodes that answer probes. A node that is stopped for 0.3 s at a time answers them, and a site with a full link does too. Both kept their roles, and delayed alerts that did not involve them by
+26 to 53 s ([N22](../bugs/network/N22-slow-role-holders.md), [N14](../bugs/network/N14-congested-mirror.md)).
+
+## A slow node
+
+| option | result |
+| --- | --- |
+| shorter failure timeouts | not built: false failures under overload are what [the slack](overload.md) exists to prevent |
+| each node ranks its peers by the round trips that it sees | not built: views would differ for as long as the measurements do, and the tree needs equal views. One probe a second also reaches a given member once in 250 s |
+| the neighbours report a slow holder | not built: any member could then take any role |
+| **the holder demotes itself** | one writer for each state, so all views agree |
+
+A node's *lag* is a leaky bucket of the time by which its event loop ran late, or by which two successive probes to different members were answered late. Before it demotes itself, a holder pings three random members, whose
+answers carry their lag. It needs most of them to be eight times lower, so an overloaded host or network moves nothing. The demotion lasts 30 s beyond the slowness, and twice as long after each relapse.
+At most a third of a site, or 16 nodes, are demoted, in case the role's own load is what makes its holder slow. A demoted server is dropped from the site's list, and marks itself in it, so gateways and feeds leave it at once.
+
+What went wrong on the way:
+
+- **The stall detector was no use.** It compares with a deadline of 250 ms plus 150 ms, so it misses most stops of 0.3 s. The lag compares with the timeout that the node really asked for.
+- **An announcement took two round trips through the slow node,** because only an answer may change a member's status. In one trace the successor learned of the demotion 3.3 s after it. A ping that says "slow" now counts, unless it is a replay.
+- **The demoted gateway went on uploading for 19 s,** and did not notice its successor. Its handover now ends after three round trips.
+- **Slow syncs were expected to matter, and did not.** With syncs of up to 3 s on a gateway, a mirror or the tree roots, the simulated p99 of others' alerts stayed at 0.45 s: relays do not wait for their disk. So the lag ignores the disk.
+- **The simulator's stuttering node handled one input a millisecond,** which made it overloaded as well. It now drains its queue between stops.
+
+## A congested site
+
+The delay is in the streams' queues, and heartbeats, which are datagrams, pass it. Acknowledgements would show it, but may be deferred by 1.5 s. So the first three delegates send echoes on the live streams to up to seven other sites.
+A site that is slow toward most of them, and at least two, has the slow link. A console stands in for the second if there is only one other site. The limit is 0.6 s plus both ends' slack.
+The site then takes no mirrors and no partitions, unless all sites say so. It still serves its own evidence. Only a site's own word counts ashore; a vessel hears of all of them from its mirrors.
+
+The first version needed one finished slow echo. After a sudden congestion that echo sat behind a full window, and the simulated p99 fell only from 27.9 to 19.5 s. An open echo now counts while its link delivers other messages.
+
+Without its duties a thin link looks healthy, so only time can end the state: 10 minutes, doubled at each relapse up to 21 hours. Measuring the link's capacity would avoid the relapses, and was not tried.
+
+## Results
+
+Real processes, one run each, on a shared host that was saturated by other work. "Before" is this release without the change.
+
+| | before | after |
+| --- | --- | --- |
+| `hmesh bench slow --match-percent 10 --attack-rate 10 --duration-s 120`, a vessel of 12 and three ports of 6: p99; maximum | 30.2; 34.4 s | 1.3; 3.0 s |
+| a plant at 384 kbit/s beside two busy ports, alerts between a port and a vessel: p99; maximum | 9.9; 13.4 s | 1.6; 3.9 s |
+
+In the simulator, over the 20 s of a fault and without the episodes that have an event on the slow node:
+
+| fault | p99 | p99 from the fifth second on |
+| --- | --- | --- |
+| the gateway is stopped for 0.8 s at a time | 0.8 s | 0.5 s |
+| so is the uplink's mirror | 1.2 s | 0.5 s |
+| up to four tree roots handle 1 kB/s | 4.6 s | 1.5 s |
+| a site's link drops to 128 kbit/s | 2.2 s | 1.3 s |
+
+The floor is the detection, about 1.5 s, plus one failover. A processor that is too slow for its load is the worst case, since its own probes wait in its queue.
