@@ -7,12 +7,12 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [Console](#console) | 42 | 7 | 0 | 0 |
 | [Detection](#detection) | 64 | 11 | 10 | 13 |
 | [Inputs](#inputs) | 125 | 13 | 2 | 0 |
-| [Network](#network) | 34 | 1 | 1 | 0 |
+| [Network](#network) | 34 | 1 | 1 | 1 |
 | [Rules](#rules) | 50 | 3 | 0 | 1 |
 | [Storage](#storage) | 70 | 3 | 1 | 0 |
 | [Test tools](#test-tools) | 0 | 0 | 1 | 0 |
 | [Trust](#trust) | 28 | 3 | 0 | 0 |
-| all | 413 | 41 | 15 | 14 |
+| all | 413 | 41 | 15 | 15 |
 
 - **Ids:** T was found by a tester, K was known in release 0.1, J and P were admitted in the journal or the documents, and U concerns
   the first attempt at release 0.2. N was found in release 0.2.3 or during the work on 0.3, and S by the simulator. A lead came from reading the code. All testers were models.
@@ -327,6 +327,7 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 
 | id | bug | class | state |
 | --- | --- | --- | --- |
+| [N72](network/N72-slower-heal-of-a-thousand-nodes.md) | 1,000 nodes on one host cost more, and heal more slowly, than on 0.2.3 | P | open |
 | [K51](network/K51-late-alerts-and-memory-growth.md) | late alerts take hours after a long outage, and memory keeps growing | P | partly fixed |
 | [K32](network/K32-cloned-key.md) | two processes with one key hide the attacks that span them | W | limit |
 | [J9](network/J9-low-score-after-heal.md) | `/v1/score` serves a low score while a backlog arrives | W | fixed |
