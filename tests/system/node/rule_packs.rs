@@ -11,12 +11,13 @@ use crate::harness::{Fleet, RECOVERY_TIMEOUT, expect_success, read_test_rules};
 
 const PEER: &str = "port-01-002";
 
-/// Publishes `text` through `server` with the credentials in `keys/operator`.
+/// Publishes `text` through `server` with the credentials in `keys/operator`. A server that has noticed
+/// a network partition needs `--force`, because the rules have no `hmesh-id`.
 fn publish_rules(fleet: &Fleet, server: &str, text: &str) {
     let directory = fleet.cluster.get_directory().join("published");
     fs::create_dir_all(&directory).unwrap();
     fs::write(directory.join("rules.yml"), text).unwrap();
-    let arguments = "rules publish published --operator keys/operator";
+    let arguments = "rules publish published --operator keys/operator --force";
     expect_success(fleet.build_api_command(server, arguments).output().unwrap());
 }
 
