@@ -122,15 +122,6 @@ impl Selection {
         self.times.contains(&position.time_ms) && self.positions.contains(&position)
     }
 
-    /// Removes the positions up to the last one of `key_hash`.
-    pub fn skip_key(&mut self, key_hash: u64) {
-        let time_ms = self.times.end;
-        self.positions.start = self
-            .positions
-            .start
-            .max(IndexPosition { key_hash, time_ms });
-    }
-
     /// Removes and returns the part that comes before `boundary` in `direction`; all if it is `None`.
     pub fn split_page(&mut self, direction: Direction, boundary: Option<IndexPosition>) -> Self {
         let Range { start, end } = self.positions;

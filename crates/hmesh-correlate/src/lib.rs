@@ -19,7 +19,6 @@ mod index;
 mod key_score;
 mod nested_sources;
 mod observation;
-mod outline;
 mod plan;
 mod prefetch;
 mod provenance;
@@ -49,7 +48,6 @@ pub use index::{
 };
 pub use key_score::KeyScore;
 pub use observation::*;
-pub use outline::{KeyPrefix, Outline, OutlineBuilder, Sampler, WindowFinder, WindowRequest};
 pub use plan::PlanError;
 pub use prefetch::prefetch_value;
 pub use provenance::{HostId, Provenance};

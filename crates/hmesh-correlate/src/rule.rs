@@ -15,7 +15,7 @@ use crate::extractor::canonicalize_field;
 use crate::plan::{Plan, PlanError, hash_semantics};
 use crate::{Contribution, Episode, Fact, Key, RuleId};
 
-/// Part of [`Rule::derivation_id`], so that a node refuses the feeds and outlines of a release that
+/// Part of [`Rule::derivation_id`], so that a node refuses the feeds of a release that
 /// assigns keys to other partitions.
 const DERIVATION_VERSION: u8 = 1;
 

@@ -18,7 +18,7 @@
 //! | `site::lag` | finds the members whose evidence has not arrived although they answer probes |
 //! | `site::retention` | expiry, floors and the disk budget |
 //! | `fleet`, `fleet::directory`, `fleet::site_status` | links to shore sites, and the subscriptions of mirrors and consoles; the known sites and their reports |
-//! | `fleet::route_check`, `fleet::uplink`, `fleet::outline` | whether other sites answer; a vessel's gateway; the order of its long backlog |
+//! | `fleet::route_check`, `fleet::uplink` | whether other sites answer; a vessel's gateway |
 //! | `fleet::summaries` | the ring on summaries, in shadow mode |
 //! | `fleet::ring` | owners, feeds and settlement |
 //! | `detect::replicas` | the index of each held site |

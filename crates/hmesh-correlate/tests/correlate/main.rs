@@ -7,7 +7,6 @@ mod declared_hosts;
 mod generator;
 mod naive;
 mod nesting;
-mod outlines;
 mod properties;
 mod repeats;
 mod shared_terms;

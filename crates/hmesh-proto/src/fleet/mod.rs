@@ -6,7 +6,6 @@ mod exchange;
 mod liveness;
 mod mirror;
 mod names;
-pub mod outline;
 pub mod ring;
 pub mod route_check;
 pub mod site_status;

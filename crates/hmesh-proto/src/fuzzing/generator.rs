@@ -676,35 +676,6 @@ impl<'a> Generator<'a> {
         }
     }
 
-    fn generate_outline_message(&mut self) -> OutlineMessage {
-        let rule = self.choose_value(&Vec::from_iter(RULES.rules()));
-        let mut builder = hmesh_correlate::OutlineBuilder::new(rule.clone());
-        for contribution in build_contributions(&build_key(rule.name(), "target"), 0..2) {
-            builder.add_contribution(contribution.key.get_entity_hash(), &contribution);
-        }
-        let mut outline = builder.finish().expect("it has two facts");
-        outline.times_ms = self.generate_time()..self.generate_time();
-        match self.generate_value::<u8>() % 7 {
-            0 => OutlineMessage::Outline(self.generate_time(), outline),
-            1 => OutlineMessage::OutlineOfPartitions(outline),
-            2 => OutlineMessage::End,
-            3 => OutlineMessage::EndOfPartitions,
-            4 => OutlineMessage::Facts(crate::wire::FactBatch::new(
-                self.generate_list(Self::generate_fact),
-            )),
-            5 => OutlineMessage::RequestChunks(self.generate_list(Self::generate_chunk)),
-            _ => OutlineMessage::RequestWindows(
-                rule.id(),
-                self.generate_list(|this| hmesh_correlate::WindowRequest {
-                    key: hmesh_correlate::KeyPrefix(this.generate_value()),
-                    first_window: this.generate_time(),
-                    window_count: this.generate_value(),
-                    peaks: this.generate_list(Self::generate_value).into(),
-                }),
-            ),
-        }
-    }
-
     fn generate_payload(&mut self) -> Payload {
         let priority = self.choose_value(&[Priority::Live, Priority::Backlog]);
         let (site, id) = (self.generate_site(), self.generate_number());
@@ -739,7 +710,7 @@ impl<'a> Generator<'a> {
                 Message::Revocation(self.generate_value::<Vec<u8>>().into())
             }
             27 => self.generate_summary_message(site, id, priority),
-            26 => Message::Outline(site, self.generate_outline_message()),
+            26 => Message::Outline,
             24 => Message::Dialled {
                 address: self.generate_address(),
                 is_seed: self.generate_value(),

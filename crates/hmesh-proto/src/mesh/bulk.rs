@@ -185,7 +185,7 @@ impl Mesh {
     }
 
     fn run_backlog_slice(&mut self) -> bool {
-        const TASK_COUNT: usize = 9;
+        const TASK_COUNT: usize = 7;
         let is_copying = self.tree.is_receiving_history(&self.context);
         let has_run = self.bulk.backlog.is_due(self.context.clock_ms)
             && !self.is_backlog_backing_off()
@@ -203,17 +203,8 @@ impl Mesh {
                                 .run_site_slice(&mut self.context, &self.replicas)
                     }
                     3 => self.origin.run_thinning_work(&mut self.context),
-                    4 => self.outliner.run_slice(
-                        &mut self.context,
-                        &mut self.replicas,
-                        &self.replicator,
-                    ),
-                    5 => self
-                        .window_requester
-                        .run_slice(&mut self.context, &self.replicas, &mut self.ring)
-                        .is_some(),
-                    6 => self.retry_reads(),
-                    7 => self.proof_server.run_scan_slice(&mut self.context),
+                    4 => self.retry_reads(),
+                    5 => self.proof_server.run_scan_slice(&mut self.context),
                     _ => self.replicas.list_stored_verdicts(&mut self.context),
                 }
             });

@@ -21,9 +21,7 @@ use crate::site::tree::{
     broadcast_suspicion, handle_addresses_request, handle_members_hash, handle_members_request,
     handle_summary_request, request_members,
 };
-use crate::wire::{
-    Decoder, FeedReply, Fragment, Message, OutlineMessage, Priority, SiteMessage, SyncMessage,
-};
+use crate::wire::{Decoder, FeedReply, Fragment, Message, Priority, SiteMessage, SyncMessage};
 
 /// With more than this waiting for the disk, peers' entries are refused.
 const MAX_BUFFERED_BYTES: u64 = 96 << 20;
@@ -104,9 +102,7 @@ impl Mesh {
                 self.control
                     .handle_message(&mut self.context, connection, message)
             }
-            Message::Outline(site, message) => {
-                self.route_outline_message((site, connection), message)
-            }
+            Message::Outline => {}
             Message::Site(message) => self.handle_site_message(connection, message),
             Message::StateHashes { control, sites } => {
                 handle_hashes(&mut self.context, connection, control, sites)
@@ -233,7 +229,6 @@ impl Mesh {
                 self.proof_server.handle_proof_request(
                     &mut self.context,
                     &mut self.replicas,
-                    &mut self.outline_relay,
                     (site, connection),
                     id,
                     query,
@@ -357,26 +352,6 @@ impl Mesh {
             for (key, _) in self.feed_server.iter_feeds(get_site_keys(key.0)) {
                 send_partial_expiry(&mut self.context, *key, &Coverage::default());
             }
-        }
-    }
-
-    fn route_outline_message(&mut self, key: SubscriptionKey, message: OutlineMessage) {
-        let context = &mut self.context;
-        match message {
-            OutlineMessage::OutlineOfPartitions(outline) => self
-                .window_requester
-                .handle_outline(context, &self.ring, key, outline),
-            OutlineMessage::EndOfPartitions => self.window_requester.handle_end(key),
-            _ if context.is_own_site(key.0) => {
-                self.outliner.handle_message(context, key.1, message)
-            }
-            _ => self.outline_relay.handle_message(
-                context,
-                &self.replicator,
-                &mut self.feed_server,
-                key,
-                message,
-            ),
         }
     }
 
@@ -538,10 +513,6 @@ impl Mesh {
             &mut facts,
             self.decider.count_queued_candidates(),
         );
-        if is_scan {
-            self.window_requester.record_load(self.context.clock_ms);
-        }
-        self.window_requester.record_facts(&facts);
         for fact in facts.drain(..) {
             let unix_ms = self.context.unix_ms;
             match is_scan && self.ring.may_have_received(&fact) {

@@ -28,7 +28,6 @@ use crate::detect::replicas::Replicas;
 use crate::detect::reporter::{Reporter, get_revocation_marker, reports_site};
 use crate::fleet::congestion::Congestion;
 use crate::fleet::directory::is_vessel_node;
-use crate::fleet::outline::{OutlineRelay, Outliner, WindowRequester};
 use crate::fleet::ring::{FeedServer, Notifier, Proposer, RingOwner};
 use crate::fleet::route_check::RouteCheck;
 use crate::fleet::site_status::{send_site_status, send_uplink_site_status};
@@ -92,9 +91,6 @@ pub struct Mesh {
     pub(crate) ring: RingOwner,
     pub(crate) proposer: Proposer,
     pub(crate) notifier: Notifier,
-    pub(crate) outliner: Outliner,
-    pub(crate) outline_relay: OutlineRelay,
-    pub(crate) window_requester: WindowRequester,
     pub(crate) proof_server: ProofServer,
     pub(crate) decider: Decider,
     pub(crate) reporter: Reporter,
@@ -150,9 +146,6 @@ impl Mesh {
             ring: RingOwner::default(),
             proposer: Proposer::default(),
             notifier: Notifier::default(),
-            outliner: Outliner::default(),
-            outline_relay: OutlineRelay::default(),
-            window_requester: WindowRequester::default(),
             proof_server: ProofServer::default(),
             congestion: Congestion::default(),
             decider: Decider::default(),
@@ -439,11 +432,6 @@ impl Mesh {
                 &mut self.route_check,
             );
             self.route_signals();
-            self.outliner.reconcile_outlines(
-                &mut self.context,
-                &self.replicator,
-                self.gateway.get_uplink(),
-            );
             send_uplink_site_status(&mut self.context, &mut self.replicator, &self.gateway);
             self.shore_contact.update_report(&mut self.context);
         } else {
@@ -459,14 +447,6 @@ impl Mesh {
                 &self.feed_server,
             );
             self.ring.reconcile_owner(&mut self.context);
-            self.outline_relay.reconcile_relay(
-                &mut self.context,
-                &mut self.replicas,
-                &self.replicator,
-                &self.feed_server,
-            );
-            self.window_requester
-                .reconcile_requests(&mut self.context, &self.ring);
             self.proposer
                 .reconcile_settlements(&mut self.context, &mut self.replicas);
             (self.notifier).reconcile_notices(&mut self.context, &self.replicas, &self.ring);
@@ -622,10 +602,7 @@ impl Mesh {
         let is_feed_scanning =
             !connections.is_empty() && self.feed_server.is_scanning(self.context.clock_ms);
         for connection in connections {
-            let has_sent_first = self.control.flush_upload(&mut self.context, connection)
-                | self
-                    .outliner
-                    .flush_answers(&mut self.context, &mut self.replicator, connection);
+            let has_sent_first = self.control.flush_upload(&mut self.context, connection);
             let has_sent_copies = self.context.links.send_urgent_copies(connection);
             let has_sent = [Priority::Live, Priority::Backlog].map(|priority| {
                 self.replicator.flush_subscriptions(

@@ -72,7 +72,6 @@ impl Mesh {
         self.copy_finder.handle_new_rules(&self.context);
         let rules = self.context.rules.clone();
         self.proposer = Proposer::default();
-        (self.outliner, self.outline_relay, self.window_requester) = Default::default();
         self.replicas.handle_new_rules(&mut self.context);
         self.feed_server.handle_new_rules(&self.context);
         self.ring.handle_new_rules(&mut self.context);

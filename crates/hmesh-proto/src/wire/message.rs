@@ -7,12 +7,12 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use hmesh_api::{Channel, Health, HostHash, Lookup, LookupAnswer, RequestId, SilentHosts};
-use hmesh_correlate::{Key, Outline, RuleId, WindowRequest};
+use hmesh_correlate::{Key, RuleId};
 use hmesh_identity::{Certificate, NodeId, Signature, SiteId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::{FactBatch, Sketch, SummaryReply, SummaryRequest};
+use super::{Sketch, SummaryReply, SummaryRequest};
 use crate::encoding::encode;
 use crate::log::{ChunkId, Coverage, LogId, PartialExpiry, Position, Proof};
 
@@ -294,25 +294,6 @@ pub struct PublicationTimes {
     pub times_ms: BTreeMap<i64, i64>,
 }
 
-/// Between a gateway with a long backlog, its mirrors and the ring owners.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum OutlineMessage {
-    /// To a mirror, with the time at which the gateway's upload began. Replaces the site's last
-    /// outline of the same rule, and all those of earlier uploads.
-    Outline(i64, Outline),
-    /// To a mirror: the backlog has drained.
-    End,
-    /// `Outline`, for a ring owner.
-    OutlineOfPartitions(Outline),
-    /// `End`, for a ring owner.
-    EndOfPartitions,
-    RequestWindows(RuleId, Vec<WindowRequest>),
-    /// Answers `RequestWindows`.
-    Facts(FactBatch),
-    /// Asks for these chunks of the backlog first.
-    RequestChunks(Vec<ChunkId>),
-}
-
 /// From a ring owner to a holder of a site's logs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FeedRequest {
@@ -473,7 +454,8 @@ pub enum Message {
     Control(ControlMessage),
     Site(SiteMessage),
     Sync(SiteId, SyncMessage),
-    Outline(SiteId, OutlineMessage),
+    /// Only releases up to 0.3.1 send it. Its fields are skipped, and it is ignored.
+    Outline,
     FeedRequest(SiteId, FeedRequest),
     FeedReply(SiteId, FeedReply),
     RequestProof {
@@ -592,7 +574,7 @@ impl Message {
                 Some(Priority::Backlog)
             }
             Message::FeedReply(_, FeedReply::Loaded { .. })
-            | Message::Outline(..)
+            | Message::Outline
             | Message::Sync(_, SyncMessage::Restored | SyncMessage::RequestRefill { .. }) => {
                 Some(Priority::Backlog)
             }

@@ -10,7 +10,6 @@ use hmesh_verdict::MAX_PROVEN_FACTS;
 use self::scan::{PageRequest, Scans};
 use crate::context::Context;
 use crate::detect::replicas::Replicas;
-use crate::fleet::outline::OutlineRelay;
 use crate::link::SubscriptionKey;
 use crate::log::{ChunkId, Position, Proof};
 use crate::site::replication::request_heads;
@@ -34,8 +33,6 @@ struct DeferredProof {
     connection: ConnectionId,
     id: u64,
     positions: Vec<Position>,
-    /// Whether positions that are not held have been requested from a backlog.
-    awaits_chunks: bool,
     /// The positions whose heads were requested for this proof.
     requested_heads: Vec<Position>,
     received_ms: i64,
@@ -120,7 +117,6 @@ impl ProofServer {
         &mut self,
         context: &mut Context,
         replicas: &mut Replicas,
-        outline_relay: &mut OutlineRelay,
         (site, connection): SubscriptionKey,
         id: u64,
         query: ProofQuery,
@@ -129,8 +125,7 @@ impl ProofServer {
             ProofQuery::Positions(positions) if positions.len() <= MAX_PROVEN_FACTS => {
                 let mut unsigned = positions.clone();
                 unsigned.retain(|position| context.logs.is_unsigned(*position));
-                let awaits_chunks = outline_relay.request_chunks(context, site, &positions);
-                if unsigned.is_empty() && !awaits_chunks {
+                if unsigned.is_empty() {
                     return send_proof(context, connection, id, &positions);
                 } else if self.deferred_proofs.len() >= MAX_DEFERRED_PROOFS {
                     return context.count_drop("proof_request_over_limit");
@@ -146,7 +141,6 @@ impl ProofServer {
                 self.deferred_proofs.push(DeferredProof {
                     connection,
                     id,
-                    awaits_chunks,
                     positions,
                     requested_heads: unsigned,
                     received_ms: context.clock_ms,
@@ -208,21 +202,14 @@ impl ProofServer {
     }
 
     /// Answers the requests whose heads have arrived or whose time is up.
-    ///
-    /// One whose chunks are still in transit gets no answer. The owner then repeats it, whereas after a
-    /// partial proof it would choose other facts, and so request further chunks.
     pub fn answer_proof_requests(&mut self, context: &mut Context, replicas: &Replicas) {
         self.deferred_proofs.retain_mut(|request| {
             let mut positions = request.positions.iter().copied();
-            let lacks_chunks = request.awaits_chunks
-                && !positions
-                    .clone()
-                    .all(|position| context.logs.held.contains(position));
             let is_waiting = request.received_ms + HEAD_WAIT_MS > context.clock_ms
-                && (lacks_chunks || positions.any(|position| context.logs.is_unsigned(position)));
+                && positions.any(|position| context.logs.is_unsigned(position));
             if is_waiting {
                 request.repeat_head_request(context, replicas);
-            } else if !lacks_chunks {
+            } else {
                 send_proof(context, request.connection, request.id, &request.positions);
             }
             is_waiting

@@ -83,12 +83,6 @@ impl Replicas {
         false
     }
 
-    pub fn set_outlined_times(&mut self, get_oldest_ms: impl Fn(&SiteId) -> Option<i64>) {
-        for (site, replica) in &mut self.sites {
-            replica.outlined_oldest_ms = get_oldest_ms(site);
-        }
-    }
-
     pub fn mark_needed(&mut self, site: SiteId, clock_ms: i64) {
         self.sites
             .entry(site)

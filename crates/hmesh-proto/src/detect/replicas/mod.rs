@@ -72,8 +72,6 @@ pub struct Replica {
     pub backlog_active_ms: i64,
     /// The link that brought the latest live evidence.
     pub upstream: Option<ConnectionId>,
-    /// The oldest event time in the outlined backlog of a mirrored vessel.
-    pub outlined_oldest_ms: Option<i64>,
     /// When the evaluation of a fact was last deferred.
     deferred_ms: i64,
     /// The entries of which the index has no facts.
@@ -215,7 +213,6 @@ impl Replicas {
             opened_ms: context.clock_ms,
             backlog_active_ms: i64::MIN / 2,
             upstream: None,
-            outlined_oldest_ms: None,
             deferred_ms: 0,
             unindexed: ReverseScan::default(),
             excluded: Coverage::default(),

@@ -154,8 +154,7 @@ impl ServedFeed {
             && !held.is_replaying()
             && self.counter_map.count_counters() == self.counters.len()
             && context.logs.has_history_from(i64::MIN)
-            && (replicas.get_replica(&key.0))
-                .is_some_and(|replica| replica.outlined_oldest_ms.is_none())
+            && replicas.get_replica(&key.0).is_some()
             && (self.is_reported_complete || self.queues[Priority::Backlog as usize].is_empty());
         if std::mem::replace(&mut self.is_reported_complete, is_complete) != is_complete {
             self.send_reply(&mut context.links, key, SummaryReply::Complete(is_complete));

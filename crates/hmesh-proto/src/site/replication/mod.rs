@@ -18,7 +18,6 @@ mod partial_expiry;
 mod receive;
 mod recent;
 mod refill;
-mod requested_chunk;
 mod resumption;
 mod send;
 mod subscriptions;

@@ -221,10 +221,6 @@ impl Outbound {
         self.purpose == Purpose::Tree && !self.to_dialler
     }
 
-    pub fn get_backlog(&self) -> &Coverage {
-        &self.backlog
-    }
-
     pub(super) fn get_held_by_peer(&self) -> &Coverage {
         &self.held_by_peer
     }

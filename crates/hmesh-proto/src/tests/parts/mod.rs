@@ -5,7 +5,6 @@ mod control;
 mod decisions;
 mod layers;
 mod lookups;
-mod outlines;
 mod replication;
 mod retention;
 mod ring;

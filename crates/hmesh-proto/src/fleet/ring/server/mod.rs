@@ -127,10 +127,6 @@ impl ServedFeed {
         self.unspilled_count = self.queues[Priority::Backlog as usize].len();
     }
 
-    pub fn get_selector(&self) -> &Selector {
-        &self.requested
-    }
-
     fn has_sent_everything(&self) -> bool {
         self.queues.iter().all(Vec::is_empty)
             && self.postponed.is_empty()
@@ -181,10 +177,6 @@ impl FeedServer {
         (self.scanning.iter())
             .filter_map(|key| self.feeds.get(key))
             .any(|feed| !feed.scans.is_empty() && clock_ms - feed.scanned_ms < BACKLOG_PAUSE_MS)
-    }
-
-    pub fn has_feed(&self, key: &SubscriptionKey) -> bool {
-        self.feeds.contains_key(key)
     }
 
     pub fn iter_status_cursors(
@@ -455,13 +447,9 @@ impl FeedServer {
             let replica = replicas
                 .get_replica(site)
                 .filter(|replica| replica.has_settlements);
-            let Some(oldest_ms) = replica.and_then(|replica| {
-                let unsettled_ms = replica.settlement_state.as_ref()?.get_oldest_unsettled_ms();
-                unsettled_ms
-                    .into_iter()
-                    .chain(replica.outlined_oldest_ms)
-                    .min()
-            }) else {
+            let Some(oldest_ms) = replica
+                .and_then(|replica| replica.settlement_state.as_ref()?.get_oldest_unsettled_ms())
+            else {
                 continue;
             };
             let oldest_ms = oldest_ms - oldest_ms.rem_euclid(UNSETTLED_RESOLUTION_MS);
