@@ -52,6 +52,19 @@ pub enum Lookup {
     Copies(CopyQuery),
     /// The events with given values, whether or not a rule groups by them.
     Scan(ScanLookup),
+    /// The newest facts of some keys. Only ring owners ask this.
+    Facts(Vec<FactRequest>),
+}
+
+/// One key of a [`Lookup::Facts`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FactRequest {
+    /// The key.
+    pub key: Key,
+    /// The earliest event time.
+    pub since_ms: i64,
+    /// The most facts.
+    pub max_facts: usize,
 }
 
 /// The answer to the [`Lookup`] of the same name.
@@ -67,6 +80,8 @@ pub enum LookupAnswer {
         scores: Vec<KeyScore>,
         /// The site's other ring owners, which can be asked through the same holder.
         owners: Vec<NodeId>,
+        /// Whether a score may lack the evidence of a site that did not answer this ring owner.
+        is_partial: bool,
     },
     /// The page.
     Observations(ObservationPage),
@@ -80,6 +95,8 @@ pub enum LookupAnswer {
     Copies(CopyAnswer),
     /// The answer to [`Lookup::Scan`].
     Scan(SiteScan),
+    /// The facts in the order of their requests, in the protocol's encoding of facts.
+    Facts(Vec<u8>),
 }
 
 /// Where a [`CopyQuery`] looks.
@@ -91,6 +108,8 @@ pub enum CopyScope {
     Site(SiteId),
     /// At one node, which answers itself.
     Node(SiteId, NodeId),
+    /// In a mirror of the decider's site, for the copies that the site has lost with its disks.
+    Mirror(SiteId),
 }
 
 /// Asks for the copies of a witness's events.

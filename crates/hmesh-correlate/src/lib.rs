@@ -22,6 +22,7 @@ mod observation;
 mod plan;
 mod prefetch;
 mod provenance;
+mod ranking;
 mod rule;
 mod rule_set;
 mod scope;

@@ -71,7 +71,7 @@ pub(super) struct WatchlistParameters {
 
 /// Returns the scores that `site` knows, and whether its holder has caught up and all asked nodes answered.
 async fn fetch_scores(mesh: &dyn MeshView, site: &str, lookup: &Lookup) -> (Vec<KeyScore>, bool) {
-    // `LookupAnswer::TopKeys` has no `is_partial`. A lookup of no keys returns only that flag.
+    // A lookup of no keys returns only whether the holder has caught up.
     let empty_lookup = EvidenceLookup {
         keys: Vec::new(),
         times: read_clock().0..i64::MAX,
@@ -84,15 +84,27 @@ async fn fetch_scores(mesh: &dyn MeshView, site: &str, lookup: &Lookup) -> (Vec<
         mesh.send_lookup(site, None, lookup.clone()).await
     })
     .await;
-    let Some(LookupAnswer::TopKeys { mut scores, owners }) = answer else {
+    let Some(LookupAnswer::TopKeys {
+        mut scores,
+        owners,
+        is_partial,
+    }) = answer
+    else {
         return (Vec::new(), false);
     };
     let requests =
         (owners.into_iter()).map(|owner| mesh.send_lookup(site, Some(owner), lookup.clone()));
-    let mut is_complete = evidence.is_some_and(|evidence| !evidence.is_partial);
+    let mut is_complete = !is_partial && evidence.is_some_and(|evidence| !evidence.is_partial);
     for answer in join_all(requests).await {
         match answer {
-            Some(LookupAnswer::TopKeys { scores: owned, .. }) => scores.extend(owned),
+            Some(LookupAnswer::TopKeys {
+                scores: owned,
+                is_partial,
+                ..
+            }) => {
+                scores.extend(owned);
+                is_complete &= !is_partial;
+            }
             _ => is_complete = false,
         }
     }

@@ -135,6 +135,7 @@ impl MeshView for StubMesh {
                 ..SiteEvidence::default()
             }),
             _ => LookupAnswer::TopKeys {
+                is_partial: false,
                 scores: Vec::new(),
                 owners: Vec::new(),
             },

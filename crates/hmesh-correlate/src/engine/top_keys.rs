@@ -8,48 +8,16 @@ use std::collections::BTreeMap;
 use super::Engine;
 use super::layout::FULL_SHARE;
 use super::record::{Cell, sum_cells};
+use crate::ranking::Ranking;
 use crate::{Key, RuleId};
 
 const RECORDS_PER_CALL: usize = 4096;
 /// The most stored facts of one rule that a query reads to count them after a restart.
 const MAX_RESTORED_FACTS: u64 = 1 << 17;
-/// With this limit of its share, a key loses its rank soon after its evidence has left the timespan.
-const MAX_RANKED_SHARE: f64 = 2.0;
-
-struct Nominee {
-    /// The logarithm of the share, plus its time in timespans.
-    rank: f64,
-    key: Key,
-    share: f32,
-}
-
-#[derive(Default)]
-struct Ranking {
-    nominees: Vec<Nominee>,
-    /// A key needs a higher rank once the limit has been reached.
-    min_rank: Option<f64>,
-}
-
-impl Ranking {
-    fn truncate(&mut self, limit: usize) {
-        (self.nominees).sort_by(|left, right| {
-            right
-                .rank
-                .total_cmp(&left.rank)
-                .then(left.key.cmp(&right.key))
-        });
-        // The pass may visit a record twice.
-        let mut keys = std::collections::BTreeSet::new();
-        (self.nominees).retain(|nominee| keys.len() < limit && keys.insert(nominee.key.clone()));
-        let last = self.nominees.last().filter(|_| keys.len() == limit);
-        self.min_rank = last.map(|nominee| nominee.rank);
-    }
-}
 
 /// The progress of [`Engine::continue_top_keys`].
 pub struct TopKeysQuery {
     at_ms: i64,
-    limit: usize,
     rankings: BTreeMap<RuleId, Ranking>,
     /// The rules whose uncounted facts have yet to be read, and how many the last has had.
     unrestored_rules: Vec<RuleId>,
@@ -62,8 +30,7 @@ impl TopKeysQuery {
     pub fn new(rules: &[RuleId], at_ms: i64, limit: usize) -> Self {
         Self {
             at_ms,
-            limit,
-            rankings: rules.iter().map(|id| (*id, Ranking::default())).collect(),
+            rankings: rules.iter().map(|id| (*id, Ranking::new(limit))).collect(),
             unrestored_rules: rules.to_vec(),
             restored_count: 0,
             unvisited_count: usize::MAX,
@@ -107,32 +74,12 @@ impl Engine {
                 }
                 let share = layout.compute_root_share(&mut sum_cells(layout, cells, slice));
                 let share = share as f64 / FULL_SHARE as f64;
-                let rank = share.min(MAX_RANKED_SHARE).log2()
-                    + newest_ms as f64 / rule.timespan_ms() as f64;
-                if rank <= ranking.min_rank.unwrap_or(f64::MIN) {
-                    continue;
-                }
-                let key = Key {
-                    rule: rule.id(),
-                    entity: entity.clone(),
-                };
-                if !is_excluded(&key) {
-                    let share = share as f32;
-                    ranking.nominees.push(Nominee { rank, key, share });
-                }
-                if ranking.nominees.len() / 2 > query.limit {
-                    ranking.truncate(query.limit);
-                }
+                ranking.add_key(rule, entity, (share, newest_ms), is_excluded);
             }
         }
         (query.unvisited_count == 0).then(|| {
             let rankings = std::mem::take(&mut query.rankings).into_iter();
-            let list_keys = |(id, mut ranking): (RuleId, Ranking)| {
-                ranking.truncate(query.limit);
-                let nominees = ranking.nominees.into_iter();
-                (id, nominees.map(|item| (item.key, item.share)).collect())
-            };
-            rankings.map(list_keys).collect()
+            (rankings.map(|(id, ranking)| (id, ranking.into_keys()))).collect()
         })
     }
 

@@ -35,15 +35,15 @@ impl Item {
 /// The amounts of the inputs that have any, by the index of the input.
 type Amounts = SmallVec<[(usize, f64); 4]>;
 
-/// Whether `stage` may hold with `amounts` and `value_count` listed values. With `looks_ahead`, it
-/// is enough that it may after one more event like those that it has.
-fn is_condition_met(
+/// Returns the highest share of a condition of `stage` that `amounts` and `value_count` listed values may
+/// supply. With `looks_ahead`, that includes one more event like those that it has.
+fn compute_stage_share(
     stage: &StageBound,
     amounts: &Amounts,
     value_count: usize,
     looks_ahead: bool,
-) -> bool {
-    stage.conditions.iter().any(|(selected, required)| {
+) -> f64 {
+    let shares = stage.conditions.iter().map(|(selected, required)| {
         let (mut score, mut step) = (value_count as f64, 0.0_f64);
         for &(index, amount) in amounts {
             if (selected.as_ref()).is_none_or(|inputs| inputs.binary_search(&index).is_ok()) {
@@ -56,28 +56,33 @@ fn is_condition_met(
         if looks_ahead && score >= MIN_EARLY_SHARE * required {
             score += step;
         }
-        score * ROUNDING_FACTOR >= *required
-    })
+        match *required > 0.0 {
+            true => score * ROUNDING_FACTOR / required,
+            false => f64::INFINITY,
+        }
+    });
+    shares.fold(0.0, f64::max)
 }
 
-/// A cheap test that ignores time, and that most entities fail. `totals` has for each counter the sum
-/// of its amounts and its number of values, if it has a cell.
-pub(super) fn may_ever_hold(
+/// Returns a bound of the share of its threshold that a stage ever has. It ignores time, so it is cheap,
+/// and below 1 for most entities. `totals` has for each counter the sum of its amounts and its number of
+/// values, if it has a cell.
+pub(super) fn compute_share(
     stages: &[StageBound],
     stage_index: usize,
     totals: &[Option<f64>],
     looks_ahead: bool,
-) -> bool {
+) -> f64 {
     let stage = &stages[stage_index];
     let get_total = |source| match source {
         InputSource::Counter(counter) => totals[counter],
         InputSource::Stage(nested, _) => {
-            may_ever_hold(stages, nested, totals, looks_ahead).then_some(f64::INFINITY)
+            (compute_share(stages, nested, totals, looks_ahead) >= 1.0).then_some(f64::INFINITY)
         }
     };
     let amounts = (stage.inputs.iter().enumerate())
         .filter_map(|(index, input)| Some((index, get_total(input.source)?)));
-    is_condition_met(stage, &amounts.collect(), 0, looks_ahead)
+    compute_stage_share(stage, &amounts.collect(), 0, looks_ahead)
 }
 
 /// One rule and the cells of one entity.
@@ -138,12 +143,8 @@ impl Bound<'_> {
             }
             values.sort_unstable();
             values.dedup();
-            is_condition_met(
-                stage,
-                &amounts,
-                values.len(),
-                period.end > self.early_from_ms,
-            )
+            let looks_ahead = period.end > self.early_from_ms;
+            compute_stage_share(stage, &amounts, values.len(), looks_ahead) >= 1.0
         });
         periods
     }

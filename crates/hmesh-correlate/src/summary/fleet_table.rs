@@ -8,7 +8,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::bound::{Bound, Item, may_ever_hold};
+use super::bound::{Bound, Item, compute_share};
 use super::encoding::{put_body, visit_entries, visit_records};
 use super::plan::{StageBound, SummaryPlan};
 use super::record::{Content, Entry, Record, get_day};
@@ -269,7 +269,7 @@ impl FleetTable {
         for index in rule_indexes {
             let (rule, stages) = (&rules[index], &plan.stages[index]);
             let times = change.times.start..change.times.end + rule.horizon_ms() - 1;
-            if !may_ever_hold(stages, 0, &totals, times.end > early_from_ms) {
+            if compute_share(stages, 0, &totals, times.end > early_from_ms) < 1.0 {
                 continue;
             }
             let evidence_times = times.start - rule.horizon_ms()..times.end;
@@ -292,16 +292,68 @@ impl FleetTable {
                 };
                 let episode = rule.get_episode(&key, window * timespan_ms);
                 let times = rule.get_evidence_times(&episode);
-                let mut feeds = Vec::new();
-                self.visit_items(records, &stages[0], &times, |feed, _| {
-                    feeds.extend((feeds.last() != Some(&feed)).then_some(feed));
-                });
-                feeds.sort_unstable();
-                feeds.dedup();
+                let feeds = self.list_stage_feeds(records, &stages[0], &times);
                 candidates.push(SummaryCandidate { episode, feeds });
             }
         }
         Some(())
+    }
+
+    pub(super) fn get_plan(&self) -> &SummaryPlan {
+        &self.plan
+    }
+
+    /// Returns the feeds that may have facts of `key` in `times`, sorted.
+    pub fn list_feeds(&self, key: &Key, times: &Range<i64>) -> Vec<FeedId> {
+        let index = (self.plan.rules.rules().iter()).position(|rule| rule.id() == key.rule);
+        let shard = self.shards.get(&get_shard(&key.entity));
+        match index.zip(shard.and_then(|shard| shard.get(&key.entity))) {
+            Some((index, records)) if !times.is_empty() => {
+                self.list_stage_feeds(records, &self.plan.stages[index][0], times)
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    fn list_stage_feeds(
+        &self,
+        records: &[FeedRecord],
+        stage: &StageBound,
+        times: &Range<i64>,
+    ) -> Vec<FeedId> {
+        let mut feeds = Vec::new();
+        self.visit_items(records, stage, times, |feed, _| {
+            feeds.extend((feeds.last() != Some(&feed)).then_some(feed));
+        });
+        feeds.sort_unstable();
+        feeds.dedup();
+        feeds
+    }
+
+    /// Visits the entities of `partition` that several feeds have in the days of `times`, with their
+    /// items in `times`. Returns the number of entities that it has tested.
+    pub(super) fn visit_shared_entities(
+        &self,
+        partition: u16,
+        times: &Range<i64>,
+        mut visit: impl FnMut(&[u8], &[(Item, FeedId)]),
+    ) -> usize {
+        let (mut items, mut entity_count) = (Vec::new(), 0);
+        let shards = self.shards.range(partition << SHARD_BITS..);
+        let shards = shards.take_while(|(shard, _)| *shard >> SHARD_BITS == partition);
+        for (entity, records) in shards.flat_map(|(_, entities)| entities) {
+            let records = select_records(records, times);
+            entity_count += 1;
+            if records.iter().any(|record| record.feed != records[0].feed) {
+                items.clear();
+                self.visit_open_entries(records, times, |record, entry| {
+                    let item = build_item(record.day, entry);
+                    items.extend(item.overlaps(times).then_some((item, record.feed)));
+                });
+                visit(entity, &items);
+            }
+        }
+        entity_count
     }
 
     /// Visits the entries that the open feeds have for the days that overlap `times`.

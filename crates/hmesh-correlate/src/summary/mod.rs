@@ -8,11 +8,13 @@
 mod bound;
 mod encoding;
 mod fleet_table;
+mod nomination;
 mod plan;
 mod record;
 mod site_table;
 
 pub use self::fleet_table::{FeedId, FleetTable, SummaryCandidate};
+pub use self::nomination::{Nomination, SummaryNominee};
 pub use self::plan::{CounterId, SummaryPlan};
 pub use self::record::{DAY_MS, get_day};
 pub use self::site_table::{CounterMap, FULL_BATCH_BYTES, SiteTable, SummaryUpdate};

@@ -619,12 +619,17 @@ impl<'a> Generator<'a> {
     }
 
     fn generate_copy_query(&mut self, site: SiteId) -> crate::CopyQuery {
-        use crate::CopyScope::{Fleet, Node, Site};
+        use crate::CopyScope::{Fleet, Mirror, Node, Site};
         let [events, other_events] = [(); 2].map(|()| {
             let events = self.generate_list(|this| this.generate_contribution().get_event_id());
             events.into_iter().collect()
         });
-        let scopes = [Fleet(site), Site(site), Node(site, self.generate_node())];
+        let scopes = [
+            Fleet(site),
+            Site(site),
+            Mirror(site),
+            Node(site, self.generate_node()),
+        ];
         crate::CopyQuery {
             key: self.generate_key(),
             events,
@@ -776,6 +781,18 @@ impl<'a> Generator<'a> {
                 site,
                 node: None,
                 lookup: Box::new(crate::Lookup::Copies(self.generate_copy_query(site))),
+            },
+            19 if self.generate_value() => Message::RequestLookup {
+                request: RequestId(id),
+                site,
+                node: None,
+                lookup: Box::new(crate::Lookup::Facts(self.generate_list(|this| {
+                    crate::FactRequest {
+                        key: this.generate_key(),
+                        since_ms: this.generate_time(),
+                        max_facts: this.choose_value(&[0, 1, usize::MAX]),
+                    }
+                }))),
             },
             19 => {
                 let keys = self.generate_list(|this| LineKey {

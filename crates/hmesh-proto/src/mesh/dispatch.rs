@@ -145,6 +145,7 @@ impl Mesh {
             } if self.context.identity.role == Role::Node
                 && (peer.role == Role::Console
                     || matches!(*lookup, Lookup::Lines { .. } | Lookup::Copies(_))
+                    || matches!(*lookup, Lookup::Facts(_)) && is_shore_node(&peer)
                     || self.context.is_own_site(peer.site)) =>
             {
                 if let Lookup::Copies(query) = *lookup {

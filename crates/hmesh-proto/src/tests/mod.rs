@@ -49,6 +49,7 @@ mod verdicts;
 mod version_1;
 mod version_3;
 mod vessels;
+mod watchlist;
 mod withheld;
 mod withheld_copies;
 

@@ -13,6 +13,7 @@
 mod held;
 mod key_server;
 mod owner;
+mod queries;
 mod server;
 mod shadow;
 mod watches;

@@ -32,11 +32,11 @@ const EARLY_AGE_MS: i64 = 60_000;
 const ENTITIES_PER_SLICE: usize = 256;
 const SWEEP_INTERVAL_MS: i64 = 600_000;
 
-struct SummaryFeed {
+pub(super) struct SummaryFeed {
     connection: ConnectionId,
     /// Names the feed on the wire.
     id: u64,
-    table_id: FeedId,
+    pub(super) table_id: FeedId,
     is_complete: bool,
     subscribed_ms: i64,
     /// By [`Priority`].
@@ -45,13 +45,13 @@ struct SummaryFeed {
 
 /// The summaries and the watches of a delegate's partitions.
 pub struct SummaryOwner {
-    table: FleetTable,
+    pub(super) table: FleetTable,
     counters: Vec<CounterId>,
     /// This node's rank among the owners of each partition.
     ranks: BTreeMap<u16, usize>,
     /// A feed whose link has closed stays until its successor starts, for the bound of the others.
-    feeds: BTreeMap<SiteId, SummaryFeed>,
-    watches: Watches,
+    pub(super) feeds: BTreeMap<SiteId, SummaryFeed>,
+    pub(super) watches: Watches,
     shadow: Shadow,
     first_day: i32,
     /// Candidates whose windows end by this time may have been discarded as expired.

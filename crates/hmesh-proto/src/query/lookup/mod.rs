@@ -10,6 +10,8 @@
 mod changes;
 mod copies;
 mod evidence;
+mod facts;
+mod fleet_top_keys;
 mod observations;
 mod route;
 mod scan;
@@ -24,6 +26,7 @@ use hmesh_identity::{NodeId, SiteId};
 use self::changes::ChangeTable;
 pub use self::copies::{CopyFinder, CopyParts};
 use self::evidence::EvidenceJob;
+use self::facts::FactsJob;
 use self::observations::ObservationsJob;
 pub use self::route::{LINES_HOP_LIMIT, find_archive};
 use self::route::{find_holder_link, find_link_toward_origin};
@@ -65,7 +68,8 @@ struct PendingRequest {
 
 enum LookupJob {
     Evidence(Box<EvidenceJob>),
-    TopKeys(TopKeysJob),
+    TopKeys(Box<TopKeysJob>),
+    Facts(Box<FactsJob>),
     Observations(ObservationsJob),
     Scan(Box<ScanJob>),
 }
@@ -74,7 +78,7 @@ impl LookupJob {
     fn is_interactive(&self) -> bool {
         match self {
             Self::Evidence(job) => job.returns_facts(),
-            Self::TopKeys(_) => true,
+            Self::TopKeys(_) | Self::Facts(_) => true,
             Self::Observations(_) | Self::Scan(_) => false,
         }
     }
@@ -101,6 +105,8 @@ fn is_catching_up(
 pub struct Lookups {
     pending: BTreeMap<RequestId, PendingRequest>,
     jobs: VecDeque<(RequestId, SiteId, LookupJob)>,
+    /// The jobs that wait for the answers of other sites' holders.
+    waiting_jobs: Vec<(RequestId, SiteId, Box<TopKeysJob>)>,
     slice_index: u8,
     /// Created by a site's first [`Lookup::Changes`].
     changes: BTreeMap<SiteId, ChangeTable>,
@@ -186,7 +192,8 @@ impl Lookups {
 
     fn has_room_for(&self, lookup: &Lookup) -> bool {
         let Lookup::Lines { keys, hop_limit } = lookup else {
-            return self.pending.len() < MAX_PENDING_REQUESTS && self.jobs.len() < MAX_JOBS;
+            return self.pending.len() < MAX_PENDING_REQUESTS
+                && self.jobs.len() + self.waiting_jobs.len() < MAX_JOBS;
         };
         let pending = self.pending.values().filter(|pending| pending.is_for_lines);
         keys.len() <= MAX_LINE_KEYS && *hop_limit > 0 && pending.count() < MAX_PENDING_LINE_REQUESTS
@@ -218,15 +225,16 @@ impl Lookups {
             } => {
                 // The holder that named this node as an owner has answered for the site.
                 let includes_site = node.is_none();
-                LookupJob::TopKeys(TopKeysJob::new(
+                LookupJob::TopKeys(Box::new(TopKeysJob::new(
                     context,
                     site,
                     includes_site,
                     &rules,
                     limit,
                     excluded_hashes,
-                ))
+                )))
             }
+            Lookup::Facts(requests) => LookupJob::Facts(Box::new(FactsJob::new(requests))),
             Lookup::Observations { since_ms, cursor } => {
                 let job = ObservationsJob::new(context, site, since_ms, cursor, is_partial);
                 LookupJob::Observations(job)
@@ -268,7 +276,18 @@ impl Lookups {
             .is_some_and(|pending| pending.next_hop == Some(connection))
         {
             self.finish_request(context, request, answer);
+        } else if let Some(job) = (self.waiting_jobs.iter_mut())
+            .filter_map(|(.., job)| job.fleet_keys.as_mut())
+            .find(|job| job.has_request(request, connection))
+        {
+            job.handle_answer(request, answer);
+            self.resume_jobs(context.clock_ms);
         }
+    }
+
+    fn resume_jobs(&mut self, clock_ms: i64) {
+        let resumed = (self.waiting_jobs).extract_if(.., |(.., job)| !job.is_waiting(clock_ms));
+        (self.jobs).extend(resumed.map(|(id, site, job)| (id, site, LookupJob::TopKeys(job))));
     }
 
     /// Notes the `facts` that have been added to the index of `site`.
@@ -297,17 +316,22 @@ impl Lookups {
                 LookupJob::Evidence(job) => job.run_slice(context, replicas, site),
                 LookupJob::Observations(job) => job.run_slice(context, replicas, site),
                 LookupJob::Scan(job) => job.run_slice(context, replicas, site),
+                LookupJob::Facts(job) => job.run_slice(context, replicas, site),
                 LookupJob::TopKeys(job) => job.run_slice(context, replicas, ring, site),
             };
-            match answer {
-                Some(_) => self.finish_request(context, request, answer),
-                None => self.jobs.push_back((request, site, job)),
+            match job {
+                _ if answer.is_some() => self.finish_request(context, request, answer),
+                LookupJob::TopKeys(job) if job.is_waiting(context.clock_ms) => {
+                    self.waiting_jobs.push((request, site, job))
+                }
+                job => self.jobs.push_back((request, site, job)),
             }
         }
         !self.jobs.is_empty()
     }
 
     pub fn expire_requests(&mut self, context: &mut Context) {
+        self.resume_jobs(context.clock_ms);
         for pending in self.pending.values_mut() {
             if let Some(link) = (pending.next_hop).and_then(|next_hop| context.links.get(next_hop))
             {

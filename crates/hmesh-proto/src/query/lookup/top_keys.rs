@@ -7,21 +7,22 @@ use hmesh_correlate::{Fact, Key, KeyScore, RuleId, TopKeysQuery};
 use hmesh_identity::SiteId;
 
 use super::evidence::KeyPager;
+use super::fleet_top_keys::FleetTopKeys;
 use crate::context::Context;
 use crate::detect::replicas::Replicas;
 use crate::fleet::ring::RingOwner;
 
 /// Bounds the work of a job, and with [`hmesh_correlate::MAX_ENTITY_BYTES`] the size of its answer.
-const MAX_SCORES: usize = 3072;
-const MAX_FACTS_PER_KEY: usize = 4096;
+pub const MAX_SCORES: usize = 3072;
+pub const MAX_FACTS_PER_KEY: usize = 4096;
 /// Once it has read [`MAX_FACTS_PER_KEY`] for a rule, a job reads only this many of each further key, because
 /// most of those are bots with many facts and a low score.
 const SAMPLE_FACTS: usize = 64;
 /// A key with this estimated share of its threshold is read in full if its sample misses the condition.
-const FULL_READ_SHARE: f32 = 0.9;
-const FACTS_PER_SLICE: usize = 2048;
+pub const FULL_READ_SHARE: f32 = 0.9;
+pub const FACTS_PER_SLICE: usize = 2048;
 /// What one read costs, as a number of facts.
-const READ_COST: usize = 64;
+pub const READ_COST: usize = 64;
 
 /// The keys of each rule that remain, with their estimated shares, the strongest last.
 type Nominees = BTreeMap<RuleId, Vec<(Key, f32)>>;
@@ -29,6 +30,10 @@ type Nominees = BTreeMap<RuleId, Vec<(Key, f32)>>;
 pub struct TopKeysJob {
     /// The queries that remain, each with whether it is for the ring owner's engine.
     tasks: Vec<(TopKeysQuery, bool)>,
+    /// The rules and the limit of [`Self::fleet_keys`], until the first slice starts that.
+    fleet_query: Option<(Vec<RuleId>, usize)>,
+    pub fleet_keys: Option<FleetTopKeys>,
+    is_partial: bool,
     excluded_hashes: Vec<u32>,
     /// The result of the last query, once it has ended.
     nominees: Option<Nominees>,
@@ -58,6 +63,9 @@ impl TopKeysJob {
         let create_query = || TopKeysQuery::new(&known, context.unix_ms, limit);
         let tasks = Vec::from_iter(tiers.map(|(is_ring, _)| (create_query(), *is_ring)));
         Self {
+            fleet_query: context.is_own_site(site).then_some((known, limit)),
+            fleet_keys: None,
+            is_partial: false,
             excluded_hashes,
             tasks,
             nominees: None,
@@ -68,14 +76,32 @@ impl TopKeysJob {
         }
     }
 
+    /// Whether the job can do nothing until an answer or a timeout.
+    pub fn is_waiting(&self, clock_ms: i64) -> bool {
+        (self.fleet_keys.as_ref()).is_some_and(|job| job.is_waiting(clock_ms))
+    }
+
     /// Returns the answer once it is complete.
     pub fn run_slice(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         replicas: &mut Replicas,
         ring: &mut RingOwner,
         site: SiteId,
     ) -> Option<LookupAnswer> {
+        let is_excluded =
+            |key: &Key| (self.excluded_hashes.binary_search(&(key.get_hash() as u32))).is_ok();
+        if let Some((rules, limit)) = self.fleet_query.take()
+            && ring.get_summaries().is_some()
+        {
+            self.tasks.retain(|(_, is_ring)| !is_ring);
+            self.fleet_keys = FleetTopKeys::new(context, ring, &rules, limit);
+        }
+        if let Some(job) = &mut self.fleet_keys {
+            job.run_slice(context, ring, &is_excluded).then_some(())?;
+            (self.scores, self.is_partial) = (std::mem::take(&mut job.scores), job.is_partial);
+            self.fleet_keys = None;
+        }
         let mut cost = 0;
         while cost < FACTS_PER_SLICE {
             let Some((query, is_ring)) = self.tasks.last_mut() else {
@@ -87,6 +113,7 @@ impl TopKeysJob {
                 return Some(LookupAnswer::TopKeys {
                     scores: std::mem::take(&mut self.scores),
                     owners,
+                    is_partial: self.is_partial,
                 });
             };
             let engine = match is_ring {
@@ -101,9 +128,6 @@ impl TopKeysJob {
                 continue;
             };
             let Some(mut entry) = self.nominees.as_mut().and_then(Nominees::first_entry) else {
-                let is_excluded = |key: &Key| {
-                    (self.excluded_hashes.binary_search(&(key.get_hash() as u32))).is_ok()
-                };
                 let mut nominees = engine.continue_top_keys(query, &is_excluded)?;
                 nominees.values_mut().for_each(|keys| keys.reverse());
                 self.nominees = Some(nominees);

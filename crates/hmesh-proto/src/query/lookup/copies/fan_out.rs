@@ -122,18 +122,50 @@ impl FanOut<'_, '_> {
         let has_lost_copies = holders.iter().any(|(site, _)| *site == asking_site);
         if has_lost_copies {
             self.open_step(Destination::Holder(asking_site), true);
+        } else if self.has_mirror(asking_site) && self.list_unloaded_sites().contains(&asking_site)
+        {
+            self.open_step(Destination::Mirror(asking_site), true);
         }
         self.ask_sites(&facts, Some(asking_site));
+    }
+
+    /// Whether the feed of `site` comes from a node of another site.
+    fn has_mirror(&self, site: SiteId) -> bool {
+        let context = &*self.parts.context;
+        let link = (self.parts.ring.get_feed_link(site)).and_then(|id| context.links.get(id));
+        context.directory.is_vessel(site)
+            || (link.and_then(|link| link.peer.as_ref())).is_some_and(|peer| peer.site != site)
+    }
+
+    /// As a mirror of `site`, searches it only if one of its nodes has published every event.
+    pub fn search_mirror(&mut self, site: SiteId) {
+        let facts = self.load_facts(Some(site));
+        if !facts.list_full_holders(&self.task.query.events).is_empty() {
+            self.search_site(site);
+        }
+    }
+
+    /// Returns the sites whose summaries have the key in the windows of the events, and whose facts
+    /// the ring's index lacks.
+    fn list_unloaded_sites(&mut self) -> BTreeSet<SiteId> {
+        let Task { rule, query, .. } = &*self.task;
+        let newest_ms = query.events.last().map_or(0, |event| event.time_ms);
+        let end_ms = rule.get_episode(&query.key, newest_ms).get_time_range().end;
+        let times = self.get_window_start_ms()..end_ms;
+        (self.parts.ring.get_summaries())
+            .map(|summaries| summaries.list_unloaded_sites(rule, &query.key, &times))
+            .unwrap_or_default()
     }
 
     /// As an owner with the ring's `facts`, asks a holder of each site that has one of the events, is
     /// flooded, or has facts that the ring lacks. `asking_site` has asked its own nodes.
     pub fn ask_sites(&mut self, facts: &WindowFacts, asking_site: Option<SiteId>) {
+        let mut required = self.list_unloaded_sites();
         let (context, ring) = (&*self.parts.context, &*self.parts.ring);
         let Task { rule, query, .. } = &*self.task;
         let is_other = |site: &SiteId| Some(*site) != asking_site;
         let flooded = facts.list_flooded_nodes().into_iter().map(|(site, _)| site);
-        let mut required = BTreeSet::from_iter(flooded.filter(is_other).take(MAX_ASKED_NODES));
+        required.extend(flooded.filter(is_other).take(MAX_ASKED_NODES));
         let copies = facts.iter_copies(&query.events);
         required.extend(copies.map(|copy| SiteId(copy.source.site)));
         let mut sites = BTreeSet::new();

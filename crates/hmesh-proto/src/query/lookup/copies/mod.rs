@@ -253,6 +253,7 @@ impl CopyFinder {
         match scope {
             CopyScope::Fleet(site) => fan_out.ask_owner(site),
             CopyScope::Site(site) => fan_out.search_site(site),
+            CopyScope::Mirror(site) => fan_out.search_mirror(site),
             CopyScope::Node(site, node) => fan_out.ask_origin((site, node), true),
         }
         self.put_task(parts, Client::Peer(requester, hash), task);

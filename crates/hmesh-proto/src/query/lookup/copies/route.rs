@@ -26,6 +26,8 @@ pub enum Destination {
     Owner(SiteId),
     /// The holder that feeds this owner the site's facts.
     Holder(SiteId),
+    /// The [`Self::Holder`] of the decider's own site, if that is a mirror.
+    Mirror(SiteId),
     /// The site itself, from one of its mirrors.
     Site(SiteId),
     /// An archive of this node's site.
@@ -48,6 +50,7 @@ impl Destination {
         match self {
             Self::Owner(site) => CopyScope::Fleet(site),
             Self::Holder(site) | Self::Site(site) => CopyScope::Site(site),
+            Self::Mirror(site) => CopyScope::Mirror(site),
             Self::Search | Self::Members | Self::Archive => CopyScope::Site(own_site),
             Self::Origin(site, node) => CopyScope::Node(site, node),
         }
@@ -58,7 +61,7 @@ impl Destination {
         match self {
             Self::Search | Self::Members => Route::Local,
             Self::Owner(_) => find_owner_route(parts, key),
-            Self::Holder(site) => match parts.ring.get_feed_link(site) {
+            Self::Holder(site) | Self::Mirror(site) => match parts.ring.get_feed_link(site) {
                 Some(connection) => Route::Link(connection),
                 None if context.is_own_site(site) => Route::Missing,
                 None => find_direct_route(context, site),

@@ -1,0 +1,116 @@
+//! Nominates the keys with evidence in several sites whose bounds have recently come closest to their
+//! rules' thresholds. Callers fetch the facts of the nominees, and evaluate those exactly.
+
+use std::collections::BTreeMap;
+
+use smallvec::SmallVec;
+
+use super::bound::{Item, compute_share};
+use super::fleet_table::{FeedId, FleetTable};
+use crate::ranking::Ranking;
+use crate::{Key, RuleId};
+
+/// A key of the fleet's watchlist.
+#[derive(Clone, Debug, PartialEq)]
+pub struct SummaryNominee {
+    /// The key.
+    pub key: Key,
+    /// The bound of its share of the threshold.
+    pub share: f32,
+    /// The feeds that may have evidence for a score in the last timespan.
+    pub feeds: Vec<FeedId>,
+}
+
+/// The progress of [`FleetTable::continue_nomination`].
+pub struct Nomination {
+    at_ms: i64,
+    rankings: BTreeMap<RuleId, Ranking>,
+    unvisited_partitions: Vec<u16>,
+}
+
+impl Nomination {
+    /// Selects, in `partitions`, up to `limit` keys of each of `rules` that have evidence in the timespan
+    /// before `at_ms`.
+    pub fn new(rules: &[RuleId], partitions: Vec<u16>, at_ms: i64, limit: usize) -> Self {
+        Self {
+            at_ms,
+            rankings: rules.iter().map(|id| (*id, Ranking::new(limit))).collect(),
+            unvisited_partitions: partitions,
+        }
+    }
+}
+
+impl FleetTable {
+    /// Does one slice of `nomination`. After the last, returns each rule's keys that `is_excluded` does
+    /// not select, the strongest first.
+    pub fn continue_nomination(
+        &self,
+        nomination: &mut Nomination,
+        is_excluded: &dyn Fn(&Key) -> bool,
+    ) -> Option<BTreeMap<RuleId, Vec<SummaryNominee>>> {
+        const ENTITIES_PER_CALL: usize = 4096;
+        let (plan, at_ms) = (self.get_plan(), nomination.at_ms);
+        let rules = plan.rules.rules();
+        let horizon_ms = rules.iter().map(|rule| rule.horizon_ms()).max();
+        let times = at_ms - horizon_ms.unwrap_or(0)..at_ms + 1;
+        let mut entity_count = 0;
+        while let Some(partition) = nomination.unvisited_partitions.pop() {
+            entity_count += self.visit_shared_entities(partition, &times, |entity, items| {
+                for (rule, stages) in rules.iter().zip(&plan.stages) {
+                    let Some(ranking) = nomination.rankings.get_mut(&rule.id()) else {
+                        continue;
+                    };
+                    let start_ms = at_ms - rule.horizon_ms();
+                    let selected =
+                        SmallVec::<[_; 16]>::from_iter(items.iter().filter(|(item, _)| {
+                            item.end_ms > start_ms && stages[0].counters.contains(&item.counter)
+                        }));
+                    let newest_ms = selected.iter().map(|(item, _)| item.end_ms.min(at_ms));
+                    let Some(newest_ms) = newest_ms.max().filter(|newest_ms| {
+                        *newest_ms >= at_ms - rule.timespan_ms()
+                            && selected.iter().any(|(_, feed)| *feed != selected[0].1)
+                    }) else {
+                        continue;
+                    };
+                    let items = selected.iter().map(|(item, _)| item);
+                    let totals = sum_items(plan.counters.len(), items);
+                    let share = compute_share(stages, 0, &totals, false);
+                    ranking.add_key(rule, entity, (share, newest_ms), is_excluded);
+                }
+            });
+            if entity_count >= ENTITIES_PER_CALL {
+                return None;
+            }
+        }
+        let rankings = std::mem::take(&mut nomination.rankings).into_iter();
+        let list_nominees = |(id, ranking): (RuleId, Ranking)| {
+            let rule = plan.rules.get_rule(id)?;
+            let times = at_ms - rule.timespan_ms() - rule.horizon_ms()..at_ms + rule.timespan_ms();
+            let nominees = ranking.into_keys().into_iter().map(|(key, share)| {
+                let feeds = self.list_feeds(&key, &times);
+                SummaryNominee { key, share, feeds }
+            });
+            Some((id, nominees.collect()))
+        };
+        Some(rankings.filter_map(list_nominees).collect())
+    }
+}
+
+/// Returns for each counter that has one of `items` the sum of its amounts and its distinct values.
+fn sum_items<'a>(
+    counter_count: usize,
+    items: impl Iterator<Item = &'a Item>,
+) -> SmallVec<[Option<f64>; 64]> {
+    let mut totals = SmallVec::<[_; 64]>::from_elem(None, counter_count);
+    let mut values = SmallVec::<[_; 16]>::new();
+    for item in items {
+        *totals[item.counter].get_or_insert(0.0) += item.content.get_amount().unwrap_or(0.0);
+        values.extend((item.content.get_value()).map(|value| (value, item.counter)));
+    }
+    values.sort_unstable();
+    values.dedup_by_key(|(value, _)| *value);
+    for (_, counter) in values {
+        *totals[counter].get_or_insert(0.0) += 1.0;
+    }
+    totals
+}

@@ -1,0 +1,41 @@
+//! What the summaries tell lookups about keys whose facts the owner does not have.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use hmesh_correlate::{FeedId, FleetTable, Key, Rule};
+use hmesh_identity::SiteId;
+
+use super::SummaryOwner;
+use crate::wire::PageEnd;
+
+impl SummaryOwner {
+    pub fn get_table(&self) -> &FleetTable {
+        &self.table
+    }
+
+    /// Returns the sites of `feeds`, which are sorted.
+    pub fn list_feed_sites(&self, feeds: &[FeedId]) -> BTreeSet<SiteId> {
+        (self.feeds.iter())
+            .filter(|(_, feed)| feeds.binary_search(&feed.table_id).is_ok())
+            .map(|(site, _)| *site)
+            .collect()
+    }
+
+    /// Returns the sites that may have facts of `key` in `times` which the ring's index lacks.
+    pub fn list_unloaded_sites(
+        &self,
+        rule: &Rule,
+        key: &Key,
+        times: &Range<i64>,
+    ) -> BTreeSet<SiteId> {
+        let episode = rule.get_episode(key, times.end - 1);
+        let watch = (self.watches.get_watch(&episode))
+            .filter(|_| rule.get_evidence_times(&episode).start <= times.start);
+        let mut sites = self.list_feed_sites(&self.table.list_feeds(key, times));
+        sites.retain(|site| {
+            watch.is_none_or(|watch| watch.sites.get(site) != Some(&Some(PageEnd::Complete)))
+        });
+        sites
+    }
+}
