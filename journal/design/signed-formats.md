@@ -31,7 +31,6 @@ Nothing writes these yet. Only the verdict's kind is named in the code.
 | for | value | what 0.3 does with it |
 | --- | --- | --- |
 | findings | kind 1 in a verdict's attributes. Later attributes are appended to the block | treats any kind but 0 as a later version: it stores and relays the verdict, and does not record it as delivered |
-| blocks | control variants 6 (`Block`) and 7 (`Unblock`) | stores and relays an unknown command |
 | `evidence-of` | evidence kind 130 | stores and relays it, and neither evaluates nor settles it |
 | further attributes of an observation | field tags from `0xFFFFFF00` up | ignores them |
 

@@ -3,6 +3,7 @@
 mod alerts;
 mod bench;
 mod bench_detection;
+mod block;
 mod ca;
 mod cluster;
 mod console;
@@ -37,6 +38,10 @@ pub enum Command {
     Retire(control::RetireArguments),
     /// Make the fleet refuse a key
     Revoke(control::RevokeArguments),
+    /// Make the fleet's firewalls refuse an address, user or domain for some time
+    Block(block::BlockArguments),
+    /// End the blocks of an address, user or domain
+    Unblock(block::ListArguments),
     /// Print the alerts of a node or console
     Alerts(alerts::Arguments),
     /// Print the events and scores of an address, user or domain
@@ -75,6 +80,8 @@ impl Command {
             Self::Keygen(arguments) => keygen::run(arguments),
             Self::Retire(arguments) => control::retire_node_or_site(arguments),
             Self::Revoke(arguments) => control::revoke_key(arguments),
+            Self::Block(arguments) => block::block_values(arguments),
+            Self::Unblock(arguments) => block::unblock_values(arguments),
             Self::Alerts(arguments) => alerts::run(arguments),
             Self::Entity(arguments) => entity::run(arguments),
             Self::Verify(arguments) => verify::run(arguments),

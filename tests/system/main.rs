@@ -1,6 +1,7 @@
 //! Tests of the `hmesh` binary, on real processes, sockets and disks.
 
 mod backtest;
+mod blocks;
 mod cluster_commands;
 mod console;
 mod control;

@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 const MAX_LIST_LENGTH: usize = 16;
 const MAX_TEXT_BYTES: usize = 128;
 
+/// The most blocks and unblocks that a fleet holds, as commands. Each may name many values.
+pub const MAX_BLOCK_RECORDS: usize = 10_000;
+
 /// A hash of the name of a host that sends logs.
 pub type HostHash = u64;
 /// Hosts, each with the seconds since its last line.
@@ -35,6 +38,9 @@ pub struct Health {
     pub problem_counts: BTreeMap<String, u32>,
     /// The number of live nodes that run each release.
     pub releases: BTreeMap<String, u32>,
+    /// In the report of a whole site, the ids of the blocks and unblocks that its root has, sorted.
+    #[serde(skip)]
+    pub block_ids: Vec<u32>,
 }
 
 fn add_counts(counts: &mut BTreeMap<String, u32>, added: &BTreeMap<String, u32>) {

@@ -12,7 +12,7 @@ use hmesh_log::Position;
 use hmesh_verdict::alert::VerdictOutcome;
 use serde::{Deserialize, Serialize};
 
-pub use self::health::{Health, HostHash, Problem, SilentHosts};
+pub use self::health::{Health, HostHash, MAX_BLOCK_RECORDS, Problem, SilentHosts};
 pub use self::lookup::*;
 pub use self::status::*;
 

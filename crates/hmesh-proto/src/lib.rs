@@ -72,8 +72,9 @@ mod wire;
 pub use address::Address;
 pub use config::*;
 pub use control::{
-    ControlCommand, ControlError, ControlStatus, SignedPack, import_pack, import_revocations,
-    sign_control,
+    BlockList, BlockRecord, BlockSnapshot, BlockTable, ControlCommand, ControlError, ControlStatus,
+    SignedPack, Unblocks, canonicalize_block_field, canonicalize_block_value, import_pack,
+    import_revocations, parse_network, sign_control,
 };
 pub use fleet::summaries::ShadowReport;
 pub use hmesh_api::*;

@@ -33,6 +33,7 @@ pub struct RulePack {
     warnings: Vec<RuleError>,
     matcher: Matcher,
     parsers: PackParsers,
+    never_block: Vec<String>,
     /// The first use of something that release 0.2 refuses.
     recent_feature: Option<RuleError>,
 }
@@ -196,6 +197,9 @@ impl RulePack {
             warnings,
             matcher: Matcher::compile(&expressions),
             parsers: PackParsers::default(),
+            never_block: (catalog.lists.get_values("never_block").iter())
+                .map(|value| (*value).to_owned())
+                .collect(),
             recent_feature: None,
         }
     }
@@ -295,6 +299,11 @@ impl RulePack {
     /// Returns the pack's parsers, followed by the built-in ones.
     pub fn get_parsers(&self) -> Arc<ParserSet> {
         self.parsers.get_set()
+    }
+
+    /// Returns the values of `lists/never_block.txt`.
+    pub fn get_never_block(&self) -> &[String] {
+        &self.never_block
     }
 
     /// Returns the number of parsers that the pack defines.

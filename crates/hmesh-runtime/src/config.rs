@@ -61,6 +61,9 @@ pub struct UserConfig {
     /// What the token permits.
     #[serde(default)]
     pub role: UserRole,
+    /// Lets an analyst block and unblock at a console.
+    #[serde(default)]
+    pub may_block: bool,
 }
 
 /// What a token permits.
@@ -69,6 +72,8 @@ pub struct UserConfig {
 pub enum UserRole {
     /// Sending events.
     Ingest,
+    /// Reading the blocks in force.
+    Firewall,
     /// Reading.
     Read,
     /// Reading, and annotating incidents.

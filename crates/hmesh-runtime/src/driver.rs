@@ -177,6 +177,13 @@ impl MeshHandle {
         self.track_submission(|mesh, now| mesh.submit_control(now, record))
     }
 
+    pub(crate) fn submit_own_command(
+        &self,
+        command: hmesh_proto::ControlCommand,
+    ) -> Result<Acknowledgement, ControlError> {
+        self.track_submission(|mesh, now| mesh.submit_own_command(now, command))
+    }
+
     pub(crate) async fn get_transport_metrics(&self) -> Option<TransportMetrics> {
         let (sender, receiver) = oneshot::channel();
         self.0

@@ -109,6 +109,8 @@ pub struct History {
     pub final_publication_indexes: BTreeMap<HostIndex, usize>,
     /// For each healthy node, the indexes in `alerts` of those that it lists at the end.
     pub final_alert_indexes: BTreeMap<HostIndex, Vec<usize>>,
+    /// For each healthy host, the indexes in `commands` of the blocks that are in force at the end.
+    pub final_block_indexes: BTreeMap<HostIndex, BTreeSet<usize>>,
     pub revocations: Vec<RevokedHost>,
     /// When each retired node was switched off.
     pub retirements: BTreeMap<HostIndex, i64>,

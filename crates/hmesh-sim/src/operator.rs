@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use hmesh_identity::{
     Authority, Credentials, Identity, NEVER_EXPIRES_MS, NodeId, PrivateKey, Role, Uplink,
 };
-use hmesh_proto::{ControlCommand, Mesh, sign_control};
+use hmesh_proto::{BlockList, ControlCommand, Mesh, sign_control};
 use rand::Rng;
 
 use crate::history::{CommandRecord, Publication, RevokedHost};
@@ -14,6 +14,9 @@ use crate::pack::get_publication_index;
 use crate::workload::EPOCH_MS;
 use crate::world::World;
 use crate::{Crash, DiskReplacement, Fault, HostFault, HostIndex, Pack, Target, Topology};
+
+/// The field of every [`Command::Block`].
+pub const BLOCKED_FIELD: &str = "user.name";
 
 /// One command of the command line.
 #[derive(Clone, Copy, Debug)]
@@ -31,6 +34,15 @@ pub enum Command {
         key: RevokedKey,
         /// Whether `--void-history` is given.
         is_history_void: bool,
+    },
+    /// `hmesh block` of a user, or without a duration `hmesh unblock`.
+    Block {
+        /// The number in the user's name.
+        user: u8,
+        /// The value of `--for`.
+        duration_ms: Option<i64>,
+        /// The value of `--site`.
+        site: Option<usize>,
     },
     /// Switches a node off for good, and runs `hmesh retire`.
     RetireNode(HostIndex),
@@ -154,7 +166,7 @@ impl World<'_> {
         else {
             return;
         };
-        let (issued_ms, rules) = (EPOCH_MS + self.now_ms, mesh.get_rules());
+        let (mut issued_ms, rules) = (EPOCH_MS + self.now_ms, mesh.get_rules());
         let record = CommandRecord {
             command,
             server,
@@ -192,6 +204,29 @@ impl World<'_> {
                 self.exclude_hosts(id, key, is_history_void);
                 revocation
             }
+            Command::Block { .. } if !mesh.has_fleet_records() => return,
+            Command::Block {
+                user,
+                duration_ms,
+                site,
+            } => {
+                issued_ms = issued_ms.max(mesh.find_min_block_issue_ms().unwrap_or(0));
+                let list = BlockList {
+                    // This tells the checks which command a block is from.
+                    reason: self.history.commands.len().to_string(),
+                    ..BlockList::new(BLOCKED_FIELD, [&*user.to_string()]).expect("it is a name")
+                };
+                match duration_ms {
+                    Some(duration_ms) => ControlCommand::Block {
+                        list,
+                        expires_at_ms: EPOCH_MS + self.now_ms + duration_ms,
+                        site_names: Vec::from_iter(
+                            site.map(|site| topology.format_site_name(site)),
+                        ),
+                    },
+                    None => ControlCommand::Unblock(list),
+                }
+            }
             Command::RetireNode(node) => {
                 removed_hosts = node..node + 1;
                 let node = self.office.identities[node].node;
@@ -213,6 +248,21 @@ impl World<'_> {
             server,
             Input::Control(self.history.commands.len() - 1, signed),
         );
+    }
+
+    /// Fills `History::final_block_indexes`.
+    pub fn record_final_blocks(&mut self) {
+        for (index, host) in self.hosts.iter_mut().enumerate() {
+            if host.is_healthy()
+                && let Some(process) = &mut host.process
+                && let Some(snapshot) = process.mesh.read_blocks()
+            {
+                let table = hmesh_proto::BlockTable::new(snapshot);
+                let blocks = table.iter_blocks(BLOCKED_FIELD, EPOCH_MS + self.now_ms);
+                let indexes = blocks.map(|(_, record)| record.list.reason.parse().unwrap());
+                (self.history.final_block_indexes).insert(index, indexes.collect());
+            }
+        }
     }
 
     fn remove_host(&mut self, id: usize, host: HostIndex) {

@@ -132,6 +132,7 @@ impl<'a> World<'a> {
                 Some((index, get_publication_index(&process.mesh.get_rules())))
             })
             .collect();
+        self.record_final_blocks();
         self.history.final_alert_indexes = (self.scenario.topology.get_nodes())
             .filter(|&node| self.hosts[node].is_healthy())
             .map(|node| (node, self.hosts[node].alert_indexes.clone()))

@@ -127,9 +127,8 @@ impl NodeKeys {
 /// Whether `identity` is allowed to be the origin of `log`.
 pub fn may_write_log(identity: &Identity, log: LogId) -> bool {
     let is_permitted = match log.stream {
-        Stream::Control => {
-            matches!(identity.role, Role::Operator | Role::Node) && log.site == FLEET_SCOPE
-        }
+        // Which commands a role may sign is checked when they are read.
+        Stream::Control => log.site == FLEET_SCOPE,
         Stream::Annotation => identity.role == Role::Console && log.site == ANNOTATION_SCOPE,
         Stream::Notice | Stream::Settlement => {
             identity.role == Role::Node && identity.uplink == Uplink::Terrestrial

@@ -26,7 +26,10 @@
  * @typedef {{alert_id: string, time: string, user: string, action: string, state?: IncidentState,
  *   reason?: string, assignee?: string, text?: string, entity?: Record<string, string>,
  *   rule?: string, until?: string, node?: string}} Annotation
- * @typedef {{current_user: string, users: {name: string, role: string}[]}} Users
+ * @typedef {{current_user: string, users: {name: string, role: string, may_block: boolean}[]}} Users
+ * @typedef {{action: "block" | "unblock", field: string, values: string[], value_count: number,
+ *   expires_at: string | null, created_by: string, reason: string, applied_sites: string[],
+ *   lacking_sites: string[]}} BlockCommand
  * @typedef {{rule: string, level: string, entity: Record<string, string>, score: number,
  *   peak_score: number, threshold: number, source_count: number, condition_met: boolean,
  *   after_close?: boolean}} Score

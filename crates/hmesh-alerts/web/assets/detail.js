@@ -2,6 +2,7 @@
 
 /** @import { Alert, Incident, IncidentDetail, LogLine, Timeline, Users } from "./api.js" */
 import { describeError, fetchJson, sendRequest } from "./api.js";
+import { fetchEntityBlocks, renderEntityBlocks } from "./blocks.js";
 import {
   createBadge,
   createButton,
@@ -45,6 +46,9 @@ export class DetailPane {
   #errorMessage = "";
   #abortController = new AbortController();
 
+  /** @type {import("./api.js").BlockCommand[]} */
+  #blocks = [];
+
   /** @type {Timeline | null} */
   #timeline = null;
 
@@ -73,6 +77,7 @@ export class DetailPane {
         this.#abortController.signal,
       );
       if (requestNumber < this.#requestCount && this.#detail) return;
+      this.#loadBlocks(detail.incident);
       if (JSON.stringify(detail) === JSON.stringify(this.#detail)) return;
       this.#loadError = "";
       if (detail.incident.event_count !== this.#detail?.incident.event_count)
@@ -102,6 +107,24 @@ export class DetailPane {
     this.render();
   }
 
+  /** @param {Incident} incident */
+  async #loadBlocks({ entity }) {
+    const blocks = await fetchEntityBlocks(entity).catch(() => this.#blocks);
+    if (JSON.stringify(blocks) === JSON.stringify(this.#blocks)) return;
+    this.#blocks = blocks;
+    this.render();
+  }
+
+  /** @param {Incident} incident */
+  #renderBlocks(incident) {
+    return renderEntityBlocks(incident, this.#blocks, this.users, (label, sendCommand) =>
+      this.#runAction(label, label, async () => {
+        await sendCommand();
+        await this.#loadBlocks(incident);
+      }),
+    );
+  }
+
   render() {
     if (this.#abortController.signal.aborted) return;
     const [detail, alert] = [this.#detail, this.#selectedAlert];
@@ -126,6 +149,7 @@ export class DetailPane {
       !!detail && renderActivity(detail.incident, this.#timeline),
       !!detail && detail.incident.alert_count > 1 && this.#renderEpisodes(detail),
       ...(alert ? this.#renderAlert(alert) : []),
+      !!detail && this.#renderBlocks(detail.incident),
       !!detail && renderTriage(detail, this.users, this.#sendChange.bind(this)),
     );
     // A select ignores its `selected` attributes once the user has chosen an option.

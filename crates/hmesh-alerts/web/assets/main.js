@@ -2,6 +2,7 @@
 
 /** @import { IncidentList, Users } from "./api.js" */
 import { TOKEN_KEY, describeError, fetchJson, pollUntilAborted } from "./api.js";
+import { loadBlocks } from "./blocks.js";
 import { DetailPane, STATE_BUTTONS } from "./detail.js";
 import { createElement, fillElement, getElement, getInput, updateContent } from "./dom.js";
 import { loadEntity, loadWatchlist } from "./entity.js";
@@ -16,6 +17,7 @@ import { canTriage, loadMutes } from "./triage.js";
 const VIEW_LOADERS = {
   watchlist: loadWatchlist,
   entity: loadEntity,
+  blocks: () => loadBlocks(users, showRoute),
   mutes: loadMutes,
   quarantine: loadQuarantine,
 };

@@ -26,8 +26,10 @@ test("every GET of a node and of the console answers as documented", async (cont
       "user.name": "ops",
     });
   }
+  await cluster.runOperatorCommand("block", "user.name", "ops", "--for", "1h");
+  await cluster.runOperatorCommand("block", "source.ip", "203.0.113.9", "--for", "1h");
   const query =
-    "rule=account_guessing&field=user.name&value=ops&site=port-01&node=port-01-001&wait=60";
+    "rule=account_guessing&field=user.name&value=ops&site=port-01&node=port-01-001&wait=60&ip=203.0.113.9";
   for (const serverName of ["port-01-001", "console"]) {
     const url = cluster.getUrl(serverName);
     const { alerts } = await (await fetch(`${url}/v1/alerts?${query}`, { headers })).json();

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use hmesh_correlate::RuleSet;
-use hmesh_identity::{Identity, PublicKey, Role, TrustRoot};
+use hmesh_identity::{Identity, PublicKey, TrustRoot};
 use hmesh_verdict::alert::Timestamp;
 use hmesh_verdict::take_pack;
 use hmesh_verdict::trust::{Trust, may_write_log};
@@ -121,11 +121,10 @@ fn import_records(trust: &mut Trust, export: &[u8]) -> Result<Records, ControlEr
 fn import_record(trust: &mut Trust, record: &[u8]) -> Result<(LogId, HeldRecord), ControlError> {
     let (piece, entry) = decode_record(record)?;
     let root_hash = compute_root(&Vec::from_iter(piece.entries.iter().map(hash_leaf)));
-    let is_retention = matches!(entry.command, ControlCommand::Retain { .. });
     let signer = (piece.certificate.as_ref())
         .and_then(|certificate| trust.verify_certificate(certificate))
         .filter(|signer| may_write_log(signer, piece.chunk.log))
-        .filter(|signer| is_retention == (signer.role == Role::Node))
+        .filter(|signer| entry.command.may_be_signed_by(signer.role))
         .filter(|signer| {
             piece.head.is_some_and(|head| {
                 head.to_signed_message(signer.public_key, piece.chunk, root_hash)
@@ -138,6 +137,7 @@ fn import_record(trust: &mut Trust, record: &[u8]) -> Result<(LogId, HeldRecord)
         issued_at_ms: entry.issued_at_ms,
         command: entry.command,
         header: Default::default(),
+        block: None,
     };
     Ok((piece.chunk.log, record))
 }

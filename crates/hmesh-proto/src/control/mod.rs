@@ -6,6 +6,7 @@
 //! those that the revocation retains.
 
 pub mod annotations;
+mod blocks;
 mod bundle;
 mod export;
 mod packs;
@@ -26,6 +27,10 @@ use hmesh_identity::{Identity, Role};
 use hmesh_rules::PackHeader;
 use hmesh_verdict::list_rule_digests;
 
+pub use self::blocks::{
+    BlockList, BlockRecord, BlockSnapshot, BlockTable, Unblocks, canonicalize_block_field,
+    canonicalize_block_value, parse_network,
+};
 pub use self::export::{SignedPack, import_pack, import_revocations};
 use self::packs::{Packs, RulePacks, list_missed_packs, load_rule_packs};
 #[cfg(any(test, feature = "fuzzing"))]
@@ -48,13 +53,15 @@ const FIRST_START_STATE: &str = "first-start";
 /// A starting node that reaches no peer uses its own pack after this long.
 const FIRST_CONTACT_TIMEOUT_MS: i64 = 4500;
 
-/// A stored control record. A rule pack's files stay on the disk.
+/// A stored control record. A rule pack's files and a block's values stay on the disk.
 struct HeldRecord {
     signer: Arc<Identity>,
     issued_at_ms: i64,
     command: ControlCommand,
     /// Empty unless the command is a rule pack.
     header: PackHeader,
+    /// A block or an unblock with its values, once a client has asked for blocks.
+    block: Option<Arc<BlockRecord>>,
 }
 
 type Records = BTreeMap<LogId, HeldRecord>;
@@ -103,6 +110,10 @@ fn read_entry(context: &mut Context, log: LogId) -> Option<ControlEntry> {
 /// Verifies and logs a record. Returns whether it is new.
 fn store_piece(context: &mut Context, piece: &Piece) -> Result<bool, Refusal> {
     let entry = || piece.entries.iter().next().and_then(ControlEntry::decode);
+    if entry().is_some_and(|entry| blocks::is_obsolete(context, &entry.command, entry.issued_at_ms))
+    {
+        return Ok(false);
+    }
     let change = match context.logs.accept_piece(piece, |_, _| i64::MAX) {
         // Whether a revocation is in force depends on the others, in whichever order they arrive.
         Err(Refusal::Revoked) if entry().is_some_and(|entry| entry.command.is_revocation()) => {
@@ -176,7 +187,10 @@ impl Control {
         let (piece, entry) = decode_record(record)?;
         (piece.certificate.as_ref())
             .and_then(|certificate| context.logs.trust.verify_certificate(certificate))
-            .filter(|signer| signer.role == Role::Operator && signer.expires_ms >= context.unix_ms)
+            .filter(|signer| {
+                signer.role != Role::Node && entry.command.may_be_signed_by(signer.role)
+            })
+            .filter(|signer| signer.expires_ms >= context.unix_ms)
             .filter(|signer| !context.logs.trust.is_revoked(signer))
             .ok_or(ControlError::Unauthorized)?;
         if context.is_excluded() {
@@ -185,6 +199,7 @@ impl Control {
         if let ControlCommand::PublishRules(sources) = &entry.command {
             self.check_submitted_pack(context, sources, (entry.issued_at_ms, piece.chunk.log))?;
         }
+        self.check_submitted_block(context, &entry)?;
         self.append_piece(context, &piece)?;
         self.history_knowledge.last_sender = None;
         self.publish_revoked_backups(context, backups);
@@ -253,7 +268,7 @@ impl Control {
         else {
             return context.count_drop("control_malformed");
         };
-        if matches!(command, ControlCommand::Retain { .. }) != (signer.role == Role::Node) {
+        if !command.may_be_signed_by(signer.role) {
             return context.count_drop("control_unauthorized");
         }
         let mut header = PackHeader::default();
@@ -265,6 +280,9 @@ impl Control {
                 header.get_published_ms(),
             );
         }
+        if let ControlCommand::Block { list, .. } | ControlCommand::Unblock(list) = &mut command {
+            *list = BlockList::default();
+        }
         self.records.insert(
             log,
             HeldRecord {
@@ -272,6 +290,7 @@ impl Control {
                 issued_at_ms,
                 command,
                 header,
+                block: None,
             },
         );
         self.new_logs.push(log);
@@ -482,6 +501,7 @@ impl Control {
         if !self.new_logs.is_empty() {
             self.apply_records(context);
         }
+        self.delete_obsolete_blocks(context);
         context.directory.control_hash = self.compute_control_hash(context);
         self.history_knowledge.record_synchronized_peers(context);
         let has_differing_peer = self.transfers.reconcile_transfers(context, is_gateway);

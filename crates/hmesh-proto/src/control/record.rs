@@ -1,9 +1,10 @@
 //! The format of a control record: its commands, signing and decoding.
 
 use hmesh_correlate::RuleSource;
-use hmesh_identity::{Certificate, Credentials, NodeId, PublicKey, SiteId};
+use hmesh_identity::{Certificate, Credentials, NodeId, PublicKey, Role, SiteId};
 use serde::{Deserialize, Serialize};
 
+use super::BlockList;
 use crate::encoding::{compute_hash, decode, decode_versioned, encode, encode_versioned};
 use crate::log::{
     ChunkId, Entries, FLEET_SCOPE, Head, LogId, LogStore, MAX_CONTROL_BYTES, Piece, Position,
@@ -60,6 +61,17 @@ pub enum ControlCommand {
         /// The ends of its logs, as the node held them.
         retained: Vec<Position>,
     },
+    /// Makes firewalls refuse some values. A console may sign it too.
+    Block {
+        /// The values.
+        list: BlockList,
+        /// When it ends.
+        expires_at_ms: i64,
+        /// The sites in which it is in force. Empty means all.
+        site_names: Vec<String>,
+    },
+    /// Ends the blocks of some values that were issued no later. A console may sign it too.
+    Unblock(BlockList),
 }
 
 impl ControlCommand {
@@ -73,6 +85,19 @@ impl ControlCommand {
         (byte_count <= MAX_CONTROL_BYTES)
             .then_some(())
             .ok_or(ControlError::TooLarge(byte_count))
+    }
+
+    pub(crate) fn is_about_blocks(&self) -> bool {
+        matches!(self, Self::Block { .. } | Self::Unblock(_))
+    }
+
+    pub(super) fn may_be_signed_by(&self, role: Role) -> bool {
+        let is_retention = matches!(self, Self::Retain { .. });
+        match role {
+            Role::Operator => !is_retention,
+            Role::Console => self.is_about_blocks(),
+            Role::Node => is_retention,
+        }
     }
 
     pub(crate) fn is_revocation(&self) -> bool {
@@ -114,6 +139,9 @@ pub enum ControlError {
         hmesh_verdict::alert::Timestamp,
         hmesh_verdict::alert::Timestamp,
     ),
+    /// A block or an unblock is refused for this reason.
+    #[error("refused: {0}")]
+    InvalidBlock(String),
     /// No peer would accept the record from this server.
     #[error(
         "this server is excluded from the fleet (see `hmesh status`); pass another one with --url"

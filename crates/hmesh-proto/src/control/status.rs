@@ -20,6 +20,9 @@ pub struct ControlStatus {
     /// A time that a clock of every site has reached, plus the running time since then. It is `None` on a
     /// cut-off server whose clock no other site has ever confirmed.
     pub confirmed_ms: Option<i64>,
+    /// The lowest issue time that follows every block and unblock that the server has.
+    #[serde(default)]
+    pub min_block_issue_ms: Option<i64>,
 }
 
 impl ControlStatus {
@@ -47,6 +50,7 @@ impl Control {
             is_cut_off,
             synchronized_peer_count: peers.len(),
             clock_error_ms: context.clock_error_ms,
+            min_block_issue_ms: self.find_min_block_issue_ms(context),
             confirmed_ms: (self.find_confirmed_ms(context))
                 .filter(|_| !is_cut_off || context.logs.history.confirmed_ms.is_some()),
         }

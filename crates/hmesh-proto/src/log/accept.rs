@@ -149,16 +149,18 @@ impl LogStore {
         if !is_new_log {
             return self.extend_chunk(piece, false, get_time);
         }
-        if log.stream == Stream::Control && (origin.role == Role::Node || is_revoked_record) {
+        if log.stream == Stream::Control && (origin.role != Role::Operator || is_revoked_record) {
             let held = self.select_held(log.site, |held| {
                 held.origin == log.origin
-                    && (origin.role == Role::Node || self.revoked.get_last_range(held).is_some())
+                    && (origin.role != Role::Operator
+                        || self.revoked.get_last_range(held).is_some())
             });
-            let answer_count = match origin.role {
+            let extra_count = match origin.role {
                 Role::Node => ANSWERS_PER_REVOKED_KEY * self.trust.revocations.len(),
+                Role::Console if !is_revoked_record => hmesh_api::MAX_BLOCK_RECORDS,
                 _ => 0,
             };
-            if held.iter_logs().count() >= MAX_NODE_CONTROL_RECORDS + answer_count
+            if held.iter_logs().count() >= MAX_NODE_CONTROL_RECORDS + extra_count
                 || piece
                     .entries
                     .iter()

@@ -372,6 +372,7 @@ impl LogStore {
     pub fn remove_log(&mut self, log: LogId) {
         self.chunks.retain(|id, _| id.log != log);
         self.storage.remove_log(log);
+        self.origins.remove(&log);
         self.held.remove(log, 0..u64::MAX);
         self.unreadable.positions.remove(log, 0..u64::MAX);
     }

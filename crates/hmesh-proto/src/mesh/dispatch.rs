@@ -170,8 +170,14 @@ impl Mesh {
             }
             Message::Health(site, health) => {
                 self.health
-                    .handle_report(&self.replicator, (site, connection), &health)
+                    .handle_report(&self.replicator, (site, connection), &health, Vec::new())
             }
+            Message::HealthAndBlocks(site, health, block_ids) => (self.health).handle_report(
+                &self.replicator,
+                (site, connection),
+                &health,
+                block_ids,
+            ),
             Message::LookupAnswer(request, answer) if self.copy_finder.has_request(request) => {
                 let (finder, mut parts) = self.split_copy_finder();
                 finder.handle_answer(

@@ -300,6 +300,23 @@ impl Mesh {
         result
     }
 
+    /// Like [`Self::submit_control`], for a block or an unblock that this console signs.
+    pub fn submit_own_command(
+        &mut self,
+        now: Now,
+        command: crate::ControlCommand,
+    ) -> Result<SubmissionId, ControlError> {
+        if self.context.identity.role != hmesh_identity::Role::Console {
+            let reason = "only a console signs blocks; at a node, use `hmesh block`";
+            return Err(ControlError::InvalidBlock(reason.to_owned()));
+        }
+        self.advance_clock(now);
+        let issued_at_ms = (self.find_min_block_issue_ms().unwrap_or(i64::MIN))
+            .max(now.unix_ms - self.context.clock_error_ms);
+        let record = crate::sign_control(&self.context.credentials, issued_at_ms, command);
+        self.submit_control(now, &record)
+    }
+
     /// Reports the result of the [`crate::Storage::begin_sync`] call that had `token`.
     pub fn handle_synced(&mut self, now: Now, token: SyncToken, result: Result<(), String>) {
         self.advance_clock(now);

@@ -552,7 +552,8 @@ impl Mesh {
                 let mut problems = self.retention.list_problems(&self.context);
                 problems.extend(self.origin.find_problem(&self.context));
                 problems.extend(self.diagnosis.iter_problems().cloned());
-                (self.health).send_reports(&mut self.context, &self.replicator, problems)
+                let block_ids = self.control.list_block_ids(&self.context);
+                (self.health).send_reports(&mut self.context, &self.replicator, problems, block_ids)
             }
             Timer::Cache => {
                 self.context.logs.evict_chunks(self.context.clock_ms);

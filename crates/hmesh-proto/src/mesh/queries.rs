@@ -54,6 +54,16 @@ impl Mesh {
         self.control.find_min_issue_ms(&self.context)
     }
 
+    /// Returns [`crate::ControlStatus::min_block_issue_ms`].
+    pub fn find_min_block_issue_ms(&self) -> Option<i64> {
+        self.control.find_min_block_issue_ms(&self.context)
+    }
+
+    /// Returns the blocks and unblocks, or `None` if one cannot be read from the disk.
+    pub fn read_blocks(&mut self) -> Option<crate::BlockSnapshot> {
+        self.control.read_blocks(&mut self.context)
+    }
+
     /// Returns what an operator's command needs to know of this process. A node may need a few seconds
     /// after the first call to find that it is not cut off.
     pub fn poll_control_status(&mut self) -> crate::ControlStatus {

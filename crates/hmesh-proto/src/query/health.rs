@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use hmesh_api::{ConnectionId, Health, Problem};
+use hmesh_api::{ConnectionId, Health, MAX_BLOCK_RECORDS, Problem};
 use hmesh_identity::{Role, SiteId};
 
 use crate::context::Context;
@@ -31,6 +31,7 @@ fn compute_version(health: &Health, clock_ms: i64) -> u64 {
         Vec::from_iter(subjects),
         &health.problem_counts,
         &health.releases,
+        &health.block_ids,
     ))
 }
 
@@ -62,9 +63,15 @@ impl HealthReports {
         replicator: &Replicator,
         key: SubscriptionKey,
         health: &Health,
+        mut block_ids: Vec<u32>,
     ) {
         if replicator.get_inbound(&key).is_some() {
-            let mut bounded = Health::default();
+            // Unblocks, and the blocks of cut-off servers, can exceed the limit.
+            block_ids.truncate(2 * MAX_BLOCK_RECORDS);
+            let mut bounded = Health {
+                block_ids,
+                ..Health::default()
+            };
             bounded.merge(health);
             self.received.insert(key, bounded);
         }
@@ -77,6 +84,7 @@ impl HealthReports {
         context: &mut Context,
         replicator: &Replicator,
         problems: Vec<Problem>,
+        block_ids: Vec<u32>,
     ) {
         self.received
             .retain(|key, _| replicator.get_inbound(key).is_some());
@@ -94,7 +102,7 @@ impl HealthReports {
                 self.sites.insert(site, health.clone());
             }
         }
-        let subtree = self.merge_subtree(context, replicator, problems);
+        let subtree = self.merge_subtree(context, replicator, problems, block_ids);
         for (&(site, connection), outbound) in replicator.iter_outbound(..) {
             let health = match outbound.purpose {
                 Purpose::Tree if is_dialled(connection) => subtree
@@ -110,9 +118,12 @@ impl HealthReports {
             let Some(health) = health else { continue };
             let version = compute_version(health, context.clock_ms);
             if self.sent_versions.insert((site, connection), version) != Some(version) {
-                context
-                    .links
-                    .send(connection, Message::Health(site, Box::new(health.clone())));
+                let report = Box::new(health.clone());
+                let message = match &health.block_ids[..] {
+                    [] => Message::Health(site, report),
+                    ids => Message::HealthAndBlocks(site, report, ids.to_vec()),
+                };
+                context.links.send(connection, message);
             }
         }
     }
@@ -123,6 +134,7 @@ impl HealthReports {
         context: &Context,
         replicator: &Replicator,
         problems: Vec<Problem>,
+        block_ids: Vec<u32>,
     ) -> Option<(ConnectionId, Health)> {
         if context.identity.role != Role::Node {
             return None;
@@ -173,7 +185,13 @@ impl HealthReports {
                     ..Problem::default()
                 });
             subtree.merge(&Health::from_problems(dead.collect()));
-            self.sites.insert(site, subtree);
+            self.sites.insert(
+                site,
+                Health {
+                    block_ids,
+                    ..subtree
+                },
+            );
             return None;
         };
         let connection = upward.into_iter().find(|connection| {

@@ -8,6 +8,7 @@ mod backlog_wait;
 mod backlogs;
 mod backpressure;
 mod batches;
+mod blocks;
 mod control;
 mod copies;
 mod expiry;

@@ -522,6 +522,8 @@ pub enum Message {
     SummaryRequest(SiteId, SummaryRequest),
     /// The number is the `feed` of the subscription.
     SummaryReply(SiteId, u64, SummaryReply),
+    /// `Health` with its `block_ids`, if it has any.
+    HealthAndBlocks(SiteId, Box<Health>, Vec<u32>),
 }
 
 impl Message {

@@ -27,6 +27,16 @@ fn strip_comment(line: &str) -> &str {
     }
 }
 
+/// Iterates over the values in the `text` of a list, each with its line number. Blank lines and
+/// comments are skipped.
+pub fn iter_list_values(text: &str) -> impl Iterator<Item = (usize, &str)> {
+    (1..)
+        .zip(text.trim_start_matches('\u{feff}').lines())
+        .flat_map(|(line, text)| text.split('\r').map(move |text| (line, text)))
+        .map(|(line, text)| (line, strip_comment(text.trim())))
+        .filter(|(_, value)| !value.is_empty())
+}
+
 /// The lists of a pack.
 #[derive(Default)]
 pub(crate) struct Lists<'a> {
@@ -35,23 +45,23 @@ pub(crate) struct Lists<'a> {
 }
 
 impl<'a> Lists<'a> {
-    /// Adds a list with one value a line. Blank lines and comments are skipped. Returns a warning
-    /// for each value that may end in a comment.
+    /// Adds a list with one value a line. Returns a warning for each value that may end in a comment.
     pub fn insert(&mut self, name: &'a str, text: &'a str) -> Vec<LineError> {
         let (mut values, mut warnings) = (Vec::new(), Vec::new());
-        let lines = (1..).zip(text.trim_start_matches('\u{feff}').lines());
-        for (line, text) in
-            lines.flat_map(|(line, text)| text.split('\r').map(move |text| (line, text)))
-        {
-            let value = strip_comment(text.trim());
+        for (line, value) in iter_list_values(text) {
             if value.split_whitespace().any(|word| word == "#") {
                 let reason = "`#` and the text after it are part of this value; put a comment on its own line".to_owned();
                 warnings.push(LineError { line, reason });
             }
-            values.extend(Some(value).filter(|value| !value.is_empty()));
+            values.push(value);
         }
         self.values_by_name.insert(name, values);
         warnings
+    }
+
+    /// Returns the values of the list `name`, or none if the pack lacks it.
+    pub fn get_values(&self, name: &str) -> &[&'a str] {
+        self.values_by_name.get(name).map_or(&[], Vec::as_slice)
     }
 
     /// Returns the values of the selection entry `key`, expanded if it has the `expand` modifier.

@@ -12,10 +12,12 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use axum::{Extension, Json};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use hmesh_alerts::{ApiError, UserName};
 use parking_lot::RwLock;
 use serde_json::{Value, json};
 
+use super::blocks::{COMMANDS_PATH, FIREWALL_PATHS};
 use super::discard::discard_request;
 use crate::config::{HttpConfig, Token, UserRole};
 
@@ -26,10 +28,14 @@ const ADMIN_TOKEN_FILE_NAME: &str = "admin.token";
 pub enum Permission {
     /// Sending events.
     Ingest,
+    /// Reading the blocks in force.
+    ReadBlocks,
     /// Reading alerts, scores and status.
     Read,
     /// Changing incidents and mutes.
     Annotate,
+    /// Blocking and unblocking.
+    Block,
     /// Operators' commands.
     Admin,
 }
@@ -37,6 +43,7 @@ pub enum Permission {
 struct Account {
     name: String,
     role: UserRole,
+    may_block: bool,
     /// Compares in constant time.
     token_hash: blake3::Hash,
 }
@@ -62,6 +69,7 @@ impl Accounts {
         let build_account = |name: &str, role, token: &Token| Account {
             name: name.to_owned(),
             role,
+            may_block: role == UserRole::Admin,
             token_hash: blake3::hash(token.as_str().as_bytes()),
         };
         let mut accounts: Vec<Account> = (shared_tokens.into_iter())
@@ -73,7 +81,12 @@ impl Accounts {
                 (1..=limit).contains(&name.chars().count()),
                 "[[http.user]] name {name:?} must have 1 to {limit} characters"
             );
-            let account = build_account(name, user.role, &user.token);
+            let mut account = build_account(name, user.role, &user.token);
+            ensure!(
+                !user.may_block || matches!(user.role, UserRole::Analyst | UserRole::Admin),
+                "[[http.user]] {name:?} has may_block, which needs the role analyst"
+            );
+            account.may_block |= user.may_block;
             for other in &accounts {
                 ensure!(
                     other.name != name,
@@ -95,7 +108,13 @@ impl Accounts {
         headers: &HeaderMap,
         permission: Permission,
     ) -> Result<&Account, ApiError> {
-        let hash = get_bearer_token(headers).map(|token| blake3::hash(token.as_bytes()));
+        let hash = match get_credentials(headers, "bearer") {
+            Some(token) => Some(blake3::hash(token.as_bytes())),
+            None if matches!(permission, Permission::ReadBlocks) => {
+                find_firewall_token(headers).map(|token| blake3::hash(&token))
+            }
+            None => None,
+        };
         let mut accounts = (self.0.iter())
             .filter(|account| Some(account.token_hash) == hash)
             .peekable();
@@ -105,12 +124,21 @@ impl Accounts {
         }
         let (roles, requirement): (&[UserRole], _) = match permission {
             Permission::Ingest => (&[UserRole::Ingest], "ingest_token"),
+            Permission::ReadBlocks => (
+                &[UserRole::Firewall, UserRole::Read, UserRole::Analyst],
+                "read_token or a firewall's token",
+            ),
+            Permission::Block => (&[], "admin_token or the token of an analyst with may_block"),
             Permission::Read => (&[UserRole::Read, UserRole::Analyst], "read_token"),
             Permission::Annotate => (&[UserRole::Analyst], "admin_token or an analyst's token"),
             Permission::Admin => (&[], "admin_token"),
         };
         accounts
-            .find(|account| account.role == UserRole::Admin || roles.contains(&account.role))
+            .find(|account| {
+                account.role == UserRole::Admin
+                    || roles.contains(&account.role)
+                    || matches!(permission, Permission::Block) && account.may_block
+            })
             .ok_or_else(|| {
                 ApiError::new(
                     StatusCode::FORBIDDEN,
@@ -172,12 +200,12 @@ impl Tokens {
 
 /// Answers `GET /v1/users`.
 pub async fn list_users(
-    State(tokens): State<Tokens>,
+    State((tokens, is_console)): State<(Tokens, bool)>,
     Extension(UserName(name)): Extension<UserName>,
 ) -> Json<Value> {
     let accounts = tokens.0.read();
     let users =
-        (accounts.0.iter()).map(|account| json!({"name": account.name, "role": account.role}));
+        (accounts.0.iter()).map(|account| json!({"name": account.name, "role": account.role, "may_block": is_console && account.may_block}));
     Json(json!({"current_user": name, "users": Vec::from_iter(users)}))
 }
 
@@ -192,20 +220,19 @@ impl ConnectionAuthorization {
     }
 }
 
-/// Middleware. A safe method needs [`Permission::Read`]. Any other needs [`Permission::Annotate`]
-/// on incidents, and [`Permission::Admin`] elsewhere.
+/// Middleware that requires the [`Permission`] for the request's method and path.
 pub async fn authorize_request(
     State(tokens): State<Tokens>,
     Extension(authorization): Extension<ConnectionAuthorization>,
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    let permission = if request.method().is_safe() {
-        Permission::Read
-    } else if request.uri().path().starts_with("/v1/incidents/") {
-        Permission::Annotate
-    } else {
-        Permission::Admin
+    let permission = match (request.method().is_safe(), request.uri().path()) {
+        (true, path) if FIREWALL_PATHS.contains(&path) => Permission::ReadBlocks,
+        (true, _) => Permission::Read,
+        (false, path) if path.starts_with("/v1/incidents/") => Permission::Annotate,
+        (false, COMMANDS_PATH) => Permission::Block,
+        (false, _) => Permission::Admin,
     };
     let request = tokens
         .admit_request(request, permission, &authorization)
@@ -213,13 +240,27 @@ pub async fn authorize_request(
     Ok(next.run(request).await)
 }
 
-fn get_bearer_token(headers: &HeaderMap) -> Option<&str> {
+/// Many firewalls cannot send a bearer token. Returns the API key of a CrowdSec bouncer, or the
+/// password of basic authentication.
+fn find_firewall_token(headers: &HeaderMap) -> Option<Vec<u8>> {
+    if let Some(key) = headers.get("x-api-key") {
+        return Some(key.as_bytes().to_vec());
+    }
+    let pair = BASE64_STANDARD
+        .decode(get_credentials(headers, "basic")?)
+        .ok()?;
+    Some(pair.splitn(2, |byte| *byte == b':').nth(1)?.to_vec())
+}
+
+fn get_credentials<'a>(headers: &'a HeaderMap, expected_scheme: &str) -> Option<&'a str> {
     let (scheme, token) = headers
         .get(header::AUTHORIZATION)?
         .to_str()
         .ok()?
         .split_once(' ')?;
-    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+    scheme
+        .eq_ignore_ascii_case(expected_scheme)
+        .then(|| token.trim())
 }
 
 fn read_or_create_token(path: &Path) -> anyhow::Result<Token> {

@@ -1,6 +1,7 @@
 //! The HTTP server of a node or a console.
 
 mod auth;
+mod blocks;
 mod discard;
 mod idle_timer;
 mod parameters;
@@ -93,8 +94,8 @@ impl Server {
             ingest_api,
         });
         self.listener
-            .serve_connections(shutdown.clone(), |connection, _| {
-                serve_connection(connection, handlers, shutdown)
+            .serve_connections(shutdown.clone(), |connection, peer| {
+                serve_connection(connection, ClientAddress(peer.ip()), handlers, shutdown)
             })
             .await;
     }
@@ -116,6 +117,10 @@ pub(crate) fn check_http_config(config: &HttpConfig) -> anyhow::Result<()> {
     auth::check_accounts(config)
 }
 
+/// A request extension with the address of the connection's other end.
+#[derive(Clone, Copy)]
+struct ClientAddress(std::net::IpAddr);
+
 /// What all connections share.
 struct Handlers {
     router: TowerToHyperService<Router>,
@@ -128,6 +133,7 @@ impl Handlers {
     async fn handle_request(
         &self,
         mut request: Request<Incoming>,
+        address: ClientAddress,
         authorization: &ConnectionAuthorization,
     ) -> Result<Response, Infallible> {
         if let Some(api) = &self.ingest_api
@@ -139,19 +145,21 @@ impl Handlers {
                 .await);
         }
         request.extensions_mut().insert(authorization.clone());
+        request.extensions_mut().insert(address);
         self.router.call(request).await
     }
 }
 
 async fn serve_connection(
     connection: Connection,
+    address: ClientAddress,
     handlers: Arc<Handlers>,
     shutdown: CancellationToken,
 ) {
     let authorization = ConnectionAuthorization::default();
     let idle_timer = IdleTimer::new(IDLE_TIMEOUT);
     let service = service_fn(|request| {
-        idle_timer.suspend_during(handlers.handle_request(request, &authorization))
+        idle_timer.suspend_during(handlers.handle_request(request, address, &authorization))
     });
     let wait_for_timeout = async || {
         tokio::time::sleep(AUTHORIZATION_TIMEOUT).await;

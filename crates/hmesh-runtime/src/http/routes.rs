@@ -50,7 +50,10 @@ pub fn build_router(api: Arc<Api>, tokens: Tokens, shutdown: &CancellationToken)
         .route_layer(from_fn_with_state(shutdown.clone(), cancel_on_shutdown));
     let mut router = Router::new()
         .route("/v1/status", get(get_status))
-        .route("/v1/users", get(list_users).with_state(tokens.clone()))
+        .route(
+            "/v1/users",
+            get(list_users).with_state((tokens.clone(), api.ingest_api.is_none())),
+        )
         .route("/v1/roles", get(get_roles))
         .route("/v1/owners", get(get_owners))
         .route(
@@ -69,6 +72,7 @@ pub fn build_router(api: Arc<Api>, tokens: Tokens, shutdown: &CancellationToken)
     router
         .with_state(api.clone())
         .merge(alert_routes)
+        .merge(super::blocks::build_router(api.mesh.clone()))
         .route_layer(from_fn_with_state(tokens, authorize_request))
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(get_readiness).with_state(api))
@@ -187,9 +191,9 @@ async fn fetch_score(
 
 /// An operator's command is built from the answers of the server, which lacks the earlier commands
 /// in the first seconds after a start.
-async fn wait_for_control_records(api: &Api) -> Result<(), ApiError> {
+async fn wait_for_control_records(mesh: &MeshHandle) -> Result<(), ApiError> {
     let poll_mesh = async {
-        while !api.mesh.run_query(|mesh| mesh.has_newest_pack()) {
+        while !mesh.run_query(|mesh| mesh.has_newest_pack()) {
             tokio::time::sleep(CONTROL_POLL_INTERVAL).await;
         }
     };
@@ -197,7 +201,7 @@ async fn wait_for_control_records(api: &Api) -> Result<(), ApiError> {
 }
 
 async fn get_rules(State(api): NodeApiState) -> Result<Response, ApiError> {
-    wait_for_control_records(&api).await?;
+    wait_for_control_records(&api.mesh).await?;
     let (rules, min_issue_ms) =
         (api.mesh).run_query(|mesh| (mesh.get_rules(), mesh.find_min_issue_ms()));
     let headers =
@@ -217,20 +221,27 @@ async fn get_positions(
         parameters.get_required("site")?,
         parameters.get_required("node")?,
     );
-    wait_for_control_records(&api).await?;
+    wait_for_control_records(&api.mesh).await?;
     Ok(Json(
         api.mesh
             .run_query(|mesh| mesh.get_log_positions(site, node)),
     ))
 }
 
+/// Also fails on an empty disk, until a peer has answered.
+pub(super) async fn wait_for_fleet_records(mesh: &MeshHandle) -> Result<(), ApiError> {
+    wait_for_control_records(mesh).await?;
+    (mesh
+        .run_query(|mesh| mesh.has_fleet_records())
+        .then_some(()))
+    .ok_or_else(|| {
+        ApiError::unavailable("the server holds no control record, and has reached no peer")
+    })
+}
+
 async fn get_revocations(State(api): NodeApiState) -> Result<Vec<u8>, ApiError> {
-    wait_for_control_records(&api).await?;
-    (api.mesh)
-        .run_query(|mesh| mesh.has_fleet_records().then(|| mesh.export_revocations()))
-        .ok_or_else(|| {
-            ApiError::unavailable("the server holds no control record, and has reached no peer")
-        })
+    wait_for_fleet_records(&api.mesh).await?;
+    Ok(api.mesh.run_query(|mesh| mesh.export_revocations()))
 }
 
 async fn post_control(

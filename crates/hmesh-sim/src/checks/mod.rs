@@ -1,6 +1,7 @@
 //! One check per promise of `docs/guarantees.md`. Each returns a message per violation.
 
 mod authentic;
+mod blocks;
 mod complete;
 mod connectivity;
 mod durable;
@@ -242,6 +243,7 @@ pub(crate) fn check_history(scenario: &Scenario, history: &History) -> Report {
         ("P6 in a site", site_alerts::find_violations(&run)),
         ("P7", authentic::find_violations(&run)),
         ("P8", no_centre::find_violations(&run)),
+        ("the rules for blocks", blocks::find_violations(&run)),
         ("the rules for packs", rule_changes::find_violations(&run)),
     ];
     let violations = results.into_iter().flat_map(|(promise, messages)| {

@@ -7,7 +7,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use super::traffic::{add_attack, add_attacks};
-use super::{SECOND_MS, choose_one};
+use super::{HOUR_MS, SECOND_MS, choose_one};
 use crate::{
     Action, Command, Crash, DiskReplacement, Fault, HostFault, HostIndex, Pack, PackChange,
     RevokedKey, RuleKind, Scenario, Target,
@@ -69,6 +69,29 @@ pub fn add_pack_sequence(scenario: &mut Scenario, rng: &mut impl Rng, end_ms: i6
         };
         packs.push(pack);
         publish_pack(scenario, rng, time_ms, pack, false);
+    }
+}
+
+/// The commands are at least 100 ms apart, so that their issue times are in their order.
+pub fn add_blocks(scenario: &mut Scenario, rng: &mut impl Rng, end_ms: i64) {
+    for slot in (0..end_ms / 100).choose_multiple(rng, 12) {
+        let site = rng.random_range(scenario.topology.get_sites());
+        let command = Command::Block {
+            user: rng.random_range(0..4),
+            duration_ms: choose_one(
+                rng,
+                &[
+                    None,
+                    None,
+                    Some(5 * SECOND_MS),
+                    Some(HOUR_MS),
+                    Some(2 * HOUR_MS),
+                ],
+            ),
+            site: rng.random_bool(0.2).then_some(site),
+        };
+        let server = rng.random_range(scenario.topology.get_hosts());
+        scenario.add_command(100 * slot, server, command);
     }
 }
 

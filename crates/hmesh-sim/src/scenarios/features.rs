@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::commands::{
-    add_late_restarts, add_operator_revocation, add_pack_sequence, add_publication,
+    add_blocks, add_late_restarts, add_operator_revocation, add_pack_sequence, add_publication,
     add_reenrolment, add_retirement, add_revocation,
 };
 use super::sites::{add_short_retention, add_site_clock_step, add_site_disk_loss};
@@ -96,6 +96,8 @@ pub enum Feature {
     SlowRoles,
     /// A shore site has a thin link, which the evidence of another fills
     ThinLink,
+    /// Operators block and unblock a few users, at any server
+    Blocks,
 }
 
 impl Feature {
@@ -163,6 +165,7 @@ pub fn add_features(scenario: &mut Scenario, features: &[Feature], end_ms: i64) 
             Feature::PackSequences => add_pack_sequence(scenario, rng, end_ms),
             Feature::OperatorRevocation => add_operator_revocation(scenario, rng, end_ms),
             Feature::Reenrolment => add_reenrolment(scenario, rng, end_ms),
+            Feature::Blocks => add_blocks(scenario, rng, end_ms),
             Feature::Retirement => add_retirement(scenario, rng, end_ms),
             Feature::SiteDisks => add_site_disk_loss(scenario, rng, end_ms),
             Feature::SiteClocks => add_site_clock_step(scenario, rng, end_ms),

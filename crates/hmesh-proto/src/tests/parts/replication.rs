@@ -117,6 +117,7 @@ fn a_health_report_is_sent_only_when_it_changes() {
             &mut context,
             &replicator,
             vec![Default::default(); problem_count],
+            Vec::new(),
         );
         take_messages(&mut context, key.1).len()
     });

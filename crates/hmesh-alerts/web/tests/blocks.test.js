@@ -1,0 +1,58 @@
+/** An analyst blocks an incident's entity while a vessel is cut off. */
+
+import assert from "node:assert/strict";
+import { appendFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import {
+  checkLayouts,
+  clickButton,
+  cluster,
+  openIncident,
+  openView,
+  page,
+  sendGuesses,
+  setUpSession,
+  signIn,
+} from "./browser.js";
+
+setUpSession();
+
+const getToken = (name) => `token-of-the-user-${name}`;
+
+test("only an analyst with may_block blocks, and the page names the site that lacks it", async () => {
+  await cluster.runAction("kill", "console");
+  for (const [name, mayBlock] of Object.entries({ kim: true, lee: false })) {
+    const section = `\n[[http.user]]\nname = "${name}"\nmay_block = ${mayBlock}\ntoken = "${getToken(name)}"\n`;
+    appendFileSync(join(cluster.directory, "config/console.toml"), section);
+  }
+  await cluster.runAction("start", "console");
+  await sendGuesses("backup");
+  await cluster.waitForServer("console");
+  await signIn(getToken("kim"));
+  await page.locator("#site-count", { hasText: "4/4" }).waitFor();
+  await cluster.runAction("partition", "vessel-01");
+  await openIncident("backup");
+  await clickButton("Block");
+  await page.getByRole("row", { name: "kim at console" }).waitFor();
+  const waitForLacking = (sites) =>
+    cluster.waitForJson(
+      "blocks/commands",
+      ({ commands }) => `${commands[0].lacking_sites}` === sites,
+    );
+  await waitForLacking("vessel-01");
+  await openView("Blocks");
+  const row = page.locator("#blocks-view").getByRole("row", { name: "backup" });
+  assert.equal(await row.locator(".error").textContent(), "vessel-01");
+  await checkLayouts("blocks");
+
+  const request = { method: "POST", headers: { Authorization: `Bearer ${getToken("lee")}` } };
+  const response = await fetch(`${cluster.getUrl("console")}/v1/blocks/commands`, request);
+  assert.equal(response.status, 403);
+
+  await cluster.runAction("heal");
+  await waitForLacking("");
+  await row.getByRole("button", { name: "Unblock" }).click();
+  await cluster.waitForJson("blocks/commands", ({ commands }) => commands.length === 0);
+  assert.deepEqual(await cluster.fetchJson("blocks"), { blocks: [] });
+});

@@ -1,0 +1,256 @@
+//! Blocks: control records that tell firewalls which values to refuse, until an absolute time.
+//!
+//! Issue times order a block and an unblock of one value. A new record is issued after every one that
+//! its server holds, so a wrong clock cannot reverse two commands that one server has seen. A record is
+//! deleted once it can no longer matter. Its values stay on the disk until a client asks for blocks.
+
+mod table;
+mod value;
+
+use std::sync::Arc;
+
+use hmesh_api::MAX_BLOCK_RECORDS;
+use hmesh_identity::Role;
+use hmesh_verdict::alert::Timestamp;
+use serde::{Deserialize, Serialize};
+
+pub use self::table::{BlockSnapshot, BlockTable, Unblocks};
+use self::value::Exemptions;
+pub use self::value::{canonicalize_block_field, canonicalize_block_value, parse_network};
+use super::revocation::iter_valid_records;
+use super::{Control, ControlCommand, ControlEntry, ControlError, read_entry};
+use crate::context::{Context, MAX_CLOCK_SKEW_MS};
+use crate::encoding::compute_hash;
+use crate::log::LogId;
+use crate::timing::DAY_MS;
+
+/// An unblock is kept this long, so it outlasts every block that it ends.
+const MAX_DURATION_DAYS: i64 = 366;
+const MAX_NOTE_CHARACTERS: usize = 200;
+
+/// The values that a block or an unblock names.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct BlockList {
+    /// In canonical form, like `values`.
+    pub field: String,
+    /// Sorted and distinct.
+    pub values: Vec<String>,
+    /// The console's user who gave the command. It is empty in an operator's.
+    pub user: String,
+    /// Why, in that person's words.
+    pub reason: String,
+}
+
+impl BlockList {
+    /// Brings `field` and `values` into canonical form.
+    pub fn new<'a>(
+        field: &str,
+        values: impl IntoIterator<Item = &'a str>,
+    ) -> Result<Self, ControlError> {
+        let field = canonicalize_block_field(field).map_err(ControlError::InvalidBlock)?;
+        let values = (values.into_iter()).map(|value| canonicalize_block_value(&field, value));
+        let mut values: Vec<_> =
+            (values.collect::<Result<_, _>>()).map_err(ControlError::InvalidBlock)?;
+        values.sort_unstable();
+        values.dedup();
+        Ok(Self {
+            field,
+            values,
+            ..Self::default()
+        })
+    }
+}
+
+/// A held block or unblock.
+#[derive(Debug)]
+pub struct BlockRecord {
+    /// What [`hmesh_api::Health::block_ids`] lists.
+    pub id: u32,
+    /// Its values.
+    pub list: BlockList,
+    /// The signer, after the user if there is one.
+    pub created_by: String,
+    /// Orders the records.
+    pub issued_at_ms: i64,
+    /// `None` for an unblock.
+    pub expires_at_ms: Option<i64>,
+    /// The sites in which it is in force. Empty means all.
+    pub site_names: Vec<String>,
+}
+
+impl BlockRecord {
+    /// Whether it is in force in the site `site_name`.
+    pub fn applies_to(&self, site_name: &str) -> bool {
+        self.site_names.is_empty() || self.site_names.iter().any(|name| name == site_name)
+    }
+}
+
+fn compute_block_id(log: LogId) -> u32 {
+    compute_hash(&log) as u32
+}
+
+/// Returns the time after which a block or an unblock has no effect.
+fn find_end_ms(command: &ControlCommand, issued_at_ms: i64) -> Option<i64> {
+    let max_ms = issued_at_ms.saturating_add(MAX_DURATION_DAYS * DAY_MS);
+    match command {
+        ControlCommand::Block { expires_at_ms, .. } => Some(max_ms.min(*expires_at_ms)),
+        ControlCommand::Unblock(_) => Some(max_ms),
+        _ => None,
+    }
+}
+
+/// Whether a record is to be deleted. Whole days make the peers' hashes change together, once a day.
+pub(super) fn is_obsolete(context: &Context, command: &ControlCommand, issued_at_ms: i64) -> bool {
+    (find_end_ms(command, issued_at_ms).zip(context.logs.history.confirmed_ms))
+        .is_some_and(|(end_ms, confirmed_ms)| end_ms / DAY_MS + 1 < confirmed_ms / DAY_MS)
+}
+
+fn check_block(
+    context: &Context,
+    list: &BlockList,
+    expires_at_ms: i64,
+    site_names: &[String],
+) -> Result<(), String> {
+    let now_ms = context.unix_ms.saturating_sub(context.clock_error_ms);
+    if !(1..=MAX_DURATION_DAYS * DAY_MS).contains(&expires_at_ms.saturating_sub(now_ms)) {
+        return Err(format!(
+            "it would end at {}, but must end within {MAX_DURATION_DAYS} days after the server's time, {}",
+            Timestamp(expires_at_ms),
+            Timestamp(now_ms)
+        ));
+    }
+    let sites = || context.directory.sites.values();
+    if let Some(name) =
+        (site_names.iter()).find(|name| sites().all(|site| site.config.name != **name))
+    {
+        return Err(format!("this server knows no site {name:?}"));
+    }
+    let members = (context.membership.list_members()).map(|(_, (_, address))| address);
+    let contacts = sites().flat_map(|site| {
+        let servers = site.servers.iter().map(|(_, address)| address);
+        site.contacts.iter().chain(servers).copied()
+    });
+    let addresses = members.chain(contacts).map(|address| address.ip());
+    let exemptions = Exemptions::new(context.rules.pack().get_never_block(), addresses);
+    (list.values.iter()).try_for_each(|value| exemptions.check_value(value))
+}
+
+impl Control {
+    fn iter_block_logs<'a>(&'a self, context: &'a Context) -> impl Iterator<Item = LogId> + 'a {
+        iter_valid_records(&self.records, &context.logs.trust)
+            .filter(|(_, record)| record.command.is_about_blocks())
+            .map(|(log, _)| log)
+    }
+
+    /// Returns the lowest issue time that follows every held block and unblock.
+    pub fn find_min_block_issue_ms(&self, context: &Context) -> Option<i64> {
+        (self.iter_block_logs(context))
+            .map(|log| self.records[&log].issued_at_ms.saturating_add(1))
+            .max()
+    }
+
+    /// Checks a command that a client has submitted here, if it is a block or an unblock.
+    pub(super) fn check_submitted_block(
+        &self,
+        context: &Context,
+        entry: &ControlEntry,
+    ) -> Result<(), ControlError> {
+        let refuse = |reason| Err(ControlError::InvalidBlock(reason));
+        let list = match &entry.command {
+            ControlCommand::Block {
+                list,
+                expires_at_ms,
+                site_names,
+            } => {
+                check_block(context, list, *expires_at_ms, site_names).or_else(refuse)?;
+                if self.iter_block_logs(context).count() >= MAX_BLOCK_RECORDS {
+                    return refuse(format!(
+                        "the fleet has {MAX_BLOCK_RECORDS} commands about blocks, which is the limit; one command can name many values"
+                    ));
+                }
+                list
+            }
+            ControlCommand::Unblock(list) => list,
+            _ => return Ok(()),
+        };
+        let canonical = BlockList::new(&list.field, list.values.iter().map(String::as_str))?;
+        if list.values.is_empty()
+            || (&list.field, &list.values) != (&canonical.field, &canonical.values)
+        {
+            return refuse("it needs at least one value, and all in canonical form".to_owned());
+        }
+        let note_length = list.user.chars().count().max(list.reason.chars().count());
+        if note_length > MAX_NOTE_CHARACTERS {
+            return refuse(format!(
+                "the reason has {note_length} characters, and the limit is {MAX_NOTE_CHARACTERS}"
+            ));
+        }
+        let now_ms = context.unix_ms.saturating_sub(context.clock_error_ms);
+        if entry.issued_at_ms.abs_diff(now_ms) > MAX_CLOCK_SKEW_MS as u64
+            && Some(entry.issued_at_ms) != self.find_min_block_issue_ms(context)
+        {
+            return refuse(format!(
+                "it is dated {}, but the server's time is {}; check both clocks",
+                Timestamp(entry.issued_at_ms),
+                Timestamp(now_ms)
+            ));
+        }
+        Ok(())
+    }
+
+    /// Returns the [`BlockRecord::id`] of each valid record, sorted.
+    pub fn list_block_ids(&self, context: &Context) -> Vec<u32> {
+        let mut ids = Vec::from_iter(self.iter_block_logs(context).map(compute_block_id));
+        ids.sort_unstable();
+        ids
+    }
+
+    /// Returns the valid records, or `None` if one cannot be read.
+    pub fn read_blocks(&mut self, context: &mut Context) -> Option<BlockSnapshot> {
+        let logs = Vec::from_iter(self.iter_block_logs(context));
+        let mut records = Vec::with_capacity(logs.len());
+        for &log in &logs {
+            let held = self.records.get_mut(&log)?;
+            if held.block.is_none() {
+                let command = read_entry(context, log)?.command;
+                let end_ms = find_end_ms(&command, held.issued_at_ms);
+                let (list, expires_at_ms, site_names) = match command {
+                    ControlCommand::Block {
+                        list, site_names, ..
+                    } => (list, end_ms, site_names),
+                    ControlCommand::Unblock(list) => (list, None, Vec::new()),
+                    _ => return None,
+                };
+                held.block = Some(Arc::new(BlockRecord {
+                    id: compute_block_id(log),
+                    created_by: match held.signer.role {
+                        Role::Console => format!("{} at {}", list.user, held.signer.name),
+                        _ => held.signer.name.clone(),
+                    },
+                    list,
+                    issued_at_ms: held.issued_at_ms,
+                    expires_at_ms,
+                    site_names,
+                }));
+            }
+            records.extend(held.block.clone());
+        }
+        records.sort_by_key(|record| record.issued_at_ms);
+        Some(BlockSnapshot {
+            version: compute_hash(&(logs, context.rules.version())),
+            records,
+            site_name: context.identity.site_name.clone(),
+            rules: context.rules.clone(),
+        })
+    }
+
+    pub(super) fn delete_obsolete_blocks(&mut self, context: &mut Context) {
+        self.records.retain(|log, record| {
+            let is_kept = !is_obsolete(context, &record.command, record.issued_at_ms);
+            if !is_kept {
+                context.logs.remove_log(*log);
+            }
+            is_kept
+        });
+    }
+}

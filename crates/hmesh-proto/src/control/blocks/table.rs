@@ -1,0 +1,103 @@
+//! The blocks in force, as a function of the held records.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use super::{BlockRecord, Exemptions, canonicalize_block_value};
+
+/// What [`BlockTable::new`] needs. It is cheap to collect, so that another thread can do the work.
+pub struct BlockSnapshot {
+    /// Differs whenever the table may.
+    pub version: u64,
+    /// The valid records, oldest first.
+    pub records: Vec<Arc<BlockRecord>>,
+    /// The site whose blocks count.
+    pub site_name: String,
+    /// Their `never_block` list also lifts earlier blocks.
+    pub rules: Arc<hmesh_correlate::RuleSet>,
+}
+
+/// The issue time of the last unblock of each field and value.
+pub struct Unblocks<'a>(HashMap<(&'a str, &'a str), i64>);
+
+impl<'a> Unblocks<'a> {
+    /// `records` are in order of their issue times.
+    pub fn new(records: &'a [Arc<BlockRecord>]) -> Self {
+        let unblocks = (records.iter()).filter(|record| record.expires_at_ms.is_none());
+        Self(HashMap::from_iter(unblocks.flat_map(|record| {
+            (record.list.values.iter())
+                .map(|value| ((&*record.list.field, &**value), record.issued_at_ms))
+        })))
+    }
+
+    /// Whether `value` of `block` has an unblock that was issued no earlier.
+    pub fn has_ended(&self, block: &BlockRecord, value: &str) -> bool {
+        self.0.get(&(&*block.list.field, value)) >= Some(&block.issued_at_ms)
+    }
+}
+
+/// A value, and the record that blocks it longest.
+type Block = (Box<str>, Arc<BlockRecord>);
+
+/// The blocks of one site.
+#[derive(Default)]
+pub struct BlockTable {
+    /// By field, sorted by value.
+    blocks: BTreeMap<String, Vec<Block>>,
+    /// The records of the snapshot.
+    pub records: Vec<Arc<BlockRecord>>,
+}
+
+impl BlockTable {
+    /// No clock enters the table.
+    pub fn new(snapshot: BlockSnapshot) -> Self {
+        let unblocks = Unblocks::new(&snapshot.records);
+        let exemptions = Exemptions::new(snapshot.rules.pack().get_never_block(), [].into_iter());
+        let mut blocks = BTreeMap::<_, Vec<Block>>::new();
+        for record in &snapshot.records {
+            if record.expires_at_ms.is_none() || !record.applies_to(&snapshot.site_name) {
+                continue;
+            }
+            let field = &record.list.field;
+            // The server that accepted the record has checked its values, but may be compromised.
+            let values = record.list.values.iter().filter(|value| {
+                !unblocks.has_ended(record, value)
+                    && canonicalize_block_value(field, value).as_ref() == Ok(value)
+                    && exemptions.check_value(value).is_ok()
+            });
+            (blocks.entry(field.clone()).or_default())
+                .extend(values.map(|value| (value.as_str().into(), record.clone())));
+        }
+        for entries in blocks.values_mut() {
+            entries.sort_by(|(left, left_record), (right, right_record)| {
+                (left, right_record.expires_at_ms).cmp(&(right, left_record.expires_at_ms))
+            });
+            entries.dedup_by(|later, earlier| later.0 == earlier.0);
+        }
+        let records = snapshot.records;
+        Self { blocks, records }
+    }
+
+    /// Iterates over the fields that may have blocks.
+    pub fn iter_fields(&self) -> impl Iterator<Item = &str> {
+        self.blocks.keys().map(String::as_str)
+    }
+
+    /// Iterates over the values of `field` that are blocked at `unix_ms`, in order.
+    pub fn iter_blocks(
+        &self,
+        field: &str,
+        unix_ms: i64,
+    ) -> impl Iterator<Item = (&str, &BlockRecord)> + use<'_> {
+        (self.blocks.get(field).into_iter().flatten())
+            .filter(move |(_, record)| record.expires_at_ms > Some(unix_ms))
+            .map(|(value, record)| (&**value, &**record))
+    }
+
+    /// Returns the record that blocks the canonical `value` at `unix_ms`.
+    pub fn find_block(&self, field: &str, value: &str, unix_ms: i64) -> Option<&BlockRecord> {
+        let entries = self.blocks.get(field)?;
+        let index = (entries.binary_search_by(|(other, _)| (**other).cmp(value))).ok()?;
+        Some(&*entries[index].1).filter(|record| record.expires_at_ms > Some(unix_ms))
+    }
+}

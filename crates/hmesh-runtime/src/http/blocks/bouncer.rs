@@ -1,0 +1,150 @@
+//! The two requests with which CrowdSec's bouncers read decisions. Each block of `source.ip` is a ban.
+//!
+//! In the stream, the server remembers what it has told each bouncer. The protocol has no
+//! acknowledgement, so a bouncer also gets everything again periodically.
+
+use std::collections::{BTreeSet, HashMap};
+use std::net::IpAddr;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::{HeaderMap, HeaderValue, header};
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use hmesh_alerts::{ApiError, UserName};
+use hmesh_proto::{BlockRecord, canonicalize_block_value, parse_network};
+use ipnet::IpNet;
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::time::Instant;
+
+use super::{BlockView, BlocksState, run_blocking};
+use crate::http::ClientAddress;
+use crate::http::parameters::Parameters;
+
+const FIELD: &str = "source.ip";
+/// The longest time for which a lost reply leaves a bouncer wrong.
+const REPEAT_INTERVAL: Duration = Duration::from_secs(600);
+/// Further bouncers get the whole list in every reply.
+const MAX_BOUNCERS: usize = 1024;
+
+/// A token's name, a client's address, and its `User-Agent`.
+type BouncerId = (String, IpAddr, Option<HeaderValue>);
+
+/// For each bouncer, the blocks of its last reply, and when it last got all of them.
+#[derive(Default)]
+pub struct Bouncers(Mutex<HashMap<BouncerId, (BlockView, Instant)>>);
+
+impl Bouncers {
+    /// Records that `id` gets `view`. Returns its former view, and whether it must get all blocks.
+    fn replace_view(&self, id: BouncerId, view: &BlockView) -> (Option<BlockView>, bool) {
+        let mut views = self.0.lock();
+        let (former, repeated_at) = views.remove(&id).unzip();
+        let repeated_at = repeated_at.filter(|time| time.elapsed() < REPEAT_INTERVAL);
+        views.retain(|_, (_, time)| time.elapsed() < 2 * REPEAT_INTERVAL);
+        if views.len() < MAX_BOUNCERS {
+            views.insert(id, (view.clone(), repeated_at.unwrap_or_else(Instant::now)));
+        }
+        (former, repeated_at.is_none())
+    }
+}
+
+#[derive(Serialize)]
+struct Decision<'a> {
+    id: u64,
+    origin: &'static str,
+    scenario: &'a str,
+    scope: &'static str,
+    r#type: &'static str,
+    value: &'a str,
+    duration: String,
+}
+
+fn build_decision<'a>(value: &'a str, record: &'a BlockRecord, unix_ms: i64) -> Decision<'a> {
+    let remaining_ms = record.expires_at_ms.map_or(0, |end_ms| end_ms - unix_ms);
+    Decision {
+        // A bouncer may parse it as a double.
+        id: hmesh_proto::encoding::compute_hash(&value) >> 11,
+        origin: "hmesh",
+        scenario: Some(&*record.list.reason)
+            .filter(|reason| !reason.is_empty())
+            .unwrap_or("block"),
+        scope: if value.contains('/') { "Range" } else { "Ip" },
+        r#type: "ban",
+        value,
+        duration: format!("{}s", remaining_ms.max(0).unsigned_abs().div_ceil(1000)),
+    }
+}
+
+#[derive(Serialize)]
+struct Changes<'a> {
+    new: Vec<Decision<'a>>,
+    deleted: Vec<Decision<'a>>,
+}
+
+/// A bouncer applies `deleted` first, and ignores a new value that it has. So a block whose end has
+/// changed is in both lists.
+fn list_changes<'a>(
+    former: Option<&'a BlockView>,
+    view: &'a BlockView,
+    is_repeat: bool,
+) -> Changes<'a> {
+    let lacks_block = |other: &BlockView, value, record: &BlockRecord| {
+        let block = other.table.find_block(FIELD, value, other.unix_ms);
+        block.is_none_or(|block| block.expires_at_ms != record.expires_at_ms)
+    };
+    let new = (view.table.iter_blocks(FIELD, view.unix_ms)).filter(|(value, record)| {
+        is_repeat || former.is_none_or(|former| lacks_block(former, value, record))
+    });
+    let ended = (former.into_iter())
+        .flat_map(|former| former.table.iter_blocks(FIELD, former.unix_ms))
+        .filter(|(value, record)| lacks_block(view, value, record));
+    // The bouncer may have any value that a record names, from before a restart of this process.
+    let named = (view.table.records.iter())
+        .filter(|record| is_repeat && record.list.field == FIELD)
+        .flat_map(|record| (record.list.values.iter()).map(|value| (value.as_str(), &**record)))
+        .filter(|(value, _)| view.table.find_block(FIELD, value, view.unix_ms).is_none())
+        .filter(|(value, _)| parse_network(value).is_some());
+    let mut deleted_values = BTreeSet::new();
+    let deleted = (ended.chain(named)).filter(|(value, _)| deleted_values.insert(*value));
+    let to_decision = |(value, record)| build_decision(value, record, view.unix_ms);
+    Changes {
+        new: new.map(to_decision).collect(),
+        deleted: deleted.map(to_decision).collect(),
+    }
+}
+
+pub async fn stream_decisions(
+    State(blocks): BlocksState,
+    Extension(UserName(name)): Extension<UserName>,
+    Extension(ClientAddress(address)): Extension<ClientAddress>,
+    headers: HeaderMap,
+    parameters: Parameters,
+) -> Result<Response, ApiError> {
+    let view = blocks.load_view().await?;
+    let id = (name, address, headers.get(header::USER_AGENT).cloned());
+    let (former, is_repeat) = blocks.bouncers.replace_view(id, &view);
+    let is_repeat = is_repeat || parameters.get_optional("startup") == Some("true");
+    run_blocking(move || Json(list_changes(former.as_ref(), &view, is_repeat)).into_response())
+        .await
+}
+
+/// Answers a bouncer that asks about each client. Such a bouncer expects `null` for no decision.
+pub async fn find_decisions(
+    State(blocks): BlocksState,
+    parameters: Parameters,
+) -> Result<Response, ApiError> {
+    let text = parameters.get_required("ip")?;
+    let network = parse_network(text)
+        .ok_or_else(|| ApiError::bad_request(format!("ip={text:?} is not an address")))?;
+    let BlockView { table, unix_ms } = blocks.load_view().await?;
+    let values = Vec::from_iter(
+        std::iter::successors(Some(network.trunc()), IpNet::supernet)
+            .filter_map(|network| canonicalize_block_value(FIELD, &network.to_string()).ok()),
+    );
+    let decisions = Vec::from_iter(values.iter().filter_map(|value| {
+        let record = table.find_block(FIELD, value, unix_ms)?;
+        Some(build_decision(value, record, unix_ms))
+    }));
+    Ok(Json(Some(decisions).filter(|decisions| !decisions.is_empty())).into_response())
+}
