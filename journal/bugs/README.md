@@ -12,7 +12,7 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [Storage](#storage) | 70 | 3 | 1 | 0 |
 | [Test tools](#test-tools) | 0 | 0 | 1 | 0 |
 | [Trust](#trust) | 28 | 3 | 0 | 0 |
-| all | 413 | 41 | 15 | 15 |
+| all | 414 | 41 | 15 | 14 |
 
 - **Ids:** T was found by a tester, K was known in release 0.1, J and P were admitted in the journal or the documents, and U concerns
   the first attempt at release 0.2. N was found in release 0.2.3 or during the work on 0.3, and S by the simulator. A lead came from reading the code. All testers were models.
@@ -183,7 +183,7 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | id | bug | class | state |
 | --- | --- | --- | --- |
 | [T88](inputs/T88-repeat-summary-beside-full-copy.md) | attempts count twice if only one path reduces repeated messages | W | partly fixed |
-| [T98](inputs/T98-resent-line-after-upgrade.md) | a line that is sent again after the upgrade counts twice if 0.2 reads another time in it | W | partly fixed |
+| [T98](inputs/T98-resent-line-after-upgrade.md) | a line that is sent again after the upgrade counts twice if 0.2 reads another time in it | W | fixed |
 | [J10](inputs/J10-equal-lines-and-caps.md) | equal lines count once, and caps undercount silently | W | limit |
 | [J11](inputs/J11-repeated-hour.md) | times in autumn's repeated hour are an hour off | W | limit |
 | [T43](inputs/T43-sshd-truncation.md) | a truncated sshd line blames an address in the user name | S | limit |
@@ -369,7 +369,7 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 
 | id | bug | class | state |
 | --- | --- | --- | --- |
-| [N60](rules/N60-parser-dates-a-resent-line.md) | a line that a new parser dates counts again when it is resent | W | open |
+| [N60](rules/N60-parser-dates-a-resent-line.md) | a line that a new parser dates counts again when it is resent | W | partly fixed |
 | [T300](rules/T300-future-dated-pack-suppresses-alerts.md) | a pack from a clock that is ahead suppresses alerts after the clock is corrected | L | limit |
 | [T532](rules/T532-slow-publisher-reopens-incidents.md) | a pack that is published with a slow clock reopens closed incidents | W | limit |
 | [T712](rules/T712-resend-after-change-is-not-retroactive.md) | events that are sent again after a rule change raise an alert that is not `retroactive` | W | limit |

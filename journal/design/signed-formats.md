@@ -16,6 +16,7 @@ A site is upgraded as a whole, so messages inside one were free to change.
 | --- | --- | --- | --- |
 | a [declared host](declared-host.md) | a field with the tag `0xFFFFFFFF`, in an observation of the same kind, 129 | ignores the field, and counts equal lines once | a new kind, which 0.2.3 stores but does not evaluate |
 | a [repeat summary's interval](../bugs/inputs/T88-repeat-summary-beside-full-copy.md) | a field with the tag `0xFFFFFFFE` | ignores the field, and counts later full copies too | a fingerprint that shows the interval, which would count a summary that is sent again across the upgrade twice |
+| a line's [former identity](marks.md) | a field with the tag `0xFFFFFFFD` | ignores the field, and counts both copies | the header's time, which differs between relays |
 | [`retroactive`](rule-scope.md) | verdict version 3: version 2 with a length-prefixed block of attributes | stores and relays it, and lists nothing | version 3 for every verdict: an old vessel would list no alert of the shore. So a verdict that needs no attribute is still version 2 |
 | a [rule's identity](rule-identity.md) | the key `hmesh-id`, whose value is the former original name | accepts the key. No hash changes | new ids, which would repeat every alert |
 | a publication's history | new keys of `lineage.json`, inside the signed pack | ignores them, and loads the pack | a new control command, which an old vessel would relay without applying |

@@ -260,7 +260,7 @@ pub struct SiteEvidence {
     pub events: Vec<DescribedEvent>,
     /// Other events, each of which differs from all newer ones in its node, host or counted value.
     pub samples: Vec<DescribedEvent>,
-    /// The facts that were read.
+    /// The facts that were read, and their marks.
     pub facts: Vec<Fact>,
 }
 
@@ -286,7 +286,8 @@ impl ScanLookup {
 /// The events that a [`ScanLookup`] selects in one site.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SiteScan {
-    /// Has `event_count`, `is_partial`, `events` and `samples`.
+    /// Has `event_count`, `is_partial`, `events` and `samples`. Its `facts` have no key, and serve to
+    /// pair the marks among them.
     pub evidence: SiteEvidence,
     /// One log entry of each counted event.
     pub entries: Vec<(LineKey, Position)>,

@@ -20,6 +20,10 @@ pub const VALID_TIMES_MS: Range<i64> = -(1 << 60)..1 << 60;
 /// The [`Contribution::matched_rule`] of a flood marker, which release 0.1 logged. No detection rule has it.
 pub const FLOOD_MARKER_RULE: u32 = u32::MAX;
 
+/// The [`Contribution::matched_rule`] of a mark, which names another identity that the event of its
+/// entry may have. No detection rule has it.
+pub const MARK_RULE: u32 = u32::MAX - 1;
+
 /// A byte string that needs no allocation up to 16 bytes.
 pub type CompactBytes = SmallVec<[u8; 16]>;
 
@@ -114,6 +118,12 @@ impl Contribution {
     #[inline]
     pub fn is_flood_marker(&self) -> bool {
         self.matched_rule == FLOOD_MARKER_RULE && self.is_within_limits()
+    }
+
+    /// Returns whether this is no evidence, but an input of [`crate::find_surplus_entries`].
+    #[inline]
+    pub fn is_mark(&self) -> bool {
+        self.matched_rule == MARK_RULE && self.is_within_limits()
     }
 
     /// Returns whether the entity, the value and the time are within their limits. Other

@@ -8,6 +8,7 @@ use hmesh_rules::MatchState;
 
 use crate::decimal::Decimal;
 use crate::derivation::{MAX_COMBINATIONS, SITE_FIELD, UPLINK_FIELD, get_sum_tag};
+use crate::observation::FORMER_IDENTITY_TAG;
 use crate::plan::Field;
 use crate::{
     BusyKeys, Contribution, MAX_OBSERVATION_BYTES, Observation, ObservationOrigin, ObservedField,
@@ -150,14 +151,14 @@ impl Extractor {
         }
         let fingerprints = event.get_fingerprints();
         let copies = std::iter::repeat_n(observation, fingerprints.len());
-        output.extend(
-            copies
-                .zip(fingerprints)
-                .map(|(copy, fingerprint)| Observation {
-                    fingerprint,
-                    ..copy
-                }),
-        );
+        let mut former_identities = event.iter_former_identities();
+        output.extend(copies.zip(fingerprints).map(|(mut copy, fingerprint)| {
+            copy.fingerprint = fingerprint;
+            if let Some(former) = former_identities.next() {
+                copy.add_mark(FORMER_IDENTITY_TAG, &former.encode_mark());
+            }
+            copy
+        }));
     }
 
     /// Returns whether some rule has over [`MAX_COMBINATIONS`] for the arrays of `observation`.

@@ -17,6 +17,7 @@ mod evidence;
 mod extractor;
 mod index;
 mod key_score;
+mod marks;
 mod nested_sources;
 mod observation;
 mod plan;
@@ -36,8 +37,8 @@ mod versions;
 
 pub use busy_keys::BusyKeys;
 pub use engine::{
-    Engine, FactUse, Limits, MarkedRepeat, ScanCursor, ScanQuery, ScopedSearch, ScoreQuery,
-    Statistics, TopKeysQuery,
+    Engine, FactUse, Limits, ScanCursor, ScanQuery, ScopedSearch, ScoreQuery, Statistics,
+    SurplusSearch, TopKeysQuery,
 };
 pub use evidence::*;
 pub use extractor::Extractor;
@@ -48,6 +49,7 @@ pub use index::{
     PostedEvent, Posting, Selection, Term, TermId,
 };
 pub use key_score::KeyScore;
+pub use marks::{find_surplus_entries, find_surplus_events};
 pub use observation::*;
 pub use plan::PlanError;
 pub use prefetch::prefetch_value;

@@ -188,6 +188,18 @@ impl RuleSet {
         derive_leaves(leaves, observation, origin, output);
     }
 
+    /// Like [`Self::derive_facts`], with the marks that an index needs for [`crate::find_surplus_entries`].
+    pub fn derive_indexed_facts(
+        &self,
+        observation: &Observation,
+        origin: &ObservationOrigin<'_>,
+        output: &mut Vec<Fact>,
+    ) {
+        let start = output.len();
+        self.derive_facts(observation, origin, output);
+        observation.insert_marks(output, start);
+    }
+
     /// Returns the name and the value of each field of `observation` that any rule reads.
     pub fn describe_fields(&self, observation: &Observation) -> Vec<(String, String)> {
         crate::derivation::describe_fields(observation, |tag| {

@@ -1,15 +1,16 @@
 //! Translates between facts and the terms of postings.
 //!
-//! A fact has one of three kinds of term:
+//! A fact has one of four kinds of term:
 //!
 //! - A *shared* term names a detection rule and a projection, and no correlation. Every leaf that
 //!   computes the same from the same detection rule reads it, including leaves of later packs.
 //! - A *leaf* term belongs to one leaf of one derivation of one rule. It serves an index whose facts are
 //!   selected by rule, as a ring owner's are.
+//! - A *mark* term accompanies a shared or a leaf term, and holds the marks of its facts without their leaf.
 //! - A *rule* term holds the rest: the facts of release 0.1, and those of an unknown rule or leaf. Its
 //!   value starts with [`Contribution::matched_rule`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
@@ -17,7 +18,9 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::encoding::serialize_value;
-use crate::{CompactBytes, Contribution, Fact, Posting, Rule, RuleId, RuleSet, Term, TermId};
+use crate::{
+    CompactBytes, Contribution, Fact, MARK_RULE, Posting, Rule, RuleId, RuleSet, Term, TermId,
+};
 
 /// Accompanies each fact of release 0.1, so that an index can tell whether it has any. No rule reads it.
 pub(crate) const VERSION_1_TERM: TermId = TermId(1);
@@ -26,6 +29,10 @@ const MAX_MULTI_RULE_READERS: usize = 64;
 
 fn hash_term(description: &impl serde::Serialize) -> TermId {
     TermId(xxh3_64(&serialize_value(description)))
+}
+
+fn get_mark_term(term: TermId) -> TermId {
+    TermId(!term.0)
 }
 
 fn get_rule_term(id: RuleId, derivation_id: u32) -> TermId {
@@ -48,14 +55,23 @@ impl Rule {
     }
 }
 
-/// A rule with its leaf, or with `None` for a rule term.
-type Target = (RuleId, Option<u32>);
+/// What a term holds for one rule.
+#[derive(Clone, Copy)]
+enum TermUse {
+    Leaf(u32),
+    MarkOfLeaf(u32),
+    Rule,
+}
+
+type Target = (RuleId, TermUse);
 
 /// Turns postings into the facts of some rules.
 #[derive(Default)]
 pub(crate) struct TermReader {
     /// Sorted and distinct.
     pub terms: Vec<TermId>,
+    /// The mark terms among `terms`, sorted and distinct.
+    pub mark_terms: Vec<TermId>,
     /// For each of `terms`, the rules that read it.
     targets: Vec<SmallVec<[Target; 2]>>,
 }
@@ -63,18 +79,35 @@ pub(crate) struct TermReader {
 impl TermReader {
     fn new(rules: &RuleSet, ids: &[RuleId]) -> Self {
         let mut targets = BTreeMap::<_, SmallVec<_>>::new();
+        let mut mark_terms = BTreeSet::new();
         for &id in ids {
             let rule = rules.get_rule(id);
             let rule_term = get_rule_term(id, rule.map_or(0, |rule| rule.derivation_id()));
-            targets.entry(rule_term).or_default().push((id, None));
+            targets
+                .entry(rule_term)
+                .or_default()
+                .push((id, TermUse::Rule));
             for (leaf, shared, own) in rule.into_iter().flat_map(|rule| rule.iter_leaf_terms()) {
                 for term in [shared, own] {
-                    targets.entry(term).or_default().push((id, Some(leaf)));
+                    targets
+                        .entry(term)
+                        .or_default()
+                        .push((id, TermUse::Leaf(leaf)));
+                    let mark_term = get_mark_term(term);
+                    targets
+                        .entry(mark_term)
+                        .or_default()
+                        .push((id, TermUse::MarkOfLeaf(leaf)));
+                    mark_terms.insert(mark_term);
                 }
             }
         }
         let (terms, targets) = targets.into_iter().unzip();
-        Self { terms, targets }
+        Self {
+            terms,
+            mark_terms: Vec::from_iter(mark_terms),
+            targets,
+        }
     }
 
     /// Writes each fact of `posting` into `fact`, and visits it.
@@ -94,15 +127,21 @@ impl TermReader {
         for Term { id, value } in posting.terms {
             let targets =
                 (self.terms.binary_search(id)).map_or(&[][..], |index| &self.targets[index]);
-            for &(rule, leaf) in targets {
-                let (matched_rule, value) = match (leaf, value.split_first_chunk()) {
-                    (Some(leaf), _) => (leaf, &value[..]),
-                    (None, Some((prefix, value))) => (u32::from_le_bytes(*prefix), value),
-                    (None, None) => continue,
-                };
+            for &(rule, term_use) in targets {
                 let contribution = &mut fact.contribution;
-                (contribution.key.rule, contribution.matched_rule) = (rule, matched_rule);
-                contribution.value = CompactBytes::from_slice(value);
+                contribution.key.rule = rule;
+                (contribution.matched_rule, contribution.value) = match term_use {
+                    TermUse::Leaf(leaf) => (leaf, CompactBytes::from_slice(value)),
+                    TermUse::MarkOfLeaf(leaf) => {
+                        (MARK_RULE, [&leaf.to_le_bytes(), &value[..]].concat().into())
+                    }
+                    TermUse::Rule => match value.split_first_chunk() {
+                        Some((prefix, value)) => {
+                            (u32::from_le_bytes(*prefix), CompactBytes::from_slice(value))
+                        }
+                        None => continue,
+                    },
+                };
                 visit(fact);
             }
         }
@@ -135,6 +174,15 @@ impl TermTable {
     #[inline]
     pub fn build_term(&self, contribution: &Contribution, is_shared: bool) -> Term {
         let (id, matched_rule) = (contribution.key.rule, contribution.matched_rule);
+        if matched_rule == MARK_RULE
+            && let Some((leaf, value)) = contribution.value.split_first_chunk()
+            && let Some(&(shared, own)) = self.leaves.get(&(id, u32::from_le_bytes(*leaf)))
+        {
+            return Term {
+                id: get_mark_term(if is_shared { shared } else { own }),
+                value: CompactBytes::from_slice(value),
+            };
+        }
         match self.leaves.get(&(id, matched_rule)) {
             Some(&(shared, own)) if !contribution.provenance.is_version_1() => Term {
                 id: if is_shared { shared } else { own },

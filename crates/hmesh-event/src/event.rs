@@ -10,6 +10,7 @@ use crate::entity::{canonicalize_host, is_entity, normalize_number};
 use crate::fingerprint::{
     Content, Occurrence, OccurrenceCounter, combine_hash, compute_fingerprint,
 };
+use crate::former_identity::{FormerDating, FormerIdentity};
 use crate::repeats::{LogPosition, MatchedLine, RecentLines, RepeatSummary};
 use crate::time::is_clock_right;
 use crate::{CanonicalValue, Collector, MAX_FUTURE_MS, TimeError, is_derived_field};
@@ -85,6 +86,7 @@ pub struct Event<'a> {
     pub(crate) line: &'a str,
     pub(crate) fields: &'a [Field<'a>],
     pub(crate) content: Content<'a>,
+    pub(crate) former_dating: Option<FormerDating<'a>>,
     pub(crate) continuation_index: u8,
     pub(crate) is_ecs: bool,
     pub(crate) unrecognised_program: Option<&'a str>,
@@ -187,6 +189,30 @@ impl<'a> Event<'a> {
                 first.content_hash,
                 u64::from(first.number) + u64::from(index),
             )
+        })
+    }
+
+    /// Returns the identity that each of the `repeat_count` events had without the pack's parser that
+    /// dated the line, or in release 0.1. Returns none if that is the present identity.
+    pub fn iter_former_identities(&self) -> impl Iterator<Item = FormerIdentity> + use<> {
+        let first = self.former_dating.and_then(|former| {
+            let occurrence = self.get_occurrence();
+            let identity = FormerIdentity {
+                time_ms: match former.content.unwrap_or(self.content) {
+                    Content::Document(_) => former.time_ms,
+                    _ => crate::time::floor_to_second(former.time_ms),
+                },
+                content_hash: (former.content)
+                    .map_or(occurrence.content_hash, Content::compute_hash),
+                occurrence: occurrence.number,
+            };
+            let present = (self.time_ms?, occurrence.content_hash);
+            ((identity.time_ms, identity.content_hash) != present).then_some(identity)
+        });
+        (0..self.repeat_count).map_while(move |index| {
+            let mut identity = first?;
+            identity.occurrence = identity.occurrence.saturating_add(index);
+            Some(identity)
         })
     }
 

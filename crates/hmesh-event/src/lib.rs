@@ -10,6 +10,7 @@ mod error;
 mod event;
 mod fingerprint;
 mod formats;
+mod former_identity;
 mod history;
 mod host_names;
 mod json;
@@ -31,6 +32,7 @@ pub use entity::{
 };
 pub use error::{ParseError, SettingError, TimeError};
 pub use event::{Event, Field, ValueKind};
+pub use former_identity::FormerIdentity;
 pub use history::SharedHistory;
 pub use host_names::RecentHostNames;
 pub use jiff::tz::TimeZone;

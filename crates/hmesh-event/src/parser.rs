@@ -256,6 +256,7 @@ impl Parser {
             line,
             fields,
             content,
+            former_dating: record.former_dating,
             continuation_index: record.continuation_index,
             is_ecs: record.is_ecs,
             unrecognised_program: record.unrecognised_program,

@@ -15,7 +15,7 @@ use super::signed_rule::{
 };
 use super::{Verdict, VerdictBody, take_pack};
 use crate::alert::{Alert, Timestamp};
-use crate::proof::{Proof, ProvenFact};
+use crate::proof::{Proof, ProvenFact, extract_surplus_facts};
 use crate::trust::{NodeKeys, Trust};
 
 /// The [`Alert::unverified_reason`] of a verdict whose rule is unknown.
@@ -194,6 +194,7 @@ impl CheckedVerdict {
         self.facts.retain(|ProvenFact { fact, .. }| {
             fact.contribution.key == body.key && times_ms.contains(&fact.contribution.time_ms)
         });
+        let surplus = extract_surplus_facts(&mut self.facts);
         let mut events = BTreeSet::new();
         let is_copy = |proven: &mut ProvenFact| {
             !events.insert(Contribution {
@@ -202,10 +203,11 @@ impl CheckedVerdict {
             })
         };
         let copies: Vec<_> = self.facts.extract_if(.., is_copy).collect();
-        self.is_complete = body.is_supported_by(&self.facts) || {
-            self.facts.extend(copies);
+        // The decider may have kept the other side of a pair, or have known no mark.
+        self.is_complete = [Vec::new(), copies, surplus].into_iter().any(|facts| {
+            self.facts.extend(facts);
             body.is_supported_by(&self.facts)
-        };
+        });
     }
 
     /// Returns the alert as users see it.

@@ -77,6 +77,24 @@ impl ChunkProof {
     }
 }
 
+/// Removes and returns the facts that count an event a second time, according to their entries' marks.
+pub(crate) fn extract_surplus_facts(facts: &mut Vec<ProvenFact>) -> Vec<ProvenFact> {
+    let mut marked = Vec::new();
+    for ProvenFact {
+        fact, observation, ..
+    } in facts.iter()
+    {
+        marked.extend(
+            observation
+                .iter()
+                .flat_map(|entry| entry.derive_marks(fact)),
+        );
+        marked.push(fact.clone());
+    }
+    let surplus = hmesh_correlate::find_surplus_entries(&marked);
+    Vec::from_iter(facts.extract_if(.., |proven| surplus.contains(&proven.fact.source)))
+}
+
 impl Proof {
     /// Adds the selected entries of `chunk` that its verified head covers.
     pub fn add_entries(

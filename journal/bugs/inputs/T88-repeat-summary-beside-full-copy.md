@@ -2,18 +2,19 @@
 - Class: W
 - State: partly fixed
 - Found by: the clients tester, a model
-- Test: `crates/hmesh-correlate/tests/correlate/repeats.rs`: `full_copies_add_nothing_to_an_earlier_repeat_summary`, `a_repeat_summary_stands_for_no_other_event_that_arrives_later`, `a_repeat_summary_stands_for_no_other_event`, `a_repeat_summary_adds_nothing_to_earlier_full_copies`; `crates/hmesh-proto/src/tests/flood_summaries.rs`: `full_copies_add_nothing_to_a_repeat_summary_in_any_order_or_site`, `later_full_copies_of_a_repeat_summary_are_no_second_source`
-- Cost: about 40 bytes for each unmatched repeat. A witness with such a repeat costs up to two reads of 2,048 facts, and a second search if it has a surplus
-- Remaining: copies under another host name count, and so do those of a summary whose previous line is in another stream. Nothing is paired in a witness of over 480 facts, in `/v1/score` for a key of over 512 facts, on the entity page and the watchlist, by a decider of release 0.2, or for summaries that 0.3.0 or an earlier release logged
+- Test: `crates/hmesh-correlate/tests/correlate/repeats.rs`: `full_copies_add_nothing_to_an_earlier_repeat_summary`, `a_repeat_summary_stands_for_no_other_event_that_arrives_later`, `a_repeat_summary_stands_for_no_other_event`, `a_repeat_summary_adds_nothing_to_earlier_full_copies`; `crates/hmesh-proto/src/tests/flood_summaries.rs`: `full_copies_add_nothing_to_a_repeat_summary_in_any_order_or_site`, `later_full_copies_of_a_repeat_summary_are_no_second_source`, `full_copies_add_nothing_to_the_summaries_of_a_large_witness`; `tests/system/node/identity.rs`: `later_full_copies_of_a_repeat_summary_count_once_on_the_entity_page_and_the_watchlist`
+- Cost: about 40 bytes and one more indexed fact for each unmatched repeat. A witness with such a repeat costs one more read of its key, and a second search if it has a surplus
+- Remaining: copies under another host name count, and so do later copies of a summary whose previous line is in another stream. Nothing is paired by a decider of release 0.2, or for summaries that 0.3.0 or an earlier release logged
 
-The origin still matches a summary with the copies that it has. Each repeat that it cannot match now carries a *mark*: the hash of the message, the number of repeats and the interval. A decider reads the marks in its
-proof, pairs the repeats with the key's other facts, and searches again without the surplus. `/v1/score` does the same from the site's logs. That is independent of the order and of the site.
+The origin still matches a summary with the copies that it has. Each repeat that it cannot match now carries a *mark*: the hash of the message, the number of repeats and the interval. [Marks are indexed](../../design/marks.md),
+and every reader pairs them with the key's other facts. A decider then searches again without the surplus. That is independent of the order, the site and the size of the key.
 
 | where to pair | result |
 | --- | --- |
 | the origin of the later full copy | rejected earlier (below), and blind to other sites |
 | the evaluator | every fact, posting and feed would carry an interval, and a copy would lower a score, so bounds would no longer be monotone |
-| **the decider, from the proven entries** | bounds stay upper bounds, and no index or feed changes. A surplus costs one more search |
+| the decider, from the proven entries | release 0.3.1. It missed a witness of over 480 facts, a score of over 512, the entity page and the watchlist |
+| **every reader, from indexed marks** | bounds stay upper bounds. A surplus costs one more search |
 
 The first version always dropped the repeats. Then a node that had a summary *and* other events lacked the full copies, and the two passed for two sources. It now drops the full copies instead if the summary's node has more
 of the window's events. The second version counted only up to the witness's time, where the two were equal, and chose the wrong side.

@@ -1,14 +1,12 @@
 # T98: a line that is sent again after the upgrade counts twice if 0.2 reads another time in it
 - Class: W
-- State: partly fixed
+- State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-event/tests/parsing/time.rs`: `a_fortigate_line_and_a_bind_lookup_have_one_time_on_every_node`
-- Cost: the workaround of 0.2.1 is deleted, with its file `upgrade-time`
-- Remaining: a FortiGate CEF line or a later line of a BIND lookup that release 0.1 acknowledged counts twice if it is sent again to 0.3 within the retention period, and its two times are in different seconds
-- Upgrade: when upgrading from 0.1, or within 21 days of that upgrade, let shippers empty their queues first
+- Test: `crates/hmesh-event/tests/parsing/time.rs`: `a_fortigate_line_and_a_bind_lookup_have_one_time_on_every_node`; `crates/hmesh-correlate/tests/correlate/former_identities.rs`: `a_line_that_release_0_1_dated_differently_counts_once`
+- Cost: about 40 bytes and one more indexed fact for each such line whose two times are in different seconds
 
-Every node now dates a line from the line alone, so two nodes of 0.3 cannot disagree. That gives up the agreement with 0.1, which only a node with its old disk had. No dating agrees with both:
-another node may have logged the line under 0.1, or under 0.2. A file input resumes at its old offsets, and so sends nothing again.
+Every node now dates a line from the line alone, so two nodes of 0.3 cannot disagree. The entry also has a [mark](../../design/marks.md) with the time that 0.1 read, and is paired with one event of 0.1
+in that second with the same rule and value. That release has other fingerprints, so that event may be another line: as within one second, the lower count is taken. A copy that 0.3.1 or an earlier release logged has no mark.
 
 ## Before 0.3
 

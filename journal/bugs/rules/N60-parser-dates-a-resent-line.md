@@ -1,11 +1,13 @@
 # N60: a line that a new parser dates counts again when it is resent
 - Class: W
-- State: open
+- State: partly fixed
 - Found by: reading the code
-- Test: `crates/hmesh-rules/tests/sigma/parsers.rs`: fails: `a_parser_changes_no_identity_of_a_line_that_it_dates`
-- Cost: none, since nothing has changed
+- Test: `crates/hmesh-correlate/tests/correlate/former_identities.rs`: `a_line_that_a_new_parser_dates_counts_once`, `a_former_time_stands_for_no_other_line`
+- Cost: about 40 bytes and one more indexed fact for each matched line whose identity a parser changes
+- Remaining: both count if each copy matched a listed rule that the other did not, or if 0.3.1 or an earlier release logged the dated copy
 
 An event is identified by its time and its fingerprint. A [parser](../../design/pack-parsers.md) that sets `@timestamp` replaces the time of the line's header or shipper. So if a rule matched the unparsed line, and the
 line is sent both before and after the parser's publication, it counts twice. No built-in rule matches an unrecognised line.
 
-Keeping the header's time would count twice a line that two relays have stamped differently, which is the more common case. A fix needs the observation to carry both times. None was attempted.
+Keeping the header's time would count twice a line that two relays have stamped differently, which is the more common case. The entry now has the parser's time, and a [mark](../../design/marks.md) with the identity that the line has without the parser.
+Two parsers that read different times give equal marks, so their entries are paired too.

@@ -205,7 +205,7 @@ impl Evidence {
                 is_flooded: run.is_flooded,
             };
             for rule in &self.rules {
-                rule.derive_facts(&observation, &origin, &mut facts);
+                rule.derive_indexed_facts(&observation, &origin, &mut facts);
             }
         }
         for fact in &facts {

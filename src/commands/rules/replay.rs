@@ -34,13 +34,15 @@ impl Replay {
         }
     }
 
-    /// Evaluates `facts`, which must be all facts of their keys.
+    /// Evaluates `facts`, which must be all facts of their keys. The marks among them exclude the
+    /// surplus entries.
     pub fn evaluate_facts(&mut self, mut facts: Vec<Fact>) {
         // In time order, the engine's bounds are as tight as for live events.
         facts.par_sort_unstable_by(|left, right| {
             let (left, right) = (&left.contribution, &right.contribution);
             (&left.key, left.time_ms).cmp(&(&right.key, right.time_ms))
         });
+        remove_surplus_facts(&mut facts);
         let witnesses: BTreeMap<_, _> = (split_between_keys(&facts).into_par_iter())
             .flat_map_iter(|facts| find_witnesses(&self.rules, facts))
             .collect();
@@ -94,6 +96,30 @@ impl Replay {
         }
         Ok(objects)
     }
+}
+
+/// Removes the marks from the sorted `facts`, and the facts that count an event a second time.
+fn remove_surplus_facts(facts: &mut Vec<Fact>) {
+    let by_key = facts.chunk_by(|left, right| left.contribution.key == right.contribution.key);
+    let surplus = by_key.map(|facts| {
+        (
+            &facts[0].contribution.key,
+            hmesh_correlate::find_surplus_entries(facts),
+        )
+    });
+    let surplus = BTreeMap::from_iter(
+        (surplus.filter(|(_, sources)| !sources.is_empty()))
+            .map(|(key, sources)| (key.clone(), sources)),
+    );
+    facts.retain(
+        |Fact {
+             contribution,
+             source,
+         }| {
+            !contribution.is_mark()
+                && (surplus.get(&contribution.key)).is_none_or(|sources| !sources.contains(source))
+        },
+    );
 }
 
 /// Splits the sorted `facts` into batches, so that the cost of an index does not grow with their number.

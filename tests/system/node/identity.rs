@@ -69,6 +69,40 @@ fn a_repeat_summary_counts_once_beside_its_full_copies() {
 }
 
 #[test]
+fn later_full_copies_of_a_repeat_summary_count_once_on_the_entity_page_and_the_watchlist() {
+    let fleet = start_single_node();
+    let start_second = Timestamp::now().as_second() - 10;
+    let get_time = |offset: i64| Timestamp::from_second(start_second + offset).unwrap();
+    let full = Vec::from_iter((0..6).map(|offset| format_failure_at(get_time(offset), 1)));
+    let client = fleet.get_client(NODE);
+    (client.post_events(&[full[0].clone(), format_summary(get_time(5), 1, 5)])).unwrap();
+    client.post_events(&full).unwrap();
+    let get_json = |path: &str| wait_for_json(&fleet, NODE, path, |_| true);
+    for query in [
+        format!("source.ip&value={ADDRESS}"),
+        format!("source.ip&value={ADDRESS}&scan=true"),
+        "host.name&value=crane-7".to_owned(),
+    ] {
+        let page = get_json(&format!("/v1/entity?field={query}"));
+        assert_eq!(page["event_count"], 6, "{page}");
+        assert_eq!(page["events"].as_array().unwrap().len(), 6, "{page}");
+        assert_eq!(
+            page["sites"].as_object().unwrap().values().next().unwrap(),
+            6
+        );
+    }
+    let page = get_json(&format!("/v1/entity?field=source.ip&value={ADDRESS}"));
+    let watchlist = get_json("/v1/watchlist?level=informational");
+    for scores in [&page["scores"], &watchlist["entities"]] {
+        let mut scores = scores.as_array().unwrap().iter();
+        let score = scores
+            .find(|score| score["rule"] == "ten_failures")
+            .unwrap();
+        assert_eq!(score["peak_score"], 6.0, "{score}");
+    }
+}
+
+#[test]
 fn a_repeat_summary_takes_no_events_of_a_host_in_another_domain() {
     let fleet = start_single_node();
     let start_second = Timestamp::now().as_second() - 20;

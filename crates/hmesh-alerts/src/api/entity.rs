@@ -11,7 +11,7 @@ use hmesh_api::{
     DescribedEvent, EvidenceLookup, LineKey, Lookup, LookupAnswer, ScanLookup, SiteEvidence,
     SiteReport, SiteScan,
 };
-use hmesh_correlate::{Fact, Key, RuleSet, Source};
+use hmesh_correlate::{Fact, Key, RuleSet, Source, find_surplus_events};
 use hmesh_log::Stream;
 use hmesh_verdict::alert::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -232,7 +232,8 @@ struct Merger {
     events: BTreeMap<LineKey, EntityEvent>,
     /// The time and fingerprint of every event.
     event_keys: BTreeSet<(i64, u32)>,
-    /// The time and fingerprint of any undeclared copies of the events with a declared host.
+    /// The time and fingerprint of the events that are other events too: the undeclared copies of those
+    /// with a declared host, and the surplus events.
     copy_keys: BTreeSet<(i64, u32)>,
     /// The log entries that have been counted.
     sources: BTreeSet<Source>,
@@ -322,6 +323,9 @@ impl Merger {
     }
 
     fn finish(mut self, rules: &RuleSet, limit: usize) -> EntityReport {
+        let facts = Vec::from_iter(self.facts_by_key.values().flatten().cloned());
+        let get_key = |fact: &Fact| (fact.contribution.time_ms, fact.contribution.fingerprint);
+        (self.copy_keys).append(&mut find_surplus_events(&facts, get_key));
         let (mut report, events) = (self.report, self.events);
         let last_key = events
             .keys()

@@ -26,6 +26,7 @@ mod search;
 mod shortfall;
 mod sketch;
 mod snapshot;
+mod surplus;
 mod top_keys;
 mod watch;
 mod witness;
@@ -33,7 +34,6 @@ mod witness;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Range, RangeInclusive};
 
-pub use self::repeats::MarkedRepeat;
 use backfill::Backfill;
 use bounds::{Assessment, Bounds, BoundsTable};
 use entities::EntityTable;
@@ -41,6 +41,7 @@ use reader::{FactStore, select_key};
 pub use scan::{ScanCursor, ScanQuery};
 pub use scope::{FactUse, ScopedSearch};
 pub use score::ScoreQuery;
+pub use surplus::SurplusSearch;
 pub use top_keys::TopKeysQuery;
 use watch::{Watch, WatchStatus};
 

@@ -192,6 +192,12 @@ impl FactStore {
         (self.index).get_extent(&self.terms.get_reader(rules).terms, times)
     }
 
+    /// Returns false only if no key of `rule` has a mark in `times`.
+    pub fn may_have_marks(&self, rule: RuleId, times: &Range<i64>) -> bool {
+        let reader = self.terms.get_reader(&[rule]);
+        self.index.get_extent(&reader.mark_terms, times).fact_count > 0
+    }
+
     pub fn retract_fact(&mut self, fact: &Fact) {
         let id = identify_fact(&self.terms, self.is_sharing_terms, fact);
         self.retractions.insert(id, fact.contribution.key.rule);

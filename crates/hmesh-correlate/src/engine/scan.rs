@@ -137,6 +137,22 @@ impl Engine {
         end_source: Option<Source>,
         limit: usize,
     ) -> Vec<Fact> {
+        self.load_page(key, times, end_source, limit, false)
+    }
+
+    /// Like [`load_facts`](Self::load_facts), with the marks of the facts. They count toward `limit`.
+    pub fn load_marked_facts(&mut self, key: &Key, times: Range<i64>, limit: usize) -> Vec<Fact> {
+        self.load_page(key, times, None, limit, true)
+    }
+
+    fn load_page(
+        &mut self,
+        key: &Key,
+        times: Range<i64>,
+        end_source: Option<Source>,
+        limit: usize,
+        includes_marks: bool,
+    ) -> Vec<Fact> {
         let end = end_source.map(|source| (times.end.saturating_sub(1), source));
         let mut unread = select_key(key, times);
         let mut facts = Vec::new();
@@ -148,7 +164,10 @@ impl Engine {
                 limit.min(self.store.page_size),
                 |_, fact| {
                     let position = (fact.contribution.time_ms, fact.source);
-                    if fact.contribution.key == *key && end.is_none_or(|end| position < end) {
+                    if fact.contribution.key == *key
+                        && (includes_marks || !fact.contribution.is_mark())
+                        && end.is_none_or(|end| position < end)
+                    {
                         page.push((Reverse(position), fact.contribution.clone()));
                     }
                 },

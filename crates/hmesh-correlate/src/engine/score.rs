@@ -1,12 +1,14 @@
 //! The exact score of one key, in slices.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::task::Poll;
 
-use super::Engine;
 use super::reader::KeyReader;
 use super::search::get_search_budget;
 use super::witness::SourceCover;
+use super::{Engine, SurplusSearch};
 use crate::counter::Precision;
 use crate::evaluator::{Evaluator, split_by_time};
 use crate::plan::Plan;
@@ -23,6 +25,9 @@ pub struct ScoreQuery {
     pub since_ms: i64,
     /// Lowers the number of facts after which one call returns.
     pub max_reads_per_call: u64,
+    surplus_search: Option<Box<SurplusSearch>>,
+    /// The result of `surplus_search`.
+    surplus: Option<BTreeSet<Source>>,
     sweep: Option<Box<ScoreSweep>>,
 }
 
@@ -42,6 +47,8 @@ impl ScoreQuery {
             at_ms,
             since_ms: i64::MIN,
             max_reads_per_call: u64::MAX,
+            surplus_search: None,
+            surplus: None,
             sweep: None,
         }
     }
@@ -113,6 +120,32 @@ impl Engine {
             sources,
             is_episode: sweep.is_episode,
         })
+    }
+
+    /// Like [`Self::continue_score`], without the entries that count an event a second time.
+    pub fn continue_paired_score(
+        &mut self,
+        query: &mut ScoreQuery,
+        is_visible: &dyn Fn(&Source) -> bool,
+    ) -> Option<Score> {
+        let rule = self.store.rules.get_rule(query.key.rule);
+        if let Some(rule) = rule.filter(|_| VALID_TIMES_MS.contains(&query.at_ms))
+            && query.surplus.is_none()
+        {
+            let times = query.at_ms + 1 - rule.horizon_ms()..query.at_ms + 1;
+            let search = (query.surplus_search).get_or_insert_with(|| {
+                SurplusSearch::new(&query.key, times.clone(), times, Vec::new()).into()
+            });
+            let Poll::Ready(surplus) = self.poll_surplus(search, is_visible) else {
+                return None;
+            };
+            (query.surplus_search, query.surplus) = (None, Some(surplus));
+        }
+        let surplus = query.surplus.take().unwrap_or_default();
+        let is_counted = |source: &Source| is_visible(source) && !surplus.contains(source);
+        let score = self.continue_score(query, &is_counted);
+        query.surplus = score.is_none().then_some(surplus);
+        score
     }
 
     /// Runs a [`ScoreQuery`] to its end, so an event loop must use [`Self::continue_score`] instead.

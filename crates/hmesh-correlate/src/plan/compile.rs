@@ -90,7 +90,7 @@ impl Plan {
             .map(|leaf| (leaf.id, plan.compute_significance(leaf, &[])))
             .collect();
         let mut groups = plan.leaves.chunk_by(|left, right| left.id == right.id);
-        match groups.find(|leaves| leaves.len() > 1 || leaves[0].id == crate::FLOOD_MARKER_RULE) {
+        match groups.find(|leaves| leaves.len() > 1 || leaves[0].id >= crate::MARK_RULE) {
             Some(leaves) => Err(PlanError::HashCollision(leaves[0].detection_name.clone())),
             None => Ok(plan),
         }

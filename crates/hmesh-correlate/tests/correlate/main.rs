@@ -4,6 +4,7 @@ mod bounds;
 mod contract;
 mod costs;
 mod declared_hosts;
+mod former_identities;
 mod generator;
 mod naive;
 mod nesting;

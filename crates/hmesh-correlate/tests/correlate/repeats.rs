@@ -37,25 +37,34 @@ fn compute_score_with(
     is_file: bool,
     repeat_summaries: RepeatSummaries,
 ) -> Score {
-    let (mut engine, key, _) = ingest_streams(streams, is_file, repeat_summaries);
+    let (mut engine, key) = ingest_streams(streams, is_file, repeat_summaries);
     engine.get_score(&key, START_MS + 60_000, &|_| true)
 }
 
 /// Like [`compute_score`], without the entries that a decider excludes.
 fn compute_paired_score(streams: &[&[String]], is_file: bool) -> Score {
-    let (mut engine, key, marked) = ingest_streams(streams, is_file, RepeatSummaries::Match);
-    let surplus = engine.find_surplus_entries(&key, START_MS..START_MS + 60_000, marked, &|_| true);
-    engine.get_score(&key, START_MS + 60_000, &|source| !surplus.contains(source))
+    let (mut engine, key) = ingest_streams(streams, is_file, RepeatSummaries::Match);
+    let facts = engine.load_marked_facts(&key, VALID_TIMES_MS, usize::MAX);
+    let mut query = ScoreQuery::new(key, START_MS + 60_000);
+    let mut slices = std::iter::repeat_with(|| engine.continue_paired_score(&mut query, &|_| true));
+    let score = slices.find_map(|score| score).unwrap();
+    let rules = try_compile_rules(RULES).unwrap();
+    let listed = rules.rules()[0].compute_scores(&query.key, &facts, query.at_ms);
+    assert_eq!(
+        listed.score, score.score,
+        "the entity page has another score"
+    );
+    score
 }
 
 fn ingest_streams(
     streams: &[&[String]],
     is_file: bool,
     repeat_summaries: RepeatSummaries,
-) -> (Engine, Key, Vec<MarkedRepeat>) {
+) -> (Engine, Key) {
     let rules = try_compile_rules(RULES).unwrap();
     let (mut engine, mut extractor) = (create_engine(&rules, &[]), Extractor::new(rules.clone()));
-    let (mut busy_keys, mut marked) = (BusyKeys::default(), Vec::new());
+    let mut busy_keys = BusyKeys::default();
     let mut origin = ObservationOrigin::default();
     for (node, lines) in (1..).zip(streams) {
         (origin.source.node, origin.source.log) = (node, node);
@@ -89,14 +98,13 @@ fn ingest_streams(
             host_names.record_event(&event);
             for observation in &observations {
                 origin.source.sequence += 1;
-                rules.derive_facts(observation, &origin, &mut facts);
-                marked.extend(MarkedRepeat::new(origin.source, observation));
+                rules.derive_indexed_facts(observation, &origin, &mut facts);
             }
             facts.into_iter().for_each(|fact| engine.insert(fact));
         }
     }
     let key = rules.rules()[0].build_key(&["203.0.113.9"]).unwrap();
-    (engine, key, marked)
+    (engine, key)
 }
 
 #[test]
@@ -221,6 +229,22 @@ fn full_copies_add_nothing_to_an_earlier_repeat_summary() {
             );
         }
     }
+}
+
+#[test]
+fn full_copies_add_nothing_to_the_earlier_summaries_of_a_large_key() {
+    let format_connections = |lines: &[String]| {
+        let ports = (10_000..11_000).map(|port: u32| port.to_string());
+        let connections =
+            ports.map(|port| Vec::from_iter(lines.iter().map(|line| line.replace("4022", &port))));
+        Vec::from_iter(connections.flatten())
+    };
+    let reduced = format_connections(&[format_failure(0), format_summary(5, 5)]);
+    let full = format_connections(&Vec::from_iter((0..6).map(format_failure)));
+    assert_eq!(
+        compute_paired_score(&[&reduced, &full], false).score,
+        6000.0
+    );
 }
 
 #[test]

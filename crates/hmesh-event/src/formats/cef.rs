@@ -33,15 +33,17 @@ pub(super) fn parse_message<'a>(header: &mut Header<'a>, record: &mut Record<'a>
         add_unescaped(name, value, record);
     }
     add_extension(text, record);
-    let event_time = record.get_any(&["eventtime", "FTNTFGTeventtime", "ad.eventtime"]);
-    if !record.set_time(event_time) {
-        record.set_time(record.get_any(&["rt", "UNIFIutcTime"]));
-    }
+    record.set_time(record.get_any(&["rt", "UNIFIutcTime"]));
     // `start` and `end` describe an activity, so they stand in only for a missing time.
     if record.time_ms.is_none() {
         let [time, zone] = [&["start", "end"][..], &["tz", "FTNTFGTtz", "ad.tz"]]
             .map(|names| record.get_any(names));
         record.set_time(bumpalo::format!(in record.arena, "{}{}", time, zone).into_bump_str());
+    }
+    // Release 0.1 did not read these fields.
+    let former_time_ms = record.time_ms;
+    if record.set_time(record.get_any(&["eventtime", "FTNTFGTeventtime", "ad.eventtime"])) {
+        record.set_former_time(former_time_ms);
     }
     header.override_host(record.get_any(&["dvchost", "dvc"]));
     classify_record(values[0], record);

@@ -10,6 +10,7 @@ use super::shipper_time::{apply_shipper_times, find_timestamp, is_shipper_time_f
 use super::syslog_ng::decode_message;
 use super::{MessageKind, cef, parse_syslog_message, suricata, web, windows, zeek};
 use crate::fingerprint::Content;
+use crate::former_identity::FormerDating;
 use crate::record::Record;
 use crate::syslog::{self, Header};
 use crate::text::skip_prefix;
@@ -322,7 +323,13 @@ fn unwrap_line<'a>(
     }
     inner.position = read_position(&BEATS_POSITION, &header, record);
     // A pack's parser that finds no time leaves the identity as it is without that parser.
-    let is_undated = inner.is_undated_by_parser && (!has_time || has_container_prefix);
+    let is_undated = inner.is_dated_by_parser == Some(false) && (!has_time || has_container_prefix);
+    let is_document_without_parser = !has_header && (!has_tag || is_application_event(record));
+    if inner.is_dated_by_parser == Some(true) && is_document_without_parser {
+        record.freeze_document();
+        let content = record.content;
+        inner.former_dating = (record.time_ms).map(|time_ms| FormerDating { time_ms, content });
+    }
     if has_header || (inner.unrecognised_program.is_none() && !is_undated) {
         return Some(inner);
     }

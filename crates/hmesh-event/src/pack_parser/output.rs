@@ -113,7 +113,10 @@ pub(super) fn add_fields<'a>(
             record.add_text(key, value);
         }
     }
-    record.is_undated_by_parser = !record.set_time(outputs.take_value("@timestamp"));
+    let header_time_ms = record.time_ms;
+    let is_dated = record.set_time(outputs.take_value("@timestamp"));
+    record.is_dated_by_parser = Some(is_dated);
+    record.set_former_time(header_time_ms.filter(|_| is_dated));
     let [
         transport,
         source,

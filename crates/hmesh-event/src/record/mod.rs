@@ -14,6 +14,7 @@ pub(crate) use self::escapes::Escape;
 use self::field_list::FieldList;
 use crate::entity::is_placeholder;
 use crate::fingerprint::Content;
+use crate::former_identity::FormerDating;
 use crate::history::History;
 use crate::json::LayoutCache;
 use crate::repeats::LogPosition;
@@ -46,8 +47,10 @@ pub(crate) struct Record<'a> {
     pub is_ecs: bool,
     pub unrecognised_program: Option<&'a str>,
     pub pack_parsers: Option<&'a ParserSet>,
-    /// Whether one of `pack_parsers` has read the line, and found no time in it.
-    pub is_undated_by_parser: bool,
+    /// If one of `pack_parsers` has read the line, whether it has found a time.
+    pub is_dated_by_parser: Option<bool>,
+    /// See [`crate::Event::iter_former_identities`].
+    pub former_dating: Option<FormerDating<'a>>,
     /// The syslog tag before the JSON object that the record holds.
     pub tag: &'a str,
     /// How many headers and envelopes have been removed from the line.
@@ -100,7 +103,8 @@ impl<'a> Record<'a> {
             is_ecs: false,
             unrecognised_program: None,
             pack_parsers: None,
-            is_undated_by_parser: false,
+            is_dated_by_parser: None,
+            former_dating: None,
             tag: "",
             now_ms,
             time_parser,
@@ -135,6 +139,12 @@ impl<'a> Record<'a> {
         }
         inner.repeat_count = inner.repeat_count.saturating_mul(self.repeat_count);
         *self = inner;
+    }
+
+    /// Records that the line had `time_ms` without a pack's parser, or in release 0.1.
+    pub fn set_former_time(&mut self, time_ms: Option<i64>) {
+        let content = None;
+        self.former_dating = time_ms.map(|time_ms| FormerDating { time_ms, content });
     }
 
     /// Makes `text` the event's identity. A format calls this if its message starts after a header

@@ -266,7 +266,7 @@ impl LogStore {
         facts: &mut Vec<Fact>,
     ) {
         self.derive_facts(id, offsets, facts, |observation, origin, facts| {
-            rules.derive_facts(observation, origin, facts)
+            rules.derive_indexed_facts(observation, origin, facts)
         });
     }
 

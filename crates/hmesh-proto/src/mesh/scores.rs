@@ -1,14 +1,13 @@
 //! Score queries. A key may have millions of facts, so they are read in slices.
 
-use std::collections::BTreeSet;
 use std::task::Poll;
 
 use hmesh_api::{ConnectionId, LookupAnswer, RequestId, SiteScore};
-use hmesh_correlate::{Key, ScoreQuery, Source};
+use hmesh_correlate::{Key, ScoreQuery};
 use hmesh_identity::NodeId;
 
 use super::Mesh;
-use crate::detect::decider::{Tier, build_mask, evaluate_visible, find_scored_surplus};
+use crate::detect::decider::{Tier, evaluate_visible};
 use crate::fleet::directory::is_vessel_node;
 use crate::query::lookup::{MAX_JOBS, REQUEST_TIMEOUT_MS};
 use crate::wire::Message;
@@ -42,15 +41,14 @@ impl Mesh {
         {
             return Poll::Ready(None);
         }
-        let surplus = self.find_surplus(query);
         let progress = evaluate_visible(
             &self.context,
             &mut self.replicas,
             &mut self.ring,
             Tier::Site,
             |engine, is_visible| {
-                let is_counted = |source: &Source| is_visible(source) && !surplus.contains(source);
-                Some(engine.continue_score(query, &is_counted)).filter(|_| !engine.is_damaged())
+                Some(engine.continue_paired_score(query, is_visible))
+                    .filter(|_| !engine.is_damaged())
             },
         );
         let score = match progress.flatten() {
@@ -68,19 +66,6 @@ impl Mesh {
             complete: !is_vessel_node(&self.context.identity)
                 || self.shore_contact.has_met_mirror(),
         })))
-    }
-
-    /// Returns the entries that count the events of a repeat summary a second time.
-    fn find_surplus(&mut self, query: &ScoreQuery) -> BTreeSet<Source> {
-        let context = &mut self.context;
-        let mask = build_mask(context, Tier::Site);
-        let engine = self.replicas.get_engine(&context.identity.site);
-        let Some((rule, engine)) = context.rules.get_rule(query.key.rule).zip(engine) else {
-            return BTreeSet::new();
-        };
-        let is_visible = |source: &Source| mask.is_visible(source);
-        let key = (&**rule, &query.key);
-        find_scored_surplus(&mut context.logs, engine, key, query.at_ms, &is_visible)
     }
 
     /// Runs [`Self::poll_score`] to its end, for tests and the simulator.

@@ -115,6 +115,40 @@ fn full_copies_add_nothing_to_a_repeat_summary_in_any_order_or_site() {
 }
 
 #[test]
+fn full_copies_add_nothing_to_the_summaries_of_a_large_witness() {
+    let key = build_key(SMALL_RULE, "target");
+    let format_run = |index: u32, second: u32, is_summary| {
+        format_line(index % 19, second, is_summary).replace("port 40", &format!("port {index}"))
+    };
+    // The copies are in the summaries' site, or in another.
+    for full_host in [1, 3] {
+        let mut fleet = Fleet::start(&[("port", 3), ("harbour", 1)]);
+        let sources = build_rule_pack(&[(SMALL_RULE, 603)]);
+        (fleet.submit_command(fleet.console, ControlCommand::PublishRules(sources))).unwrap();
+        fleet.run_for(TIMELY_MS);
+        let reduced =
+            (0..100).flat_map(|index| [format_run(index, 0, false), format_run(index, 5, true)]);
+        submit_lines(&mut fleet, 0, reduced);
+        let full = (0..600).map(|attempt| format_run(attempt / 6, attempt % 6, false));
+        submit_lines(&mut fleet, full_host, full);
+        let format_other = |second| format_line(19, second, false).replace("crane-7", "crane-8");
+        submit_lines(&mut fleet, 2, (0..2).map(format_other));
+        fleet.expect_no_alert(&key, REPAIR_MS);
+        let score = fleet.get_mesh(2).get_score(&key, START_MS).unwrap();
+        assert_eq!(score.score, 602.0, "full_host={full_host}");
+        submit_lines(&mut fleet, 2, (2..3).map(format_other));
+        fleet.run_for(TIMELY_MS);
+        assert_eq!(fleet.list_alerts(fleet.console, &key)[0].score, 603.0);
+        // The verdict has only a sample, and the console fetches the other entries later.
+        fleet.expect_alert(&key, REPAIR_MS);
+        assert_eq!(
+            fleet.list_alerts(fleet.console, &key)[0].evidence.len(),
+            603
+        );
+    }
+}
+
+#[test]
 fn later_full_copies_of_a_repeat_summary_are_no_second_source() {
     // The summaries' node has a second connection, or the full copies' node has it.
     for (line_count, host_with_all) in [(6, 0), (3, 0), (6, 1)] {

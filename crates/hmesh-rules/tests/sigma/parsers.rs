@@ -345,15 +345,21 @@ fn spliced_samples_never_panic() {
 }
 
 #[test]
-#[should_panic(expected = "the parser has changed the event's identity")]
-fn a_parser_changes_no_identity_of_a_line_that_it_dates() {
+fn a_line_that_a_parser_dates_carries_its_identity_without_the_parser() {
     let mut parser = build_parser(
         "select: {tags: [app]}\nmatch: {message: '(?<time>[^ ]+) bad'}\nfields: {'@timestamp': '{time}'}",
     );
     let line = "Jan  8 09:00:07 h app[1]: 2027-01-08T09:00:00Z bad";
+    let event = parser.parse_line(line.as_bytes(), NOW_MS).unwrap().unwrap();
+    let former = event.iter_former_identities().next().unwrap();
     assert_eq!(
-        get_identity(&mut parser, line),
-        get_identity(&mut Parser::default(), line),
-        "the parser has changed the event's identity"
+        (
+            Some(former.time_ms),
+            former.get_fingerprint(former.occurrence)
+        ),
+        get_identity(&mut Parser::default(), line)
     );
+    let line = line.replace("09:00:07", "09:00:00");
+    let event = parser.parse_line(line.as_bytes(), NOW_MS).unwrap().unwrap();
+    assert_eq!(event.iter_former_identities().count(), 0);
 }

@@ -5,8 +5,11 @@
 use std::cell::RefCell;
 use std::collections::VecDeque;
 
+use crate::fingerprint::Content;
+use crate::former_identity::FormerDating;
 use crate::history::hash_key;
 use crate::record::Record;
+use crate::time::floor_to_second;
 
 /// A line is compared with this many earlier lookups.
 const MAX_LOOKUP_COUNT: usize = 256;
@@ -59,6 +62,14 @@ impl RecentLookups {
             && lookup.is_continued_by(stage, record.time_ms)
         {
             (lookup.last_stage, lookup.last_time_ms) = (stage, record.time_ms);
+            // Release 0.1 gave this line its own time.
+            let is_later = |time_ms: &i64| lookup.first_time_ms < Some(floor_to_second(*time_ms));
+            let content = Some(Content::Message {
+                text: record.arena.alloc_str(text),
+                pid: "",
+            });
+            record.former_dating =
+                (record.time_ms.filter(is_later)).map(|time_ms| FormerDating { time_ms, content });
             record.time_ms = lookup.first_time_ms;
             record.set_message(record.arena.alloc_str(&lookup.first_text));
             record.continuation_index = stage as u8;

@@ -89,7 +89,7 @@ pub(super) struct Attempts {
     /// Evidence whose proof could not be had in this round.
     pub unproven_sources: BTreeSet<Source>,
     pub unproven_sites: BTreeSet<SiteId>,
-    /// The entries that count the events of a repeat summary a second time.
+    /// The entries that count an event a second time.
     pub surplus_sources: BTreeSet<Source>,
     /// The sites whose unproven copies are ignored, because they failed an audit.
     pub suspect_sites: BTreeSet<SiteId>,

@@ -39,7 +39,6 @@ use hmesh_identity::SiteId;
 use self::candidate::{Candidate, CandidateKey, State};
 pub use self::candidate::{Decider, Tier};
 pub use self::mask::build_mask;
-pub use self::repeats::find_scored_surplus;
 use self::steps::Parts;
 use self::waits::{FEED_DELAY_MS, RANK_WAIT_MS, WaitReason};
 use crate::context::Context;

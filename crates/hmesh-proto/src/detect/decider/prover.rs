@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hmesh_api::{ConnectionId, CopyCheck};
-use hmesh_correlate::{Fact, Rule, Timing, Witness};
+use hmesh_correlate::{Fact, Rule, SurplusSearch, Timing, Witness};
 use hmesh_identity::SiteId;
 use hmesh_verdict::MAX_PROVEN_FACTS;
 
@@ -61,6 +61,8 @@ pub struct Proving {
     pub rank_wait_ms: i64,
     /// The part of that wait which follows the last proof.
     pub turn_delay_ms: i64,
+    /// The search for the entries that `witness` counts twice, while it is unfinished.
+    pub surplus_search: Option<Box<SurplusSearch>>,
     unproven: BTreeSet<Fact>,
     /// The sites that have not answered, with the request sent to each.
     requests: BTreeMap<SiteId, Option<(u64, ConnectionId)>>,
@@ -86,6 +88,7 @@ impl Proving {
             copy_check: CopyCheck::default(),
             rank_wait_ms: 0,
             turn_delay_ms: 0,
+            surplus_search: None,
             deadline_ms: context.clock_ms + PROOF_TIMEOUT_MS,
             repeat_count: 0,
             revocations_hash: compute_hash(&context.logs.trust.revocations),
@@ -152,6 +155,8 @@ impl Proving {
 
     /// Excludes what could not be proven from the candidate's next witness.
     pub(super) fn record_failure(self, attempts: &mut Attempts) {
+        // An entry may be surplus only because of one that is now unproven.
+        attempts.surplus_sources.clear();
         attempts.attempted_ms = self.deadline_ms - PROOF_TIMEOUT_MS;
         let sources = self.unproven.into_iter().map(|fact| fact.source);
         attempts

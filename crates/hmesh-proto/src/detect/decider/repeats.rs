@@ -1,63 +1,57 @@
-//! Keeps a syslog summary's repeats and their full copies from counting twice.
-//!
-//! The summary's origin gives its repeats the identities of the copies that it has, and marks the other
-//! repeats. Copies that arrive later or in another site are paired here, from the marked entries.
+//! Keeps a witness from counting an event under two identities, which its entries' marks connect.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::task::{Poll, ready};
 
-use hmesh_correlate::{Engine, Fact, Finding, Key, MarkedRepeat, Rule, Source};
+use hmesh_correlate::{Finding, Source, SurplusSearch};
 
 use super::candidate::{Candidate, CandidateKey};
 use super::get_engine;
 use super::prover::Proving;
 use super::steps::Parts;
-use crate::log::{LogStore, decode_observation};
+use crate::log::decode_observation;
 
-/// A score of a key with more facts is not corrected, because each costs a read of its entry.
-const MAX_SCORED_FACTS: usize = 512;
-
-/// Lines count at the start of their second, so no other fact is a repeat.
-fn may_be_repeat(fact: &Fact) -> bool {
-    fact.contribution.time_ms % 1000 == 0
+/// Starts with the marks in the proof, so that a feed cannot hide those.
+fn start_surplus_search((_, episode): &CandidateKey, proving: &Proving) -> SurplusSearch {
+    let entries = BTreeMap::from_iter(proving.proof.iter_entries());
+    let mut marks = Vec::new();
+    for fact in &proving.witness.facts {
+        let entry = entries.get(&fact.source.into());
+        if let Some(observation) = entry.and_then(|entry| decode_observation(entry)) {
+            marks.extend(observation.derive_marks(fact));
+        }
+    }
+    let (window, horizon_ms) = (episode.get_time_range(), proving.rule.horizon_ms());
+    let times = window.start + 1 - horizon_ms..window.end;
+    let witness_end_ms = proving.witness.time_ms + 1;
+    let marked_times = witness_end_ms - horizon_ms..witness_end_ms;
+    SurplusSearch::new(&episode.key, times, marked_times, marks)
 }
 
 /// Adds the entries that the proven witness counts twice to those that `candidate` ignores. Returns
 /// whether there were new ones, so that it needs another witness.
-pub(super) fn exclude_surplus_entries(
+pub(super) fn poll_surplus_exclusion(
     parts: &mut Parts<'_>,
-    (tier, episode): &CandidateKey,
+    key: &CandidateKey,
     candidate: &mut Candidate,
-    proving: &Proving,
-) -> bool {
-    let facts = &proving.witness.facts;
-    if !facts.iter().any(may_be_repeat) {
-        return false;
-    }
-    let marked = Vec::from_iter(
-        proving
-            .proof
-            .iter_entries()
-            .filter_map(|(position, entry)| {
-                MarkedRepeat::new(position.into(), &decode_observation(entry)?)
-            }),
-    );
-    let Some(engine) =
-        get_engine(parts.context, parts.replicas, parts.ring, *tier).filter(|_| !marked.is_empty())
-    else {
-        return false;
+    proving: &mut Proving,
+) -> Poll<bool> {
+    let Some(engine) = get_engine(parts.context, parts.replicas, parts.ring, key.0) else {
+        return Poll::Ready(false);
     };
+    let search = (proving.surplus_search.take())
+        .unwrap_or_else(|| start_surplus_search(key, proving).into());
     let logs = &parts.context.logs;
     let is_valid = |source: &Source| {
         !logs.is_invalid_or_revoked((*source).into()) && candidate.is_provable(source)
     };
-    let window = episode.get_time_range();
-    let times = window.start + 1 - proving.rule.horizon_ms()..window.end;
-    let mut surplus = engine.find_surplus_entries(&episode.key, times, marked, &is_valid);
-    let is_affected = facts.iter().any(|fact| surplus.contains(&fact.source));
+    let mut surplus = ready!(engine.poll_surplus(proving.surplus_search.insert(search), &is_valid));
+    proving.surplus_search = None;
+    let is_affected = (proving.witness.facts.iter()).any(|fact| surplus.contains(&fact.source));
     if is_affected {
         (candidate.get_attempts().surplus_sources).append(&mut surplus);
     }
-    is_affected
+    Poll::Ready(is_affected)
 }
 
 /// Whether the episode of `candidate` exists only with its surplus entries, whatever this node reaches.
@@ -72,23 +66,4 @@ pub(super) fn needs_surplus_entries(
         let finding = engine.find_witness(episode, &|source| !surplus.contains(source));
         !matches!(finding, Finding::Found(_))
     })
-}
-
-/// Returns the entries in `logs` that the score of `key` at `at_ms` would count twice.
-pub fn find_scored_surplus(
-    logs: &mut LogStore,
-    engine: &mut Engine,
-    (rule, key): (&Rule, &Key),
-    at_ms: i64,
-    is_visible: &dyn Fn(&Source) -> bool,
-) -> BTreeSet<Source> {
-    let times = at_ms + 1 - rule.horizon_ms()..at_ms + 1;
-    let mut facts = engine.load_facts(key, times.clone(), MAX_SCORED_FACTS + 1);
-    let is_small = facts.len() <= MAX_SCORED_FACTS;
-    facts.retain(|fact| is_small && may_be_repeat(fact) && is_visible(&fact.source));
-    let marked = facts.iter().filter_map(|fact| {
-        let observation = decode_observation(&logs.read_entry(fact.source.into())?)?;
-        MarkedRepeat::new(fact.source, &observation)
-    });
-    engine.find_surplus_entries(key, times, marked.collect(), is_visible)
 }

@@ -10,7 +10,7 @@ use super::cancellation::{SampleCheck, poll_decided};
 use super::candidate::{Candidate, CandidateKey, Decider, MAX_STARTED_CANDIDATES, State, Tier};
 use super::gaps::GapCause;
 use super::prover::{Proving, request_proofs};
-use super::repeats::{exclude_surplus_entries, needs_surplus_entries};
+use super::repeats::{needs_surplus_entries, poll_surplus_exclusion};
 use super::rule_changes::PACK_POLL_MS;
 use super::search::{SearchResult, classify_sources, collect_gaps, continue_search, start_search};
 use super::waits::{
@@ -326,8 +326,10 @@ impl Decider {
             return schedule_state(State::Queued, clock_ms);
         }
         if proving.is_finished() {
-            if exclude_surplus_entries(parts, key, candidate, &proving) {
-                return schedule_state(State::Queued, clock_ms);
+            match poll_surplus_exclusion(parts, key, candidate, &mut proving) {
+                Poll::Pending => return schedule_state(State::Proving(proving), clock_ms),
+                Poll::Ready(true) => return schedule_state(State::Queued, clock_ms),
+                Poll::Ready(false) => {}
             }
             let witness = &proving.witness;
             let is_in_new_gap = !proving.has_avoided_gaps && {

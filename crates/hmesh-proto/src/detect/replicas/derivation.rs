@@ -211,9 +211,10 @@ impl Derivation {
         let derive =
             |observation: &Observation, origin: &ObservationOrigin, facts: &mut Vec<Fact>| {
                 if incomplete.len() == rules.rules().len() {
-                    return rules.derive_facts(observation, origin, facts);
+                    return rules.derive_indexed_facts(observation, origin, facts);
                 }
-                (incomplete.iter()).for_each(|rule| rule.derive_facts(observation, origin, facts));
+                (incomplete.iter())
+                    .for_each(|rule| rule.derive_indexed_facts(observation, origin, facts));
             };
         let mut facts = (self.current.read_slice(&mut context.logs, derive)).unwrap_or_default();
         facts.retain(|Fact { contribution, .. }| {

@@ -29,7 +29,7 @@ const IDLE_MS: i64 = 3000;
 /// A first mirror dials no other, so it seems synchronized until they have dialled it.
 const DISCOVERY_MS: i64 = 30_000;
 /// An index whose checkpoint has an unknown version is rebuilt.
-const CHECKPOINT_VERSION: u8 = 5;
+const CHECKPOINT_VERSION: u8 = 6;
 /// A node without an index is ready when it has indexed the entries of this long, and derives the rest
 /// while it detects.
 const REBUILT_BEFORE_READY_MS: i64 = 300_000;
@@ -103,7 +103,9 @@ impl Replica {
     /// Indexes or derives some chunks, if any is left.
     fn index_slice(&mut self, context: &mut Context, queued_count: usize) -> Option<()> {
         let facts = (self.unindexed).read_slice(&mut context.logs, |observation, origin, facts| {
-            context.rules.derive_facts(observation, origin, facts)
+            context
+                .rules
+                .derive_indexed_facts(observation, origin, facts)
         });
         let facts = facts.or_else(|| self.derivation.derive_slice(context, &mut self.engine))?;
         self.insert_facts(context, &facts, queued_count);
@@ -319,7 +321,9 @@ impl Replicas {
                     position,
                     &origin,
                     |observation, origin, facts| {
-                        context.rules.derive_facts(observation, origin, facts)
+                        context
+                            .rules
+                            .derive_indexed_facts(observation, origin, facts)
                     },
                     &mut facts,
                 );
@@ -352,7 +356,8 @@ impl Replicas {
 
     /// Indexes `facts`, which are new entries of `log` or, if that is a peer's, of its site's peers.
     pub fn index_facts(&mut self, context: &mut Context, log: LogId, facts: &[Fact]) {
-        context.counters.merged_contributions += facts.len() as u64;
+        context.counters.merged_contributions +=
+            (facts.iter().filter(|fact| !fact.contribution.is_mark())).count() as u64;
         if log.origin != context.identity.node {
             let newest_ms = facts.iter().map(|fact| fact.contribution.time_ms).max();
             self.newest_peer_event_ms = self.newest_peer_event_ms.max(newest_ms);

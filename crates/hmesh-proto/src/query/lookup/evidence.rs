@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use hmesh_api::{DescribedEvent, EvidenceLookup, LineKey, LookupAnswer, SiteEvidence};
-use hmesh_correlate::{Engine, Fact, Key, Observation, VALID_TIMES_MS};
+use hmesh_correlate::{Engine, Fact, Key, Observation, VALID_TIMES_MS, find_surplus_events};
 use hmesh_identity::SiteId;
 use hmesh_verdict::alert::join_field_values;
 
@@ -25,7 +25,7 @@ const MIN_SAMPLES_PER_RULE: usize = 16;
 /// Bounds the facts of an answer, and separately its described events, so that it fits a message.
 pub const MAX_PART_BYTES: usize = 3 << 20;
 
-/// Reads the unrevoked facts of one key, from the newest.
+/// Reads the unrevoked facts of one key and their marks, from the newest.
 pub struct KeyPager {
     pub key: Key,
     unread_times: Range<i64>,
@@ -52,13 +52,13 @@ impl KeyPager {
 
     pub fn read_slice(&mut self, context: &Context, engine: &mut Engine) -> Vec<Fact> {
         let limit = FACTS_PER_SLICE.min(self.remaining_count);
-        let mut facts = engine.load_facts(&self.key, self.unread_times.clone(), limit);
+        let mut facts = engine.load_marked_facts(&self.key, self.unread_times.clone(), limit);
         self.unread_times.end = self.unread_times.start;
         // A slice ends with a whole millisecond, so that a time is enough to resume from.
         if let Some(last) = facts.last().filter(|_| facts.len() == limit) {
             let last_ms = last.contribution.time_ms;
             facts.retain(|fact| fact.contribution.time_ms > last_ms);
-            facts.extend(engine.load_facts(
+            facts.extend(engine.load_marked_facts(
                 &self.key,
                 last_ms..last_ms + 1,
                 self.remaining_count - facts.len(),
@@ -186,6 +186,7 @@ impl EvidenceJob {
                 );
                 self.evidence.samples.push(event);
             } else {
+                self.exclude_surplus_events();
                 self.evidence.event_count =
                     self.event_keys.difference(&self.copy_keys).count() as u64;
                 self.evidence.is_partial |= !replicas.is_indexed(site)
@@ -197,6 +198,19 @@ impl EvidenceJob {
         None
     }
 
+    /// Keeps the events that count twice within this site out of the count. They stay in the page,
+    /// whose length tells the requester whether another follows.
+    fn exclude_surplus_events(&mut self) {
+        let get_key = |fact: &Fact| LineKey {
+            time_ms: fact.contribution.time_ms,
+            fingerprint: (self.fingerprints.get(&fact.source.into()).copied()).unwrap_or_default(),
+        };
+        (self.copy_keys).append(&mut find_surplus_events(&self.evidence.facts, get_key));
+        if !self.lookup.returns_facts {
+            self.evidence.facts = Vec::new();
+        }
+    }
+
     /// Whether the page has no room for an event before `time_ms`.
     fn is_page_full_from(&self, time_ms: i64) -> bool {
         self.page.len() >= self.lookup.max_events
@@ -204,6 +218,9 @@ impl EvidenceJob {
     }
 
     fn add_fact(&mut self, context: &mut Context, fact: Fact, is_page: bool) {
+        if fact.contribution.is_mark() {
+            return self.evidence.facts.extend((!is_page).then_some(fact));
+        }
         let (contribution, position) = (&fact.contribution, Position::from(fact.source));
         let Some(rule) = context.rules.get_rule(contribution.key.rule) else {
             return;
@@ -270,9 +287,7 @@ impl EvidenceJob {
                 (self.evidence.nodes).extend(origin.map(|origin| origin.name.clone()));
             }
         }
-        if self.lookup.returns_facts {
-            self.evidence.facts.push(fact);
-        }
+        self.evidence.facts.push(fact);
     }
 
     /// An entry of format version 1 has no host and no fields.

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hmesh_api::{LineKey, LookupAnswer, ScanLookup, SiteScan};
-use hmesh_correlate::{Observation, RuleSet, Value};
+use hmesh_correlate::{Contribution, Fact, Observation, RuleSet, Value, find_surplus_events};
 use hmesh_event::{CanonicalValue, canonicalize_host, canonicalize_value};
 use hmesh_identity::SiteId;
 use hmesh_log::decode_observation;
@@ -30,6 +30,8 @@ const FIRST_ROUND_MS: i64 = 60_000;
 const MAX_CONDITIONS: usize = 16;
 /// The newest events that are counted.
 const MAX_ENTRIES: usize = 16_384;
+/// The newest facts and marks that are paired: each of [`MAX_ENTRIES`] events with one copy or mark.
+const MAX_PAIRED_FACTS: usize = 2 * MAX_ENTRIES;
 const MAX_SAMPLES: usize = 256;
 
 /// One field and value that an event must have.
@@ -107,6 +109,8 @@ pub struct ScanJob {
     entries: BTreeMap<LineKey, Position>,
     /// See [`SiteScan::copy_keys`].
     copy_keys: BTreeSet<LineKey>,
+    /// One fact without a key for each entry, and its marks, by time.
+    facts: BTreeSet<(i64, Fact)>,
     page: BTreeMap<Reverse<LineKey>, (Position, Observation)>,
     /// By a hash of the host and the values.
     samples: BTreeMap<u64, (LineKey, Position, Observation)>,
@@ -133,6 +137,7 @@ impl ScanJob {
             complete_since_ms: end_ms,
             entries: BTreeMap::new(),
             copy_keys: BTreeSet::new(),
+            facts: BTreeSet::new(),
             page: BTreeMap::new(),
             samples: BTreeMap::new(),
             is_partial,
@@ -230,6 +235,24 @@ impl ScanJob {
                 self.copy_keys.pop_first();
             }
         }
+        let fact = Fact {
+            contribution: Contribution {
+                time_ms: key.time_ms,
+                fingerprint: key.fingerprint,
+                provenance: observation.get_provenance(false),
+                ..Contribution::default()
+            },
+            source: position.into(),
+        };
+        (self.facts).extend(
+            observation
+                .derive_marks(&fact)
+                .map(|mark| (key.time_ms, mark)),
+        );
+        self.facts.insert((key.time_ms, fact));
+        while self.facts.len() > MAX_PAIRED_FACTS {
+            self.facts.pop_first();
+        }
         self.entries.entry(key).or_insert(position);
         if self.entries.len() > MAX_ENTRIES {
             self.entries.pop_first();
@@ -270,7 +293,15 @@ impl ScanJob {
             complete_since_ms: (!is_complete).then_some(self.complete_since_ms),
             ..SiteScan::default()
         };
-        scan.evidence.event_count = scan.entries.len() as u64;
+        // The requester pairs the facts of all sites, and may keep the other side of a pair.
+        let facts = std::mem::take(&mut self.facts).into_iter();
+        scan.evidence.facts = facts.map(|(_, fact)| fact).collect();
+        let surplus = find_surplus_events(&scan.evidence.facts, |fact| LineKey {
+            time_ms: fact.contribution.time_ms,
+            fingerprint: fact.contribution.fingerprint,
+        });
+        let counted = (scan.entries.iter()).filter(|(key, _)| !surplus.contains(key));
+        scan.evidence.event_count = counted.count() as u64;
         scan.evidence.is_partial = self.is_partial;
         for (Reverse(key), (position, observation)) in std::mem::take(&mut self.page) {
             scan.evidence

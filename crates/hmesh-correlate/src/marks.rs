@@ -1,0 +1,420 @@
+//! Pairs the entries that record one event under two identities.
+//!
+//! An entry's *mark* says under which other identity its event may be logged: as a full copy of a
+//! syslog summary's repeat, or under the time that its line had before a parser dated it. A mark is
+//! indexed as one more fact beside each fact of its entry. It has no leaf, so evaluators and bounds
+//! ignore it. [`find_surplus_entries`] selects one side of each pair, which readers leave out.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use hmesh_event::{FormerIdentity, RepeatSummary};
+
+use crate::observation::{FORMER_IDENTITY_TAG, REPEAT_MARK_TAG};
+use crate::versions::{SECOND_MS, round_down_to_second};
+use crate::{CompactBytes, Contribution, Fact, MARK_RULE, Observation, Source};
+
+/// The time of a line, and its fingerprint without the masks of a host or an amount.
+pub(crate) type LineId = (i64, u32);
+
+enum Mark {
+    Repeat(RepeatSummary),
+    Former(FormerIdentity),
+}
+
+/// A decoded mark fact. Its value has three little-endian numbers (`leaf`, the tag of the mark's field,
+/// and `line_fingerprint`), and then the mark's text.
+struct MarkFact<'a> {
+    leaf: u32,
+    /// The fingerprint of the observation.
+    line_fingerprint: u32,
+    text: &'a str,
+    mark: Mark,
+}
+
+impl<'a> MarkFact<'a> {
+    fn decode(contribution: &'a Contribution) -> Option<Self> {
+        contribution.is_mark().then_some(())?;
+        let mut rest = &contribution.value[..];
+        let mut take_number = || Some(u32::from_le_bytes(rest.split_off(..4)?.try_into().ok()?));
+        let (leaf, tag, line_fingerprint) = (take_number()?, take_number()?, take_number()?);
+        let text = str::from_utf8(rest).ok()?;
+        let mark = match tag {
+            REPEAT_MARK_TAG => {
+                Mark::Repeat(RepeatSummary::decode_mark(text, contribution.time_ms)?)
+            }
+            FORMER_IDENTITY_TAG => Mark::Former(FormerIdentity::decode_mark(text)?),
+            _ => return None,
+        };
+        Some(Self {
+            leaf,
+            line_fingerprint,
+            text,
+            mark,
+        })
+    }
+}
+
+impl Observation {
+    /// Returns the mark facts that accompany `fact`, which is derived from this observation.
+    pub fn derive_marks(&self, fact: &Fact) -> impl Iterator<Item = Fact> {
+        let marks = self.iter_mark_fields().map(|field| {
+            let numbers = [fact.contribution.matched_rule, field.tag, self.fingerprint];
+            let mut value = CompactBytes::from_slice(numbers.map(u32::to_le_bytes).as_flattened());
+            value.extend_from_slice(field.value.to_string().as_bytes());
+            let mut mark = fact.clone();
+            (mark.contribution.matched_rule, mark.contribution.value) = (MARK_RULE, value);
+            mark
+        });
+        marks.filter(|mark| mark.contribution.is_within_limits())
+    }
+
+    /// Inserts the marks after each fact of `facts[start..]`, which are derived from this observation.
+    #[inline]
+    pub(crate) fn insert_marks(&self, facts: &mut Vec<Fact>, start: usize) {
+        if self.iter_mark_fields().next().is_some() {
+            for fact in facts.split_off(start) {
+                facts.push(fact.clone());
+                facts.extend(self.derive_marks(&fact));
+            }
+        }
+    }
+}
+
+/// Returns the earliest time of a fact that pairing must read because of `contribution`, if that is a mark.
+pub(crate) fn find_paired_start_ms(contribution: &Contribution) -> Option<i64> {
+    Some(match MarkFact::decode(contribution)?.mark {
+        Mark::Repeat(summary) => summary.get_earliest_ms(),
+        // A former entry outside the reader's times counts for nothing there.
+        Mark::Former(_) => contribution.time_ms,
+    })
+}
+
+/// Recognises the facts that have the key, the host, the rule and the value of one repeat.
+pub(crate) struct LineMatcher<'a> {
+    repeat: &'a Contribution,
+    amount_hash: u32,
+    /// If the summary's host is ambiguous, the nodes that have its first line.
+    nodes: Option<BTreeSet<u64>>,
+    earliest_times_ms: BTreeMap<u32, i64>,
+}
+
+impl<'a> LineMatcher<'a> {
+    /// `line_fingerprint` is that of the observation of `repeat`. `load_facts` must return at least the
+    /// facts with a given time and [`crate::EventId::fingerprint`].
+    pub fn new(
+        summary: &RepeatSummary,
+        repeat: &'a Contribution,
+        line_fingerprint: u32,
+        load_facts: impl FnOnce(i64, u32) -> Vec<Fact>,
+    ) -> Self {
+        let mut matcher = Self {
+            repeat,
+            amount_hash: repeat.get_event_id().fingerprint ^ line_fingerprint,
+            nodes: None,
+            earliest_times_ms: summary.collect_copy_fingerprints(),
+        };
+        matcher.nodes = summary.get_required_copy().map(|line| {
+            let facts = load_facts(line.0, line.1 ^ matcher.amount_hash).into_iter();
+            let copies = facts.filter(|fact| matcher.get_line_id(fact) == line);
+            copies.map(|fact| fact.source.node).collect()
+        });
+        matcher
+    }
+
+    fn get_line_id(&self, fact: &Fact) -> LineId {
+        let event = fact.contribution.get_event_id();
+        (event.time_ms, event.fingerprint ^ self.amount_hash)
+    }
+
+    fn is_similar(&self, fact: &Fact) -> bool {
+        let (copy, repeat) = (&fact.contribution, self.repeat);
+        !copy.provenance.is_version_1()
+            && copy.provenance.get_host() == repeat.provenance.get_host()
+            && has_equal_effect(copy, repeat)
+    }
+
+    /// Returns the line of `fact`, if that can be a full copy of a repeat.
+    pub fn match_copy(&self, fact: &Fact) -> Option<LineId> {
+        let (time_ms, fingerprint) = self.get_line_id(fact);
+        (self.is_similar(fact)
+            && (self.nodes.as_ref()).is_none_or(|nodes| nodes.contains(&fact.source.node))
+            && (self.earliest_times_ms.get(&fingerprint)).is_some_and(|ms| *ms <= time_ms))
+        .then_some((time_ms, fingerprint))
+    }
+}
+
+fn has_equal_effect(left: &Contribution, right: &Contribution) -> bool {
+    (&left.key, left.matched_rule, &left.value) == (&right.key, right.matched_rule, &right.value)
+}
+
+/// The facts other than marks, and the entries among them that are surplus so far.
+#[derive(Default)]
+struct Pairing<'a> {
+    by_source: BTreeMap<Source, Vec<&'a Fact>>,
+    /// By [`crate::EventId::fingerprint`] and time, without the facts of release 0.1.
+    by_line: BTreeMap<(u32, i64), Vec<&'a Fact>>,
+    /// The facts of release 0.1, by the start of their second.
+    version_1_facts: BTreeMap<i64, Vec<&'a Fact>>,
+    event_counts: BTreeMap<u64, usize>,
+    surplus: BTreeSet<Source>,
+}
+
+impl<'a> Pairing<'a> {
+    fn new(facts: &'a [Fact]) -> Self {
+        let (mut pairing, mut held_events) = (Self::default(), BTreeSet::new());
+        for fact in facts.iter().filter(|fact| !fact.contribution.is_mark()) {
+            let (event, node) = (fact.contribution.get_event_id(), fact.source.node);
+            let line = (event.fingerprint, event.time_ms);
+            let similar = match fact.contribution.provenance.is_version_1() {
+                true => (pairing.version_1_facts)
+                    .entry(round_down_to_second(event.time_ms))
+                    .or_default(),
+                false => pairing.by_line.entry(line).or_default(),
+            };
+            similar.push(fact);
+            pairing.by_source.entry(fact.source).or_default().push(fact);
+            *pairing.event_counts.entry(node).or_default() +=
+                usize::from(held_events.insert((node, event)));
+        }
+        pairing
+    }
+
+    /// Iterates over the facts with `fingerprint` in `times` that are not surplus.
+    fn iter_lines(&self, fingerprint: u32, times: Range<i64>) -> impl Iterator<Item = &'a Fact> {
+        let lines = (self.by_line).range((fingerprint, times.start)..(fingerprint, times.end));
+        (lines.flat_map(|(_, facts)| facts).copied()).filter(|fact| self.is_counted(fact))
+    }
+
+    fn is_counted(&self, fact: &Fact) -> bool {
+        !self.surplus.contains(&fact.source)
+    }
+
+    /// Returns the greatest number of events that a node of `sources` has. The side of a pair with more
+    /// is kept, so that a node which has every event in one form or the other stays the only source.
+    fn count_held_events<'s>(&self, sources: impl IntoIterator<Item = &'s Source>) -> usize {
+        let counts = (sources.into_iter()).map(|source| self.event_counts[&source.node]);
+        counts.max().unwrap_or(0)
+    }
+
+    /// Returns the entries that count the events of `summary` a second time: repeats, or as many full
+    /// copies. `own` is the fact of one repeat.
+    fn select_repeat_surplus(
+        &self,
+        summary: &RepeatSummary,
+        own: &Fact,
+        line_fingerprint: u32,
+    ) -> Option<Vec<Source>> {
+        let (summary_ms, own_node) = (own.contribution.time_ms, own.source.node);
+        let load_line = |time_ms: i64, fingerprint| {
+            Vec::from_iter(self.iter_lines(fingerprint, time_ms..time_ms + 1).cloned())
+        };
+        let matcher = LineMatcher::new(summary, &own.contribution, line_fingerprint, load_line);
+        let iter_lines =
+            |fingerprint: u32, times| self.iter_lines(fingerprint ^ matcher.amount_hash, times);
+        let mut copies = BTreeMap::<_, Vec<_>>::new();
+        for fingerprint in matcher.earliest_times_ms.keys() {
+            for fact in iter_lines(*fingerprint, summary.get_start_ms()?..summary_ms) {
+                if let Some(line) = matcher.match_copy(fact) {
+                    copies.entry(line).or_default().push(fact.source);
+                }
+            }
+        }
+        let is_own = |sources: &[Source]| sources.iter().any(|source| source.node == own_node);
+        let list_sources = |fingerprint| {
+            let facts = iter_lines(fingerprint, summary_ms..summary_ms + 1);
+            Vec::from_iter(
+                facts
+                    .filter(|fact| matcher.is_similar(fact))
+                    .map(|fact| fact.source),
+            )
+        };
+        let mut repeats = Vec::from_iter(summary.iter_fingerprints().map(list_sources));
+        let repeat_count = repeats.len();
+        repeats.retain(|sources| is_own(sources));
+        let surplus_count = (repeats.len() + copies.len())
+            .saturating_sub(repeat_count)
+            .min(repeats.len());
+        // The first repeats may be full lines of that second too, which other nodes then keep.
+        let summary_nodes = BTreeSet::from_iter(repeats.last()?.iter().map(|source| source.node));
+        let mut others = Vec::from_iter(copies.into_values().filter(|sources| !is_own(sources)));
+        let keeps_repeats = others.len() >= surplus_count
+            && self.count_held_events(others.iter().flatten()) < self.event_counts[&own_node];
+        Some(match keeps_repeats {
+            true => others.split_off(others.len() - surplus_count).concat(),
+            false => {
+                let sources = repeats.split_off(repeats.len() - surplus_count).concat();
+                let is_summarized = |source: &Source| summary_nodes.contains(&source.node);
+                sources.into_iter().filter(is_summarized).collect()
+            }
+        })
+    }
+
+    /// Returns the entries of the event that `own` had under `former`, unless `paired` has them.
+    fn find_former_entries(
+        &self,
+        former: &FormerIdentity,
+        own: &Contribution,
+        amount_hash: u32,
+        paired: &BTreeSet<Source>,
+    ) -> BTreeSet<Source> {
+        let is_copy = |fact: &&Fact| {
+            let (copy, provenance) = (&fact.contribution, fact.contribution.provenance);
+            let masks = (provenance.get_host_mask(), own.provenance.get_host_mask());
+            has_equal_effect(copy, own)
+                && copy.get_event_id() != own.get_event_id()
+                && !paired.contains(&fact.source)
+                && !matches!(masks, (Some(left), Some(right)) if left != right)
+        };
+        let times = former.time_ms..former.time_ms.saturating_add(1);
+        let iter_copies = |occurrence: &u32| {
+            self.iter_lines(
+                former.get_fingerprint(*occurrence) ^ amount_hash,
+                times.clone(),
+            )
+        };
+        let is_stored = |occurrence: &u32| {
+            let line = (
+                former.get_fingerprint(*occurrence) ^ amount_hash,
+                former.time_ms,
+            );
+            self.by_line.contains_key(&line)
+        };
+        let mut lines = std::iter::once(former.occurrence)
+            .chain((0..former.occurrence).take_while(is_stored))
+            .map(|occurrence| {
+                BTreeSet::from_iter(
+                    iter_copies(&occurrence)
+                        .filter(is_copy)
+                        .map(|fact| fact.source),
+                )
+            });
+        let mut sources = lines
+            .find(|sources| !sources.is_empty())
+            .unwrap_or_default();
+        // Release 0.1 has other fingerprints, so any of its events in that second may be this one.
+        let second_ms = (former.time_ms).saturating_sub(former.time_ms.rem_euclid(SECOND_MS));
+        let old_facts = self.version_1_facts.get(&second_ms).into_iter().flatten();
+        let mut copies = (old_facts.copied().filter(is_copy))
+            .filter(|_| second_ms != round_down_to_second(own.time_ms))
+            .peekable();
+        let event = copies.peek().map(|fact| fact.contribution.get_event_id());
+        copies
+            .filter(|fact| Some(fact.contribution.get_event_id()) == event)
+            .for_each(|fact| sources.extend([fact.source]));
+        sources
+    }
+
+    /// Whether the entries `left` have every effect that the entries `right` have.
+    fn has_all_effects(&self, left: &BTreeSet<Source>, right: &BTreeSet<Source>) -> bool {
+        let [left, right] = [left, right].map(|sources| {
+            let facts = sources.iter().flat_map(|source| &self.by_source[source]);
+            BTreeSet::from_iter(facts.map(|Fact { contribution, .. }| {
+                (
+                    &contribution.key,
+                    contribution.matched_rule,
+                    &contribution.value,
+                )
+            }))
+        });
+        left.is_superset(&right)
+    }
+
+    /// Pairs the event of `own` with the one that its line was under `former`. `paired` has the former
+    /// entries that other events have taken, and `earlier` those of a parser that read another time.
+    fn pair_former_identity(
+        &mut self,
+        former: &FormerIdentity,
+        (own, line_fingerprint): (&Fact, u32),
+        earlier: &mut BTreeSet<Source>,
+        paired: &mut BTreeSet<Source>,
+    ) {
+        let (own, event) = (&own.contribution, own.contribution.get_event_id());
+        let copies = self.iter_lines(event.fingerprint, event.time_ms..event.time_ms + 1);
+        let present = BTreeSet::from_iter(
+            (copies.filter(|fact| fact.contribution.fingerprint == own.fingerprint))
+                .map(|fact| fact.source),
+        );
+        let amount_hash = event.fingerprint ^ line_fingerprint;
+        let mut old = self.find_former_entries(former, own, amount_hash, paired);
+        paired.extend(&old);
+        old.extend(earlier.difference(&present));
+        old.retain(|source| !self.surplus.contains(source));
+        let prefers_old = self.count_held_events(&old) > self.count_held_events(&present);
+        let can_drop_old = self.has_all_effects(&present, &old);
+        let (kept, dropped) =
+            match (prefers_old || !can_drop_old) && self.has_all_effects(&old, &present) {
+                true => (old, present),
+                false if can_drop_old => (present, old),
+                false => return,
+            };
+        *earlier = kept;
+        self.surplus.extend(dropped);
+    }
+}
+
+/// Returns the entries among `facts` that count an event a second time, according to the marks among
+/// `facts`. They may have several keys, repeat, and be in any order.
+pub fn find_surplus_entries(facts: &[Fact]) -> BTreeSet<Source> {
+    let mut marks = Vec::from_iter(facts.iter().filter(|fact| fact.contribution.is_mark()));
+    if marks.is_empty() {
+        return BTreeSet::new();
+    }
+    // An earlier summary's repeats can be the copies of a later one's.
+    marks.sort_by_key(|&fact| (fact.contribution.time_ms, fact.source.node, fact));
+    let mut pairing = Pairing::new(facts);
+    let (mut applied, mut paired, mut dated) = (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
+    for Fact {
+        contribution,
+        source,
+    } in marks
+    {
+        let Some(mark) = MarkFact::decode(contribution) else {
+            continue;
+        };
+        let is_own = |fact: &&&Fact| {
+            let own = &fact.contribution;
+            (&own.key, own.matched_rule, own.time_ms)
+                == (&contribution.key, mark.leaf, contribution.time_ms)
+        };
+        let own = (pairing.by_source.get(source)).and_then(|facts| facts.iter().find(is_own));
+        let Some(&own) = own.filter(|own| pairing.is_counted(own)) else {
+            continue;
+        };
+        let (time_ms, provenance) = (contribution.time_ms, contribution.provenance);
+        match &mark.mark {
+            Mark::Repeat(summary) => {
+                let host = provenance.get_host().map(|host| host.hash);
+                if applied.insert((time_ms, Some(source.node), host, mark.text, None)) {
+                    let surplus =
+                        pairing.select_repeat_surplus(summary, own, mark.line_fingerprint);
+                    pairing.surplus.extend(surplus.into_iter().flatten());
+                }
+            }
+            Mark::Former(former) => {
+                // Release 0.1 has an entry for each fact, so each leaf is paired by itself.
+                let (host, leaf) = (provenance.get_host_mask(), (&contribution.key, mark.leaf));
+                if applied.insert((time_ms, None, host, mark.text, Some(leaf))) {
+                    let earlier = dated.entry((*former, host, leaf)).or_default();
+                    let own = (own, mark.line_fingerprint);
+                    pairing.pair_former_identity(former, own, earlier, &mut paired);
+                }
+            }
+        }
+    }
+    pairing.surplus
+}
+
+/// Returns the events of `facts` that have only surplus entries, each as named by `get_event`.
+pub fn find_surplus_events<T: Ord>(facts: &[Fact], get_event: impl Fn(&Fact) -> T) -> BTreeSet<T> {
+    let surplus = find_surplus_entries(facts);
+    if surplus.is_empty() {
+        return BTreeSet::new();
+    }
+    let is_surplus = |fact: &&Fact| surplus.contains(&fact.source);
+    let mut events = BTreeSet::from_iter(facts.iter().filter(is_surplus).map(&get_event));
+    for fact in facts.iter().filter(|fact| !is_surplus(fact)) {
+        events.remove(&get_event(fact));
+    }
+    events
+}
