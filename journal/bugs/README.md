@@ -6,9 +6,9 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | --- | --- | --- | --- | --- |
 | [Console](#console) | 42 | 7 | 0 | 0 |
 | [Detection](#detection) | 64 | 11 | 10 | 13 |
-| [Inputs](#inputs) | 125 | 13 | 2 | 0 |
+| [Inputs](#inputs) | 126 | 13 | 1 | 0 |
 | [Network](#network) | 34 | 1 | 1 | 1 |
-| [Rules](#rules) | 50 | 3 | 0 | 1 |
+| [Rules](#rules) | 50 | 3 | 1 | 0 |
 | [Storage](#storage) | 70 | 3 | 1 | 0 |
 | [Test tools](#test-tools) | 0 | 0 | 1 | 0 |
 | [Trust](#trust) | 28 | 3 | 0 | 0 |
