@@ -14,6 +14,7 @@
 |  | [sources-by-host](design/sources-by-host.md) | two sources by host, and across two releases |
 |  | [partial-views](design/partial-views.md) | how 0.2 kept a copy from passing for a second source |
 |  | [counter](design/counter.md) | a score that is equal in any order of merging |
+|  | [ordered-steps](design/ordered-steps.md) | distinct events for ordered steps, within a millisecond and across two releases |
 |  | [episode-identity](design/episode-identity.md) | one id for an episode, whoever decides it |
 |  | [evidence-index](design/evidence-index.md) | reading one key's facts from logs that are ordered by origin |
 |  | [postings](design/postings.md) | one index entry for each entity, runs by day, and a rebuild that does not stop detection |

@@ -236,18 +236,22 @@ impl Rule {
     }
 
     /// Returns whether `facts` prove an episode with at least `score`, as this release counts or as
-    /// release 0.2.0 did, whose verdicts have the same format.
+    /// release 0.3.1 or 0.2.0 did, whose verdicts have the same format.
     pub fn supports_score(&self, key: &Key, time_ms: i64, facts: &[Fact], score: f64) -> bool {
         let entries = self.collect_entries(key, facts);
         let is_proven = |plan: &Plan| evaluate_entries(plan, time_ms, &entries) >= Some(score);
-        is_proven(&self.plan)
-            || self.plan.is_nested()
-                && Plan::compile(&self.definition).is_ok_and(|plan| {
-                    is_proven(&Plan {
-                        reuses_nested_episodes: true,
-                        ..plan
-                    })
+        let was_proven = |reuses_nested_episodes| {
+            Plan::compile(&self.definition).is_ok_and(|plan| {
+                is_proven(&Plan {
+                    reuses_nested_episodes,
+                    pairs_events: false,
+                    ..plan
                 })
+            })
+        };
+        is_proven(&self.plan)
+            || self.plan.pairs_events && was_proven(false)
+            || self.plan.is_nested() && was_proven(true)
     }
 
     /// Returns whether `facts` have two sources by host at `time_ms`, which only a copy under an alias can undo.

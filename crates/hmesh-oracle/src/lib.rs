@@ -8,6 +8,7 @@
 //! [`Oracle::find_required_episodes`] needs an alert, and each alert must pass
 //! [`Oracle::check_alert`].
 
+mod allocation;
 mod evidence;
 mod oracle;
 mod rule;
@@ -17,6 +18,7 @@ mod sources;
 #[cfg(test)]
 mod tests;
 
+pub use allocation::can_allocate_events;
 pub use evidence::{Delivery, FIELD_COUNT, Host};
 pub use oracle::{Alert, Episode, History, OptionalCause, Oracle, RequiredEpisode, Violation};
 pub use rule::{Condition, Input, Kind, Rule};

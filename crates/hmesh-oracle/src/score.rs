@@ -2,16 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::rc::Rc;
 
 use crate::evidence::Event;
-use crate::{Condition, FIELD_COUNT, Input, Kind, Rule};
+use crate::{Condition, FIELD_COUNT, Input, Kind, Rule, can_allocate_events};
 
 /// The relative error by which a node's decayed weights may be too low.
 const DECAY_ERROR: f64 = 1e-6;
 
 /// An event that matches listed detection rules, or a time at which an inner rule's condition holds.
-#[derive(Clone, Copy)]
-struct Match {
+#[derive(Clone)]
+struct Match<'a> {
     time_ms: i64,
     /// Bit `i` stands for listed rule `i`.
     inputs: u32,
@@ -19,11 +20,25 @@ struct Match {
     /// When the same group of the inner rule next matches in the same window. From then on, a sum
     /// counts that match instead.
     replaced_ms: i64,
-    /// The listed rules whose match in this millisecond needs this event, together with others.
-    reserved_by: u32,
+    /// The event itself, unless this is a match of an inner rule.
+    event: Option<Event<'a>>,
+    demand: Option<Rc<Demand<'a>>>,
 }
 
-impl Match {
+/// A match of `rule` that fails with the `others` alone. It needs some of the `shared` events of its
+/// millisecond, which other steps of an ordered rule could use.
+struct Demand<'a> {
+    rule: &'a Rule,
+    shared: Vec<Event<'a>>,
+    others: Vec<Event<'a>>,
+}
+
+/// Returns what identifies `event` among those of one evaluation.
+fn get_address(event: &Event) -> usize {
+    event.copies.as_ptr().addr()
+}
+
+impl Match<'_> {
     fn has_input(&self, index: usize) -> bool {
         self.inputs >> index & 1 == 1
     }
@@ -77,13 +92,14 @@ impl Evaluator {
         )
     }
 
-    fn find_matches(self, rule: &Rule, events: &[Event]) -> Vec<Match> {
-        let build_match = |event: &Event, inputs| Match {
+    fn find_matches<'a>(self, rule: &'a Rule, events: &[Event<'a>]) -> Vec<Match<'a>> {
+        let build_match = |event: &Event<'a>, inputs: u32| Match {
             time_ms: event.time_ms,
             inputs,
             values: event.copies[0].delivery.values,
             replaced_ms: i64::MAX,
-            reserved_by: 0,
+            event: (inputs == 0).then_some(*event),
+            demand: None,
         };
         let (outer, is_ordered) = (rule, matches!(rule.kind, Kind::TemporalOrdered));
         let mut matches = Vec::from_iter(events.iter().map(|event| build_match(event, 0)));
@@ -102,18 +118,7 @@ impl Evaluator {
                         let mut matching = group.clone();
                         self.retain_matching_times(rule, &mut matching);
                         for (position, event) in matching.iter().enumerate() {
-                            let needed =
-                                self.find_needed_events(rule, &group, event.time_ms, other_mask);
-                            // A match that needs several events takes all that other steps could use.
-                            let is_reserved = needed.len() > 1;
-                            for needed in &needed {
-                                let is_same =
-                                    |other: &Event| std::ptr::eq(other.copies, needed.copies);
-                                let position = events.iter().position(is_same);
-                                let found = &mut matches[position.expect("an event of the group")];
-                                found.inputs |= u32::from(!is_reserved) << index;
-                                found.reserved_by |= u32::from(is_reserved) << index;
-                            }
+                            let demand = self.find_demand(rule, &group, event.time_ms, other_mask);
                             let next_ms = (matching.get(position + 1))
                                 .map(|next| next.time_ms)
                                 .filter(|next_ms| {
@@ -121,10 +126,11 @@ impl Evaluator {
                                         && rule.get_window(*next_ms)
                                             == rule.get_window(event.time_ms)
                                 });
-                            matches.extend((needed.len() != 1).then(|| Match {
+                            matches.push(Match {
+                                demand: demand.map(Rc::new),
                                 replaced_ms: next_ms.unwrap_or(i64::MAX),
                                 ..build_match(event, 1 << index)
-                            }));
+                            });
                         }
                     }
                 }
@@ -149,26 +155,40 @@ impl Evaluator {
         groups.map(|event| event.time_ms).collect()
     }
 
-    /// Returns those of `events` at `time_ms` that match a detection rule in `other_mask`, if `rule`
-    /// does not match at that time without them.
-    fn find_needed_events<'a>(
+    /// Returns the demand of the match of `rule` at `time_ms`, if it needs some of the `events` of that
+    /// time that match a detection rule in `other_mask`.
+    fn find_demand<'a>(
         self,
-        rule: &Rule,
+        rule: &'a Rule,
         events: &[Event<'a>],
         time_ms: i64,
         other_mask: u32,
-    ) -> Vec<Event<'a>> {
+    ) -> Option<Demand<'a>> {
         let is_shared =
             |event: &Event| event.time_ms == time_ms && event.matched_rules & other_mask != 0;
         let events = &events[..events.partition_point(|event| event.time_ms <= time_ms)];
         let mut simultaneous = (events.iter().rev()).take_while(|event| event.time_ms == time_ms);
         if !simultaneous.any(is_shared) {
-            return Vec::new();
+            return None;
         }
-        let (shared, others): (Vec<_>, Vec<_>) = events.iter().copied().partition(is_shared);
-        let matches_without = others.last().is_some_and(|last| last.time_ms == time_ms)
-            && self.evaluate_events(rule, &others, time_ms..=time_ms).1;
-        if matches_without { Vec::new() } else { shared }
+        let (shared, others) = events.iter().copied().partition(is_shared);
+        Some(Demand {
+            rule,
+            shared,
+            others,
+        })
+        .filter(|demand| !self.meets_demand(demand, &[]))
+    }
+
+    /// Returns whether `demand` is met if it gets only the shared events with `addresses`.
+    fn meets_demand(self, demand: &Demand, addresses: &[usize]) -> bool {
+        let (time_ms, mut events) = (demand.shared[0].time_ms, demand.others.clone());
+        let is_given = |event: &&Event| addresses.contains(&get_address(event));
+        events.extend(demand.shared.iter().filter(is_given));
+        events.last().is_some_and(|last| last.time_ms == time_ms)
+            && self
+                .evaluate_events(demand.rule, &events, time_ms..=time_ms)
+                .1
     }
 
     /// Keeps one of `events` for each of their times at which they meet the condition of `rule`.
@@ -251,13 +271,66 @@ impl Evaluator {
         let mut earliest_ms = i64::MIN;
         for simultaneous in matches.chunk_by(|left, right| left.time_ms == right.time_ms) {
             let time_ms = simultaneous[0].time_ms;
-            let length = measure_prefix(&indexes[count..], simultaneous, &mut Vec::new());
+            let length = self.measure_prefix(&indexes[count..], simultaneous, &mut Vec::new());
             if length > 0 && time_ms >= earliest_ms {
                 count += if self.skew_ms == 0 { length } else { 1 };
                 earliest_ms = time_ms + self.skew_ms;
             }
         }
         count
+    }
+
+    /// Returns how many of the listed rules `indexes` are matched in order by `simultaneous` matches,
+    /// which may be used in any order, each once. `used` has the match of each of the first ones.
+    fn measure_prefix(
+        self,
+        indexes: &[usize],
+        simultaneous: &[Match],
+        used: &mut Vec<usize>,
+    ) -> usize {
+        let (mut longest, mut tried_kinds) = (used.len(), BTreeSet::new());
+        for (index, found) in simultaneous.iter().enumerate() {
+            if longest < indexes.len()
+                && found.has_input(indexes[used.len()])
+                && !used.contains(&index)
+                && tried_kinds.insert((found.inputs, found.demand.as_ref().map(Rc::as_ptr)))
+            {
+                used.push(index);
+                if self.has_distinct_events(indexes, simultaneous, used) {
+                    longest = longest.max(self.measure_prefix(indexes, simultaneous, used));
+                }
+                used.pop();
+            }
+        }
+        longest
+    }
+
+    /// Returns whether each `used` match can have events that no other one has. In place of a used event,
+    /// any other may serve the same one of the listed rules `indexes`.
+    fn has_distinct_events(
+        self,
+        indexes: &[usize],
+        simultaneous: &[Match],
+        used: &[usize],
+    ) -> bool {
+        let get_demand = |step: usize| simultaneous[used[step]].demand.as_deref();
+        let list_addresses = |step: usize| match get_demand(step) {
+            Some(demand) => Some(demand.shared.iter().map(get_address).collect()),
+            None => simultaneous[used[step]].event.map(|_| {
+                let matches = simultaneous
+                    .iter()
+                    .filter(|found| found.has_input(indexes[step]));
+                Vec::from_iter(matches.filter_map(|found| found.event.as_ref().map(get_address)))
+            }),
+        };
+        let is_met = |step, addresses: &[usize]| {
+            get_demand(step).map_or(!addresses.is_empty(), |one| {
+                self.meets_demand(one, addresses)
+            })
+        };
+        let demands = (0..used.len()).filter_map(|step| Some((step, list_addresses(step)?)));
+        (0..used.len()).all(|step| get_demand(step).is_none())
+            || can_allocate_events(&Vec::from_iter(demands), &is_met)
     }
 }
 
@@ -273,29 +346,4 @@ fn split_into_groups<'a>(
         groups.entry(group).or_default().push(*event);
     }
     groups.into_values()
-}
-
-/// Returns how many of the listed rules `indexes` are matched in order by `simultaneous` matches,
-/// which may be used in any order, each once.
-fn measure_prefix(indexes: &[usize], simultaneous: &[Match], used: &mut Vec<usize>) -> usize {
-    let Some((&first, rest)) = indexes.split_first() else {
-        return 0;
-    };
-    let (mut longest, mut tried_masks) = (0, BTreeSet::new());
-    for (index, found) in simultaneous.iter().enumerate() {
-        let is_compatible = used.iter().all(|&other| {
-            let earlier = &simultaneous[other];
-            other != index
-                && (found.reserved_by & earlier.inputs | earlier.reserved_by & found.inputs) == 0
-        });
-        if found.has_input(first)
-            && is_compatible
-            && tried_masks.insert((found.inputs, found.reserved_by))
-        {
-            used.push(index);
-            longest = longest.max(1 + measure_prefix(rest, simultaneous, used));
-            used.pop();
-        }
-    }
-    longest
 }

@@ -3,7 +3,7 @@
 - State: fixed
 - Found by: the rules tester, a model
 - Test: `crates/hmesh-correlate/tests/correlate/nesting.rs`: `no_event_that_an_inner_match_needs_serves_a_later_step_of_its_millisecond`, `the_events_of_an_inner_match_serve_a_chain_that_does_not_use_it`, `an_ordered_rule_of_six_steps_that_repeats_an_inner_rule_with_groups_is_refused`, `long_ordered_rules_have_the_naive_score`
-- Cost: a match reserves all shared events of its millisecond, even if fewer would do, so a burst within one millisecond needs one more event for the next step. A chain has one such match in a millisecond
+- Cost: a search for a [division of a millisecond's events](../../design/ordered-steps.md). Up to 0.3.1 a match reserved all that it shared, which caused [N71](N71-further-event-removes-an-ordered-episode.md)
 - Remaining: a published pack that has the refused kind of rule keeps it, with the old count, until its next publication
 
 The failed reservation below took the events from every chain. Now the counter advances once without the match, and once from a copy of its former state with the match and without its events.

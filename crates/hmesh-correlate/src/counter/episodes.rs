@@ -14,7 +14,7 @@ use crate::plan::Stage;
 
 /// A longer rule is counted by [`super::WindowCounter`] if possible, and else refused. One that release
 /// 0.2 has published is counted by [`super::OrderedCounter`].
-const MAX_STEP_COUNT: u32 = 5;
+pub(super) const MAX_STEP_COUNT: u32 = 5;
 
 /// What only one step of a chain may use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,5 +1,6 @@
 //! Sliding counters, one for each family of correlation types. They only move forward in time.
 
+mod allocation;
 mod composite;
 mod distinct;
 mod episodes;
@@ -7,12 +8,12 @@ mod ordered;
 mod sum;
 mod windows;
 
+pub(crate) use allocation::{ContendedMatch, find_allocations};
 use composite::CompositeCounter;
 use distinct::DistinctCounter;
 use episodes::EpisodeCounter;
 use hmesh_rules::CorrelationKind as Kind;
 use ordered::OrderedCounter;
-use smallvec::SmallVec;
 use sum::SumCounter;
 use windows::WindowCounter;
 
@@ -98,30 +99,20 @@ impl Counter {
         }
     }
 
-    /// Like [`Self::advance`] for an ordered stage. Each of `reservations` is a further match, with the sorted
-    /// events that serve no other step of a chain that uses it. A chain uses at most one of them.
-    pub fn advance_with_reservations(
+    /// Like [`Self::advance`] for an ordered stage. A chain may use one of `branches` in place of `matches`.
+    pub fn advance_with_branches(
         &mut self,
         stage: &Stage,
         precision: Precision,
         time_ms: i64,
         matches: &[Match],
-        reservations: &[(Match, SmallVec<[u32; 2]>)],
+        branches: impl IntoIterator<Item = Vec<Match>>,
     ) -> u128 {
         let former = self.clone();
         let mut units = self.advance(stage, precision, time_ms, matches);
-        for (nested_match, events) in reservations {
-            let is_reserved = |other: &Match| {
-                u32::try_from(other.event).is_ok_and(|event| events.binary_search(&event).is_ok())
-            };
-            let mut usable = matches.to_vec();
-            usable.retain(|other| !is_reserved(other));
-            usable.insert(
-                usable.partition_point(|other| other < nested_match),
-                *nested_match,
-            );
+        for matches in branches {
             let mut branch = former.clone();
-            units = units.max(branch.advance(stage, precision, time_ms, &usable));
+            units = units.max(branch.advance(stage, precision, time_ms, &matches));
             self.merge_chains(branch);
         }
         units

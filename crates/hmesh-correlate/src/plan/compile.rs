@@ -84,6 +84,7 @@ impl Plan {
                 }
             }
         }
+        plan.pairs_events = (plan.stages.iter()).any(|stage| stage.kind == Kind::TemporalOrdered);
         let is_sum = |edge: &Edge| plan.stages[edge.stage].kind == Kind::ValueSum;
         plan.fixed_significances = (plan.leaves.iter())
             .filter(|leaf| !leaf.path.iter().any(is_sum))

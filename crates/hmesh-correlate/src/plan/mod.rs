@@ -137,6 +137,9 @@ pub(crate) struct Plan {
     /// As in release 0.2.0, one episode of a nested group may serve several ordered steps, and a match
     /// takes only one of its millisecond's events from the other steps.
     pub reuses_nested_episodes: bool,
+    /// Whether [`crate::pairing`] finds the copies that release 0.1 acknowledged. That is so if a stage
+    /// is ordered, except in the verdicts of releases up to 0.3.1.
+    pub pairs_events: bool,
 }
 
 impl Plan {

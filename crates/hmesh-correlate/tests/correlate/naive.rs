@@ -1,6 +1,9 @@
 //! The definitions of scores and episodes, transcribed without regard to cost.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+
+use hmesh_oracle::can_allocate_events;
 
 /// A correlation that groups by `source.ip`, and perhaps by `user.name`.
 #[derive(Clone, Debug)]
@@ -82,14 +85,33 @@ fn has_two_nodes(evidence: &[&Event]) -> bool {
 type NestedEpisode<'a> = (&'a str, usize, i64);
 
 /// An event, or a match of a nested rule, with the positions of the listed rules that it matches,
-/// the episode by which it matches each position of a nested rule, and the events that it takes
-/// from other steps.
+/// the episode by which it matches each position of a nested rule, and what it needs of the events
+/// that other steps could use.
 type Match<'a> = (
     &'a Event,
     Vec<usize>,
     BTreeMap<usize, NestedEpisode<'a>>,
-    Vec<usize>,
+    Option<Demand<'a>>,
 );
+
+/// A match of `nested` that fails with the `others` alone, and so needs some of the `shared` events.
+struct Demand<'a> {
+    nested: &'a Definition,
+    shared: Vec<&'a Event>,
+    others: Vec<&'a Event>,
+}
+
+impl Demand<'_> {
+    fn is_met(&self, time_ms: i64, ids: &[usize]) -> bool {
+        let mut events = self.others.clone();
+        events.extend(self.shared.iter().filter(|event| ids.contains(&event.id)));
+        events.iter().any(|event| event.time_ms == time_ms)
+            && (self.nested.evaluate_events(events)).is_condition_met(time_ms)
+    }
+}
+
+/// A millisecond, and the position and episode of each step that a chain has in it.
+type Run<'a> = (i64, Vec<(usize, Option<NestedEpisode<'a>>)>);
 
 /// The evaluation of one rule and one address.
 pub struct Evaluation<'a> {
@@ -100,6 +122,8 @@ pub struct Evaluation<'a> {
     episodes: Vec<Option<NestedEpisode<'a>>>,
     /// The time of each match of a nested rule, and that rule's events within its horizon.
     nested_evidence: Vec<(i64, Vec<&'a Event>)>,
+    /// The results of [`Self::has_distinct_events`].
+    checked_runs: RefCell<BTreeMap<Run<'a>, bool>>,
 }
 
 impl Definition {
@@ -141,12 +165,12 @@ impl Definition {
         let mut matches = BTreeMap::<(&str, i64, usize), Match<'a>>::new();
         let (mut windows, mut nested_evidence) = (BTreeMap::new(), Vec::new());
         for (position, listed) in self.listed.iter().enumerate() {
-            let mut add_match = |identity, event, episode: Option<NestedEpisode<'a>>, taken| {
+            let mut add_match = |identity, event, episode: Option<NestedEpisode<'a>>, demand| {
                 let found = (matches.entry(identity)).or_insert((
                     event,
                     Vec::new(),
                     BTreeMap::new(),
-                    taken,
+                    demand,
                 ));
                 found.1.push(position);
                 found.2.extend(episode.map(|episode| (position, episode)));
@@ -156,9 +180,7 @@ impl Definition {
                     events
                         .iter()
                         .filter(|event| event.kinds.contains(*name))
-                        .for_each(|event| {
-                            add_match(("", 0, event.id), event, None, vec![event.id])
-                        });
+                        .for_each(|event| add_match(("", 0, event.id), event, None, None));
                 }
                 Listed::Nested(nested) => {
                     let get_group = |event: &Event| {
@@ -192,22 +214,17 @@ impl Definition {
                                 inner.events.iter().partition(|other| {
                                     other.time_ms == time_ms && self.is_shared(nested, other)
                                 });
-                            let is_independent = shared.is_empty()
-                                || others.iter().any(|other| other.time_ms == time_ms)
-                                    && nested.evaluate_events(others).is_condition_met(time_ms);
-                            if let ([event], false) = (&shared[..], is_independent) {
-                                add_match(("", 0, event.id), event, episode, vec![event.id]);
-                            } else {
-                                let identity = (nested.name.as_str(), time_ms, group);
-                                let taken = shared.iter().filter(|_| !is_independent);
-                                add_match(
-                                    identity,
-                                    event,
-                                    episode,
-                                    taken.map(|event| event.id).collect(),
-                                );
-                                windows.insert(identity, time_ms / nested.timespan_ms);
-                            }
+                            let demand = Some(Demand {
+                                nested,
+                                shared,
+                                others,
+                            })
+                            .filter(|demand| {
+                                !demand.shared.is_empty() && !demand.is_met(time_ms, &[])
+                            });
+                            let identity = (nested.name.as_str(), time_ms, group);
+                            add_match(identity, event, episode, demand);
+                            windows.insert(identity, time_ms / nested.timespan_ms);
                             let times_ms = time_ms + 1 - nested.get_horizon_ms()..=time_ms;
                             let evidence = events.iter().copied().filter(|other| {
                                 times_ms.contains(&other.time_ms) && nested.is_matched_by(other)
@@ -226,40 +243,65 @@ impl Definition {
                 .collect(),
             matches: matches.into_values().collect(),
             nested_evidence,
+            checked_runs: RefCell::default(),
         }
     }
 }
 
-/// Returns the most `steps` that extend `chain` with unused matches and episodes in time order.
-fn count_steps(matches: &[&Match<'_>], chain: &[usize], steps: &[usize]) -> usize {
-    let mut longest = chain.len();
-    for (index, (event, positions, episodes, taken)) in matches.iter().enumerate() {
-        let conflicts_with = |used: &usize| {
-            let (other, _, _, other_taken) = matches[*used];
-            taken.iter().any(|id| other_taken.contains(id))
-                || taken.len().min(other_taken.len()) > 1 && other.time_ms == event.time_ms
-        };
-        let is_used = |episode| {
-            (chain.iter().zip(steps))
-                .any(|(used, step)| matches[*used].2.get(step) == Some(episode))
-        };
-        let is_in_order = chain
-            .last()
-            .is_none_or(|&last| matches[last].0.time_ms <= event.time_ms);
-        if longest < steps.len()
-            && is_in_order
-            && positions.contains(&steps[chain.len()])
-            && !chain.contains(&index)
-            && !chain.iter().any(conflicts_with)
-            && !episodes.get(&steps[chain.len()]).is_some_and(is_used)
-        {
-            longest = longest.max(count_steps(matches, &[chain, &[index]].concat(), steps));
+impl<'a> Evaluation<'a> {
+    /// Returns the most `steps` that extend `chain` with unused matches and episodes in time order.
+    fn count_steps(&self, matches: &[&Match<'a>], chain: &[usize], steps: &[usize]) -> usize {
+        let mut longest = chain.len();
+        for (index, (event, positions, episodes, _)) in matches.iter().enumerate() {
+            let is_used = |episode| {
+                (chain.iter().zip(steps))
+                    .any(|(used, step)| matches[*used].2.get(step) == Some(episode))
+            };
+            let is_in_order = chain
+                .last()
+                .is_none_or(|&last| matches[last].0.time_ms <= event.time_ms);
+            if longest < steps.len()
+                && is_in_order
+                && positions.contains(&steps[chain.len()])
+                && !chain.contains(&index)
+                && !episodes.get(&steps[chain.len()]).is_some_and(is_used)
+            {
+                let chain = [chain, &[index]].concat();
+                let mut run = Vec::from_iter(chain.iter().map(|used| matches[*used]).zip(steps));
+                run.retain(|(found, _)| found.0.time_ms == event.time_ms);
+                if self.has_distinct_events(event.time_ms, &run) {
+                    longest = longest.max(self.count_steps(matches, &chain, steps));
+                }
+            }
         }
+        longest
     }
-    longest
-}
 
-impl Evaluation<'_> {
+    /// Whether each match and position of `run` can have events of `time_ms` that no other one has.
+    fn has_distinct_events(&self, time_ms: i64, run: &[(&Match<'a>, &usize)]) -> bool {
+        if run.iter().all(|(found, _)| found.3.is_none()) {
+            return true;
+        }
+        let list_ids = |(found, position): &(&Match<'a>, &usize)| {
+            let events = match self.definition.listed[**position] {
+                Listed::Nested(_) => found.3.as_ref()?.shared.clone(),
+                Listed::Detection(name) => (self.events.iter().copied())
+                    .filter(|event| event.time_ms == time_ms && event.kinds.contains(name))
+                    .collect(),
+            };
+            Some(Vec::from_iter(events.iter().map(|event| event.id)))
+        };
+        let is_met = |index: usize, ids: &[usize]| {
+            (run[index].0.3.as_ref()).map_or(!ids.is_empty(), |demand| demand.is_met(time_ms, ids))
+        };
+        let steps = (run.iter()).map(|(found, step)| (**step, found.2.get(step).copied()));
+        let mut checked_runs = self.checked_runs.borrow_mut();
+        *(checked_runs.entry((time_ms, steps.collect()))).or_insert_with(|| {
+            let demands = (0..run.len()).filter_map(|index| Some((index, list_ids(&run[index])?)));
+            can_allocate_events(&Vec::from_iter(demands), &is_met)
+        })
+    }
+
     fn is_evidence(&self, event: &Event, time_ms: i64) -> bool {
         time_ms - self.definition.timespan_ms < event.time_ms && event.time_ms <= time_ms
     }
@@ -272,7 +314,7 @@ impl Evaluation<'_> {
             .collect()
     }
 
-    fn get_matches(&self, time_ms: i64) -> Vec<&Match<'_>> {
+    fn get_matches(&self, time_ms: i64) -> Vec<&Match<'a>> {
         // Of one episode of a nested rule, a sum counts only the newest match.
         let is_sum = !self.definition.kind.starts_with("temporal");
         let mut counted = BTreeSet::new();
@@ -289,7 +331,7 @@ impl Evaluation<'_> {
         let is_matched = |position: &&usize| matches.iter().any(|other| other.1.contains(position));
         match self.definition.kind {
             "temporal" => positions.iter().filter(is_matched).count(),
-            _ => count_steps(&matches, &[], positions),
+            _ => self.count_steps(&matches, &[], positions),
         }
     }
 

@@ -82,9 +82,7 @@ fn the_events_of_an_inner_match_serve_a_chain_that_does_not_use_it() {
     assert!(!has_episode(outer, &[&burst[..], &later[1..]].concat()));
 }
 
-/// Bug N71.
 #[test]
-#[should_panic(expected = "a further event removes the episode")]
 fn a_further_event_in_the_millisecond_of_two_inner_matches_removes_no_episode() {
     let outer = "type: temporal_ordered, rules: [probe, probe, b], timespan: 1h";
     let inner =
@@ -103,6 +101,103 @@ fn a_further_event_in_the_millisecond_of_two_inner_matches_removes_no_episode() 
     assert_eq!(count_episodes(&[21, 21, 22]), 1);
     let episode_count = count_episodes(&[21, 21, 22, 22]);
     assert_eq!(episode_count, 1, "a further event removes the episode");
+}
+
+#[test]
+fn an_inner_match_leaves_the_events_that_it_does_not_need_to_other_steps() {
+    let outer = "type: temporal_ordered, rules: [scan, b], timespan: 1h";
+    let has_episode_with_ports = |ports: &[u16]| {
+        let events = (0..).zip(ports).map(|(node, port)| (node, 0, "ab", *port));
+        has_episode(outer, &Vec::from_iter(events))
+    };
+    assert!(!has_episode_with_ports(&[21, 22, 23]));
+    assert!(has_episode_with_ports(&[21, 22, 23, 24]));
+}
+
+#[test]
+fn two_inner_rules_divide_a_burst_of_one_millisecond() {
+    let inner = "type: value_count, rules: [a], timespan: 1h, condition: {gte: 100, field: port}";
+    let outer = "type: temporal_ordered, rules: [first, second, a], timespan: 1h";
+    let text =
+        format_rule("main", outer) + &format_rule("first", inner) + &format_rule("second", inner);
+    let rules = try_compile_rules(&text).unwrap();
+    for (event_count, port_count, expected) in [
+        (200, 200, 0),
+        (201, 201, 1),
+        (200, 100, 0),
+        (201, 100, 1),
+        (2000, 100, 1),
+        (2000, 2000, 1),
+    ] {
+        let mut origins = Origins::new(&rules);
+        let facts = (0..event_count).flat_map(|id| {
+            let fields = format!(r#""kind":"a","port":{},"event.id":"{id}""#, id % port_count);
+            origins.acknowledge_event(id % 2, START_MS, &fields)
+        });
+        let witnesses = collect_witnesses(&mut create_engine(&rules, &Vec::from_iter(facts)));
+        assert_eq!(
+            witnesses.len(),
+            expected,
+            "{event_count} events, {port_count} ports"
+        );
+    }
+}
+
+/// Bug N90.
+#[test]
+#[should_panic(expected = "the search misses the equal halves")]
+fn two_inner_sums_divide_a_millisecond_that_has_no_amount_to_spare() {
+    let (_, mut random) = iterate_seeds(1).next().unwrap();
+    let mut amounts = Vec::from_iter((0..38).map(|_| random.random_range(1..1u64 << 40)));
+    let threshold = 20u64 << 40;
+    let sums = [&amounts[..19], &amounts[19..]].map(|half| half.iter().sum::<u64>());
+    amounts.extend(sums.map(|sum| threshold - sum));
+    let inner = format!(
+        "type: value_sum, rules: [a], timespan: 1h, condition: {{gte: {threshold}, field: amount}}"
+    );
+    let outer = "type: temporal_ordered, rules: [first, second], timespan: 1h";
+    let text =
+        format_rule("main", outer) + &format_rule("first", &inner) + &format_rule("second", &inner);
+    let rules = try_compile_rules(&text).unwrap();
+    let mut origins = Origins::new(&rules);
+    let facts = Vec::from_iter((0..).zip(amounts).flat_map(|(node, amount)| {
+        origins.acknowledge_event(node, START_MS, &format!(r#""kind":"a","amount":{amount}"#))
+    }));
+    let key = &facts[0].contribution.key;
+    let reply = create_engine(&rules, &facts).get_score(key, START_MS, &|_| true);
+    assert!(reply.score >= 1.0);
+    assert!(reply.is_episode, "the search misses the equal halves");
+}
+
+#[test]
+fn the_score_of_a_nested_ordered_rule_is_exact_and_monotone_in_simultaneous_events() {
+    let mut complete_count = 0;
+    for (seed, mut random) in iterate_seeds(150) {
+        let definition = std::iter::repeat_with(|| generate_case(&mut random).0)
+            .find(|definition| {
+                let is_nested = |listed: &Listed| matches!(listed, Listed::Nested(_));
+                definition.kind == "temporal_ordered" && definition.listed.iter().any(is_nested)
+            })
+            .unwrap();
+        let mut events = generate_events(&mut random, 0..16, 1);
+        for event in &mut events {
+            event.address = 1;
+            event.time_ms = START_MS + choose_one(&mut random, &[0, 1000, 1000, 1000]);
+        }
+        let rules = compile_definition(&definition);
+        let (key, time_ms) = (build_key(&rules, 1), START_MS + 1000);
+        let (mut engine, mut former_score) = (create_engine(&rules, &[]), 0.0);
+        for index in 0..events.len() {
+            engine.insert_facts(&extract_facts(&rules, &events[index..=index]));
+            let score = engine.get_score(&key, time_ms, &|_| true).score;
+            let evaluation = definition.evaluate_address(&events[..=index], 1);
+            assert_eq!(score, evaluation.get_score(time_ms), "seed {seed}");
+            assert!(score >= former_score, "seed {seed}");
+            former_score = score;
+        }
+        complete_count += usize::from(former_score == definition.listed.len() as f64);
+    }
+    assert!(complete_count >= 30, "{complete_count} complete chains");
 }
 
 #[test]

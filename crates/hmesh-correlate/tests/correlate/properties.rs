@@ -262,8 +262,8 @@ fn hidden_facts_count_only_after_they_become_visible() {
         let rules = compile_definition(&definition);
         let mut engine = create_limited_engine(&mut random, &rules);
         let mut findings = BTreeMap::new();
-        // Both sets are cumulative: a finding stays when a later event removes its episode (N71).
-        let (mut expected, mut expected_found) = (BTreeSet::new(), BTreeSet::new());
+        // A finding stays when its events are hidden later.
+        let mut expected_found = BTreeSet::new();
         let mut hidden_node = 2;
         for batch in schedule_deliveries(&mut random, &rules, &mut events) {
             insert_batch(&mut engine, &mut events, batch);
@@ -297,10 +297,10 @@ fn hidden_facts_count_only_after_they_become_visible() {
                 .collect();
             expected_found
                 .extend(find_expected_episodes(&rules, &definition, &visible).into_keys());
-            expected.extend(find_expected_episodes(&rules, &definition, &events).into_keys());
+            let expected = find_expected_episodes(&rules, &definition, &events);
             assert_eq!(
                 findings,
-                (expected.iter())
+                (expected.keys())
                     .map(|episode| (episode.clone(), expected_found.contains(episode)))
                     .collect(),
                 "seed {seed}"
@@ -450,9 +450,7 @@ fn copies_that_release_0_1_acknowledged_add_neither_score_nor_a_source() {
     assert!(episode_count > 100, "{episode_count}");
 }
 
-/// Bug N70.
 #[test]
-#[should_panic(expected = "two events serve three steps, with the verified score Some(4.0)")]
 fn copies_that_release_0_1_acknowledged_serve_no_further_step() {
     let rules = compile_rule("type: temporal_ordered, rules: [a, b, c, a], timespan: 1h");
     // The ids vary the order of the fingerprints.
@@ -472,6 +470,94 @@ fn copies_that_release_0_1_acknowledged_serve_no_further_step() {
             panic!("id {id}: two events serve three steps, with the verified score {score:?}");
         }
     }
+}
+
+#[test]
+fn an_ordered_rule_counts_each_larger_group_of_a_second_and_no_event_twice() {
+    for (seed, mut random) in iterate_seeds(500) {
+        let steps = Vec::from_iter((0..5).map(|_| choose_one(&mut random, &["a", "b", "c"])));
+        let steps = steps.join(", ");
+        let rules = compile_rule(&format!(
+            "type: temporal_ordered, rules: [{steps}], timespan: 1h"
+        ));
+        let mut origins = Origins::new(&rules);
+        let max_delay_ms = choose_one(&mut random, &[1, 1000]);
+        // All events once, and the copies of release 0.1 and of this release.
+        let (mut originals, mut copies) = (Vec::new(), [Vec::new(), Vec::new()]);
+        for id in 0..random.random_range(2..7) {
+            let kind = choose_one(&mut random, &["a", "b", "c", "ab", "ac", "bc", "abc"]);
+            let fields = format!(r#""kind":"{kind}","event.id":"{seed}-{id}""#);
+            let facts = origins.acknowledge_event(1, START_MS, &fields);
+            let delay_ms = random.random_range(0..max_delay_ms);
+            let versions = [convert_to_version_1(facts.clone(), 2, delay_ms), facts];
+            for &index in choose_one::<&[usize]>(&mut random, &[&[0], &[1], &[0, 1]]) {
+                copies[index].extend_from_slice(&versions[index]);
+            }
+            originals.extend_from_slice(&versions[1]);
+        }
+        let get_score = |facts: &[Fact]| {
+            facts.first().map_or(0.0, |first| {
+                let (key, mut engine) = (&first.contribution.key, create_engine(&rules, facts));
+                engine.get_score(key, START_MS + 999, &|_| true).score
+            })
+        };
+        // A delayed event of release 0.1 fixes an order that its copy leaves open.
+        let old_score = if max_delay_ms == 1 {
+            get_score(&copies[0])
+        } else {
+            0.0
+        };
+        let permitted = get_score(&copies[1]).max(old_score)..=get_score(&originals);
+        let score = get_score(&copies.concat());
+        assert!(
+            permitted.contains(&score),
+            "seed {seed}: {score} is not in {permitted:?}"
+        );
+    }
+}
+
+#[test]
+fn a_copy_for_which_release_0_1_recorded_fewer_rules_serves_no_further_step() {
+    let rules = compile_rule("type: temporal_ordered, rules: [a, b], timespan: 1h");
+    for id in 0..16 {
+        let mut origins = Origins::new(&rules);
+        let mut acknowledge = |kinds| {
+            let fields = format!(r#""kind":"{kinds}","event.id":"{id}""#);
+            origins.acknowledge_event(1, START_MS, &fields)
+        };
+        let facts = [
+            acknowledge("ab"),
+            convert_to_version_1(acknowledge("a"), 2, 0),
+        ]
+        .concat();
+        let key = &facts[0].contribution.key;
+        let reply = create_engine(&rules, &facts).get_score(key, START_MS, &|_| true);
+        assert_eq!(reply.score, 1.0, "id {id}");
+    }
+}
+
+#[test]
+fn a_proof_of_release_0_3_1_with_events_that_may_be_copies_stays_valid() {
+    let rules = compile_rule("type: temporal_ordered, rules: [a, b, c, a], timespan: 1h");
+    let mut origins = Origins::new(&rules);
+    // Four distinct events, in the order of fingerprints in which that release counted three.
+    let events = [("ab", false), ("ac", true), ("ab", true), ("ac", false)];
+    let mut facts = origins.acknowledge_event(3, START_MS + 5000, r#""kind":"a""#);
+    for (id, (kinds, is_old)) in (0..).zip(events) {
+        let fields = format!(r#""kind":"{kinds}","event.id":"{id}""#);
+        let mut event = origins.acknowledge_event(1, START_MS, &fields);
+        if is_old {
+            event = convert_to_version_1(event, 2, 0);
+        }
+        for fact in &mut event {
+            // The evaluator sorts the fingerprints of release 0.1 after applying this mask.
+            fact.contribution.fingerprint = id ^ if is_old { 0x9e37_79b9 } else { 0 };
+        }
+        facts.extend(event);
+    }
+    let (rule, key) = (&rules.rules()[0], &facts[0].contribution.key);
+    assert_eq!(rule.evaluate_at(key, START_MS + 5000, &facts), None);
+    assert!(rule.supports_score(key, START_MS + 5000, &facts, 4.0));
 }
 
 #[test]
