@@ -182,6 +182,8 @@ pub struct CopyCheck {
     pub is_refuted: bool,
     /// Whether every asked node that is reachable has answered.
     pub is_complete: bool,
+    /// The time that the request took.
+    pub duration_ms: i64,
 }
 
 /// Some of a site's observations.

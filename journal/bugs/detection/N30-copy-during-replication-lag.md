@@ -1,11 +1,10 @@
 # N30: a copy is a second source while replication lags
 - Class: W
-- State: partly fixed
+- State: fixed
 - Found by: a run of 6,000 nodes on saturated machines, which raised 23 false alerts
 - Test: `crates/hmesh-proto/src/tests/backlog_wait.rs`: `a_node_whose_evidence_has_reached_no_other_is_asked`, `a_decision_waits_while_more_nodes_lag_than_can_be_asked`, `a_slow_answer_is_awaited_after_the_timeout_of_the_backlog`, `a_connected_node_is_asked_for_the_originals_that_replication_has_not_delivered`; `crates/hmesh-sim/tests/simulation/promises.rs`: `replication_that_lags_makes_no_copy_a_second_source`
 - Rerun: none; that run was not repeated
-- Cost: about 12 bytes a log in each probe. While a site lags, each witness by node costs a round of pings and up to 16 requests there. A reachable node that never answers holds such episodes back
-- Remaining: a server that has just been revoked, and does not know it, answers for its site without the members that refuse it. If one of those lags, a copy can be a second source ([S10](S10-revoked-holder-answers-for-its-site.md))
+- Cost: about 12 bytes a log in each probe. Each witness by node costs a round of pings and up to 16 requests in each asked site
 
 Node A acknowledged all 4 to 11 events of one host, and node B of the same site got a copy of the first. A member decided 45 to 213 s later, with both as sources.
 So it had A's later entries and lacked the first.

@@ -1,12 +1,11 @@
 # N61: alerts by node wait for the end of an index's rebuild
 - Class: P
-- State: open
+- State: fixed
 - Found by: reading the code
-- Test: none
-- Cost: none, since nothing has changed
-- Remaining: while a site rebuilds its indexes, as after the upgrade to 0.3.1, an episode with two sources only by node is not decided. None is lost
+- Test: `crates/hmesh-proto/src/tests/rule_changes/derivation.rs`: `a_site_without_indexes_detects_while_it_rebuilds_them_newest_first`
+- Cost: none
 
-A holder's answer to a [request for copies](../../design/awaiting-copies.md) is partial until its whole index is [rebuilt](../../design/postings.md#the-rebuild), even if the witness's events are all new.
+A holder's answer to a [request for copies](../../design/awaiting-copies.md) was partial until its whole index was [rebuilt](../../design/postings.md#the-rebuild), even if the witness's events were all new.
 A rebuild derives about 100,000 entries a second. At that rate a port with 1.5 billion entries needs about four hours; no rebuild of that size was run.
 
-The answer could be complete once the rebuild has reached the witness's oldest event. That was not attempted.
+The answer is now complete, and the decider's gap ends, once the rebuild has reached the start of the evidence that the episode can use.

@@ -1,10 +1,9 @@
 # N63: a member that answers probes but no request holds alerts by node back
 - Class: P
-- State: open
+- State: partly fixed
 - Found by: reading the code
-- Test: none for the missing report. `crates/hmesh-proto/src/tests/backlog_wait.rs`: `a_node_with_missing_entries_is_awaited_until_it_answers_or_is_unreachable` shows the wait
-- Cost: none, since nothing has changed
-- Remaining: the wait has no limit, and only a debug log line names the member
+- Test: `crates/hmesh-proto/src/tests/backlog_wait.rs`: `a_node_with_missing_entries_that_never_answers_times_out_and_is_reported`, `a_node_that_keeps_extending_its_answer_does_not_time_out`; `crates/hmesh-proto/src/tests/withheld_copies.rs`: `a_flooded_vessel_that_never_answers_delays_a_decision_by_one_wait`
+- Cost: the copy of a node that has answered nothing for 30 s can count as a second source, as the guarantees permit
+- Remaining: those 30 s follow the 30 s of an announced backlog. A stuck owner or holder is named, but [not left out](N80-stuck-owner-holds-alerts-by-node.md)
 
-A decider [awaits the copies](../../design/awaiting-copies.md) of every reachable node that may have some, because a timeout caused false alerts. A stuck or compromised member therefore delays
-those episodes until it is stopped or revoked. That should be a problem in `hmesh status` and on the console, and is not.
+A decider awaited every reachable node without a limit, because a timeout had caused false alerts. Now a node that has sent neither an answer nor an extension for 30 s is left out, and named in the problem `copies_unanswered`. [Awaiting copies](../../design/awaiting-copies.md#confirmation-instead-of-silence) has the reasons.

@@ -1,10 +1,9 @@
 # S10: a holder that has just been revoked answers for its site without the members that refuse it
 - Class: W
-- State: open
+- State: fixed
 - Found by: the simulator, default seed 249
-- Test: fails: `crates/hmesh-sim/tests/simulation/false_alerts.rs`: `a_revoked_holder_does_not_answer_without_the_members_that_refuse_it`
-- Cost: none, since nothing has changed
-- Remaining: a copy counts as a second source if its original's node lags, and a revocation of that site's holder has reached this node but neither the holder nor the decider
+- Test: `crates/hmesh-proto/src/tests/backlog_wait.rs`: `a_revoked_holder_does_not_answer_without_the_member_that_refuses_it`
+- Cost: one datagram for each ping under a revoked key, at a limited rate
 
 This is a remainder of [N30](N30-copy-during-replication-lag.md). Hosts 0 to 2 are one shore site, and host 0 has all the events.
 
@@ -17,9 +16,4 @@ This is a remainder of [N30](N30-copy-during-replication-lag.md). Hosts 0 to 2 a
 
 To host 2, a member that refuses it looks like one that has failed, and a failed member must not delay an alert. The decider can still reach host 0, so the checker is right.
 
-| option | objection |
-| --- | --- |
-| a refusal names the revocation, and the holder then answers "partial" | it changes the handshake and the probes, and the holder must verify the claim |
-| a holder awaits a lagging member until it is dead | alerts by node are late after every crash in a lagging site |
-
-The test replays the seed, so a change of timing can make it pass without a fix.
+A member now answers such a ping with a refusal, and the holder awaits it like any member that has not confirmed its log ends. [Awaiting copies](../../design/awaiting-copies.md#confirmation-instead-of-silence) has the rule.

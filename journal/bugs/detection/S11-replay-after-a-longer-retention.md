@@ -1,10 +1,9 @@
 # S11: a replay of expired events alerts while a vessel's retention period is being raised
 - Class: W
-- State: open
+- State: fixed
 - Found by: the simulator, default seed 5030
-- Test: fails: `crates/hmesh-sim/tests/simulation/false_alerts.rs`: `a_replay_of_expired_events_raises_no_alert_after_the_retention_period_grows`
-- Cost: none, since nothing has changed
-- Remaining: the replay and an entry that has outlived the originals count as two sources, if the mirror got that entry while the vessel still had the shorter period
+- Test: `crates/hmesh-proto/src/tests/expiry.rs`: `a_survivor_that_a_mirror_got_before_a_raise_of_the_retention_period_is_no_second_source`
+- Cost: an entry that had expired in its site when it arrived is no source by node after a raise of the period
 
 Host 8, on a vessel, acknowledged one host's flood. Under a period of 60 s most of it expired, but a later chunk survived. Then every node restarts with a period of 20 minutes, and shore host 2 gets a replay.
 
@@ -18,7 +17,12 @@ Host 8, on a vessel, acknowledged one host's flood. Under a period of 60 s most 
 
 Host 8 acknowledged all the events and is connected, so the checker is right.
 
-A likely fix: when a site's reported period grows, a shore node records a `PartialExpiry` for the entries that it holds of that site from before the former period.
-It was not built. It would also suppress true episodes at a mirror that still has the originals, and it needs its own tests.
+## Fix
 
-The test replays the seed, so a change of timing can make it pass without a fix.
+An original can be missing only if the copy had expired in its site when it arrived. So the receiver of such an entry records a `PartialExpiry` for it, and relays that.
+If its own period has expired the entry too, it raises the time of its own deletions instead, and the raise of that period makes the record.
+
+| rejected | reason |
+| --- | --- |
+| record all held entries when a site's reported period grows | it hides true episodes at a mirror that got the entries in time, with their originals |
+| the sender reports its deletions in every subscription | it costs a coverage on each link of every fleet, and older vessels would not send it |

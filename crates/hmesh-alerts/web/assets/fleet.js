@@ -176,6 +176,7 @@ function describeProblem({ kind, subject, value }) {
       dial_unanswered: `No answer from ${name} for ${duration}. Check the link and the firewalls.`,
       dial_refused: `No valid handshake with ${name} for ${duration}. Check certificates, clocks and releases.`,
       path_mtu: `Small packets reach ${name}, but handshakes do not. The path MTU may be below 1,228 bytes.`,
+      copies_unanswered: `${name} has answered no request for copies for ${duration}, which delays alerts without two hosts. Restart or revoke it.`,
       disk_full: "The disk budget is used up, so the collector refuses events.",
       archive_filling: `This archive will be full in ${duration}. Raise its disk budget.`,
       disk_small: `The disk budget holds only ${duration} of evidence, so the collector takes no role.`,

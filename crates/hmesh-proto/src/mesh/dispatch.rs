@@ -15,7 +15,7 @@ use crate::link::{Link, LinkKind, SubscriptionKey, get_site_keys, is_dialled};
 use crate::log::{Coverage, Entries, PartialExpiry};
 use crate::site::backpressure::handle_held_request;
 use crate::site::lag::broadcast_lag;
-use crate::site::replication::{handle_page_request, send_partial_expiry};
+use crate::site::replication::{ExpiredArrivals, handle_page_request, send_partial_expiry};
 use crate::site::retention::{handle_receipt_request, handle_site_retentions};
 use crate::site::tree::{
     broadcast_suspicion, handle_addresses_request, handle_members_hash, handle_members_request,
@@ -90,7 +90,8 @@ impl Mesh {
             Message::Pieces(priority, batch) => self.handle_pieces(connection, priority, &batch),
             Message::Urgent { fragment, .. } => self.handle_fragment(connection, fragment),
             Message::Sync(site, SyncMessage::PartlyExpired(expiry)) => {
-                self.route_partial_expiry((site, connection), expiry)
+                let is_from_feed = self.ring.get_feed_link(site) == Some(connection);
+                self.route_partial_expiry((site, connection), expiry, is_from_feed)
             }
             Message::Sync(site, message) => self.replicator.handle_sync_message(
                 &mut self.context,
@@ -353,9 +354,13 @@ impl Mesh {
         }
     }
 
-    fn route_partial_expiry(&mut self, key: SubscriptionKey, expiry: PartialExpiry) {
-        let is_from_feed = self.ring.get_feed_link(key.0) == Some(key.1);
-        if (self.replicator).handle_partial_expiry(&mut self.context, key, expiry, is_from_feed) {
+    fn route_partial_expiry(
+        &mut self,
+        key: SubscriptionKey,
+        expiry: PartialExpiry,
+        includes_held: bool,
+    ) {
+        if (self.replicator).handle_partial_expiry(&mut self.context, key, expiry, includes_held) {
             for (key, _) in self.feed_server.iter_feeds(get_site_keys(key.0)) {
                 send_partial_expiry(&mut self.context, *key, &Coverage::default());
             }
@@ -487,18 +492,19 @@ impl Mesh {
         if priority == Priority::Backlog {
             self.tree.record_backlog(self.context.clock_ms);
         }
-        let mut entries = Entries::default();
+        let (mut entries, mut expired) = (Entries::default(), ExpiredArrivals::default());
         while !batch.is_empty()
             && let Some(link) = self.context.links.get_mut(connection)
         {
             let Some(mut piece) = get_decoder(link).take_piece_into(&mut batch, entries) else {
-                self.index_pending_facts();
-                return self.context.reject_link(connection, "message_malformed");
+                self.context.reject_link(connection, "message_malformed");
+                break;
             };
             if let Some(change) =
                 self.replicator
                     .handle_piece(&mut self.context, connection, &mut piece)
             {
+                expired.record_change(&mut self.context, &change);
                 self.apply_change(&change, Some(connection), priority);
             }
             entries = piece.entries;
@@ -506,6 +512,9 @@ impl Mesh {
                 self.context.logs.evict_chunks(self.context.clock_ms);
                 self.context.schedule_sync(100);
             }
+        }
+        for (site, expiry) in expired.finish(&mut self.context) {
+            self.route_partial_expiry((site, connection), expiry, true);
         }
         self.index_pending_facts();
     }

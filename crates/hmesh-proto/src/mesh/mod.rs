@@ -551,6 +551,7 @@ impl Mesh {
                     .update_findings(&self.context, &self.route_check, outage_ms);
                 let mut problems = self.retention.list_problems(&self.context);
                 problems.extend(self.origin.find_problem(&self.context));
+                problems.extend(self.copy_finder.list_problems(&self.context));
                 problems.extend(self.diagnosis.iter_problems().cloned());
                 let block_ids = self.control.list_block_ids(&self.context);
                 (self.health).send_reports(&mut self.context, &self.replicator, problems, block_ids)

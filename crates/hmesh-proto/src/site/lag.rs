@@ -2,10 +2,12 @@
 //!
 //! Nothing in a log shows that its end is missing. So every ping and ack carries the ranges of its
 //! sender's evidence logs, and takes another path than those. A node that still lacks them after
-//! [`MAX_DELAY_MS`] tells the whole site, which then reports a backlog to the others. So does a holder
-//! on each link whose live messages are late. A node probes one
-//! member a second, so this adds no packet while replication keeps up. journal/design/awaiting-copies.md
-//! has the alternatives.
+//! [`MAX_DELAY_MS`] tells the whole site, which then reports a backlog to the others. So does a node whose
+//! live messages are late, that has no parent in the tree, or that a member refuses.
+//!
+//! That report only tells other sites whom to ask. A site's own answer rests on no absence of a signal:
+//! [`LagMonitor::poll_lagging_members`] has each member confirm its log ends.
+//! journal/design/awaiting-copies.md has the alternatives.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -16,11 +18,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::context::{Context, LAG_DURATION_MS};
 use crate::encoding::{encode, take_value};
-use crate::link::LinkKind;
+use crate::link::{LinkKind, is_dialled};
 use crate::log::{Coverage, LogId, Position, Stream};
 use crate::site::membership::ProbeTrailer;
 use crate::site::replication::Replicator;
-use crate::site::tree::get_batch_delay_ms;
+use crate::site::tree::{get_batch_delay_ms, select_parent};
 use crate::wire::{Message, Priority, Purpose, SiteMessage};
 
 /// Longer than the tree needs to replace a dead node.
@@ -34,6 +36,8 @@ const BROADCAST_INTERVAL_MS: i64 = 2000;
 /// A missing range shows a lag only for this long after its origin has reported it. It may have lost it since.
 const REPORT_LIFETIME_MS: i64 = 10_000;
 const POLL_INTERVAL_MS: i64 = 1000;
+/// A member normally answers a poll, and its entries arrive, within this time.
+pub const REPORT_TIMEOUT_MS: i64 = 100;
 /// A node starts a log at each start.
 const MAX_RANGES: usize = 8;
 /// The interval at which the reported ranges are read from the logs again.
@@ -95,6 +99,8 @@ pub struct LagMonitor {
     report: LogReport,
     next_refresh_ms: i64,
     recent_until_ms: i64,
+    /// Since when this node has needed a parent in the tree and had none.
+    detached_since_ms: Option<i64>,
     /// For each link with unacknowledged live messages, a time and the bytes that had been sent by then.
     link_samples: BTreeMap<ConnectionId, (i64, u64)>,
 }
@@ -133,9 +139,16 @@ impl LagMonitor {
         }
         let clock_ms = context.clock_ms;
         let overdue_ms = clock_ms - MAX_DELAY_MS - get_batch_delay_ms(context);
+        let is_detached = select_parent(context).is_some()
+            && !(replicator.find_inbound(context.identity.site, Purpose::Tree))
+                .into_iter()
+                .any(is_dialled);
+        self.detached_since_ms = is_detached.then(|| self.detached_since_ms.unwrap_or(clock_ms));
         let mut links = (context.lag.links.iter()).filter_map(|link| context.links.get(*link));
-        let mut is_lagging =
-            replicator.lacks_announced_evidence() || links.any(|link| link.kind == LinkKind::Site);
+        let mut is_lagging = replicator.lacks_announced_evidence()
+            || links.any(|link| link.kind == LinkKind::Site)
+            || (self.detached_since_ms).is_some_and(|since_ms| clock_ms - since_ms >= MAX_DELAY_MS)
+            || context.membership.is_refused();
         for (node, member) in &mut self.members {
             member.remove_received(context);
             is_lagging |= (member.missing.as_ref())
@@ -252,19 +265,19 @@ impl LagMonitor {
     /// lacks, and pings them for their reports.
     pub fn poll_lagging_members(&mut self, context: &mut Context, time_ms: i64) -> Vec<NodeId> {
         let mut nodes = context.membership.list_reachable_members();
-        let reachable_count = nodes.len();
         nodes.retain(|node| self.members.entry(*node).or_default().complete_ms < Some(time_ms));
-        tracing::debug!(
-            reachable_count,
-            ?nodes,
-            "polling the members whose evidence may lag"
-        );
-        let due_ms = context.clock_ms - POLL_INTERVAL_MS - context.links.slack_ms;
+        let (clock_ms, slack_ms) = (context.clock_ms, context.links.slack_ms);
         for node in &nodes {
             let member = self.members.entry(*node).or_default();
-            if member.polled_ms <= Some(due_ms) {
-                member.polled_ms = Some(context.clock_ms);
+            let is_unanswered = member.polled_ms > Some(member.reported_ms);
+            let interval_ms = POLL_INTERVAL_MS + i64::from(is_unanswered) * slack_ms;
+            if member.polled_ms <= Some(clock_ms - interval_ms) {
+                member.polled_ms = Some(clock_ms);
                 context.membership.ping_member(*node);
+            } else if is_unanswered
+                && member.polled_ms <= Some(clock_ms - REPORT_TIMEOUT_MS - slack_ms)
+            {
+                context.membership.check_member(*node, false);
             }
         }
         nodes

@@ -1,13 +1,17 @@
 //! A decider waits up to 30 s for an announced backlog, which may hold the originals of its witness.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 
+use hmesh_api::{CopyAnswer, LookupAnswer};
+
+use super::revocation::build_revocation;
 use super::slow_backlog::*;
 use super::*;
 use crate::CHUNK_ENTRIES;
-use crate::wire::SyncMessage;
+use crate::wire::{SiteMessage, SyncMessage};
 
 /// 25 s of a backlog that is throttled to one chunk per interval.
 const FILLER_COUNT: u32 = 50 * CHUNK_ENTRIES as u32;
@@ -382,27 +386,68 @@ fn a_connected_node_is_asked_for_the_originals_that_replication_has_not_delivere
 #[test]
 fn a_slow_answer_is_awaited_after_the_timeout_of_the_backlog() {
     let (mut fleet, keys) = start_with_missing_chunk(true, true);
+    let is_asked = Rc::new(Cell::new(false));
+    let flag = is_asked.clone();
+    fleet.add_filter(ORIGIN, move |_, payload| {
+        flag.set(flag.get() || matches!(payload, Payload::Message(Message::LookupAnswer(..))));
+        true
+    });
     let is_dropping = drop_lookup_answers(&mut fleet);
     submit_first_events(&mut fleet, &keys);
-    fleet.run_for(MAX_WAIT_MS + 20_000);
+    fleet.run_for(2 * TIMELY_MS);
+    assert!(!is_asked.get());
+    fleet.run_until(MAX_WAIT_MS, |_| is_asked.get());
+    fleet.run_for(MAX_WAIT_MS - TIMELY_MS);
     is_dropping.set(false);
     (keys.iter()).for_each(|key| fleet.expect_no_alert(key, REPAIR_MS));
 }
 
+/// Returns the peers that the console lists as leaving requests for copies unanswered.
+fn list_unanswering_peers(fleet: &mut Fleet) -> BTreeSet<String> {
+    let reports = fleet.get_mesh(fleet.console).get_fleet();
+    (reports.into_iter())
+        .flat_map(|report| report.health.problems)
+        .filter(|problem| problem.kind == "copies_unanswered")
+        .map(|problem| problem.subject)
+        .collect()
+}
+
 #[test]
-fn a_node_with_missing_entries_is_awaited_until_it_answers_or_is_unreachable() {
-    for is_stopped in [false, true] {
-        let (mut fleet, keys) = start_with_missing_chunk(false, true);
+fn a_node_with_missing_entries_that_never_answers_times_out_and_is_reported() {
+    for (is_announced, wait_ms) in [(false, MAX_WAIT_MS), (true, 2 * MAX_WAIT_MS)] {
+        let (mut fleet, keys) = start_with_missing_chunk(false, is_announced);
+        fleet.suppress_own_verdicts(ORIGIN);
         let is_dropping = drop_lookup_answers(&mut fleet);
         submit_first_events(&mut fleet, &keys);
-        fleet.run_for(5 * MAX_WAIT_MS);
+        fleet.run_for(MAX_WAIT_MS - 1000);
         assert!(!fleet.has_verified_alert(fleet.console, &keys[0]));
-        match is_stopped {
-            true => fleet.stop_host(ORIGIN),
-            false => is_dropping.set(false),
-        }
-        fleet.expect_alert(&keys[0], MAX_WAIT_MS + 2 * TIMELY_MS);
+        fleet.expect_alert(&keys[0], wait_ms - MAX_WAIT_MS + TIMELY_MS + 1000);
+        fleet.run_for(REPAIR_MS);
+        let name = fleet.get_identity(ORIGIN).name.clone();
+        assert_eq!(list_unanswering_peers(&mut fleet), [name].into());
+
+        is_dropping.set(false);
+        let later_keys = [0, 1, 2].map(|index| build_key(SMALL_RULE, &format!("later-{index}")));
+        submit_witnesses(&mut fleet, &later_keys, 0);
+        fleet.run_for(11 * REPAIR_MS);
+        assert_eq!(list_unanswering_peers(&mut fleet), [].into());
     }
+}
+
+#[test]
+fn a_node_that_keeps_extending_its_answer_does_not_time_out() {
+    let (mut fleet, keys) = start_with_missing_chunk(true, false);
+    fleet.add_filter(ORIGIN, |_, payload| {
+        if let Payload::Message(Message::LookupAnswer(_, answer)) = payload {
+            *answer = Some(Box::new(LookupAnswer::Copies(CopyAnswer {
+                is_pending: true,
+                ..CopyAnswer::default()
+            })));
+        }
+        true
+    });
+    submit_first_events(&mut fleet, &keys);
+    fleet.expect_no_alert(&keys[0], 4 * MAX_WAIT_MS);
 }
 
 /// Keeps the evidence of `origins` on their own disks, while they answer probes and requests.
@@ -437,6 +482,62 @@ fn a_node_whose_evidence_has_reached_no_other_is_asked() {
         }
         fleet.expect_alert(&other, MAX_WAIT_MS + TIMELY_MS);
         fleet.expect_no_alert(&copied, 2 * REPAIR_MS);
+    }
+}
+
+#[test]
+fn a_lag_that_no_probe_has_shown_makes_no_copy_a_second_source() {
+    let mut fleet = Fleet::start(&[("port", 40)]);
+    fleet.run_for(REPAIR_MS);
+    let order = fleet.get_mesh(0).context.membership.view.order.clone();
+    let [decider, first, second, origin] = [0, 37, 38, 39].map(|index| {
+        let host = (0..40).find(|host| fleet.get_identity(*host).node == order[index]);
+        host.unwrap()
+    });
+    let (key, node) = (fleet.find_key_decided_by(decider, SMALL_RULE), order[39]);
+    // Only the decider lacks the entries of `origin`, and no other node's report of a lag reaches it.
+    for host in 0..40 {
+        fleet.add_filter(host, move |recipient, payload| match payload {
+            Payload::Pieces(_, pieces) if recipient == decider => {
+                pieces.retain(|piece| piece.chunk.log.origin != node);
+                true
+            }
+            Payload::Message(
+                Message::Sync(_, SyncMessage::EvidenceFollows(..))
+                | Message::Site(SiteMessage::Lagging),
+            ) => recipient != decider,
+            _ => true,
+        });
+    }
+    fleet.submit_events(origin, &key, 0..3);
+    fleet.run_for(TIMELY_MS);
+    fleet.submit_events(first, &key, 0..2);
+    fleet.submit_events(second, &key, 2..3);
+    fleet.expect_no_alert(&key, REPAIR_MS);
+}
+
+#[test]
+fn a_revoked_holder_does_not_answer_without_the_member_that_refuses_it() {
+    for (origin, holder) in [(0, 1), (1, 0)] {
+        let mut fleet = Fleet::start(&[("port-a", 2), ("port-b", 2)]);
+        let key = build_key(SMALL_RULE, "target");
+        stall_replication(&mut fleet, origin..origin + 1);
+        // Only `origin` knows of the revocation.
+        fleet.add_filter(origin, |_, payload| {
+            !matches!(
+                payload,
+                Payload::Message(Message::Control(_) | Message::Revocation(_))
+            )
+        });
+        fleet.submit_events(origin, &key, 0..3);
+        fleet.run_for(TIMELY_MS);
+        let command = build_revocation(fleet.get_identity(holder), true);
+        fleet.submit_command(origin, command).unwrap();
+        fleet.run_for(20_000);
+        fleet.submit_events(2, &key, 0..2);
+        fleet.submit_events(3, &key, 2..3);
+        fleet.expect_no_alert(&key, MAX_WAIT_MS - 1000);
+        assert!(!fleet.get_mesh(holder).context.is_excluded());
     }
 }
 

@@ -445,6 +445,39 @@ fn a_longer_retention_period_feeds_another_site_no_copy_without_its_original() {
 }
 
 #[test]
+fn a_survivor_that_a_mirror_got_before_a_raise_of_the_retention_period_is_no_second_source() {
+    // The mirror's period is raised before it gets the survivor, or together with the vessel's.
+    for mirror_retention_days in [21.0, 2.0] {
+        let mut fleet = Fleet::create(&[("port", 1), ("vessel", 1)]);
+        let (key, mirror, vessel) = (build_key(SMALL_RULE, "target"), 0, 1);
+        (fleet.hosts.iter_mut()).for_each(|host| host.config.retention_days = 2.0);
+        fleet.start_hosts();
+        fleet.submit_events(vessel, &key, 0..2);
+        fleet.run_for(REPAIR_MS);
+        restart_fleet_after(&mut fleet, DAY_MS);
+        fleet.submit_events(vessel, &key, 2..3);
+        // This shares a chunk with event 2, and keeps it from expiring.
+        let mut later = build_contributions(&build_key(SMALL_RULE, "later"), [0]);
+        later[0].time_ms = fleet.now.unix_ms + DAY_MS / 2;
+        fleet.submit_contributions(vessel, later);
+        fleet.run_for(REPAIR_MS);
+        restart_fleet_after(&mut fleet, 5 * DAY_MS / 2);
+        corroborate_clocks(&mut fleet);
+        assert!(fleet.get_mesh(vessel).context.logs.history.expired_ms > START_MS);
+
+        fleet.hosts[mirror].storage = MemoryStorage::default();
+        fleet.hosts[mirror].config.retention_days = mirror_retention_days;
+        restart_fleet_after(&mut fleet, 0);
+        (fleet.hosts.iter_mut()).for_each(|host| host.config.retention_days = 21.0);
+        restart_fleet_after(&mut fleet, 0);
+        fleet.submit_events(mirror, &key, 0..2);
+        fleet.expect_no_alert(&key, 2 * REPAIR_MS);
+        fleet.submit_events(vessel, &key, 3..4);
+        fleet.expect_alert(&key, TIMELY_MS);
+    }
+}
+
+#[test]
 fn an_emptied_node_takes_no_copy_for_a_source_in_the_time_that_had_expired() {
     let key = build_key(SMALL_RULE, "target");
     let mut fleet = expire_originals(&[("port", 3)], &key);

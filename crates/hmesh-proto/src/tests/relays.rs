@@ -157,15 +157,21 @@ fn an_echo_adds_neither_score_nor_a_source() {
 }
 
 #[test]
-fn an_echo_by_a_silent_first_decider_cancels_no_crossing_that_a_standby_has_seen() {
-    let mut fleet = Fleet::start(&[("vessel", 3)]);
-    let key = fleet.find_key_decided_by(RELAY, SMALL_RULE);
-    fleet.suppress_own_verdicts(RELAY);
-    fleet.submit_events(1, &key, 0..2);
-    fleet.submit_events(2, &key, 2..3);
-    fleet.run_for(50);
-    fleet.submit_events(RELAY, &key, 0..3);
-    fleet.run_until(TIMELY_MS, |fleet| fleet.has_verified_alert(1, &key));
+fn an_echo_by_a_silent_first_decider_cancels_only_a_crossing_without_two_hosts() {
+    for hosts in [[Some("web"), Some("mail")], [None, None]] {
+        let mut fleet = Fleet::start(&[("vessel", 3)]);
+        let key = fleet.find_key_decided_by(RELAY, SMALL_RULE);
+        fleet.suppress_own_verdicts(RELAY);
+        let first = build_named_events(&key, hosts[0], 0..2);
+        let second = build_named_events(&key, hosts[1], 2..3);
+        fleet.submit_observations(1, &first);
+        fleet.submit_observations(2, &second);
+        fleet.run_for(50);
+        // The standby cannot tell this from originals that arrive late.
+        fleet.submit_observations(RELAY, &[first, second].concat());
+        fleet.run_for(TIMELY_MS);
+        assert_eq!(fleet.has_verified_alert(1, &key), hosts[0].is_some());
+    }
 }
 
 #[test]

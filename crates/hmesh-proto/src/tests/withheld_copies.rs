@@ -304,7 +304,7 @@ fn a_deleted_flood_hides_no_late_episode_of_another_key() {
 }
 
 #[test]
-fn a_flooded_vessel_that_does_not_answer_is_awaited_until_it_is_cut_off() {
+fn a_flooded_vessel_that_never_answers_delays_a_decision_by_one_wait() {
     let (mut fleet, key) = (Fleet::start(&SITES), build_key(SMALL_RULE, "target"));
     submit_flood(&mut fleet, 6, &key, None);
     for host in 5..8 {
@@ -313,9 +313,8 @@ fn a_flooded_vessel_that_does_not_answer_is_awaited_until_it_is_cut_off() {
         });
     }
     fleet.submit_events(0, &key, 601..602);
-    fleet.expect_no_alert(&key, 4 * COPY_WAIT_MS);
-    fleet.network.isolated = (5..8).collect();
-    fleet.expect_alert(&key, COPY_WAIT_MS + 2 * TIMELY_MS);
+    fleet.expect_no_alert(&key, COPY_WAIT_MS - 1000);
+    fleet.expect_alert(&key, TIMELY_MS + 1000);
 }
 
 /// Checks that only an event after the flood of `origin`, whose withheld events are unknown, is a second source.

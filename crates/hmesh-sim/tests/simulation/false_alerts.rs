@@ -15,17 +15,3 @@ fn assert_no_false_alert(seed: u64) {
 fn a_late_report_on_a_new_uplink_does_not_end_the_lag_of_a_vessel() {
     assert_no_false_alert(5375);
 }
-
-/// See `journal/bugs/detection/S10-revoked-holder-answers-for-its-site.md`.
-#[test]
-#[should_panic(expected = "node 0 is the source of all the evidence")]
-fn a_revoked_holder_does_not_answer_without_the_members_that_refuse_it() {
-    assert_no_false_alert(249);
-}
-
-/// See `journal/bugs/detection/S11-replay-after-a-longer-retention.md`.
-#[test]
-#[should_panic(expected = "node 8 is the source of all the evidence")]
-fn a_replay_of_expired_events_raises_no_alert_after_the_retention_period_grows() {
-    assert_no_false_alert(5030);
-}

@@ -1,6 +1,6 @@
 //! The last step before a verdict: asking for the copies that no index of this node would ever get. A
 //! flooded node withholds them, and a site's index has none of another site. The request also finds the
-//! copies that replication has yet to deliver. No timeout ends the wait for a node that is reachable.
+//! copies that replication has yet to deliver. Only a reachable node that answers nothing times out.
 
 use hmesh_api::{CopyCheck, RequestId};
 
@@ -97,7 +97,9 @@ impl Decider {
                 candidate.created_ms = clock_ms + COPY_WAIT_MS;
                 return schedule_state(waiting, clock_ms + COPY_WAIT_MS);
             }
-            let delay_ms = (clock_ms - candidate.created_ms) / RETRY_AGE_DIVISOR;
+            // The time that the request took counts as a part of the delay.
+            let delay_ms =
+                (clock_ms - candidate.created_ms) / RETRY_AGE_DIVISOR - check.duration_ms;
             return schedule_state(
                 waiting,
                 clock_ms + delay_ms.clamp(COPY_RETRY_MS, MAX_RETRY_MS),

@@ -206,7 +206,7 @@ impl Gaps {
         query: &GapQuery<'_>,
     ) {
         let site = context.identity.site;
-        if !replicas.is_indexed(site) {
+        if !replicas.is_indexed_from(site, query.times_ms.start) {
             self.add_gap(GapCause::Loading, ALL_TIMES_MS, None);
         }
         if (replicas.get_replica(&site)).is_some_and(|replica| {

@@ -374,7 +374,12 @@ impl Replicas {
 
     /// Whether the index and the verdict table of `site` reflect its stored logs.
     pub fn is_indexed(&self, site: SiteId) -> bool {
-        self.is_serving(site) && self.sites[&site].derivation.is_rebuilt_from(i64::MIN)
+        self.is_indexed_from(site, i64::MIN)
+    }
+
+    /// Like [`Self::is_indexed`], for the events from `time_ms` on. A rebuild reaches the newest ones first.
+    pub fn is_indexed_from(&self, site: SiteId, time_ms: i64) -> bool {
+        self.is_serving(site) && self.sites[&site].derivation.is_rebuilt_from(time_ms)
     }
 
     /// Like [`Self::is_indexed`], except for the facts that [`Derivation::is_derived`] reports as missing.

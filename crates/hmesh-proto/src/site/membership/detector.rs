@@ -36,6 +36,8 @@ const RECENT_PING_MS: i64 = 4 * PING_INTERVAL_MS;
 const LONG_STALL_MS: i64 = 10_000;
 /// A live member answers the ping that follows a suspicion in this time.
 const REFUTATION_MS: i64 = 3 * PING_INTERVAL_MS;
+/// A member that has refused a ping counts as running for this long. Silent members are pinged more often.
+const REFUSAL_LIFETIME_MS: i64 = 10 * PROBE_INTERVAL_MS;
 /// The timeout extension at which probes typically take 150 ms.
 const OVERLOAD_SLACK_MS: i64 = 1000;
 
@@ -82,7 +84,7 @@ impl Membership {
             .extend((!member.is_settled()).then_some(node));
         member.last_ack_ms = self.clock_ms.max(member.last_ping_ms);
         member.nonce = self.random.random();
-        member.check = None;
+        (member.check, member.refused_ms) = (None, None);
         self.pending_checks.remove(&node);
         for (requester, nonce) in std::mem::take(&mut member.relay_requests) {
             self.send_to_member(
@@ -184,7 +186,17 @@ impl Membership {
         self.start_check(node, CONFIRMATION_PINGS, is_announced);
     }
 
-    /// Whether `node` answers probes, or may yet refute a suspicion. A failed link makes a member suspect
+    fn is_refusing(&self, member: &Member) -> bool {
+        member.refused_ms > Some(self.clock_ms - REFUSAL_LIFETIME_MS)
+    }
+
+    /// Whether a member that has stopped answering says that this node's key is revoked.
+    pub fn is_refused(&self) -> bool {
+        let refusing = self.select_unsettled(|_, member| self.is_refusing(member));
+        !refusing.is_empty()
+    }
+
+    /// Whether `node` answers or refuses probes, or may yet refute a suspicion. A failed link makes a member suspect
     /// at once, and while this node sees overload, a suspicion may mean only that.
     pub fn is_reachable(&self, node: NodeId) -> bool {
         let slack_ms = self.awareness.get_slack_ms();
@@ -192,6 +204,7 @@ impl Membership {
             .get(&node)
             .is_some_and(|member| match member.liveness {
                 Liveness::Responsive => true,
+                _ if self.is_refusing(member) => true,
                 Liveness::Suspect { since_ms } => {
                     slack_ms >= OVERLOAD_SLACK_MS
                         || self.clock_ms - since_ms < REFUTATION_MS + slack_ms

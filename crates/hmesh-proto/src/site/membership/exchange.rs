@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use hmesh_correlate::Rate;
-use hmesh_identity::{NodeId, Role};
+use hmesh_identity::{Certificate, NodeId, Role};
 use hmesh_verdict::trust::Trust;
 
 use super::detector::PING_INTERVAL_MS;
@@ -62,7 +62,12 @@ impl Membership {
                 let identity = self
                     .verify_member(certificate, trust)
                     .filter(|identity| identity.node == sender);
-                let identity = identity.ok_or("probe_unauthorized")?;
+                let Some(identity) = identity else {
+                    if let ProbeKind::Ping { nonce, .. } = kind {
+                        self.refuse_revoked_ping(address, certificate, datagram, nonce, trust);
+                    }
+                    return Err("probe_unauthorized");
+                };
                 self.credentials
                     .derive_shared_key(&identity.public_key)
                     .map(|key| (identity, key))
@@ -151,6 +156,13 @@ impl Membership {
                 }
             }
             ProbeKind::Ack { .. } | ProbeKind::RouteTest { .. } | ProbeKind::RouteAck { .. } => {}
+            ProbeKind::Refusal { nonce } => {
+                if let Some(member) = self.members.get_mut(&sender)
+                    && member.nonce == nonce
+                {
+                    member.refused_ms = Some(self.clock_ms);
+                }
+            }
             ProbeKind::RequestRoute | ProbeKind::RouteFound(_) => return Ok(Some((sender, kind))),
             ProbeKind::IndirectPing { nonce, target } => {
                 if let Some(member) = self.members.get_mut(&target) {
@@ -162,6 +174,26 @@ impl Membership {
             ProbeKind::IndirectAck { nonce, target } => self.handle_indirect_ack(target, nonce),
         }
         Ok(None)
+    }
+
+    /// Answers the ping `datagram` with a refusal, if it is authentic and `certificate` is a revoked member's.
+    fn refuse_revoked_ping(
+        &mut self,
+        address: SocketAddr,
+        certificate: &Certificate,
+        datagram: &[u8],
+        nonce: u64,
+        trust: &mut Trust,
+    ) {
+        if let Some(identity) = trust.verify_certificate(certificate)
+            && identity.site == self.credentials.identity().site
+            && trust.is_revoked(&identity)
+            && (self.hello_answers).take_token(HELLO_ANSWER_RATE, self.clock_ms)
+            && let Some(key) = self.credentials.derive_shared_key(&identity.public_key)
+            && Probe::is_authentic(datagram, &key)
+        {
+            self.send_probe(address, &key, false, ProbeKind::Refusal { nonce });
+        }
     }
 
     fn record_trailer(&mut self, sender: NodeId, requested_ms: Option<i64>, bytes: &[u8]) {

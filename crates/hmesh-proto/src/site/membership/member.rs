@@ -76,6 +76,8 @@ pub struct Member {
     /// The highest `sent_ms` of the pings of the member's present process.
     pub newest_ping_ms: i64,
     pub last_ack_ms: i64,
+    /// When it last refused a ping, unless it has answered one since.
+    pub refused_ms: Option<i64>,
     pub last_ping_ms: i64,
     /// The time of the last ping that was sent to the source address of the member's own ping.
     pub last_return_ping_ms: i64,
@@ -108,6 +110,7 @@ impl Member {
             lag_ms: 0,
             newest_ping_ms: 0,
             last_ack_ms: i64::MIN / 2,
+            refused_ms: None,
             last_ping_ms: i64::MIN / 2,
             last_return_ping_ms: i64::MIN / 2,
             nonce,

@@ -57,6 +57,10 @@ pub enum ProbeKind {
     RequestRoute,
     /// The sender has just had an answer from this address.
     RouteFound(SocketAddr),
+    /// The answer to a `Ping` under a revoked key. Without it, the sender would seem to have failed.
+    Refusal {
+        nonce: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -38,7 +38,9 @@ use self::backlog_source::{BacklogOffer, BacklogSource};
 pub use self::early_upload::EarlyUpload;
 use self::early_upload::LiveChanges;
 pub use self::outbound::Outbound;
-pub use self::partial_expiry::{review_partial_expiries, send_partial_expiry};
+pub use self::partial_expiry::{
+    EXPIRED_STATE_NAME, ExpiredArrivals, review_partial_expiries, send_partial_expiry,
+};
 use self::recent::RecentChunks;
 use self::resumption::build_sketch_answer;
 pub use self::send::{ChangeClass, request_heads};

@@ -3,18 +3,28 @@
 //! After a raise of the period or the correction of a clock, a surviving entry may be a copy whose
 //! original is gone. The record names positions, so it never covers a later event, whatever its time.
 //! A subscriber adopts it only for the entries that it lacks, since it may have the others' originals.
+//! A sender has no record until its own period is raised, so the receiver of an expired entry makes one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hmesh_identity::SiteId;
 
 use super::{Replicator, is_within_range_limit};
 use crate::context::{Context, get_longest_horizon_ms};
 use crate::link::{SubscriptionKey, get_site_keys, is_dialled};
-use crate::log::{Coverage, PartialExpiry, Stream};
+use crate::log::{Appended, Coverage, PartialExpiry, Stream};
 use crate::wire::{Message, SyncMessage};
 
 const STATE_NAME: &str = "partial-expiries";
+/// Holds `RetainedHistory::expired_ms`.
+pub const EXPIRED_STATE_NAME: &str = "expired";
+
+fn raise_expired_time(context: &mut Context, expired_ms: i64) {
+    if expired_ms > context.logs.history.expired_ms {
+        context.logs.history.expired_ms = expired_ms;
+        context.store_state(EXPIRED_STATE_NAME, &Some(expired_ms));
+    }
+}
 
 /// Returns the time of the oldest evidence that an episode of the retention period can need.
 pub(super) fn get_oldest_needed_ms(context: &Context) -> i64 {
@@ -71,6 +81,50 @@ pub fn review_partial_expiries(context: &mut Context) {
     }
 }
 
+/// The entries of one batch that had expired in their site when they arrived, perhaps without their originals.
+#[derive(Default)]
+pub struct ExpiredArrivals {
+    sites: BTreeMap<SiteId, PartialExpiry>,
+    /// Those that have expired on this node too precede this time.
+    expired_ms: Option<i64>,
+}
+
+impl ExpiredArrivals {
+    pub fn record_change(&mut self, context: &mut Context, change: &Appended) {
+        let log = change.chunk.log;
+        if !log.stream.is_evidence() || change.offsets.is_empty() {
+            return;
+        }
+        let history = &context.logs.history;
+        let retention_ms =
+            (history.site_retentions_ms.get(&log.site)).map_or(history.retention_ms, |ms| *ms);
+        let needed_ms = get_oldest_needed_ms(context);
+        let expiry_ms =
+            history.confirmed_ms.unwrap_or(0) - retention_ms - get_longest_horizon_ms(context);
+        let times = context.logs.read_chunk(change.chunk, |chunk| chunk.times);
+        if times.oldest_ms >= expiry_ms {
+            return;
+        }
+        let before_ms = expiry_ms.min(times.newest_ms.saturating_add(1));
+        let own_expiry_ms = before_ms.min(needed_ms);
+        if times.oldest_ms < own_expiry_ms {
+            self.expired_ms = self.expired_ms.max(Some(own_expiry_ms));
+        }
+        let expiry = self.sites.entry(log.site).or_default();
+        expiry.before_ms = expiry.before_ms.max(before_ms);
+        (expiry.positions).insert(log, change.chunk.get_range(change.offsets.clone()));
+    }
+
+    /// Returns the record for each site. Under a period that has expired them here too, the entries need
+    /// none yet: their originals count as deleted by this node, which a raise of that period records.
+    pub fn finish(self, context: &mut Context) -> BTreeMap<SiteId, PartialExpiry> {
+        if let Some(expired_ms) = self.expired_ms {
+            raise_expired_time(context, expired_ms);
+        }
+        self.sites
+    }
+}
+
 /// Sends the record of the site of `key`, if there is one, without the positions in `covered`.
 pub fn send_partial_expiry(context: &mut Context, key: SubscriptionKey, covered: &Coverage) {
     if let Some(mut expiry) = context.logs.history.partial_expiries.get(&key.0).cloned() {
@@ -115,14 +169,14 @@ fn send_positions(
 }
 
 impl Replicator {
-    /// Adopts and relays the record from the subscription or, if `is_from_feed`, the feed `key`.
-    /// Returns whether it has added anything.
+    /// Adopts and relays a record from `key`. With `includes_held`, as for a feed or for entries that have just
+    /// arrived, it also applies to held entries. Returns whether it has added anything.
     pub fn handle_partial_expiry(
         &self,
         context: &mut Context,
         key @ (site, source): SubscriptionKey,
         expiry: PartialExpiry,
-        is_from_feed: bool,
+        includes_held: bool,
     ) -> bool {
         let mut added = PartialExpiry {
             before_ms: expiry.before_ms.min(context.unix_ms),
@@ -130,10 +184,10 @@ impl Replicator {
                 .filter(|(log, _)| log.stream.is_evidence())
                 .collect(),
         };
-        if !is_from_feed {
+        if !includes_held {
             context.logs.retain_missing(&mut added.positions);
         }
-        if !(is_from_feed || self.inbound.contains_key(&key))
+        if !(includes_held || self.inbound.contains_key(&key))
             || added.positions.is_empty()
             || added.before_ms <= get_oldest_needed_ms(context)
         {

@@ -26,12 +26,11 @@ use crate::fleet::directory::is_shore_node;
 use crate::fleet::ring::RingOwner;
 use crate::log::Coverage;
 use crate::routing::{list_other_archives, serves_history};
-use crate::site::replication::{Replicator, review_partial_expiries};
+use crate::site::replication::{EXPIRED_STATE_NAME, Replicator, review_partial_expiries};
 use crate::storage::Floors;
 use crate::timing::{CLOCK_MARGIN_MS, DAY_MS};
 use crate::wire::ClockReport;
 
-const EXPIRED_STATE_NAME: &str = "expired";
 const VESSEL_STATE_NAME: &str = "expired-vessel-evidence";
 const HORIZON_STATE_NAME: &str = "longest-horizon";
 /// Bounds the size of the state value [`VESSEL_STATE_NAME`].

@@ -66,6 +66,18 @@ fn a_site_without_indexes_detects_while_it_rebuilds_them_newest_first() {
     fleet.run_until(REPAIR_MS, |fleet| fleet.is_derived(0, "count", recent_ms));
     fleet.assert_alerts(TIMELY_MS, &["count decided", "count new", "count newest"]);
 
+    // Sources by node need only the events of their own window.
+    for (host, offset_ms) in [(0, 0), (1, 1), (0, 2)] {
+        fleet.submit_login(host, "one-host", fleet.now.unix_ms + offset_ms, "machine");
+    }
+    let mut expected = vec![
+        "count decided",
+        "count new",
+        "count newest",
+        "count one-host",
+    ];
+    fleet.assert_alerts(TIMELY_MS, &expected);
+
     // A restart continues from the last checkpoint, and does not read those entries again.
     fleet.run_for(REPAIR_MS);
     assert!(!fleet.is_derived(0, "count", oldest_ms));
@@ -78,7 +90,7 @@ fn a_site_without_indexes_detects_while_it_rebuilds_them_newest_first() {
         .unwrap()
         .get_statistics();
     assert!(statistics.inserted_facts < 1100 * (HISTORY_DAYS as u64 - 2));
-    let expected = ["count decided", "count new", "count newest", "count oldest"];
+    expected.insert(3, "count oldest");
     fleet.assert_alerts(REPAIR_MS, &expected);
     assert!(fleet.get_mesh(0).replicas.is_indexed(site));
 }

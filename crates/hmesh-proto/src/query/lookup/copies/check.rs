@@ -29,6 +29,7 @@ pub fn evaluate_answer(
     let mut check = CopyCheck {
         is_refuted: false,
         is_complete: !answer.is_partial,
+        duration_ms: context.clock_ms - task.started_ms,
     };
     if copies.is_empty() && answer.deletions.is_empty() && indexed_copies.is_empty() {
         return (check, Vec::new());

@@ -10,8 +10,8 @@ use super::step::{EXTENSION_LEAD_MS, Step};
 use super::suspects::{SiteNode, WindowFacts, get_site_node, get_window_start_ms};
 use super::task::{MAX_ASKED_NODES, Task};
 use super::{CopyParts, Search};
-use crate::context::Context;
 use crate::log::Stream;
+use crate::site::lag::REPORT_TIMEOUT_MS;
 use crate::site::origin::{SummaryBuilder, WithheldSearch};
 use crate::timing::BACKLOG_PAUSE_MS;
 
@@ -30,11 +30,6 @@ pub struct FanOut<'a, 'b> {
     pub is_rule_new: bool,
     /// Whether the key's owner has lately found copies for this node. More are then likely.
     pub has_recent_copies: bool,
-}
-
-/// A node that has just started has not heard of a lag yet.
-fn may_own_site_lag(context: &Context) -> bool {
-    context.is_site_lagging(context.identity.site) || context.clock_ms < STARTUP_MS
 }
 
 impl FanOut<'_, '_> {
@@ -92,11 +87,11 @@ impl FanOut<'_, '_> {
                 let time_ms = self.task.started_ms - MAX_REPORT_AGE_MS;
                 let nodes = (self.parts.lag_monitor).poll_lagging_members(context, time_ms);
                 let site = context.identity.site;
-                // The first pass has only sent the pings.
-                let has_reports = nodes.is_empty() || clock_ms > step.sent_ms;
-                if has_reports && nodes.len() <= MAX_ASKED_NODES || !may_own_site_lag(context) {
-                    let nodes = nodes.into_iter().take(MAX_ASKED_NODES);
-                    return self.search_index(site, nodes.map(|node| (site, node)).collect());
+                if !nodes.is_empty() && clock_ms - step.sent_ms < REPORT_TIMEOUT_MS {
+                    context.request_reconciliation();
+                } else if nodes.len() <= MAX_ASKED_NODES {
+                    let nodes = nodes.into_iter().map(|node| (site, node));
+                    return self.search_index(site, nodes.collect());
                 }
             }
             (Route::Local | Route::Missing, _) => {}
@@ -188,10 +183,9 @@ impl FanOut<'_, '_> {
         }
     }
 
-    /// As a holder of `site`, finds its copies.
+    /// As a holder of `site`, finds its copies. In its own site, each member first confirms its log ends.
     pub fn search_site(&mut self, site: SiteId) {
-        let context = &*self.parts.context;
-        if context.is_own_site(site) && may_own_site_lag(context) {
+        if self.parts.context.is_own_site(site) {
             self.open_step(Destination::Members, true);
         } else {
             self.search_index(site, Vec::new());
@@ -200,7 +194,7 @@ impl FanOut<'_, '_> {
 
     /// Proves the published copies of `site`, and asks for the others. This node lacks evidence of `lagging`.
     fn search_index(&mut self, site: SiteId, lagging: Vec<SiteNode>) {
-        let facts = self.load_facts(Some(site));
+        let (facts, start_ms) = (self.load_facts(Some(site)), self.get_window_start_ms());
         let (context, task) = (&mut *self.parts.context, &mut *self.task);
         // The pack of any copy can show that an event is no late evidence.
         let copies = match task.precedes_rule_change() {
@@ -224,7 +218,7 @@ impl FanOut<'_, '_> {
             return;
         }
         let has_copies = facts.iter_copies(&task.query.events).next().is_some();
-        let is_indexed = self.parts.replicas.is_indexed(site);
+        let is_indexed = self.parts.replicas.is_indexed_from(site, start_ms);
         let is_own_site = context.is_own_site(site);
         if is_own_site
             && !is_indexed
@@ -249,19 +243,15 @@ impl FanOut<'_, '_> {
         self.ask_nodes(site, &facts, others);
     }
 
-    /// As a decider with its site's `facts`, asks the members that may have a copy which those lack.
-    pub fn ask_own_site(&mut self, facts: &WindowFacts) {
-        let (context, start_ms) = (&*self.parts.context, self.get_window_start_ms());
-        let site = context.identity.site;
-        let is_complete = !may_own_site_lag(context) && self.parts.replicas.is_indexed(site);
-        // An archive has the flood entries that this node may have deleted, and can tell what is missing.
-        let needed_ms = if is_complete { start_ms } else { i64::MIN };
-        if !context.logs.has_history_from(needed_ms) && find_archive(context).is_some() {
+    /// As a decider, finds the copies in its own site that its index lacks.
+    pub fn ask_own_site(&mut self) {
+        let context = &*self.parts.context;
+        // Only a node with the whole history can tell what is missing. The others share an archive's pings.
+        let can_poll = context.logs.has_history_from(i64::MIN) && context.membership.is_in_core();
+        if !can_poll && find_archive(context).is_some() {
             self.open_step(Destination::Archive, true);
-        } else if is_complete {
-            self.ask_nodes(site, facts, Vec::new());
         } else {
-            self.search_site(site);
+            self.search_site(context.identity.site);
         }
     }
 

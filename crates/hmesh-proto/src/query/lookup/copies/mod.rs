@@ -16,10 +16,13 @@ mod route;
 mod step;
 mod suspects;
 mod task;
+mod unanswered;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use hmesh_api::{CopyAnswer, CopyCheck, CopyQuery, CopyScope, Health, LookupAnswer, RequestId};
+use hmesh_api::{
+    CopyAnswer, CopyCheck, CopyQuery, CopyScope, Health, LookupAnswer, Problem, RequestId,
+};
 use hmesh_correlate::{Engine, Witness};
 use hmesh_identity::SiteId;
 
@@ -30,8 +33,9 @@ use self::fan_out::FanOut;
 use self::relay::{Relay, compute_shared_hash};
 use self::route::Destination;
 use self::step::{EXTENSION_LEAD_MS, Step};
-use self::suspects::{SiteNode, WindowFacts, get_site_node};
+use self::suspects::{SiteNode, WindowFacts, get_site_node, get_window_start_ms};
 use self::task::{MAX_ASKED_NODES, MAX_OTHER_EVENTS, MAX_WITNESS_EVENTS, Task};
+use self::unanswered::UnansweredRequests;
 use super::Requester;
 use crate::context::{Context, Signal};
 use crate::detect::replicas::Replicas;
@@ -123,6 +127,7 @@ pub struct CopyFinder {
     /// The hashes of the keys whose witnesses were last refuted. Their other events are likely copies too.
     refuted_keys: VecDeque<u64>,
     relay: Relay,
+    unanswered: UnansweredRequests,
     recent_copies_until_ms: i64,
     /// The publication of the pack in use.
     published_ms: Option<i64>,
@@ -216,7 +221,7 @@ impl CopyFinder {
         } else if is_ring {
             fan_out.ask_sites(&facts, None);
         } else {
-            fan_out.ask_own_site(&facts);
+            fan_out.ask_own_site();
             if !fan_out.task.rule.is_site_local_key(key) {
                 fan_out.ask_owner(own_site);
             }
@@ -280,6 +285,9 @@ impl CopyFinder {
         }
         let (site, node) = (parts.context.identity.site, parts.context.identity.node);
         let rule = parts.context.rules.get_rule(query.key.rule);
+        let start_ms = rule.map_or(i64::MIN, |rule| {
+            get_window_start_ms(rule, &query.key, &query.events)
+        });
         let facts = (parts.replicas.get_engine(&site).zip(rule))
             .map(|(engine, rule)| WindowFacts::load(engine, rule, &query.key, &query.events))
             .unwrap_or_default();
@@ -293,7 +301,8 @@ impl CopyFinder {
         let is_flooded = facts.list_flooded_nodes().contains(&(site, node));
         let deleted_until_ms = parts.origin.get_deleted_until_ms();
         // A starting node may have yet to get its entries back.
-        let is_indexed = parts.replicas.is_indexed(site) && parts.context.membership.is_ready();
+        let is_indexed =
+            parts.replicas.is_indexed_from(site, start_ms) && parts.context.membership.is_ready();
         self.finish_step(parts, step, |context, task, _| {
             task.add_proof(context, positions);
             task.answer.is_partial |=
@@ -308,6 +317,11 @@ impl CopyFinder {
         true
     }
 
+    /// Returns the peers that leave requests for copies unanswered.
+    pub fn list_problems(&self, context: &Context) -> Vec<Problem> {
+        self.unanswered.list_problems(context)
+    }
+
     /// Whether `request` is one of this part's.
     pub fn has_request(&self, request: RequestId) -> bool {
         self.task_ids.contains_key(&request)
@@ -319,6 +333,9 @@ impl CopyFinder {
         (connection, request): Requester,
         answer: Option<LookupAnswer>,
     ) {
+        if let Some(peer) = parts.context.links.get_peer(connection) {
+            self.unanswered.record_answer(peer.node);
+        }
         let step = (self.task_ids.get(&request))
             .and_then(|id| self.tasks.get_mut(id)?.1.open_steps.get_mut(&request))
             .filter(|step| step.connections.contains(&connection));
@@ -348,6 +365,7 @@ impl CopyFinder {
         let clock_ms = parts.context.clock_ms;
         self.relay.expire_cache(clock_ms);
         self.relay.send_due_answers(parts.context);
+        self.unanswered.remove_expired(clock_ms);
         self.task_ids.clear();
         for (_, (client, mut task)) in std::mem::take(&mut self.tasks) {
             let end_ms = match client {
@@ -357,6 +375,7 @@ impl CopyFinder {
                 _ => task.started_ms + MAX_TASK_AGE_MS,
             };
             self.start_fan_out(parts, &mut task).advance_steps();
+            self.unanswered.expire_steps(parts.context, &mut task);
             if clock_ms >= end_ms && !task.open_steps.is_empty() {
                 let steps = std::mem::take(&mut task.open_steps).into_values();
                 let destinations = Vec::from_iter(steps.map(|step| step.destination));
@@ -394,7 +413,7 @@ impl CopyFinder {
     }
 
     /// Stores `task`, or answers `client` if no step is open.
-    fn put_task(&mut self, parts: &mut CopyParts<'_>, client: Client, task: Task) {
+    fn put_task(&mut self, parts: &mut CopyParts<'_>, client: Client, mut task: Task) {
         if !task.open_steps.is_empty() {
             (self.task_ids).extend(task.open_steps.keys().map(|step| (*step, task.id)));
             self.tasks.insert(task.id, (client, task));
@@ -402,6 +421,8 @@ impl CopyFinder {
         }
         match client {
             Client::Peer(requester, hash) => {
+                // The peers of an excluded node refuse it, so their silence proves nothing.
+                task.answer.is_partial |= parts.context.is_excluded();
                 (self.relay).send_answer(parts.context, requester, hash, task.answer)
             }
             Client::Comparison(key, node) => {

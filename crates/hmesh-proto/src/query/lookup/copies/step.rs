@@ -1,11 +1,12 @@
 //! One destination of a task, and how long it is awaited.
 //!
 //! Silence means "no copies" only if the destination is unreachable. A step follows its route through
-//! failovers, and ends unanswered in two ways:
+//! failovers, and ends unanswered in three ways:
 //!
 //! - A failure detector gives the destination up: the membership, or the age of a site's report.
 //! - Nothing suggests that it has a copy, and its link has been silent until the task's deadline. A
 //!   side that has just been cut off must decide before any detector has noticed that.
+//! - It has a backlog, and has answered nothing for 30 s (`unanswered`).
 
 use hmesh_api::{ConnectionId, CopyQuery, Lookup, RequestId};
 
