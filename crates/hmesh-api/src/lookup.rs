@@ -170,16 +170,19 @@ pub struct CopyAnswer {
     pub is_partial: bool,
     /// Whether this only extends the timeout, because the next hop is slow. The answer follows.
     pub is_pending: bool,
-    /// The answer to [`CopyQuery::summary`].
+    /// The answer to [`CopyQuery::summary`]. With `deletions`, it lists the only asked events that those
+    /// nodes may have had.
     pub summary: Option<EventSummary>,
 }
 
 /// What the copies of its events mean for a witness.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct CopyCheck {
     /// Whether it lacks two sources with them, or has lost its two hosts. The decider's index has
     /// then got those that belong in it.
     pub is_refuted: bool,
+    /// If it is refuted: the asked events of which a node may have had a copy that no longer exists.
+    pub presumed_copies: BTreeSet<EventId>,
     /// Whether every asked node that is reachable has answered.
     pub is_complete: bool,
     /// The time that the request took.

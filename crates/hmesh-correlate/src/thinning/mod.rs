@@ -29,7 +29,7 @@ use self::sufficient_set::SufficientSet;
 use self::term::{Item, Term};
 use self::unreleased::UnreleasedObservations;
 pub use self::unreleased::{MAX_UNRELEASED_BYTES, UnreleasedHandle};
-use crate::{Episode, Fact, Observation, ObservationOrigin, RuleSet};
+use crate::{Episode, EventId, Fact, Observation, ObservationOrigin, RuleSet};
 
 /// A window is flooded once it has more distinct events than this.
 pub const FLOOD_EVENT_COUNT: usize = 64;
@@ -73,6 +73,8 @@ pub struct ObservationThinner {
     unreleased: UnreleasedObservations,
     reserved_bytes: usize,
     last_cleanup_ms: i64,
+    /// The distinct ids that the rules give the last offered observation.
+    event_ids: Vec<EventId>,
     /// Scratch memory.
     facts: Vec<Fact>,
     items: Vec<WindowItem>,
@@ -163,6 +165,7 @@ impl ObservationThinner {
             unreleased: UnreleasedObservations::default(),
             reserved_bytes: 0,
             last_cleanup_ms: i64::MIN,
+            event_ids: Vec::new(),
             facts: Vec::new(),
             items: Vec::new(),
         }
@@ -179,7 +182,11 @@ impl ObservationThinner {
         self.rules.derive_facts(observation, &origin, &mut facts);
         let (mut is_flood, mut may_withhold) = (!facts.is_empty(), !facts.is_empty());
         let mut items = std::mem::take(&mut self.items);
+        self.event_ids.clear();
         for Fact { contribution, .. } in facts.drain(..) {
+            if !self.event_ids.contains(&contribution.get_event_id()) {
+                self.event_ids.push(contribution.get_event_id());
+            }
             let rule =
                 (self.rules.get_rule(contribution.key.rule)).expect("these rules derived the fact");
             let episode = rule.get_episode(&contribution.key, contribution.time_ms);
@@ -210,6 +217,16 @@ impl ObservationThinner {
             (_, true) => Admission::PublishFlood,
             _ => Admission::Publish,
         }
+    }
+
+    /// Returns the ids of the last offered observation. A rule that sums a field gives it another one.
+    pub fn get_last_event_ids(&self) -> &[EventId] {
+        &self.event_ids
+    }
+
+    /// Iterates over the windows that may have unreleased events.
+    pub fn iter_withholding_episodes(&self) -> impl Iterator<Item = &Episode> {
+        (self.withholding.iter()).filter_map(|index| Some(self.windows.get_index(*index)?.0))
     }
 
     /// Makes room for all `items` in their sets, or for none. Returns whether it did.

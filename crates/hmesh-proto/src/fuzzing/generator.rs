@@ -459,6 +459,22 @@ impl<'a> Generator<'a> {
                 first_sequence: self.generate_number(),
                 pieces: self.generate_list(Self::generate_value::<u8>).into(),
             },
+            8 if self.generate_value() => {
+                let filters = self.generate_list(|this| {
+                    let events = [this.generate_contribution().get_event_id()];
+                    let id = (this.generate_value::<u8>().into(), this.generate_number());
+                    crate::wire::EventFilter::from_events(
+                        id,
+                        &events,
+                        this.choose_value(&[0, 16, 4096]),
+                    )
+                });
+                match self.generate_value::<u8>() % 3 {
+                    0 => SiteMessage::StoreFilters(filters),
+                    1 => SiteMessage::RequestFilters,
+                    _ => SiteMessage::ReturnedFilters(filters),
+                }
+            }
             8 => SiteMessage::EndFloodBackup {
                 epoch: self.generate_number(),
             },

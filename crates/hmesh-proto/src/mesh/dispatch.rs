@@ -450,6 +450,15 @@ impl Mesh {
                 first_sequence,
                 pieces,
             ),
+            SiteMessage::StoreFilters(filters) => {
+                (self.filter_store).store_filters(&mut self.context, peer.node, filters)
+            }
+            SiteMessage::RequestFilters => {
+                (self.filter_store).return_filters(&mut self.context, peer.node, connection)
+            }
+            SiteMessage::ReturnedFilters(filters) => {
+                self.filter_recovery.handle_filters(peer.node, filters)
+            }
             SiteMessage::EndFloodBackup { epoch } => {
                 (self.backup_holder).handle_end(&mut self.context, &peer, epoch)
             }

@@ -43,7 +43,7 @@ use crate::query::health::HealthReports;
 use crate::query::host_search::HostSearch;
 use crate::query::lookup::{CopyFinder, CopyParts, Lookups};
 use crate::site::backpressure::Backpressure;
-use crate::site::flood_backup::{BackupHolder, BackupWriter};
+use crate::site::flood_backup::{BackupHolder, BackupWriter, FilterRecovery, FilterStore};
 use crate::site::lag::LagMonitor;
 use crate::site::membership::MIN_LATENESS_MS;
 use crate::site::membership::probe::Demotion;
@@ -83,6 +83,8 @@ pub struct Mesh {
     pub(crate) lag_monitor: LagMonitor,
     pub(crate) backup_writer: BackupWriter,
     pub(crate) backup_holder: BackupHolder,
+    pub(crate) filter_store: FilterStore,
+    pub(crate) filter_recovery: FilterRecovery,
     pub(crate) route_check: RouteCheck,
     pub(crate) gateway: Gateway,
     congestion: Congestion,
@@ -133,6 +135,8 @@ impl Mesh {
             origin: Origin::new(&mut context),
             replicator: Replicator::load(&mut context),
             backup_holder: BackupHolder::load(&mut context),
+            filter_store: FilterStore::load(&mut context),
+            filter_recovery: FilterRecovery::default(),
             context,
             replicas: Replicas::default(),
             tree: Tree::default(),
@@ -326,6 +330,7 @@ impl Mesh {
             context: &mut self.context,
             replicas: &mut self.replicas,
             origin: &mut self.origin,
+            filter_recovery: &mut self.filter_recovery,
             gateway: &self.gateway,
             ring: &mut self.ring,
             lag_monitor: &mut self.lag_monitor,
@@ -502,7 +507,12 @@ impl Mesh {
             }
         }
         self.origin.release_due_observations(&mut self.context);
-        (self.backup_writer).reconcile_backup(&mut self.context, &mut self.origin);
+        (self.backup_writer).reconcile_backup(
+            &mut self.context,
+            &mut self.origin,
+            &mut self.replicas,
+        );
+        self.filter_recovery.reconcile_requests(&mut self.context);
         self.backup_holder.publish_silent_backups(&mut self.context);
         self.route_signals();
         self.decider

@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use super::*;
 use crate::timing::COPY_WAIT_MS;
+use crate::wire::SiteMessage;
 use crate::{CopyScope, Lookup, LookupAnswer};
 
 const SITES: [(&str, usize); 4] = [
@@ -344,22 +345,81 @@ fn a_vessel_of_release_0_2_is_taken_to_have_every_event_of_the_time_of_its_flood
     check_unknown_flood(&mut fleet, &keys, 0);
 }
 
+fn wipe_and_restart(fleet: &mut Fleet, host: HostIndex) {
+    fleet.stop_host(host);
+    fleet.hosts[host].storage = MemoryStorage::default();
+    for _ in 0..2 {
+        fleet.restart_host(host);
+        fleet.run_for(REPAIR_MS);
+    }
+}
+
 #[test]
-fn a_node_that_has_lost_its_withheld_events_is_taken_to_have_had_every_event_of_their_time() {
+fn a_node_that_has_lost_its_withheld_events_and_their_filters_is_taken_to_have_had_every_event_of_their_time()
+ {
     for (origin, other) in HOST_PAIRS {
         let mut fleet = Fleet::start(&SITES);
+        fleet.add_filter(origin, |_, payload| {
+            !matches!(
+                payload,
+                Payload::Message(Message::Site(SiteMessage::StoreFilters(_)))
+            )
+        });
         let keys = ["replayed", "later"].map(|user| build_key(SMALL_RULE, user));
         keys.iter()
             .for_each(|key| submit_flood(&mut fleet, origin, key, None));
         fleet.run_for(REPAIR_MS);
-        fleet.stop_host(origin);
-        fleet.hosts[origin].storage = MemoryStorage::default();
-        for _ in 0..2 {
-            fleet.restart_host(origin);
-            fleet.run_for(REPAIR_MS);
-        }
+        wipe_and_restart(&mut fleet, origin);
         check_unknown_flood(&mut fleet, &keys, other);
     }
+}
+
+#[test]
+fn the_filters_of_a_lost_flood_tell_a_replay_from_a_second_source() {
+    for (origin, other) in HOST_PAIRS {
+        let mut fleet = Fleet::start(&SITES);
+        let keys = ["replayed", "new", "both"].map(|user| build_key(SMALL_RULE, user));
+        keys.iter()
+            .for_each(|key| submit_flood(&mut fleet, origin, key, Some("fw")));
+        // One of the two holders loses its disk too.
+        let holder = if origin == 0 { 2 } else { 7 };
+        fleet.stop_host(origin);
+        wipe_and_restart(&mut fleet, holder);
+        wipe_and_restart(&mut fleet, origin);
+        let [replayed, new, both] = &keys;
+        for key in [replayed, both] {
+            let copies = build_named_events(key, Some("fw"), (200..1000).step_by(20));
+            fleet.submit_observations(other, &copies);
+        }
+        fleet.expect_no_alert(both, REPAIR_MS);
+        for key in [new, both] {
+            fleet.submit_observations(other, &build_named_events(key, Some("fw"), [901]));
+            fleet.expect_alert(key, COPY_WAIT_MS);
+        }
+        fleet.expect_no_alert(replayed, 2 * REPAIR_MS);
+    }
+}
+
+#[test]
+fn a_replay_is_no_second_source_if_a_filter_in_the_middle_of_a_lost_flood_is_missing() {
+    let (mut fleet, key) = (Fleet::start(&SITES), build_key(SMALL_RULE, "target"));
+    fleet.add_filter(0, |_, payload| {
+        if let Payload::Message(Message::Site(SiteMessage::StoreFilters(filters))) = payload {
+            filters.retain(|filter| filter.id.1 != 2);
+        }
+        true
+    });
+    for index in 0..50 {
+        fleet.submit_observations(
+            0,
+            &build_named_events(&key, None, index * 20..(index + 1) * 20),
+        );
+        fleet.run_for(250);
+    }
+    fleet.run_for(TIMELY_MS);
+    wipe_and_restart(&mut fleet, 0);
+    fleet.submit_observations(1, &build_named_events(&key, None, (100..900).step_by(20)));
+    fleet.expect_no_alert(&key, 2 * REPAIR_MS);
 }
 
 #[test]

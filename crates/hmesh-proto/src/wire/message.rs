@@ -226,6 +226,11 @@ pub enum SiteMessage {
     MembersDiffer,
     /// Members that run, as far as the sender knows.
     Roster(Vec<super::MemberRecord>),
+    /// Filters of the sender's flooded events, which the receiver stores.
+    StoreFilters(Vec<super::EventFilter>),
+    /// Asks for the sender's stored filters.
+    RequestFilters,
+    ReturnedFilters(Vec<super::EventFilter>),
 }
 
 /// Selects the verdicts of `site` outside `covered` that a subscription carries in one direction.

@@ -1,10 +1,12 @@
 //! What travels on a connection.
 
+mod event_filter;
 mod member;
 mod message;
 mod sketch;
 mod summary;
 
+pub use self::event_filter::{EventFilter, FilterId};
 pub use self::member::*;
 pub use self::message::*;
 pub use hmesh_log::{Decoder, Encoder};

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use hmesh_api::RequestId;
-use hmesh_correlate::{Episode, Fact, RuleId, Source, Witness};
+use hmesh_correlate::{Episode, EventId, Fact, RuleId, Source, Witness};
 use hmesh_identity::SiteId;
 
 use super::arrivals::LateArrivals;
@@ -97,6 +97,8 @@ pub(super) struct Attempts {
     pub attempted_ms: i64,
     /// The hashes of the witnesses that the last requests for copies have refuted, the newest first.
     pub refuted_hashes: Vec<u64>,
+    /// The events of which a node may have had a copy that no longer exists.
+    pub presumed_copies: BTreeSet<EventId>,
 }
 
 #[derive(Default)]

@@ -28,6 +28,8 @@ const REFUTATION_BACKOFF_FACTOR: i64 = 16;
 /// A partial answer is requested again after this share of the candidate's age, up to [`MAX_RETRY_MS`].
 const RETRY_AGE_DIVISOR: i64 = 8;
 const MAX_RETRY_MS: i64 = 10_000;
+/// Beyond this, a refuted episode needs two hosts.
+const MAX_PRESUMED_COPIES: usize = 1 << 16;
 
 impl Decider {
     pub(super) fn request_copies(context: &mut Context, tier: Tier, proving: Box<Proving>) -> Next {
@@ -57,7 +59,7 @@ impl Decider {
             let mut state = std::mem::take(&mut candidate.state);
             let mut due_ms = context.clock_ms;
             if let State::AwaitingCopies(proving, _, requested_ms) = &mut state {
-                proving.copy_check = check;
+                proving.copy_check = check.clone();
                 // A gateway answers all ranks at once, and so does a link that fails or returns.
                 let is_shared =
                     is_vessel_node(&context.identity) && context.clock_ms > *requested_ms;
@@ -80,8 +82,12 @@ impl Decider {
         proving: Proving,
     ) -> Next {
         let (clock_ms, witness) = (parts.context.clock_ms, &proving.witness);
-        let check = proving.copy_check;
-        if check.is_refuted {
+        let check = &proving.copy_check;
+        // With further presumed copies, the next search can find another witness by node.
+        let presumed = &mut candidate.get_attempts().presumed_copies;
+        if presumed.len() < MAX_PRESUMED_COPIES && !check.presumed_copies.is_subset(presumed) {
+            presumed.extend(&check.presumed_copies);
+        } else if check.is_refuted {
             // The earliest witness, and the earliest by host.
             let hashes = &mut candidate.get_attempts().refuted_hashes;
             hashes.truncate(1);

@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use hmesh_correlate::{Fact, Key, Rule};
+use hmesh_correlate::{EventId, Fact, Key, Rule};
 use hmesh_identity::SiteId;
 
 use super::candidate::Tier;
@@ -116,9 +116,9 @@ pub struct GapQuery<'a> {
     pub may_be_flooded: bool,
 }
 
-/// The gaps of one index that can affect one episode.
+/// The gaps of one index that can affect one episode, and the events that have presumed copies.
 #[derive(Default)]
-pub struct Gaps(Vec<Gap>);
+pub struct Gaps(Vec<Gap>, BTreeSet<EventId>);
 
 impl Gaps {
     pub fn collect(
@@ -151,14 +151,25 @@ impl Gaps {
     }
 
     pub fn contains(&self, fact: &Fact) -> bool {
-        self.0.iter().any(|gap| gap.contains(fact))
+        self.has_presumed_copy(fact) || self.0.iter().any(|gap| gap.contains(fact))
+    }
+
+    /// Adds the `events` of which a node may have had a copy that no longer exists.
+    pub fn add_presumed_copies(&mut self, events: &BTreeSet<EventId>) {
+        self.1.extend(events);
+    }
+
+    fn has_presumed_copy(&self, fact: &Fact) -> bool {
+        self.1.contains(&fact.contribution.get_event_id())
     }
 
     /// Returns the causes of the gaps that contain one of `facts`.
     pub fn find_causes(&self, facts: &[Fact]) -> BTreeSet<GapCause> {
+        let is_presumed = facts.iter().any(|fact| self.has_presumed_copy(fact));
         (self.0.iter())
             .filter(|gap| facts.iter().any(|fact| gap.contains(fact)))
             .map(|gap| gap.cause)
+            .chain(is_presumed.then_some(GapCause::UnindexedCopies))
             .collect()
     }
 

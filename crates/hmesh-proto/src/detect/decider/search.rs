@@ -91,6 +91,9 @@ pub(super) fn collect_gaps(
         ring,
     } = parts;
     let mut gaps = Gaps::collect(context, replicas, replicator, ring, &query);
+    if let Some(attempts) = &candidate.attempts {
+        gaps.add_presumed_copies(&attempts.presumed_copies);
+    }
     if candidate.get_timers().has_gap_timed_out(context.clock_ms) {
         gaps.apply_timeout();
     }

@@ -7,7 +7,7 @@ use hmesh_identity::{Identity, NodeId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::UPDATE_INTERVAL_MS;
+use super::{SYNC_DELAY_MS, UPDATE_INTERVAL_MS};
 use crate::context::{Context, Signal, get_retention_time};
 use crate::log::{LogId, Stream};
 use crate::wire::Decoder;
@@ -16,8 +16,6 @@ use crate::wire::Decoder;
 const SILENCE_TIMEOUT_MS: i64 = 5 * UPDATE_INTERVAL_MS;
 /// A published backup stays until a node outside the core has stored its peers' evidence.
 const PUBLISHED_LIFETIME_MS: i64 = 180_000;
-/// The delay before an update is synced.
-const SYNC_DELAY_MS: i64 = 1000;
 /// The limits of one origin's updates. They cover its backups, of which half may be obsolete, and as
 /// many replaced ones.
 const MAX_ORIGIN_BYTES: usize = 4 * MAX_UNRELEASED_BYTES;

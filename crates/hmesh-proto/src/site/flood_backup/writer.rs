@@ -7,8 +7,10 @@ use hmesh_correlate::UnreleasedHandle;
 use hmesh_identity::NodeId;
 use rand::Rng;
 
-use super::UPDATE_INTERVAL_MS;
+use super::filters::FilterSender;
+use super::{UPDATE_INTERVAL_MS, rank_holders};
 use crate::context::Context;
+use crate::detect::replicas::Replicas;
 use crate::log::merkle::{Head, hash_leaves};
 use crate::log::{CHUNK_ENTRIES, ChunkId, LogId, Piece, Stream, encode_observation};
 use crate::placement::REPLICA_COUNT;
@@ -41,6 +43,7 @@ pub struct BackupWriter {
     backups: Vec<Backup>,
     /// The replaced backups, each with the time at which it ends.
     replaced: Vec<(LogId, i64)>,
+    filters: FilterSender,
     holders: Vec<NodeId>,
     next_update_ms: i64,
 }
@@ -99,11 +102,16 @@ impl Backup {
 }
 
 impl BackupWriter {
-    pub fn reconcile_backup(&mut self, context: &mut Context, origin: &mut Origin) {
+    pub fn reconcile_backup(
+        &mut self,
+        context: &mut Context,
+        origin: &mut Origin,
+        replicas: &mut Replicas,
+    ) {
         if context.membership.view.enrolled_count < 2 {
             return;
         }
-        if self.backups.is_empty() && !origin.is_withholding() {
+        if self.backups.is_empty() && !origin.is_withholding() && origin.flooded.events.is_empty() {
             // A short burst is released by then, and needs no backup.
             self.next_update_ms = context.clock_ms + UPDATE_INTERVAL_MS;
         }
@@ -111,8 +119,16 @@ impl BackupWriter {
         if is_update_due {
             self.next_update_ms = context.clock_ms + UPDATE_INTERVAL_MS;
             self.update_backups(context, origin.take_new_unreleased());
+            // A scanner floods every node and has an alert, and its floods must add no packets.
+            let has_alert = replicas
+                .get_engine(&context.identity.site)
+                .is_some_and(|engine| {
+                    (origin.iter_withholding_episodes())
+                        .any(|episode| engine.is_marked_decided(episode))
+                });
+            (self.filters).add_events(context, std::mem::take(&mut origin.flooded), !has_alert);
         }
-        if self.backups.is_empty() && self.replaced.is_empty() {
+        if self.backups.is_empty() && self.replaced.is_empty() && self.filters.is_empty() {
             return self.holders.clear();
         }
         self.select_holders(context);
@@ -120,6 +136,7 @@ impl BackupWriter {
             (self.holders.iter())
                 .filter_map(|holder| Some((*holder, require_member_link(context, *holder)?))),
         );
+        self.filters.send_filters(context, &links);
         let mut has_sent_all = true;
         for link in &links {
             has_sent_all &= self.send_updates(context, *link, is_update_due);
@@ -190,21 +207,15 @@ impl BackupWriter {
         }
     }
 
-    /// Replaces dead holders by the members that follow this node's id, which spreads the backups evenly.
+    /// Replaces dead holders.
     fn select_holders(&mut self, context: &Context) {
-        let (view, own_node) = (&context.membership.view, context.identity.node);
-        (self.holders).retain(|holder| view.alive.binary_search(holder).is_ok());
-        while self.holders.len() < REPLICA_COUNT - 1
-            && let Some((_, node)) = (view.order.iter().enumerate())
-                .filter(|(_, node)| **node != own_node && !self.holders.contains(node))
-                .min_by_key(|(index, node)| {
-                    (
-                        *index >= view.capable_count,
-                        node.0.wrapping_sub(own_node.0),
-                    )
-                })
-        {
-            self.holders.push(*node);
+        let alive = &context.membership.view.alive;
+        (self.holders).retain(|holder| alive.binary_search(holder).is_ok());
+        if self.holders.len() < REPLICA_COUNT - 1 {
+            let mut members = rank_holders(context, true);
+            members.retain(|node| !self.holders.contains(node));
+            self.holders.extend(members);
+            self.holders.truncate(REPLICA_COUNT - 1);
         }
     }
 }

@@ -18,6 +18,29 @@ const MAX_UNSYNCED_MS: i64 = 10_000;
 const CHUNKS_PER_SLICE: usize = 64;
 /// About 2 MB.
 const MAX_DATED_CHUNKS: usize = 28_672;
+/// More events in one update would get under 8 bits each in their filters.
+const MAX_FLOODED_EVENTS: usize = 1 << 17;
+
+/// The events that this node has withheld or put in its flood log, and that no filter has yet.
+#[derive(Default)]
+pub struct FloodedEvents {
+    pub events: Vec<EventId>,
+    /// The times of the events beyond [`MAX_FLOODED_EVENTS`].
+    pub overflow: Option<TimeRange>,
+}
+
+impl FloodedEvents {
+    pub fn add_events(&mut self, events: &[EventId]) {
+        for event in events {
+            if self.events.len() < MAX_FLOODED_EVENTS {
+                self.events.push(*event);
+            } else {
+                let times = self.overflow.unwrap_or(TimeRange::EMPTY);
+                self.overflow = Some(times.merge(TimeRange::from_time(event.time_ms)));
+            }
+        }
+    }
+}
 
 /// The event times of the blocks of withheld logs, so that a search reads only a few blocks. It is
 /// a cache: a block of an earlier run gets its item when it is first read.
@@ -84,6 +107,17 @@ impl WrittenFloods {
             self.0.insert(end.log, 0..u32::MAX.into());
             context.store_state(Self::STATE_NAME, &Some(&self.0));
         }
+    }
+
+    /// Returns the events of those of this node's flood `facts` whose logs peers have returned a part of.
+    pub fn list_events_of_returned_logs(&self, facts: &[&Fact]) -> BTreeSet<EventId> {
+        let positions = facts.iter().map(|fact| Position::from(fact.source));
+        let returned = positions.filter(|position| !self.0.contains(*position));
+        let logs = BTreeSet::from_iter(returned.map(|position| position.log));
+        (facts.iter())
+            .filter(|fact| logs.contains(&Position::from(fact.source).log))
+            .map(|fact| fact.contribution.get_event_id())
+            .collect()
     }
 
     /// Returns the newest of this node's flood `facts` of one key that peers have returned. That is a

@@ -6,12 +6,12 @@ mod summary;
 mod withheld;
 
 use hmesh_api::{Output, Problem, SubmissionId, SubmitError};
-use hmesh_correlate::{Admission, Observation, ObservationThinner, UnreleasedHandle};
+use hmesh_correlate::{Admission, Episode, Observation, ObservationThinner, UnreleasedHandle};
 use hmesh_identity::Uplink;
 use rand::Rng;
 use rustc_hash::FxHashSet;
 
-pub use self::copies::WithheldSearch;
+pub use self::copies::{FloodedEvents, WithheldSearch};
 use self::copies::{WithheldTimes, WrittenFloods};
 use self::repeat_filter::RepeatFilter;
 pub use self::summary::SummaryBuilder;
@@ -25,6 +25,7 @@ pub struct Origin {
     withheld: WithheldLogs,
     withheld_times: WithheldTimes,
     pub written_floods: WrittenFloods,
+    pub flooded: FloodedEvents,
 }
 
 fn create_thinner(context: &Context) -> ObservationThinner {
@@ -49,6 +50,7 @@ impl Origin {
             withheld: WithheldLogs::default(),
             withheld_times: WithheldTimes::default(),
             written_floods: WrittenFloods::load(context),
+            flooded: FloodedEvents::default(),
         }
     }
 
@@ -91,10 +93,11 @@ impl Origin {
                 && !(self.repeat_filter.find_chunk(hash))
                     .is_some_and(|chunk| context.logs.rewrite_entry(chunk, &entry))
             {
-                match self
-                    .thinner
-                    .offer_observation(observation, context.clock_ms)
-                {
+                let admission = (self.thinner).offer_observation(observation, context.clock_ms);
+                if admission != Admission::Publish {
+                    self.flooded.add_events(self.thinner.get_last_event_ids());
+                }
+                match admission {
                     Admission::Publish => unflooded.push(entry),
                     Admission::PublishFlood => flooded.push(entry),
                     Admission::Withhold => {
@@ -140,6 +143,11 @@ impl Origin {
     /// Whether [`Self::release_withheld_log`] may have something to publish.
     pub fn is_withholding(&self) -> bool {
         self.thinner.is_withholding()
+    }
+
+    /// Iterates over the windows that may have unreleased events.
+    pub fn iter_withholding_episodes(&self) -> impl Iterator<Item = &Episode> {
+        self.thinner.iter_withholding_episodes()
     }
 
     /// Returns a handle of each observation since the last call that a release may have to publish.

@@ -49,6 +49,7 @@ fn decide_events(event_ids: [Range<u32>; 2]) -> Vec<VerdictOutcome> {
         if let crate::context::Signal::CopiesRequested { request, .. } = signal {
             let check = crate::CopyCheck {
                 duration_ms: 0,
+                presumed_copies: Default::default(),
                 is_refuted: false,
                 is_complete: true,
             };

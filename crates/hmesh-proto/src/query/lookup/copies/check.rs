@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use hmesh_api::{CopyAnswer, CopyCheck, CopyQuery};
-use hmesh_correlate::{Fact, Rule, Witness};
-use hmesh_identity::{NodeId, SiteId};
+use hmesh_correlate::{EventId, Fact, Rule, Witness};
+use hmesh_identity::SiteId;
 use hmesh_verdict::trust::NodeKeys;
 
 use super::task::Task;
@@ -27,9 +27,9 @@ pub fn evaluate_answer(
 ) -> (CopyCheck, Vec<Fact>) {
     let copies = verify_copies(context, rule, query, answer);
     let mut check = CopyCheck {
-        is_refuted: false,
         is_complete: !answer.is_partial,
         duration_ms: context.clock_ms - task.started_ms,
+        ..CopyCheck::default()
     };
     if copies.is_empty() && answer.deletions.is_empty() && indexed_copies.is_empty() {
         return (check, Vec::new());
@@ -47,7 +47,7 @@ pub fn evaluate_answer(
             (site.and_then(|_| keys.assign_alias(&copy.origin))).unwrap_or(fact.source.node);
         fact
     }));
-    check.is_refuted = is_refuted(task, &witness, &aliased);
+    (check.is_refuted, check.presumed_copies) = test_witness(task, &witness, &aliased);
     (check, copies.into_iter().map(|copy| copy.fact).collect())
 }
 
@@ -74,9 +74,9 @@ pub fn verify_copies(
     copies
 }
 
-/// Whether `witness` has lost its two sources, or its two hosts, to `copies`. A witness by node also
-/// loses them to a node that has deleted the time of every event that it lacks.
-fn is_refuted(task: &Task, witness: &Witness, copies: &[Fact]) -> bool {
+/// Returns whether `witness` has lost its two sources, or its two hosts, to `copies`. A witness by node also
+/// loses them to a node that may have deleted every event that it lacks. Those events are then returned.
+fn test_witness(task: &Task, witness: &Witness, copies: &[Fact]) -> (bool, BTreeSet<EventId>) {
     let (rule, query, deletions) = (&task.rule, &task.query, &task.answer.deletions);
     let get_event = |fact: &Fact| fact.contribution.get_event_id();
     let mut facts = witness.facts.clone();
@@ -88,14 +88,28 @@ fn is_refuted(task: &Task, witness: &Witness, copies: &[Fact]) -> bool {
     );
     let (key, time_ms) = (&query.key, witness.time_ms);
     if rule.has_two_hosts(key, time_ms, &witness.facts) {
-        return !rule.has_two_hosts(key, time_ms, &facts);
+        return (!rule.has_two_hosts(key, time_ms, &facts), BTreeSet::new());
+    } else if rule.evaluate_at(key, time_ms, &facts).is_none() {
+        return (true, BTreeSet::new());
     }
-    let may_have_held_all = |&(node, deleted_until_ms): &(NodeId, i64)| {
+    let mut presumed = BTreeSet::new();
+    for &(node, until_ms) in deletions {
         let held = facts.iter().filter(|fact| fact.source.node == node.0);
         let held = BTreeSet::from_iter(held.map(get_event));
         // Before the rule's change, the deleted flood may be of any key.
-        !(held.is_empty() && task.precedes_rule_change())
-            && (query.events.difference(&held)).all(|event| event.time_ms <= deleted_until_ms)
-    };
-    rule.evaluate_at(key, time_ms, &facts).is_none() || deletions.iter().any(may_have_held_all)
+        if held.is_empty() && task.precedes_rule_change() {
+            continue;
+        }
+        let deleted = &BTreeSet::from_iter(task.iter_deleted_events(until_ms).copied()) - &held;
+        let mut facts = facts.clone();
+        for fact in (witness.facts.iter()).filter(|fact| deleted.contains(&get_event(fact))) {
+            let mut copy = fact.clone();
+            copy.source.node = node.0;
+            facts.push(copy);
+        }
+        if rule.evaluate_at(key, time_ms, &facts).is_none() {
+            presumed.extend(deleted);
+        }
+    }
+    (!presumed.is_empty(), presumed)
 }

@@ -308,8 +308,10 @@ impl FanOut<'_, '_> {
             let facts = self.load_facts(Some(site));
             let newest_ms = (facts.list_events_of(node).last().map(|event| event.time_ms))
                 .filter(|_| facts.list_flooded_nodes().contains(&(site, node)));
-            let deletion = newest_ms.map(|time_ms| (node, time_ms + RELEASE_DELAY_MS));
-            return self.task.answer.deletions.extend(deletion);
+            if let Some(time_ms) = newest_ms {
+                (self.task).add_deletion(node, time_ms + RELEASE_DELAY_MS, None);
+            }
+            return;
         } else if node != self.parts.context.identity.node {
             self.open_step(Destination::Origin(site, node), is_required);
             return;

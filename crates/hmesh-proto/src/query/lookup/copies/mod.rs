@@ -42,6 +42,7 @@ use crate::detect::replicas::Replicas;
 use crate::fleet::ring::RingOwner;
 use crate::fleet::uplink::Gateway;
 use crate::log::{Coverage, Position, Stream};
+use crate::site::flood_backup::{FilterMatch, FilterRecovery};
 use crate::site::lag::LagMonitor;
 use crate::site::origin::{Origin, WithheldSearch};
 use crate::timing::COPY_WAIT_MS;
@@ -65,6 +66,7 @@ pub struct CopyParts<'a> {
     pub context: &'a mut Context,
     pub replicas: &'a mut Replicas,
     pub origin: &'a mut Origin,
+    pub filter_recovery: &'a mut FilterRecovery,
     pub gateway: &'a Gateway,
     pub ring: &'a mut RingOwner,
     pub lag_monitor: &'a mut LagMonitor,
@@ -296,8 +298,16 @@ impl CopyFinder {
             .map(|fact| fact.source.into())
             .collect();
         let lost_until_ms = withheld.unconfirmed.map(|event| event.time_ms);
+        let filter_match = match lost_until_ms.filter(|_| !facts.is_truncated) {
+            Some(_) => {
+                let flood_facts = Vec::from_iter(facts.iter_flood_facts(node));
+                let published =
+                    (parts.origin.written_floods).list_events_of_returned_logs(&flood_facts);
+                (parts.filter_recovery).match_events(parts.context, &published, &query.events)
+            }
+            None => FilterMatch::Unknown,
+        };
         positions.extend(withheld.publish_copies(parts.context, &positions));
-        let oldest_ms = query.events.first().map(|event| event.time_ms);
         let is_flooded = facts.list_flooded_nodes().contains(&(site, node));
         let deleted_until_ms = parts.origin.get_deleted_until_ms();
         // A starting node may have yet to get its entries back.
@@ -308,11 +318,19 @@ impl CopyFinder {
             task.answer.is_partial |=
                 !is_indexed || (context.logs).has_unreadable(|log| log.stream == Stream::Withheld);
             // The deleted flood of another key hides only the episodes that precede their rule.
-            let until_ms = deleted_until_ms
-                .filter(|_| is_flooded || task.precedes_rule_change())
-                .max(lost_until_ms)
-                .filter(|time_ms| oldest_ms <= Some(*time_ms));
-            (task.answer.deletions).extend(until_ms.map(|time_ms| (node, time_ms)));
+            if let Some(time_ms) =
+                deleted_until_ms.filter(|_| is_flooded || task.precedes_rule_change())
+            {
+                task.add_deletion(node, time_ms, None);
+            }
+            match (lost_until_ms, filter_match) {
+                (None, _) => {}
+                (_, FilterMatch::Pending) => task.answer.is_partial = true,
+                (Some(time_ms), FilterMatch::Unknown) => task.add_deletion(node, time_ms, None),
+                (Some(time_ms), FilterMatch::Events(events)) => {
+                    task.add_deletion(node, time_ms, Some(events))
+                }
+            }
         });
         true
     }

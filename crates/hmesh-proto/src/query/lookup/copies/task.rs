@@ -1,11 +1,12 @@
 //! One request for copies that this node has yet to answer, and its open steps.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use hmesh_api::{CopyAnswer, CopyQuery, CopyScope, RequestId};
-use hmesh_correlate::{Rule, VALID_TIMES_MS};
+use hmesh_api::{CopyAnswer, CopyQuery, CopyScope, EventSummary, RequestId};
+use hmesh_correlate::{EventId, Rule, VALID_TIMES_MS};
+use hmesh_identity::NodeId;
 
 use super::step::Step;
 use crate::context::Context;
@@ -81,9 +82,47 @@ impl Task {
         }
     }
 
+    /// Records that `node` no longer has its withheld events up to `until_ms`. `events` are the only ones
+    /// of the query that it may have had, if that is known.
+    pub fn add_deletion(&mut self, node: NodeId, until_ms: i64, events: Option<BTreeSet<EventId>>) {
+        let mut asked = self.query.events.iter().chain(&self.query.other_events);
+        if asked.any(|event| event.time_ms <= until_ms) {
+            self.merge_deleted_events(events);
+            self.answer.deletions.push((node, until_ms));
+        }
+    }
+
+    /// Adds the `events` of further deletions to those of the answer. `None` stands for all events.
+    fn merge_deleted_events(&mut self, mut events: Option<BTreeSet<EventId>>) {
+        if !self.answer.deletions.is_empty() {
+            let former = self
+                .answer
+                .summary
+                .take()
+                .and_then(|summary| summary.events);
+            events = events.zip(former).map(|(events, former)| &events | &former);
+        }
+        self.answer.summary = events.map(|events| EventSummary {
+            events: Some(events),
+            ..EventSummary::default()
+        });
+    }
+
+    /// Iterates over the query's events that a deletion up to `until_ms` may have removed.
+    pub fn iter_deleted_events(&self, until_ms: i64) -> impl Iterator<Item = &EventId> {
+        let listed = (self.answer.summary.as_ref()).and_then(|summary| summary.events.as_ref());
+        (self.query.events.iter().chain(&self.query.other_events)).filter(move |event| {
+            event.time_ms <= until_ms && listed.is_none_or(|listed| listed.contains(event))
+        })
+    }
+
     pub fn merge_answer(&mut self, answer: CopyAnswer) {
         self.answer.is_partial |= answer.is_partial;
-        self.answer.summary = answer.summary;
+        if self.query.summary.is_some() {
+            self.answer.summary = answer.summary;
+        } else if !answer.deletions.is_empty() {
+            self.merge_deleted_events(answer.summary.and_then(|summary| summary.events));
+        }
         (self.answer.proofs).extend(answer.proofs.into_iter().take(MAX_ANSWER_ITEMS));
         (self.answer.deletions).extend(answer.deletions.into_iter().take(MAX_ANSWER_ITEMS));
     }
