@@ -33,7 +33,7 @@ A witness of two hosts asks only its own flooded nodes, so an ordinary attack on
 | How does the origin find an event? | it keeps the time range of each 1,024 entries in memory, and reads only those blocks | an index of withheld events, which costs every event. The store's own ranges cover whole segments of up to 80,000 chunks |
 | Does it need the rule? | yes, because a sum's facts hash the amount into the fingerprint. Without the rule it refuses, and is asked again | the observation's fingerprint, which the ring's facts do not have |
 | How many rounds? | a request also lists up to 512 other events of the window that a flooded node has not published | the witness alone: each refutation exposes the next witness, at a satellite round trip each |
-| How many nodes? | 16 for each site: the key's flooded nodes that share the most events first | all: a scanner without host names floods 6,000, and every site decides its episode |
+| How many nodes? | 16 for each site, or all that share events: the key's flooded nodes that share the most first | all: a scanner without host names floods 6,000, and every site decides its episode |
 | What if it does not answer? | a node that seems connected is asked again for 30 s. One that is down or cut off is not awaited | deciding after one timeout, which makes overload a false alert |
 
 ## What failed

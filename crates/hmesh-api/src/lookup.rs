@@ -117,7 +117,7 @@ pub enum CopyScope {
 pub struct CopyQuery {
     /// The witness's key.
     pub key: Key,
-    /// The witness's events.
+    /// The witness's events. With a `summary` of one millisecond, the first and last one to summarize.
     pub events: BTreeSet<EventId>,
     /// Further events of the key, about which only flooded nodes are asked.
     pub other_events: BTreeSet<EventId>,
@@ -153,7 +153,8 @@ pub struct EventSummary {
     pub event_count: u64,
     /// The time of the newest.
     pub newest_ms: Option<i64>,
-    /// The sum of the hashes of the settled ones, by the index of their slice.
+    /// The sum of the hashes of the settled ones, by the index of their slice. The slices of one
+    /// millisecond are ranges of fingerprints.
     pub digests: BTreeMap<i64, u64>,
     /// The settled ones, if they are listed.
     pub events: Option<BTreeSet<EventId>>,

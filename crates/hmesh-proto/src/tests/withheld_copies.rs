@@ -546,3 +546,48 @@ fn the_floods_of_six_collectors_are_compared() {
     }
     fleet.expect_alert(&key, COPY_WAIT_MS + TIMELY_MS);
 }
+
+#[test]
+fn the_floods_of_twenty_collectors_are_compared() {
+    // Only host 19, which shares the fewest events, has event 300.
+    for is_episode in [true, false] {
+        let (mut fleet, key) = (
+            Fleet::start(&[("port", 20)]),
+            build_key(SMALL_RULE, "target"),
+        );
+        for host in 0..20 {
+            let event_ids = (0..600).filter(|event_id| match host {
+                19 => *event_id >= 20 && (is_episode || *event_id != 300),
+                _ => *event_id != 300,
+            });
+            fleet.submit_observations(host, &build_named_events(&key, Some("fw"), event_ids));
+        }
+        match is_episode {
+            true => fleet.expect_alert(&key, COPY_WAIT_MS + TIMELY_MS),
+            false => fleet.expect_no_alert(&key, 2 * COPY_WAIT_MS),
+        }
+    }
+}
+
+#[test]
+fn floods_that_differ_among_many_events_of_one_millisecond_are_two_sources() {
+    for (missing_ids, is_episode) in [([5000, 7000], true), ([5000, 10_000], false)] {
+        let (mut fleet, key) = (
+            Fleet::start(&[("port", 3)]),
+            build_key(SMALL_RULE, "target"),
+        );
+        for (host, missing_id) in missing_ids.into_iter().enumerate() {
+            let event_ids = (0..10_000).filter(|event_id| *event_id != missing_id);
+            let mut events = build_named_events(&key, Some("fw"), event_ids);
+            for event in &mut events {
+                event.time_ms =
+                    event.time_ms.min(START_MS + 100) + i64::from(event.fingerprint >= 9900);
+            }
+            fleet.submit_observations(host, &events);
+        }
+        match is_episode {
+            true => fleet.expect_alert(&key, COPY_WAIT_MS + TIMELY_MS),
+            false => fleet.expect_no_alert(&key, 2 * COPY_WAIT_MS),
+        }
+    }
+}

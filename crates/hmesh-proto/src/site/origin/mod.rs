@@ -14,7 +14,7 @@ use rustc_hash::FxHashSet;
 pub use self::copies::{FloodedEvents, WithheldSearch};
 use self::copies::{WithheldTimes, WrittenFloods};
 use self::repeat_filter::RepeatFilter;
-pub use self::summary::SummaryBuilder;
+pub use self::summary::{SummaryBuilder, compute_slice_length};
 use self::withheld::WithheldLogs;
 use crate::context::Context;
 use crate::log::{Position, Stream, encode_observation, get_event_time};

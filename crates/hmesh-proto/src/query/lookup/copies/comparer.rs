@@ -8,7 +8,7 @@ use hmesh_identity::SiteId;
 
 use super::comparison::{Comparison, Requests};
 use super::suspects::{SiteNode, WindowFacts};
-use super::task::{MAX_ASKED_NODES, Task};
+use super::task::Task;
 use super::{Client, CopyFinder, CopyParts};
 use crate::context::Context;
 use crate::encoding::compute_hash;
@@ -127,7 +127,7 @@ impl CopyFinder {
         let times = window.start - rule.horizon_ms()..window.end;
         let facts =
             WindowFacts::load_times(engine, &episode.key, [times.start..window.start, window]);
-        let nodes = facts.list_compared_nodes(MAX_ASKED_NODES);
+        let nodes = facts.list_compared_nodes();
         // The ring leaves the nodes of one site to that site.
         let first = *nodes.first()?;
         (nodes.iter()).find(|node| node.0 != first.0 || site.is_some() && **node != first)?;
@@ -169,9 +169,9 @@ impl CopyFinder {
             Vec::from_iter((requests.publications.into_iter()).map(|(node, events)| {
                 (node, Client::Publication, build_query(node, events, None))
             }));
-        if let Some(summary) = requests.summary {
+        if let Some((summary, bounds)) = requests.summary {
             queries.extend(self.comparisons[key].nodes.iter().map(|node| {
-                let query = build_query(*node, BTreeSet::new(), Some(summary.clone()));
+                let query = build_query(*node, bounds.clone(), Some(summary.clone()));
                 (*node, Client::Comparison(key.clone(), *node), query)
             }));
         }

@@ -270,7 +270,8 @@ impl FanOut<'_, '_> {
         let is_index_partial = facts.is_truncated || self.is_rule_new;
         unrelated.retain(|_| is_index_partial);
         let mut asked = BTreeMap::from_iter(others.into_iter().map(|node| (node, true)));
-        let limit = asked.len() + MAX_ASKED_NODES;
+        // Any collector of a shared flood may be the one with every event.
+        let limit = asked.len() + MAX_ASKED_NODES.max(facts.list_compared_nodes().len());
         for (nodes, is_required) in [
             (facts.list_flooded_nodes(), true),
             (self.list_incomplete_nodes(site), true),
@@ -329,7 +330,11 @@ impl FanOut<'_, '_> {
         let summary = query.summary.clone().map(|summary| {
             let facts = (self.parts.replicas.get_engine(&context.identity.site))
                 .map(|engine| WindowFacts::load_times(engine, &query.key, [summary.times.clone()]));
-            SummaryBuilder::new(summary, facts.unwrap_or_default().list_events_of(node))
+            SummaryBuilder::new(
+                summary,
+                &query.events,
+                facts.unwrap_or_default().list_events_of(node),
+            )
         });
         let withheld = WithheldSearch::new(
             context,

@@ -9,6 +9,8 @@ use hmesh_identity::{NodeId, SiteId};
 
 /// Bounds each read of the index.
 const MAX_READ_FACTS: usize = 1 << 14;
+/// More nodes cannot be flooded within [`MAX_READ_FACTS`].
+const MAX_COMPARED_NODES: usize = MAX_READ_FACTS / FLOOD_EVENT_COUNT;
 
 pub type SiteNode = (SiteId, NodeId);
 
@@ -134,8 +136,8 @@ impl WindowFacts {
         facts.map(|fact| fact.contribution.get_event_id()).collect()
     }
 
-    /// Returns up to `limit` nodes: those that share an event with a flooded node, most first, and so those too.
-    pub fn list_compared_nodes(&self, limit: usize) -> Vec<SiteNode> {
+    /// Returns the nodes that share an event with a flooded node, most first, and so those too.
+    pub fn list_compared_nodes(&self) -> Vec<SiteNode> {
         let flooded = BTreeSet::from_iter(self.list_flooded_nodes());
         let mut shared_counts = BTreeMap::<SiteNode, usize>::new();
         for holders in self.group_by_event().into_values() {
@@ -145,7 +147,7 @@ impl WindowFacts {
         }
         let mut nodes = Vec::from_iter(shared_counts.keys().copied());
         nodes.sort_by_key(|node| Reverse(shared_counts[node]));
-        nodes.truncate(limit);
+        nodes.truncate(MAX_COMPARED_NODES);
         nodes
     }
 
