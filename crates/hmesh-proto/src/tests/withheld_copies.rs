@@ -326,8 +326,8 @@ fn check_unknown_flood(fleet: &mut Fleet, [replayed, later]: &[Key; 2], other: H
     fleet.expect_no_alert(replayed, 2 * REPAIR_MS);
 }
 
-#[test]
-fn a_vessel_of_release_0_2_is_taken_to_have_every_event_of_the_time_of_its_flood() {
+/// Returns a fleet whose hosts 5 to 7 report release 0.2.3, answer no lookup and decide nothing.
+fn start_fleet_with_old_vessel() -> Fleet {
     let mut fleet = Fleet::start(&SITES);
     for host in 5..8 {
         fleet.add_filter(host, |_, payload| {
@@ -337,8 +337,63 @@ fn a_vessel_of_release_0_2_is_taken_to_have_every_event_of_the_time_of_its_flood
             !matches!(payload, Payload::Message(Message::LookupAnswer(..)))
         });
         fleet.restart_host(host);
+        fleet.suppress_own_verdicts(host);
     }
     fleet.run_for(REPAIR_MS);
+    fleet
+}
+
+#[test]
+fn the_ring_decides_an_event_that_follows_a_flood_and_its_replay_on_a_vessel_of_release_0_2() {
+    for (event_id, timeout_ms) in [(40_000, 2 * COPY_WAIT_MS), (2000, 13 * 60_000)] {
+        let (mut fleet, key) = (
+            start_fleet_with_old_vessel(),
+            build_key(SMALL_RULE, "target"),
+        );
+        submit_flood(&mut fleet, 6, &key, Some("fw"));
+        fleet.submit_observations(5, &build_named_events(&key, Some("fw"), [600, 602]));
+        fleet.expect_no_alert(&key, 2 * REPAIR_MS);
+        fleet.submit_observations(7, &build_named_events(&key, Some("fw"), [event_id]));
+        fleet.expect_alert(&key, timeout_ms);
+    }
+}
+
+/// Replays the event of second `replayed_second` of a flood of an old vessel, which lasts for another minute.
+fn replay_running_flood_of_old_vessel(replayed_second: u32) {
+    let (mut fleet, key) = (
+        start_fleet_with_old_vessel(),
+        build_key(SMALL_RULE, "target"),
+    );
+    for second in 0..replayed_second + 60 {
+        let events =
+            build_named_events(&key, None, (second * 1000..(second + 1) * 1000).step_by(10));
+        fleet.submit_observations(6, &events);
+        if second == replayed_second {
+            fleet.submit_observations(0, &events[..1]);
+        }
+        fleet.run_for(1000);
+    }
+    fleet.run_for(13 * 60_000);
+    assert!(
+        !fleet.has_verified_alert(fleet.console, &key),
+        "a replay has raised an alert"
+    );
+}
+
+#[test]
+fn a_replay_of_the_start_of_a_running_flood_of_release_0_2_is_no_second_source() {
+    replay_running_flood_of_old_vessel(20);
+}
+
+#[test]
+#[should_panic(expected = "a replay has raised an alert")]
+fn a_replay_of_a_later_part_of_a_running_flood_of_release_0_2_is_no_second_source() {
+    replay_running_flood_of_old_vessel(50);
+}
+
+#[test]
+fn a_vessel_of_release_0_2_is_taken_to_have_every_event_of_the_time_of_its_flood() {
+    let mut fleet = start_fleet_with_old_vessel();
     let keys = ["replayed", "later"].map(|user| build_key(SMALL_RULE, user));
     keys.iter()
         .for_each(|key| submit_flood(&mut fleet, 6, key, None));

@@ -5,7 +5,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use hmesh_api::RequestId;
 use hmesh_identity::SiteId;
 
-use super::route::{Destination, Route, STARTUP_MS, find_archive, is_site_lagging, must_ask_site};
+use super::old_vessels::ReleaseWaits;
+use super::route::{
+    Destination, Route, STARTUP_MS, find_archive, is_reporting, is_site_lagging, must_ask_site,
+};
 use super::step::{EXTENSION_LEAD_MS, Step};
 use super::suspects::{SiteNode, WindowFacts, get_site_node, get_window_start_ms};
 use super::task::{MAX_ASKED_NODES, Task};
@@ -18,14 +21,13 @@ use crate::timing::BACKLOG_PAUSE_MS;
 const MAX_SEARCHES: usize = 256;
 /// The members' reports may be this much older than a task. A copy that they omit is under 5 s old.
 const MAX_REPORT_AGE_MS: i64 = 1000;
-/// A flooded node publishes its newest events within this time.
-const RELEASE_DELAY_MS: i64 = 30_000;
 
 /// Opens and advances the steps of one task.
 pub struct FanOut<'a, 'b> {
     pub parts: &'a mut CopyParts<'b>,
     pub task: &'a mut Task,
     pub searches: &'a mut VecDeque<Search>,
+    pub release_waits: &'a mut ReleaseWaits,
     /// Whether a node may have withheld an event under another rule, and so have no flood entry of the key.
     pub is_rule_new: bool,
     /// Whether the key's owner has lately found copies for this node. More are then likely.
@@ -305,12 +307,18 @@ impl FanOut<'_, '_> {
     /// Passes the query toward `node`, or as that node searches the withheld logs.
     pub fn ask_origin(&mut self, (site, node): SiteNode, is_required: bool) {
         if !self.parts.can_ask_site(site) {
-            // As if it had deleted them, the node may have withheld any event up to the end of its flood.
             let facts = self.load_facts(Some(site));
             let newest_ms = (facts.list_events_of(node).last().map(|event| event.time_ms))
                 .filter(|_| facts.list_flooded_nodes().contains(&(site, node)));
             if let Some(time_ms) = newest_ms {
-                (self.task).add_deletion(node, time_ms + RELEASE_DELAY_MS, None);
+                let context = &*self.parts.context;
+                let is_lagging = is_site_lagging(context, site) || !is_reporting(context, site);
+                (self.release_waits).answer_task(
+                    self.task,
+                    (node, time_ms),
+                    context.clock_ms,
+                    is_lagging,
+                );
             }
             return;
         } else if node != self.parts.context.identity.node {

@@ -10,6 +10,7 @@ mod check;
 mod comparer;
 mod comparison;
 mod fan_out;
+mod old_vessels;
 mod packs;
 mod relay;
 mod route;
@@ -30,6 +31,7 @@ use self::check::evaluate_answer;
 use self::comparer::ComparisonKey;
 use self::comparison::Comparison;
 use self::fan_out::FanOut;
+use self::old_vessels::ReleaseWaits;
 use self::relay::{Relay, compute_shared_hash};
 use self::route::Destination;
 use self::step::{EXTENSION_LEAD_MS, Step};
@@ -130,6 +132,7 @@ pub struct CopyFinder {
     refuted_keys: VecDeque<u64>,
     relay: Relay,
     unanswered: UnansweredRequests,
+    release_waits: ReleaseWaits,
     recent_copies_until_ms: i64,
     /// The publication of the pack in use.
     published_ms: Option<i64>,
@@ -168,6 +171,7 @@ impl CopyFinder {
             parts,
             task,
             searches: &mut self.searches,
+            release_waits: &mut self.release_waits,
             is_rule_new,
         }
     }

@@ -95,7 +95,7 @@ fn find_member_route(context: &mut Context, node: NodeId) -> Route {
 }
 
 /// Whether the report of `site` is fresh. On a vessel, its own report is dated by its uplink.
-fn is_reporting(context: &Context, site: SiteId) -> bool {
+pub fn is_reporting(context: &Context, site: SiteId) -> bool {
     get_received_site_status(context, site)
         .is_some_and(|(_, time_ms)| is_site_status_fresh(context, time_ms))
 }
