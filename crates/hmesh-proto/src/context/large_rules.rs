@@ -1,18 +1,20 @@
 //! The rules that verdicts name only by digest. A verdict may outlive the pack of its rule, so each
-//! is stored when it becomes known.
+//! is stored when it becomes known. The rules that have recently left the pack are stored too.
 
 use std::sync::Arc;
 
-use hmesh_correlate::{Rule, RuleSet};
+use hmesh_correlate::{Rule, RuleId, RuleSet};
 use hmesh_verdict::{
     CheckedVerdict, RuleDigest, Verdict, VerdictError, decode_large_rule, decode_rule,
-    encode_large_rule, is_large_rule_with_digest,
+    encode_large_rule, encode_rule, is_large_rule_with_digest,
 };
 use serde_bytes::ByteBuf;
 
 use super::Context;
 
 const MAX_CACHED_RULES: usize = 16;
+const MAX_REMOVED_RULES: usize = 1024;
+const REMOVED_RULES_STATE: &str = "removed-rules";
 
 fn get_state_name(digest: &RuleDigest) -> String {
     format!("rule-{}", hex::encode(digest))
@@ -26,6 +28,28 @@ impl Context {
                 self.store_state(&name, &ByteBuf::from(bytes));
             }
         }
+    }
+
+    /// Stores the current rules that `next_rules` lacks, for the checks of their alerts.
+    pub fn store_removed_rules(&mut self, next_rules: &RuleSet) {
+        let removed =
+            (self.rules.rules().iter()).filter(|rule| next_rules.get_rule(rule.id()).is_none());
+        let mut removed =
+            Vec::from_iter(removed.map(|rule| (rule.id(), ByteBuf::from(encode_rule(rule)))));
+        if !removed.is_empty() {
+            let mut former: Vec<(RuleId, ByteBuf)> = self.load_state(REMOVED_RULES_STATE);
+            former.retain(|(id, _)| self.rules.get_rule(*id).is_none());
+            removed.append(&mut former);
+            removed.truncate(MAX_REMOVED_RULES);
+            self.store_state(REMOVED_RULES_STATE, &removed);
+        }
+    }
+
+    /// Returns the last definition of the rule `id`, if that has left the pack.
+    pub fn load_removed_rule(&mut self, id: RuleId) -> Option<Arc<Rule>> {
+        let removed: Vec<(RuleId, ByteBuf)> = self.load_state(REMOVED_RULES_STATE);
+        let (_, bytes) = removed.iter().find(|(removed_id, _)| *removed_id == id)?;
+        self.decode_former_rule(bytes)
     }
 
     fn load_superseded_rule(&mut self, digest: &RuleDigest) -> Option<Arc<Rule>> {

@@ -352,6 +352,7 @@ impl Control {
         self.missed_packs = missed;
         if published != self.published || rules.version() != context.rules.version() {
             context.publications.insert_ancestry(&rules);
+            context.store_removed_rules(&rules);
             (self.published, context.rules) = (published, rules);
             context.signals.push_back(Signal::RulesReplaced);
         }

@@ -185,14 +185,39 @@ fn a_mark_outlasts_a_second_cut_and_ends_during_it_after_a_console_restart() {
 fn an_alert_is_marked_although_a_pack_has_removed_its_rule() {
     for (sites, event_ids) in TOPOLOGIES.into_iter().zip([100..103, 100..102, 100..103]) {
         let is_copy = event_ids.len() == 3;
-        let (mut fleet, _) = raise_alert_during_cut(sites, event_ids);
-        let pack = ControlCommand::PublishRules(build_rule_pack(&[(LARGE_RULE, 100)]));
-        fleet.submit_command(fleet.console, pack).unwrap();
-        fleet.run_for(REPAIR_MS);
-        fleet.network.isolated.clear();
-        fleet.run_for(MARK_DEADLINE_MS);
-        assert_eq!(list_single_sources(&fleet).len(), usize::from(is_copy));
+        let (fleet, _) = raise_alert_during_cut(sites, event_ids);
+        assert_eq!(count_marks_after_rule_removal(fleet), usize::from(is_copy));
     }
+}
+
+/// Removes the rule of the alert of `fleet`, ends its cut, and returns the number of marks.
+fn count_marks_after_rule_removal(mut fleet: Fleet) -> usize {
+    let pack = ControlCommand::PublishRules(build_rule_pack(&[(LARGE_RULE, 100)]));
+    fleet.submit_command(fleet.console, pack).unwrap();
+    fleet.run_for(REPAIR_MS);
+    fleet.network.isolated.clear();
+    fleet.run_for(MARK_DEADLINE_MS);
+    list_single_sources(&fleet).len()
+}
+
+#[test]
+fn an_alert_of_a_removed_rule_is_marked_if_the_absent_node_has_withheld_every_event() {
+    for (sites, later_id) in TOPOLOGIES.into_iter().zip([200, 300, 200, 200]) {
+        let (mut fleet, _) = raise_alert_during_cut(sites, 0..300);
+        submit_host_events(&mut fleet, 1, ONE_HOST, later_id..later_id + 1);
+        assert_eq!(
+            count_marks_after_rule_removal(fleet),
+            usize::from(later_id < 300),
+            "{sites:?}"
+        );
+    }
+}
+
+#[test]
+fn an_alert_of_a_removed_rule_is_marked_although_a_site_has_many_of_its_facts() {
+    let (mut fleet, _) = raise_alert_during_cut(&[("port-a", 20), ("port-b", 1)], 100..160);
+    (0..20).for_each(|host| submit_host_events(&mut fleet, host, ONE_HOST, 103..160));
+    assert_eq!(count_marks_after_rule_removal(fleet), 1);
 }
 
 #[test]

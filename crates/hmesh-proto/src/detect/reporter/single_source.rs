@@ -4,7 +4,8 @@
 //! A check first asks for the copies of the verdict's events. Only if one node has signed all of them
 //! does it fetch the rest of the episode's evidence, which may still have two sources.
 //!
-//! No index has the keys of a rule that has left the pack, so the holders then read their logs.
+//! No index has the keys of a rule that has left the pack, so the holders then read their logs, and
+//! the console asks the flooded nodes itself.
 //!
 //! Later events can give a marked episode two sources, so its checks continue and may clear the mark.
 
@@ -15,13 +16,14 @@ use hmesh_api::{
     ConnectionId, CopyAnswer, CopyQuery, CopyScope, EvidenceLookup, Lookup, LookupAnswer, Output,
     RequestId,
 };
-use hmesh_correlate::{EventId, Fact};
-use hmesh_identity::{NodeId, SiteId};
+use hmesh_correlate::{EventId, FLOOD_EVENT_COUNT, Fact};
+use hmesh_identity::{NodeId, PublicKey, SiteId};
 use hmesh_verdict::{CheckedVerdict, encode_rule};
 
 use super::Reporter;
 use super::recheck_schedule::{AlertKey, RecheckSchedule};
 use crate::context::Context;
+use crate::detect::proof_server::FULL_PAGE_BYTES;
 use crate::log::{Position, Proof, ProvenFact};
 use crate::site::replication::Replicator;
 use crate::wire::{Message, ProofQuery, Purpose};
@@ -31,8 +33,8 @@ const STARTS_PER_PASS: usize = 8;
 const TIMEOUT_MS: i64 = 5000;
 /// An episode with more facts in one site is not marked, and loses its mark.
 const MAX_SITE_FACTS: usize = 8192;
-/// The limit of [`MAX_SITE_FACTS`] for a rule that has left the pack. Their proofs fit one page.
-const MAX_SCANNED_FACTS: usize = 1024;
+/// The most flooded nodes that a check of a removed rule asks.
+const MAX_FLOODED_NODES: usize = 16;
 /// A copy that another node has acknowledged reaches the suspect within this time.
 const COPY_SKEW_MS: i64 = 4000;
 /// A newer event clears a mark only by host, because its copy may still be in transit to the suspect.
@@ -44,6 +46,8 @@ enum Stage {
     Copies,
     /// Fetching the episode's facts from every site.
     Evidence,
+    /// Asking the flooded nodes for the verdict's events, under a rule that has left the pack.
+    FloodedNodes,
     /// Asking the suspect whether it has withheld the events that it seems to lack.
     Withheld,
     /// Waiting until this time for the copies that are in transit to the suspect.
@@ -65,6 +69,8 @@ struct Check {
     /// A copy of the node that has all of the verdict's events.
     suspect: Option<ProvenFact>,
     facts: Vec<Fact>,
+    /// The events that each node has signed.
+    held_events: BTreeMap<PublicKey, BTreeSet<EventId>>,
 }
 
 impl Check {
@@ -93,7 +99,9 @@ impl Check {
         let get_heard_ms = |link: &ConnectionId| Some(context.links.get(*link)?.last_received_ms);
         if let Some(connection) = holders.max_by_key(get_heard_ms) {
             let request = RequestId(context.allocate_id());
-            let message = match self.is_rule_removed(context) {
+            // An origin can search its withheld logs without an index.
+            let is_search = matches!(self.stage, Stage::FloodedNodes | Stage::Withheld);
+            let message = match self.is_rule_removed(context) && !is_search {
                 true => Message::RequestProof {
                     id: request.0,
                     site,
@@ -102,7 +110,7 @@ impl Check {
                         key: self.verdict.body.key.clone(),
                         times_ms: self.get_times_ms(),
                         end_source: None,
-                        limit: MAX_SCANNED_FACTS,
+                        limit: MAX_SITE_FACTS,
                     },
                 },
                 false => Message::RequestLookup {
@@ -135,7 +143,6 @@ impl Check {
     fn add_copies(&mut self, context: &mut Context, answer: &CopyAnswer) {
         let (body, trust) = (&self.verdict.body, &mut context.logs.trust);
         let events = BTreeSet::from_iter(self.iter_events());
-        let mut held_events = BTreeMap::<_, BTreeSet<EventId>>::new();
         let proofs = answer.proofs.iter();
         for copy in proofs
             .filter_map(|proof| proof.verify(trust, &body.rule))
@@ -144,7 +151,7 @@ impl Check {
             if copy.is_revoked || copy.fact.contribution.key != body.key {
                 continue;
             }
-            let held = held_events.entry(copy.origin.public_key).or_default();
+            let held = self.held_events.entry(copy.origin.public_key).or_default();
             held.insert(copy.fact.contribution.get_event_id());
             self.facts.push(copy.fact.clone());
             if held.len() >= events.len() && held.is_superset(&events) {
@@ -164,6 +171,32 @@ impl Check {
         });
         for site in context.directory.list_sites() {
             self.send_lookup(context, replicator, site, lookup.clone());
+        }
+    }
+
+    /// Asks the flooded nodes for the verdict's events that they have not published.
+    fn request_withheld_copies(&mut self, context: &mut Context, replicator: &Replicator) {
+        let mut published = BTreeMap::<_, (bool, BTreeSet<EventId>)>::new();
+        for Fact {
+            contribution,
+            source,
+        } in &self.facts
+        {
+            let (is_flooded, events) = published
+                .entry((SiteId(source.site), NodeId(source.node)))
+                .or_default();
+            events.insert(contribution.get_event_id());
+            *is_flooded |=
+                contribution.provenance.is_flooded() || events.len() >= FLOOD_EVENT_COUNT;
+        }
+        let events = BTreeSet::from_iter(self.iter_events());
+        let flooded = published
+            .into_iter()
+            .filter(|(_, (is_flooded, _))| *is_flooded);
+        for ((site, node), (_, published)) in flooded.take(MAX_FLOODED_NODES) {
+            let lookup =
+                self.build_copies_lookup(&events - &published, CopyScope::Node(site, node));
+            self.send_lookup(context, replicator, site, lookup);
         }
     }
 
@@ -206,7 +239,9 @@ impl Check {
     /// Starts the next stage. Returns whether the episode has one source, once that is known.
     fn advance_stage(&mut self, context: &mut Context, replicator: &Replicator) -> Option<bool> {
         let body = &self.verdict.body;
-        if self.stage == Stage::Copies && (self.suspect.is_some() || self.is_marked) {
+        if self.stage == Stage::Copies && self.is_marked
+            || matches!(self.stage, Stage::Copies | Stage::FloodedNodes) && self.suspect.is_some()
+        {
             self.stage = Stage::Evidence;
             let mut unasked = body.sites.clone();
             self.request_evidence(context, replicator);
@@ -215,6 +250,14 @@ impl Check {
             if !unasked.is_empty() && !self.verdict.is_complete && !self.is_marked {
                 self.requests.clear();
             }
+            return None;
+        }
+        if matches!(self.stage, Stage::Copies | Stage::Evidence)
+            && self.suspect.is_none()
+            && self.is_rule_removed(context)
+        {
+            self.stage = Stage::FloodedNodes;
+            self.request_withheld_copies(context, replicator);
             return None;
         }
         let source = self
@@ -313,6 +356,7 @@ impl SourceChecks {
             deadline_ms: 0,
             suspect: None,
             facts: Vec::new(),
+            held_events: BTreeMap::new(),
         };
         let scope = site.map_or(CopyScope::Fleet(context.identity.site), CopyScope::Site);
         let lookup = check.build_copies_lookup(check.iter_events().collect(), scope);
@@ -365,7 +409,8 @@ impl Reporter {
         request: (RequestId, ConnectionId),
         proof: Proof,
     ) {
-        let is_whole = proof.iter_entries().count() < MAX_SCANNED_FACTS;
+        let is_whole = proof.iter_entries().count() < MAX_SITE_FACTS
+            && proof.count_entry_bytes() < FULL_PAGE_BYTES;
         let answer = LookupAnswer::Copies(CopyAnswer {
             proofs: vec![proof],
             ..CopyAnswer::default()

@@ -1,8 +1,9 @@
 //! Publishing this node's withheld copies of the events that a decider has asked about.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use hmesh_correlate::{EventId, Fact, Key};
+use hmesh_correlate::{EventId, Fact, Key, Rule};
 use rustc_hash::FxHashMap;
 
 use super::SummaryBuilder;
@@ -138,6 +139,7 @@ impl WrittenFloods {
 
 /// A search of the withheld logs for the copies of some events of one key.
 pub struct WithheldSearch {
+    rule: Arc<Rule>,
     key: Key,
     events: BTreeSet<EventId>,
     unread: Coverage,
@@ -151,7 +153,7 @@ pub struct WithheldSearch {
 impl WithheldSearch {
     pub fn new(
         context: &Context,
-        key: Key,
+        (rule, key): (Arc<Rule>, Key),
         mut events: BTreeSet<EventId>,
         unconfirmed: Option<EventId>,
         summary: Option<SummaryBuilder>,
@@ -172,6 +174,7 @@ impl WithheldSearch {
             unread.subtract(&storage.select_newer(times.end));
         }
         Self {
+            rule,
             key,
             events,
             unread,
@@ -251,7 +254,6 @@ impl WithheldSearch {
     /// Collects the copies in `chunk`, and returns its event times.
     fn read_chunk(&mut self, context: &mut Context, chunk: ChunkId) -> TimeRange {
         let (offsets, mut times) = (0..chunk.log.get_chunk_length(), TimeRange::EMPTY);
-        let rule = context.rules.get_rule(self.key.rule);
         context
             .logs
             .visit_entries(chunk, offsets, |position, entry| {
@@ -259,15 +261,15 @@ impl WithheldSearch {
                     return;
                 };
                 times = times.merge(entry_times);
-                let Some(rule) = rule.filter(|_| self.has_event_in(entry_times)) else {
+                if !self.has_event_in(entry_times) {
                     return;
-                };
+                }
                 let mut facts = Vec::new();
                 derive_facts(
                     entry,
                     position,
                     &context.identity,
-                    |observation, origin, facts| rule.derive_facts(observation, origin, facts),
+                    |observation, origin, facts| self.rule.derive_facts(observation, origin, facts),
                     &mut facts,
                 );
                 facts.retain(|fact| fact.contribution.key == self.key);

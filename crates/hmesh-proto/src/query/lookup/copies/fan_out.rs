@@ -346,7 +346,7 @@ impl FanOut<'_, '_> {
         });
         let withheld = WithheldSearch::new(
             context,
-            query.key.clone(),
+            (task.rule.clone(), query.key.clone()),
             query.events.clone(),
             unconfirmed,
             summary,

@@ -37,7 +37,7 @@ pub struct Task {
 }
 
 impl Task {
-    /// Returns `None` if `query` exceeds a limit, or its rule is not in this node's pack.
+    /// Returns `None` if `query` exceeds a limit, or this node lacks its rule.
     pub fn new(context: &mut Context, query: CopyQuery) -> Option<Task> {
         let mut events = query.events.iter().chain(&query.other_events);
         let is_valid = query.events.len() <= MAX_WITNESS_EVENTS
@@ -57,7 +57,11 @@ impl Task {
             && query.suspects.len() <= MAX_ASKED_NODES
             && TIMEOUT_LIMITS_MS.contains(&query.timeout_ms)
             && events.all(|event| VALID_TIMES_MS.contains(&event.time_ms));
-        let rule = context.rules.get_rule(query.key.rule).cloned();
+        // A search of one node's withheld logs needs no index, so a console can ask under a removed rule.
+        let rule = context.rules.get_rule(query.key.rule).cloned().or_else(|| {
+            let is_search = matches!(query.scope, CopyScope::Node(..)) && query.summary.is_none();
+            is_search.then(|| context.load_removed_rule(query.key.rule))?
+        });
         Some(Task {
             rule: rule.filter(|_| is_valid)?,
             id: RequestId(context.allocate_id()),
