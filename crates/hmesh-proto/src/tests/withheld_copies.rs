@@ -326,18 +326,29 @@ fn check_unknown_flood(fleet: &mut Fleet, [replayed, later]: &[Key; 2], other: H
     fleet.expect_no_alert(replayed, 2 * REPAIR_MS);
 }
 
-/// Returns a fleet whose hosts 5 to 7 report release 0.2.3, answer no lookup and decide nothing.
+/// Returns a fleet whose hosts 5 to 7 report release 0.2.3, answer no lookup of the shore and decide nothing.
 fn start_fleet_with_old_vessel() -> Fleet {
     let mut fleet = Fleet::start(&SITES);
     for host in 5..8 {
-        fleet.add_filter(host, |_, payload| {
+        fleet.add_filter(host, |recipient, payload| {
             if let Payload::Message(Message::Health(_, health)) = payload {
                 health.releases = [("0.2.3".to_owned(), 3)].into();
             }
-            !matches!(payload, Payload::Message(Message::LookupAnswer(..)))
+            (5..8).contains(&recipient)
+                || !matches!(payload, Payload::Message(Message::LookupAnswer(..)))
         });
         fleet.restart_host(host);
-        fleet.suppress_own_verdicts(host);
+    }
+    // With partial answers from the shore, the vessel has no witness by node.
+    for host in 0..5 {
+        fleet.add_filter(host, |recipient, payload| {
+            if let Payload::Message(Message::LookupAnswer(_, Some(answer))) = payload
+                && let LookupAnswer::Copies(answer) = &mut **answer
+            {
+                answer.is_partial |= (5..8).contains(&recipient);
+            }
+            true
+        });
     }
     fleet.run_for(REPAIR_MS);
     fleet
@@ -355,6 +366,12 @@ fn the_ring_decides_an_event_that_follows_a_flood_and_its_replay_on_a_vessel_of_
         fleet.expect_no_alert(&key, 2 * REPAIR_MS);
         fleet.submit_observations(7, &build_named_events(&key, Some("fw"), [event_id]));
         fleet.expect_alert(&key, timeout_ms);
+        let alerts = fleet.list_alerts(fleet.console, &key);
+        assert!(
+            alerts
+                .iter()
+                .all(|alert| alert.detected_by.starts_with("port"))
+        );
     }
 }
 
