@@ -81,7 +81,7 @@ pub fn format_json(value: &impl serde::Serialize) -> serde_json::Result<String> 
 /// Returns a one-line summary in which control characters are escaped.
 pub fn format_alert(alert: &Alert) -> String {
     format!(
-        "{}  {:<8}  {}  {}  score {:.1}/{}  {} nodes  {}{}",
+        "{}  {:<8}  {}  {}  score {:.1}/{}  {} nodes  {}{}{}",
         alert.event_time,
         alert.level.escape_debug().to_string(),
         alert.rule.escape_debug(),
@@ -90,6 +90,11 @@ pub fn format_alert(alert: &Alert) -> String {
         alert.threshold,
         alert.sources.len(),
         alert.id,
+        if alert.finding {
+            "  finding (not an alert)"
+        } else {
+            ""
+        },
         if alert.verified { "" } else { "  unverified" }
     )
 }

@@ -1,6 +1,6 @@
 //! One alerting correlation rule.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use hmesh_rules::{Correlation, CorrelationKind, CorrelationV1};
 use serde::de::Error as _;
@@ -38,6 +38,8 @@ pub struct Rule {
     pub(crate) projections: Arc<[ProjectionId]>,
     definition: Arc<Correlation>,
     pub(crate) plan: Arc<Plan>,
+    /// The plan of [`Self::to_finding_rule`].
+    finding_plan: OnceLock<Arc<Plan>>,
 }
 
 impl Rule {
@@ -81,7 +83,22 @@ impl Rule {
                     xxhash_rust::xxh3::xxh3_64(&serialize_value(&(selection, &definition.group_by)))
                 }),
             plan: Arc::new(plan),
+            finding_plan: OnceLock::new(),
             definition: Arc::new(definition),
+        }
+    }
+
+    /// Returns this rule without the test for two sources, so that its episodes are findings.
+    pub fn to_finding_rule(&self) -> Self {
+        let plan = self.finding_plan.get_or_init(|| {
+            Arc::new(Plan {
+                ignores_sources: true,
+                ..Plan::compile(&self.definition).expect("the definition has compiled before")
+            })
+        });
+        Self {
+            plan: plan.clone(),
+            ..self.clone()
         }
     }
 

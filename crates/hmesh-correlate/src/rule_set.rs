@@ -219,6 +219,11 @@ impl RuleSet {
         self.rules_by_id.get(&id)
     }
 
+    /// Whether the alerting correlation with `id` gives findings.
+    pub fn has_findings(&self, id: RuleId) -> bool {
+        (self.get_rule(id)).is_some_and(|rule| self.pack.has_findings(rule.name()))
+    }
+
     /// Returns the alerting correlation called `name`.
     pub fn find_rule(&self, name: &str) -> Option<&Arc<Rule>> {
         self.rules.iter().find(|rule| rule.name() == name)

@@ -167,6 +167,26 @@ impl RuleVersions {
 
     /// Classifies the episode of `key` that the current version has at `time_ms`.
     pub fn classify_episode(&self, key: &Key, time_ms: i64, evidence: &EpisodeEvidence) -> Timing {
+        self.classify_time(key, time_ms, evidence, |rule, times| {
+            rule.has_episode_at(key, times, evidence.facts)
+        })
+    }
+
+    /// Classifies the finding of `key` that the current version has at `time_ms`.
+    pub fn classify_finding(&self, key: &Key, time_ms: i64, evidence: &EpisodeEvidence) -> Timing {
+        self.classify_time(key, time_ms, evidence, |rule, times| {
+            (rule.to_finding_rule()).has_episode_at(key, times, evidence.facts)
+        })
+    }
+
+    /// `is_met_at` returns whether a version is met at one of some times.
+    fn classify_time(
+        &self,
+        key: &Key,
+        time_ms: i64,
+        evidence: &EpisodeEvidence,
+        is_met_at: impl Fn(&Rule, Range<i64>) -> bool,
+    ) -> Timing {
         let Some(evidence_times) = self.get_evidence_times(key, time_ms) else {
             return Timing::Live;
         };
@@ -182,9 +202,7 @@ impl RuleVersions {
             let times = since_ms.max(window.start)..version.until_ms.min(window.end);
             let is_proven = version.until_ms == i64::MAX && times.contains(&time_ms);
             let rule = version.rule.as_ref().filter(|_| !evidence.is_truncated);
-            is_proven
-                || !times.is_empty()
-                    && rule.is_none_or(|rule| rule.has_episode_at(key, times, evidence.facts))
+            is_proven || !times.is_empty() && rule.is_none_or(|rule| is_met_at(rule, times))
         };
         match self.versions.iter().rev().any(has_episode) {
             true => Timing::Retroactive,

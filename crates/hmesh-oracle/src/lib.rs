@@ -6,7 +6,7 @@
 //!
 //! Add every [`Delivery`] to a [`History`] and turn that into an [`Oracle`]. Each episode of
 //! [`Oracle::find_required_episodes`] needs an alert, and each alert must pass
-//! [`Oracle::check_alert`].
+//! [`Oracle::check_alert`]. [`Oracle::into_finding_oracle`] answers the same for findings.
 
 mod allocation;
 mod evidence;

@@ -130,6 +130,7 @@ impl<E: Ord + Clone> History<E> {
         Oracle {
             copies: copies.collect(),
             rules: self.rules,
+            needs_two_sources: true,
         }
     }
 }
@@ -139,9 +140,18 @@ impl<E: Ord + Clone> History<E> {
 pub struct Oracle<E> {
     rules: Vec<Rule>,
     copies: BTreeMap<(usize, E), Vec<EventCopy>>,
+    needs_two_sources: bool,
 }
 
 impl<E: Ord + Clone> Oracle<E> {
+    /// Returns the oracle of findings, for which the condition alone makes an episode.
+    pub fn into_finding_oracle(self) -> Self {
+        Self {
+            needs_two_sources: false,
+            ..self
+        }
+    }
+
     /// Returns the episodes that exist whichever of the unacknowledged copies were stored, sorted.
     pub fn find_required_episodes(&self) -> Vec<RequiredEpisode<E>> {
         self.find_required_episodes_after(i64::MIN)
@@ -160,7 +170,13 @@ impl<E: Ord + Clone> Oracle<E> {
                     entity: entity.clone(),
                     window: get_window(&candidates[0]),
                 };
-                required.extend(find_completion(episode, rule, copies, candidates));
+                required.extend(find_completion(
+                    episode,
+                    rule,
+                    copies,
+                    candidates,
+                    self.needs_two_sources,
+                ));
             }
         }
         required
@@ -239,7 +255,7 @@ impl<E: Ord + Clone> Oracle<E> {
             copy.is_acknowledged_by(alert.detected_ms - PROPAGATION_MS) && is_reachable(copy)
         };
         let is_alias_known = |copy: &EventCopy| !copy.may_be_withheld && is_known(&copy.delivery);
-        if has_two_hosts(&events, |_| true, is_alias_known) {
+        if !self.needs_two_sources || has_two_hosts(&events, |_| true, is_alias_known) {
             return Ok(());
         }
         find_single_source(&events, is_known)

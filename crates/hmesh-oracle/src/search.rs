@@ -19,6 +19,7 @@ struct Search<'a> {
     copies: &'a [EventCopy],
     deadline_ms: i64,
     counts_withheld: bool,
+    needs_two_sources: bool,
     accepts_by_node: bool,
     /// Whether withheld events may be all that one node lacks.
     compares_floods: bool,
@@ -30,12 +31,14 @@ pub(crate) fn find_completion<E>(
     rule: &Rule,
     copies: &[EventCopy],
     candidates: &[EventCopy],
+    needs_two_sources: bool,
 ) -> Option<RequiredEpisode<E>> {
     let build_search = |deadline_ms| Search {
         rule,
         copies,
         deadline_ms,
         counts_withheld: true,
+        needs_two_sources,
         accepts_by_node: true,
         compares_floods: true,
     };
@@ -189,7 +192,8 @@ impl Search<'_> {
         let is_proven = evaluator
             .evaluate_events(rule, &events, first_ms..=last_ms)
             .1
-            && (self.has_two_sources(evidence, is_evidence, first_ms == last_ms)
+            && (!self.needs_two_sources
+                || self.has_two_sources(evidence, is_evidence, first_ms == last_ms)
                 || self.has_nested_sources(evaluator, &events, first_ms, &is_evidence));
         if !is_proven || first_ms == last_ms {
             return is_proven.then_some(first_ms);

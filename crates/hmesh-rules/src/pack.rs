@@ -11,7 +11,9 @@ use crate::continuation::{Definition, RuleHistory, RuleIdentity};
 use crate::expression::Expression;
 use crate::matcher::Matcher;
 use crate::parsers::{PackParsers, is_parser_document};
-use crate::sigma::correlation::{check_layout, find_recent_feature, load_correlations};
+use crate::sigma::correlation::{
+    check_layout, find_recent_feature, load_correlations, parse_single_source,
+};
 use crate::sigma::document::{Catalog, Document, DocumentKind};
 use crate::sigma::filter::{Detections, load_detections};
 use crate::sigma::lists::get_list_name;
@@ -29,6 +31,9 @@ pub struct RulePack {
     correlations: Vec<Correlation>,
     /// The path and line of each correlation, by name.
     locations: BTreeMap<String, (String, usize)>,
+    /// The names of the correlations that give findings. Verdicts sign a [`Correlation`], so a field of
+    /// that would make the rule's alerts unreadable for earlier releases.
+    finding_rules: BTreeSet<String>,
     filter_count: usize,
     warnings: Vec<RuleError>,
     matcher: Matcher,
@@ -113,6 +118,15 @@ impl RulePack {
             return Err(errors);
         };
         let correlations = load_correlations(&catalog, &mut errors);
+        let mut finding_rules = BTreeSet::new();
+        for document in correlations.keys().map(|index| &catalog.documents[*index]) {
+            match parse_single_source(document) {
+                Ok(has_findings) => {
+                    finding_rules.extend(has_findings.then(|| document.name.to_owned()))
+                }
+                Err(error) => ambiguities.push(document.locate_error(error)),
+            }
+        }
         if !errors.is_empty() {
             return Err(errors);
         }
@@ -125,6 +139,7 @@ impl RulePack {
         });
         Ok(Self {
             parsers,
+            finding_rules,
             recent_feature: parser_use.or(correlation_use),
             ..Self::assemble(&catalog, detections, correlations)
         })
@@ -193,6 +208,7 @@ impl RulePack {
             lineage: catalog.lineage.clone(),
             correlations: correlations.into_values().collect(),
             locations,
+            finding_rules: BTreeSet::new(),
             filter_count: catalog.iter_kind(DocumentKind::Filter).count(),
             warnings,
             matcher: Matcher::compile(&expressions),
@@ -218,6 +234,11 @@ impl RulePack {
     /// Returns every correlation in file order, including those that raise no alerts.
     pub fn correlations(&self) -> &[Correlation] {
         &self.correlations
+    }
+
+    /// Whether the correlation `name` gives a finding when its condition holds without two sources.
+    pub fn has_findings(&self, name: &str) -> bool {
+        self.finding_rules.contains(name)
     }
 
     /// Returns an error that points at the correlation `name`, for a later stage that refuses it.

@@ -15,10 +15,11 @@ use tower::ServiceExt;
 
 use crate::DiskReplacement;
 
-/// What a client reads from `/v1/alerts`.
+/// What a client reads from `/v1/alerts` or `/v1/findings`.
 #[derive(Default, Deserialize)]
 pub struct AlertListing {
     pub store_id: String,
+    #[serde(alias = "findings")]
     pub alerts: Vec<StoredAlert>,
 }
 
@@ -92,11 +93,19 @@ impl ConsoleStore {
     }
 
     /// Reads the alerts with a sequence above `after`. A read commits the pending verdicts.
-    pub fn list_alerts(&mut self, mut after: i64) -> AlertListing {
+    pub fn list_alerts(&mut self, after: i64) -> AlertListing {
+        self.list_collection("alerts", after)
+    }
+
+    pub fn list_findings(&mut self) -> Vec<StoredAlert> {
+        self.list_collection("findings", 0).alerts
+    }
+
+    fn list_collection(&mut self, name: &str, mut after: i64) -> AlertListing {
         let router = build_router(self.open_store().clone(), Arc::new(MockMesh));
         let mut listing = AlertListing::default();
         loop {
-            let request = Request::get(format!("/v1/alerts?after={after}")).body(Body::empty());
+            let request = Request::get(format!("/v1/{name}?after={after}")).body(Body::empty());
             let body = self.runtime.block_on(async {
                 let Ok(response) = router
                     .clone()

@@ -88,6 +88,10 @@ pub struct History {
     pub alerts: Vec<ServedAlert>,
     /// What the console's alert store lists at the end.
     pub console_alerts: Vec<StoredAlert>,
+    /// Like `alerts`, for findings.
+    pub findings: Vec<ServedAlert>,
+    /// Like `console_alerts`, for findings.
+    pub console_findings: Vec<StoredAlert>,
     /// The ids of the alerts that a client has read, which followed the console through the run.
     pub followed_ids: BTreeSet<String>,
     /// When the console first found that one node had all events of an alert, by its id.

@@ -126,6 +126,7 @@ impl<'a> World<'a> {
         let alert_count = self.history.alerts.len();
         self.follow_alerts();
         let console_alerts = self.console_store.list_alerts(0).alerts;
+        self.history.console_findings = self.console_store.list_findings();
         self.history.final_publication_indexes = (self.hosts.iter().enumerate())
             .filter_map(|(index, host)| {
                 let process = host.process.as_ref().filter(|_| host.is_healthy())?;
@@ -454,6 +455,15 @@ impl<'a> World<'a> {
                             time_ms: self.now_ms,
                             position,
                             alert,
+                        });
+                    }
+                    VerdictOutcome::Finding { finding, .. } => {
+                        tracing::info!(entity = ?finding.entity, window = %finding.window.start, finding.detected_by, "finding");
+                        history.findings.push(ServedAlert {
+                            host: index,
+                            time_ms: self.now_ms,
+                            position,
+                            alert: finding,
                         });
                     }
                     VerdictOutcome::Quarantined { origin, reason, .. } => {

@@ -228,6 +228,9 @@ pub struct Alert {
     /// Whether the decider or a source has been revoked since.
     #[serde(default)]
     pub revoked: bool,
+    /// Whether this is a finding and no alert: the condition held without two sources.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub finding: bool,
 }
 
 impl Alert {
@@ -334,10 +337,6 @@ impl Alert {
 
 /// The result of checking a verdict.
 #[derive(Clone, Debug, PartialEq)]
-#[expect(
-    clippy::large_enum_variant,
-    reason = "it is boxed in `Output`, and nearly always `Accepted`"
-)]
 pub enum VerdictOutcome {
     /// The verdict is an alert, verified or not yet.
     Accepted {
@@ -346,13 +345,20 @@ pub enum VerdictOutcome {
         /// The self-contained signed verdict, which `verify_proof` checks offline.
         proof: Vec<u8>,
     },
-    /// The verdict failed its check. An unverified alert from the same position is withdrawn.
+    /// The verdict is a finding, verified or not yet.
+    Finding {
+        /// The finding.
+        finding: Alert,
+        /// The self-contained signed verdict.
+        proof: Vec<u8>,
+    },
+    /// The verdict failed its check. An unverified alert or finding from the same position is withdrawn.
     Quarantined {
         /// The name of the node whose log holds the verdict.
         origin: String,
         /// Why the check failed.
         reason: String,
-        /// The id of the verdict's alert, if its only fault is that a revocation voids it.
+        /// The id of the verdict's episode, if its only fault is that a revocation voids it.
         voided_alert_id: Option<String>,
     },
     /// The stored verdicts have been reported again under one set of revocations. The position stands
@@ -363,7 +369,7 @@ pub enum VerdictOutcome {
 impl VerdictOutcome {
     /// Whether the verdict needs no further check after a restart.
     pub fn is_final(&self) -> bool {
-        !matches!(self, VerdictOutcome::Accepted { alert, .. } if !alert.verified)
+        !matches!(self, VerdictOutcome::Accepted { alert, .. } | VerdictOutcome::Finding { finding: alert, .. } if !alert.verified)
     }
 }
 

@@ -4,11 +4,15 @@
 //! can store, order and expire verdicts that it cannot read. Version 3 is version 2 with a
 //! length-prefixed block of [`Attributes`] before the certificate. A verdict that needs none has
 //! version 2, which release 0.2 can read.
+//!
+//! A finding is a verdict of version 3 and kind 1. Its header has the lowest level and the complement of
+//! its rule's id. So no reader of headers, in any release, takes it for the episode's alert, and findings
+//! have queues and rates of their own.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use hmesh_correlate::{Episode, Key, Rule};
+use hmesh_correlate::{Episode, Key, Rule, RuleId};
 use hmesh_identity::{Certificate, Credentials, Signature, SiteId};
 use hmesh_log::encoding::{encode, encode_into, take_value};
 use hmesh_log::is_valid_time;
@@ -24,8 +28,8 @@ use crate::proof::Proof;
 
 /// The newest version that this release reads.
 const VERSION: u8 = 3;
-/// Kind 1 is reserved for findings.
 const ALERT_KIND: u8 = 0;
+const FINDING_KIND: u8 = 1;
 /// Sigma's levels, in the order of [`VerdictHeader::level`].
 const LEVELS: [&str; 5] = ["informational", "low", "medium", "high", "critical"];
 
@@ -33,6 +37,11 @@ const LEVELS: [&str; 5] = ["informational", "low", "medium", "high", "critical"]
 pub fn encode_level(level: &str) -> u8 {
     let index = LEVELS.iter().position(|known| *known == level);
     index.unwrap_or(LEVELS.len() / 2) as u8
+}
+
+/// Converts between the key of a finding and the key in its header.
+pub fn toggle_finding_key(key: &mut Key) {
+    key.rule = RuleId(!key.rule.0);
 }
 
 /// What every release can read of a verdict.
@@ -43,7 +52,7 @@ pub struct VerdictHeader {
     pub time_ms: i64,
     /// From 0 for `informational` to 4 for `critical`.
     pub level: u8,
-    /// The rule and entity.
+    /// The rule and entity. For a finding, it is the result of [`toggle_finding_key`].
     pub key: Key,
     /// The rule's timespan.
     pub timespan_ms: i64,
@@ -95,10 +104,24 @@ fn read_kind(mut input: &[u8]) -> Option<u8> {
     attributes.first().copied()
 }
 
+/// Whether `verdict` claims to be a finding.
+pub fn is_finding(verdict: &[u8]) -> bool {
+    verdict.first() == Some(&VERSION) && read_kind(verdict) == Some(FINDING_KIND)
+}
+
+/// Returns the episode of which the unchecked `verdict` is the alert or the finding.
+pub fn read_episode(verdict: &[u8]) -> Option<Episode> {
+    let mut episode = VerdictHeader::decode(verdict)?.into_episode();
+    if is_finding(verdict) {
+        toggle_finding_key(&mut episode.key);
+    }
+    Some(episode)
+}
+
 /// Whether only a later release can read `verdict`.
 pub fn has_later_version(verdict: &[u8]) -> bool {
     let is_later = match verdict.first() {
-        Some(&VERSION) => read_kind(verdict).is_some_and(|kind| kind != ALERT_KIND),
+        Some(&VERSION) => read_kind(verdict).is_some_and(|kind| kind > FINDING_KIND),
         version => version > Some(&VERSION),
     };
     is_later && VerdictHeader::decode(verdict).is_some()
@@ -140,17 +163,24 @@ pub struct VerdictBody {
     pub delays_seconds: Vec<Option<u32>>,
     /// The decider's [`crate::alert::Alert::retroactive`]. Without it, a reader infers that from `proof`.
     pub is_retroactive: Option<bool>,
+    /// Whether the witness meets only the condition, and need not have two sources.
+    pub is_finding: bool,
 }
 
 impl VerdictBody {
     /// Returns the fields that are read without a check.
     pub fn build_header(&self) -> VerdictHeader {
-        VerdictHeader {
+        let mut header = VerdictHeader {
             time_ms: self.time_ms,
             level: encode_level(self.rule.level()),
             key: self.key.clone(),
             timespan_ms: self.rule.timespan_ms(),
+        };
+        if self.is_finding {
+            header.level = 0;
+            toggle_finding_key(&mut header.key);
         }
+        header
     }
 
     /// Returns the encoded, signed verdict.
@@ -160,13 +190,17 @@ impl VerdictBody {
 
     /// Returns the encoding without the decider's certificate and signature.
     pub fn encode_unsigned(&self) -> Vec<u8> {
+        let attributes = (self.is_finding || self.is_retroactive.is_some()).then(|| Attributes {
+            kind: if self.is_finding {
+                FINDING_KIND
+            } else {
+                ALERT_KIND
+            },
+            is_retroactive: self.is_retroactive == Some(true),
+        });
         let mut bytes = encode(&(
             (
-                if self.is_retroactive.is_some() {
-                    VERSION
-                } else {
-                    2
-                },
+                if attributes.is_some() { VERSION } else { 2 },
                 self.build_header(),
                 Bytes::new(&encode_rule(&self.rule)),
             ),
@@ -178,13 +212,8 @@ impl VerdictBody {
             ),
             (&self.sites, &self.proof, &self.delays_seconds),
         ));
-        if let Some(is_retroactive) = self.is_retroactive {
-            let kind = ALERT_KIND;
-            let attributes = encode(&Attributes {
-                kind,
-                is_retroactive,
-            });
-            encode_into(&Bytes::new(&attributes), &mut bytes);
+        if let Some(attributes) = attributes {
+            encode_into(&Bytes::new(&encode(&attributes)), &mut bytes);
         }
         bytes
     }
@@ -204,6 +233,7 @@ impl VerdictBody {
             proof,
             delays_seconds,
             is_retroactive: None,
+            is_finding: false,
         })
     }
 
@@ -218,19 +248,21 @@ impl VerdictBody {
         is_valid_time(time_ms).then_some((body, decoded))
     }
 
-    fn take_version_2(input: &mut &[u8]) -> Option<(Self, DecodedRule)> {
+    /// Reads version 2, or version 3 if `has_attributes`.
+    fn take_with_header(input: &mut &[u8], has_attributes: bool) -> Option<(Self, DecodedRule)> {
         let header = VerdictHeader::take(input)?;
         let decoded = decode_rule(take_value(input)?)?;
         let rule = decoded.rule.clone();
-        let body = Self::take_remainder(rule, header.key.clone(), header.time_ms, input)?;
+        let mut body = Self::take_remainder(rule, header.key.clone(), header.time_ms, input)?;
+        if has_attributes {
+            let attributes: Attributes = take_value(&mut take_value::<&[u8]>(input)?)?;
+            body.is_retroactive = Some(attributes.is_retroactive);
+            body.is_finding = attributes.kind == FINDING_KIND;
+        }
+        if body.is_finding {
+            toggle_finding_key(&mut body.key);
+        }
         (body.build_header() == header).then_some((body, decoded))
-    }
-
-    fn take_version_3(input: &mut &[u8]) -> Option<(Self, DecodedRule)> {
-        let (mut body, decoded) = Self::take_version_2(input)?;
-        let mut block: &[u8] = take_value(input)?;
-        body.is_retroactive = Some(take_value::<Attributes>(&mut block)?.is_retroactive);
-        Some((body, decoded))
     }
 }
 
@@ -295,8 +327,8 @@ impl Verdict {
         let start = *input;
         let body = match input.split_off_first() {
             Some(1) => VerdictBody::take_version_1(input),
-            Some(2) => VerdictBody::take_version_2(input),
-            Some(3) => VerdictBody::take_version_3(input),
+            Some(2) => VerdictBody::take_with_header(input, false),
+            Some(3) => VerdictBody::take_with_header(input, true),
             _ => None,
         };
         let (body, rule) = body.ok_or(VerdictError::Malformed)?;

@@ -13,7 +13,7 @@ use super::signed_rule::{
     RuleDigest, compute_directory_digest, compute_renamed_digest, compute_undated_digest,
     is_former_builtin_rule, list_rule_digests, restore_original_name,
 };
-use super::{Verdict, VerdictBody, take_pack};
+use super::{Verdict, VerdictBody, is_finding, take_pack};
 use crate::alert::{Alert, Timestamp};
 use crate::proof::{Proof, ProvenFact, extract_surplus_facts};
 use crate::trust::{NodeKeys, Trust};
@@ -39,6 +39,9 @@ pub enum VerdictError {
     /// The proven contributions do not make the claimed episode and score.
     #[error("the proven contributions do not support the verdict")]
     Unsupported,
+    /// The verdict is a finding, and the caller accepts only alerts.
+    #[error("the verdict is a finding, and no alert")]
+    Finding,
 }
 
 impl VerdictBody {
@@ -74,8 +77,13 @@ impl VerdictBody {
             fact.source.node = (keys.assign_alias(&proven.origin)).unwrap_or(fact.source.node);
             fact
         }));
-        self.rule
-            .supports_score(&self.key, self.time_ms, &facts, self.score)
+        let finding_rule = self.is_finding.then(|| self.rule.to_finding_rule());
+        (finding_rule.as_ref().unwrap_or(&self.rule)).supports_score(
+            &self.key,
+            self.time_ms,
+            &facts,
+            self.score,
+        )
     }
 }
 
@@ -100,8 +108,11 @@ pub struct CheckedVerdict {
 }
 
 impl Verdict {
-    /// Decodes and verifies `bytes`.
+    /// Decodes and verifies the alert in `bytes`. It refuses a finding.
     pub fn check(bytes: &[u8], trust: &mut Trust) -> Result<CheckedVerdict, VerdictError> {
+        if is_finding(bytes) {
+            return Err(VerdictError::Finding);
+        }
         Verdict::decode(bytes)?.verify(trust)
     }
 
@@ -163,7 +174,8 @@ impl Verdict {
         let get_signer = |proven: &ProvenFact| (proven.origin.node, proven.origin.public_key);
         let is_plausible = body.score.is_finite()
             && body.score >= body.rule.threshold()
-            && (facts.iter()).any(|proven| get_signer(proven) != get_signer(&facts[0]));
+            && (facts.iter())
+                .any(|proven| body.is_finding || get_signer(proven) != get_signer(&facts[0]));
         let fits_rule = body.key.rule == body.rule.id() && (is_complete || is_sample);
         if !(is_plausible && (fits_rule || has_rule_summary)) {
             return Err(VerdictError::Unsupported);
@@ -251,6 +263,7 @@ impl CheckedVerdict {
             detected_in: self.decider.site_name.clone(),
             evidence_count: body.fact_count.max(witness.facts.len() as u64),
             revoked: self.has_revoked_key,
+            finding: body.is_finding,
             verified: unverified_reason.is_none(),
             unverified_reason,
             ..Alert::from_witness(&body.rule, &body.key, &witness, &get_names)

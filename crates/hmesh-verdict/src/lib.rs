@@ -12,7 +12,7 @@ pub mod trust;
 
 pub use self::encoding::{
     Verdict, VerdictBody, VerdictHeader, append_signature, encode_level, find_decider_certificate,
-    has_later_version, read_rule_digest,
+    has_later_version, is_finding, read_episode, read_rule_digest, toggle_finding_key,
 };
 pub use self::export::{attach_pack, take_pack};
 pub use self::format::{CheckedVerdict, UNKNOWN_RULE_REASON, VerdictError, verify_proof};

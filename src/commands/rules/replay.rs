@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, BufWriter, Write};
 use std::sync::Arc;
+use std::task::Poll;
 
 use anyhow::Context;
 use hmesh_correlate::{
-    Engine, Episode, Fact, Finding, MemoryIndex, RuleId, RuleSet, Source, Witness,
+    Engine, Episode, Fact, FactUse, Finding, MemoryIndex, RuleId, RuleSet, ScopedSearch, Source,
+    Witness,
 };
 use hmesh_proto::{Alert, Timestamp};
 use rayon::prelude::*;
@@ -16,11 +18,18 @@ use crate::commands::alerts::format_json;
 
 /// One engine evaluates at least this many facts, and all of their last key.
 const FACTS_PER_ENGINE: usize = 4096;
+/// An episode that is complete within this time of meeting its condition needs no finding.
+const SECOND_SOURCE_WAIT_MS: i64 = 5000;
+
+/// By event time and episode.
+type Witnesses = BTreeMap<(i64, Episode), Witness>;
 
 /// The episodes that some facts prove.
 pub struct Replay {
     rules: Arc<RuleSet>,
-    witnesses: BTreeMap<(i64, Episode), Witness>,
+    witnesses: Witnesses,
+    /// If they were requested, the findings.
+    findings: Option<Witnesses>,
     /// If it was requested, an entry for each key that met its condition but has no alert.
     pub watchlist: Option<Vec<Value>>,
 }
@@ -30,8 +39,14 @@ impl Replay {
         Self {
             rules,
             witnesses: BTreeMap::new(),
+            findings: None,
             watchlist: has_watchlist.then(Vec::new),
         }
+    }
+
+    /// Makes the evaluation look for findings too.
+    pub fn enable_findings(&mut self) {
+        self.findings = Some(Witnesses::new());
     }
 
     /// Evaluates `facts`, which must be all facts of their keys. The marks among them exclude the
@@ -43,9 +58,13 @@ impl Replay {
             (&left.key, left.time_ms).cmp(&(&right.key, right.time_ms))
         });
         remove_surplus_facts(&mut facts);
-        let witnesses: BTreeMap<_, _> = (split_between_keys(&facts).into_par_iter())
-            .flat_map_iter(|facts| find_witnesses(&self.rules, facts))
-            .collect();
+        let (witnesses, findings): (Vec<_>, Vec<_>) = (split_between_keys(&facts).into_par_iter())
+            .map(|facts| find_witnesses(&self.rules, facts, self.findings.is_some()))
+            .unzip();
+        let witnesses = Witnesses::from_iter(witnesses.into_iter().flatten());
+        if let Some(all_findings) = &mut self.findings {
+            all_findings.extend(findings.into_iter().flatten());
+        }
         if let Some(watchlist) = &mut self.watchlist {
             let alerted_keys =
                 BTreeSet::from_iter(witnesses.keys().map(|(_, episode)| &episode.key));
@@ -78,9 +97,38 @@ impl Replay {
         detected_by: &str,
         get_names: &dyn Fn(&Source) -> (String, String),
     ) -> anyhow::Result<Vec<Value>> {
+        self.build_objects(&self.witnesses, detected_by, get_names)
+    }
+
+    /// Like [`Self::build_alerts`], for the findings.
+    pub fn build_findings(
+        &self,
+        detected_by: &str,
+        get_names: &dyn Fn(&Source) -> (String, String),
+    ) -> anyhow::Result<Vec<Value>> {
+        let Some(findings) = &self.findings else {
+            return Ok(Vec::new());
+        };
+        let alerted = BTreeSet::from_iter(self.witnesses.keys().map(|(_, episode)| episode));
+        let mut objects = self.build_objects(findings, detected_by, get_names)?;
+        for (object, (_, episode)) in objects.iter_mut().zip(findings.keys()) {
+            object["finding"] = true.into();
+            if alerted.contains(episode) {
+                object["superseded"] = true.into();
+            }
+        }
+        Ok(objects)
+    }
+
+    fn build_objects(
+        &self,
+        witnesses: &Witnesses,
+        detected_by: &str,
+        get_names: &dyn Fn(&Source) -> (String, String),
+    ) -> anyhow::Result<Vec<Value>> {
         let now = Timestamp(jiff::Timestamp::now().as_millisecond());
         let mut objects = Vec::new();
-        for (sequence, ((_, episode), witness)) in (1u64..).zip(&self.witnesses) {
+        for (sequence, ((_, episode), witness)) in (1u64..).zip(witnesses) {
             let rule = self
                 .rules
                 .get_rule(episode.key.rule)
@@ -137,25 +185,52 @@ fn split_between_keys(mut facts: &[Fact]) -> Vec<&[Fact]> {
     batches
 }
 
-/// Returns the witness of each episode by event time. It decides only after all `facts` are
-/// inserted, so that their order cannot change the result.
-fn find_witnesses(rules: &Arc<RuleSet>, facts: &[Fact]) -> BTreeMap<(i64, Episode), Witness> {
+/// Returns the witnesses of the alerts, and if `has_findings` those of the findings. It decides only after
+/// all `facts` are inserted, so that their order cannot change the result.
+fn find_witnesses(
+    rules: &Arc<RuleSet>,
+    facts: &[Fact],
+    has_findings: bool,
+) -> (Witnesses, Witnesses) {
     let mut engine = Engine::new(rules.clone(), Box::new(MemoryIndex::default()));
+    if has_findings {
+        engine.enable_findings();
+    }
     engine.insert_facts(facts);
-    let mut witnesses = BTreeMap::new();
+    let mut alerts = Witnesses::new();
     loop {
         if let Some(episode) = engine.poll_candidate() {
             if let Finding::Found(witness) = engine.find_witness(&episode, &|_| true) {
                 engine.mark_decided(&episode);
                 // The engine may forget a decision, and then finds the same witness again.
-                witnesses.insert((witness.time_ms, episode), witness);
+                alerts.insert((witness.time_ms, episode), witness);
             }
         } else if engine.has_work() {
             engine.run_work();
         } else {
-            return witnesses;
+            break;
         }
     }
+    let alert_times_ms =
+        BTreeMap::from_iter(alerts.keys().map(|(time_ms, episode)| (episode, *time_ms)));
+    let mut findings = Witnesses::new();
+    while let Some(episode) = engine.poll_finding_candidate() {
+        let mut search = ScopedSearch::default();
+        let witness = loop {
+            if let Poll::Ready(witness) =
+                engine.poll_finding_witness(&episode, &mut search, &mut |_, _| FactUse::Counted)
+            {
+                break witness;
+            }
+        };
+        let alert_ms = alert_times_ms.get(&episode).copied().unwrap_or(i64::MAX);
+        if let Some(witness) =
+            witness.filter(|witness| witness.time_ms + SECOND_SOURCE_WAIT_MS < alert_ms)
+        {
+            findings.insert((witness.time_ms, episode), witness);
+        }
+    }
+    (alerts, findings)
 }
 
 /// Returns the entry of the key that all `facts` have, if they meet its condition.

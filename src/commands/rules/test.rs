@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use hmesh_cluster::Topology;
-use hmesh_correlate::{Fact, RuleSet};
+use hmesh_correlate::{Fact, RuleSet, Source};
 use hmesh_event::{DeclaredHost, TimeZone};
 use indicatif::ProgressBar;
 use rayon::prelude::*;
@@ -38,6 +38,9 @@ pub struct Arguments {
     /// Also print each entity that met a rule's condition, but only on one source
     #[arg(long)]
     watchlist: bool,
+    /// Also print the findings: conditions that held without two sources, of the rules that give findings
+    #[arg(long)]
+    findings: bool,
 }
 
 /// Prints the alerts to standard output in event time order, and a summary to standard error.
@@ -55,21 +58,29 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let facts = read_logs(&logs, &rules, &arguments.time_zone, now_ms)?;
 
     let mut replay = Replay::new(rules, arguments.watchlist);
+    if arguments.findings {
+        replay.enable_findings();
+    }
     replay.evaluate_facts(facts);
-    let mut objects = replay.build_alerts("rules test", &|source| {
+    let get_names = |source: &Source| {
         let log = &logs[source.node as usize];
         (log.node_name.clone(), log.origin.site_name.to_owned())
-    })?;
-    let alert_count = objects.len();
+    };
+    let mut objects = replay.build_alerts("rules test", &get_names)?;
+    let findings = replay.build_findings("rules test", &get_names)?;
+    let (alert_count, finding_count) = (objects.len(), findings.len());
+    objects.extend(findings);
     objects.extend(replay.watchlist.into_iter().flatten());
     match print_objects(&objects) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {}
         result => result?,
     }
     eprintln!("alerts: {alert_count}");
-    if logs.len() == 1 && !arguments.watchlist {
+    if arguments.findings {
+        eprintln!("findings: {finding_count}");
+    } else if logs.len() == 1 && !arguments.watchlist {
         eprintln!(
-            "note: one file is one node, and an alert needs evidence from two nodes; try --watchlist"
+            "note: one file is one node, and an alert needs evidence from two nodes; try --findings or --watchlist"
         );
     }
     Ok(())

@@ -1,4 +1,4 @@
-//! `/v1/alerts` and `/v1/quarantine`.
+//! `/v1/alerts`, `/v1/findings` and `/v1/quarantine`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,15 +10,16 @@ use axum::{Extension, Json};
 use futures_util::future::try_join_all;
 use hmesh_api::LineKey;
 use hmesh_verdict::alert::AlertEvidence;
+use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
+use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
 use tokio::time::{Instant, timeout_at};
 
 use super::{ApiError, ApiState, LineFetcher, MAX_LIMIT, compute_deadline, resolve_limit};
 use crate::store::alerts::ProofLocation;
 use crate::store::listings::{Cursor, find_cursor};
-use crate::store::{StoredAlert, alerts, quarantine};
+use crate::store::{StoredAlert, alerts, findings, quarantine};
 use crate::{LineIntegrity, MeshView, OriginalLine};
 
 const MAX_KEYS_PER_REQUEST: usize = 64;
@@ -33,11 +34,61 @@ pub struct AlertParameters {
     wait: Option<f64>,
 }
 
+type FindById<T> = fn(&Connection, &str) -> rusqlite::Result<Option<T>>;
+/// The sequence and the JSON of each item.
+type Page = Vec<(i64, Box<RawValue>)>;
+
+/// How to read the alerts, or the findings.
+pub struct Collection {
+    /// The last segment of its path, and the key of its items in a reply.
+    pub name: &'static str,
+    item_name: &'static str,
+    find_cursor: fn(&Connection, i64) -> rusqlite::Result<Cursor>,
+    list_items: fn(&Connection, i64, u32) -> rusqlite::Result<Page>,
+    find_item: FindById<StoredAlert>,
+    find_proof: FindById<ProofLocation>,
+}
+
+pub const ALERTS: Collection = Collection {
+    name: "alerts",
+    item_name: "alert",
+    find_cursor,
+    list_items: alerts::list_alerts,
+    find_item: alerts::find_alert,
+    find_proof: alerts::find_proof,
+};
+
+pub const FINDINGS: Collection = Collection {
+    name: "findings",
+    item_name: "finding",
+    find_cursor: findings::find_cursor,
+    list_items: |connection, after, limit| {
+        let encode = |stored| to_raw_value(stored).expect("a finding has only text keys");
+        let page = findings::list_findings(connection, after, limit)?;
+        Ok(page
+            .iter()
+            .map(|stored| (stored.sequence, encode(stored)))
+            .collect())
+    },
+    find_item: findings::find_finding,
+    find_proof: findings::find_proof,
+};
+
+type RouteCollection = Extension<&'static Collection>;
+
 #[derive(Serialize)]
 pub struct AlertList {
     store_id: String,
     cursor: String,
-    alerts: Vec<Box<RawValue>>,
+    /// By [`Collection::name`].
+    #[serde(flatten)]
+    items: BTreeMap<&'static str, Vec<Box<RawValue>>>,
+}
+
+#[derive(Deserialize)]
+pub struct NewestParameters {
+    before: Option<i64>,
+    limit: Option<u64>,
 }
 
 impl AlertParameters {
@@ -60,6 +111,7 @@ impl AlertParameters {
 
 pub async fn list_alerts(
     State(ApiState { store, .. }): State<ApiState>,
+    Extension(collection): RouteCollection,
     parameters: Result<Query<AlertParameters>, QueryRejection>,
 ) -> Result<Json<AlertList>, ApiError> {
     let Query(parameters) = parameters?;
@@ -68,15 +120,16 @@ pub async fn list_alerts(
     let after = start.map_or(after, |start| start.sequence);
     let limit = resolve_limit(parameters.limit, MAX_LIMIT);
     let deadline = compute_deadline(parameters.wait)?;
-    let read_page = move |connection: &rusqlite::Connection| {
-        let stored_start = find_cursor(connection, after)?;
+    let read_page = move |connection: &Connection| {
+        let stored_start = (collection.find_cursor)(connection, after)?;
         if start.is_some_and(|start| start != stored_start) {
             return Ok(None);
         }
-        let (sequences, alerts): (Vec<_>, Vec<_>) = alerts::list_alerts(connection, after, limit)?
-            .into_iter()
-            .unzip();
-        let end = find_cursor(connection, sequences.last().copied().unwrap_or(after))?;
+        let (sequences, alerts): (Vec<_>, Vec<_>) =
+            (collection.list_items)(connection, after, limit)?
+                .into_iter()
+                .unzip();
+        let end = (collection.find_cursor)(connection, sequences.last().copied().unwrap_or(after))?;
         Ok(Some((end, alerts)))
     };
     let mut revision = store.watch_revision();
@@ -84,8 +137,11 @@ pub async fn list_alerts(
     loop {
         let (store_id, page) = store.read_with_store_id(read_page).await?;
         let (end, alerts) = page.ok_or_else(|| {
-            let message = "this store does not have the alerts that precede cursor; \
-                           read again without it, and deduplicate by id";
+            let message = format!(
+                "this store does not have the {} that precede cursor; \
+                 read again without it, and deduplicate by id",
+                collection.name
+            );
             ApiError::new(StatusCode::GONE, message)
         })?;
         if !alerts.is_empty()
@@ -97,32 +153,51 @@ pub async fn list_alerts(
             return Ok(Json(AlertList {
                 store_id,
                 cursor,
-                alerts,
+                items: [(collection.name, alerts)].into(),
             }));
         }
     }
 }
 
+pub async fn list_newest_findings(
+    State(ApiState { store, .. }): State<ApiState>,
+    parameters: Result<Query<NewestParameters>, QueryRejection>,
+) -> Result<Json<Value>, ApiError> {
+    let Query(NewestParameters { before, limit }) = parameters?;
+    let (before, limit) = (before.unwrap_or(i64::MAX), resolve_limit(limit, MAX_LIMIT));
+    let page =
+        store.read(move |connection| findings::list_newest_findings(connection, before, limit));
+    Ok(Json(json!({"findings": page.await?})))
+}
+
 async fn find_by_id<T: Send + 'static>(
     state: &ApiState,
+    collection: &Collection,
     id: AlertId,
-    find: fn(&rusqlite::Connection, &str) -> rusqlite::Result<Option<T>>,
+    find: FindById<T>,
 ) -> Result<T, ApiError> {
     let Path(id) = id?;
-    let not_found = ApiError::not_found(format!("no alert has id {id:?}"));
+    let not_found = ApiError::not_found(format!("no {} has id {id:?}", collection.item_name));
     let found = state.store.read(move |connection| find(connection, &id));
     found.await?.ok_or(not_found)
 }
 
 pub async fn get_alert(
     State(state): State<ApiState>,
+    Extension(collection): RouteCollection,
     id: AlertId,
 ) -> Result<Json<StoredAlert>, ApiError> {
-    find_by_id(&state, id, alerts::find_alert).await.map(Json)
+    find_by_id(&state, collection, id, collection.find_item)
+        .await
+        .map(Json)
 }
 
-pub async fn get_proof(State(state): State<ApiState>, id: AlertId) -> Result<Vec<u8>, ApiError> {
-    let proof = match find_by_id(&state, id, alerts::find_proof).await? {
+pub async fn get_proof(
+    State(state): State<ApiState>,
+    Extension(collection): RouteCollection,
+    id: AlertId,
+) -> Result<Vec<u8>, ApiError> {
+    let proof = match find_by_id(&state, collection, id, collection.find_proof).await? {
         ProofLocation::Stored(proof) => proof,
         ProofLocation::Logged(position) => state.mesh.read_verdict(position).ok_or_else(|| {
             ApiError::not_found("this node no longer holds the verdict; export it from the console")
@@ -162,9 +237,10 @@ async fn fetch_origin_lines(
 pub async fn fetch_lines(
     State(state): State<ApiState>,
     Extension(fetcher): Extension<Arc<LineFetcher>>,
+    Extension(collection): RouteCollection,
     id: AlertId,
 ) -> Result<Json<Value>, ApiError> {
-    let stored = find_by_id(&state, id, alerts::find_alert).await?;
+    let stored = find_by_id(&state, collection, id, collection.find_item).await?;
     let evidence = &stored.alert.evidence;
     let mut indexes_by_origin = BTreeMap::<_, Vec<usize>>::new();
     for (index, item) in evidence.iter().enumerate() {

@@ -38,17 +38,26 @@ struct ApiState {
     mesh: Arc<dyn MeshView>,
 }
 
-/// Returns the routes for alerts, incidents, the quarantine and the fleet. The caller adds
+/// Returns the routes for alerts, findings, incidents, the quarantine and the fleet. The caller adds
 /// authentication and a [`UserName`]; only methods other than GET change anything.
 pub fn build_router(store: AlertStore, mesh: Arc<dyn MeshView>) -> Router {
-    Router::new()
-        .route("/v1/alerts", get(alerts::list_alerts))
-        .route("/v1/alerts/{id}", get(alerts::get_alert))
-        .route("/v1/alerts/{id}/proof", get(alerts::get_proof))
-        .route(
-            "/v1/alerts/{id}/lines",
-            get(alerts::fetch_lines).layer(Extension(Arc::new(LineFetcher::default()))),
-        )
+    let (mut router, fetcher) = (Router::new(), Arc::new(LineFetcher::default()));
+    for collection in [&alerts::ALERTS, &alerts::FINDINGS] {
+        for (suffix, handler) in [
+            ("", get(alerts::list_alerts)),
+            ("/{id}", get(alerts::get_alert)),
+            ("/{id}/proof", get(alerts::get_proof)),
+            (
+                "/{id}/lines",
+                get(alerts::fetch_lines).layer(Extension(fetcher.clone())),
+            ),
+        ] {
+            let path = format!("/v1/{}{suffix}", collection.name);
+            router = router.route(&path, handler.layer(Extension(collection)));
+        }
+    }
+    router
+        .route("/v1/findings/newest", get(alerts::list_newest_findings))
         .route("/v1/quarantine", get(alerts::list_quarantine))
         .route("/v1/incidents", get(incidents::list_incidents))
         .route("/v1/incidents/{id}", get(incidents::get_incident))

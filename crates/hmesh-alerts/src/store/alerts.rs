@@ -8,6 +8,13 @@ use serde_json::value::RawValue;
 use super::StoredAlert;
 use super::columns::{Postcard, compress_bytes, decompress_bytes, get_document, parse_postcard};
 
+/// The columns of `alerts` or `findings` from which the others derive.
+pub struct AlertRow {
+    pub stored: StoredAlert,
+    pub proof: ProofLocation,
+    pub unverified_position: Option<Position>,
+}
+
 /// Where the signed verdict of an alert is.
 #[derive(Serialize, Deserialize)]
 pub enum ProofLocation {

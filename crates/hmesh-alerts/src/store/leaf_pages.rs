@@ -15,7 +15,7 @@ const MIN_LOCAL_BYTES: usize = (USABLE_BYTES - 12) * 32 / 255 - 23;
 const TABLE_LEAF_TYPE: u8 = 13;
 const FIRST_FREELIST_TRUNK_OFFSET: usize = 32;
 
-/// The rows of a database whose second column is text, which only `alerts` and `annotations` have
+/// The rows of a database whose second column is text, which only `alerts`, `findings` and `annotations` have
 /// with their number of columns.
 pub struct LeafPages {
     file: File,

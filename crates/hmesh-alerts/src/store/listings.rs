@@ -16,7 +16,22 @@ const TOMBSTONE_SHARE_DIVISOR: u64 = 16;
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Cursor {
     pub sequence: i64,
-    running_hash: i64,
+    pub(super) running_hash: i64,
+}
+
+impl Cursor {
+    /// Returns the cursor after the item `id`, which follows this one with `sequence`.
+    pub(super) fn advance(self, sequence: i64, id: &str) -> Self {
+        let (text, seed) = (
+            format!("{sequence} {id}"),
+            self.running_hash.cast_unsigned(),
+        );
+        let running_hash = xxhash_rust::xxh3::xxh3_64_with_seed(text.as_bytes(), seed);
+        Self {
+            sequence,
+            running_hash: running_hash.cast_signed(),
+        }
+    }
 }
 
 impl std::fmt::Display for Cursor {
@@ -39,10 +54,19 @@ impl FromStr for Cursor {
 
 /// Returns the cursor after the last listing whose sequence is at most `max_sequence`.
 pub fn find_cursor(connection: &Connection, max_sequence: i64) -> Result<Cursor> {
+    find_table_cursor(connection, "listings", max_sequence)
+}
+
+/// Like [`find_cursor`], in a `table` that has the columns `sequence` and `running_hash`.
+pub(super) fn find_table_cursor(
+    connection: &Connection,
+    table: &str,
+    max_sequence: i64,
+) -> Result<Cursor> {
     let cursor = connection
-        .prepare_cached(
-            "SELECT sequence, running_hash FROM listings WHERE sequence <= ? ORDER BY sequence DESC",
-        )?
+        .prepare_cached(&format!(
+            "SELECT sequence, running_hash FROM {table} WHERE sequence <= ? ORDER BY sequence DESC"
+        ))?
         .query_row([max_sequence], |row| {
             let (sequence, running_hash) = row.try_into()?;
             Ok(Cursor {
@@ -55,14 +79,10 @@ pub fn find_cursor(connection: &Connection, max_sequence: i64) -> Result<Cursor>
 
 /// Appends the listing of the alert `id`.
 pub fn insert_listing(transaction: &Connection, sequence: i64, id: &str) -> Result<()> {
-    let seed = find_cursor(transaction, sequence)?
-        .running_hash
-        .cast_unsigned();
-    let text = format!("{sequence} {id}");
-    let running_hash = xxhash_rust::xxh3::xxh3_64_with_seed(text.as_bytes(), seed);
+    let cursor = find_cursor(transaction, sequence)?.advance(sequence, id);
     transaction
         .prepare_cached("INSERT INTO listings VALUES (?, ?, NULL)")?
-        .execute(params![sequence, running_hash.cast_signed()])
+        .execute(params![sequence, cursor.running_hash])
         .map(drop)
 }
 

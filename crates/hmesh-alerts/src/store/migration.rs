@@ -1,4 +1,4 @@
-//! Creates the schema, or migrates it from version 2 in one transaction. `rebuild` migrates version 1.
+//! Creates the schema, or migrates it from version 2 or 3 in one transaction. `rebuild` migrates version 1.
 
 use rusqlite::{Connection, Result};
 
@@ -8,33 +8,37 @@ use super::verdicts::update_document;
 use super::{StoreError, StoredAlert, listings, read_clock};
 use crate::incident::MAX_LIST_LENGTH;
 
-const SCHEMA_VERSION: i64 = 3;
+const SCHEMA_VERSION: i64 = 4;
 const ALERTS_PER_READ: u32 = 256;
 
 /// Brings the database of `connection` to the current schema version.
 pub fn initialize_schema(connection: &mut Connection) -> Result<(), StoreError> {
     let transaction = connection.transaction()?;
     let mut created_ms = 0;
-    match transaction.pragma_query_value(None, "user_version", |row| row.get(0))? {
+    let version = transaction.pragma_query_value(None, "user_version", |row| row.get(0))?;
+    match version {
         0 => {
             transaction.execute_batch(include_str!("schema.sql"))?;
             let sql = "INSERT INTO metadata VALUES (?, 0, 0)";
             transaction.execute(sql, [generate_store_id()])?;
             created_ms = read_clock().0;
         }
-        2 => tracing::info!("migrating the alert store from schema version 2"),
+        2 | 3 => tracing::info!("migrating the alert store from schema version {version}"),
         SCHEMA_VERSION => return Ok(()),
         found => {
             let supported = SCHEMA_VERSION;
             return Err(StoreError::SchemaVersion { found, supported });
         }
     }
-    transaction.execute_batch(include_str!("schema_3.sql"))?;
-    transaction.execute(
-        "UPDATE metadata SET max_sequence_id = last_sequence, created_ms = ?",
-        [created_ms],
-    )?;
-    migrate_alerts(&transaction)?;
+    if version < 3 {
+        transaction.execute_batch(include_str!("schema_3.sql"))?;
+        transaction.execute(
+            "UPDATE metadata SET max_sequence_id = last_sequence, created_ms = ?",
+            [created_ms],
+        )?;
+        migrate_alerts(&transaction)?;
+    }
+    transaction.execute_batch(include_str!("schema_4.sql"))?;
     transaction.pragma_update(None, "user_version", SCHEMA_VERSION)?;
     Ok(transaction.commit()?)
 }

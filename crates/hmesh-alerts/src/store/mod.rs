@@ -11,7 +11,7 @@
 //! - Damage is an error, never a wrong answer. It makes the writer rebuild the database. A failed
 //!   read is no damage.
 //!
-//! Modules import only from earlier layers: the tables' readers (`metadata`, `alerts`, `annotations`, `incidents`),
+//! Modules import only from earlier layers: the tables' readers (`metadata`, `alerts`, `findings`, `annotations`, `incidents`),
 //! what derives from them (`triage`, `search`, `requeue`), the writers (`incident_updates`, `verdicts`,
 //! `annotation_updates`), and the outputs (`messages`, `outbox`).
 //!
@@ -31,6 +31,7 @@ pub(crate) mod database;
 pub(crate) mod deliveries;
 mod error;
 mod expiry;
+pub(crate) mod findings;
 pub(crate) mod incident_updates;
 pub(crate) mod incidents;
 mod leaf_pages;
@@ -170,6 +171,7 @@ struct Shared {
     /// Changes with every submission and state change.
     revision: watch::Sender<u32>,
     alert_count: AtomicI64,
+    finding_count: AtomicI64,
     output_hold: Mutex<OutputHold>,
     quarantined_count: AtomicI64,
     commit_failure_count: AtomicI64,
@@ -326,6 +328,11 @@ impl AlertStore {
                     &self.0.alert_count,
                 ),
                 build_counter(
+                    "findings_stored",
+                    "The highest sequence of a finding in this store",
+                    &self.0.finding_count,
+                ),
+                build_counter(
                     "alerts_quarantined",
                     "Verdicts ever quarantined under this store_id",
                     &self.0.quarantined_count,
@@ -450,6 +457,7 @@ impl Shared {
             path: path.to_owned(),
             options,
             alert_count: metadata::get_last_sequence(writer)?.into(),
+            finding_count: findings::get_last_sequence(writer)?.into(),
             quarantined_count: quarantine::count_quarantined(writer)?.into(),
             output_hold: Mutex::default(),
             commit_failure_count: 0.into(),
@@ -495,7 +503,7 @@ impl Shared {
         if detector.detect_step(self.options.read_clock)
             && let Some(database) = self.database.write().as_mut()
         {
-            database.replace_store_id(0);
+            database.replace_store_id([0; 2]);
             self.advance_revision();
         }
     }
@@ -506,6 +514,8 @@ impl Shared {
         let repaired = database.insert(rebuild::repair_database(&self.path, self.options)?);
         let last_sequence = metadata::get_last_sequence(repaired.writer.get_mut())?;
         self.alert_count.store(last_sequence, Relaxed);
+        let last_sequence = findings::get_last_sequence(repaired.writer.get_mut())?;
+        self.finding_count.store(last_sequence, Relaxed);
         self.is_damaged.store(false, Relaxed);
         self.advance_revision();
         Ok(())
@@ -527,11 +537,12 @@ impl Shared {
         if batch.is_empty() {
             return Ok(());
         }
-        let former_sequence = self.alert_count.load(Relaxed);
+        let load_sequences =
+            || [&self.alert_count, &self.finding_count].map(|count| count.load(Relaxed));
+        let former_sequences = load_sequences();
         let result = self.commit_batch(&mut writer, &mut batch);
-        let last_sequence = self.alert_count.load(Relaxed);
-        if last_sequence != former_sequence {
-            database.record_sequence(last_sequence);
+        if load_sequences() != former_sequences {
+            database.record_sequences(load_sequences());
         }
         let mut queue = self.queue.lock();
         if result.is_ok() {
@@ -562,9 +573,11 @@ impl Shared {
         }
         let elapsed =
             std::mem::replace(&mut *self.uptime_updated_at.lock(), Instant::now()).elapsed();
-        let (alert_count, quarantined_count, evicted_count) =
+        let (alert_count, finding_count, quarantined_count, evicted_count) =
             run_transaction(writer, |transaction| {
-                if metadata::get_last_sequence(transaction)? < self.alert_count.load(Relaxed) {
+                if metadata::get_last_sequence(transaction)? < self.alert_count.load(Relaxed)
+                    || findings::get_last_sequence(transaction)? < self.finding_count.load(Relaxed)
+                {
                     return Err(build_corruption_error("the file was rolled back".into()));
                 }
                 expiry::advance_uptime(transaction, elapsed)?;
@@ -575,14 +588,18 @@ impl Shared {
                 verdicts::store_verdicts(transaction, batch, &self.options)?;
                 if let Some(limits) = self.options.limits {
                     expiry::delete_expired(transaction, limits, now, 2 * batch.len())?;
+                    let limits = (limits.retention_ms, limits.max_bytes);
+                    findings::delete_old_findings(transaction, limits, now, 2 * batch.len())?;
                 }
                 Ok((
                     metadata::get_last_sequence(transaction)?,
+                    findings::get_last_sequence(transaction)?,
                     quarantine::count_quarantined(transaction)?,
                     evicted_count,
                 ))
             })?;
         self.alert_count.store(alert_count, Relaxed);
+        self.finding_count.store(finding_count, Relaxed);
         self.quarantined_count.store(quarantined_count, Relaxed);
         if evicted_count > 0 && self.evicted_count.fetch_add(evicted_count, Relaxed) == 0 {
             tracing::warn!("the alert store is full; this node deletes its oldest incidents early");

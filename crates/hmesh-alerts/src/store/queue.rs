@@ -24,11 +24,14 @@ impl Queue {
     /// Removes the oldest verdicts of each rule in turn, and returns them in their order of arrival.
     pub fn take_batch(&mut self) -> Vec<PendingVerdict> {
         // A quarantine can withdraw an alert, so it changes order with no other verdict.
-        let (mut quarantine_count, mut counts_by_rule) = (0, HashMap::<&str, usize>::new());
+        let (mut quarantine_count, mut counts_by_rule) = (0, HashMap::<(&str, bool), usize>::new());
         let ranks = self.verdicts.iter().enumerate().map(|(index, verdict)| {
             let turn = match &*verdict.outcome {
-                VerdictOutcome::Accepted { alert, .. } => {
-                    let count = counts_by_rule.entry(&alert.rule).or_default();
+                VerdictOutcome::Accepted { alert, .. }
+                | VerdictOutcome::Finding { finding: alert, .. } => {
+                    let count = counts_by_rule
+                        .entry((&alert.rule, alert.finding))
+                        .or_default();
                     *count += 1;
                     *count
                 }

@@ -14,15 +14,16 @@ use rusqlite::types::{Value, ValueRef};
 use rusqlite::{Connection, Result, Row, ffi, params_from_iter};
 use serde::Deserialize;
 
-use super::alerts::ProofLocation;
+use super::alerts::{AlertRow, ProofLocation};
 use super::columns::{decompress_bytes, get_document, parse_json, parse_postcard};
 use super::connection::{check_pages, open_with_vfs, run_transaction};
 use super::database::{Database, list_files};
 use super::leaf_pages::LeafPages;
 use super::page_checksums::{UNCHECKED_VFS, check_reads, classify_errors};
-use super::verdicts::{AlertRow, insert_alert};
+use super::verdicts::insert_alert;
 use super::{
-    AlertStoreOptions, StoreError, StoredAlert, annotation_updates, incidents, read_clock, triage,
+    AlertStoreOptions, StoreError, StoredAlert, annotation_updates, findings, incidents,
+    read_clock, triage,
 };
 use crate::incident::IncidentState;
 
@@ -33,7 +34,7 @@ pub fn open_database(path: &Path, options: AlertStoreOptions) -> Result<Database
         if is_version_1(path)? {
             migrate_database(path, options)?;
             // Version 1 has no record of its last sequence.
-            Database::open(path, options)?.record_sequence(0);
+            Database::open(path, options)?.record_sequences([0; 2]);
         }
         let mut database = Database::open(path, options)?;
         database.check_rollback()?;
@@ -137,7 +138,7 @@ fn migrate_states(
     Ok(())
 }
 
-/// Replaces the closed database at `path` with one that has a new `store_id`, the alerts and
+/// Replaces the closed database at `path` with one that has a new `store_id`, the alerts, findings and
 /// annotations whose checksums hold, and no coverage, so that the mesh reports everything again.
 /// After a read error it changes nothing.
 pub fn repair_database(path: &Path, options: AlertStoreOptions) -> Result<Database, StoreError> {
@@ -187,6 +188,9 @@ fn salvage_database(path: &Path, new: &Connection) -> Result<()> {
     for row in salvage_rows(&old, &pages, &ALERTS, read_alert_row) {
         alert_count += usize::from(insert_alert(new, &row?)?);
     }
+    for row in salvage_rows(&old, &pages, &FINDINGS, read_alert_row) {
+        findings::insert_finding(new, &row?)?;
+    }
     migrate_states(
         new,
         salvage_rows(&old, &pages, &OLD_INCIDENTS, read_old_incident),
@@ -215,6 +219,12 @@ const ALERTS: SalvagedTable = SalvagedTable {
     name: "alerts",
     select: SELECT_ALERTS,
     column_count: 8,
+    column_indexes: &[6, 7, 5],
+};
+const FINDINGS: SalvagedTable = SalvagedTable {
+    name: "findings",
+    select: "SELECT document, proof, unverified_position FROM findings",
+    column_count: 9,
     column_indexes: &[6, 7, 5],
 };
 const OLD_INCIDENTS: SalvagedTable = SalvagedTable {

@@ -1,7 +1,7 @@
 //! Changes the `store_id` of a database that may have been rolled back, and would then assign
 //! sequences again that clients have seen.
 //!
-//! A file beside the database records the last sequence. That reveals a restored backup, and the commits
+//! A file beside the database records the last sequences. That reveals a restored backup, and the commits
 //! that SQLite silently discards after a damaged WAL frame. A copy of the whole directory is consistent in
 //! itself, so the file also records its own identity, which no copy has, and the kernel's ids of the
 //! boot and of the disk's attachment, because a snapshot of a machine or of a disk preserves that identity.
@@ -21,6 +21,7 @@ use rustix::fs::{major, minor};
 
 use super::StoreError;
 use super::database::Database;
+use super::findings;
 use super::metadata::{generate_store_id, get_last_sequence};
 
 static BOOT_ID: LazyLock<String> =
@@ -34,6 +35,19 @@ pub static RUNTIME_DIRECTORY: LazyLock<Option<PathBuf>> =
 const MAX_RECORDED_SEQUENCE: i64 = 1 << 30;
 /// A smaller step of the wall clock is ignored. No restore of a snapshot is that fast.
 const MIN_CLOCK_STEP_MS: i64 = 1000;
+
+/// A sequence of the alerts, and one of the findings.
+pub type Sequences = [i64; 2];
+
+/// Parses `ALERTS` or `ALERTS+FINDINGS`.
+fn parse_sequences(text: &str) -> Option<Sequences> {
+    let (alerts, findings) = text.split_once('+').unwrap_or((text, "0"));
+    Some([alerts.parse().ok()?, findings.parse().ok()?]).filter(|sequences| {
+        sequences
+            .iter()
+            .all(|sequence| *sequence <= MAX_RECORDED_SEQUENCE)
+    })
+}
 
 /// Compares the wall clock with the monotonic one.
 pub struct ClockStepDetector {
@@ -62,8 +76,8 @@ impl ClockStepDetector {
     }
 }
 
-/// Returns the sequence in the record at `path`, and whether that file is the one that was written.
-fn read_record(path: &Path) -> io::Result<Option<(i64, bool)>> {
+/// Returns the sequences in the record at `path`, and whether that file is the one that was written.
+fn read_record(path: &Path) -> io::Result<Option<(Sequences, bool)>> {
     let mut file = match File::open(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         file => file?,
@@ -72,18 +86,18 @@ fn read_record(path: &Path) -> io::Result<Option<(i64, bool)>> {
     io::Read::read_to_end(&mut file, &mut content)?;
     let identity = describe_file(&file)?;
     let content = String::from_utf8_lossy(&content);
-    Ok((content.split_once(' '))
-        .and_then(|(sequence, recorded)| Some((sequence.parse().ok()?, recorded == identity)))
-        .filter(|(sequence, _)| *sequence <= MAX_RECORDED_SEQUENCE))
+    Ok((content.split_once(' ')).and_then(|(sequences, recorded)| {
+        Some((parse_sequences(sequences)?, recorded == identity))
+    }))
 }
 
 /// Writes a new file, so that an older record cannot be copied over it unnoticed.
-fn write_record(path: &Path, last_sequence: i64) -> io::Result<()> {
+fn write_record(path: &Path, [alerts, findings]: Sequences) -> io::Result<()> {
     let temporary_path = path.with_added_extension("new");
     let mut file = (File::options().write(true).create(true).truncate(true))
         .mode(0o600)
         .open(&temporary_path)?;
-    file.write_all(format!("{last_sequence} {}", describe_file(&file)?).as_bytes())?;
+    file.write_all(format!("{alerts}+{findings} {}", describe_file(&file)?).as_bytes())?;
     fs::rename(&temporary_path, path)
 }
 
@@ -122,25 +136,31 @@ impl Database {
     /// Changes the `store_id` unless the records show that the database has every served sequence.
     /// The sequences that it has lost stay unused, so that an old incident id names no other incident.
     pub fn check_rollback(&mut self) -> Result<(), StoreError> {
-        let mut last_sequence = get_last_sequence(self.writer.get_mut())?;
+        let writer = self.writer.get_mut();
+        let stored = [
+            get_last_sequence(writer)?,
+            findings::get_last_sequence(writer)?,
+        ];
         let record = read_record(&self.get_sequence_path())?;
         let runtime_record = (self.get_runtime_path()).and_then(|path| read_record(&path).ok()?);
-        let sequences = (record.into_iter().chain(runtime_record)).map(|(sequence, _)| sequence);
-        let served_sequence = sequences.fold(last_sequence, i64::max);
-        if served_sequence > last_sequence || record.is_none_or(|(_, is_original)| !is_original) {
-            self.replace_store_id(served_sequence);
-            last_sequence = served_sequence;
+        let served = (record.into_iter().chain(runtime_record))
+            .fold(stored, |served, (recorded, _)| {
+                [0, 1].map(|index| served[index].max(recorded[index]))
+            });
+        if served != stored || record.is_none_or(|(_, is_original)| !is_original) {
+            self.replace_store_id(served);
         }
-        self.record_sequence(last_sequence);
+        self.record_sequences(served);
         Ok(())
     }
 
-    /// Starts a new `store_id`, whose new alerts have sequences above `served_sequence`.
-    pub fn replace_store_id(&mut self, served_sequence: i64) {
+    /// Starts a new `store_id`, whose new alerts and findings have sequences above `served`.
+    pub fn replace_store_id(&mut self, served: Sequences) {
         self.store_id = generate_store_id();
         tracing::info!(self.store_id, "the alert store has a new store_id");
-        let sql = "UPDATE metadata SET store_id = ?, last_sequence = max(last_sequence, ?)";
-        let result = (self.writer.get_mut()).execute(sql, (&self.store_id, served_sequence));
+        let sql = "UPDATE metadata SET store_id = ?, last_sequence = max(last_sequence, ?),
+                   last_finding_sequence = max(last_finding_sequence, ?)";
+        let result = (self.writer.get_mut()).execute(sql, (&self.store_id, served[0], served[1]));
         self.is_store_id_durable = result.is_ok();
         if let Err(error) = result {
             tracing::warn!(%error, "cannot store the store_id; the next start changes it again");
@@ -148,11 +168,11 @@ impl Database {
         }
     }
 
-    /// Records `last_sequence` beside the database, and in the runtime directory.
-    pub fn record_sequence(&self, last_sequence: i64) {
+    /// Records the last `sequences` beside the database, and in the runtime directory.
+    pub fn record_sequences(&self, sequences: Sequences) {
         let own_path = self.is_store_id_durable.then(|| self.get_sequence_path());
         for path in own_path.into_iter().chain(self.get_runtime_path()) {
-            if let Err(error) = write_record(&path, last_sequence) {
+            if let Err(error) = write_record(&path, sequences) {
                 tracing::warn!(%error, ?path, "cannot record the last alert's sequence");
             }
         }

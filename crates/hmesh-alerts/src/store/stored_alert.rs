@@ -6,10 +6,10 @@ use std::ops::Not;
 use hmesh_verdict::alert::{Alert, Timestamp};
 use serde::{Deserialize, Serialize};
 
-/// An alert as the API serves it, and as outputs send it.
+/// An alert or a finding as the API serves it, and as outputs send it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StoredAlert {
-    /// The alert's number in this store, from 1.
+    /// The alert's number in this store, from 1. Findings have numbers of their own.
     pub sequence: i64,
     /// The episode and its evidence.
     #[serde(flatten)]
@@ -25,6 +25,9 @@ pub struct StoredAlert {
     /// Whether further evidence has cleared `single_source`.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub single_source_cleared: bool,
+    /// Whether this is a finding whose episode has an alert in the same store.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub superseded: bool,
     /// Set only in an output's message that the alert's incident is open again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reopened: Option<Reopening>,
@@ -49,6 +52,7 @@ impl StoredAlert {
             withdrawn: false,
             single_source: false,
             single_source_cleared: false,
+            superseded: false,
             reopened: None,
         }
     }
@@ -66,6 +70,7 @@ impl StoredAlert {
         let (id, detected_at_ms) = (&self.alert.id, self.alert.detected_at.0);
         match &self.reopened {
             Some(reopening) => format!("{id}-reopened-{}", reopening.closed_at.0),
+            None if self.alert.finding => format!("{id}-finding"),
             None if self.withdrawn => format!("{id}-withdrawn-{detected_at_ms}"),
             None if self.single_source_cleared => self.format_cleared_key(),
             None if self.single_source => self.format_single_source_key(),

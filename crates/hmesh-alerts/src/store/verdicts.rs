@@ -1,10 +1,10 @@
-//! Turns checked verdicts into alerts.
+//! Turns checked verdicts into alerts and findings.
 
 use hmesh_log::{Coverage, Position};
 use hmesh_verdict::alert::{Alert, Timestamp, VerdictOutcome};
 use rusqlite::{Connection, OptionalExtension, Result, params};
 
-use super::alerts::{ProofLocation, find_alert};
+use super::alerts::{AlertRow, ProofLocation, find_alert};
 use super::annotations::{list_entity_mutes, load_source_marks};
 use super::columns::{Document, Postcard, get_document};
 use super::deliveries::find_attempted_alert;
@@ -13,7 +13,7 @@ use super::incidents::find_neighbors;
 use super::metadata::get_last_sequence;
 use super::quarantine::{find_reason, insert_entry, mark_accepted, may_be_unlisted};
 use super::requeue::requeue_alert;
-use super::{AlertStoreOptions, StoredAlert, coverage, listings, requeue, triage};
+use super::{AlertStoreOptions, StoredAlert, coverage, findings, listings, requeue, triage};
 use crate::incident::{AlertFlag, Incident, clamp_time};
 
 /// A verdict that waits for its commit.
@@ -21,13 +21,6 @@ pub struct PendingVerdict {
     pub position: Position,
     pub outcome: Box<VerdictOutcome>,
     pub received_at: Timestamp,
-}
-
-/// The columns of `alerts` from which the others derive.
-pub struct AlertRow {
-    pub stored: StoredAlert,
-    pub proof: ProofLocation,
-    pub unverified_position: Option<Position>,
 }
 
 /// Stores the outcome of each verdict and adds the final ones to the coverage.
@@ -45,18 +38,30 @@ pub fn store_verdicts(
     let mut final_positions = Vec::new();
     for verdict in verdicts {
         let mut is_final = verdict.outcome.is_final();
+        let locate_proof = |proof: &[u8]| match options.stores_proofs {
+            true => ProofLocation::Stored(proof.to_vec()),
+            false => ProofLocation::Logged(verdict.position),
+        };
+        let was_listed = || -> Result<bool> {
+            Ok(covered.contains(verdict.position)
+                && !may_be_unlisted(transaction, verdict.position)?)
+        };
         match &*verdict.outcome {
+            VerdictOutcome::Finding { finding, proof } => {
+                let existing = findings::find_finding(transaction, &finding.id)?;
+                if existing.is_some() || !was_listed()? {
+                    store_finding(transaction, verdict, finding, locate_proof(proof), existing)?;
+                }
+                if is_final {
+                    mark_accepted(transaction, verdict.position)?;
+                }
+            }
             VerdictOutcome::Accepted { alert, proof } => {
-                let proof = match options.stores_proofs {
-                    true => ProofLocation::Stored(proof.clone()),
-                    false => ProofLocation::Logged(verdict.position),
-                };
+                let proof = locate_proof(proof);
                 let existing = find_alert(transaction, &alert.id)?;
                 // The coverage stands in for a tombstone that was evicted, or that release 0.2 never wrote.
                 if existing.is_none()
-                    && (listings::has_tombstone(transaction, &alert.id)?
-                        || covered.contains(verdict.position)
-                            && !may_be_unlisted(transaction, verdict.position)?)
+                    && (listings::has_tombstone(transaction, &alert.id)? || was_listed()?)
                 {
                     is_final = true;
                 } else {
@@ -77,6 +82,13 @@ pub fn store_verdicts(
                 {
                     mark_revoked(transaction, stored)?;
                 }
+                if let Some(id) = voided_alert_id
+                    && let Some(stored) = findings::find_finding(transaction, id)?
+                    && stored.alert.detected_by == *origin
+                {
+                    findings::mark_revoked(transaction, stored)?;
+                }
+                findings::withdraw_finding(transaction, verdict.position)?;
                 insert_entry(
                     transaction,
                     verdict.position,
@@ -99,6 +111,44 @@ fn rank_verdict(alert: &Alert) -> (bool, bool) {
     (alert.verified, alert.verified && !alert.retroactive)
 }
 
+/// Whether `alert` reports the verdict of `existing` again, after a revocation of one of its signers.
+fn is_revoked_since(alert: &Alert, existing: &Alert) -> bool {
+    alert.revoked
+        && (&alert.detected_by, clamp_time(alert.detected_at.0))
+            == (&existing.detected_by, existing.detected_at)
+}
+
+/// Inserts `finding`, or updates the `existing` finding of its episode.
+fn store_finding(
+    transaction: &Connection,
+    verdict: &PendingVerdict,
+    finding: &Alert,
+    proof: ProofLocation,
+    existing: Option<StoredAlert>,
+) -> Result<()> {
+    let build_row = |sequence, received_at| AlertRow {
+        stored: StoredAlert::new(sequence, clamp_values(finding.clone()), received_at),
+        proof,
+        unverified_position: (!finding.verified).then_some(verdict.position),
+    };
+    match existing {
+        None => {
+            let sequence = findings::get_last_sequence(transaction)? + 1;
+            findings::insert_finding(transaction, &build_row(sequence, verdict.received_at))
+        }
+        Some(existing) if rank_verdict(&existing.alert) < rank_verdict(finding) => {
+            findings::replace_finding(
+                transaction,
+                &build_row(existing.sequence, existing.received_at),
+            )
+        }
+        Some(existing) if is_revoked_since(finding, &existing.alert) => {
+            findings::mark_revoked(transaction, existing)
+        }
+        Some(_) => Ok(()),
+    }
+}
+
 /// Inserts `alert`, or updates the `existing` alert of its episode.
 fn store_alert(
     transaction: &Connection,
@@ -109,9 +159,7 @@ fn store_alert(
 ) -> Result<()> {
     let (sequence, received_at) = match &existing {
         Some(existing) if rank_verdict(&existing.alert) >= rank_verdict(alert) => {
-            let is_same_verdict = (&alert.detected_by, clamp_time(alert.detected_at.0))
-                == (&existing.alert.detected_by, existing.alert.detected_at);
-            if alert.revoked && is_same_verdict {
+            if is_revoked_since(alert, &existing.alert) {
                 mark_revoked(transaction, existing.clone())?;
             }
             return Ok(());

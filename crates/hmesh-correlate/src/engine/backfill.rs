@@ -57,7 +57,7 @@ impl Backfill {
         self.unread.is_empty()
     }
 
-    /// Evaluates one page, and returns its episodes, and those that only copies in several sites
+    /// Evaluates one page, and returns its episodes and findings, and the episodes that only copies in several sites
     /// refute, which the caller may want to audit.
     pub fn evaluate_page(&mut self, rule: &Rule, store: &mut FactStore) -> Vec<Episode> {
         // Each run of the index returns the facts of a key together.
@@ -80,7 +80,7 @@ impl Backfill {
                 .and_modify(|page| page.append(&mut group))
                 .or_insert(group);
         }
-        let mut episodes = Vec::new();
+        let (mut episodes, has_findings) = (Vec::new(), store.has_findings(rule.id()));
         for (key, mut page) in pages {
             page.sort();
             let plan = &*rule.plan;
@@ -93,6 +93,7 @@ impl Backfill {
                     sites.update(entry.source.site.into(), time_ms);
                 }
                 let is_candidate = evaluator.add_entries(plan, entries)
+                    || has_findings && evaluator.get_units() >= plan.root().required_units
                     || is_refuted_across_sites(plan, evaluator, sites, time_ms);
                 if is_candidate && time_ms >= from_ms {
                     let episode = rule.get_episode(&key, time_ms);

@@ -77,6 +77,8 @@ struct Rebuild {
 pub(super) struct Bounds {
     pub rule: Arc<Rule>,
     pub layout: Layout,
+    /// Whether a key with one source can be a candidate.
+    pub has_findings: bool,
     pub overflow: Overflow,
     rebuild: Option<Rebuild>,
     miss_count: u32,
@@ -95,6 +97,7 @@ impl Bounds {
         let extent = store.get_extent(rule.id(), &VALID_TIMES_MS);
         Self {
             layout: Layout::new(&rule.plan),
+            has_findings: store.has_findings(rule.id()),
             rule,
             overflow: Overflow::new(extent.newest_ms),
             rebuild: None,
@@ -157,7 +160,7 @@ impl Bounds {
         if overflow.uncounted_ms > after_ms {
             (assessment, newest_ms) = (Assessment::Unknown, newest_ms.max(overflow.uncounted_ms));
         }
-        if share >= FULL_SHARE && may_have_two_sources {
+        if share >= FULL_SHARE && (may_have_two_sources || self.has_findings) {
             assessment = Assessment::Possible;
         }
         if newest_ms < time_ms {

@@ -97,6 +97,7 @@ impl Engine {
             searches: Default::default(),
             copied_episodes: Default::default(),
             single_source_episodes: Default::default(),
+            finding_candidates: Default::default(),
             backfills: BTreeMap::new(),
             unevaluated: BTreeMap::new(),
             task_index: 0,
@@ -166,6 +167,7 @@ impl Engine {
             self.bounds.push(bounds);
         }
         self.move_slots(&changes);
+        self.update_finding_rules();
         self.release_waiting_candidates();
     }
 
@@ -262,7 +264,7 @@ impl Engine {
     }
 
     /// Looks for the episodes of `rule` from `start_ms` on.
-    fn start_backfill(&mut self, rule: &Rule, start_ms: i64) {
+    pub(super) fn start_backfill(&mut self, rule: &Rule, start_ms: i64) {
         let extent = self.store.get_extent(rule.id(), &VALID_TIMES_MS);
         if extent.fact_count == 0 || self.is_index_only {
             return;

@@ -10,6 +10,7 @@ mod bulk;
 mod copies;
 mod entities;
 mod eviction;
+mod findings;
 mod flooded_repeats;
 mod insert;
 mod layout;
@@ -139,6 +140,7 @@ pub struct Engine {
     searches: VecDeque<Episode>,
     copied_episodes: BTreeSet<Episode>,
     single_source_episodes: BTreeSet<Episode>,
+    finding_candidates: BTreeSet<Episode>,
     backfills: BTreeMap<RuleId, Backfill>,
     /// The times of the facts that bypassed the filters. Checkpoints omit them.
     unevaluated: BTreeMap<RuleId, crate::Extent>,

@@ -48,6 +48,8 @@ struct Sweep {
     origin_ms: i64,
     next_ms: i64,
     is_in_window: bool,
+    /// Whether the rule has findings, and its condition has held at the time of an event in the window.
+    has_finding: bool,
     profile: SweepProfile,
     sites: LastSeen,
     nodes: LastSeen,
@@ -101,6 +103,7 @@ impl Sweep {
             origin_ms,
             next_ms: origin_ms,
             is_in_window: false,
+            has_finding: false,
             profile: SweepProfile::new(plan),
             sites: LastSeen::NONE,
             nodes: LastSeen::NONE,
@@ -124,10 +127,17 @@ impl Sweep {
         }
     }
 
-    fn compute_shortfall(&mut self, plan: &Plan, window: &Range<i64>) -> Shortfall {
+    fn compute_shortfall(
+        &mut self,
+        plan: &Plan,
+        window: &Range<i64>,
+        has_findings: bool,
+    ) -> Shortfall {
         self.enter_window(plan, window);
         // Once two nodes have facts, a new host on either can be the second source.
-        let sole_source = (self.nodes).find_sole_id(window.start - plan.root().horizon_ms);
+        let sole_source = (self.nodes)
+            .find_sole_id(window.start - plan.root().horizon_ms)
+            .filter(|_| self.has_finding || !has_findings);
         (self.profile).compute_shortfall(plan, self.evaluator.get_held_stages(), sole_source)
     }
 }
@@ -152,6 +162,8 @@ pub(super) struct Partial {
     is_copied: bool,
     /// The same for facts of several nodes.
     pub has_single_source: bool,
+    /// Whether a sweep has had [`Sweep::has_finding`] since this was last reset.
+    pub has_finding: bool,
 }
 
 impl Partial {
@@ -201,7 +213,9 @@ impl Partial {
                 self.suspended = Some(sweep);
                 return Outcome::Suspended;
             }
-            if let Some(mut crossing) = self.sweep_page(&mut sweep, reader, window) {
+            let crossing = self.sweep_page(&mut sweep, reader, window);
+            self.has_finding |= sweep.has_finding;
+            if let Some(mut crossing) = crossing {
                 crossing.is_costly = is_resumed;
                 return Outcome::Found(crossing);
             }
@@ -212,7 +226,8 @@ impl Partial {
             } else if is_finished {
                 self.run_due_steps(plan, window, &mut sweep, window.end);
                 if self.earliest_insert_ms.is_none() {
-                    return Outcome::Absent(sweep.compute_shortfall(plan, window));
+                    let has_findings = reader.store.has_findings(reader.key.rule);
+                    return Outcome::Absent(sweep.compute_shortfall(plan, window, has_findings));
                 }
                 sweep = self.start_sweep(plan, window);
             }
@@ -245,6 +260,7 @@ impl Partial {
     ) -> Option<Crossing> {
         let plan = reader.plan;
         let has_full_lookback = self.lookback.is_complete(plan);
+        let has_findings = reader.store.has_findings(reader.key.rule);
         let mut times = sweep.next_ms..window.end;
         let page = reader.read_entries(&mut times, Direction::Ascending, reader.store.page_size);
         let page = self.lookback.thin_entries(plan, window, page);
@@ -259,7 +275,8 @@ impl Partial {
             }
             sweep.enter_window(plan, window);
             // The earlier entries may have two hosts, which make the better witness of a nested rule.
-            if sweep.add_entries(plan, entries)
+            let is_episode = sweep.add_entries(plan, entries);
+            if is_episode
                 && (has_full_lookback
                     || !plan.is_nested()
                     || sweep.evaluator.find_host_pair(plan).is_some())
@@ -275,6 +292,9 @@ impl Partial {
                     is_costly: false,
                 });
             }
+            sweep.has_finding |= has_findings
+                && !is_episode
+                && sweep.evaluator.get_units() >= plan.root().required_units;
             self.is_copied |=
                 is_refuted_across_sites(plan, &sweep.evaluator, &sweep.sites, time_ms);
             self.has_single_source |=

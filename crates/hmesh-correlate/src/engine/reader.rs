@@ -63,6 +63,8 @@ pub(super) struct FactStore {
     is_sharing_terms: bool,
     /// The terms of the posting being inserted.
     posting_terms: Vec<Term>,
+    /// See [`Engine::enable_findings`].
+    pub is_reporting_findings: bool,
     pub retractions: Retractions,
     /// Selects the facts that no evaluation reads. Bounds and scans still do.
     pub exclusion: Option<SourceFilter>,
@@ -126,6 +128,7 @@ impl FactStore {
             terms: TermTable::new(rules.clone()),
             rules,
             is_sharing_terms: false,
+            is_reporting_findings: false,
             posting_terms: Vec::new(),
             retractions,
             exclusion: None,
@@ -139,6 +142,11 @@ impl FactStore {
     pub fn set_rules(&mut self, rules: Arc<RuleSet>) {
         self.terms = TermTable::new(rules.clone());
         self.rules = rules;
+    }
+
+    /// Whether the engine reports finding candidates of `rule`.
+    pub fn has_findings(&self, rule: RuleId) -> bool {
+        self.is_reporting_findings && self.rules.has_findings(rule)
     }
 
     /// Stores one result of [`crate::split_postings`], without the facts that exceed their limits.

@@ -43,10 +43,22 @@ impl Engine {
         search: &mut ScopedSearch,
         classify: FactClassifier<'_>,
     ) -> Poll<Option<Witness>> {
-        let Some(bounds) = self.find_bounds(episode) else {
-            return Poll::Ready(None);
-        };
-        let plan = bounds.rule.plan.clone();
+        match self.find_bounds(episode) {
+            Some(bounds) => {
+                self.poll_plan_witness(bounds.rule.plan.clone(), episode, search, classify)
+            }
+            None => Poll::Ready(None),
+        }
+    }
+
+    /// Like [`Self::poll_scoped_witness`], under a `plan` of the episode's rule.
+    pub(super) fn poll_plan_witness(
+        &mut self,
+        plan: Arc<Plan>,
+        episode: &Episode,
+        search: &mut ScopedSearch,
+        classify: FactClassifier<'_>,
+    ) -> Poll<Option<Witness>> {
         if !(search.plan.replace(plan.clone())).is_none_or(|former| Arc::ptr_eq(&former, &plan)) {
             search.partial = Partial::default();
         }

@@ -67,6 +67,7 @@ impl Engine {
             get_search_budget(&plan, self.limits.search_facts),
         );
         self.enqueue_if_copied(episode, &mut partials);
+        self.enqueue_if_finding(episode, &mut partials);
         let is_absent = matches!(progress, SearchProgress::Unproven(Outcome::Absent(_)));
         if cached_bytes > 0
             || !is_absent
@@ -161,6 +162,7 @@ impl Engine {
             }
         }
         self.enqueue_if_copied(&episode, &mut partials);
+        self.enqueue_if_finding(&episode, &mut partials);
         self.store_partials(&episode, partials, cached_bytes);
         Some(())
     }

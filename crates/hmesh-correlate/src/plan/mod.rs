@@ -140,6 +140,8 @@ pub(crate) struct Plan {
     /// Whether [`crate::pairing`] finds the copies that release 0.1 acknowledged. That is so if a stage
     /// is ordered, except in the verdicts of releases up to 0.3.1.
     pub pairs_events: bool,
+    /// The condition alone makes an episode, as for a finding.
+    pub ignores_sources: bool,
 }
 
 impl Plan {

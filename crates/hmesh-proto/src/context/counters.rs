@@ -11,6 +11,7 @@ pub struct Counters {
     pub feed_facts: [u64; 2],
     pub evaluations: u64,
     pub verdicts: u64,
+    pub findings: u64,
     pub head_requests: u64,
     pub settlements: u64,
     pub grafts: u64,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use hmesh_correlate::{Rule, RuleId, RuleSet};
 use hmesh_verdict::{
     CheckedVerdict, RuleDigest, Verdict, VerdictError, decode_large_rule, decode_rule,
-    encode_large_rule, encode_rule, is_large_rule_with_digest,
+    encode_large_rule, encode_rule, is_finding, is_large_rule_with_digest,
 };
 use serde_bytes::ByteBuf;
 
@@ -74,6 +74,14 @@ impl Context {
 
     /// Like [`Verdict::check`], but replaces the summary of a known rule with that rule.
     pub fn check_verdict(&mut self, bytes: &[u8]) -> Result<CheckedVerdict, VerdictError> {
+        match is_finding(bytes) {
+            true => Err(VerdictError::Finding),
+            false => self.check_alert_or_finding(bytes),
+        }
+    }
+
+    /// Like [`Self::check_verdict`], but also accepts a finding.
+    pub fn check_alert_or_finding(&mut self, bytes: &[u8]) -> Result<CheckedVerdict, VerdictError> {
         let mut verdict = Verdict::decode(bytes)?;
         let digest = verdict.rule_digest;
         if verdict.has_rule_summary() && self.is_rule_known(&digest) {

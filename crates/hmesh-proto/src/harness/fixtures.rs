@@ -205,6 +205,7 @@ pub fn build_verdict(key: &Key, proof: Proof) -> VerdictBody {
             .collect(),
         proof,
         is_retroactive: None,
+        is_finding: false,
         delays_seconds: Vec::new(),
     }
 }

@@ -530,6 +530,7 @@ impl Mesh {
                 self.decider
                     .collect_candidates(&self.context, &mut self.replicas, &mut self.ring);
                 let undecided = self.decider.iter_candidates(Tier::Site, i64::MAX);
+                let undecided = undecided.chain(self.decider.findings.iter_undecided());
                 self.replicas
                     .commit_indexes(&self.context, undecided.cloned().collect());
                 self.retention.expire_data(

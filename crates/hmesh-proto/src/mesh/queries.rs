@@ -323,7 +323,7 @@ impl Mesh {
         self.context
             .logs
             .visit_verdict_entries(&held, |trust, entry| {
-                let cites_origin = |verdict: Verdict| {
+                let cites_origin = |verdict: &Verdict| {
                     verdict
                         .body
                         .proof
@@ -331,8 +331,8 @@ impl Mesh {
                         .iter()
                         .any(|proof| proof.chunk.log.origin == origin)
                 };
-                if Verdict::decode(entry).is_ok_and(cites_origin)
-                    && let Ok(verdict) = Verdict::check(entry, trust)
+                if let Some(verdict) = Verdict::decode(entry).ok().filter(cites_origin)
+                    && let Ok(verdict) = verdict.verify(trust)
                 {
                     let cited = verdict
                         .facts
@@ -365,6 +365,7 @@ impl Mesh {
             ("signature_failures", "Chunk heads that proved false", self.context.logs.invalid_signature_count),
             ("evaluations", "Exact evaluations of candidate episodes", counts.evaluations),
             ("verdicts_decided", "Verdicts written by this node", counts.verdicts),
+            ("findings_decided", "Findings written by this node", counts.findings),
             ("head_requests", "Proofs that had to wait for a signature from a vessel", counts.head_requests),
             ("settlements", "Settlement rounds that this node completed", counts.settlements),
             ("grafts", "Repairs of the broadcast through a lazy peer", counts.grafts),

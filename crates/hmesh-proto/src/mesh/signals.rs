@@ -2,7 +2,7 @@
 
 use hmesh_api::{ConnectionId, Output};
 use hmesh_identity::Role;
-use hmesh_verdict::VerdictHeader;
+use hmesh_verdict::read_episode;
 
 use super::Mesh;
 use crate::context::{REPLICA_SYNC_MS, ReportQueue, Signal};
@@ -83,15 +83,14 @@ impl Mesh {
         let mut episodes = Vec::new();
         self.context
             .logs
-            .visit_verdict_entries(revoked, |_, entry| {
-                episodes.extend(VerdictHeader::decode(entry).map(VerdictHeader::into_episode))
-            });
+            .visit_verdict_entries(revoked, |_, entry| episodes.extend(read_episode(entry)));
         for episode in episodes {
             (self.decider).reopen_site_episode(&self.context, &mut self.replicas, episode);
         }
         self.ring
             .handle_revocation(&mut self.context, voids_history || !revoked.is_empty());
         self.decider.forget_proven_copies();
+        self.decider.findings.forget_decisions();
         self.replicas.exclude_revoked_evidence(&self.context);
         self.replicas.reload_settlements(&mut self.context);
         // Listed alerts are reported again, to mark those of a revoked decider or source.

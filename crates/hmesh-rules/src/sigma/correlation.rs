@@ -15,7 +15,7 @@ use crate::{
     TACTIC_FIELD,
 };
 
-const KEYS: [&str; 12] = [
+const KEYS: [&str; 13] = [
     "type",
     "rules",
     "group-by",
@@ -28,6 +28,7 @@ const KEYS: [&str; 12] = [
     "half-life",
     "caps",
     "site-local",
+    "single-source",
 ];
 pub(super) const NOT_MONOTONE: &str = "is not monotone: missing evidence could make it true, and a node may hold only part of the evidence";
 
@@ -299,7 +300,9 @@ fn check_keys(section: &Node, kind: CorrelationKind) -> Result<(), LineError> {
 pub(crate) fn check_layout(document: &Document) -> Result<(), LineError> {
     for (key, node) in document.root.as_mapping("the rule")? {
         // Sigma permits custom keys at the top level, and has `generate` there.
-        if KEYS.contains(&key.as_str()) && key != "generate" && document.section.get(key).is_none()
+        if KEYS.contains(&key.as_str())
+            && !matches!(key.as_str(), "generate" | "single-source")
+            && document.section.get(key).is_none()
         {
             return Err(node.build_error(format!("`{key}` must be indented inside `correlation`")));
         }
@@ -326,9 +329,32 @@ pub(crate) fn find_recent_feature(
         .map(|node| node.build_error("a selector")))
     .or_else(|| Some(section.get("level-weights")?.build_error("`level-weights`")))
     .or_else(|| {
+        Some(
+            section
+                .get("single-source")?
+                .build_error("`single-source` inside `correlation`"),
+        )
+    })
+    .or_else(|| {
         let field = fields.find(|field| field.is_constant())?;
         Some(section.build_error(format!("`{}`", field.name)))
     })
+}
+
+/// Returns whether the correlation in `document` gives findings. The key may be at the top level, where
+/// release 0.2 ignores it.
+pub(crate) fn parse_single_source(document: &Document) -> Result<bool, LineError> {
+    let key = "single-source";
+    let Some(node) = document.section.get(key).or(document.root.get(key)) else {
+        return Ok(matches!(&*parse_level(document.root)?, "high" | "critical"));
+    };
+    match node.as_text(key)? {
+        "finding" => Ok(true),
+        "ignore" => Ok(false),
+        text => Err(node.build_error(format!(
+            "`{key}` must be `finding` or `ignore`, not `{text}`"
+        ))),
+    }
 }
 
 /// Returns the `description` as one paragraph.

@@ -46,7 +46,7 @@ fn list_void_verdicts(run: &Run, revoked: &RevokedHost, known_ms: i64) -> Vec<St
         })
     };
     let mut violations = Vec::new();
-    for served in run.iter_verdicts() {
+    for served in run.iter_verdicts().chain(run.iter_findings()) {
         let Some((decider, decided_ms)) = run.find_decision(served) else {
             continue;
         };

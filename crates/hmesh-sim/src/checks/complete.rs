@@ -114,7 +114,7 @@ fn may_lack_filters(run: &Run, origin: HostIndex, key: EventKey) -> bool {
 }
 
 /// Whether the episode may have expired before its first deadline that the console's last disk saw.
-fn may_expire_unlisted(run: &Run, required: &RequiredEpisode<Entity>) -> bool {
+pub(super) fn may_expire_unlisted(run: &Run, required: &RequiredEpisode<Entity>) -> bool {
     let (history, console) = (run.history, run.topology.get_console());
     let losses = history.disk_losses.iter().filter(|loss| loss.1 == console);
     // A command can change which episodes exist, and which verdicts are valid.

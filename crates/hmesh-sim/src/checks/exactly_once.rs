@@ -82,7 +82,7 @@ pub fn find_violations(run: &Run) -> Vec<String> {
 }
 
 /// Whether a revoked key may have signed a part of the verdict that its revocation does not retain.
-fn may_be_void(run: &Run, served: &ServedAlert) -> bool {
+pub(super) fn may_be_void(run: &Run, served: &ServedAlert) -> bool {
     let signers = served
         .alert
         .sources
@@ -94,7 +94,7 @@ fn may_be_void(run: &Run, served: &ServedAlert) -> bool {
 }
 
 /// Whether the console lost its disk after the alert was decided, and its refill may omit it as expired.
-fn may_precede_refill(run: &Run, served: &ServedAlert) -> bool {
+pub(super) fn may_precede_refill(run: &Run, served: &ServedAlert) -> bool {
     let decided_ms = run.find_decision(served).map_or(0, |(_, time_ms)| time_ms);
     (run.history).is_disk_lost(run.topology.get_console(), decided_ms, i64::MAX)
         && (run.expiry).may_have_expired(served.alert.event_time.0 - EPOCH_MS, run.history.end_ms)

@@ -7,6 +7,7 @@ mod connectivity;
 mod durable;
 mod exactly_once;
 mod expiry;
+mod findings;
 mod latency;
 mod no_centre;
 mod no_false_alert;
@@ -47,6 +48,8 @@ pub struct Report {
     pub violations: Vec<Violation>,
     /// The number of episodes that the console lists at the end.
     pub episode_count: usize,
+    /// The number of findings that it lists.
+    pub finding_count: usize,
     /// The time at which the console first listed the last of them.
     pub last_episode_ms: i64,
     /// The latencies of the episodes to which P2 applies.
@@ -79,6 +82,11 @@ struct Run<'a> {
     event_counts: BTreeMap<EventKey, BTreeMap<usize, usize>>,
 }
 
+fn iter_first_appearances(served: &[ServedAlert]) -> impl Iterator<Item = &ServedAlert> {
+    let mut positions = BTreeSet::new();
+    (served.iter()).filter(move |served| positions.insert(served.position))
+}
+
 impl Run<'_> {
     /// Iterates over the indexes of the submissions with an event of `key`.
     fn iter_submissions(&self, key: EventKey) -> impl Iterator<Item = usize> + Clone {
@@ -93,11 +101,12 @@ impl Run<'_> {
 
     /// Iterates over the first appearance of each verdict.
     fn iter_verdicts(&self) -> impl Iterator<Item = &ServedAlert> {
-        let mut positions = BTreeSet::new();
-        self.history
-            .alerts
-            .iter()
-            .filter(move |served| positions.insert(served.position))
+        iter_first_appearances(&self.history.alerts)
+    }
+
+    /// Iterates over the first appearance of each finding's verdict.
+    fn iter_findings(&self) -> impl Iterator<Item = &ServedAlert> {
+        iter_first_appearances(&self.history.findings)
     }
 
     /// Returns the decider, and the last true time at which its clock showed `detected_at`.
@@ -244,6 +253,7 @@ pub(crate) fn check_history(scenario: &Scenario, history: &History) -> Report {
         ("P7", authentic::find_violations(&run)),
         ("P8", no_centre::find_violations(&run)),
         ("the rules for blocks", blocks::find_violations(&run)),
+        ("findings", findings::find_violations(&run)),
         ("the rules for packs", rule_changes::find_violations(&run)),
     ];
     let violations = results.into_iter().flat_map(|(promise, messages)| {
@@ -260,6 +270,7 @@ pub(crate) fn check_history(scenario: &Scenario, history: &History) -> Report {
             .max()
             .unwrap_or(0),
         violations: violations.collect(),
+        finding_count: history.console_findings.len(),
         episode_count: run.console_episodes.len(),
         latencies: run.latencies,
         slow_hosts: history

@@ -12,7 +12,7 @@ const NOTICE_MS: i64 = 30_000;
 
 pub fn find_violations(run: &Run) -> Vec<String> {
     let mut violations = Vec::new();
-    for served in run.iter_verdicts() {
+    for served in run.iter_verdicts().chain(run.iter_findings()) {
         let Some((decider, decided_ms)) = run.find_decision(served) else {
             continue;
         };

@@ -18,7 +18,7 @@ use crate::log::Position;
 const MAX_IMMEDIATE_READS: u64 = 2048;
 
 /// Whether a console will accept `verdict`, given proof of its score.
-fn is_verdict_acceptable(context: &Context, verdict: &CheckedVerdict) -> bool {
+pub(super) fn is_verdict_acceptable(context: &Context, verdict: &CheckedVerdict) -> bool {
     !verdict.has_revoked_evidence
         && !verdict.has_rule_summary
         && context.is_rule_known(&verdict.rule_digest)

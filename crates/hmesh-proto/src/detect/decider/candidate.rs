@@ -10,6 +10,7 @@ use hmesh_identity::SiteId;
 use super::arrivals::LateArrivals;
 use super::audit::Audits;
 use super::cancellation::SampleCheck;
+use super::findings::FindingQueue;
 use super::prover::Proving;
 use super::rule_changes::PackRequests;
 use super::search::GapSearch;
@@ -186,12 +187,15 @@ pub struct Decider {
     pub(super) late_arrivals: LateArrivals,
     pub(super) audits: Audits,
     pub(super) pack_requests: PackRequests,
+    pub findings: FindingQueue,
 }
 
 impl Decider {
     pub fn poll_timeout(&self) -> Option<i64> {
         let next = self.queues.values().flat_map(RuleQueue::iter_next);
-        next.map(|(due_ms, _)| *due_ms).min()
+        (next.map(|(due_ms, _)| *due_ms))
+            .chain(self.findings.poll_timeout())
+            .min()
     }
 
     pub fn record_arrival(&mut self, fact: &Fact, priority: Priority, unix_ms: i64) {

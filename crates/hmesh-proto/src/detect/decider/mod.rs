@@ -14,6 +14,8 @@
 //! 5. `copies`: the copies that flooded nodes and other sites hold.
 //! 6. `writer`: the verdict.
 //!
+//! If a search finds the condition met without two sources, `findings` takes the episode up too.
+//!
 //! Each change of a candidate's state is logged at debug level, with the id that its alert will have.
 
 mod arrivals;
@@ -21,6 +23,7 @@ mod audit;
 mod cancellation;
 mod candidate;
 mod copies;
+mod findings;
 mod gaps;
 mod mask;
 mod prover;
@@ -118,6 +121,7 @@ impl Decider {
                 self.schedule_candidate(context, tier, key.1, wait_ms);
             }
         }
+        self.findings.collect_candidates(context, replicas, ring);
     }
 
     /// Keeps a busy key from repeating at once a costly search that has found nothing. Returns the
@@ -272,6 +276,7 @@ impl Decider {
         if std::mem::replace(&mut self.mask_hash, hash) == hash {
             return;
         }
+        self.findings.retry_masked_candidates(context, ring);
         for (tier, episode) in self.masked.clone() {
             self.add_candidate(context, tier, episode);
         }
@@ -284,6 +289,12 @@ impl Decider {
         replicator: &Replicator,
         ring: &mut RingOwner,
     ) {
+        self.run_due_findings(&mut Parts {
+            context,
+            replicas,
+            replicator,
+            ring,
+        });
         let mut read_limit = None;
         for _ in 0..STEPS_PER_SLICE {
             let Some((key, candidate)) = self.take_due_candidate(context.clock_ms) else {

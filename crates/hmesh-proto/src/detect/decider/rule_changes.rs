@@ -25,7 +25,7 @@ use crate::wire::{Message, ProofQuery};
 
 /// The interval at which a candidate looks whether its requests are answered.
 pub(super) const PACK_POLL_MS: i64 = 100;
-const MAX_READ_FACTS: usize = 1 << 16;
+pub(super) const MAX_READ_FACTS: usize = 1 << 16;
 /// The answers share a link's live window with the facts of all rules.
 const MAX_OPEN_REQUESTS: usize = 128;
 /// An episode is ruled out without a site's answer only after this many requests to it.
@@ -98,7 +98,7 @@ impl AwaitedPacks {
 
 /// Returns the entries of whole events, up to the size of one proof. Those that each log got last come
 /// first, because a later pack is likeliest to have matched them.
-fn select_sources(facts: &[Fact]) -> BTreeSet<Source> {
+pub(super) fn select_sources(facts: &[Fact]) -> BTreeSet<Source> {
     let get_event = |fact: &Fact| (fact.contribution.time_ms, fact.contribution.fingerprint);
     let mut copies = BTreeMap::<_, BTreeSet<Source>>::new();
     for fact in facts {
@@ -119,7 +119,7 @@ fn select_sources(facts: &[Fact]) -> BTreeSet<Source> {
     sources
 }
 
-fn decode_pack_id(entry: &[u8]) -> Option<u32> {
+pub(super) fn decode_pack_id(entry: &[u8]) -> Option<u32> {
     get_pack_id(decode_observation(entry).as_ref())
 }
 

@@ -46,54 +46,49 @@ fn limit_proof_size(mut proof: Proof, trust: &mut Trust) -> Proof {
 }
 
 impl Decider {
-    pub(super) fn write_verdict(
-        &mut self,
+    /// Returns the unsigned alert that `proving` has proven. It takes the proof.
+    pub(super) fn build_verdict(
+        &self,
         context: &mut Context,
-        replicas: &mut Replicas,
-        ring: &mut RingOwner,
+        ring: &RingOwner,
         (tier, episode): &CandidateKey,
-        proving: Proving,
-    ) {
-        let Proving {
-            rule,
-            witness,
-            timing,
-            proof,
-            ..
-        } = proving;
-        let sites: BTreeSet<SiteId> = witness
-            .facts
-            .iter()
-            .map(|fact| SiteId(fact.source.site))
-            .collect();
-        let proof = limit_proof_size(proof, &mut context.logs.trust);
+        proving: &mut Proving,
+    ) -> VerdictBody {
+        let (rule, witness) = (&proving.rule, &proving.witness);
+        let facts = witness.facts.iter();
+        let proof = limit_proof_size(std::mem::take(&mut proving.proof), &mut context.logs.trust);
         let changed_ms =
             (rule.definition().changed_ms).filter(|time_ms| witness.time_ms < *time_ms);
-        let verdict = VerdictBody {
-            is_retroactive: select_signed_flag(context, timing, changed_ms, &proof),
+        let partition = episode.key.get_partition();
+        VerdictBody {
+            is_retroactive: select_signed_flag(context, proving.timing, changed_ms, &proof),
+            is_finding: false,
             rule: rule.clone(),
             key: episode.key.clone(),
             time_ms: witness.time_ms,
             score: witness.score,
             detected_ms: context.unix_ms,
             fact_count: witness.facts.len() as u64,
-            oldest_ms: witness
-                .facts
-                .iter()
-                .map(|fact| fact.contribution.time_ms)
-                .min()
-                .unwrap_or(witness.time_ms),
-            sites: sites.clone(),
-            delays_seconds: self.list_delays(
-                context,
-                ring,
-                *tier,
-                episode.key.get_partition(),
-                &proof,
-            ),
+            oldest_ms: (facts.clone().map(|fact| fact.contribution.time_ms))
+                .fold(witness.time_ms, i64::min),
+            sites: facts.map(|fact| SiteId(fact.source.site)).collect(),
+            delays_seconds: self.list_delays(context, ring, *tier, partition, &proof),
             proof,
         }
-        .sign(&context.credentials);
+    }
+
+    pub(super) fn write_verdict(
+        &mut self,
+        context: &mut Context,
+        replicas: &mut Replicas,
+        ring: &mut RingOwner,
+        key @ (tier, episode): &CandidateKey,
+        mut proving: Proving,
+    ) {
+        let body = self.build_verdict(context, ring, key, &mut proving);
+        let Proving { rule, witness, .. } = proving;
+        let sites = body.sites.clone();
+        let verdict = body.sign(&context.credentials);
         // A vessel decides its own episodes too. In a storm, their notices would fill its downlink
         // and delay the acknowledgements of its uplink.
         let is_cross_site = sites.len() > 1;

@@ -201,6 +201,9 @@ impl Replicas {
             Engine::new_index_only(context.rules.clone(), index)
         };
         engine.share_terms();
+        if context.is_own_site(site) {
+            engine.enable_findings();
+        }
         let checkpoint = (engine.get_checkpoint())
             .and_then(|bytes| decode_versioned::<IndexCheckpoint>(CHECKPOINT_VERSION, &bytes));
         let mut replica = Replica {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use hmesh_api::{ConnectionId, ReportPause};
 use hmesh_correlate::Episode;
 use hmesh_identity::SiteId;
-use hmesh_verdict::{Verdict, VerdictHeader};
+use hmesh_verdict::{Verdict, VerdictHeader, is_finding};
 use smallvec::SmallVec;
 
 use super::Replicas;
@@ -23,6 +23,8 @@ type EpisodeId = [u8; 16];
 struct Listing {
     window_ms: Range<i64>,
     positions: SmallVec<[Position; 1]>,
+    /// Whether all its verdicts are findings, whose headers name no real episode.
+    is_finding: bool,
 }
 
 /// Nothing in this table has been checked; a verdict is checked when it is about to matter.
@@ -120,14 +122,16 @@ impl VerdictTable {
         self.reported_hashes.clear();
     }
 
-    pub fn insert_logged(&mut self, episode: &Episode, position: Position) {
+    pub fn insert_logged(&mut self, episode: &Episode, position: Position, is_finding: bool) {
         let listing = self
             .logged
             .entry((episode.key.get_partition(), episode.get_id()))
             .or_insert_with(|| Listing {
                 window_ms: episode.get_time_range(),
                 positions: SmallVec::new(),
+                is_finding,
             });
+        listing.is_finding &= is_finding;
         if !listing.positions.contains(&position) {
             listing.positions.push(position);
             self.listed.insert_position(position);
@@ -180,7 +184,8 @@ impl VerdictTable {
             })
             .map(|(_, listing)| listing)
             .filter(|listing| {
-                listing.window_ms.start < selector.reach_ms.end
+                !listing.is_finding
+                    && listing.window_ms.start < selector.reach_ms.end
                     && listing.window_ms.end.saturating_add(horizon_ms) > selector.reach_ms.start
             })
             .filter_map(|listing| {
@@ -208,11 +213,13 @@ impl VerdictTable {
 }
 
 impl Replicas {
+    /// Adds the verdict `entry` to the table, and returns its episode if it is an alert.
     pub fn list_verdict(&mut self, position: Position, entry: &[u8]) -> Option<Episode> {
         self.sites.get(&position.log.site)?;
         let episode = VerdictHeader::decode(entry)?.into_episode();
-        self.verdicts.insert_logged(&episode, position);
-        Some(episode)
+        let is_finding = is_finding(entry);
+        self.verdicts.insert_logged(&episode, position, is_finding);
+        (!is_finding).then_some(episode)
     }
 
     /// Lists one slice of stored verdicts. Returns whether there were any.

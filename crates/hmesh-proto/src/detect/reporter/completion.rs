@@ -130,7 +130,7 @@ impl Reporter {
             && let Some((_, position, attempt)) = self.completions.pop_due(context.clock_ms)
         {
             let bytes = context.logs.read_entry(position).unwrap_or_default();
-            let Ok(verdict) = context.check_verdict(&bytes) else {
+            let Ok(verdict) = context.check_alert_or_finding(&bytes) else {
                 continue;
             };
             // Only the first attempt relies on the decider's list of sites.

@@ -67,7 +67,13 @@ fn emit_alert(
     let origins = verdict.facts.iter().map(|proven| &proven.origin);
     alert.revoked =
         (origins.chain([&verdict.decider])).any(|signer| context.logs.trust.is_revoked(signer));
-    let outcome = VerdictOutcome::Accepted { alert, proof };
+    let outcome = match alert.finding {
+        true => VerdictOutcome::Finding {
+            finding: alert,
+            proof,
+        },
+        false => VerdictOutcome::Accepted { alert, proof },
+    };
     context.outputs.push_back(Output::Verdict {
         position,
         outcome: Box::new(outcome),
@@ -98,7 +104,7 @@ impl Reporter {
             {
                 if *queue != ReportQueue::Reopening {
                     self.report_verdict(context, replicas, ring, decider, *position, entry);
-                } else if let Ok(verdict) = context.check_verdict(&entry)
+                } else if let Ok(verdict) = context.check_alert_or_finding(&entry)
                     && verdict.has_revoked_evidence
                     && !context.logs.is_invalid_or_revoked(*position)
                 {
@@ -133,7 +139,7 @@ impl Reporter {
             return context.count_drop("verdict_of_later_release");
         }
         let mut voided_alert_id = None;
-        let result = match context.check_verdict(&bytes) {
+        let result = match context.check_alert_or_finding(&bytes) {
             Ok(verdict) if context.logs.is_invalid_or_revoked(position) => {
                 voided_alert_id = (context.logs.revoked.contains(position))
                     .then(|| hex::encode(verdict.body.get_episode().get_id()));
@@ -143,7 +149,11 @@ impl Reporter {
         };
         match result {
             Ok(verdict) => {
-                decider.finish_proven_candidate(context, replicas, ring, Tier::Site, &verdict);
+                if verdict.body.is_finding {
+                    decider.findings.handle_finding(context, &verdict);
+                } else {
+                    decider.finish_proven_candidate(context, replicas, ring, Tier::Site, &verdict);
+                }
                 if verdict.has_revoked_evidence && context.identity.role == Role::Node {
                     decider.reopen_site_episode(context, replicas, verdict.body.get_episode());
                 }
@@ -152,7 +162,7 @@ impl Reporter {
                     self.completions
                         .add_verdict(&verdict, position, context.clock_ms);
                 }
-                if context.identity.role == Role::Console {
+                if context.identity.role == Role::Console && !verdict.body.is_finding {
                     (self.source_checks).add_verdict(&verdict, position, context.clock_ms);
                 }
                 emit_alert(context, replicas, position, &verdict, bytes);
