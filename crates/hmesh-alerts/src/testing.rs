@@ -67,10 +67,24 @@ pub fn build_alert(user_name: &str, window_index: i64) -> Alert {
     }
 }
 
-/// Submits `alert` as the verdict at `log_sequence`. Its proof is that number in decimal.
+/// Returns the finding of the episode of [`build_alert`].
+pub fn build_finding(user_name: &str, window_index: i64) -> Alert {
+    Alert {
+        finding: true,
+        ..build_alert(user_name, window_index)
+    }
+}
+
+/// Submits the alert or finding `alert` as the verdict at `log_sequence`. Its proof is that number in decimal.
 pub fn submit_alert(store: &AlertStore, log_sequence: u64, alert: Alert) {
     let proof = log_sequence.to_string().into_bytes();
-    let outcome = VerdictOutcome::Accepted { alert, proof };
+    let outcome = match alert.finding {
+        true => VerdictOutcome::Finding {
+            finding: alert,
+            proof,
+        },
+        false => VerdictOutcome::Accepted { alert, proof },
+    };
     store.submit(build_position(log_sequence), Box::new(outcome));
 }
 

@@ -88,6 +88,8 @@ pub struct AlertList {
 #[derive(Deserialize)]
 pub struct NewestParameters {
     before: Option<i64>,
+    #[serde(default)]
+    include_superseded: bool,
     limit: Option<u64>,
 }
 
@@ -163,10 +165,15 @@ pub async fn list_newest_findings(
     State(ApiState { store, .. }): State<ApiState>,
     parameters: Result<Query<NewestParameters>, QueryRejection>,
 ) -> Result<Json<Value>, ApiError> {
-    let Query(NewestParameters { before, limit }) = parameters?;
+    let Query(NewestParameters {
+        before,
+        include_superseded,
+        limit,
+    }) = parameters?;
     let (before, limit) = (before.unwrap_or(i64::MAX), resolve_limit(limit, MAX_LIMIT));
-    let page =
-        store.read(move |connection| findings::list_newest_findings(connection, before, limit));
+    let page = store.read(move |connection| {
+        findings::list_newest_findings(connection, before, include_superseded, limit)
+    });
     Ok(Json(json!({"findings": page.await?})))
 }
 

@@ -38,6 +38,7 @@ const FILES: &[(&str, &str, &str)] = &[
     embed_file!("/assets/dom.js", JAVASCRIPT),
     embed_file!("/assets/entity.js", JAVASCRIPT),
     embed_file!("/assets/explanation.js", JAVASCRIPT),
+    embed_file!("/assets/findings.js", JAVASCRIPT),
     embed_file!("/assets/fleet.js", JAVASCRIPT),
     embed_file!("/assets/format.js", JAVASCRIPT),
     embed_file!("/assets/list.js", JAVASCRIPT),

@@ -57,13 +57,12 @@ pub fn list_findings(connection: &Connection, after: i64, limit: u32) -> Result<
 pub fn list_newest_findings(
     connection: &Connection,
     before: i64,
+    includes_superseded: bool,
     limit: u32,
 ) -> Result<Vec<StoredAlert>> {
-    select_findings(
-        connection,
-        "sequence < ? ORDER BY sequence DESC LIMIT ?",
-        (before, limit),
-    )
+    let clauses =
+        format!("sequence < ? AND (? OR NOT {IS_SUPERSEDED}) ORDER BY sequence DESC LIMIT ?");
+    select_findings(connection, &clauses, (before, includes_superseded, limit))
 }
 
 /// Returns the finding of the episode `id`.

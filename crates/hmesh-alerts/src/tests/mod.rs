@@ -4,6 +4,7 @@ mod alerts;
 mod cursors;
 mod damage;
 mod expiry;
+mod findings;
 mod incidents;
 mod mesh_view;
 mod migration;

@@ -13,7 +13,7 @@
  *   evidence: Evidence[], evidence_count: number, verified: boolean, unverified_reason?: string,
  *   withdrawn?: boolean, description: string, retroactive: boolean, revoked: boolean,
  *   entity: Record<string, string>, caps?: Record<string, number>, single_source?: boolean,
- *   rule_titles?: Record<string, string>}} Alert
+ *   rule_titles?: Record<string, string>, finding?: boolean, superseded?: boolean}} Alert
  * @typedef {"open" | "acknowledged" | "closed"} IncidentState
  * @typedef {{id: number, last_sequence: number, state: IncidentState, level: string, title: string,
  *   entity: Record<string, string>, alert_count: number, first_event_time: string,
@@ -61,6 +61,8 @@
  * @typedef {{verdicts: {origin: string, reason: string, received_at: string}[]}} Quarantine
  */
 
+import { createElement } from "./dom.js";
+
 export const TOKEN_KEY = "hmesh-token";
 export const LONG_POLL_SECONDS = 20;
 const REQUEST_TIMEOUT_MS = 35_000;
@@ -104,6 +106,18 @@ export async function sendRequest(path, { signal, body, method = "PUT" } = {}) {
  */
 export async function fetchJson(path, signal) {
   return (await sendRequest(path, { signal })).json();
+}
+
+/**
+ * Saves the signed verdict of an alert or a finding as a file.
+ * @param {"alerts" | "findings"} collection
+ * @param {string} id
+ */
+export async function downloadProof(collection, id) {
+  const response = await sendRequest(`${collection}/${id}/proof`);
+  const href = URL.createObjectURL(await response.blob());
+  createElement("a", { href, download: `${id}.proof` }).click();
+  URL.revokeObjectURL(href);
 }
 
 /** @param {unknown} error */

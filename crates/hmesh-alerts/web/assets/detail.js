@@ -1,8 +1,8 @@
 /** The pane of the selected incident, with the actions on it. */
 
 /** @import { Alert, Incident, IncidentDetail, LogLine, Timeline, Users } from "./api.js" */
-import { describeError, fetchJson, sendRequest } from "./api.js";
 import { fetchEntityBlocks, renderEntityBlocks } from "./blocks.js";
+import { describeError, downloadProof, fetchJson, sendRequest } from "./api.js";
 import {
   createBadge,
   createButton,
@@ -274,12 +274,9 @@ export class DetailPane {
     const fetchButton = this.#createAction("fetch-lines", "Fetch log lines", async () => {
       this.#logLines.set(evidenceKey, (await fetchJson(`alerts/${alert.id}/lines`)).lines);
     });
-    const exportButton = this.#createAction("export-proof", "Export proof", async () => {
-      const response = await sendRequest(`alerts/${alert.id}/proof`);
-      const href = URL.createObjectURL(await response.blob());
-      createElement("a", { href, download: `${alert.id}.proof` }).click();
-      URL.revokeObjectURL(href);
-    });
+    const exportButton = this.#createAction("export-proof", "Export proof", () =>
+      downloadProof("alerts", alert.id),
+    );
     return [
       renderScore(alert, getPlotWidth("detail-pane")),
       renderEvidence(alert, this.#logLines.get(evidenceKey) ?? [], !alert.withdrawn && fetchButton),

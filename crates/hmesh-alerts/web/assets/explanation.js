@@ -199,7 +199,7 @@ export function renderProvenance(alert, exportButton) {
     "Received here": `${formatTime(alert.received_at)} UTC`,
     Rule: [alert.rule, ...alert.tags].join(" · "),
     "Window start": `${formatTime(alert.window.start)} UTC`,
-    "Alert id": createElement("code", {}, alert.id),
+    [alert.finding ? "Episode id" : "Alert id"]: createElement("code", {}, alert.id),
   };
   return createCard("Verdict", [exportButton], createProperties(properties));
 }

@@ -312,7 +312,7 @@ export class ListPane {
 }
 
 /** @param {string} text */
-function createDetail(text) {
+export function createDetail(text) {
   return createElement("span", { class: "muted" }, text);
 }
 
@@ -320,7 +320,7 @@ function createDetail(text) {
  * @param {Node | string} text Truncated to the width that `details` leave.
  * @param {import("./dom.js").Child[]} details
  */
-function createLine(text, ...details) {
+export function createLine(text, ...details) {
   return createElement(
     "span",
     { class: "row" },

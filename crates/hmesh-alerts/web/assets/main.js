@@ -6,6 +6,7 @@ import { loadBlocks } from "./blocks.js";
 import { DetailPane, STATE_BUTTONS } from "./detail.js";
 import { createElement, fillElement, getElement, getInput, updateContent } from "./dom.js";
 import { loadEntity, loadWatchlist } from "./entity.js";
+import { loadFindings, refreshFindingPanel } from "./findings.js";
 import { renderFleet } from "./fleet.js";
 import { formatNumber } from "./format.js";
 import { ListPane } from "./list.js";
@@ -15,6 +16,7 @@ import { canTriage, loadMutes } from "./triage.js";
 
 /** @type {Record<string, (query: URLSearchParams, serverSite: string) => Promise<import("./dom.js").Child[]>>} */
 const VIEW_LOADERS = {
+  findings: loadFindings,
   watchlist: loadWatchlist,
   entity: loadEntity,
   blocks: () => loadBlocks(users, showRoute),
@@ -49,6 +51,7 @@ function handleListUpdate(list) {
     : "";
   getElement("connection-error").textContent = "";
   fillElement(getElement("connection"), { class: "badge success" }, ["Live"]);
+  refreshFindingPanel();
   detailPane?.refresh();
 }
 

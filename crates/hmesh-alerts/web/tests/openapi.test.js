@@ -28,16 +28,26 @@ test("every GET of a node and of the console answers as documented", async (cont
   }
   await cluster.runOperatorCommand("block", "user.name", "ops", "--for", "1h");
   await cluster.runOperatorCommand("block", "source.ip", "203.0.113.9", "--for", "1h");
+  await cluster.sendEvent(
+    "port-01-001",
+    Date.now(),
+    { "dns.question.type": "TXT", "source.ip": "192.0.2.1" },
+    3,
+  );
   const query =
     "rule=account_guessing&field=user.name&value=ops&site=port-01&node=port-01-001&wait=60&ip=203.0.113.9";
   for (const serverName of ["port-01-001", "console"]) {
     const url = cluster.getUrl(serverName);
     const { alerts } = await (await fetch(`${url}/v1/alerts?${query}`, { headers })).json();
+    const { findings } = await (await fetch(`${url}/v1/findings?${query}`, { headers })).json();
     const { paths } = await SwaggerParser.validate(
       await (await fetch(`${url}/openapi.json`)).json(),
     );
     for (const [template, { get }] of Object.entries(paths).filter(([, item]) => item.get)) {
-      const path = template.replace("{id}", template.includes("alerts") ? alerts[0].id : "1");
+      const path = template.replace(
+        "{id}",
+        { alerts: alerts[0].id, findings: findings[0].id }[template.split("/")[2]] ?? "1",
+      );
       const response = await fetch(`${url}${path}?${query}`, { headers });
       const isAbsent = serverName === "console" && get.summary.includes("node only");
       assert.equal(response.status, isAbsent ? 404 : 200, `${serverName} ${path}`);

@@ -14,6 +14,7 @@ mod copies;
 mod expiry;
 mod failover;
 mod feeds;
+mod findings;
 mod flood_backup;
 mod flood_summaries;
 mod keys;

@@ -173,7 +173,9 @@ fn find_deadline_ms(run: &Run, node: HostIndex, required: &RequiredEpisode<Entit
         start_ms,
         deadline_ms - start_ms,
     )?;
+    let console = run.topology.get_console();
     let is_due = healthy_end_ms == deadline_ms
+        && (run.history.timeline).find_disconnection_ms(node, console, start_ms) > deadline_ms
         && deadline_ms < run.history.end_ms
         && !run.topology.get_shore_sites().is_empty()
         && !required.needs_withheld_events

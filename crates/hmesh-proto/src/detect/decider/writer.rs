@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use hmesh_correlate::{Episode, Rule, Witness};
 use hmesh_identity::SiteId;
 use hmesh_verdict::VerdictBody;
 use hmesh_verdict::trust::Trust;
@@ -43,6 +44,23 @@ fn limit_proof_size(mut proof: Proof, trust: &mut Trust) -> Proof {
         }
     }
     sample
+}
+
+/// Whether another `site` meets the condition with its own part of `witness`. Only a notice tells its nodes
+/// that their finding is unnecessary or superseded.
+fn may_have_finding(
+    context: &Context,
+    (rule, episode): (&Rule, &Episode),
+    witness: &Witness,
+    site: SiteId,
+) -> bool {
+    let facts = witness
+        .facts
+        .iter()
+        .filter(|fact| fact.source.site == site.0);
+    !context.is_own_site(site)
+        && context.rules.has_findings(rule.id())
+        && (rule.to_finding_rule()).has_episode(episode, &Vec::from_iter(facts.cloned()))
 }
 
 impl Decider {
@@ -92,10 +110,15 @@ impl Decider {
         // A vessel decides its own episodes too. In a storm, their notices would fill its downlink
         // and delay the acknowledgements of its uplink.
         let is_cross_site = sites.len() > 1;
-        for site in sites
-            .into_iter()
-            .filter(|site| is_cross_site && context.directory.is_vessel(*site))
-        {
+        let is_notified = |site: &SiteId| {
+            context.directory.is_vessel(*site)
+                || may_have_finding(context, (&rule, episode), &witness, *site)
+        };
+        for site in Vec::from_iter(
+            sites
+                .into_iter()
+                .filter(|site| is_cross_site && is_notified(site)),
+        ) {
             if let Some(connection) = ring.get_feed_link(site) {
                 context.links.send(
                     connection,

@@ -273,7 +273,8 @@ fn an_unknown_kind_is_a_later_version_and_an_unknown_attribute_is_ignored() {
     let unsigned = Verdict::decode(proof).unwrap().body.encode_unsigned();
     for (block, expected) in [
         (&[3, 0, 1, 77][..], Ok(Some(true))),
-        (&[1, 1], Err(VerdictError::LaterVersion)),
+        (&[1, 2], Err(VerdictError::LaterVersion)),
+        (&[2, 1, 1], Err(VerdictError::Finding)),
         (&[1, 0], Err(VerdictError::Malformed)),
     ] {
         let edited = [unsigned.strip_suffix(&[2, 0, 1]).unwrap(), block].concat();

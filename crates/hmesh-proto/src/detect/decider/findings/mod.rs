@@ -29,7 +29,7 @@ use super::steps::Parts;
 use super::waits::{Decision, RANK_WAIT_MS, Sources, compute_rank_wait_ms, decide_or_wait};
 use super::{READS_PER_SLICE, count_reads, evaluate_visible};
 use crate::log::Stream;
-use crate::timing::RECENT_EVENT_MS;
+use crate::timing::{COPY_WAIT_MS, RECENT_EVENT_MS};
 
 /// Signing this many findings takes about 2 ms, which is all that they can add to an alert's step.
 const STEPS_PER_SLICE: usize = 4;
@@ -243,7 +243,8 @@ impl Decider {
             self.findings.record_decision(episode);
             return Err(Stop::End);
         }
-        if candidate.search.is_none() && self.is_alert_imminent(parts, key, &rule) {
+        let age_ms = clock_ms - candidate.common.created_ms;
+        if candidate.search.is_none() && self.is_alert_imminent(parts, key, &rule, age_ms) {
             return Err(schedule_retry(candidate, clock_ms));
         }
         let witness = search_witness(parts, episode, candidate)?;
@@ -291,7 +292,13 @@ impl Decider {
 
     /// Whether the episode is complete, and its alert only waits for its turn. A storm of alerts would
     /// otherwise give a finding for each.
-    fn is_alert_imminent(&self, parts: &mut Parts<'_>, key: &CandidateKey, rule: &Rule) -> bool {
+    fn is_alert_imminent(
+        &self,
+        parts: &mut Parts<'_>,
+        key: &CandidateKey,
+        rule: &Rule,
+        age_ms: i64,
+    ) -> bool {
         let Some(candidate) = self.candidates.get(key) else {
             return false;
         };
@@ -306,10 +313,12 @@ impl Decider {
                 })
             },
         );
-        let is_storm = self.count_rule_candidates(rule.id()) >= MAX_STARTED_CANDIDATES;
+        // A witness by node may lie in a gap for days.
+        let is_awaited = age_ms < COPY_WAIT_MS
+            || self.count_rule_candidates(rule.id()) >= MAX_STARTED_CANDIDATES;
         matches!(result, Some(Finding::Found(witness)) if match classify_sources(rule, &witness) {
             Sources::ByHost => true,
-            sources => is_storm && sources == Sources::ByNode,
+            sources => is_awaited && sources == Sources::ByNode,
         })
     }
 
