@@ -22,16 +22,16 @@ A site is upgraded as a whole, so messages inside one were free to change.
 | a publication's history | new keys of `lineage.json`, inside the signed pack | ignores them, and loads the pack | a new control command, which an old vessel would relay without applying |
 | [deliveries](console-state.md) and [`single_source`](gaps.md) | the annotation actions `deliver`, `attempt`, `mark_single_source` and `clear_single_source` | stores them without effect | a stream of their own |
 | a proof's pack | a prefix of the exported file, after a zero byte, which no verdict starts with | cannot verify the file | the pack in each verdict, which crosses the uplink |
+| [findings](findings.md), after 0.3.1 | kind 1 in the attributes of version 3, and a header that names no real episode | stores and relays it, like 0.3.1, and does not record it as delivered | a stream of their own |
 
 The rejected options were ruled out by the constraints, and none was built. The wire version stays 2: new messages are appended variants, and a deleted one keeps its index.
 
 ## Reserved
 
-Nothing writes these yet. Only the verdict's kind is named in the code.
+Releases 0.3.0 and 0.3.1 write none of these.
 
 | for | value | what 0.3 does with it |
 | --- | --- | --- |
-| findings | kind 1 in a verdict's attributes. Later attributes are appended to the block | treats any kind but 0 as a later version: it stores and relays the verdict, and does not record it as delivered |
 | `evidence-of` | evidence kind 130 | stores and relays it, and neither evaluates nor settles it |
 | further attributes of an observation | field tags from `0xFFFFFF00` up | ignores them |
 
