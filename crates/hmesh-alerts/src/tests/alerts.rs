@@ -262,11 +262,11 @@ fn a_newer_schema_is_refused() {
     let open_store = || AlertStore::open(directory.path(), AlertStoreOptions::for_console());
     let store = open_store().unwrap();
     let connection = rusqlite::Connection::open(directory.path().join("alerts.sqlite")).unwrap();
-    connection.pragma_update(None, "user_version", 4).unwrap();
+    connection.pragma_update(None, "user_version", 99).unwrap();
     drop((connection, store));
     let message = open_store().err().unwrap().to_string();
     assert!(
-        message.contains("alerts.sqlite: schema version is 4"),
+        message.contains("alerts.sqlite: schema version is 99"),
         "{message}"
     );
 }

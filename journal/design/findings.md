@@ -1,0 +1,52 @@
+# Findings
+
+## Problem
+
+An alert needs two sources. In a trial, credential dumping, deleted shadow copies and cleared logs on one host scored 320 of 100, and nobody was told: the
+watchlist is computed on request, is unsigned, and forgets. A *finding* is the durable record of such a condition. It has its episode's id, and must never stand in for the alert.
+
+## Who decides
+
+Evidence without two sources has been acknowledged by one node, so that node's site holds all of it. This made most of the expected work unnecessary.
+
+| option | outcome |
+| --- | --- |
+| the site's deciders, by rank | chosen. No new message, no request for copies, and a cut-off vessel needs nothing from the shore |
+| the origin alone | its death within the wait would lose the finding, although its evidence survives. Not built |
+| the ring as well | it can add no finding. It could only tell that one is unnecessary, at the cost of a satellite round trip and a wait when cut off. Not built |
+
+One host's stream to collectors in two sites gives one finding in each site, with one id, and the console lists it once.
+
+A site cannot see a second source elsewhere, so it waits 3 s for an alert. Vessels already got the ring's alerts as notices. Shore sites did not, so they would have written a finding for
+each such episode and never marked it. They now get a notice if their own part of the witness meets the condition.
+
+## How the engine finds them
+
+| option | outcome |
+| --- | --- |
+| a twin of each rule without the test for sources | every fact of a `high` rule would update two counters, and the twin needs an id in the index and the summaries. Not built |
+| the alert's own search reports them | chosen. Two filters assumed two sources: the bound's `may_have_two_sources`, and a watch's `sole_source`. For a rule with findings the first is skipped, and the second applies once the condition has held. A flood from one source then costs one search a window |
+
+The sweep needs a flag of its own. Its recorded peak includes the score just before the window, at which no finding exists.
+
+`single-source` is no field of `Correlation`. Verdicts sign that structure and earlier releases refuse unknown fields, so the rule's *alerts* would have become unreadable on an old vessel.
+
+## Keeping findings apart from alerts
+
+Five places read only a verdict's header: the verdict table, the answer to a query for notices, the uplink's duplicate filter, the storm detector and the urgency filter. Earlier releases do so too, also for a kind that they cannot read.
+
+| option | outcome |
+| --- | --- |
+| test the kind in each reader | the kind follows the proof, so each would decode the whole verdict, and released code cannot be changed |
+| a header with the complement of the rule's id, and level 0 | chosen. Every reader of headers sees another episode of another rule, so findings also get their own storm rate and the lowest weight on a link |
+
+`Verdict::check` refuses a finding, so code that checks verdicts is safe by default. Only the reporter and the finding's own decider accept one. Drivers get a separate outcome, and the store a separate table.
+`superseded` is derived at each read, so the order of arrival and the withdrawal of an alert need no code.
+
+## Storms
+
+Findings have their own queue, four steps a slice, and at most 100 writes a second for each rule and node. With more than 128 waiting, a lower rank waits in proportion to the queue.
+In the protocol's test, 2,000 findings on a vessel of three nodes are written with under 10% duplicates, and alerts of the same rule reach the console within 5 s meanwhile.
+
+The reverse matters too. In a storm of alerts whose first source meets the condition, the alerts queue for longer than 3 s, and each would get a finding. So a finding waits while its episode has a witness with two sources.
+At first a witness by node counted only while the rule had 256 candidates, and the tail of a storm of 2,000 gave 15 findings. It now counts for 30 s in any case.
