@@ -3,7 +3,7 @@
 //! They need no counters of their own. For a rule with findings, the filters let a single source pass until
 //! the episode's search has seen the condition hold. That search then reports a *finding candidate*.
 
-use std::task::Poll;
+use std::task::{Poll, ready};
 
 use super::scope::FactClassifier;
 use super::watch::Partials;
@@ -33,16 +33,19 @@ impl Engine {
         search: &mut ScopedSearch,
         classify: FactClassifier<'_>,
     ) -> Poll<Option<Witness>> {
-        match self
+        let Some(bounds) = self
             .find_bounds(episode)
             .filter(|bounds| bounds.has_findings)
-        {
-            Some(bounds) => {
-                let plan = bounds.rule.to_finding_rule().plan;
-                self.poll_plan_witness(plan, episode, search, classify)
-            }
-            None => Poll::Ready(None),
+        else {
+            return Poll::Ready(None);
+        };
+        let plan = bounds.rule.to_finding_rule().plan;
+        let witness = ready!(self.poll_plan_witness(plan, episode, search, classify));
+        if witness.is_none() {
+            // The condition held only with ignored facts, so the same source may yet meet it.
+            self.get_watch(episode).shortfall = Default::default();
         }
+        Poll::Ready(witness)
     }
 
     /// Queues `episode` for [`Self::poll_finding_candidate`] if the last search of `partials` says so.

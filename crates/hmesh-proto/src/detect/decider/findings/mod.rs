@@ -22,7 +22,7 @@ use super::candidate::{CandidateKey, Decider, MAX_STARTED_CANDIDATES, Tier};
 use super::gaps::GapCause;
 use super::mask::build_mask;
 use super::prover::{Proving, request_proofs};
-use super::repeats::exclude_surplus_entries;
+use super::repeats::poll_surplus_exclusion;
 use super::rule_changes::{MAX_READ_FACTS, decode_pack_id, select_sources};
 use super::search::{classify_sources, collect_gaps};
 use super::steps::Parts;
@@ -243,6 +243,27 @@ impl Decider {
             self.findings.record_decision(episode);
             return Err(Stop::End);
         }
+        let mut proving = match candidate.proving.take() {
+            Some(proving) if proving.is_visible(parts.context, Tier::Site) => proving,
+            _ => Box::new(self.prove_witness(parts, key, candidate, rule)?),
+        };
+        match poll_surplus_exclusion(parts, key, &mut candidate.common, &mut proving) {
+            Poll::Ready(false) => return Ok(*proving),
+            Poll::Ready(true) => {}
+            Poll::Pending => candidate.proving = Some(proving),
+        }
+        Err(Stop::WaitUntil(clock_ms))
+    }
+
+    /// Finds the earliest witness, and proves it from this node's logs.
+    fn prove_witness(
+        &mut self,
+        parts: &mut Parts<'_>,
+        key @ (_, episode): &CandidateKey,
+        candidate: &mut FindingCandidate,
+        rule: Arc<Rule>,
+    ) -> Result<Proving, Stop> {
+        let clock_ms = parts.context.clock_ms;
         let age_ms = clock_ms - candidate.common.created_ms;
         if candidate.search.is_none() && self.is_alert_imminent(parts, key, &rule, age_ms) {
             return Err(schedule_retry(candidate, clock_ms));
@@ -266,10 +287,7 @@ impl Decider {
             proving.record_failure(candidate.common.get_attempts());
             return Err(Stop::WaitUntil(clock_ms));
         }
-        match exclude_surplus_entries(parts, key, &mut candidate.common, &proving) {
-            true => Err(Stop::WaitUntil(clock_ms)),
-            false => Ok(proving),
-        }
+        Ok(proving)
     }
 
     /// In a storm, leaves each higher rank the time to write half of the rule's queue, which is about as long there.

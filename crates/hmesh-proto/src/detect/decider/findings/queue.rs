@@ -8,6 +8,7 @@ use hmesh_verdict::CheckedVerdict;
 use crate::context::Context;
 use crate::detect::decider::cancellation::{SampleCheck, is_verdict_acceptable};
 use crate::detect::decider::candidate::{Candidate, Tier};
+use crate::detect::decider::prover::Proving;
 use crate::detect::decider::waits::compute_rank_wait_ms;
 use crate::detect::replicas::Replicas;
 use crate::fleet::ring::RingOwner;
@@ -30,6 +31,8 @@ pub(super) struct FindingCandidate {
     pub common: Candidate,
     pub alert_check: Option<Box<SampleCheck>>,
     pub search: Option<Box<ScopedSearch>>,
+    /// A proven witness whose surplus entries are being searched.
+    pub proving: Option<Box<Proving>>,
     /// Whether its wait by rank has been stretched for a storm.
     pub has_awaited_storm: bool,
 }
