@@ -45,7 +45,8 @@ Five places read only a verdict's header: the verdict table, the answer to a que
 
 ## Storms
 
-Findings have their own queue, four steps a slice, and at most 100 writes a second for each rule and node. With more than 128 waiting, a lower rank waits in proportion to the queue.
+Findings have their own queue, and four steps a slice. With more than 256 waiting, a lower rank waits in proportion to the queue.
+The first version also limited a node to 100 findings of a rule a second. A simulated scenario with 20,000 at one node then missed the deadline of P6, and alerts needed no such limit, so it was removed.
 In the protocol's test, 2,000 findings on a vessel of three nodes are written with under 10% duplicates, and alerts of the same rule reach the console within 5 s meanwhile.
 
 The reverse matters too. In a storm of alerts whose first source meets the condition, the alerts queue for longer than 3 s, and each would get a finding. So a finding waits while its episode has a witness with two sources.

@@ -484,7 +484,11 @@ fn a_loading_owner_awaits_the_copies_of_its_own_site() {
     // Node 0 has every event. The vessels get halves of them while a revocation makes it load again.
     scenario
         .actions
-        .push((12_000, build_action(0, 0..20_000, 0..5)));
+        .push((12_000, build_action(0, 0..200, 0..5)));
+    // These only lengthen the load. A fifth event would give each a finding.
+    scenario
+        .actions
+        .push((12_000, build_action(0, 200..25_000, 0..4)));
     for entity in 0..200 {
         for (node, ids) in [(1, 0..2), (2, 2..5)] {
             let action = build_action(node, entity..entity + 1, ids);

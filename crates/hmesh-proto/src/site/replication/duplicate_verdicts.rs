@@ -1,11 +1,11 @@
-//! Orders an uplink's backlog so that the first verdict of each episode has priority.
+//! Orders an uplink's backlog so that the first alert of each episode has priority over its duplicates and over findings.
 //!
 //! Overloaded nodes decide an episode several times (journal/design/uplink.md). The duplicates still
 //! precede the evidence, because the first verdict has not been checked and may be false.
 
 use std::collections::{BTreeSet, VecDeque};
 
-use hmesh_verdict::VerdictHeader;
+use hmesh_verdict::{VerdictHeader, is_finding};
 
 use crate::log::{ChunkId, Piece, Stream};
 
@@ -35,10 +35,11 @@ impl DuplicateVerdicts {
             self.sent_episodes.clear();
         }
         let verdict = piece.entries.iter().next().and_then(VerdictHeader::decode);
-        let is_duplicate = verdict
-            .is_some_and(|verdict| !self.sent_episodes.insert(verdict.into_episode().get_id()));
-        self.postponed.extend(is_duplicate.then_some(piece.chunk));
-        is_duplicate
+        let is_postponed = piece.entries.iter().any(is_finding)
+            || verdict
+                .is_some_and(|verdict| !self.sent_episodes.insert(verdict.into_episode().get_id()));
+        self.postponed.extend(is_postponed.then_some(piece.chunk));
+        is_postponed
     }
 
     /// Removes the oldest postponed verdict if it is due. Call it once for each backlog chunk.

@@ -15,8 +15,8 @@ use hmesh_correlate::{
 };
 use hmesh_verdict::toggle_finding_key;
 
+use self::queue::FindingCandidate;
 pub use self::queue::FindingQueue;
-use self::queue::{FindingCandidate, WRITE_BURST, WRITE_INTERVAL_MS};
 use super::cancellation::{is_verdict_acceptable, poll_decided};
 use super::candidate::{CandidateKey, Decider, MAX_STARTED_CANDIDATES, Tier};
 use super::gaps::GapCause;
@@ -290,7 +290,7 @@ impl Decider {
         Ok(proving)
     }
 
-    /// In a storm, leaves each higher rank the time to write half of the rule's queue, which is about as long there.
+    /// In a storm, leaves each higher rank a millisecond for each candidate of the rule.
     fn await_storm_turn(
         &self,
         parts: &Parts<'_>,
@@ -298,11 +298,13 @@ impl Decider {
         candidate: &mut FindingCandidate,
     ) -> Result<(), Stop> {
         let count = self.findings.count_rule_candidates(episode.key.rule);
-        if count < WRITE_BURST || std::mem::replace(&mut candidate.has_awaited_storm, true) {
+        if count < MAX_STARTED_CANDIDATES
+            || std::mem::replace(&mut candidate.has_awaited_storm, true)
+        {
             return Ok(());
         }
         let rank_wait_ms = compute_rank_wait_ms(parts.context, parts.ring, Tier::Site, episode);
-        match count as i64 * WRITE_INTERVAL_MS / 2 * rank_wait_ms / RANK_WAIT_MS {
+        match count as i64 * rank_wait_ms / RANK_WAIT_MS {
             0 => Ok(()),
             wait_ms => Err(Stop::WaitUntil(parts.context.clock_ms + wait_ms)),
         }
@@ -351,8 +353,6 @@ impl Decider {
             "decided a finding"
         );
         context.append_entries(context.identity.site, Stream::Verdict, [finding]);
-        self.findings
-            .record_write(episode.key.rule, context.clock_ms);
         self.findings.record_decision(episode);
     }
 }

@@ -16,11 +16,7 @@ use crate::fleet::ring::RingOwner;
 /// The time that a second source has to make a finding unnecessary. It covers an alert of the ring and
 /// its notice to a vessel, and is below the 5 s after which a finding is required.
 const SECOND_SOURCE_WAIT_MS: i64 = 3000;
-/// A node writes a finding of one rule at this interval at most, after the first [`WRITE_BURST`]. Every
-/// node of the site checks and stores it.
-pub(super) const WRITE_INTERVAL_MS: i64 = 10;
-pub(super) const WRITE_BURST: usize = 128;
-/// About 200 MB. One node takes 3 hours to write as many of one rule.
+/// About 300 MB.
 const MAX_CANDIDATES: usize = 1 << 20;
 /// Forgetting a decision costs one check of its finding.
 const MAX_REMEMBERED_DECISIONS: usize = 1 << 14;
@@ -38,23 +34,10 @@ pub(super) struct FindingCandidate {
 }
 
 #[derive(Default)]
-struct RuleQueue {
-    due: BTreeSet<(i64, Episode)>,
-    /// The time up to which this node's findings have used the rule's rate.
-    spent_until_ms: i64,
-}
-
-impl RuleQueue {
-    fn get_next_ms(&self) -> Option<i64> {
-        let resume_ms = self.spent_until_ms - WRITE_BURST as i64 * WRITE_INTERVAL_MS;
-        Some(self.due.first()?.0.max(resume_ms))
-    }
-}
-
-#[derive(Default)]
 pub struct FindingQueue {
     candidates: BTreeMap<Episode, Box<FindingCandidate>>,
-    queues: BTreeMap<RuleId, RuleQueue>,
+    /// None is empty.
+    queues: BTreeMap<RuleId, BTreeSet<(i64, Episode)>>,
     last_rule: RuleId,
     /// The candidates whose condition holds only with evidence that does not count now.
     masked: BTreeSet<Episode>,
@@ -69,7 +52,7 @@ impl FindingQueue {
     pub fn poll_timeout(&self) -> Option<i64> {
         self.queues
             .values()
-            .filter_map(RuleQueue::get_next_ms)
+            .filter_map(|queue| Some(queue.first()?.0))
             .min()
     }
 
@@ -139,22 +122,19 @@ impl FindingQueue {
         self.decided.insert(episode.get_id());
     }
 
-    /// Charges a written finding to the rate of `rule`.
-    pub(super) fn record_write(&mut self, rule: RuleId, clock_ms: i64) {
-        let queue = self.queues.entry(rule).or_default();
-        queue.spent_until_ms = queue.spent_until_ms.max(clock_ms) + WRITE_INTERVAL_MS;
-    }
-
     pub(super) fn count_rule_candidates(&self, rule: RuleId) -> usize {
-        self.queues.get(&rule).map_or(0, |queue| queue.due.len())
+        self.queues.get(&rule).map_or(0, BTreeSet::len)
     }
 
     fn take_candidate(&mut self, episode: &Episode) -> Option<Box<FindingCandidate>> {
         let (episode, candidate) = self.candidates.remove_entry(episode)?;
         self.masked.remove(&episode);
-        let queue = self.queues.get_mut(&episode.key.rule);
-        if let Some((due_ms, queue)) = candidate.common.due_ms.zip(queue) {
-            queue.due.remove(&(due_ms, episode));
+        let rule = episode.key.rule;
+        if let Some((due_ms, queue)) = candidate.common.due_ms.zip(self.queues.get_mut(&rule)) {
+            queue.remove(&(due_ms, episode));
+            if queue.is_empty() {
+                self.queues.remove(&rule);
+            }
         }
         Some(candidate)
     }
@@ -164,16 +144,12 @@ impl FindingQueue {
         &mut self,
         clock_ms: i64,
     ) -> Option<(Episode, Box<FindingCandidate>)> {
-        (self.queues).retain(|_, queue| !queue.due.is_empty() || queue.spent_until_ms > clock_ms);
-        let (rule, queue) = (self.queues.iter())
-            .filter(|(_, queue)| {
-                queue
-                    .get_next_ms()
-                    .is_some_and(|next_ms| next_ms <= clock_ms)
-            })
-            .min_by_key(|(rule, _)| **rule <= self.last_rule)?;
-        self.last_rule = *rule;
-        let episode = queue.due.first()?.1.clone();
+        let episode = (self.queues.values().filter_map(BTreeSet::first))
+            .filter(|(due_ms, _)| *due_ms <= clock_ms)
+            .map(|(_, episode)| episode)
+            .min_by_key(|episode| episode.key.rule <= self.last_rule)?
+            .clone();
+        self.last_rule = episode.key.rule;
         let candidate = self.take_candidate(&episode)?;
         Some((episode, candidate))
     }
@@ -189,7 +165,7 @@ impl FindingQueue {
         match due_ms {
             Some(due_ms) => {
                 let queue = self.queues.entry(episode.key.rule).or_default();
-                queue.due.insert((due_ms, episode.clone()))
+                queue.insert((due_ms, episode.clone()))
             }
             None => self.masked.insert(episode.clone()),
         };
