@@ -1,12 +1,14 @@
-# N86: a vessel serves no scores after a refill that follows the revocation of its site's authority
-- Class: P
-- State: open
-- Found by: the simulator, default seed 59, with the timing of the commit that added the filters of flooded events
-- Test: none. The seed depends on timing
-- Cost: none, since nothing has changed
-- Remaining: `/v1/score` answered 503 on that vessel until the run ended, 57 s after the refill began
+# N86: a refill loses the retained entries of a revoked key, and never ends
+- Class: L
+- State: fixed
+- Found by: the simulator, default seed 59, with the timing of two independent changes
+- Test: `crates/hmesh-proto/src/tests/refill.rs`: `a_mirror_resends_the_refilled_chunks_whose_certificate_the_gateway_lacks`
+- Cost: none
 
-Both nodes of a vessel lost their disks, and its uplink failed before the refill began. An operator on board then revoked the site's authority, keeping one node, which got a new key. After the heal, a mirror offered 260 entries of both former logs.
-With the earlier timing, 247 of them arrive before the revocation and the seed passes. No filter is sent on that vessel.
+Both nodes of a vessel lost their disks, and its uplink failed before the refill began. An operator on board then revoked the site's authority, keeping one node, which got a new key.
+After the heal, a mirror offered 155 entries of that node's former log, of which 118 were retained.
 
-The cause was not traced. It resembles [S6](S6-refill-awaits-void-entries.md): the gateway probably awaits entries that it refuses.
+The log's certificate came with its newest chunk, which the gateway refused as revoked. It then requested the older chunks again with the certificate. The mirror ignored that, because an uplink
+carries no evidence toward a vessel. So those entries never arrived, and `/v1/score` kept answering 503.
+
+A mirror now resends the chunks of every log that it has offered in a refill.

@@ -647,3 +647,29 @@ fn entries_whose_head_was_lost_with_the_vessel_prove_no_alert() {
     assert!(has_alert(TIMELY_MS));
     assert!(!has_alert(2000));
 }
+
+#[test]
+fn a_mirror_resends_the_refilled_chunks_whose_certificate_the_gateway_lacks() {
+    let mut fleet = Fleet::start(&[("port", 1), ("vessel", 1)]);
+    let key = build_key(SMALL_RULE, "target");
+    fleet.submit_events(1, &key, 0..2);
+    fleet.run_for(REPAIR_MS);
+    // The gateway also discards the certificate if its chunk is revoked and the older ones are retained.
+    let mut is_removed = false;
+    fleet.add_filter(0, move |_, payload| {
+        if let Payload::Pieces(_, pieces) = payload {
+            for piece in pieces.iter_mut() {
+                if piece.chunk.log.stream.is_evidence() && !is_removed {
+                    is_removed = piece.certificate.take().is_some();
+                }
+            }
+        }
+        true
+    });
+    fleet.hosts[1].storage = MemoryStorage::default();
+    fleet.restart_host(1);
+    fleet.run_for(REPAIR_MS);
+    assert!(fleet.count_drops(1, crate::log::Refusal::MissingCertificate.get_reason()) > 0);
+    let score = fleet.get_mesh(1).get_score(&key, START_MS + 10);
+    assert_eq!(score.map(|score| score.score), Some(2.0));
+}

@@ -91,6 +91,8 @@ pub struct Outbound {
     pub(super) unknown_logs: [BTreeSet<LogId>; 2],
     /// The next `EvidenceFollows`, which precedes all further live pieces.
     pub(super) unannounced: Coverage,
+    /// The logs that a refill has offered. The gateway may request their chunks again.
+    refilled_logs: BTreeSet<LogId>,
     pub is_caught_up: [bool; 2],
     to_dialler: bool,
     live: BTreeMap<ChunkId, PendingChunk>,
@@ -183,6 +185,7 @@ impl Outbound {
             head_queue: VecDeque::new(),
             unknown_logs: [unknown.clone(), unknown],
             unannounced: Coverage::default(),
+            refilled_logs: BTreeSet::new(),
             is_caught_up: [false; 2],
             to_dialler,
             live: BTreeMap::new(),
@@ -456,6 +459,7 @@ impl Outbound {
     pub(super) fn queue_refill(&mut self, positions: Coverage) {
         self.unknown_logs[Priority::Backlog as usize].extend(positions.iter_logs());
         self.backlog.extend(positions.iter());
+        self.refilled_logs.extend(positions.iter_logs());
         self.unannounced = positions;
     }
 
@@ -551,6 +555,7 @@ impl Outbound {
         if self
             .purpose
             .carries_stream(chunk.log.stream, self.to_dialler)
+            || self.refilled_logs.contains(&chunk.log)
         {
             self.queue_live(chunk, offset.min(chunk.log.get_chunk_length()), true);
             self.unknown_logs[Priority::Live as usize].extend((offset == 0).then_some(chunk.log));
