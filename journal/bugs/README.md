@@ -90,7 +90,7 @@ Each file has a bug's cause, its tests and the cost of its fix. The [known issue
 | [N65](detection/N65-simulated-p99-near-faults.md) | in the simulator, the p99 of alerts in a site or just after a fault can exceed 5 s | P | open |
 | [N70](detection/N70-copies-of-release-0-1-serve-further-steps.md) | copies that release 0.1 acknowledged serve further steps of an ordered rule | W | fixed |
 | [N71](detection/N71-further-event-removes-an-ordered-episode.md) | a further event of the same millisecond removes an episode of a nested ordered rule | W | fixed |
-| [N90](detection/N90-search-for-an-allocation-has-a-budget.md) | the search that divides a millisecond among ordered steps has a budget | W | open |
+| [N90](detection/N90-search-for-an-allocation-has-a-budget.md) | the search that divides a millisecond among ordered steps has a budget | W | partly fixed |
 | [S10](detection/S10-revoked-holder-answers-for-its-site.md) | a holder that has just been revoked answers for its site without the members that refuse it | W | open |
 | [S11](detection/S11-replay-after-a-longer-retention.md) | a replay of expired events alerts while a vessel's retention period is being raised | W | open |
 | [J15](detection/J15-unserved-alert.md) | with the decider's disk full and the console down, nobody serves the alert | P | partly fixed |

@@ -7,7 +7,7 @@ use hmesh_rules::CorrelationKind as Kind;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::counter::{ContendedMatch, Counter, Match, Precision, find_allocations};
+use crate::counter::{ContendedMatch, Counter, Match, Precision, Quota, find_allocations};
 use crate::encoding::get_token;
 use crate::evaluator::{KeyFact, split_by_event};
 use crate::plan::{IndexSet, Plan, Stage};
@@ -74,36 +74,58 @@ impl SharingGroup<'_> {
         is_match.then_some(state)
     }
 
-    /// Returns a lower bound of the shared events that the group needs, if it needs any.
-    fn compute_min_event_count(&self, plan: &Plan) -> usize {
+    /// Returns a lower bound of the shared events that the group needs, if it needs any, and its
+    /// condition over them if that is a count.
+    fn compute_needs(&self, plan: &Plan) -> (usize, Option<Quota>) {
         let stage = &plan.stages[self.key.0];
         // In these stages, an event can add more than its own units.
         if stage.kind == Kind::TemporalOrdered
             || !stage.parts.is_empty()
             || (stage.inputs.iter()).any(|input| input.nested_stage.is_some())
         {
-            return 1;
+            return (1, None);
         }
-        let sum_units = |event: &[KeyFact]| {
-            let terms = BTreeSet::from_iter(event.iter().map(|entry| {
+        let (unshared, _) = self.apply_events(plan, &[], &mut Trace::default());
+        let missing_units = stage.required_units.saturating_sub(unshared.units);
+        if missing_units == 0 {
+            // The condition holds already, and the group matches at any event.
+            return (1, Some(Quota::from_events(1, &self.shared_events)));
+        }
+        // Each shared event that adds something, with its units and its first item.
+        let supplies = Vec::from_iter(split_by_event(self.entries).filter_map(|event| {
+            let fingerprint = event[0].fingerprint;
+            self.shared_events.binary_search(&fingerprint).ok()?;
+            let mut terms = BTreeSet::from_iter(event.iter().map(|entry| {
                 let edge = &plan.leaves[entry.leaf as usize].path[stage.depth];
                 let counts_inputs = matches!(stage.kind, Kind::RiskScore | Kind::Temporal);
                 let input = if counts_inputs { edge.input } else { 0 };
                 (input, get_token(&entry.value, edge.counted_token))
             }));
-            let units = terms.into_iter();
-            units
-                .map(|(input, token)| stage.get_units(input, token))
-                .sum()
-        };
-        let max_units = split_by_event(self.entries)
-            .map(sum_units)
-            .fold(1, u128::max);
-        let (unshared, _) = self.apply_events(plan, &[], &mut Trace::default());
-        let missing_units = stage.required_units.saturating_sub(unshared.units);
-        missing_units
-            .div_ceil(max_units)
-            .clamp(1, self.shared_events.len() as u128) as usize
+            let get_value = |&(input, token): &(usize, u128)| match stage.kind {
+                Kind::Temporal => input as u128,
+                Kind::ValueCount => token,
+                _ => fingerprint.into(),
+            };
+            if let Counter::Distinct(counter) = &unshared.counter {
+                terms.retain(|term| !counter.has_value(get_value(term)));
+            }
+            let units = terms
+                .iter()
+                .map(|(input, token)| stage.get_units(*input, *token));
+            let item = get_value(terms.first()?);
+            Some((fingerprint, item, units.sum::<u128>())).filter(|(.., units)| *units > 0)
+        }));
+        let max_units = supplies.iter().map(|(.., units)| *units).fold(1, u128::max);
+        let item_count =
+            (missing_units.div_ceil(max_units)).clamp(1, self.shared_events.len() as u128) as usize;
+        // Sums of equal terms are counts too. Events with several values each would make a set cover.
+        let is_count = supplies.iter().all(|(.., units)| *units == max_units)
+            && (max_units == 1 || matches!(unshared.counter, Counter::Sum(_)));
+        let quota = is_count.then(|| Quota {
+            item_count,
+            supplies: Vec::from_iter(supplies.iter().map(|&(event, item, _)| (event, item))),
+        });
+        (item_count, quota)
     }
 }
 
@@ -243,13 +265,15 @@ impl Group {
                 let steps = stage.inputs[get_edge(&group[0]).input].step_mask;
                 match sharing {
                     Some(sharing) if !plan.reuses_nested_episodes => {
+                        let (min_event_count, quota) = sharing.compute_needs(plan);
                         contended.push(ContendedMatch {
                             rule_match: Match {
                                 episode,
                                 ..build_match(event, &group[0])
                             },
                             shared_events: sharing.shared_events.to_vec(),
-                            min_event_count: sharing.compute_min_event_count(plan),
+                            min_event_count,
+                            quota,
                         });
                         contended_groups.push(sharing);
                     }

@@ -9,10 +9,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use hmesh_event::{FormerIdentity, RepeatSummary};
+use hmesh_rules::CorrelationKind as Kind;
 
 use crate::observation::{FORMER_IDENTITY_TAG, REPEAT_MARK_TAG};
 use crate::versions::{SECOND_MS, round_down_to_second};
-use crate::{CompactBytes, Contribution, Fact, MARK_RULE, Observation, Source};
+use crate::{CompactBytes, Contribution, Fact, MARK_RULE, Observation, Rule, Source};
 
 /// The time of a line, and its fingerprint without the masks of a host or an amount.
 pub(crate) type LineId = (i64, u32);
@@ -148,6 +149,13 @@ fn has_equal_effect(left: &Contribution, right: &Contribution) -> bool {
     (&left.key, left.matched_rule, &left.value) == (&right.key, right.matched_rule, &right.value)
 }
 
+/// Whether two copies of a line can be one event, whichever rules they matched. Events that differ in
+/// their entity or counted value are different.
+fn can_be_one_event(left: &Contribution, right: &Contribution) -> bool {
+    left.key == right.key
+        && (left.value == right.value || left.value.is_empty() || right.value.is_empty())
+}
+
 /// The facts other than marks, and the entries among them that are surplus so far.
 #[derive(Default)]
 struct Pairing<'a> {
@@ -158,6 +166,10 @@ struct Pairing<'a> {
     version_1_facts: BTreeMap<i64, Vec<&'a Fact>>,
     event_counts: BTreeMap<u64, usize>,
     surplus: BTreeSet<Source>,
+    /// The entries with a former identity whose former line was found.
+    resolved: BTreeSet<Source>,
+    /// Whether an event counts as much as separate events that each match one of its rules.
+    counts_rules_separately: bool,
 }
 
 impl<'a> Pairing<'a> {
@@ -254,14 +266,17 @@ impl<'a> Pairing<'a> {
     fn find_former_entries(
         &self,
         former: &FormerIdentity,
-        own: &Contribution,
+        Fact {
+            contribution: own,
+            source,
+        }: &Fact,
         amount_hash: u32,
         paired: &BTreeSet<Source>,
     ) -> BTreeSet<Source> {
         let is_copy = |fact: &&Fact| {
             let (copy, provenance) = (&fact.contribution, fact.contribution.provenance);
             let masks = (provenance.get_host_mask(), own.provenance.get_host_mask());
-            has_equal_effect(copy, own)
+            can_be_one_event(copy, own)
                 && copy.get_event_id() != own.get_event_id()
                 && !paired.contains(&fact.source)
                 && !matches!(masks, (Some(left), Some(right)) if left != right)
@@ -291,11 +306,13 @@ impl<'a> Pairing<'a> {
             });
         let mut sources = lines
             .find(|sources| !sources.is_empty())
+            .filter(|_| !self.resolved.contains(source))
             .unwrap_or_default();
         // Release 0.1 has other fingerprints, so any of its events in that second may be this one.
         let second_ms = (former.time_ms).saturating_sub(former.time_ms.rem_euclid(SECOND_MS));
         let old_facts = self.version_1_facts.get(&second_ms).into_iter().flatten();
         let mut copies = (old_facts.copied().filter(is_copy))
+            .filter(|fact| has_equal_effect(&fact.contribution, own))
             .filter(|_| second_ms != round_down_to_second(own.time_ms))
             .peekable();
         let event = copies.peek().map(|fact| fact.contribution.get_event_id());
@@ -305,19 +322,41 @@ impl<'a> Pairing<'a> {
         sources
     }
 
-    /// Whether the entries `left` have every effect that the entries `right` have.
-    fn has_all_effects(&self, left: &BTreeSet<Source>, right: &BTreeSet<Source>) -> bool {
-        let [left, right] = [left, right].map(|sources| {
-            let facts = sources.iter().flat_map(|source| &self.by_source[source]);
-            BTreeSet::from_iter(facts.map(|Fact { contribution, .. }| {
-                (
-                    &contribution.key,
-                    contribution.matched_rule,
-                    &contribution.value,
-                )
-            }))
+    fn iter_contributions(
+        &self,
+        sources: &BTreeSet<Source>,
+    ) -> impl Iterator<Item = &'a Contribution> {
+        (sources.iter().flat_map(|source| &self.by_source[source])).map(|fact| &fact.contribution)
+    }
+
+    /// Returns whether to keep `old` rather than `present`, which are the entries of one line. `None`
+    /// keeps both.
+    fn prefers_former_entries(
+        &self,
+        old: &BTreeSet<Source>,
+        present: &BTreeSet<Source>,
+    ) -> Option<bool> {
+        let [old_effects, present_effects] = [old, present].map(|sources| {
+            let contributions = self.iter_contributions(sources);
+            BTreeSet::from_iter(contributions.map(|one| (&one.key, one.matched_rule, &one.value)))
         });
-        left.is_superset(&right)
+        let has_more_events = self.count_held_events(old) > self.count_held_events(present);
+        if present_effects.is_superset(&old_effects) {
+            return Some(has_more_events && old_effects == present_effects);
+        }
+        if old_effects.is_superset(&present_effects) {
+            return Some(true);
+        }
+        let is_one_event = self.iter_contributions(old).any(|left| {
+            (self.iter_contributions(present)).any(|right| can_be_one_event(left, right))
+        });
+        let [old_nodes, present_nodes] =
+            [old, present].map(|sources| BTreeSet::from_iter(sources.iter().map(|one| one.node)));
+        // Then the two sides add up to the one event, and neither passes for a second source.
+        let is_complementary = self.counts_rules_separately
+            && old_effects.is_disjoint(&present_effects)
+            && old_nodes == present_nodes;
+        (is_one_event && !is_complementary).then_some(has_more_events)
     }
 
     /// Pairs the event of `own` with the one that its line was under `former`. `paired` has the former
@@ -325,37 +364,38 @@ impl<'a> Pairing<'a> {
     fn pair_former_identity(
         &mut self,
         former: &FormerIdentity,
-        (own, line_fingerprint): (&Fact, u32),
+        (own_fact, line_fingerprint): (&Fact, u32),
         earlier: &mut BTreeSet<Source>,
         paired: &mut BTreeSet<Source>,
     ) {
-        let (own, event) = (&own.contribution, own.contribution.get_event_id());
+        let (own, event) = (&own_fact.contribution, own_fact.contribution.get_event_id());
         let copies = self.iter_lines(event.fingerprint, event.time_ms..event.time_ms + 1);
         let present = BTreeSet::from_iter(
             (copies.filter(|fact| fact.contribution.fingerprint == own.fingerprint))
                 .map(|fact| fact.source),
         );
         let amount_hash = event.fingerprint ^ line_fingerprint;
-        let mut old = self.find_former_entries(former, own, amount_hash, paired);
+        let mut old = self.find_former_entries(former, own_fact, amount_hash, paired);
+        if !old.is_empty() {
+            self.resolved.extend(&present);
+        }
         paired.extend(&old);
         old.extend(earlier.difference(&present));
         old.retain(|source| !self.surplus.contains(source));
-        let prefers_old = self.count_held_events(&old) > self.count_held_events(&present);
-        let can_drop_old = self.has_all_effects(&present, &old);
-        let (kept, dropped) =
-            match (prefers_old || !can_drop_old) && self.has_all_effects(&old, &present) {
-                true => (old, present),
-                false if can_drop_old => (present, old),
-                false => return,
-            };
+        let (kept, dropped) = match self.prefers_former_entries(&old, &present) {
+            Some(true) => (old, present),
+            Some(false) => (present, old),
+            None => return,
+        };
         *earlier = kept;
         self.surplus.extend(dropped);
     }
 }
 
 /// Returns the entries among `facts` that count an event a second time, according to the marks among
-/// `facts`. They may have several keys, repeat, and be in any order.
-pub fn find_surplus_entries(facts: &[Fact]) -> BTreeSet<Source> {
+/// `facts`. They may have several keys, repeat, and be in any order. `rule` is the rule of all of
+/// them, if they are to be scored.
+pub fn find_surplus_entries(rule: Option<&Rule>, facts: &[Fact]) -> BTreeSet<Source> {
     let mut marks = Vec::from_iter(facts.iter().filter(|fact| fact.contribution.is_mark()));
     if marks.is_empty() {
         return BTreeSet::new();
@@ -363,6 +403,9 @@ pub fn find_surplus_entries(facts: &[Fact]) -> BTreeSet<Source> {
     // An earlier summary's repeats can be the copies of a later one's.
     marks.sort_by_key(|&fact| (fact.contribution.time_ms, fact.source.node, fact));
     let mut pairing = Pairing::new(facts);
+    pairing.counts_rules_separately = rule.is_some_and(|Rule { plan, .. }| {
+        !plan.is_nested() && matches!(plan.root().kind, Kind::RiskScore | Kind::Temporal)
+    });
     let (mut applied, mut paired, mut dated) = (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
     for Fact {
         contribution,
@@ -395,7 +438,7 @@ pub fn find_surplus_entries(facts: &[Fact]) -> BTreeSet<Source> {
                 // Release 0.1 has an entry for each fact, so each leaf is paired by itself.
                 let (host, leaf) = (provenance.get_host_mask(), (&contribution.key, mark.leaf));
                 if applied.insert((time_ms, None, host, mark.text, Some(leaf))) {
-                    let earlier = dated.entry((*former, host, leaf)).or_default();
+                    let earlier = dated.entry((*former, host, &contribution.key)).or_default();
                     let own = (own, mark.line_fingerprint);
                     pairing.pair_former_identity(former, own, earlier, &mut paired);
                 }
@@ -407,7 +450,7 @@ pub fn find_surplus_entries(facts: &[Fact]) -> BTreeSet<Source> {
 
 /// Returns the events of `facts` that have only surplus entries, each as named by `get_event`.
 pub fn find_surplus_events<T: Ord>(facts: &[Fact], get_event: impl Fn(&Fact) -> T) -> BTreeSet<T> {
-    let surplus = find_surplus_entries(facts);
+    let surplus = find_surplus_entries(None, facts);
     if surplus.is_empty() {
         return BTreeSet::new();
     }

@@ -206,7 +206,7 @@ impl CheckedVerdict {
         self.facts.retain(|ProvenFact { fact, .. }| {
             fact.contribution.key == body.key && times_ms.contains(&fact.contribution.time_ms)
         });
-        let surplus = extract_surplus_facts(&mut self.facts);
+        let surplus = extract_surplus_facts(&body.rule, &mut self.facts);
         let mut events = BTreeSet::new();
         let is_copy = |proven: &mut ProvenFact| {
             !events.insert(Contribution {

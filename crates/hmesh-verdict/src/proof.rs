@@ -78,7 +78,7 @@ impl ChunkProof {
 }
 
 /// Removes and returns the facts that count an event a second time, according to their entries' marks.
-pub(crate) fn extract_surplus_facts(facts: &mut Vec<ProvenFact>) -> Vec<ProvenFact> {
+pub(crate) fn extract_surplus_facts(rule: &Rule, facts: &mut Vec<ProvenFact>) -> Vec<ProvenFact> {
     let mut marked = Vec::new();
     for ProvenFact {
         fact, observation, ..
@@ -91,7 +91,7 @@ pub(crate) fn extract_surplus_facts(facts: &mut Vec<ProvenFact>) -> Vec<ProvenFa
         );
         marked.push(fact.clone());
     }
-    let surplus = hmesh_correlate::find_surplus_entries(&marked);
+    let surplus = hmesh_correlate::find_surplus_entries(Some(rule), &marked);
     Vec::from_iter(facts.extract_if(.., |proven| surplus.contains(&proven.fact.source)))
 }
 

@@ -57,7 +57,7 @@ impl Replay {
             let (left, right) = (&left.contribution, &right.contribution);
             (&left.key, left.time_ms).cmp(&(&right.key, right.time_ms))
         });
-        remove_surplus_facts(&mut facts);
+        remove_surplus_facts(&self.rules, &mut facts);
         let (witnesses, findings): (Vec<_>, Vec<_>) = (split_between_keys(&facts).into_par_iter())
             .map(|facts| find_witnesses(&self.rules, facts, self.findings.is_some()))
             .unzip();
@@ -147,13 +147,12 @@ impl Replay {
 }
 
 /// Removes the marks from the sorted `facts`, and the facts that count an event a second time.
-fn remove_surplus_facts(facts: &mut Vec<Fact>) {
+fn remove_surplus_facts(rules: &RuleSet, facts: &mut Vec<Fact>) {
     let by_key = facts.chunk_by(|left, right| left.contribution.key == right.contribution.key);
     let surplus = by_key.map(|facts| {
-        (
-            &facts[0].contribution.key,
-            hmesh_correlate::find_surplus_entries(facts),
-        )
+        let key = &facts[0].contribution.key;
+        let rule = rules.get_rule(key.rule).map(|rule| &**rule);
+        (key, hmesh_correlate::find_surplus_entries(rule, facts))
     });
     let surplus = BTreeMap::from_iter(
         (surplus.filter(|(_, sources)| !sources.is_empty()))

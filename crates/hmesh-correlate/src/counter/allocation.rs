@@ -2,13 +2,15 @@
 //!
 //! Consecutive steps can share a millisecond if each gets events of its own: one for a detection rule,
 //! and for a correlation enough to meet its condition. A further event never undoes such an allocation.
-//! Two `value_sum` steps make this a partition problem, so the search has a budget.
+//! Counts are divided by a [maximum flow](super::flow). Two `value_sum` steps make this a partition
+//! problem, so the other conditions are searched for, with a budget.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Match;
 use super::episodes::MAX_STEP_COUNT;
+use super::flow::{Quota, allocate_quotas};
 use crate::evaluator::{KeyFact, split_by_event};
 use crate::plan::Stage;
 
@@ -24,6 +26,8 @@ pub(crate) struct ContendedMatch {
     pub shared_events: Vec<u32>,
     /// A lower bound of how many of them it needs.
     pub min_event_count: usize,
+    /// Its condition over the `shared_events`, if that is a count.
+    pub quota: Option<Quota>,
 }
 
 /// Returns whether the [`ContendedMatch`] at an index holds with only the given sorted shared events,
@@ -232,7 +236,10 @@ impl Search<'_> {
         selected: &mut Vec<usize>,
         demands: &mut Vec<Demand>,
     ) -> Option<Vec<Demand>> {
-        let allocated = self.allocate_events(demands)?;
+        // The search ends where only counts remain, so those come last.
+        let mut sorted = demands.clone();
+        sorted.sort_by_key(|demand| self.is_count(demand));
+        let allocated = self.allocate_events(&sorted)?;
         let Some((&input, other_inputs)) = inputs.split_first() else {
             return Some(allocated);
         };
@@ -300,12 +307,43 @@ impl Search<'_> {
         })
     }
 
+    fn is_count(&self, demand: &Demand) -> bool {
+        match demand.requirement {
+            Requirement::EventCount(_) => true,
+            Requirement::Condition(index) => self.contended[index].quota.is_some(),
+        }
+    }
+
+    /// Like [`Self::allocate_events`] for `demands` that are all counts. It ignores the budget.
+    fn allocate_counts(&mut self, demands: &[Demand]) -> Option<Vec<Demand>> {
+        let build_quota = |Demand {
+                               requirement,
+                               events,
+                           }: &Demand| {
+            self.result.cost += events.len() + 1;
+            match *requirement {
+                Requirement::EventCount(count) => Some(Quota::from_events(count, events)),
+                Requirement::Condition(index) => {
+                    let mut quota = self.contended[index].quota.clone()?;
+                    (quota.supplies).retain(|(event, _)| events.binary_search(event).is_ok());
+                    Some(quota)
+                }
+            }
+        };
+        let quotas: Option<Vec<Quota>> = demands.iter().map(build_quota).collect();
+        let allocated = demands.iter().zip(allocate_quotas(&quotas?)?);
+        Some(Vec::from_iter(
+            allocated.map(|(demand, events)| Demand { events, ..*demand }),
+        ))
+    }
+
     /// Returns `demands` in any order, with disjoint events that meet them.
     fn allocate_events(&mut self, demands: &[Demand]) -> Option<Vec<Demand>> {
+        if demands.iter().all(|demand| self.is_count(demand)) {
+            return self.allocate_counts(demands);
+        }
         self.check_demands(demands)?;
-        let [first, others @ ..] = demands else {
-            return Some(Vec::new());
-        };
+        let (first, others) = demands.split_first()?;
         let iter_rivals = |event: u32| {
             (others.iter()).filter(move |one| one.events.binary_search(&event).is_ok())
         };

@@ -46,6 +46,10 @@ impl DistinctCounter {
         self.newest_times.len() as u128
     }
 
+    pub fn has_value(&self, value: u128) -> bool {
+        self.newest_times.contains_key(&value)
+    }
+
     pub fn append_support(&self, times: &mut Vec<i64>) {
         times.extend(self.newest_times.values());
     }

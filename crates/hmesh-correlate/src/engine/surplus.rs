@@ -79,6 +79,10 @@ impl Engine {
                 },
             );
         }
-        Poll::Ready(find_surplus_entries(&std::mem::take(&mut search.facts)))
+        let rule = store.rules.get_rule(search.key.rule).map(|rule| &**rule);
+        Poll::Ready(find_surplus_entries(
+            rule,
+            &std::mem::take(&mut search.facts),
+        ))
     }
 }

@@ -20,6 +20,10 @@ correlation: {type: event_count, rules: [bad], group-by: [host.name], timespan: 
 
 /// Returns the rules with a parser that reads the time in the message's word `time_index`, if given.
 fn compile_pack(time_index: Option<usize>) -> Arc<RuleSet> {
+    compile_rules_with_parser(RULES, time_index)
+}
+
+fn compile_rules_with_parser(rules: &str, time_index: Option<usize>) -> Arc<RuleSet> {
     let parser = time_index.map(|index| {
         let text = format!(
             "name: app\nselect: {{starts-with: ['2027-']}}\n\
@@ -28,7 +32,7 @@ fn compile_pack(time_index: Option<usize>) -> Arc<RuleSet> {
         );
         ("parsers/app.yml", text)
     });
-    let sources = [("rules.yml", RULES.to_owned())].into_iter().chain(parser);
+    let sources = [("rules.yml", rules.to_owned())].into_iter().chain(parser);
     let sources = sources.map(|(path, text)| RuleSource {
         path: path.into(),
         text,
@@ -60,8 +64,12 @@ fn derive_file(rules: &Arc<RuleSet>, node: u64, lines: &[String]) -> Vec<Fact> {
 
 /// Returns the score and the number of sources, which the index and the entity page must agree on.
 fn score_facts(facts: &[Fact]) -> (f64, usize) {
-    let (rules, key) = (compile_pack(None), &facts[0].contribution.key);
-    let mut engine = create_engine(&rules, &[]);
+    score_facts_with_rules(&compile_pack(None), facts)
+}
+
+fn score_facts_with_rules(rules: &Arc<RuleSet>, facts: &[Fact]) -> (f64, usize) {
+    let key = &facts[0].contribution.key;
+    let mut engine = create_engine(rules, &[]);
     engine.insert_facts(facts);
     let mut query = ScoreQuery::new(key.clone(), START_MS + 60_000);
     let score = engine.continue_paired_score(&mut query, &|_| true).unwrap();
@@ -107,6 +115,75 @@ fn a_line_that_a_new_parser_dates_counts_once() {
             }
         }
     }
+}
+
+/// Returns a pack in which `main` lists `one`, `two` and `three`, and only `matched` match the lines.
+fn compile_listing_pack(
+    correlation: &str,
+    matched: &[&str],
+    time_index: Option<usize>,
+) -> Arc<RuleSet> {
+    let detections = ["one", "two", "three"].map(|name| {
+        let word = if matched.contains(&name) {
+            "bad"
+        } else {
+            "absent"
+        };
+        format!(
+            "title: {name}\nname: {name}\nlogsource: {{product: test}}\n\
+             detection: {{selection: {{message|contains: {word}}}, condition: selection}}\n---\n"
+        )
+    });
+    let main = format!(
+        "title: main\nname: main\ncorrelation: {{{correlation}, rules: [one, two, three], group-by: [host.name], timespan: 1h}}"
+    );
+    compile_rules_with_parser(&(detections.concat() + &main), time_index)
+}
+
+#[test]
+fn copies_that_matched_different_rules_are_one_event() {
+    let count = "type: event_count, condition: {gte: 9}";
+    let lines = [7, 7, 8].map(|header_second| format_line(0, header_second));
+    for (correlation, old_rules, new_rules, new_node, expected) in [
+        (count, &["one"][..], &["two"][..], 2, 3.0),
+        (count, &["one", "three"], &["two", "three"], 2, 3.0),
+        (count, &["one"], &["two", "three"], 1, 3.0),
+        ("type: temporal", &["one"], &["two"], 1, 2.0),
+    ] {
+        for old_time_index in [None, Some(1)] {
+            for resent_count in 1..=lines.len() {
+                let old_pack = compile_listing_pack(correlation, old_rules, old_time_index);
+                let new_pack = compile_listing_pack(correlation, new_rules, Some(0));
+                let mut facts = derive_file(&old_pack, 1, &lines);
+                facts.extend(derive_file(&new_pack, new_node, &lines[..resent_count]));
+                assert_eq!(
+                    score_facts_with_rules(&new_pack, &facts),
+                    (expected, 1),
+                    "{correlation}: {old_rules:?} at {old_time_index:?}, {resent_count} as {new_rules:?}"
+                );
+            }
+        }
+    }
+}
+
+/// Bug N60.
+#[test]
+#[should_panic(expected = "the rule that only the surplus copy matched is lost")]
+fn copies_with_overlapping_rules_match_all_of_them() {
+    let lines = [format_line(0, 7)];
+    let old_pack = compile_listing_pack("type: temporal", &["one", "three"], None);
+    let new_pack = compile_listing_pack("type: temporal", &["two", "three"], Some(0));
+    let facts = [
+        derive_file(&old_pack, 1, &lines),
+        derive_file(&new_pack, 2, &lines),
+    ]
+    .concat();
+    let (score, source_count) = score_facts_with_rules(&new_pack, &facts);
+    assert_eq!(source_count, 1);
+    assert!(
+        score == 3.0,
+        "the rule that only the surplus copy matched is lost"
+    );
 }
 
 #[test]

@@ -143,6 +143,47 @@ fn two_inner_rules_divide_a_burst_of_one_millisecond() {
     }
 }
 
+/// The even events have every port, and the odd ones every amount. Their other field is random.
+#[test]
+fn two_inner_counts_divide_a_millisecond_that_has_no_event_to_spare() {
+    for (seed, mut random) in iterate_seeds(3) {
+        for value_count in [40, 1000] {
+            let format_inner = |field| {
+                format!(
+                    "type: value_count, rules: [a], timespan: 1h, condition: {{gte: {value_count}, field: {field}}}"
+                )
+            };
+            let outer = "type: temporal_ordered, rules: [first, second], timespan: 1h";
+            let text = format_rule("main", outer)
+                + &format_rule("first", &format_inner("port"))
+                + &format_rule("second", &format_inner("amount"));
+            let rules = try_compile_rules(&text).unwrap();
+            let mut origins = Origins::new(&rules);
+            let mut facts = Vec::new();
+            for id in 0..2 * value_count {
+                let (own, other) = (id / 2, random.random_range(0..value_count));
+                let (port, amount) = if id % 2 == 0 {
+                    (own, other)
+                } else {
+                    (other, own)
+                };
+                let fields =
+                    format!(r#""kind":"a","port":{port},"amount":{amount},"event.id":"{id}""#);
+                facts.push(origins.acknowledge_event(id % 2, START_MS, &fields));
+            }
+            for (skipped_count, expected) in [(0, true), (1, false)] {
+                let facts = facts[skipped_count..].concat();
+                let key = &facts[0].contribution.key;
+                let reply = create_engine(&rules, &facts).get_score(key, START_MS, &|_| true);
+                assert_eq!(
+                    reply.is_episode, expected,
+                    "seed {seed}, {value_count} values"
+                );
+            }
+        }
+    }
+}
+
 /// Bug N90.
 #[test]
 #[should_panic(expected = "the search misses the equal halves")]
