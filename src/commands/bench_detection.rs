@@ -59,7 +59,7 @@ impl Arguments {
         hmesh_cluster::write_rules(&rule_directory, &sources)?;
 
         let output = Command::new(std::env::current_exe()?)
-            .args(["rules", "test", "--watchlist", "--topology"])
+            .args(["rules", "test", "--findings", "--watchlist", "--topology"])
             .args([directory.join("topology.toml"), rule_directory])
             .args(log_paths)
             .output()?;

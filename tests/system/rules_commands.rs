@@ -271,3 +271,41 @@ fn a_closed_pipe_changes_no_exit_code() {
         );
     }
 }
+
+#[test]
+fn a_takeover_of_one_host_is_a_finding_until_a_second_node_has_evidence() {
+    let format_command = |(second, command): (u32, &str)| {
+        let event_data = json!({"CommandLine": command});
+        let winlog = json!({"channel": "Security", "event_id": 4688, "computer_name": "ecdis", "event_data": event_data});
+        json!({"@timestamp": format!("2009-02-13T12:00:{second:02}Z"), "winlog": winlog})
+            .to_string()
+    };
+    let replay = |option: &str, logs: [&[(u32, &str)]; 2]| {
+        let logs =
+            logs.map(|commands| Vec::from_iter(commands.iter().copied().map(format_command)));
+        let objects = replay_logs(&["builtin", option], ["a", "b"].into_iter().zip(&logs));
+        Value::from_iter(
+            objects
+                .iter()
+                .map(|object| json!([object["rule"], object["finding"], object["superseded"]])),
+        )
+    };
+    let steps = [
+        (0, "vssadmin delete shadows /all"),
+        (10, "wevtutil cl Security"),
+    ];
+    let finding = json!([["host_takeover", true, null]]);
+    assert_eq!(replay("--findings", [&steps, &[]]), finding);
+    assert_eq!(replay("--findings", [&steps, &steps]), finding);
+    assert_eq!(replay("--findings", [&steps[..1], &[]]), json!([]));
+    assert_eq!(replay("--time-zone=UTC", [&steps, &[]]), json!([]));
+    let alert = json!(["host_takeover", null, null]);
+    assert_eq!(
+        replay("--findings", [&steps, &[(15, "sc stop WinDefend")]]),
+        json!([alert])
+    );
+    assert_eq!(
+        replay("--findings", [&steps, &[(16, "sc stop WinDefend")]]),
+        json!([alert, ["host_takeover", true, true]])
+    );
+}

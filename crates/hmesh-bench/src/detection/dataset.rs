@@ -32,8 +32,6 @@ pub struct Label {
     pub site: Option<String>,
     /// For an intruder, the Unix times at which an alert counts as its detection.
     pub attack_period_s: Option<Range<i64>>,
-    /// Whether one collector sees all of the attack, so that the watchlist counts as a detection.
-    pub has_one_source: bool,
 }
 
 /// The logs of every collector, with their labels.
@@ -102,7 +100,6 @@ impl Dataset {
             values,
             site: site.map(Site::get_name),
             attack_period_s: None,
-            has_one_source: false,
         });
     }
 

@@ -50,15 +50,31 @@ const ENCODINGS: [(&[&str], Encoder); 7] = [
 
 /// Adds a tunnel that one resolver and one other device log.
 pub fn add_dns_tunnel(dataset: &mut Dataset, period_s: &Range<i64>) -> Identity {
+    let second_sources = [
+        SecondSource::AlternateResolver,
+        SecondSource::UpstreamResolver,
+        SecondSource::Firewall,
+    ];
+    add_tunnel(dataset, period_s, &second_sources)
+}
+
+pub fn add_dns_tunnel_through_one_resolver(
+    dataset: &mut Dataset,
+    period_s: &Range<i64>,
+) -> Identity {
+    add_tunnel(dataset, period_s, &[SecondSource::None])
+}
+
+fn add_tunnel(
+    dataset: &mut Dataset,
+    period_s: &Range<i64>,
+    second_sources: &[SecondSource],
+) -> Identity {
     let (site, source, _) = sample_insider(dataset, SITES);
     let domain = dataset.sample_dns_label(6..12) + dataset.sample_item(&[".com", ".net", ".xyz"]);
     let (record_types, encode_data) = dataset.sample_item(&ENCODINGS);
     let record_type = dataset.sample_item(record_types);
-    let second_source = dataset.sample_item(&[
-        SecondSource::AlternateResolver,
-        SecondSource::UpstreamResolver,
-        SecondSource::Firewall,
-    ]);
+    let second_source = dataset.sample_item(second_sources);
     if second_source == SecondSource::Firewall {
         let server = dataset.sample_public_address();
         dataset.log_connection(
@@ -87,6 +103,7 @@ pub fn add_dns_tunnel(dataset: &mut Dataset, period_s: &Range<i64>) -> Identity 
 
 #[derive(Clone, Copy, PartialEq)]
 enum SecondSource {
+    None,
     /// The client also asks the resolver of a port.
     AlternateResolver,
     /// The site's resolver forwards to that of a port.

@@ -4,17 +4,19 @@ use std::net::IpAddr;
 use std::ops::Range;
 
 use crate::detection::dataset::{DAY_S, Dataset, HOUR_S, Label, MINUTE_S, format_network};
-use crate::detection::dns_tunnels::add_dns_tunnel;
+use crate::detection::dns_tunnels::{add_dns_tunnel, add_dns_tunnel_through_one_resolver};
 use crate::detection::fleet::*;
 use crate::detection::internet_noise::{INDUSTRIAL_PORTS, SCANNED_PORTS};
 use crate::detection::lines::LoginResult::{Success, WrongPassword};
+use crate::detection::single_host::{
+    add_host_takeover, add_industrial_probe_of_one_host, add_privilege_failure_on_one_host,
+};
 use crate::detection::sweeps::{add_sweep_seen_by_ids, add_sweep_without_verdicts};
-use crate::detection::web_attacks::add_web_attack;
+use crate::detection::web_attacks::{add_web_attack, add_web_attack_on_one_server};
 
 const INSTANCES_PER_CLASS: usize = 5;
 /// An intruder's last steps follow its main activity within this time.
 const FOLLOW_UP_S: i64 = HOUR_S;
-const ONE_SOURCE_CLASS: &str = "brute force with success on one collector";
 
 /// The entity values that identify an intruder, and the site to which they belong.
 pub type Identity = (Vec<String>, Option<Site>);
@@ -74,7 +76,11 @@ pub const CLASSES: [Class; 12] = [
         10 * MINUTE_S..3 * DAY_S,
         add_industrial_probe,
     ),
-    (ONE_SOURCE_CLASS, 5 * MINUTE_S..6 * HOUR_S, add_brute_force),
+    (
+        "brute force with success on one collector",
+        5 * MINUTE_S..6 * HOUR_S,
+        add_brute_force,
+    ),
 ];
 
 pub const SWEEP_CLASSES: [Class; 2] = [
@@ -90,6 +96,34 @@ pub const SWEEP_CLASSES: [Class; 2] = [
     ),
 ];
 
+pub const SINGLE_HOST_CLASSES: [Class; 5] = [
+    (
+        "takeover of one Windows host",
+        5 * MINUTE_S..12 * HOUR_S,
+        add_host_takeover,
+    ),
+    (
+        "failures, success, privilege failure on one host",
+        10 * MINUTE_S..12 * HOUR_S,
+        add_privilege_failure_on_one_host,
+    ),
+    (
+        "web command on one server",
+        10 * MINUTE_S..DAY_S,
+        add_web_attack_on_one_server,
+    ),
+    (
+        "DNS tunnel through one resolver",
+        30 * MINUTE_S..3 * DAY_S,
+        add_dns_tunnel_through_one_resolver,
+    ),
+    (
+        "industrial probe of one host",
+        10 * MINUTE_S..3 * DAY_S,
+        add_industrial_probe_of_one_host,
+    ),
+];
+
 pub fn add_intruders(dataset: &mut Dataset, classes: &[Class]) {
     for (class, duration_s, add_intruder) in classes.iter().cloned() {
         for _ in 0..INSTANCES_PER_CLASS {
@@ -100,7 +134,6 @@ pub fn add_intruders(dataset: &mut Dataset, classes: &[Class]) {
                 values,
                 site: site.map(Site::get_name),
                 attack_period_s: Some(period_s.start..period_s.end + FOLLOW_UP_S),
-                has_one_source: class == ONE_SOURCE_CLASS,
             });
         }
     }

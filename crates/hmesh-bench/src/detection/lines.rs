@@ -41,7 +41,13 @@ impl Dataset {
         );
     }
 
-    fn add_windows_event(&mut self, time_s: i64, host: Host, event_id: u32, event_data: Value) {
+    pub(crate) fn add_windows_event(
+        &mut self,
+        time_s: i64,
+        host: Host,
+        event_id: u32,
+        event_data: Value,
+    ) {
         let name = host.get_name() + ".corp.example";
         let event = json!({
             "@timestamp": convert_time(time_s),

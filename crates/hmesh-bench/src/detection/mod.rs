@@ -11,6 +11,7 @@ mod internet_noise;
 mod intruders;
 mod lines;
 mod report;
+mod single_host;
 mod sweeps;
 mod web_attacks;
 
@@ -26,5 +27,7 @@ pub fn generate_dataset(seed: u64, day_count: u32) -> Dataset {
     // Later additions come last, so that a seed keeps its other lines.
     intruders::add_intruders(&mut dataset, &intruders::SWEEP_CLASSES);
     sweeps::add_sensor_noise(&mut dataset);
+    intruders::add_intruders(&mut dataset, &intruders::SINGLE_HOST_CLASSES);
+    single_host::add_administration_noise(&mut dataset);
     dataset
 }

@@ -10,7 +10,7 @@ use crate::detection::{Dataset, Label};
 
 const SITE_FIELD: &str = "hmesh.site";
 
-/// An alert or a watchlist entry, as `hmesh rules test` prints it.
+/// An alert, a finding or a watchlist entry, as `hmesh rules test` prints it.
 #[derive(Debug, Deserialize)]
 pub struct Detection {
     rule: String,
@@ -19,6 +19,8 @@ pub struct Detection {
     event_time: Option<Timestamp>,
     #[serde(default)]
     watchlist: bool,
+    #[serde(default)]
+    finding: bool,
 }
 
 impl Detection {
@@ -60,9 +62,11 @@ pub struct Report {
     day_count: usize,
     line_count: usize,
     recall_by_class: BTreeMap<&'static str, Recall>,
-    /// Each entity counts once, under its cause and the rule of its first alert.
+    /// Each entity counts once, under its cause and the rule of its first alert, or else of its first finding.
     false_entities_by_cause: BTreeMap<&'static str, BTreeMap<String, usize>>,
     false_watchlist_entity_count: usize,
+    /// The intruders that only a finding shows.
+    finding_intruder_count: usize,
     /// The missed intruders that meet a rule of level `high` or above on one source.
     watchlist_intruder_count: usize,
     low_level_alerts_by_rule: BTreeMap<String, LowLevelAlerts>,
@@ -70,7 +74,7 @@ pub struct Report {
 }
 
 impl Report {
-    /// Scores `detections`. An alert about an intruder's entity is false if it precedes the attack,
+    /// Scores `detections`. An alert or finding about an intruder's entity is false if it precedes the attack,
     /// and neither false nor a detection if it follows it.
     pub fn new(dataset: &Dataset, detections: &[Detection]) -> Self {
         let mut labels_by_value = HashMap::<_, Vec<_>>::new();
@@ -88,6 +92,7 @@ impl Report {
             recall_by_class: BTreeMap::new(),
             false_entities_by_cause: BTreeMap::new(),
             false_watchlist_entity_count: 0,
+            finding_intruder_count: 0,
             watchlist_intruder_count: 0,
             low_level_alerts_by_rule: BTreeMap::new(),
             missed_intruders: Vec::new(),
@@ -103,7 +108,7 @@ impl Report {
         };
         let (scored, low_level): (Vec<_>, Vec<_>) = (detections.iter())
             .partition(|detection| matches!(&*detection.level, "medium" | "high" | "critical"));
-        let mut watchlist_indexes = BTreeSet::new();
+        let (mut watchlist_indexes, mut alerted_indexes) = (BTreeSet::new(), BTreeSet::new());
         for detection in scored {
             let (mut is_false, mut cause) = (true, None);
             for (index, label) in list_labels(detection) {
@@ -115,10 +120,9 @@ impl Report {
                     }
                     None => cause = cause.or(Some(label.class)),
                 }
-                if detection.is_during_attack(label)
-                    && (label.has_one_source || !detection.watchlist)
-                {
+                if detection.is_during_attack(label) && !detection.watchlist {
                     found_indexes.insert(*index);
+                    alerted_indexes.extend((!detection.finding).then_some(*index));
                 } else if detection.is_during_attack(label) && detection.level != "medium" {
                     watchlist_indexes.insert(*index);
                 }
@@ -133,9 +137,13 @@ impl Report {
                     .false_entities_by_cause
                     .entry(cause.unwrap_or("other"))
                     .or_default();
-                *counts_by_rule.entry(detection.rule.clone()).or_default() += 1;
+                let suffix = if detection.finding { ", finding" } else { "" };
+                *counts_by_rule
+                    .entry(format!("{}{suffix}", detection.rule))
+                    .or_default() += 1;
             }
         }
+        report.finding_intruder_count = found_indexes.len() - alerted_indexes.len();
         report.watchlist_intruder_count = watchlist_indexes.difference(&found_indexes).count();
         for alert in low_level
             .into_iter()
@@ -194,8 +202,9 @@ impl fmt::Display for Report {
         let found_count = self.count_found_intruders();
         writeln!(
             formatter,
-            "intruders found: {found_count} of {}",
-            found_count + self.missed_intruders.len()
+            "intruders found: {found_count} of {}; only by a finding: {}",
+            found_count + self.missed_intruders.len(),
+            self.finding_intruder_count
         )?;
         for (class, recall) in &self.recall_by_class {
             writeln!(
@@ -235,6 +244,9 @@ mod tests {
     use super::*;
     use crate::detection::fleet::Site;
 
+    /// The level of the detections that are findings.
+    const FINDING_LEVEL: &str = "critical";
+
     /// Scores detections of 192.168.1.50, which attacks vessel-01 and is innocent on vessel-02.
     fn score_detections(detections: &[(&str, &str, i64, bool)]) -> (usize, usize) {
         let mut dataset = Dataset::new(1, 1);
@@ -243,7 +255,6 @@ mod tests {
             values: vec!["192.168.1.50".into()],
             site: Some("vessel-01".into()),
             attack_period_s: Some(100..200),
-            has_one_source: false,
         });
         dataset.label_noise("employee", Some(Site(16)), [192, 168, 1, 50].into(), &[]);
         let build_detection =
@@ -257,6 +268,7 @@ mod tests {
                 .into(),
                 event_time: Timestamp::from_second(time_s).ok(),
                 watchlist,
+                finding: level == FINDING_LEVEL,
             };
         let report = Report::new(
             &dataset,
@@ -289,6 +301,16 @@ mod tests {
         assert_eq!(
             score_detections(&[("vessel-01", "high", 150, true)]),
             (0, 0)
+        );
+    }
+
+    #[test]
+    fn a_finding_counts_like_an_alert() {
+        let findings = ["vessel-01", "vessel-02"].map(|site| (site, FINDING_LEVEL, 150, false));
+        assert_eq!(score_detections(&findings), (1, 1));
+        assert_eq!(
+            score_detections(&[findings[1], ("vessel-02", "high", 900, false)]),
+            (0, 1)
         );
     }
 

@@ -35,6 +35,17 @@ const COMMANDS: [&str; 10] = [
 ];
 
 pub fn add_web_attack(dataset: &mut Dataset, period_s: &Range<i64>) -> Identity {
+    let (host, source) = add_commands(dataset, period_s);
+    add_second_source(dataset, period_s, host, source);
+    identify_outsider(source)
+}
+
+pub fn add_web_attack_on_one_server(dataset: &mut Dataset, period_s: &Range<i64>) -> Identity {
+    identify_outsider(add_commands(dataset, period_s).1)
+}
+
+/// Returns the server and the attacker's address.
+fn add_commands(dataset: &mut Dataset, period_s: &Range<i64>) -> (Host, IpAddr) {
     let (host, source) = (
         dataset.sample_exposed_host(),
         dataset.sample_public_address(),
@@ -46,8 +57,7 @@ pub fn add_web_attack(dataset: &mut Dataset, period_s: &Range<i64>) -> Identity 
         let request = request.replace("COMMAND", &command);
         dataset.log_web_request(time_s, host, source, &request, status, BROWSER_AGENT);
     }
-    add_second_source(dataset, period_s, host, source);
-    identify_outsider(source)
+    (host, source)
 }
 
 /// Adds the one other trace of the attack: reconnaissance, a callback, or the connection itself.

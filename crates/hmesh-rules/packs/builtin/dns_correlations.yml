@@ -20,6 +20,8 @@ description: >
   Dozens of different random-looking names were looked up under one domain. Check first how many clients ask
   for it: a tunnel has few. A service that all use belongs in lists/hashed_name_domains.txt.
 level: medium
+# A tunnel often passes one resolver. Release 0.2 ignores this key here, and would refuse it inside `correlation`.
+single-source: finding
 tags: [attack.command-and-control, attack.t1071.004, attack.exfiltration, attack.t1048]
 correlation:
   type: value_count

@@ -62,3 +62,67 @@ detection:
     event.outcome: failure
     user.name: [www-data, apache, nginx, wwwrun, tomcat]
   condition: parent and shell or privilege_change
+---
+title: Command that copies credentials
+name: credential_dump
+level: informational
+tags: [attack.credential-access, attack.t1003]
+logsource: {product: windows, category: process_creation}
+detection:
+  selection:
+    CommandLine|contains: ['comsvcs*MiniDump', 'comsvcs*#24', ' -ma*lsass', 'sekurlsa::', 'lsadump::', 'ntdsutil*create full',
+      'esentutl*ntds.dit', 'copy*\ntds.dit', 'save*HKLM\SAM', 'save*HKLM\SECURITY']
+  condition: selection
+---
+title: Command that deletes backups or disables recovery
+name: recovery_deletion
+level: informational
+tags: [attack.impact, attack.t1490]
+logsource: {product: windows, category: process_creation}
+detection:
+  selection:
+    CommandLine|contains: ['delete shadows', 'shadowcopy delete', 'Win32_ShadowCopy*Remove-', 'Win32_ShadowCopy*Delete(',
+      'wbadmin*delete catalog', 'wbadmin*delete systemstatebackup', 'recoveryenabled no']
+  # Backup jobs prune one copy at a time.
+  pruning:
+    CommandLine|contains: [/oldest, /shadow=]
+  condition: selection and not pruning
+---
+title: Command that clears an event log
+name: log_deletion
+level: informational
+tags: [attack.defense-evasion, attack.t1070.001]
+logsource: {product: windows, category: process_creation}
+detection:
+  selection:
+    CommandLine|contains: ['wevtutil* cl ', 'wevtutil* clear-log ', Clear-EventLog, Remove-EventLog]
+  condition: selection
+---
+title: Command that weakens the antivirus or the firewall
+name: defence_change
+level: informational
+tags: [attack.defense-evasion, attack.t1562]
+logsource: {product: windows, category: process_creation}
+detection:
+  selection:
+    CommandLine|contains: ['Set-MpPreference*-Disable', 'Add-MpPreference*-Exclusion', 'advfirewall*state off', 'stop WinDefend']
+  condition: selection
+---
+# Administrators take each of the last three steps, but seldom two on one host in a day.
+title: Takeover of one host
+name: host_takeover
+description: >
+  A command on this host copied credentials, or two did different things among deleting backups, clearing logs and
+  weakening defences. Check first who was logged in, and whether maintenance was planned.
+level: high
+tags: [attack.credential-access, attack.t1003, attack.defense-evasion, attack.impact]
+correlation:
+  type: risk_score
+  rules: [credential_dump, recovery_deletion, log_deletion, defence_change]
+  weights: {credential_dump: 120, recovery_deletion: 60, log_deletion: 60, defence_change: 60}
+  caps: {credential_dump: 101, recovery_deletion: 55, log_deletion: 55, defence_change: 55}
+  group-by: [host.name]
+  site-local: {hmesh.uplink: satellite}
+  half-life: 30d
+  timespan: 1d
+  condition: {gte: 100}

@@ -292,3 +292,34 @@ fn a_group_by_field_that_no_event_has_gives_a_warning() {
         assert_eq!(pack.warnings().len(), expected_count, "{field}");
     }
 }
+
+#[test]
+fn the_level_gives_findings_unless_single_source_overrides_it() {
+    let compile = |top_level: &str, inside: &str| {
+        compile_text(&format!(
+            "{}name: count\n{top_level}\ncorrelation: {{type: event_count, rules: login, timespan: 1h, condition: {{gte: 2}}, {inside}}}",
+            format_rule("login", "{a: b}")
+        ))
+    };
+    for (top_level, inside, has_findings) in [
+        ("", "", false),
+        ("level: high", "", true),
+        ("level: Critical", "", true),
+        ("level: high", "single-source: ignore", false),
+        ("level: low", "single-source: finding", true),
+        ("single-source: finding", "", true),
+    ] {
+        let pack = compile(top_level, inside).unwrap();
+        assert_eq!(
+            pack.has_findings("count"),
+            has_findings,
+            "{top_level} {inside}"
+        );
+        assert_eq!(pack.find_recent_feature().is_none(), inside.is_empty());
+    }
+    let error = compile("", "single-source: alert").unwrap_err();
+    assert_eq!(
+        error.reason,
+        "`single-source` must be `finding` or `ignore`, not `alert`"
+    );
+}
