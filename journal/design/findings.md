@@ -51,3 +51,18 @@ In the protocol's test, 2,000 findings on a vessel of three nodes are written wi
 
 The reverse matters too. In a storm of alerts whose first source meets the condition, the alerts queue for longer than 3 s, and each would get a finding. So a finding waits while its episode has a witness with two sources.
 At first a witness by node counted only while the rule had 256 candidates, and the tail of a storm of 2,000 gave 15 findings. It now counts for 30 s in any case.
+
+On real processes (development build, ten nodes, load average 42 on 32 cores, one run), single findings reached the console after 3.0 s from a port, and after 3.4 s (at most 4.3) from a vessel.
+
+| storm at one node | all listed after | duplicates written | 40 alerts of the same rule and site meanwhile |
+| --- | --- | --- | --- |
+| 10,000 in a port | 10.6 s | 0 | median 0.04 s, at most 0.25 s |
+| 1,000 on a vessel | 9.6 s | 0 | median 0.40 s, at most 1.11 s |
+
+## The built-in pack
+
+The detection benchmark got five classes of intruders on one host, and administrators who take the same steps. It no longer counts the watchlist. Seeds 1 to 3 were used to set the keys.
+Findings were expected to need many `single-source: ignore`, but the `high` rules add only one or two false entities a week on one source, so none has it. `dns_beacon` got `finding`, which found 2 more of 285 intruders and added no false entity.
+The key is at the document's top level, so that a 0.2.3 vessel still loads the pack.
+
+`host_takeover` and the generator's commands for it have one author, so its 25 of 25 says little about real intruders.
