@@ -83,7 +83,16 @@ fn a_webhook_gets_what_the_console_shows_of_an_attack_on_24_nodes() {
         fleet.send_failures(&node, "203.0.113.1", 25);
     }
     let mut bodies = std::iter::repeat_with(|| bodies.recv_timeout(RECOVERY_TIMEOUT).unwrap());
-    let body = bodies.find(|body| body["verified"] == true).unwrap();
+    let mut body = bodies.find(|body| body["verified"] == true).unwrap();
+    let link = body.as_object_mut().unwrap().remove("url").unwrap();
+    assert_eq!(
+        link,
+        format!(
+            "{}/#incidents/{}",
+            fleet.get_client("console").url,
+            body["id"].as_str().unwrap()
+        )
+    );
     assert_eq!(body["sources"], json!(fleet.list_nodes()));
     let listed: Value = fleet.get_client("console").get_json("/v1/alerts").unwrap();
     assert_eq!(listed["alerts"], json!([body]));

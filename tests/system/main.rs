@@ -19,6 +19,7 @@ mod load;
 mod network_partitions;
 mod networks;
 mod node;
+mod outputs;
 mod parsers;
 mod role_failures;
 mod rule_changes;

@@ -3,9 +3,11 @@
 mod annotation;
 mod annotation_sync;
 mod api;
+mod fleet_problems;
 mod follower;
 mod incident;
 mod mesh_view;
+mod message;
 mod original_line;
 mod single_source;
 mod store;
@@ -19,11 +21,13 @@ pub use api::{
     ApiError, EntityEvent, EntityReport, FleetReport, FleetSite, UserName, build_page_router,
     build_router,
 };
+pub use fleet_problems::watch_fleet_problems;
 pub use follower::run_follower;
 pub use incident::{
     AlertFlag, Incident, IncidentState, LEVELS, RelatedValues, SiteActivity, get_level_rank,
 };
 pub use mesh_view::{EntityScore, MeshFuture, MeshView, MissingSite};
+pub use message::{Message, MessageKind, Report, ReportType};
 pub use original_line::{LineIntegrity, OriginalLine};
 pub use store::{
     AlertStore, AlertStoreOptions, Outbox, OutboxEntry, Reopening, StoreError, StoredAlert,

@@ -185,6 +185,13 @@ pub enum Output {
         /// The alert.
         alert_id: String,
     },
+    /// A node of this site, or on a console another console, has called `send_announcement`.
+    Announcement {
+        /// That process.
+        sender: hmesh_identity::NodeId,
+        /// What it passed.
+        payload: Vec<u8>,
+    },
     /// A published rule pack replaces the rules in use.
     RulesChanged(Arc<RuleSet>),
     /// A peer asks for log lines of this node; reply with `answer_lines`.

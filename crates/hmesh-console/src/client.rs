@@ -10,7 +10,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use url::Url;
 
-use crate::tls::build_http_client;
+use hmesh_output::build_http_client;
 
 const LONG_POLL_SECONDS: u64 = 20;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(LONG_POLL_SECONDS + 40);

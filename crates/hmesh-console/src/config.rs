@@ -1,6 +1,5 @@
 //! The TOML configuration of a console.
 
-use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use hmesh_net::NetworkConfig;
@@ -8,7 +7,7 @@ use hmesh_proto::MeshConfig;
 use hmesh_runtime::config::{HttpConfig, read_toml, resolve_paths};
 use serde::{Deserialize, Serialize};
 
-use crate::output::OutputConfig;
+use hmesh_output::OutputConfig;
 
 /// The configuration file of `hmesh console`. Relative paths start at the file's directory.
 #[derive(Clone, Deserialize, Serialize)]
@@ -38,25 +37,7 @@ impl ConsoleConfig {
     /// Reads the file at `path` and resolves the relative paths in it.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
         let mut config: Self = read_toml(path)?;
-        let mut names = BTreeSet::new();
-        for OutputConfig {
-            name,
-            ca_file,
-            certificate_file,
-            key_file,
-            ..
-        } in &mut config.outputs
-        {
-            anyhow::ensure!(
-                names.insert(name.clone()),
-                "{}: two outputs have the name {name:?}",
-                path.display()
-            );
-            resolve_paths(
-                path,
-                [ca_file, certificate_file, key_file].into_iter().flatten(),
-            );
-        }
+        OutputConfig::prepare_sections(&mut config.outputs, path)?;
         resolve_paths(
             path,
             [

@@ -2,9 +2,7 @@
 
 mod client;
 mod config;
-pub mod output;
 mod service;
-mod tls;
 
 pub use client::{AlertCursor, ApiClient, StatusError};
 pub use config::ConsoleConfig;

@@ -8,11 +8,12 @@ use hmesh_identity::Role;
 use hmesh_runtime::{Service, ServiceConfig, write_site_metrics};
 
 use crate::ConsoleConfig;
-use crate::output::{AlertOutput, collect_metrics};
 
 /// Runs a console until SIGTERM or SIGINT. Call it inside [`hmesh_runtime::run_process`].
 pub async fn run_console(config_path: PathBuf) -> anyhow::Result<()> {
-    let config = ConsoleConfig::load(&config_path)?;
+    let mut config = ConsoleConfig::load(&config_path)?;
+    config.mesh.has_outputs = !config.outputs.is_empty();
+    let page_url = config.http.get_page_url()?;
     let mut service = Service::start(ServiceConfig {
         config_path,
         check_config: |path| ConsoleConfig::load(path).map(drop),
@@ -32,21 +33,7 @@ pub async fn run_console(config_path: PathBuf) -> anyhow::Result<()> {
         service.alerts.clone(),
         Arc::new(service.mesh.clone()),
     ));
-    let console_name = service.mesh.run_query(|mesh| mesh.get_status()).node;
-    let mut outputs = Vec::new();
-    for output_config in &config.outputs {
-        let output = AlertOutput::new(output_config, &service.alerts, &console_name)?;
-        let delivery = service
-            .shutdown
-            .clone()
-            .run_until_cancelled_owned(output.clone().run());
-        service.spawn_task(async {
-            delivery.await;
-            Ok(())
-        });
-        outputs.push(output);
-    }
-    service.add_metrics(move |writer| writer.write_snapshot("output", &collect_metrics(&outputs)));
+    hmesh_output::start_outputs(&mut service, &config.outputs, page_url)?;
     let mesh = service.mesh.clone();
     service.add_metrics(move |writer| {
         write_site_metrics(writer, &mesh.run_query(|mesh| mesh.get_fleet()))

@@ -27,6 +27,7 @@ pub fn check_node(config_path: &Path) -> anyhow::Result<Identity> {
     for (index, input) in config.inputs.iter().enumerate() {
         check_input(input).with_context(|| format!("[[input]] number {}", index + 1))?;
     }
+    hmesh_output::check_outputs(&config.outputs)?;
     check_service(
         Role::Node,
         &config.credentials_directory,
@@ -50,6 +51,8 @@ pub async fn run_node(config_path: PathBuf) -> anyhow::Result<()> {
     };
     config.mesh.disk_budget_mib = Some(budget_mib);
     let share_bytes = config.mesh.get_disk_budget_bytes() / u64::from(SHARE_DIVISOR);
+    config.mesh.has_outputs = !config.outputs.is_empty();
+    let page_url = config.http.get_page_url()?;
     let mut service = Service::start(ServiceConfig {
         config_path,
         check_config: |path| NodeConfig::load(path).map(drop),
@@ -99,6 +102,7 @@ pub async fn run_node(config_path: PathBuf) -> anyhow::Result<()> {
         service.mesh.clone(),
     ));
     tokio::spawn(report_problems(ingestor.clone(), service.mesh.clone()));
+    hmesh_output::start_outputs(&mut service, &config.outputs, page_url)?;
     service.ingest_api = Some(Arc::new(EventsApi::new(ingestor.clone())));
     service.add_metrics(move |writer| ingestor.write_metrics(writer));
     service.serve_until_stopped().await

@@ -58,6 +58,9 @@ pub struct MeshConfig {
     /// The longest time for which a gateway defers a 64-byte signature over the satellite.
     /// With 0, every record carries one.
     pub uplink_signature_interval_ms: u32,
+    /// Whether this process has outputs. It then needs its site's alerts, and its peers' announcements.
+    #[serde(skip)]
+    pub has_outputs: bool,
     /// Runs the ring on summaries beside the ring on facts, and checks that it would have found every
     /// verdict. It decides nothing and only adds cost, so no configuration file can turn it on. The
     /// simulator and the protocol's tests do. See journal/design/summaries.md.
@@ -74,6 +77,7 @@ impl Default for MeshConfig {
             retention_days: 21.0,
             disk_budget_mib: None,
             uplink_signature_interval_ms: 8000,
+            has_outputs: false,
             summary_shadow: None,
         }
     }

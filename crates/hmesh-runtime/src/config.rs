@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 
 /// The shortest bearer token that the configuration accepts.
 const MIN_TOKEN_LENGTH: usize = 16;
+/// With this, a link fits into a syslog message.
+const MAX_URL_BYTES: usize = 200;
 
 /// The `[http]` section of a node or a console.
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -16,6 +18,8 @@ const MIN_TOKEN_LENGTH: usize = 16;
 pub struct HttpConfig {
     /// The TCP address. An address other than loopback needs `tls`.
     pub listen: SocketAddr,
+    /// The page's address for users, with which the links in messages start.
+    pub public_url: Option<url::Url>,
     /// Permits `POST /v1/events` and `POST /v1/logs` only.
     pub ingest_token: Option<Token>,
     /// Permits reading alerts, scores, status and metrics.
@@ -33,6 +37,7 @@ impl Default for HttpConfig {
     fn default() -> Self {
         Self {
             listen: (Ipv4Addr::LOCALHOST, 7480).into(),
+            public_url: None,
             ingest_token: None,
             read_token: None,
             admin_token: None,
@@ -43,6 +48,26 @@ impl Default for HttpConfig {
 }
 
 impl HttpConfig {
+    /// Returns `public_url`, or else the address of `listen`, with the host's name for a wildcard.
+    pub fn get_page_url(&self) -> anyhow::Result<url::Url> {
+        if let Some(url) = &self.public_url {
+            anyhow::ensure!(
+                ["http", "https"].contains(&url.scheme()) && url.as_str().len() <= MAX_URL_BYTES,
+                "http.public_url must start with http:// or https://, and have at most {MAX_URL_BYTES} bytes"
+            );
+            return Ok(url.clone());
+        }
+        let scheme = if self.tls.is_some() { "https" } else { "http" };
+        let (address, port) = (self.listen.ip(), self.listen.port());
+        let mut url: url::Url =
+            format!("{scheme}://{}/", SocketAddr::new(address, port)).parse()?;
+        if address.is_unspecified() {
+            // A host whose name no URL can have keeps the address.
+            _ = url.set_host(rustix::system::uname().nodename().to_str().ok());
+        }
+        Ok(url)
+    }
+
     /// Makes this section's relative paths start at the directory of `config_path`.
     pub fn resolve_paths(&mut self, config_path: &Path) {
         let paths = self.tls.iter_mut().flat_map(TlsConfig::get_paths_mut);

@@ -20,7 +20,7 @@ use hmesh_proto::{
 };
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{Notify, broadcast, mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::line_store::LineStore;
@@ -34,6 +34,8 @@ const LONG_TURN: Duration = Duration::from_millis(15);
 const BACKLOG_TIME: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(12);
 /// The sleep when the mesh has no deadline.
 const MAX_SLEEP_MS: i64 = 3_600_000;
+
+const MAX_QUEUED_ANNOUNCEMENTS: usize = 256;
 
 type Lines = Option<Vec<Option<String>>>;
 
@@ -58,6 +60,7 @@ struct SharedDriver {
     state: Mutex<DriverState>,
     clock: Clock,
     has_outputs: Notify,
+    announcements: broadcast::Sender<(NodeId, Vec<u8>)>,
     messages: mpsc::UnboundedSender<DriverMessage>,
 }
 
@@ -121,6 +124,7 @@ impl MeshHandle {
             state: Mutex::new(state),
             clock,
             has_outputs: Notify::new(),
+            announcements: broadcast::Sender::new(MAX_QUEUED_ANNOUNCEMENTS),
             messages,
         }))
     }
@@ -171,6 +175,16 @@ impl MeshHandle {
     /// See [`Mesh::store_driver_state`].
     pub fn store_state(&self, name: &str, value: Vec<u8>) {
         self.0.state.lock().mesh.store_driver_state(name, value);
+    }
+
+    /// See [`Mesh::send_announcement`].
+    pub fn send_announcement(&self, payload: Vec<u8>) {
+        self.apply_input(|state, now| state.mesh.send_announcement(now, payload));
+    }
+
+    /// Returns a receiver of the later announcements of peers, each with its sender.
+    pub fn subscribe_announcements(&self) -> broadcast::Receiver<(NodeId, Vec<u8>)> {
+        self.0.announcements.subscribe()
     }
 
     pub(crate) fn submit_control(&self, record: &[u8]) -> Result<Acknowledgement, ControlError> {
@@ -446,6 +460,9 @@ impl Driver {
             Output::RulesChanged(rules) => {
                 let version = format!("{:016x}", rules.version());
                 tracing::info!(version, rule_count = rules.rules().len(), "rules changed");
+            }
+            Output::Announcement { sender, payload } => {
+                _ = self.handle.0.announcements.send((sender, payload))
             }
             Output::LinesRequested { request, keys } => {
                 let (handle, store) = (self.handle.clone(), self.lines.clone());

@@ -20,6 +20,7 @@ pub mod service;
 mod tls;
 
 pub use check::check_service;
+pub use driver::MeshHandle;
 pub use problem_metrics::write_site_metrics;
 pub use process::run_process;
 pub use service::{Service, ServiceConfig, load_rules};

@@ -485,6 +485,7 @@ impl<'a> World<'a> {
                     self.console_store.clear_single_source(alert_id)
                 }
                 Output::RulesChanged(_)
+                | Output::Announcement { .. }
                 | Output::LinesRequested { .. }
                 | Output::LookupAnswered { .. } => {}
             }

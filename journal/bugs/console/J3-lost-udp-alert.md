@@ -2,7 +2,7 @@
 - Class: L
 - State: limit
 - Found by: reading the documents, a model
-- Test: `crates/hmesh-console/src/output/tests.rs`: `an_alert_that_syslog_may_have_lost_counts_as_unacknowledged_and_never_as_delivered`; `crates/hmesh-console/src/output/udp.rs`: `an_error_after_three_seconds_reaches_the_error_queue_and_fails_the_batch`
+- Test: `crates/hmesh-output/src/tests.rs`: `an_alert_that_syslog_may_have_lost_counts_as_unacknowledged_and_never_as_delivered`; `crates/hmesh-output/src/udp.rs`: `an_error_after_three_seconds_reaches_the_error_queue_and_fails_the_batch`
 - Cost: after each UDP batch the next alerts wait 4 s
 - Remaining: a datagram that is dropped without an ICMP error is lost. It counts as unacknowledged. `relp://` has no such loss
 

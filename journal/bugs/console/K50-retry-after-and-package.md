@@ -2,7 +2,7 @@
 - Class: P
 - State: fixed
 - Found by: a tester of 0.1, a model
-- Test: `crates/hmesh-console/src/output/webhook_tests.rs`: `retry_after_in_seconds_or_as_a_date_pauses_every_alert`, `refused_alerts_are_retried_one_at_a_time_behind_a_transient_failure`; `tests/system/rules_commands.rs` for `source.ip/24`; `tests/operations/hosts.sh` for the package
+- Test: `crates/hmesh-output/src/webhook_tests.rs`: `retry_after_in_seconds_or_as_a_date_pauses_every_alert`, `refused_alerts_are_retried_one_at_a_time_behind_a_transient_failure`; `tests/system/rules_commands.rs` for `source.ip/24`; `tests/operations/hosts.sh` for the package
 - Rerun: the row has no check; the two webhook tests pass
 - Cost: none known
 

@@ -2,7 +2,7 @@
 - Class: H
 - State: fixed
 - Found by: a tester of this round's fixes, a model
-- Test: `crates/hmesh-console/src/output/failure_tests.rs`: `failed_and_refused_alerts_are_retried_while_new_ones_keep_arriving`
+- Test: `crates/hmesh-output/src/failure_tests.rs`: `failed_and_refused_alerts_are_retried_while_new_ones_keep_arriving`
 - Rerun: `failed_alert_starvation` failed for the tester and passes now
 - Cost: while both are waiting, new alerts share the output's time with retries
 

@@ -2,7 +2,7 @@
 - Class: L
 - State: limit
 - Found by: a tester, a model
-- Test: `crates/hmesh-console/src/output/tests.rs`: `an_alert_that_syslog_may_have_lost_counts_as_unacknowledged_and_never_as_delivered`; `crates/hmesh-console/src/output/relp_tests.rs`: `an_alert_without_a_response_is_not_delivered_whenever_the_connection_closes`; `crates/hmesh-console/src/output/syslog.rs`: `the_close_of_a_proxy_without_a_backend_is_no_confirmation`
+- Test: `crates/hmesh-output/src/tests.rs`: `an_alert_that_syslog_may_have_lost_counts_as_unacknowledged_and_never_as_delivered`; `crates/hmesh-output/src/relp_tests.rs`: `an_alert_without_a_response_is_not_delivered_whenever_the_connection_closes`; `crates/hmesh-output/src/syslog.rs`: `the_close_of_a_proxy_without_a_backend_is_no_confirmation`
 - Cost: each TCP or TLS syslog batch stays open for 0.2 to 4 s
 - Remaining: over syslog, a proxy without a backend can still discard alerts. They count as unacknowledged. `relp://` has no such loss
 - Upgrade: syslog outputs count in `hmesh_output_unacknowledged_alerts_total`, and no longer in `hmesh_output_delivered_alerts_total`

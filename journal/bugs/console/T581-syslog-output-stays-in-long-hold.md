@@ -2,7 +2,7 @@
 - Class: H
 - State: fixed
 - Found by: a tester, a model
-- Test: `crates/hmesh-console/src/output/syslog.rs`: `a_proxy_with_a_short_idle_timeout_ends_the_long_hold`
+- Test: `crates/hmesh-output/src/syslog.rs`: `a_proxy_with_a_short_idle_timeout_ends_the_long_hold`
 - Rerun: `syslog_long_hold_latch` failed for the tester and passes now. `syslog_output_through_proxy` passes. Without the second attempt, the test fails
 - Cost: behind such a proxy, the batch of a slow delivery arrives again (twice in all, in the check)
 

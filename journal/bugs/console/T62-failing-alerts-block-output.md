@@ -2,7 +2,7 @@
 - Class: H
 - State: fixed
 - Found by: the console tester, a model
-- Test: `crates/hmesh-console/src/output/failure_tests.rs`: `alerts_that_fail_promptly_or_slowly_block_no_other`, `alerts_that_reset_a_syslog_connection_block_no_other_after_an_outage`, `a_syslog_receiver_that_cannot_finish_a_full_batch_gets_smaller_ones`, `failed_alerts_are_retried_in_rotation_and_hide_no_refused_one`
+- Test: `crates/hmesh-output/src/failure_tests.rs`: `alerts_that_fail_promptly_or_slowly_block_no_other`, `alerts_that_reset_a_syslog_connection_block_no_other_after_an_outage`, `a_syslog_receiver_that_cannot_finish_a_full_batch_gets_smaller_ones`, `failed_alerts_are_retried_in_rotation_and_hide_no_refused_one`
 - Rerun: `refused_alert_blocks_output`, `:outage` and `slow_syslog_receiver` failed before and pass now
 - Cost: a receiver that answers 5xx without `Retry-After` gets each new alert once, without a pause, and up to four retries a second. After a failure that took over 1 s, up to 63 first attempts run at once
 

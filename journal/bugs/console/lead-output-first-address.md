@@ -2,7 +2,7 @@
 - Class: L
 - State: fixed
 - Found by: reading the code, a model
-- Test: `crates/hmesh-console/src/output/udp.rs`: `an_address_that_reports_an_error_hides_no_other`; `crates/hmesh-console/src/output/syslog.rs`: `an_address_that_does_not_answer_hides_no_other`
+- Test: `crates/hmesh-output/src/udp.rs`: `an_address_that_reports_an_error_hides_no_other`; `crates/hmesh-output/src/syslog.rs`: `an_address_that_does_not_answer_hides_no_other`
 - Rerun: no check on real processes
 - Cost: none known
 

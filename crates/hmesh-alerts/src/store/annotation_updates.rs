@@ -5,7 +5,7 @@ use rusqlite::{Connection, OptionalExtension, Result, params};
 
 use super::annotations::{compute_id, list_annotations, list_entity_mutes};
 use super::columns::{Json, compress_bytes, get_document};
-use super::{StoredAlert, closed_alerts, deliveries, incident_updates, requeue, verdicts};
+use super::{StoredAlert, closed_alerts, deliveries, incident_updates, reports, requeue, verdicts};
 use crate::annotation::{Action, Annotation, CONSOLE_USER};
 use crate::incident::{Entity, Incident};
 
@@ -49,6 +49,7 @@ pub fn insert_annotation(connection: &Connection, payload: &[u8], is_logged: boo
         ])?;
     closed_alerts::insert_links(connection, &annotation)?;
     deliveries::insert_rows(connection, id, &annotation.action)?;
+    reports::insert_update(connection, id, &annotation)?;
     match &annotation.action {
         // An action on this server follows the alerts that it has stored.
         Action::Mute { entity, .. } if is_logged => requeue::apply_mutes(connection, entity)?,
@@ -85,6 +86,20 @@ pub fn insert_console_action(
     insert_annotation(connection, Json(annotation).encode()?.as_bytes(), false)
 }
 
+/// Deletes and returns the annotation with `id`, and leaves its effects.
+pub fn delete_row(connection: &Connection, id: [u8; 16]) -> Result<Option<Annotation>> {
+    let mut delete =
+        connection.prepare_cached("DELETE FROM annotations WHERE id = ? RETURNING document")?;
+    let annotation = delete
+        .query_row([id], get_document::<Annotation>)
+        .optional()?;
+    if let Some(annotation) = &annotation {
+        deliveries::delete_rows(connection, id, &annotation.action)?;
+        reports::delete_update(connection, id)?;
+    }
+    Ok(annotation)
+}
+
 /// Deletes the annotations with `ids`, and undoes their effects on incidents and outputs.
 pub fn delete_annotations(
     connection: &Connection,
@@ -92,15 +107,7 @@ pub fn delete_annotations(
 ) -> Result<()> {
     let mut deleted = Vec::<Annotation>::new();
     for id in ids {
-        let mut delete =
-            connection.prepare_cached("DELETE FROM annotations WHERE id = ? RETURNING document")?;
-        if let Some(annotation) = delete
-            .query_row([id], get_document::<Annotation>)
-            .optional()?
-        {
-            deliveries::delete_rows(connection, id, &annotation.action)?;
-            deleted.push(annotation);
-        }
+        deleted.extend(delete_row(connection, id)?);
     }
     for annotation in &deleted {
         match &annotation.action {

@@ -16,8 +16,9 @@ use super::columns::{Json, get_document, parse_postcard};
 use super::deliveries::{is_attempted, is_delivered};
 use super::incidents::find_incident_by_sequence;
 use super::stored_alert::Reopening;
-use super::{StoredAlert, read_clock, triage};
+use super::{StoredAlert, findings, metadata, read_clock, reports, triage};
 use crate::annotation::Action;
+use crate::message::{Message, MessageKind, ReportType};
 
 /// These limits keep an annotation far below the 96 KiB of a log entry.
 const MAX_KEYS_PER_ANNOTATION: usize = 256;
@@ -29,7 +30,9 @@ const MAX_ATTEMPT_BYTES: usize = 16 << 10;
 pub struct Receiver {
     /// Names it in annotations.
     pub destination: String,
-    /// Whether it gets an alert.
+    /// Selects the table whose sequences the methods take.
+    pub kind: MessageKind,
+    /// Whether it gets an alert or a finding.
     pub is_selected: Arc<dyn Fn(&Alert) -> bool + Send + Sync>,
 }
 
@@ -57,9 +60,58 @@ fn find_alert_state(connection: &Connection, sequence: i64) -> Result<Option<Ale
 }
 
 impl Receiver {
+    /// Returns the highest sequence of this kind.
+    pub fn get_last_sequence(&self, connection: &Connection) -> Result<i64> {
+        match self.kind {
+            MessageKind::Alerts => metadata::get_last_sequence(connection),
+            MessageKind::Findings => findings::get_last_sequence(connection),
+            _ => reports::get_last_sequence(connection),
+        }
+    }
+
+    /// Returns the message that this receiver lacks about the row with `sequence`.
+    pub fn find_due_message(
+        &self,
+        connection: &Connection,
+        sequence: i64,
+    ) -> Result<Option<Message>> {
+        let find_report = |expected| {
+            let report = reports::find_report(connection, sequence)?;
+            Result::<_>::Ok(
+                report
+                    .filter(|report| report.r#type == expected)
+                    .map(Message::Report),
+            )
+        };
+        let message = match self.kind {
+            MessageKind::Alerts => {
+                return Ok(self
+                    .find_due_alert(connection, sequence)?
+                    .map(Message::from));
+            }
+            MessageKind::Findings => (findings::list_findings(connection, sequence - 1, 1)?.pop())
+                .filter(|stored| {
+                    stored.sequence == sequence
+                        && !stored.superseded
+                        && (self.is_selected)(&stored.alert)
+                })
+                .map(Message::from),
+            MessageKind::IncidentUpdates => find_report(ReportType::IncidentUpdate)?,
+            MessageKind::FleetProblems => find_report(ReportType::FleetProblem)?,
+        };
+        Ok(match message {
+            Some(message)
+                if !is_delivered(connection, &self.destination, &message.format_key())? =>
+            {
+                Some(message)
+            }
+            _ => None,
+        })
+    }
+
     /// Returns the next message about the alert with `sequence`: its withdrawal, the alert in its present
     /// state, or the reopening of its incident.
-    pub fn find_due_message(
+    fn find_due_alert(
         &self,
         connection: &Connection,
         sequence: i64,
@@ -174,6 +226,12 @@ impl Receiver {
         sequence: i64,
         failure_count: Option<u32>,
     ) -> Result<Option<String>> {
+        if self.kind != MessageKind::Alerts {
+            let message = self.find_due_message(transaction, sequence)?;
+            return Ok(message
+                .filter(|_| failure_count.is_none())
+                .map(|message| message.format_key()));
+        }
         let Some(AlertState {
             stored,
             is_forwarded,

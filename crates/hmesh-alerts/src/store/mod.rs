@@ -44,6 +44,7 @@ mod page_checksums;
 pub(crate) mod quarantine;
 mod queue;
 mod rebuild;
+pub(crate) mod reports;
 pub(crate) mod requeue;
 mod rollback;
 pub(crate) mod search;
@@ -587,6 +588,10 @@ impl Shared {
                 };
                 verdicts::store_verdicts(transaction, batch, &self.options)?;
                 if let Some(limits) = self.options.limits {
+                    reports::delete_old_records(
+                        transaction,
+                        now.0.saturating_sub(2 * limits.retention_ms),
+                    )?;
                     expiry::delete_expired(transaction, limits, now, 2 * batch.len())?;
                     let limits = (limits.retention_ms, limits.max_bytes);
                     findings::delete_old_findings(transaction, limits, now, 2 * batch.len())?;

@@ -8,9 +8,11 @@ use std::sync::Arc;
 use hmesh_verdict::alert::Alert;
 use rusqlite::{Connection, OptionalExtension, params};
 
+use super::deliveries::is_delivered;
 use super::messages::Receiver;
-use super::metadata::{get_last_sequence, get_store_id};
-use super::{AlertStore, StoreError, StoredAlert};
+use super::metadata::get_store_id;
+use super::{AlertStore, StoreError};
+use crate::message::{Message, MessageKind};
 
 /// New alerts wait for one transaction that examines this many.
 const ALERTS_PER_TRANSACTION: i64 = 1024;
@@ -18,7 +20,7 @@ const ALERTS_PER_TRANSACTION: i64 = 1024;
 const FAILED_COUNTS: (u32, u32) = (1, REFUSED_COUNTS.0 - 1);
 const REFUSED_COUNTS: (u32, u32) = (1 << 30, u32::MAX);
 
-/// The undelivered alerts of one output.
+/// The undelivered messages of one kind, for one output.
 #[derive(Clone)]
 pub struct Outbox {
     store: AlertStore,
@@ -29,8 +31,10 @@ pub struct Outbox {
 /// An undelivered message.
 #[derive(Clone, Debug)]
 pub struct OutboxEntry {
-    /// The alert, as the message states it.
-    pub stored: StoredAlert,
+    /// The number of its alert, finding or report.
+    pub sequence: i64,
+    /// What is sent.
+    pub message: Message,
     /// 0 before the first attempt. A failure raises it above those of the other failed entries.
     pub failure_count: u32,
     /// Whether the receiver has rejected the alert itself. The output sets it on a failed entry.
@@ -71,7 +75,7 @@ impl Outbox {
     /// Returns the outbox with `name`, for a receiver that gets every alert. A new name starts at the
     /// store's first alert.
     pub fn new(store: AlertStore, name: String) -> Self {
-        Self::for_receiver(store, name, "", |_| true)
+        Self::for_receiver(store, name, "", MessageKind::Alerts, |_| true)
     }
 
     /// Returns the outbox with `name`, for the receiver at `address`, which gets the alerts that
@@ -80,19 +84,53 @@ impl Outbox {
         store: AlertStore,
         name: String,
         address: &str,
+        kind: MessageKind,
         is_selected: impl Fn(&Alert) -> bool + Send + Sync + 'static,
     ) -> Self {
         // The address may hold a secret, and annotations reach other machines.
         let hash = blake3::hash(format!("{name:?} {address}").as_bytes());
         let receiver = Receiver {
             destination: hex::encode(&hash.as_bytes()[..8]),
+            kind,
             is_selected: Arc::new(is_selected),
+        };
+        let name = match kind {
+            MessageKind::Alerts => name,
+            kind => format!("{name}\n{}", serde_json::json!(kind)),
         };
         Self {
             store,
             name,
             receiver,
         }
+    }
+
+    /// Returns a name that is equal on the servers that share this outbox's deliveries.
+    pub fn format_shared_name(&self) -> String {
+        format!(
+            "{} {}",
+            self.receiver.destination,
+            serde_json::json!(self.receiver.kind)
+        )
+    }
+
+    /// Returns those of the message `keys` that the receiver has.
+    pub async fn select_delivered(&self, keys: Vec<String>) -> Result<Vec<String>, StoreError> {
+        let receiver = self.receiver.clone();
+        (self.store)
+            .read(move |connection| select_keys(connection, &receiver, keys, true))
+            .await
+    }
+
+    /// Records that another node has delivered the messages `keys`.
+    pub async fn record_peer_deliveries(&self, keys: Vec<String>) -> Result<(), StoreError> {
+        self.write(move |Self { receiver, .. }, transaction| {
+            receiver.record_deliveries(
+                transaction,
+                &select_keys(transaction, receiver, keys, false)?,
+            )
+        })
+        .await
     }
 
     async fn write<T: Send + 'static>(
@@ -137,7 +175,7 @@ impl Outbox {
         let mut hold = self.store.0.output_hold.lock();
         let is_held =
             (hold.released_store_id.as_ref()).is_some_and(|released| *released != store_id);
-        hold.is_awaited |= is_held && count_entries(connection, &self.name)? > 0;
+        hold.is_awaited |= is_held && self.count_pending(connection)? > 0;
         Ok(is_held)
     }
 
@@ -158,26 +196,26 @@ impl Outbox {
         else {
             return Ok(None);
         };
-        let rows = transaction
-            .prepare_cached(
-                "SELECT alerts.sequence, failure_count FROM alerts
-                 LEFT JOIN outbox ON output = ? AND outbox.sequence = alerts.sequence
-                 WHERE alerts.sequence > ? AND alerts.sequence <= ? ORDER BY alerts.sequence LIMIT ?",
-            )?
-            .query_map(params![self.name, after, last_sequence, ALERTS_PER_TRANSACTION], |row| row.try_into())?
-            .collect::<rusqlite::Result<Vec<(i64, Option<u32>)>>>()?;
-        let mut keys = Vec::new();
-        for (sequence, failure_count) in &rows {
+        let (end, mut keys) = (
+            last_sequence.min(after + ALERTS_PER_TRANSACTION),
+            Vec::new(),
+        );
+        let mut select = transaction
+            .prepare_cached("SELECT failure_count FROM outbox WHERE output = ? AND sequence = ?")?;
+        for sequence in after + 1..=end {
+            let failure_count = select
+                .query_row(params![self.name, sequence], |row| row.get(0))
+                .optional()?;
             keys.extend(
                 self.receiver
-                    .import_progress(transaction, *sequence, *failure_count)?,
+                    .import_progress(transaction, sequence, failure_count)?,
             );
         }
         self.receiver.record_deliveries(transaction, &keys)?;
-        if rows.is_empty() {
+        if end == last_sequence {
             transaction.execute("UPDATE outputs SET destination = ?2 WHERE name = ?1", names)?;
         }
-        Ok(rows.last().map(|row| row.0))
+        Ok((end < last_sequence).then_some(end))
     }
 
     /// Queues the alerts after the output's cursor that have a message, until `limit` entries have had
@@ -189,7 +227,7 @@ impl Outbox {
                  max(0, ?2 - (SELECT count(*) FROM outbox WHERE output = ?1 AND failure_count = 0))",
             )?
             .query_row(params![self.name, limit], |row| row.try_into())?;
-        let (mut cursor, last_sequence) = (start, get_last_sequence(transaction)?);
+        let (mut cursor, last_sequence) = (start, self.receiver.get_last_sequence(transaction)?);
         while free_count > 0 && cursor < last_sequence.min(start + ALERTS_PER_TRANSACTION) {
             cursor += 1;
             if self
@@ -231,8 +269,9 @@ impl Outbox {
             for (sequence, failure_count) in rows {
                 let message = self.refresh_entry(transaction, sequence)?;
                 is_complete &= message.is_some();
-                entries.extend(message.map(|stored| OutboxEntry {
-                    stored,
+                entries.extend(message.map(|message| OutboxEntry {
+                    sequence,
+                    message,
                     failure_count,
                     is_refused: min_count == REFUSED_COUNTS.0,
                 }));
@@ -246,7 +285,7 @@ impl Outbox {
         &self,
         transaction: &Connection,
         sequence: i64,
-    ) -> rusqlite::Result<Option<StoredAlert>> {
+    ) -> rusqlite::Result<Option<Message>> {
         let message = self.receiver.find_due_message(transaction, sequence)?;
         if message.is_none() {
             transaction
@@ -257,20 +296,19 @@ impl Outbox {
     }
 
     /// Records that the receiver may get the unverified alerts among `entries`, so that their
-    /// withdrawal is sent even after a crash. Returns `entries` without those withdrawn meanwhile.
+    /// withdrawal is sent even after a crash. Returns `entries` without those that are no longer due.
     pub async fn record_attempts(
         &self,
         entries: Vec<OutboxEntry>,
     ) -> Result<Vec<OutboxEntry>, StoreError> {
-        if entries.iter().all(|entry| entry.stored.alert.verified) {
-            return Ok(entries);
-        }
         let update = self.write(move |outbox, transaction| {
             let mut queued = Vec::new();
             for entry in entries {
-                let sequence = entry.stored.sequence;
+                let sequence = entry.sequence;
                 if outbox.refresh_entry(transaction, sequence)?.is_some() {
-                    outbox.receiver.record_attempt(transaction, sequence)?;
+                    if outbox.receiver.kind == MessageKind::Alerts {
+                        outbox.receiver.record_attempt(transaction, sequence)?;
+                    }
                     queued.push(entry);
                 }
             }
@@ -289,14 +327,12 @@ impl Outbox {
         failed: Vec<OutboxEntry>,
     ) -> Result<(), StoreError> {
         self.write(move |outbox, transaction| {
-            let keys = delivered
-                .iter()
-                .map(|entry| entry.stored.format_message_key());
+            let keys = delivered.iter().map(|entry| entry.message.format_key());
             outbox
                 .receiver
                 .record_deliveries(transaction, &Vec::from_iter(keys))?;
             for entry in delivered {
-                outbox.refresh_entry(transaction, entry.stored.sequence)?;
+                outbox.refresh_entry(transaction, entry.sequence)?;
             }
             let mut statement = transaction.prepare_cached(
                 "UPDATE outbox SET failure_count = (
@@ -309,7 +345,7 @@ impl Outbox {
                     true => REFUSED_COUNTS,
                     false => FAILED_COUNTS,
                 };
-                let sequence = entry.stored.sequence;
+                let sequence = entry.sequence;
                 statement.execute(params![outbox.name, sequence, min_count, max_count])?;
             }
             Ok(())
@@ -317,20 +353,39 @@ impl Outbox {
         .await
     }
 
-    /// Returns the number of undelivered alerts.
+    /// Returns the number of undelivered messages.
     pub async fn count_entries(&self) -> Result<i64, StoreError> {
-        let name = self.name.clone();
+        let outbox = self.clone();
         (self.store)
-            .read(move |connection| count_entries(connection, &name))
+            .read(move |connection| outbox.count_pending(connection))
             .await
+    }
+
+    fn count_pending(&self, connection: &Connection) -> rusqlite::Result<i64> {
+        connection
+            .prepare_cached(
+                "SELECT ?2 - ifnull((SELECT last_sequence FROM outputs WHERE name = ?1), 0)
+                 + (SELECT count(*) FROM outbox WHERE output = ?1)",
+            )?
+            .query_row(
+                params![self.name, self.receiver.get_last_sequence(connection)?],
+                |row| row.get(0),
+            )
     }
 }
 
-fn count_entries(connection: &Connection, name: &str) -> rusqlite::Result<i64> {
-    connection
-        .prepare_cached(
-            "SELECT last_sequence - ifnull((SELECT last_sequence FROM outputs WHERE name = ?1), 0)
-             + (SELECT count(*) FROM outbox WHERE output = ?1) FROM metadata",
-        )?
-        .query_row([name], |row| row.get(0))
+/// Returns the delivered ones of `keys`, or else the others.
+fn select_keys(
+    connection: &Connection,
+    receiver: &Receiver,
+    keys: Vec<String>,
+    selects_delivered: bool,
+) -> rusqlite::Result<Vec<String>> {
+    let mut selected = Vec::new();
+    for key in keys {
+        if is_delivered(connection, &receiver.destination, &key)? == selects_delivered {
+            selected.push(key);
+        }
+    }
+    Ok(selected)
 }

@@ -17,3 +17,12 @@ CREATE TABLE findings (
 CREATE UNIQUE INDEX findings_by_id ON findings (id) WHERE id != '';
 CREATE INDEX findings_listed ON findings (sequence) WHERE is_listed;
 CREATE INDEX findings_unverified ON findings (unverified_position) WHERE unverified_position NOT NULL;
+
+-- The messages for outputs that are no alerts or findings.
+CREATE TABLE reports (
+    sequence     INTEGER PRIMARY KEY AUTOINCREMENT,
+    key          TEXT NOT NULL UNIQUE, -- the message key
+    open_problem TEXT UNIQUE,          -- the id of a fleet's problem, from its start until its end
+    time_ms      INTEGER NOT NULL,
+    document     BLOB NOT NULL
+) STRICT;

@@ -280,7 +280,11 @@ async fn an_output_receives_an_alert_again_once_it_is_verified() {
         let mut received = Vec::new();
         for _ in 0..3 {
             let entries = outbox.load_entries(8).await.unwrap();
-            received.extend(entries.iter().map(|entry| entry.stored.alert.verified));
+            received.extend(
+                entries
+                    .iter()
+                    .map(|entry| entry.message.as_alert().unwrap().alert.verified),
+            );
             if is_verified_during_delivery {
                 submit_alert(&server.store, 0, build_alert("a", 1));
             }

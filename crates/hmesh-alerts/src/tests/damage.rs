@@ -271,7 +271,7 @@ async fn a_repair_keeps_the_progress_of_outputs_and_survives_an_interruption() {
     check_alerts(&repaired, &Value::Null).await;
     let outbox = Outbox::new(repaired.store.clone(), "siem".to_owned());
     let entries = outbox.load_entries(100).await.unwrap();
-    let sequences = entries.iter().map(|entry| entry.stored.sequence);
+    let sequences = entries.iter().map(|entry| entry.sequence);
     assert_eq!(Vec::from_iter(sequences), [5, 39, 40]);
 }
 
@@ -412,7 +412,7 @@ async fn damage_in_the_output_queues_repeats_no_delivery() {
         assert!(copy.path().join("alerts.sqlite.corrupt").exists());
         let outbox = Outbox::new(repaired.store.clone(), "siem".to_owned());
         let entries = outbox.load_entries(100).await.unwrap();
-        let sequences = entries.iter().map(|entry| entry.stored.sequence);
+        let sequences = entries.iter().map(|entry| entry.sequence);
         assert_eq!(Vec::from_iter(sequences), [5], "{name}");
     }
 }
@@ -446,7 +446,7 @@ async fn damage_in_the_schema_loses_no_delivery_and_repeats_none() {
         let outbox = Outbox::new(repaired.store.clone(), "siem".to_owned());
         let entries = outbox.load_entries(100).await.unwrap();
         assert_eq!(entries.len(), 1, "offset {offset}");
-        assert!(entries.iter().any(|entry| entry.stored.sequence == 5));
+        assert!(entries.iter().any(|entry| entry.sequence == 5));
     }
 }
 

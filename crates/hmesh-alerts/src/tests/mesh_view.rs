@@ -219,7 +219,7 @@ async fn list_queued(server: &TestServer) -> Vec<i64> {
     let entries = Outbox::new(server.store.clone(), "siem".into())
         .load_entries(8)
         .await;
-    Vec::from_iter(entries.unwrap().iter().map(|entry| entry.stored.sequence))
+    Vec::from_iter(entries.unwrap().iter().map(|entry| entry.sequence))
 }
 
 async fn list_states(server: &TestServer) -> Vec<Value> {
@@ -313,7 +313,7 @@ async fn a_new_disk_withdraws_an_attempted_alert_whose_voided_verdict_it_never_r
         let flags = entries
             .unwrap()
             .into_iter()
-            .map(|entry| entry.stored.withdrawn);
+            .map(|entry| entry.message.as_alert().unwrap().withdrawn);
         assert_eq!(Vec::from_iter(flags), expected);
     }
 }

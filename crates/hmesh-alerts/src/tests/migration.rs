@@ -56,7 +56,7 @@ async fn schema_version_1_keeps_ids_states_proofs_and_output_queues() {
             .unwrap();
         let queued = entries
             .iter()
-            .map(|entry| (entry.stored.sequence, entry.failure_count));
+            .map(|entry| (entry.sequence, entry.failure_count));
         assert_eq!(Vec::from_iter(queued), [(1, 3)]);
     }
 }
@@ -137,7 +137,11 @@ async fn schema_version_2_keeps_ids_and_output_progress_and_lists_each_event_onc
             .load_entries(64)
             .await
             .unwrap();
-        let ids = BTreeSet::from_iter(entries.into_iter().map(|entry| entry.stored.alert.id));
+        let ids = BTreeSet::from_iter(
+            entries
+                .into_iter()
+                .map(|entry| entry.message.as_alert().unwrap().alert.id.clone()),
+        );
         assert_eq!(ids, expected.clone().into());
         copy_annotations(&console.store, &refilled.store).await;
     }

@@ -11,7 +11,13 @@ use crate::{Outbox, StoredAlert};
 
 fn build_outbox(server: &TestServer, address: &str) -> Outbox {
     let is_selected = |alert: &Alert| alert.level != "low";
-    Outbox::for_receiver(server.store.clone(), "siem".into(), address, is_selected)
+    Outbox::for_receiver(
+        server.store.clone(),
+        "siem".into(),
+        address,
+        crate::MessageKind::Alerts,
+        is_selected,
+    )
 }
 
 /// Delivers the due messages, and returns them.
@@ -23,7 +29,11 @@ async fn deliver_messages(outbox: &Outbox) -> Vec<StoredAlert> {
         if entries.is_empty() {
             return messages;
         }
-        messages.extend(entries.iter().map(|entry| entry.stored.clone()));
+        messages.extend(
+            entries
+                .iter()
+                .map(|entry| entry.message.as_alert().unwrap().clone()),
+        );
         outbox.record_results(entries, Vec::new()).await.unwrap();
     }
 }

@@ -34,7 +34,7 @@ pub async fn list_forwarded(server: &TestServer) -> Vec<i64> {
     let outbox = Outbox::new(server.store.clone(), "siem".to_owned());
     let mut sequences = Vec::new();
     while let Some(entry) = outbox.load_entries(1).await.unwrap().pop() {
-        sequences.push(entry.stored.sequence);
+        sequences.push(entry.sequence);
         outbox
             .record_results(vec![entry], Vec::new())
             .await
@@ -377,7 +377,11 @@ async fn a_withdrawal_follows_a_mute_only_to_the_outputs_that_attempted_the_aler
         second.store.flush().await.unwrap();
         for (outbox, expected) in outboxes.iter().zip([&[true][..], &[true], &[], &[]]) {
             let entries = outbox.load_entries(8).await.unwrap();
-            let flags = Vec::from_iter(entries.iter().map(|entry| entry.stored.withdrawn));
+            let flags = Vec::from_iter(
+                entries
+                    .iter()
+                    .map(|entry| entry.message.as_alert().unwrap().withdrawn),
+            );
             assert_eq!(flags, expected, "annotation_count={annotation_count}");
         }
     }

@@ -132,7 +132,7 @@ async fn a_changed_flag_in_a_backup_keeps_no_alert_from_the_outputs() {
     let outbox = Outbox::new(start_console(directory.path()).await.store, "siem".into());
     let entries = outbox.load_entries(2).await.unwrap();
     assert_eq!(
-        entries[1].stored.sequence, 2,
+        entries[1].sequence, 2,
         "a changed flag in a backup keeps an alert from the outputs"
     );
 }

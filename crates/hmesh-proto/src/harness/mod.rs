@@ -216,7 +216,7 @@ impl Fleet {
                 Output::SingleSourceCleared { alert_id } => {
                     self.hosts[host].single_sources.remove(&alert_id);
                 }
-                Output::RulesChanged(_) => {}
+                Output::RulesChanged(_) | Output::Announcement { .. } => {}
             }
         }
         if !self.has_liar {

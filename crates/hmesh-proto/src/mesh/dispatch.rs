@@ -169,6 +169,12 @@ impl Mesh {
                     *lookup,
                 );
             }
+            Message::Announcement(announcement) => self.announcements.handle_announcement(
+                &mut self.context,
+                &self.replicator,
+                connection,
+                *announcement,
+            ),
             Message::Health(site, health) => {
                 self.health
                     .handle_report(&self.replicator, (site, connection), &health, Vec::new())

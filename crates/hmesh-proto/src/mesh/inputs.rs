@@ -300,6 +300,12 @@ impl Mesh {
         result
     }
 
+    /// Sends `payload` to the outputs of this node's site, or to those of the other consoles. It may be lost.
+    pub fn send_announcement(&mut self, now: Now, payload: Vec<u8>) {
+        self.advance_clock(now);
+        (self.announcements).send_announcement(&mut self.context, &self.replicator, payload);
+    }
+
     /// Like [`Self::submit_control`], for a block or an unblock that this console signs.
     pub fn submit_own_command(
         &mut self,

@@ -38,6 +38,7 @@ use crate::fleet::{
 };
 use crate::link::LOOPBACK;
 use crate::log::Coverage;
+use crate::query::announcements::Announcements;
 use crate::query::diagnosis::Diagnosis;
 use crate::query::health::HealthReports;
 use crate::query::host_search::HostSearch;
@@ -101,6 +102,7 @@ pub struct Mesh {
     pub(crate) copy_finder: CopyFinder,
     pub(crate) diagnosis: Diagnosis,
     pub(crate) health: HealthReports,
+    announcements: Announcements,
     pub(crate) host_search: HostSearch,
 
     timers: TimerTable,
@@ -158,6 +160,7 @@ impl Mesh {
             copy_finder: CopyFinder::default(),
             diagnosis: Diagnosis::default(),
             health: HealthReports::default(),
+            announcements: Announcements::default(),
             host_search: HostSearch::default(),
             timers,
             reconciled_ms: -RECONCILE_INTERVAL_MS,

@@ -1,5 +1,6 @@
 //! Analysts' questions, deciders' requests for copies, and problems for operators.
 
+pub mod announcements;
 pub mod diagnosis;
 pub mod health;
 pub mod host_search;

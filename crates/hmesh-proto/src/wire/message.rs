@@ -59,6 +59,17 @@ pub struct SiteStatus {
     pub uplink_bytes_per_second: u32,
 }
 
+/// A signed message to the outputs of the sender's site, or of the other consoles.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Announcement {
+    /// Selects the links, so that a relay need not read the certificate.
+    pub is_from_console: bool,
+    pub unix_ms: i64,
+    pub payload: ByteBuf,
+    pub certificate: Certificate,
+    pub signature: Signature,
+}
+
 /// The proof that a site exists, and some of its addresses.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SiteRecord {
@@ -529,6 +540,7 @@ pub enum Message {
     SummaryReply(SiteId, u64, SummaryReply),
     /// `Health` with its `block_ids`, if it has any.
     HealthAndBlocks(SiteId, Box<Health>, Vec<u32>),
+    Announcement(Box<Announcement>),
 }
 
 impl Message {

@@ -113,6 +113,7 @@ fn check_address(config: &HttpConfig) -> anyhow::Result<()> {
 /// Fails if [`Server::bind`] would refuse `config`. It binds no port, and creates no token.
 pub(crate) fn check_http_config(config: &HttpConfig) -> anyhow::Result<()> {
     check_address(config)?;
+    config.get_page_url()?;
     config.tls.iter().try_for_each(TlsConfig::check_files)?;
     auth::check_accounts(config)
 }

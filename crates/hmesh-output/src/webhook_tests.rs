@@ -7,8 +7,11 @@ use hmesh_proto::Alert;
 use serde_json::Value;
 use tokio::sync::mpsc;
 
-use super::tests::{build_config, open_store, run_until, wait_for_count};
+use super::tests::{
+    build_config, build_queue, get_page_url, open_store, run_until, wait_for_count,
+};
 use super::*;
+use hmesh_alerts::StoredAlert;
 
 struct ReceivedRequest {
     time: Instant,
@@ -58,7 +61,7 @@ impl Fixture {
     /// Runs a new output until it has delivered `count` alerts, and returns all of its requests.
     async fn deliver_alerts(&mut self, count: u64) -> Vec<ReceivedRequest> {
         self.config.name.push('x');
-        let output = AlertOutput::new(&self.config, &self.store, "console").unwrap();
+        let output = build_queue(&self.config, &self.store, "console").unwrap();
         run_until(&output, wait_for_count(&output.sent_count, count)).await;
         std::iter::from_fn(|| self.requests.try_recv().ok()).collect()
     }
@@ -96,7 +99,7 @@ async fn refused_alerts_are_retried_one_at_a_time_behind_a_transient_failure() {
         _ => StatusCode::BAD_REQUEST.into_response(),
     })
     .await;
-    let output = AlertOutput::new(&fixture.config, &fixture.store, "console").unwrap();
+    let output = build_queue(&fixture.config, &fixture.store, "console").unwrap();
     run_until(&output, wait_for_count(&output.failure_count, 105)).await;
     let requests = Vec::from_iter(std::iter::from_fn(|| fixture.requests.try_recv().ok()));
     assert_eq!(requests[101].body["entity"]["user.name"], "100");
@@ -112,7 +115,7 @@ async fn an_alert_is_sent_once_if_its_proof_is_prompt_and_otherwise_again_when_v
         ..alert
     });
     let mut fixture = Fixture::start(unverified, accept_request).await;
-    let output = AlertOutput::new(&fixture.config, &fixture.store, "console").unwrap();
+    let output = build_queue(&fixture.config, &fixture.store, "console").unwrap();
     run_until(&output, async {
         wait_for_count(&output.pending_count, 2).await;
         submit_alert(&fixture.store, 0, verified[0].clone());
@@ -157,7 +160,7 @@ async fn the_default_minimum_level_spares_a_users_rules_in_an_output_of_release_
         );
     }
     fixture.config.min_level = Some("severe".into());
-    assert!(AlertOutput::new(&fixture.config, &fixture.store, "console").is_err());
+    assert!(build_queue(&fixture.config, &fixture.store, "console").is_err());
 }
 
 #[tokio::test]
@@ -267,7 +270,7 @@ async fn the_error_of_a_refused_request_quotes_the_reply_without_secrets() {
     let stored = StoredAlert::new(1, build_alert("a", 1), hmesh_proto::Timestamp(0));
     let result = WebhookSender::new(&fixture.config)
         .unwrap()
-        .send_alert(&stored)
+        .send_message(&LinkedMessage::new(&stored.into(), &get_page_url()))
         .await;
     let message = result.err().unwrap().error.to_string();
     let expected =

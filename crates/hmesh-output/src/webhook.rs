@@ -1,15 +1,15 @@
-//! Posts each alert as JSON.
+//! Posts each message as JSON.
 
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, anyhow};
-use hmesh_alerts::StoredAlert;
 use reqwest::StatusCode;
 use reqwest::header::{HeaderMap, HeaderName, RETRY_AFTER};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 use url::Url;
 
+use super::text::{LinkedMessage, Template};
 use super::webhook_body::build_body;
 use super::{DeliveryFailure, FailureKind, OutputConfig, SEND_TIMEOUT, WebhookFormat, quote_reply};
 use crate::tls::build_http_client;
@@ -30,6 +30,7 @@ pub struct WebhookSender {
     client: reqwest::Client,
     url: Url,
     format: Option<WebhookFormat>,
+    template: Option<Template>,
     headers: HeaderMap,
     /// The earliest time of the next request.
     next_request: Mutex<Instant>,
@@ -51,6 +52,11 @@ impl WebhookSender {
             client,
             url,
             format: config.format,
+            template: (config
+                .template
+                .clone()
+                .map(|fields| Template::compile(fields.into())))
+            .transpose()?,
             headers,
             next_request: Mutex::new(Instant::now()),
         })
@@ -76,16 +82,19 @@ impl WebhookSender {
             .fold(reply, |reply, secret| reply.replace(secret, "[redacted]"))
     }
 
-    pub async fn send_alert(&self, stored: &StoredAlert) -> Result<(), DeliveryFailure> {
+    pub async fn send_message(&self, linked: &LinkedMessage<'_>) -> Result<(), DeliveryFailure> {
         self.wait_for_rate_limit().await;
         let request = (self.client.post(self.url.clone()))
             .headers(self.headers.clone())
-            .header("Idempotency-Key", stored.format_message_key())
+            .header("Idempotency-Key", linked.message.format_key())
             .timeout(SEND_TIMEOUT);
-        let request = match self.format {
-            None => request.json(stored),
-            Some(format) => request.json(&build_body(format, stored)),
-        };
+        let request = request.json(&match (self.format, &self.template) {
+            (Some(format), _) => build_body(format, linked),
+            (None, Some(template)) => template
+                .render(linked)
+                .map_err(DeliveryFailure::from_refusal)?,
+            (None, None) => linked.to_json(),
+        });
         // The URL of a webhook is often its secret.
         let response = request.send().await.map_err(|error| {
             let error = error.without_url();

@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use anyhow::Context;
-use hmesh_alerts::{OutboxEntry, StoredAlert, get_level_rank};
+use hmesh_alerts::get_level_rank;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{PrivateKeyDer, ServerName};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
@@ -25,6 +25,7 @@ use tokio_rustls::TlsConnector;
 use url::{Host, Url};
 
 use super::cef::format_cef;
+use super::text::LinkedMessage;
 use super::udp::send_datagrams;
 use super::{
     CONNECT_TIMEOUT, DeliveryFailure, FailureKind, OutputConfig, Protocol, SEND_TIMEOUT, relp,
@@ -61,7 +62,6 @@ pub struct SyslogSender {
 
 impl SyslogSender {
     pub fn new(config: &OutputConfig, host_name: &str) -> anyhow::Result<Self> {
-        anyhow::ensure!(config.headers.is_empty(), "headers apply to webhooks only");
         let url = &config.url.url;
         let host = decode_host(url)?;
         let protocol = config.url.protocol;
@@ -98,8 +98,8 @@ impl SyslogSender {
         matches!(self.transport, SyslogTransport::Udp)
     }
 
-    pub async fn send_batch(&self, entries: &[OutboxEntry]) -> Result<(), DeliveryFailure> {
-        let frames = Vec::from_iter(entries.iter().map(|entry| self.format_frame(&entry.stored)));
+    pub async fn send_batch(&self, entries: &[LinkedMessage<'_>]) -> Result<(), DeliveryFailure> {
+        let frames = Vec::from_iter(entries.iter().map(|entry| self.format_frame(entry)));
         let addresses = self.resolve_addresses().await?;
         if self.is_udp() {
             return send_datagrams(&addresses, &frames).await;
@@ -170,9 +170,14 @@ impl SyslogSender {
         (addresses.map(Vec::from_iter)).map_err(DeliveryFailure::from_connect_error)
     }
 
-    fn format_frame(&self, stored: &StoredAlert) -> String {
-        let priority = FACILITY * 8 + SEVERITIES[get_level_rank(&stored.alert.level).unwrap_or(0)];
-        let (time, host_name, cef) = (stored.received_at, &self.host_name, format_cef(stored));
+    fn format_frame(&self, linked: &LinkedMessage) -> String {
+        let priority =
+            FACILITY * 8 + SEVERITIES[get_level_rank(linked.message.get_level()).unwrap_or(0)];
+        let (time, host_name, cef) = (
+            linked.message.get_time(),
+            &self.host_name,
+            format_cef(linked),
+        );
         // RFC 5424 asks for a byte order mark, but receivers look for `CEF:` at the first byte.
         let message = format!("<{priority}>1 {time} {host_name} hmesh - - - {cef}");
         match self.protocol {
@@ -234,7 +239,7 @@ async fn connect_stream(addresses: &[SocketAddr]) -> anyhow::Result<TcpStream> {
 
 /// Returns the address or the ASCII (IDNA) name of the host. `Url` only percent-encodes the host of
 /// a scheme that it does not know.
-fn decode_host(url: &Url) -> anyhow::Result<String> {
+pub fn decode_host(url: &Url) -> anyhow::Result<String> {
     let text = url.host_str().unwrap_or_default();
     let host = Host::parse(text).with_context(|| format!("invalid host {text:?}"))?;
     Ok(match host {

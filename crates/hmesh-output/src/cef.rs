@@ -2,9 +2,9 @@
 
 use std::net::IpAddr;
 
-use hmesh_alerts::{StoredAlert, get_level_rank};
+use hmesh_alerts::{Message, Report, StoredAlert, get_level_rank};
 
-use super::{describe_update, format_title};
+use super::text::{LinkedMessage, describe_update, format_title, replace_control};
 
 /// CEF severities, indexed by level rank.
 const SEVERITIES: [u8; 5] = [1, 3, 5, 8, 10];
@@ -19,7 +19,46 @@ const MAX_DOMAIN_BYTES: usize = 255;
 const MAX_EXTERNAL_ID_BYTES: usize = 40;
 
 /// Returns one line without control characters.
-pub fn format_cef(stored: &StoredAlert) -> String {
+pub fn format_cef(LinkedMessage { message, url }: &LinkedMessage) -> String {
+    let (class, title, fields) = match message {
+        Message::Alert(stored) => (
+            stored.alert.rule.clone(),
+            format_title(stored),
+            list_alert_fields(stored),
+        ),
+        Message::Report(report) => (
+            format_value(&serde_json::json!(report.r#type)),
+            report.title.clone(),
+            list_report_fields(report),
+        ),
+    };
+    let link = [("cs6Label", "url".to_owned()), ("cs6", url.to_string())];
+    let extension = (link.iter().chain(&fields)).map(|(key, value)| format_extension(key, value));
+    format!(
+        "CEF:0|hmesh|hmesh|{}|{}|{}|{}|{}",
+        env!("CARGO_PKG_VERSION"),
+        escape_header(&class),
+        escape_header(&title),
+        SEVERITIES[get_level_rank(message.get_level()).unwrap_or(0)],
+        Vec::from_iter(extension).join(" ")
+    )
+}
+
+fn format_value(value: &serde_json::Value) -> String {
+    value
+        .as_str()
+        .map_or_else(|| value.to_string(), str::to_owned)
+}
+
+fn list_report_fields(report: &Report) -> Vec<(&'static str, String)> {
+    vec![
+        ("externalId", report.id.clone()),
+        ("rt", report.time.0.to_string()),
+        ("msg", serde_json::json!(report.details).to_string()),
+    ]
+}
+
+fn list_alert_fields(stored: &StoredAlert) -> Vec<(&'static str, String)> {
     let alert = &stored.alert;
     let message_key = stored.format_message_key();
     let mut fields = vec![
@@ -67,18 +106,7 @@ pub fn format_cef(stored: &StoredAlert) -> String {
     if message_key != alert.id {
         fields.extend([("cs5Label", "key".to_owned()), ("cs5", message_key)]);
     }
-    let extension: Vec<_> = fields
-        .iter()
-        .map(|(key, value)| format_extension(key, value))
-        .collect();
-    format!(
-        "CEF:0|hmesh|hmesh|{}|{}|{}|{}|{}",
-        env!("CARGO_PKG_VERSION"),
-        escape_header(&alert.rule),
-        escape_header(&format_title(stored)),
-        SEVERITIES[get_level_rank(&alert.level).unwrap_or(0)],
-        extension.join(" ")
-    )
+    fields
 }
 
 /// Returns `message_key` if it fits in `externalId`, and otherwise `id` with a hash of that key.
@@ -132,13 +160,4 @@ fn escape_text(text: &str, escapes: &[(char, char)], max_bytes: usize) -> String
         }
     }
     escaped
-}
-
-/// CEF has no escape for these characters, and some receivers split messages at them.
-fn replace_control(character: char) -> char {
-    if character.is_control() || matches!(character, '\u{2028}' | '\u{2029}') {
-        char::REPLACEMENT_CHARACTER
-    } else {
-        character
-    }
 }

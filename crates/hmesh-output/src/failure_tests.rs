@@ -7,8 +7,11 @@ use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 
-use super::tests::{build_config, open_store, run_until, wait_for_count};
+use super::tests::{
+    build_config, build_queue, format_test_cef, open_store, run_until, wait_for_count,
+};
 use super::*;
+use hmesh_alerts::StoredAlert;
 
 /// Stores `count` alerts of the user `refused`, and then one of the user `accepted`.
 fn submit_refused_alerts(store: &AlertStore, count: u64) {
@@ -22,20 +25,20 @@ fn submit_refused_alerts(store: &AlertStore, count: u64) {
 async fn build_webhook_output<F: Future<Output = StatusCode> + Send>(
     store: &AlertStore,
     respond: impl Fn(HeaderMap, StoredAlert) -> F + Clone + Send + Sync + 'static,
-) -> Arc<AlertOutput> {
+) -> Arc<OutputQueue> {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let config = build_config(format!("http://{}/", listener.local_addr().unwrap()));
     let handle_post = async move |headers, axum::Json(stored)| respond(headers, stored).await;
     let router = axum::Router::new().route("/", axum::routing::post(handle_post));
     tokio::spawn(axum::serve(listener, router).into_future());
-    AlertOutput::new(&config, store, "console").unwrap()
+    build_queue(&config, store, "console").unwrap()
 }
 
 /// Returns an output whose receiver resets each connection for whose text `is_accepted` is false.
 async fn build_tcp_output(
     store: &AlertStore,
     is_accepted: impl Fn(&str) -> bool + Send + 'static,
-) -> Arc<AlertOutput> {
+) -> Arc<OutputQueue> {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let config = build_config(format!("syslog+tcp://{}", listener.local_addr().unwrap()));
     tokio::spawn(async move {
@@ -47,7 +50,7 @@ async fn build_tcp_output(
             }
         }
     });
-    AlertOutput::new(&config, store, "console").unwrap()
+    build_queue(&config, store, "console").unwrap()
 }
 
 #[tokio::test]
@@ -97,7 +100,7 @@ async fn failed_alerts_are_retried_in_rotation_and_hide_no_refused_one() {
     let outbox = Outbox::new(store, "siem".to_owned());
     let record_failure = async |sequence, is_refused| {
         let mut entries = outbox.load_entries(3).await.unwrap();
-        entries.retain(|entry| entry.stored.sequence == sequence);
+        entries.retain(|entry| entry.sequence == sequence);
         entries[0].is_refused = is_refused;
         outbox.record_results(Vec::new(), entries).await.unwrap();
     };
@@ -105,7 +108,7 @@ async fn failed_alerts_are_retried_in_rotation_and_hide_no_refused_one() {
         record_failure(sequence, sequence == 3).await;
     }
     let entries = outbox.load_entries(1).await.unwrap();
-    let sequences = entries.iter().map(|entry| entry.stored.sequence);
+    let sequences = entries.iter().map(|entry| entry.sequence);
     assert_eq!(Vec::from_iter(sequences), [1, 3]);
 }
 
@@ -187,10 +190,13 @@ async fn a_withdrawal_is_queued_only_after_an_attempt_even_if_its_result_is_unkn
         let entries = outbox.load_entries(8).await.unwrap();
         assert_eq!(entries.len(), usize::from(is_attempted));
         for entry in entries {
-            let message = cef::format_cef(&entry.stored);
+            let message = format_test_cef(&entry.message);
             for text in [
                 "|Withdrawn: Repeated",
-                &format!(" cs5={}-withdrawn-3602100", entry.stored.alert.id),
+                &format!(
+                    " cs5={}-withdrawn-3602100",
+                    entry.message.as_alert().unwrap().alert.id
+                ),
                 " act=withdrawn ",
             ] {
                 assert!(message.contains(text), "{message}");
@@ -218,7 +224,9 @@ async fn a_withdrawal_is_queued_although_the_console_has_lost_its_disk() {
         quarantine_verdict(&store, 0);
         store.flush().await.unwrap();
         let entries = outbox.load_entries(8).await.unwrap();
-        entries.iter().any(|entry| entry.stored.withdrawn)
+        entries
+            .iter()
+            .any(|entry| entry.message.as_alert().unwrap().withdrawn)
     };
     assert!(has_withdrawal(false).await);
     assert!(

@@ -27,7 +27,7 @@ pub fn build_http_client(
 ) -> anyhow::Result<reqwest::Client> {
     let mut builder = reqwest::Client::builder()
         .use_preconfigured_tls(build_client_config(ca_file)?)
-        .connect_timeout(crate::output::CONNECT_TIMEOUT)
+        .connect_timeout(crate::CONNECT_TIMEOUT)
         .redirect(reqwest::redirect::Policy::none())
         .user_agent(concat!("hmesh/", env!("CARGO_PKG_VERSION")));
     // A proxy from the environment would read the tokens in a plaintext request.

@@ -24,7 +24,37 @@ pub fn build_config(url: String) -> OutputConfig {
         ca_file: None,
         certificate_file: None,
         key_file: None,
+        include: vec![MessageKind::Alerts],
+        template: None,
+        from: None,
+        to: Vec::new(),
+        user: None,
+        password: None,
     }
+}
+
+pub fn get_page_url() -> Url {
+    "https://hmesh.example/".parse().unwrap()
+}
+
+/// Returns the queue of alerts of the console `name`.
+pub fn build_queue(
+    config: &OutputConfig,
+    store: &AlertStore,
+    name: &str,
+) -> anyhow::Result<Arc<OutputQueue>> {
+    let server = Server {
+        store: store.clone(),
+        name: name.to_owned(),
+        is_console: true,
+        page_url: get_page_url(),
+    };
+    let sender = Sender::new(config, name)?.into();
+    OutputQueue::new(config, MessageKind::Alerts, sender, &server).map(Arc::new)
+}
+
+pub fn format_test_cef(message: &hmesh_alerts::Message) -> String {
+    cef::format_cef(&LinkedMessage::new(message, &get_page_url()))
 }
 
 pub fn open_store(directory: &tempfile::TempDir) -> AlertStore {
@@ -32,7 +62,7 @@ pub fn open_store(directory: &tempfile::TempDir) -> AlertStore {
 }
 
 /// Runs `output` until `condition` completes.
-pub async fn run_until<T>(output: &Arc<AlertOutput>, condition: impl Future<Output = T>) -> T {
+pub async fn run_until<T>(output: &Arc<OutputQueue>, condition: impl Future<Output = T>) -> T {
     tokio::select! {
         () = output.clone().run() => unreachable!(),
         result = tokio::time::timeout(TEST_TIMEOUT, condition) => result.unwrap(),
@@ -76,11 +106,11 @@ async fn a_receiver_that_is_down_across_a_restart_gets_every_alert() {
                 build_alert(&log_sequence.to_string(), 1),
             );
         }
-        let output = AlertOutput::new(&config, &store, "console").unwrap();
+        let output = build_queue(&config, &store, "console").unwrap();
         run_until(&output, wait_for_count(&output.failure_count, 2)).await;
     }
     let mut receiver = start_receiver(socket.listen(8).unwrap(), StatusCode::BAD_REQUEST);
-    let output = AlertOutput::new(&config, &open_store(&directory), "console").unwrap();
+    let output = build_queue(&config, &open_store(&directory), "console").unwrap();
     run_until(&output, async {
         while output.outbox.count_entries().await.unwrap() > 0 {
             tokio::time::sleep(Duration::from_millis(10)).await;
@@ -106,7 +136,7 @@ async fn a_refused_or_redirected_alert_stays_queued_and_blocks_no_other() {
         let mut receiver = start_receiver(listener, refusal);
         submit_alert(&store, 0, build_alert("refused", 1));
         submit_alert(&store, 1, build_alert("accepted", 1));
-        let output = AlertOutput::new(&config, &store, "console").unwrap();
+        let output = build_queue(&config, &store, "console").unwrap();
         run_until(&output, wait_for_count(&output.failure_count, 2)).await;
         assert_eq!(receiver.try_recv(), Ok(2));
         assert!(receiver.is_empty());
@@ -115,20 +145,19 @@ async fn a_refused_or_redirected_alert_stays_queued_and_blocks_no_other() {
 }
 
 /// Returns an output that holds one alert with CEF delimiters in its title and user name.
-fn build_syslog_output(directory: &tempfile::TempDir, config: &OutputConfig) -> Arc<AlertOutput> {
+fn build_syslog_output(directory: &tempfile::TempDir, config: &OutputConfig) -> Arc<OutputQueue> {
     let store = open_store(directory);
     let mut alert = build_alert("a|b\\ src=10.0.0.1\r\n<13>forged\0", 1);
     alert.title = "Pipe|and\\\nnewline".to_owned();
     alert.id = "0123".to_owned();
     submit_alert(&store, 0, alert);
-    AlertOutput::new(config, &store, "console").unwrap()
+    build_queue(config, &store, "console").unwrap()
 }
 
 fn assert_syslog_message(message: &str) {
     let user_name = r"a|b\\ src\=10.0.0.1\r\n<13>forged�";
     let expected = format!(
-        "console hmesh - - - CEF:0|hmesh|hmesh|{}|login_count|Pipe\\|and\\\\�newline|8|\
-         externalId=0123 rt=3602000 start=3600000 end=7200000 type=2 cnt=2 dvchost=port-01-002 \
+        "console hmesh - - - CEF:0|hmesh|hmesh|{}|login_count|Pipe\\|and\\\\�newline|8|cs6Label=url cs6=https://hmesh.example/#incidents/0123 externalId=0123 rt=3602000 start=3600000 end=7200000 type=2 cnt=2 dvchost=port-01-002 \
          suser={user_name} cfp1Label=score cfp1=2 cfp2Label=threshold cfp2=2 \
          cs1Label=entity cs1=user.name:{user_name} cs2Label=sources cs2=port-01-001,vessel-01-001 \
          cs3Label=sites cs3=port-01,vessel-01 cs4Label=verified cs4=true",
@@ -170,7 +199,7 @@ async fn a_close_that_precedes_the_batch_is_no_confirmation() {
     socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
     let listener = socket.listen(8).unwrap();
     let config = build_config(format!("syslog+tcp://{}", listener.local_addr().unwrap()));
-    let output = AlertOutput::new(&config, &store, "console").unwrap();
+    let output = build_queue(&config, &store, "console").unwrap();
     run_until(&output, async {
         let mut stream = listener.accept().await.unwrap().0;
         stream.shutdown().await.unwrap();
@@ -211,7 +240,7 @@ async fn the_longest_syslog_message_fits_the_default_limit_of_rsyslog() {
     submit_alert(&store, 0, alert);
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let config = build_config(format!("syslog+tcp://{}", listener.local_addr().unwrap()));
-    let output = AlertOutput::new(&config, &store, &"c".repeat(MAX_NAME_BYTES)).unwrap();
+    let output = build_queue(&config, &store, &"c".repeat(MAX_NAME_BYTES)).unwrap();
     let mut message = String::new();
     run_until(&output, async {
         let mut stream = listener.accept().await.unwrap().0;
@@ -316,7 +345,7 @@ async fn syslog_over_tls_presents_the_configured_client_certificate() {
     assert!(deliver_alert(&config).await.is_err());
 
     let get_error = |config: &OutputConfig| {
-        let result = AlertOutput::new(config, &open_store(&directory), "console");
+        let result = build_queue(config, &open_store(&directory), "console");
         format!("{:#}", result.err().unwrap())
     };
     config.certificate_file = write_file("client.pem", client.cert.pem());
@@ -368,7 +397,7 @@ fn each_message_of_an_alert_has_its_own_external_id_of_at_most_40_characters() {
     (messages[3].alert.verified, messages[4].alert.verified) = (false, false);
     messages[4].alert.detected_at.0 += 1;
     let ids = BTreeSet::from_iter(messages.iter().map(|stored| {
-        let line = cef::format_cef(stored);
+        let line = format_test_cef(&stored.clone().into());
         let id = line
             .split("externalId=")
             .nth(1)

@@ -1,18 +1,24 @@
-//! Delivers every alert at least once to each receiver that acknowledges, and sends it to the others.
+//! The outputs of nodes and consoles. They deliver every message at least once to each receiver that
+//! acknowledges, and send it to the others.
 
 mod cef;
 mod config;
 #[cfg(test)]
 mod failure_tests;
+mod lease;
 mod level_filter;
 mod relp;
 #[cfg(test)]
 mod relp_tests;
 mod schedule;
+mod service;
+mod smtp;
 mod splunk;
 mod syslog;
 #[cfg(test)]
 mod tests;
+mod text;
+mod tls;
 mod udp;
 mod webhook;
 mod webhook_body;
@@ -24,17 +30,22 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::Context;
 use futures_util::future::join_all;
-use hmesh_alerts::{AlertStore, Outbox, OutboxEntry, StoreError, StoredAlert};
+use hmesh_alerts::{AlertStore, MessageKind, Outbox, OutboxEntry, StoreError};
 use hmesh_proto::{Metric, Metrics};
 use tokio::time::Instant;
+use url::Url;
 
 use self::config::Protocol;
 pub use self::config::{OutputConfig, OutputUrl, WebhookFormat};
+use self::lease::Lease;
 use self::level_filter::LevelFilter;
 use self::schedule::{Schedule, classify_entry};
+pub use self::service::{check_outputs, start_outputs};
+use self::smtp::SmtpSender;
 use self::syslog::SyslogSender;
+use self::text::LinkedMessage;
+pub use self::tls::build_http_client;
 use self::webhook::WebhookSender;
 
 /// The most alerts that a crash makes an output send again.
@@ -73,6 +84,11 @@ impl DeliveryFailure {
         let kind = FailureKind::Unavailable(Duration::ZERO);
         Self { error, kind }
     }
+
+    fn from_refusal(error: anyhow::Error) -> Self {
+        let kind = FailureKind::Refused;
+        Self { error, kind }
+    }
 }
 
 impl From<anyhow::Error> for DeliveryFailure {
@@ -85,55 +101,59 @@ impl From<anyhow::Error> for DeliveryFailure {
 enum Sender {
     Webhook(WebhookSender),
     Syslog(SyslogSender),
+    Smtp(SmtpSender),
 }
 
 impl Sender {
+    /// Validates `config`. `host_name` is the sender's name in syslog headers and in SMTP.
+    fn new(config: &OutputConfig, host_name: &str) -> anyhow::Result<Self> {
+        config.check_keys()?;
+        match config.url.protocol {
+            Protocol::Webhook => WebhookSender::new(config).map(Self::Webhook),
+            protocol if protocol.is_smtp() => SmtpSender::new(config, host_name).map(Self::Smtp),
+            _ => SyslogSender::new(config, host_name).map(Self::Syslog),
+        }
+    }
+
     /// Returns the most entries that the next call of [`Self::send_batch`] may get.
     fn get_batch_limit(&self) -> usize {
         match self {
-            Self::Webhook(_) => 1,
+            Self::Webhook(_) | Self::Smtp(_) => 1,
             Self::Syslog(sender) => sender.get_batch_limit(),
         }
     }
 
-    async fn send_batch(&self, entries: &[OutboxEntry]) -> Result<(), DeliveryFailure> {
+    async fn send_batch(&self, messages: &[LinkedMessage<'_>]) -> Result<(), DeliveryFailure> {
         match self {
-            Self::Webhook(sender) => sender.send_alert(&entries[0].stored).await,
-            Self::Syslog(sender) => sender.send_batch(entries).await,
+            Self::Webhook(sender) => sender.send_message(&messages[0]).await,
+            Self::Syslog(sender) => sender.send_batch(messages).await,
+            Self::Smtp(sender) => sender.send_message(&messages[0]).await,
         }
     }
 }
 
-/// One receiver with its durable queue.
-pub struct AlertOutput {
+/// The process that has the outputs.
+struct Server {
+    store: AlertStore,
+    name: String,
+    is_console: bool,
+    page_url: Url,
+}
+
+/// One receiver's durable queue of one kind of messages.
+struct OutputQueue {
     name: String,
     store: AlertStore,
     outbox: Outbox,
-    sender: Sender,
-    /// Whether the receiver confirms each alert. Otherwise a sent alert may not be delivered.
+    sender: Arc<Sender>,
+    page_url: Url,
+    /// `None` without a mesh, as in tests.
+    lease: Option<Lease>,
+    /// Whether the receiver confirms each message. Otherwise a sent one may not be delivered.
     is_acknowledged: bool,
     sent_count: AtomicU64,
     failure_count: AtomicU64,
     pending_count: AtomicU64,
-}
-
-/// Returns the kind of a message that follows an alert's first, as CEF's `act`, and its title's prefix.
-fn describe_update(stored: &StoredAlert) -> Option<(&'static str, &'static str)> {
-    match stored.reopened {
-        Some(_) => Some(("reopened", "Reopened: ")),
-        None if stored.withdrawn => Some(("withdrawn", "Withdrawn: ")),
-        None if stored.single_source_cleared => {
-            Some(("single_source_cleared", "No longer single source: "))
-        }
-        None if stored.single_source => Some(("single_source", "Single source: ")),
-        None => None,
-    }
-}
-
-/// Returns the alert's title, with a prefix if the message is an update.
-fn format_title(stored: &StoredAlert) -> String {
-    let (_, prefix) = describe_update(stored).unwrap_or_default();
-    format!("{prefix}{}", stored.alert.title)
 }
 
 /// Returns the start of a receiver's `reply`, for an error message.
@@ -147,51 +167,54 @@ fn quote_reply(reply: &str) -> String {
 }
 
 /// Returns the rest of the [`VERIFICATION_TIMEOUT`] of an unverified alert.
-fn get_verification_delay(stored: &StoredAlert) -> Option<Duration> {
+fn get_verification_delay(entry: &OutboxEntry) -> Option<Duration> {
+    let stored = entry.message.as_alert()?;
     let received_at = UNIX_EPOCH + Duration::from_millis(stored.received_at.0.try_into().ok()?);
     let delay = VERIFICATION_TIMEOUT.checked_sub(received_at.elapsed().ok()?);
     delay.filter(|_| !stored.alert.verified && !stored.withdrawn)
 }
 
-impl AlertOutput {
-    /// Validates `config`. `host_name` is the sender's name in syslog headers.
-    pub fn new(
+impl OutputQueue {
+    fn new(
         config: &OutputConfig,
-        store: &AlertStore,
-        host_name: &str,
-    ) -> anyhow::Result<Arc<Self>> {
-        let has_client_identity = config.certificate_file.is_some() || config.key_file.is_some();
-        let sender = match config.url.protocol {
-            protocol if has_client_identity && !protocol.is_syslog_tls() => Err(anyhow::anyhow!(
-                "certificate_file and key_file apply to relp+tls and syslog+tls only"
-            )),
-            Protocol::Webhook => WebhookSender::new(config).map(Sender::Webhook),
-            _ => SyslogSender::new(config, host_name).map(Sender::Syslog),
-        };
-        let describe_output = || format!("output {:?}", config.name);
-        let filter = LevelFilter::new(config).with_context(describe_output)?;
-        let address = config.url.format_address(host_name);
+        kind: MessageKind,
+        sender: Arc<Sender>,
+        server: &Server,
+    ) -> anyhow::Result<Self> {
+        let (filter, store) = (LevelFilter::new(config)?, server.store.clone());
+        let address = config.format_address(server.is_console.then_some(&server.name));
         let is_selected = move |alert: &_| filter.is_sent(alert);
-        Ok(Arc::new(Self {
+        Ok(Self {
             name: config.name.clone(),
-            store: store.clone(),
-            outbox: Outbox::for_receiver(store.clone(), config.name.clone(), &address, is_selected),
-            sender: sender.with_context(describe_output)?,
+            outbox: Outbox::for_receiver(
+                store.clone(),
+                config.name.clone(),
+                &address,
+                kind,
+                is_selected,
+            ),
+            store,
+            sender,
+            page_url: server.page_url.clone(),
+            lease: None,
             is_acknowledged: config.url.protocol.is_acknowledged(),
             sent_count: 0.into(),
             failure_count: 0.into(),
             pending_count: 0.into(),
-        }))
+        })
     }
 
-    /// Delivers alerts until the future is dropped.
-    pub async fn run(self: Arc<Self>) {
-        if !self.is_acknowledged {
-            let output = &self.name;
-            tracing::warn!(
-                output,
-                "syslog has no acknowledgement, so a lost alert can go unnoticed; relp:// has one"
-            );
+    /// Delivers messages until the future is dropped.
+    async fn run(self: Arc<Self>) {
+        match &self.lease {
+            Some(lease) => _ = tokio::join!(lease.follow_peers(), self.deliver_messages()),
+            None => self.deliver_messages().await,
+        }
+    }
+
+    async fn deliver_messages(&self) {
+        if let Some(lease) = &self.lease {
+            lease.wait_until_connected().await;
         }
         let mut revision = self.store.watch_revision();
         let mut schedule = Schedule::default();
@@ -211,7 +234,7 @@ impl AlertOutput {
 
     /// Sends one batch if it is due. Returns when to call again, or `None` if the outbox is empty.
     async fn deliver_batch(&self, schedule: &mut Schedule) -> Result<Option<Instant>, StoreError> {
-        let limit = match &self.sender {
+        let limit = match &*self.sender {
             Sender::Syslog(sender) if sender.is_udp() => UDP_BATCH_SIZE,
             _ => BATCH_SIZE,
         };
@@ -220,7 +243,7 @@ impl AlertOutput {
             .store(self.outbox.count_entries().await? as u64, Relaxed);
         let now = Instant::now();
         let get_due_time = |entry: &OutboxEntry| {
-            let delay = get_verification_delay(&entry.stored).unwrap_or_default();
+            let delay = get_verification_delay(entry).unwrap_or_default();
             schedule.get_due_time(entry).max(now + delay)
         };
         let next_due_time = entries.iter().map(get_due_time).min();
@@ -231,8 +254,16 @@ impl AlertOutput {
         };
         let (mut completed, mut failed) = (Vec::new(), Vec::new());
         entries.retain(|entry| classify_entry(entry) == class);
+        if let Some(lease) = &self.lease
+            && !lease.acquire(&entries).await
+        {
+            return Ok(Some(Instant::now() + lease::RETRY_INTERVAL));
+        }
         let entries = self.outbox.record_attempts(entries).await?;
-        let results = self.send_entries(&entries).await;
+        let results = match &self.lease {
+            Some(lease) => lease.hold_during(self.send_entries(&entries)).await,
+            None => self.send_entries(&entries).await,
+        };
         schedule.record_duration(class, now, Instant::now());
         schedule.record_results(class, entries.len(), &results);
         for (mut entry, result) in entries.into_iter().zip(results) {
@@ -244,6 +275,7 @@ impl AlertOutput {
                 }
             }
         }
+        (self.lease.iter()).for_each(|lease| lease.finish_batch(&completed));
         self.outbox.record_results(completed, failed).await?;
         Ok(Some(Instant::now()))
     }
@@ -253,12 +285,19 @@ impl AlertOutput {
     async fn send_entries(&self, entries: &[OutboxEntry]) -> Vec<Result<(), FailureKind>> {
         let (mut results, has_logged) = (Vec::new(), AtomicBool::new(false));
         let send_batch = async |batch: &[OutboxEntry]| {
-            let Err(failure) = self.sender.send_batch(batch).await else {
+            let messages = batch
+                .iter()
+                .map(|entry| LinkedMessage::new(&entry.message, &self.page_url));
+            let messages = Vec::from_iter(messages);
+            let Err(failure) = self.sender.send_batch(&messages).await else {
                 self.sent_count.fetch_add(batch.len() as u64, Relaxed);
                 return Ok(());
             };
             if !has_logged.swap(true, Relaxed) {
-                let (alert, error) = (&batch[0].stored.alert.id, format!("{:#}", failure.error));
+                let (alert, error) = (
+                    batch[0].message.format_key(),
+                    format!("{:#}", failure.error),
+                );
                 let output = &self.name;
                 tracing::warn!(output, alert, error, "delivery failed; retrying");
             }
@@ -295,8 +334,8 @@ impl AlertOutput {
 }
 
 /// Returns the sums over `outputs`.
-pub fn collect_metrics(outputs: &[Arc<AlertOutput>]) -> Metrics {
-    let build_metric = |name, help, select: fn(&AlertOutput) -> Option<&AtomicU64>| {
+fn collect_metrics(outputs: &[Arc<OutputQueue>]) -> Metrics {
+    let build_metric = |name, help, select: fn(&OutputQueue) -> Option<&AtomicU64>| {
         let values = outputs
             .iter()
             .filter_map(|output| Some(select(output)?.load(Relaxed)));

@@ -2,18 +2,25 @@
 
 use std::time::UNIX_EPOCH;
 
-use hmesh_alerts::StoredAlert;
 use serde_json::{Value, json};
+
+use super::text::LinkedMessage;
 
 /// By default, Splunk extracts fields only from this many bytes of an event (`extraction_cutoff`).
 pub const MAX_EVENT_BYTES: usize = 5000;
 
-pub fn build_body(stored: &StoredAlert) -> Value {
-    let mut event = json!(stored);
-    event["message_key"] = stored.format_message_key().into();
-    event["sites"] = stored.list_sites().into();
+pub fn build_body(linked: &LinkedMessage) -> Value {
+    let (mut event, stored) = (linked.to_json(), linked.message.as_alert());
+    event["message_key"] = linked.message.format_key().into();
+    let mut source_type = event["type"].as_str().unwrap_or("alert").to_owned();
+    if let Some(stored) = stored {
+        event["sites"] = stored.list_sites().into();
+        if stored.alert.finding {
+            source_type = "finding".to_owned();
+        }
+    }
     while measure_json(&event) > MAX_EVENT_BYTES {
-        match event["evidence"].as_array_mut() {
+        match event.get_mut("evidence").and_then(Value::as_array_mut) {
             Some(evidence) if !evidence.is_empty() => _ = evidence.pop(),
             _ => shrink_longest_value(&mut event),
         }
@@ -21,9 +28,9 @@ pub fn build_body(stored: &StoredAlert) -> Value {
     json!({
         // A scheduled search covers the last minutes, and so would miss an alert of an earlier time.
         "time": UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as f64 / 1000.0,
-        "host": stored.alert.detected_by,
+        "host": stored.map_or("hmesh", |stored| &stored.alert.detected_by),
         "source": "hmesh",
-        "sourcetype": "hmesh:alert",
+        "sourcetype": format!("hmesh:{source_type}"),
         "event": event,
     })
 }

@@ -8,7 +8,7 @@ use hmesh_ingest::framing::decode_relp_frame;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
-use super::tests::{build_config, open_store, run_until, wait_for_count};
+use super::tests::{build_config, build_queue, open_store, run_until, wait_for_count};
 use super::*;
 
 /// Answers `open`, and each message with `respond`. `None` closes the connection.
@@ -37,16 +37,13 @@ async fn serve_session(
     }
 }
 
-async fn start_output(store: &AlertStore, user_names: &[&str]) -> (TcpListener, Arc<AlertOutput>) {
+async fn start_output(store: &AlertStore, user_names: &[&str]) -> (TcpListener, Arc<OutputQueue>) {
     for (sequence, name) in (0..).zip(user_names) {
         submit_alert(store, sequence, build_alert(name, 1));
     }
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let config = build_config(format!("relp://{}", listener.local_addr().unwrap()));
-    (
-        listener,
-        AlertOutput::new(&config, store, "console").unwrap(),
-    )
+    (listener, build_queue(&config, store, "console").unwrap())
 }
 
 #[tokio::test]
@@ -101,7 +98,7 @@ async fn an_alert_that_a_relp_receiver_refuses_stays_queued_and_blocks_no_other(
     })
     .await;
     let entries = output.outbox.load_entries(3).await.unwrap();
-    assert!(matches!(&entries[..], [entry] if entry.is_refused && entry.stored.sequence == 2));
+    assert!(matches!(&entries[..], [entry] if entry.is_refused && entry.sequence == 2));
 }
 
 struct Rsyslog(Child);
@@ -157,7 +154,7 @@ async fn rsyslog_gets_every_alert_over_relp_and_tls_although_it_is_down_in_betwe
                 path.display()
             );
         }
-        let output = AlertOutput::new(&config, &store, "console").unwrap();
+        let output = build_queue(&config, &store, "console").unwrap();
         let read_log = || std::fs::read_to_string(path.join("alerts.log")).unwrap_or_default();
         run_until(&output, async {
             for sequences in [0..100, 100..200] {
